@@ -1,0 +1,54 @@
+//! What operators and other cells ask of a node. Each request only reads, or is signed.
+
+use crate::cell::Charter;
+use crate::founding::Offer;
+use crate::ids::{Hash, VolumeId};
+use crate::order::{Halt, Receipt, SignedOrder};
+use crate::record::Standing;
+use crate::signed::{Signed, Statement};
+use crate::status::NodeStatus;
+use crate::token::Quote;
+use crate::transfer::{Consignment, FromCell};
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdminRequest {
+    /// Any node answers with [`AdminReply::Status`].
+    Status,
+    /// A node started to found or recover answers with [`AdminReply::Offer`].
+    Offer,
+    /// Gives such a node the signed charter, and the offers that it was drafted from.
+    Install { charter: Box<Charter>, offers: Vec<Quote<Offer>> },
+    /// Any member answers once its memory is on its disk, and then exits.
+    Halt(Signed<Halt>),
+    /// The leader answers with [`AdminReply::Inspection`].
+    Inspect { volume: VolumeId, nonce: Hash },
+    /// The leader answers with [`AdminReply::Receipt`]. Repeating the last order repeats its receipt.
+    Order(Box<SignedOrder>),
+    /// The leader answers with [`AdminReply::Receipt`].
+    Import(Box<FromCell<Consignment>>),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdminReply {
+    Status(Box<NodeStatus>),
+    Offer(Box<Quote<Offer>>),
+    Done,
+    Inspection(Box<FromCell<Inspection>>),
+    Receipt(Box<FromCell<Receipt>>),
+    /// Ask another node, or this one later.
+    NotLeader,
+    Refused(String),
+}
+
+/// A volume's standing at some moment after the nonce arrived.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inspection {
+    pub volume: VolumeId,
+    pub nonce: Hash,
+    pub standing: Standing,
+}
+
+impl Statement for Inspection {
+    const KIND: &'static str = "inspection";
+}

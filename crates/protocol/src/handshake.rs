@@ -1,0 +1,156 @@
+//! The one attested handshake of a launch: Noise IX, one round trip, with any node.
+//!
+//! The node keeps nothing. It need not know that a hello is fresh, since only the launch key in
+//! the hello's token can read the welcome.
+
+use crate::authority::Authority;
+use crate::cell::{CellCard, CellRef};
+use crate::frame::{Caller, Session, SessionRoot};
+use crate::ids::CellId;
+use crate::keys::{CellSecret, LaunchPublic};
+use crate::signed::{Signed, Statement, Untrusted};
+use crate::token::{Credentials, Token};
+use crate::wire;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+/// No hello or welcome is longer.
+pub const MAX_HANDSHAKE: usize = 8192;
+const PATTERN: &str = "Noise_IX_25519_AESGCM_SHA256";
+const PROLOGUE: &[u8] = b"tallyguard session 1";
+
+/// A cell's word that a node is one of its own.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+struct Endorsement(LaunchPublic);
+
+impl Statement for Endorsement {
+    const KIND: &'static str = "node's endorsement";
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Introduction {
+    token: Token,
+    card: CellCard,
+    endorsement: Signed<Endorsement>,
+}
+
+/// The node's introduction, and the session or the reason why there is none.
+type Welcome = (Introduction, Result<Session, String>);
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum HandshakeError {
+    /// Not from this handshake. Ignore it and keep waiting.
+    #[error("the handshake message is damaged, too large or not meant for this launch")]
+    Unreadable,
+    #[error("the node is not attested: {0}")]
+    NodeNotAttested(#[from] Untrusted),
+    #[error("the mesh does not accept this program: {0}")]
+    Refused(String),
+    #[error("the mesh is cell {found}, but this program is pinned to cell {pinned}")]
+    WrongCell { pinned: CellId, found: CellId },
+}
+
+fn noise(key: &[u8; 32]) -> snow::Builder<'_> {
+    snow::Builder::new(PATTERN.parse().expect("snow knows the pattern"))
+        .local_private_key(key)
+        .and_then(|builder| builder.prologue(PROLOGUE))
+        .expect("each parameter is set once")
+}
+
+fn write(
+    noise: &mut snow::HandshakeState,
+    payload: &impl Serialize,
+) -> Result<Vec<u8>, HandshakeError> {
+    let mut message = [0; MAX_HANDSHAKE];
+    let written = noise.write_message(&Zeroizing::new(wire::encode(payload)), &mut message);
+    Ok(message[..written.map_err(|_| HandshakeError::Unreadable)?].to_vec())
+}
+
+fn read<T: for<'a> Deserialize<'a>>(
+    noise: &mut snow::HandshakeState,
+    message: &[u8],
+) -> Result<T, HandshakeError> {
+    let mut payload = Zeroizing::new(vec![0; message.len().min(MAX_HANDSHAKE)]);
+    let length =
+        noise.read_message(message, &mut payload).map_err(|_| HandshakeError::Unreadable)?;
+    wire::decode(&payload[..length]).map_err(|_| HandshakeError::Unreadable)
+}
+
+/// A program's side of the handshake.
+pub struct Greeting {
+    noise: Box<snow::HandshakeState>,
+    hello: Vec<u8>,
+    authority: Authority,
+    pinned: CellRef,
+}
+
+impl Greeting {
+    /// Starts a handshake with `cell`: the manifest's, or the one that it said the volume moved to.
+    pub fn new(credentials: &Credentials, cell: CellRef) -> Result<Self, HandshakeError> {
+        let key = credentials.launch_key.exchange();
+        let mut noise = Box::new(noise(&key).build_initiator().expect("the pattern has its keys"));
+        let hello = write(&mut noise, &credentials.token)?;
+        let authority = credentials.identity().manifest.origin.authority.clone();
+        Ok(Self { noise, hello, authority, pinned: cell })
+    }
+
+    /// The first message. It may be resent, to any node.
+    pub fn hello(&self) -> &[u8] {
+        &self.hello
+    }
+
+    /// After [`HandshakeError::Unreadable`] this may be called again with another message.
+    pub fn finish(&mut self, welcome: &[u8]) -> Result<Session, HandshakeError> {
+        let (Introduction { token, card, endorsement }, session): Welcome =
+            read(&mut self.noise, welcome)?;
+        if card.id() != self.pinned.id {
+            return Err(HandshakeError::WrongCell { pinned: self.pinned.id, found: card.id() });
+        }
+        let origin = &token.unverified().manifest.origin;
+        if origin.authority != self.authority || origin.lineage() != card.lineage {
+            return Err(Untrusted::OtherCell("node").into());
+        }
+        let node = token.verify_node(origin)?.holds(self.noise.get_remote_static())?;
+        if endorsement.verify(card.key)?.0 != node.key {
+            return Err(Untrusted::BorrowedToken.into());
+        }
+        session.map_err(HandshakeError::Refused)
+    }
+}
+
+/// A node's side of every handshake.
+pub struct Greeter {
+    key: Zeroizing<[u8; 32]>,
+    introduction: Introduction,
+    sessions: SessionRoot,
+}
+
+impl Greeter {
+    pub fn new(node: &Credentials, card: CellCard, secret: &CellSecret) -> Self {
+        let endorsement = Signed::by(Endorsement(node.identity().key), &secret.signing());
+        Self {
+            key: node.launch_key.exchange(),
+            introduction: Introduction { token: node.token.clone(), card, endorsement },
+            sessions: SessionRoot::new(secret),
+        }
+    }
+
+    /// The welcome to send back, and whom it admits or why it refuses.
+    pub fn answer(
+        &self,
+        hello: &[u8],
+    ) -> Result<(Vec<u8>, Result<Caller, Untrusted>), HandshakeError> {
+        let mut noise = noise(&self.key).build_responder().expect("the pattern has its keys");
+        let token: Token = read(&mut noise, hello)?;
+        let authority = &self.introduction.token.unverified().manifest.origin.authority;
+        let caller = token
+            .verify(authority)
+            .and_then(|program| program.holds(noise.get_remote_static()))
+            .and_then(|program| Caller::new(&program, self.introduction.card.lineage));
+        let session = caller
+            .as_ref()
+            .map(|&caller| self.sessions.session(caller))
+            .map_err(Untrusted::to_string);
+        Ok((write(&mut noise, &(&self.introduction, session))?, caller))
+    }
+}

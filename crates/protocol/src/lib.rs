@@ -1,0 +1,30 @@
+//! What programs, hosts, nodes and operators say to each other, and the rules for believing it.
+//!
+//! Nothing here touches a socket, a disk or a clock. A good reading order:
+//!
+//! 1. [`record`]: what the mesh keeps for a volume, and the commands that change it.
+//! 2. [`frame`] and [`handshake`]: how a program asks, and why it can believe the answer.
+//! 3. [`authority`], [`manifest`] and [`token`]: the chain from the owner's root keys to one launch.
+//! 4. [`cell`], [`founding`] and [`order`]: how a cell starts, recovers and is steered.
+#![forbid(unsafe_code)]
+
+pub mod admin;
+pub mod authority;
+pub mod cell;
+pub mod founding;
+pub mod frame;
+pub mod handshake;
+pub mod ids;
+pub mod keys;
+pub mod manifest;
+pub mod order;
+pub mod parcel;
+pub mod planted;
+pub mod record;
+pub mod signed;
+pub mod status;
+#[cfg(feature = "testbed")]
+pub mod testbed;
+pub mod token;
+pub mod transfer;
+pub mod wire;

@@ -1,0 +1,125 @@
+//! The owner's orders to a cell.
+
+use crate::authority::Delegated;
+use crate::cell::{BadRules, CellCard, Seat};
+use crate::ids::{CellId, Hash, SeatId, VolumeId};
+use crate::signed::{Signed, Statement};
+use serde::{Deserialize, Serialize};
+
+/// The most volumes that one order may name.
+pub const MAX_ORDER_VOLUMES: usize = 1024;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Order {
+    pub cell: CellId,
+    /// One more than the cell's last. A refused order uses its number too, so none can be replayed.
+    pub sequence: u64,
+    pub action: Action,
+}
+
+impl Statement for Order {
+    const KIND: &'static str = "order";
+}
+
+pub type SignedOrder = Delegated<Order>;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    /// Adds a spare seat.
+    AddSeat(Seat),
+    /// Retires a seat. Its member votes on until a spare has taken over.
+    RemoveSeat(SeatId),
+    SetVoters(u8),
+    /// Lets this seat's voter stop. It hands over leadership, and a newcomer may replace it.
+    Permit(SeatId),
+    CancelPermit,
+    /// Admits no node below this security version.
+    NodeFloor(u32),
+    /// Serves no frame from this program below this security version.
+    ProgramFloor {
+        program: String,
+        version: u32,
+    },
+    /// Retires every signing key with a lower serial.
+    SignerFloor(u32),
+    Destroy(Vec<VolumeId>),
+    Move {
+        volumes: Vec<MovingVolume>,
+        to: Box<Destination>,
+    },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MovingVolume {
+    pub id: VolumeId,
+    /// It was born in this cell's lineage, so it may move even before its first claim.
+    pub native: bool,
+}
+
+/// The cell that volumes move to.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Destination {
+    pub card: Signed<CellCard>,
+    /// Its nodes' client addresses. Only progress depends on them.
+    pub addresses: Vec<String>,
+}
+
+/// Why an order changed nothing.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum OrderRefused {
+    #[error("the order is out of sequence; the cell's next is number {next}")]
+    Sequence { next: u64 },
+    #[error("the key that signed the order has been retired")]
+    SignerRetired,
+    #[error("a signing key cannot retire itself; sign this order with the newer key")]
+    RetiresItself,
+    #[error("floors only rise, and this one is already {0}")]
+    FloorIsHigher(u32),
+    #[error("seat {0} holds a voter below that floor; upgrade it first")]
+    VoterBelowFloor(SeatId),
+    #[error("the cell has no seat {0}")]
+    NoSuchSeat(SeatId),
+    #[error("seat {0} holds no voter, so it can stop without a permit")]
+    NotAVoter(SeatId),
+    #[error("a permit needs every voter healthy and no swap open; wait, then ask again")]
+    Unhealthy,
+    #[error("seat {0} already has a permit; restart that node or cancel the permit")]
+    PermitOpen(SeatId),
+    #[error(transparent)]
+    Seats(#[from] BadRules),
+    #[error("volume {0} is not in this cell, so nothing was done")]
+    NotHere(VolumeId),
+    #[error("an order names at most {MAX_ORDER_VOLUMES} volumes")]
+    TooManyVolumes,
+    #[error("the destination is this cell's own lineage")]
+    SameCell,
+    #[error("too many moves are under way; wait for them to finish")]
+    TooManyMoves,
+}
+
+/// The roots' order that a cell's survivors write out their memory and stop, before a recovery.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Halt {
+    pub cell: CellId,
+}
+
+impl Statement for Halt {
+    const KIND: &'static str = "halt order";
+}
+
+/// A cell's signed word on an order or a consignment, since a host could fake a plain "done".
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The [`Statement::hash`] of what it answers.
+    pub subject: Hash,
+    pub outcome: Result<(), OrderRefused>,
+}
+
+impl Statement for Receipt {
+    const KIND: &'static str = "receipt";
+}

@@ -1,0 +1,126 @@
+//! The envelope that relays pack, route and resend. Nothing in it is authenticated.
+//!
+//! A stream or datagram is a run of parcels, each laid out as
+//! `version: u8, kind: u8, length: u32, route: [u8; 8], tag: u64, body`, little-endian.
+
+use crate::frame::MAX_FRAME;
+use crate::handshake::MAX_HANDSHAKE;
+use crate::ids::{Route, prefix};
+use crate::wire::{Malformed, VERSION};
+use serde::{Deserialize, Serialize};
+
+pub const HEADER_LEN: usize = 22;
+/// No admin request or reply is longer.
+pub const MAX_ADMIN: usize = 256 << 10;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Kind {
+    /// A [`crate::frame::Request`], for the leader.
+    Request,
+    /// A [`crate::frame::Reply`].
+    Reply,
+    /// A handshake's first message, for any node.
+    Hello,
+    /// A handshake's second message.
+    Welcome,
+    /// No body. The tagged parcel was shed; send it again later.
+    Busy,
+    /// No body. The tagged parcel needs another node.
+    Redirect,
+    /// No body. Asks for a [`Notice`].
+    Probe,
+    /// A [`Notice`]: sent when a link opens, when it changes, and after a probe.
+    Notice,
+    /// A [`crate::admin::AdminRequest`].
+    Admin,
+    /// A [`crate::admin::AdminReply`].
+    AdminReply,
+}
+
+impl Kind {
+    const ALL: [Self; 10] = [
+        Self::Request,
+        Self::Reply,
+        Self::Hello,
+        Self::Welcome,
+        Self::Busy,
+        Self::Redirect,
+        Self::Probe,
+        Self::Notice,
+        Self::Admin,
+        Self::AdminReply,
+    ];
+
+    pub fn max_body(self) -> usize {
+        match self {
+            Self::Busy | Self::Redirect | Self::Probe => 0,
+            Self::Request | Self::Reply | Self::Notice => MAX_FRAME,
+            Self::Hello | Self::Welcome => MAX_HANDSHAKE,
+            Self::Admin | Self::AdminReply => MAX_ADMIN,
+        }
+    }
+}
+
+/// What the far end of a link can do for the parcel's cell. A routing hint, and no more.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notice {
+    /// It answers hellos.
+    pub greets: bool,
+    /// It takes requests. Of several that say so, the highest term is the newest.
+    pub leads: bool,
+    pub term: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Parcel<'a> {
+    pub kind: Kind,
+    /// The cell that it is for or from.
+    pub route: Route,
+    /// Chosen by the sender on this link, and echoed in the response.
+    pub tag: u64,
+    pub body: &'a [u8],
+}
+
+impl<'a> Parcel<'a> {
+    /// Appends the parcel to `out`.
+    pub fn write(&self, out: &mut Vec<u8>) {
+        Self::write_with(self.kind, self.route, self.tag, out, |out| {
+            out.extend_from_slice(self.body)
+        });
+    }
+
+    /// Appends a parcel whose body `fill` appends in place.
+    pub fn write_with(
+        kind: Kind,
+        route: Route,
+        tag: u64,
+        out: &mut Vec<u8>,
+        fill: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let start = out.len();
+        out.extend_from_slice(&[VERSION, kind as u8, 0, 0, 0, 0]);
+        out.extend_from_slice(&route.0);
+        out.extend_from_slice(&tag.to_le_bytes());
+        fill(out);
+        let length = (out.len() - start - HEADER_LEN) as u32;
+        out[start + 2..start + 6].copy_from_slice(&length.to_le_bytes());
+    }
+
+    /// Takes one parcel off the front of `input`, or none if it has not all arrived.
+    pub fn read(input: &mut &'a [u8]) -> Result<Option<Self>, Malformed> {
+        let Some((header, rest)) = input.split_first_chunk::<HEADER_LEN>() else { return Ok(None) };
+        if header[0] != VERSION {
+            return Err(Malformed::Version(header[0]));
+        }
+        let kind = *Kind::ALL.get(usize::from(header[1])).ok_or(Malformed::Encoding)?;
+        let length = u32::from_le_bytes(prefix(&header[2..])) as usize;
+        if length > kind.max_body() {
+            return Err(Malformed::TooLarge { found: length, limit: kind.max_body() });
+        }
+        let Some((body, rest)) = rest.split_at_checked(length) else { return Ok(None) };
+        *input = rest;
+        let (route, tag) = (Route(prefix(&header[6..])), u64::from_le_bytes(prefix(&header[14..])));
+        Ok(Some(Self { kind, route, tag, body }))
+    }
+}

@@ -1,0 +1,41 @@
+//! Deliberate faults, so that tests can show that the checks notice them.
+//!
+//! Without the `planted-bugs` feature, which only tests turn on, none of this reaches a binary.
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Bug {
+    AckBeforeMajoritySync,
+    NonLeaderAnswers,
+    NoFence,
+    VoteFromOwnDisk,
+    AdvanceBeforeLocalSync,
+    NoCounterJump,
+    UnconfirmedRead,
+    ReplayedReplyAccepted,
+}
+
+#[cfg(feature = "planted-bugs")]
+thread_local!(static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) });
+
+#[cfg(feature = "planted-bugs")]
+impl Bug {
+    pub fn is_planted(self) -> bool {
+        PLANTED.get() == Some(self)
+    }
+
+    /// Runs `test` with this bug active on the current thread.
+    pub fn plant<R>(self, test: impl FnOnce() -> R) -> R {
+        let before = PLANTED.replace(Some(self));
+        let result = test();
+        PLANTED.set(before);
+        result
+    }
+}
+
+#[cfg(not(feature = "planted-bugs"))]
+impl Bug {
+    #[inline(always)]
+    pub const fn is_planted(self) -> bool {
+        false
+    }
+}

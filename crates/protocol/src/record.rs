@@ -1,0 +1,136 @@
+//! What the mesh keeps for one volume, and the commands that change it.
+//!
+//! A command has no result of its own. The answer to every request is the volume's [`Standing`]
+//! after its log entry was applied, so a duplicate or a late reply cannot say anything untrue.
+
+use crate::cell::CellRef;
+use crate::ids::{Digest, OwnerId};
+use crate::planted::Bug;
+use serde::{Deserialize, Serialize};
+
+/// An instance numbers at most this many writes past its last ack.
+pub const WINDOW: u64 = 1 << 14;
+/// A claim skips every counter that the previous owner could have used.
+pub const CLAIM_JUMP: u64 = WINDOW + 1;
+/// A counter's bits from here up hold the generation, so a recovery reuses no counter.
+pub const GENERATION_SHIFT: u32 = 48;
+
+pub fn generation_of(counter: u64) -> u16 {
+    (counter >> GENERATION_SHIFT) as u16
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Record {
+    pub counter: u64,
+    pub digest: Digest,
+    /// Nobody, after a recovery.
+    pub owner: Option<OwnerId>,
+    /// The counter at which the last owner claimed.
+    pub epoch: u64,
+    /// The highest security version that has claimed.
+    pub security_version: u32,
+    /// How many times the volume has changed cells.
+    pub moves: u32,
+}
+
+impl Record {
+    /// A volume before its first claim.
+    pub const UNBORN: Self = Self {
+        counter: 0,
+        digest: Digest::EMPTY,
+        owner: None,
+        epoch: 0,
+        security_version: 0,
+        moves: 0,
+    };
+}
+
+/// All that a cell knows of a volume.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Standing {
+    Unknown,
+    Live(Record),
+    /// For ever.
+    Destroyed,
+    Moved {
+        to: CellRef,
+        moves: u32,
+    },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Command {
+    /// Changes nothing.
+    Head,
+    /// Takes ownership, if the volume is still at this epoch and digest.
+    Claim {
+        epoch: u64,
+        digest: Digest,
+    },
+    /// Moves the head. It is cumulative, so loss and reordering are harmless.
+    Advance {
+        counter: u64,
+        digest: Digest,
+    },
+    Destroy,
+}
+
+/// What a command's outcome depends on in its sender.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Sender {
+    pub owner: OwnerId,
+    pub security_version: u32,
+    /// The volume was born in this cell's lineage. Only such a cell may create it.
+    pub native: bool,
+}
+
+impl Standing {
+    /// Applies `command` in a cell at `generation`. A command that fails changes nothing.
+    pub fn apply(&mut self, sender: &Sender, command: &Command, generation: u16) {
+        let record = match *self {
+            Self::Live(record) => record,
+            Self::Unknown if sender.native => Record::UNBORN,
+            _ => return,
+        };
+        let owns = record.owner == Some(sender.owner);
+        match *command {
+            Command::Claim { epoch, digest }
+                if !owns && (epoch, digest) == (record.epoch, record.digest) =>
+            {
+                if let Some(claimed) = claim(record, sender, generation) {
+                    *self = Self::Live(claimed);
+                }
+            }
+            Command::Advance { counter, digest }
+                if counter > record.counter && fits(counter, generation) =>
+            {
+                if owns {
+                    *self = Self::Live(Record { counter, digest, ..record });
+                } else if Bug::NoFence.is_planted() {
+                    *self =
+                        Self::Live(Record { counter, digest, owner: Some(sender.owner), ..record });
+                }
+            }
+            Command::Destroy if owns => *self = Self::Destroyed,
+            _ => {}
+        }
+    }
+}
+
+fn claim(record: Record, sender: &Sender, generation: u16) -> Option<Record> {
+    let jump = if Bug::NoCounterJump.is_planted() { 1 } else { CLAIM_JUMP };
+    let epoch = record.counter.checked_add(jump)?.max(u64::from(generation) << GENERATION_SHIFT);
+    let Sender { owner, security_version, .. } = *sender;
+    (security_version >= record.security_version && fits(epoch, generation)).then_some(Record {
+        counter: epoch,
+        epoch,
+        owner: Some(owner),
+        security_version,
+        ..record
+    })
+}
+
+/// Whether a whole window after `counter` stays clear of the next generation's counters.
+fn fits(counter: u64, generation: u16) -> bool {
+    counter.checked_add(CLAIM_JUMP).is_some_and(|reach| generation_of(reach) <= generation)
+}

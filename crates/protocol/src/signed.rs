@@ -1,0 +1,85 @@
+//! Statements with signatures. The body is reached by verifying it, or by a name that says not.
+
+use crate::ids::{Hash, PublicKey, Signature};
+use crate::keys::SigningKey;
+use serde::{Deserialize, Serialize};
+
+/// Something that can be signed.
+pub trait Statement: Serialize {
+    /// Names the statement in errors, and keeps a signature on one kind from passing for another.
+    const KIND: &'static str;
+
+    fn hash(&self) -> Hash {
+        Hash::of("tallyguard statement", &(Self::KIND, self))
+    }
+}
+
+/// Why a statement is not believed.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Untrusted {
+    #[error("the {0} is not signed by the expected key")]
+    Signature(&'static str),
+    #[error("the {kind} has {found} of the {needed} root signatures it needs")]
+    Threshold { kind: &'static str, found: usize, needed: usize },
+    #[error("the manifest answers to other root keys or another platform root")]
+    ForeignAuthority,
+    #[error("the manifest is not for {0}")]
+    Role(&'static str),
+    #[error("the {0} belongs to another cell")]
+    OtherCell(&'static str),
+    #[error("the token belongs to another launch than the one that presented it")]
+    BorrowedToken,
+    #[error("the charter's terms are not the ones that were signed")]
+    AlteredCharter,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Signed<T> {
+    body: T,
+    signatures: Vec<(PublicKey, Signature)>,
+}
+
+impl<T: Statement> Signed<T> {
+    /// A statement that awaits its signatures.
+    pub fn draft(body: T) -> Self {
+        Self { body, signatures: Vec::new() }
+    }
+
+    pub fn by(body: T, key: &SigningKey) -> Self {
+        let mut signed = Self::draft(body);
+        signed.sign(key);
+        signed
+    }
+
+    /// Adds a signature, in place of any earlier one by that key.
+    pub fn sign(&mut self, key: &SigningKey) {
+        self.signatures.retain(|(signer, _)| *signer != key.public());
+        self.signatures.push((key.public(), key.sign(&self.body.hash())));
+    }
+
+    /// The body, for display and routing. Anyone may have written it.
+    pub fn unverified(&self) -> &T {
+        &self.body
+    }
+
+    pub fn verify(&self, key: PublicKey) -> Result<&T, Untrusted> {
+        match self.count_signers(&[key]) {
+            0 => Err(Untrusted::Signature(T::KIND)),
+            _ => Ok(&self.body),
+        }
+    }
+
+    /// How many of `keys` signed. Each is tried once, so padding the list costs a verifier nothing.
+    pub fn count_signers(&self, keys: &[PublicKey]) -> usize {
+        let hash = self.body.hash();
+        let signed = |key: &PublicKey| {
+            let found = self.signatures.iter().find(|(signer, _)| signer == key);
+            found.is_some_and(|(_, signature)| key.signed(&hash, signature))
+        };
+        keys.iter()
+            .enumerate()
+            .filter(|&(at, key)| !keys[..at].contains(key) && signed(key))
+            .count()
+    }
+}

@@ -1,0 +1,85 @@
+//! A node's view of itself and its cell, for people and monitors. No decision on safety rests on it.
+
+use crate::cell::Seat;
+use crate::ids::{CellId, Lineage, MemberId, SeatId};
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub lineage: Lineage,
+    /// None before the charter is installed.
+    pub cell: Option<CellId>,
+    pub member: MemberId,
+    pub seat: Option<SeatId>,
+    pub state: SeatState,
+    pub condition: Condition,
+    pub leader: Option<MemberId>,
+    pub term: u64,
+    /// How many changes of leader this member has seen, after its first leader.
+    pub elections: u64,
+    pub applied: u64,
+    /// None until the node has the cell's state. The leader's is the one to show.
+    pub view: Option<CellView>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SeatState {
+    Voter,
+    Joining,
+    Spare,
+    Down,
+}
+
+/// Whether the cell serves, as far as this node can tell.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    Open,
+    AwaitingCharter,
+    NoMajority,
+    MajorityRestarted,
+    Halted,
+}
+
+impl std::fmt::Display for Condition {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str(match self {
+            Self::Open => "the cell has a leader",
+            Self::AwaitingCharter => "the node is waiting for a charter signed by the root keys",
+            Self::NoMajority => "no majority is in reach; the cell resumes by itself when one is",
+            Self::MajorityRestarted => {
+                "a majority of the voters has restarted and their disks may be old, so the cell \
+                 stays closed; only a recovery signed by the root keys opens it"
+            }
+            Self::Halted => "the node was halted by the root keys, for a recovery",
+        })
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CellView {
+    /// Every voter is healthy and no swap is open.
+    pub healthy: bool,
+    pub failures_tolerated: u8,
+    pub voters: u8,
+    pub seats: Vec<SeatView>,
+    pub permit: Option<SeatId>,
+    pub generation: u16,
+    pub volumes: u64,
+    /// Volumes that have left and that their new cell has not yet confirmed.
+    pub moving: u64,
+    pub next_order: u64,
+    pub node_floor: u32,
+    pub signer_floor: u32,
+    pub program_floors: Vec<(String, u32)>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SeatView {
+    pub seat: Seat,
+    pub retired: bool,
+    pub state: SeatState,
+    pub member: Option<MemberId>,
+    pub security_version: Option<u32>,
+}

@@ -1,0 +1,158 @@
+//! Identity tokens: a machine's word that one launch runs one manifest.
+
+use crate::authority::Authority;
+use crate::cell::Origin;
+use crate::ids::PublicKey;
+use crate::keys::{LaunchKey, LaunchPublic, Secret, SigningKey};
+use crate::manifest::{Manifest, Role, SignedManifest};
+use crate::signed::{Signed, Statement, Untrusted};
+use serde::{Deserialize, Serialize};
+
+/// The platform root's word that a key belongs to a genuine machine.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Enrolment {
+    pub machine: PublicKey,
+}
+
+impl Statement for Enrolment {
+    const KIND: &'static str = "machine enrolment";
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+struct Launch {
+    manifest: SignedManifest,
+    key: LaunchPublic,
+}
+
+impl Statement for Launch {
+    const KIND: &'static str = "identity token";
+}
+
+/// The public part of an enclave's identity. It proves nothing without the launch key.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Token {
+    enrolment: Signed<Enrolment>,
+    launch: Signed<Launch>,
+}
+
+/// What a token says.
+#[derive(Debug, Clone, Copy)]
+pub struct Identity<'a> {
+    pub manifest: &'a Manifest,
+    pub signer_serial: u32,
+    pub machine: PublicKey,
+    pub key: LaunchPublic,
+}
+
+impl Token {
+    /// For an enclave's own token, which its platform handed over, and for display.
+    pub fn unverified(&self) -> Identity<'_> {
+        let launch = self.launch.unverified();
+        Identity {
+            manifest: launch.manifest.unverified(),
+            signer_serial: launch.manifest.signer_serial(),
+            machine: self.enrolment.unverified().machine,
+            key: launch.key,
+        }
+    }
+
+    /// Checks both chains: platform root to machine to launch, and root keys to signer to manifest.
+    pub fn verify(&self, authority: &Authority) -> Result<Identity<'_>, Untrusted> {
+        if self.unverified().manifest.origin.authority != *authority {
+            return Err(Untrusted::ForeignAuthority);
+        }
+        let machine = self.enrolment.verify(authority.platform_root)?.machine;
+        self.launch.verify(machine)?.manifest.verify(authority)?;
+        Ok(self.unverified())
+    }
+
+    /// Checks the token of a node of `origin`'s lineage.
+    pub fn verify_node(&self, origin: &Origin) -> Result<Identity<'_>, Untrusted> {
+        let identity = self.verify(&origin.authority)?;
+        if identity.manifest.role != Role::Node {
+            return Err(Untrusted::Role("a node"));
+        }
+        if identity.manifest.origin != *origin {
+            return Err(Untrusted::OtherCell("node"));
+        }
+        Ok(identity)
+    }
+}
+
+impl Identity<'_> {
+    /// Checks that the other end of a Noise handshake is this very launch.
+    pub fn holds(self, remote_static: Option<&[u8]>) -> Result<Self, Untrusted> {
+        if remote_static == Some(&self.key.exchange.0) {
+            Ok(self)
+        } else {
+            Err(Untrusted::BorrowedToken)
+        }
+    }
+}
+
+/// What a platform hands to an enclave, and to nobody else.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Credentials {
+    pub token: Token,
+    pub launch_key: LaunchKey,
+    /// The same on every machine and for every release: one for each volume, one for a lineage's nodes.
+    pub sealing_key: Secret,
+}
+
+impl Credentials {
+    pub fn identity(&self) -> Identity<'_> {
+        self.token.unverified()
+    }
+
+    pub fn quote<T: Statement>(&self, body: T) -> Quote<T> {
+        Quote { token: self.token.clone(), statement: Signed::by(body, &self.launch_key.signing()) }
+    }
+}
+
+/// A statement made inside an enclave.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quote<T> {
+    pub token: Token,
+    pub statement: Signed<T>,
+}
+
+impl<T: Statement> Quote<T> {
+    pub fn verify(&self, authority: &Authority) -> Result<(Identity<'_>, &T), Untrusted> {
+        let identity = self.token.verify(authority)?;
+        Ok((identity, self.statement.verify(identity.key.signing)?))
+    }
+}
+
+/// The secrets that a processor would hold.
+#[derive(Clone)]
+pub struct Machine {
+    pub platform_root: PublicKey,
+    pub key: SigningKey,
+    pub enrolment: Signed<Enrolment>,
+    /// Shared by every machine of the platform root, so that volumes can change hosts.
+    pub sealing_root: Secret,
+}
+
+impl Machine {
+    /// Checks a manifest's signatures and makes the credentials for one launch of it.
+    /// The caller must have measured the image, and `seed` must be fresh.
+    pub fn issue(&self, signed: SignedManifest, seed: Secret) -> Result<Credentials, Untrusted> {
+        let authority = &signed.unverified().origin.authority;
+        if authority.platform_root != self.platform_root {
+            return Err(Untrusted::ForeignAuthority);
+        }
+        // A stranger may name their own roots here, but those hash to another lineage and key.
+        let manifest = signed.verify(authority)?;
+        let volume = manifest.program().ok().map(|program| &program.volume);
+        let sealed_to = crate::wire::encode(&(manifest.origin.lineage(), volume));
+        let sealing_key = self.sealing_root.derive("tallyguard sealing key", &sealed_to);
+        let launch_key = LaunchKey::new(seed);
+        let launch = Signed::by(Launch { manifest: signed, key: launch_key.public() }, &self.key);
+        Ok(Credentials {
+            token: Token { enrolment: self.enrolment.clone(), launch },
+            launch_key,
+            sealing_key,
+        })
+    }
+}
