@@ -1,0 +1,35 @@
+//! The `tallyguard` command. Each subcommand is a thin file in [`commands`].
+
+mod commands;
+mod failure;
+mod output;
+
+use clap::Parser;
+use output::Output;
+use std::process::ExitCode;
+use tracing::level_filters::LevelFilter;
+
+/// Rollback and fork protection for the sealed state of enclave programs.
+#[derive(Parser)]
+#[command(name = "tallyguard", version)]
+struct Cli {
+    /// Print only JSON on standard output, and log JSON lines to standard error.
+    #[arg(long, global = true)]
+    json: bool,
+    /// The least severe level to log: off, error, warn, info, debug or trace.
+    #[arg(long, global = true, value_name = "LEVEL", env = "TALLYGUARD_LOG")]
+    #[arg(default_value = "info")]
+    log: LevelFilter,
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::try_parse().unwrap_or_else(|error| failure::exit_on_bad_arguments(error));
+    let output = Output::new(cli.json);
+    output.log_to_stderr(cli.log);
+    match cli.command.run(output) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => failure::report(&error, output),
+    }
+}
