@@ -1,0 +1,112 @@
+//! One admin request to a node's client port, for operators' tools and for moves between cells.
+//!
+//! The channel is not authenticated. Verify the signatures in a reply before relying on it.
+
+use std::io::{self, Read, Write};
+use std::net::{TcpStream, ToSocketAddrs};
+use std::time::{Duration, Instant};
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::ids::Route;
+use tallyguard_protocol::parcel::{Kind, MAX_ADMIN, Parcel};
+use tallyguard_protocol::wire::{self, Malformed};
+
+/// How long to wait before repeating a request that the node shed.
+const BUSY_PAUSE: Duration = Duration::from_millis(20);
+
+#[derive(Debug, thiserror::Error)]
+pub enum AdminError {
+    #[error("cannot reach the node: {0}")]
+    Unreachable(io::Error),
+    /// The request may still take effect.
+    #[error("the node did not answer in time")]
+    TimedOut,
+    /// The request may have taken effect.
+    #[error("the link to the node broke: {0}")]
+    Broken(io::Error),
+    #[error("the request or its reply is not valid: {0}")]
+    Malformed(#[from] Malformed),
+}
+
+impl From<io::Error> for AdminError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::WouldBlock | io::ErrorKind::TimedOut => Self::TimedOut,
+            _ => Self::Broken(error),
+        }
+    }
+}
+
+/// Asks the node at `address` (`host:port`), and waits at most `timeout` once the name is resolved.
+pub fn ask(
+    address: &str,
+    request: &AdminRequest,
+    timeout: Duration,
+) -> Result<AdminReply, AdminError> {
+    let body = wire::encode(request);
+    if body.len() > MAX_ADMIN {
+        return Err(Malformed::TooLarge { found: body.len(), limit: MAX_ADMIN }.into());
+    }
+    // A node serves one cell, so it reads no route from an admin parcel.
+    let mut parcel = Vec::new();
+    Parcel { kind: Kind::Admin, route: Route([0; 8]), tag: 0, body: &body }.write(&mut parcel);
+
+    let deadline = Instant::now() + timeout;
+    let mut stream = connect(address, timeout).map_err(AdminError::Unreachable)?;
+    let mut received = Vec::new();
+    loop {
+        stream.set_write_timeout(Some(time_until(deadline)?))?;
+        stream.write_all(&parcel)?;
+        match await_reply(&mut stream, &mut received, deadline)? {
+            Some(reply) => return Ok(reply),
+            None => std::thread::sleep(BUSY_PAUSE),
+        }
+    }
+}
+
+/// Connects to the first of a name's addresses that answers. They share `timeout`.
+pub(crate) fn connect(address: &str, timeout: Duration) -> io::Result<TcpStream> {
+    let candidates: Vec<_> = address.to_socket_addrs()?.collect();
+    let mut outcome = Err(io::Error::new(io::ErrorKind::NotFound, "the name has no address"));
+    for candidate in &candidates {
+        outcome = outcome
+            .or_else(|_| TcpStream::connect_timeout(candidate, timeout / candidates.len() as u32));
+    }
+    let stream = outcome?;
+    stream.set_nodelay(true)?;
+    Ok(stream)
+}
+
+/// The reply, or none if the node was too busy to take the request.
+fn await_reply(
+    stream: &mut TcpStream,
+    received: &mut Vec<u8>,
+    deadline: Instant,
+) -> Result<Option<AdminReply>, AdminError> {
+    let mut chunk = [0; 16 << 10];
+    loop {
+        let mut unread = received.as_slice();
+        if let Some(parcel) = Parcel::read(&mut unread)? {
+            let kind = parcel.kind;
+            if kind == Kind::AdminReply {
+                return Ok(Some(wire::decode(parcel.body)?));
+            }
+            received.drain(..received.len() - unread.len());
+            if kind == Kind::Busy {
+                return Ok(None);
+            }
+        } else {
+            stream.set_read_timeout(Some(time_until(deadline)?))?;
+            match stream.read(&mut chunk) {
+                Ok(0) => return Err(AdminError::Broken(io::ErrorKind::UnexpectedEof.into())),
+                Ok(length) => received.extend_from_slice(&chunk[..length]),
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+}
+
+fn time_until(deadline: Instant) -> Result<Duration, AdminError> {
+    let left = deadline.saturating_duration_since(Instant::now());
+    if left.is_zero() { Err(AdminError::TimedOut) } else { Ok(left) }
+}

@@ -1,0 +1,73 @@
+//! What a host tells the node that it launches, and what it hears back.
+//!
+//! The host may lie in any of it. A lie can keep the node from serving, and no more.
+
+use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
+use tallyguard_protocol::cell::Charter;
+
+/// The node's exit code after a newer member has taken its seat. Start it again to join afresh.
+pub const EXIT_REPLACED: u8 = 75;
+/// The node's exit code after the root keys halted it. Leave it stopped until the recovery.
+pub const EXIT_HALTED: u8 = 76;
+
+/// The JSON in a node's launch request.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    pub start: StartMode,
+    /// Where to listen. Port 0 takes any free port, which [`Listening`] then names.
+    pub listen: Addresses,
+    /// The peer ports of the cell's seats, as `host:port`. The node's own may be among them.
+    pub peers: Vec<String>,
+    /// Records when each sync of the log finished and what it covered, for audits of the acks.
+    #[serde(default)]
+    pub trace_syncs: bool,
+}
+
+/// Why the node was started. It never falls back from one of these to another.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StartMode {
+    /// Offers to found a new cell, and waits for the charter.
+    Found,
+    /// Joins this cell as a new member.
+    Join(Box<Charter>),
+    /// Reads this cell's logs, offers to found its successor, and waits for the charter.
+    Recover(Box<Charter>),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Addresses {
+    /// For agents, gateways and admin requests.
+    pub client: SocketAddr,
+    pub peer: SocketAddr,
+    /// For `/metrics`, `/livez` and `/readyz`. If absent, a free port on loopback.
+    #[serde(default = "any_loopback_port")]
+    pub metrics: SocketAddr,
+}
+
+fn any_loopback_port() -> SocketAddr {
+    SocketAddr::from(([127, 0, 0, 1], 0))
+}
+
+/// The one JSON line on the node's standard output, once its ports are open.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listening {
+    pub listening: Addresses,
+}
+
+/// A JSON line on the node's standard input. A host owns the disk's speed in any case.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Knob {
+    /// Each sync takes this much longer, until the next line.
+    pub sync_delay_ms: u64,
+}
+
+impl Settings {
+    pub fn to_json(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("settings have no map with odd keys")
+    }
+}
