@@ -1,0 +1,45 @@
+//! The inside of an enclave: all that trusted code gets from the machine it runs on.
+//!
+//! ```no_run
+//! use tallyguard_enclave::{Platform, StandIn};
+//!
+//! let enclave = StandIn.enter()?;
+//! println!("release {}", enclave.credentials.identity().manifest.security_version);
+//! # Ok::<(), tallyguard_enclave::NotAttested>(())
+//! ```
+#![forbid(unsafe_code)]
+
+pub mod channel;
+mod dir;
+pub mod stand_in;
+
+pub use dir::Dir;
+pub use stand_in::StandIn;
+
+use tallyguard_protocol::token::Credentials;
+
+/// Whatever measures an enclave, vouches for it and keeps its memory from the host.
+///
+/// On SGX, SEV-SNP or Nitro, `enter` would make the launch key inside the enclave, bind it to a
+/// hardware report, and trade that report for the token and the sealing key.
+pub trait Platform {
+    /// Collects this launch's credentials. Call it once, from the main thread, before anything
+    /// reads standard input.
+    fn enter(self) -> Result<Enclave, NotAttested>;
+}
+
+/// One launch of a signed manifest.
+#[derive(Debug)]
+pub struct Enclave {
+    /// From the platform. The host has not seen them.
+    pub credentials: Credentials,
+    /// From the host, so they may say where things are but never what to believe.
+    pub settings: Vec<u8>,
+    /// From the host, which may change anything in it at any time.
+    pub dir: Dir,
+}
+
+/// No platform vouches for this process.
+#[derive(Debug, thiserror::Error)]
+#[error("no platform launched this process as an enclave ({0}); start it with `tallyguard run`")]
+pub struct NotAttested(#[from] std::io::Error);

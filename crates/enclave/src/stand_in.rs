@@ -1,0 +1,52 @@
+//! The stand-in for enclave hardware, seen from inside.
+//!
+//! The platform process starts an enclave with a private socket as its standard input. The enclave
+//! shields itself and says [`Shielded`]. Only then does the platform send the [`Handover`], with the
+//! directory and the real standard input attached.
+
+use crate::{Dir, Enclave, NotAttested, Platform, channel};
+use rustix::process::{
+    DumpableBehavior, Resource, Rlimit, Signal, set_dumpable_behavior,
+    set_parent_process_death_signal, setrlimit,
+};
+use serde::{Deserialize, Serialize};
+use std::io;
+use tallyguard_protocol::token::Credentials;
+
+/// An enclave that is an ordinary process, kept from the host by the operating system.
+#[derive(Debug, Clone, Copy)]
+pub struct StandIn;
+
+/// An enclave's word that it is ready to hold secrets.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Shielded;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Handover {
+    pub credentials: Credentials,
+    pub settings: Vec<u8>,
+}
+
+impl Platform for StandIn {
+    fn enter(self) -> Result<Enclave, NotAttested> {
+        Ok(receive_handover()?)
+    }
+}
+
+fn receive_handover() -> io::Result<Enclave> {
+    shield_memory()?;
+    // A change of user clears this across exec, so the platform cannot set it for us. If the
+    // platform has died already, the exchange below fails.
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    let platform = rustix::stdio::stdin();
+    channel::send(platform, &Shielded, &[])?;
+    let (Handover { credentials, settings }, [dir, stdin]) = channel::receive(platform)?;
+    rustix::stdio::dup2_stdin(stdin)?;
+    Ok(Enclave { credentials, settings, dir: Dir::from_fd(dir)? })
+}
+
+/// Closes this process's memory to debuggers, `/proc` and core dumps. Root can still read it.
+pub fn shield_memory() -> io::Result<()> {
+    set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
+    Ok(setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?)
+}
