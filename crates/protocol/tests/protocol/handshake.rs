@@ -1,0 +1,136 @@
+use tallyguard_protocol::frame::{Session, SessionRoot};
+use tallyguard_protocol::handshake::{Greeter, Greeting, HandshakeError};
+use tallyguard_protocol::keys::{CellSecret, LaunchKey};
+use tallyguard_protocol::record::Command;
+use tallyguard_protocol::signed::Untrusted;
+use tallyguard_protocol::testbed::{PaperCell, Testbed};
+use tallyguard_protocol::token::Credentials;
+
+struct Scene {
+    bed: Testbed,
+    cell: PaperCell,
+    program: Credentials,
+}
+
+impl Scene {
+    fn new(seed: u64) -> Self {
+        let bed = Testbed::new(seed);
+        let cell = bed.paper_cell();
+        Self { program: bed.launch_program(&cell.charter, "keys"), bed, cell }
+    }
+
+    /// Greets in this cell's name, whoever `node` is.
+    fn greeter(&self, node: &Credentials, secret: &CellSecret) -> Greeter {
+        Greeter::new(node, self.cell.charter.card.unverified().clone(), secret)
+    }
+
+    fn true_greeter(&self) -> Greeter {
+        self.greeter(&self.cell.nodes[0], &self.cell.secret)
+    }
+
+    fn greeting(&self, program: &Credentials) -> Greeting {
+        Greeting::new(program, self.cell.charter.reference()).unwrap()
+    }
+
+    fn shake(&self, program: &Credentials, greeter: &Greeter) -> Result<Session, HandshakeError> {
+        let mut greeting = self.greeting(program);
+        let (welcome, _) = greeter.answer(greeting.hello())?;
+        greeting.finish(&welcome)
+    }
+
+    /// Someone who has copied a token, but not its launch key.
+    fn borrower_of(&self, victim: &Credentials) -> Credentials {
+        Credentials {
+            token: victim.token.clone(),
+            launch_key: LaunchKey::new(self.bed.secret()),
+            sealing_key: self.bed.secret(),
+        }
+    }
+}
+
+#[test]
+fn a_session_from_one_node_works_at_every_node() {
+    let scene = Scene::new(1);
+    let session = scene.shake(&scene.program, &scene.true_greeter()).unwrap();
+    let mut frame = Vec::new();
+    session.seal_request(1, Command::Head, &mut frame);
+    let (request, _) = SessionRoot::new(&scene.cell.secret).open_request(&frame).unwrap();
+    assert_eq!(request.caller.sender.owner, scene.program.identity().key.owner_id());
+    assert!(request.caller.sender.native);
+}
+
+#[test]
+fn a_program_rejects_another_cell() {
+    let scene = Scene::new(1);
+    let other = scene.bed.paper_cell();
+    let card = other.charter.card.unverified().clone();
+    let outcome = scene.shake(&scene.program, &Greeter::new(&other.nodes[0], card, &other.secret));
+    let (pinned, found) = (scene.cell.charter.id(), other.charter.id());
+    assert_eq!(outcome.err(), Some(HandshakeError::WrongCell { pinned, found }));
+}
+
+#[test]
+fn a_program_rejects_every_impostor_that_shows_the_right_card() {
+    let scene = Scene::new(1);
+    let (node, secret) = (&scene.cell.nodes[0], &scene.cell.secret);
+    let never_admitted = CellSecret::new(scene.bed.secret());
+    let impostors = [
+        (scene.greeter(node, &never_admitted), Untrusted::Signature("node's endorsement")),
+        (scene.greeter(&scene.borrower_of(node), secret), Untrusted::BorrowedToken),
+        (scene.greeter(&scene.program, secret), Untrusted::Role("a node")),
+        (scene.greeter(&scene.bed.paper_cell().nodes[0], secret), Untrusted::OtherCell("node")),
+        (scene.greeter(&Scene::new(2).cell.nodes[0], secret), Untrusted::OtherCell("node")),
+    ];
+    for (impostor, reason) in impostors {
+        assert_eq!(scene.shake(&scene.program, &impostor).err(), Some(reason.into()));
+    }
+}
+
+#[test]
+fn a_node_gives_no_session_to_a_borrower_a_stranger_or_a_node() {
+    let scene = Scene::new(1);
+    let callers = [
+        (&scene.borrower_of(&scene.program), Untrusted::BorrowedToken),
+        (&Scene::new(2).program, Untrusted::ForeignAuthority),
+        (&scene.cell.nodes[1], Untrusted::Role("a program")),
+    ];
+    for (caller, reason) in callers {
+        let mut greeting = scene.greeting(caller);
+        let (welcome, admitted) = scene.true_greeter().answer(greeting.hello()).unwrap();
+        assert_eq!(admitted, Err(reason));
+        assert!(greeting.finish(&welcome).is_err());
+    }
+}
+
+#[test]
+fn a_damaged_or_replayed_welcome_does_not_spoil_the_true_one() {
+    let scene = Scene::new(1);
+    let greeter = scene.true_greeter();
+    let (earlier, _) = greeter.answer(scene.greeting(&scene.program).hello()).unwrap();
+    let mut greeting = scene.greeting(&scene.program);
+    let (welcome, _) = greeter.answer(greeting.hello()).unwrap();
+    assert_eq!(greeting.finish(&earlier).err(), Some(HandshakeError::Unreadable));
+    for at in 0..welcome.len() {
+        let mut damaged = welcome.clone();
+        damaged[at] ^= 1;
+        assert_eq!(greeting.finish(&damaged).err(), Some(HandshakeError::Unreadable), "at {at}");
+        assert_eq!(greeting.finish(&welcome[..at]).err(), Some(HandshakeError::Unreadable));
+    }
+    assert!(greeting.finish(&welcome).is_ok());
+}
+
+#[test]
+fn a_damaged_hello_never_reads_as_a_refusal() {
+    let scene = Scene::new(1);
+    let greeter = scene.true_greeter();
+    let mut greeting = scene.greeting(&scene.program);
+    for at in 0..greeting.hello().len() {
+        let mut damaged = greeting.hello().to_vec();
+        damaged[at] ^= 1;
+        if let Ok((welcome, _)) = greeter.answer(&damaged) {
+            assert_eq!(greeting.finish(&welcome).err(), Some(HandshakeError::Unreadable));
+        }
+    }
+    let (welcome, _) = greeter.answer(greeting.hello()).unwrap();
+    assert!(greeting.finish(&welcome).is_ok());
+}

@@ -1,0 +1,17 @@
+//! The protocol's rules, tried from outside the crate.
+
+mod founding;
+mod frames;
+mod handshake;
+mod record;
+mod recovery;
+mod signatures;
+
+/// The same cases at every run.
+fn seeded() -> proptest::test_runner::Config {
+    proptest::test_runner::Config {
+        rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+        failure_persistence: None,
+        ..Default::default()
+    }
+}

@@ -1,0 +1,123 @@
+use crate::founding::{found, fresh_node, genesis_offer};
+use proptest::prelude::*;
+use tallyguard_protocol::cell::{Charter, GenesisRules, Seated};
+use tallyguard_protocol::founding::{DraftError, LogSummary, Offer, Reach, draft_recovery};
+use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::testbed::Testbed;
+use tallyguard_protocol::token::Quote;
+
+/// A five-voter cell that has lost its majority.
+struct Ruin {
+    bed: Testbed,
+    old: Charter,
+}
+
+impl Ruin {
+    fn new() -> Self {
+        let bed = Testbed::new(1);
+        Self { old: found(&bed, &bed.rules(5, 0)), bed }
+    }
+
+    fn log(&self, seat: usize, last_term: u64, last_index: u64) -> LogSummary {
+        let (terms, member) = (&self.old.terms, self.old.terms.founders[seat].member);
+        LogSummary {
+            reach: Reach { member, last_term, last_index, committed: 1, halted: false },
+            halves: vec![terms.founders.clone()],
+            seats: terms.rules.seats.clone(),
+            generation: 0,
+            volumes: 0,
+        }
+    }
+
+    /// The offer of a fresh node on `machine` that has read `logs`.
+    fn offer(&self, machine: usize, logs: Vec<LogSummary>) -> Quote<Offer> {
+        let offer = Offer { recovering: Some(self.old.id()), logs, ..genesis_offer(&self.bed) };
+        fresh_node(&self.bed, &self.old.terms.rules, machine as u64).quote(offer)
+    }
+
+    /// One offer for each log, from machines 0, 1, 2 and so on.
+    fn offers(&self, logs: impl IntoIterator<Item = LogSummary>) -> Vec<Quote<Offer>> {
+        logs.into_iter().enumerate().map(|(at, log)| self.offer(at, vec![log])).collect()
+    }
+
+    fn majority(&self) -> [LogSummary; 3] {
+        [0, 1, 2].map(|seat| self.log(seat, 1, 10))
+    }
+
+    fn draft(&self, offers: &[Quote<Offer>]) -> Result<Charter, DraftError> {
+        draft_recovery(&self.old, offers, None)
+    }
+}
+
+#[test]
+fn copies_of_one_log_count_once() {
+    let ruin = Ruin::new();
+    let offers = ruin.offers([0, 1, 0, 1, 0].map(|seat| ruin.log(seat, 1, 10)));
+    assert_eq!(ruin.draft(&offers), Err(DraftError::TooFewLogs(vec![2, 3, 4])));
+    assert_eq!(ruin.draft(&[ruin.offer(0, Vec::new())]), Err(DraftError::NoLogs));
+}
+
+#[test]
+fn during_a_swap_each_half_needs_its_majority() {
+    let ruin = Ruin::new();
+    let mut incoming = ruin.old.terms.founders.clone();
+    incoming[2] = Seated { seat: 2, member: MemberId([2; 8]) };
+    let mut logs = ruin.majority();
+    logs.iter_mut().for_each(|log| log.halves.insert(0, incoming.clone()));
+    let mut offers = ruin.offers(logs);
+    assert!(matches!(ruin.draft(&offers), Err(DraftError::TooFewLogs(_))));
+    offers.push(ruin.offer(3, vec![ruin.log(3, 1, 5)]));
+    assert!(ruin.draft(&offers).is_ok());
+}
+
+#[test]
+fn a_better_log_off_the_voters_machines_stops_the_plan() {
+    let ruin = Ruin::new();
+    let better = ruin.log(3, 2, 4);
+    let mut offers = ruin.offers(ruin.majority());
+    offers.push(ruin.offer(9, vec![better.clone()]));
+    assert_eq!(ruin.draft(&offers), Err(DraftError::BetterLogElsewhere(better.reach.member)));
+}
+
+#[test]
+fn the_generation_passes_every_one_that_was_used() {
+    let ruin = Ruin::new();
+    let mut logs = ruin.majority();
+    logs[1].generation = 4;
+    let offers = ruin.offers(logs);
+    assert_eq!(ruin.draft(&offers).unwrap().card.unverified().generation, 5);
+    assert_eq!(draft_recovery(&ruin.old, &offers, Some(4)), Err(DraftError::Generation(4)));
+}
+
+#[test]
+fn offers_for_another_identity_and_forbidden_recoveries_are_refused() {
+    let ruin = Ruin::new();
+    let offers = ruin.offers(ruin.majority());
+    let twin = found(&ruin.bed, &ruin.old.terms.rules);
+    assert!(matches!(draft_recovery(&twin, &offers, None), Err(DraftError::OtherPurpose(_))));
+    let rules = GenesisRules { recovery_allowed: false, ..ruin.old.terms.rules.clone() };
+    let final_cell = found(&ruin.bed, &rules);
+    assert_eq!(draft_recovery(&final_cell, &offers, None), Err(DraftError::RecoveryForbidden));
+}
+
+proptest! {
+    #![proptest_config(crate::seeded())]
+
+    #[test]
+    fn a_plan_takes_the_best_log_of_a_majority_and_lists_the_rest(
+        reaches in proptest::collection::vec(proptest::option::weighted(0.7, (1..4u64, 1..9u64)), 5),
+    ) {
+        let ruin = Ruin::new();
+        let logs = |seat: usize| reaches[seat].map(|(term, index)| ruin.log(seat, term, index));
+        let offers: Vec<_> = (0..5).map(|at| ruin.offer(at, Vec::from_iter(logs(at)))).collect();
+        let (draft, read) = (ruin.draft(&offers), reaches.iter().flatten().count());
+        prop_assert_eq!(draft.is_ok(), read >= 3);
+        if let Ok(charter) = draft {
+            prop_assert_ne!(charter.id(), ruin.old.id());
+            prop_assert_eq!(charter.reference().route, ruin.old.reference().route);
+            let plan = charter.terms.recovery.unwrap();
+            prop_assert_eq!(Some(plan.chosen.rank()), reaches.iter().flatten().copied().max());
+            prop_assert_eq!((plan.found.len(), plan.missing.len()), (read, 5 - read));
+        }
+    }
+}
