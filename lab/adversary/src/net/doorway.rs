@@ -1,0 +1,43 @@
+//! A loopback listener that serves each connection on its own thread.
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+/// It stops accepting when dropped. Open connections last until either end closes.
+pub(super) struct Doorway {
+    address: SocketAddr,
+    closed: Arc<AtomicBool>,
+}
+
+impl Doorway {
+    /// An error from `serve` only ends that connection.
+    pub fn open(
+        serve: impl Fn(TcpStream) -> io::Result<()> + Send + Sync + 'static,
+    ) -> io::Result<Self> {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+        let doorway = Self { address: listener.local_addr()?, closed: Arc::default() };
+        let (closed, serve) = (doorway.closed.clone(), Arc::new(serve));
+        std::thread::spawn(move || {
+            let callers = listener.incoming().take_while(|_| !closed.load(Ordering::SeqCst));
+            for caller in callers.flatten() {
+                let serve = serve.clone();
+                std::thread::spawn(move || caller.set_nodelay(true).and_then(|()| serve(caller)));
+            }
+        });
+        Ok(doorway)
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+}
+
+impl Drop for Doorway {
+    fn drop(&mut self) {
+        self.closed.store(true, Ordering::SeqCst);
+        // Wakes the thread that is blocked in accept.
+        let _ = TcpStream::connect(self.address);
+    }
+}

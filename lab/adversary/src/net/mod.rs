@@ -1,0 +1,10 @@
+//! What a host can do to the network.
+
+mod doorway;
+mod flood;
+mod meddler;
+mod switchboard;
+
+pub use flood::Flood;
+pub use meddler::{Captured, Meddler, Mischief, flip_a_bit};
+pub use switchboard::{Cut, Switchboard};
