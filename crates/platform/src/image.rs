@@ -1,0 +1,108 @@
+//! Measuring an image, and keeping the measured bytes where nobody can change them.
+
+use crate::messages::LaunchError;
+use rustix::fs::{MemfdFlags, Mode, SealFlags, memfd_create};
+use rustix::io::Errno;
+use std::collections::VecDeque;
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use tallyguard_protocol::ids::Hash;
+
+/// The running binary, even if its file has since been replaced.
+pub const OWN_IMAGE: &str = "/proc/self/exe";
+
+const MAX_IMAGE: u64 = 1 << 30;
+const CACHED_IMAGES: usize = 4;
+
+/// The hash that a manifest must name to launch this file.
+pub fn measure(image: &Path) -> io::Result<Hash> {
+    Ok(Hash::of_image(&read(&File::open(image)?)?))
+}
+
+pub(crate) fn read(image: &File) -> io::Result<Vec<u8>> {
+    let metadata = image.metadata()?;
+    if !metadata.is_file() || metadata.len() > MAX_IMAGE {
+        return Err(io::Error::other("an image must be a regular file of at most 1 GiB"));
+    }
+    let mut bytes = Vec::with_capacity(metadata.len() as usize);
+    image.take(metadata.len()).read_to_end(&mut bytes)?;
+    Ok(bytes)
+}
+
+/// A file in memory that holds `bytes` and can never hold anything else.
+pub(crate) fn seal(bytes: &[u8], mode: u32) -> io::Result<File> {
+    let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
+    let mut file = File::from(match memfd_create("tallyguard", flags | MemfdFlags::EXEC) {
+        // Kernels before 6.3 do not know the flag, and do not need it.
+        Err(Errno::INVAL) => memfd_create("tallyguard", flags)?,
+        created => created?,
+    });
+    file.write_all(bytes)?;
+    rustix::fs::fchmod(&file, Mode::from_raw_mode(mode))?;
+    let seals = SealFlags::WRITE | SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL;
+    rustix::fs::fcntl_add_seals(&file, seals)?;
+    Ok(file)
+}
+
+/// The images that were launched last, so that a relaunch reads and hashes nothing.
+#[derive(Default)]
+pub(crate) struct Images(Mutex<VecDeque<Measured>>);
+
+struct Measured {
+    hash: Hash,
+    source: Stamp,
+    sealed: Arc<File>,
+}
+
+/// Tells whether a file has changed. A host that forges it gets the signed bytes all the same.
+type Stamp = (u64, u64, u64, i64, i64);
+
+impl Images {
+    /// A sealed copy of `offered`, if that is the image that was `signed`.
+    pub fn admit(&self, offered: &File, signed: Hash) -> Result<Arc<File>, LaunchError> {
+        let it = offered.metadata()?;
+        let source = (it.dev(), it.ino(), it.len(), it.ctime(), it.ctime_nsec());
+        // Held while measuring, so that a storm of launches measures each image once.
+        let mut cache = self.0.lock().expect("measuring does not panic");
+        if let Some(hit) = cache.iter().find(|it| (it.hash, it.source) == (signed, source)) {
+            return Ok(hit.sealed.clone());
+        }
+        let bytes = read(offered)?;
+        let found = Hash::of_image(&bytes);
+        if found != signed {
+            return Err(LaunchError::WrongImage { signed, found });
+        }
+        // The kernel closes a process to debuggers from its first instruction if its image cannot
+        // be read, which leaves no moment before the enclave shields itself.
+        let sealed = Arc::new(seal(&bytes, 0o111)?);
+        cache.push_front(Measured { hash: signed, source, sealed: sealed.clone() });
+        cache.truncate(CACHED_IMAGES);
+        Ok(sealed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::os::unix::fs::FileExt;
+
+    #[test]
+    fn only_the_signed_bytes_are_admitted_and_they_stay_fixed() {
+        let source = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&source, "genuine").unwrap();
+        let (images, signed) = (Images::default(), measure(source.path()).unwrap());
+        let admit = || images.admit(&source.reopen().unwrap(), signed);
+        let sealed = admit().unwrap();
+        assert!(Arc::ptr_eq(&sealed, &admit().unwrap()));
+        assert!(sealed.write_at(b"G", 0).is_err());
+
+        std::fs::write(&source, "genuine, and more").unwrap();
+        assert!(matches!(admit(), Err(LaunchError::WrongImage { .. })));
+        let mut kept = [0; 32];
+        let length = sealed.read_at(&mut kept, 0).unwrap();
+        assert_eq!(&kept[..length], b"genuine");
+    }
+}

@@ -1,0 +1,21 @@
+//! The stand-in for enclave hardware: one trusted process on each machine.
+//!
+//! A host calls [`launch`]. The machine's [`Server`] checks the manifest, measures the image, starts
+//! exactly those bytes and hands the new process its credentials over a private socket. The
+//! operating system keeps the host from both of them; see [`Isolation`].
+
+mod client;
+mod image;
+mod isolation;
+mod messages;
+mod secrets;
+mod server;
+#[allow(unsafe_code)]
+mod sys;
+
+pub use client::{Launch, Running, launch};
+pub use image::{OWN_IMAGE, measure};
+pub use isolation::{Isolation, host_command, tied_command};
+pub use messages::LaunchError;
+pub use secrets::{MachineSecrets, PlatformRoot};
+pub use server::Server;

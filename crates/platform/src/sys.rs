@@ -1,0 +1,100 @@
+//! The only unsafe code in Tallyguard: steps between fork and exec, and two calls that `rustix` lacks.
+//!
+//! The child of a fork may not allocate or lock. Each step here makes raw system calls on values
+//! that were built before the fork, and nothing else.
+
+use rustix::process::{Gid, Signal, Uid};
+use rustix::thread::{self, CapabilitiesSecureBits};
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::sync::Arc;
+
+/// Something that a child does to itself just before exec.
+pub enum Step {
+    /// Leaves the terminal, whose signals and job control are meant for the host.
+    NewSession,
+    /// Gives up root. With `real` and `effective` apart, files are reached as `effective`, yet no
+    /// process of either user may trace this one.
+    Become {
+        real: Uid,
+        effective: Uid,
+        group: Gid,
+        groups: Vec<Gid>,
+    },
+    NoNewPrivileges,
+    /// Enters a Landlock ruleset, after `NoNewPrivileges`.
+    Landlock(OwnedFd),
+    /// Dies with the thread that spawned it. `Become` undoes this, so it comes later.
+    DieWith(rustix::process::Pid),
+}
+
+/// A command that runs an open file, wherever that file is and whoever may reach its directory.
+pub fn command_for(image: Arc<File>) -> Command {
+    let mut command = Command::new(format!("/proc/self/fd/{}", image.as_raw_fd()));
+    command.arg0("tallyguard");
+    // SAFETY: the closure does nothing. It keeps `image` open for as long as the command lives.
+    unsafe {
+        command.pre_exec(move || {
+            let _open = &image;
+            Ok(())
+        })
+    };
+    command
+}
+
+pub fn before_exec(command: &mut Command, step: Step) {
+    // SAFETY: `take` is safe after a fork; see the top of this file.
+    unsafe { command.pre_exec(move || step.take()) };
+}
+
+impl Step {
+    fn take(&self) -> io::Result<()> {
+        match self {
+            Self::NewSession => drop(rustix::process::setsid()?),
+            Self::Become { real, effective, group, groups } => {
+                // So that exec grants no capabilities, even to an effective user 0.
+                thread::set_capabilities_secure_bits(
+                    CapabilitiesSecureBits::NO_ROOT | CapabilitiesSecureBits::NO_ROOT_LOCKED,
+                )?;
+                thread::set_thread_groups(groups)?;
+                thread::set_thread_res_gid(*group, *group, *group)?;
+                thread::set_thread_res_uid(*real, *effective, *effective)?;
+            }
+            Self::NoNewPrivileges => thread::set_no_new_privs(true)?,
+            Self::Landlock(ruleset) => {
+                let ruleset = libc::c_long::from(ruleset.as_raw_fd());
+                // SAFETY: the call takes two integers and touches no memory.
+                if unsafe { libc::syscall(libc::SYS_landlock_restrict_self, ruleset, 0) } != 0 {
+                    return Err(io::Error::last_os_error());
+                }
+            }
+            Self::DieWith(parent) => {
+                rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+                if rustix::process::getppid() != Some(*parent) {
+                    return Err(io::ErrorKind::BrokenPipe.into());
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The supplementary groups of whoever connected.
+pub fn peer_groups(socket: &UnixStream) -> io::Result<Vec<Gid>> {
+    const MAX_GROUPS: usize = 65_536;
+    let mut groups: Vec<libc::gid_t> = vec![0; MAX_GROUPS];
+    let mut bytes = size_of_val(groups.as_slice()) as libc::socklen_t;
+    let (socket, into) = (socket.as_raw_fd(), groups.as_mut_ptr().cast());
+    // SAFETY: the kernel writes at most `bytes` bytes to `into`, which holds that many.
+    if unsafe { libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PEERGROUPS, into, &mut bytes) }
+        != 0
+    {
+        return Err(io::Error::last_os_error());
+    }
+    groups.truncate(bytes as usize / size_of::<libc::gid_t>());
+    Ok(groups.iter().copied().map(Gid::from_raw).collect())
+}
