@@ -1,0 +1,126 @@
+//! Signed statements, and the settings that a host hands to a node.
+
+use crate::Target;
+use crate::fixture::FIXTURE;
+use tallyguard_node::settings::{Addresses, Knob, Settings, StartMode};
+use tallyguard_protocol::admin::AdminRequest;
+use tallyguard_protocol::founding::{Offer, draft_genesis, draft_recovery};
+use tallyguard_protocol::ids::{Hash, VolumeId};
+use tallyguard_protocol::keys::Secret;
+use tallyguard_protocol::manifest::SignedManifest;
+use tallyguard_protocol::order::{Action, Halt, Order};
+use tallyguard_protocol::record::Record;
+use tallyguard_protocol::signed::Signed;
+use tallyguard_protocol::token::Token;
+use tallyguard_protocol::transfer::{Consignment, FromCell};
+use tallyguard_protocol::wire;
+
+const VOLUME: VolumeId = VolumeId([1; 16]);
+
+pub const TOKEN: Target = Target {
+    name: "token",
+    samples: || vec![wire::encode(&FIXTURE.program.token)],
+    feed: |bytes| {
+        let Ok(token) = wire::decode::<Token>(bytes) else { return false };
+        let Ok(found) = token.verify(FIXTURE.authority()) else { return false };
+        let genuine = FIXTURE.program.identity();
+        assert_eq!(
+            (found.manifest, found.key, found.machine, found.signer_serial),
+            (genuine.manifest, genuine.key, genuine.machine, genuine.signer_serial)
+        );
+        true
+    },
+};
+
+pub const MANIFEST: Target = Target {
+    name: "manifest",
+    samples: || {
+        let signed = FIXTURE.bed.signer.sign(FIXTURE.program.identity().manifest.clone());
+        vec![wire::encode(&signed), serde_json::to_vec(&signed).unwrap()]
+    },
+    feed: |bytes| {
+        let signed = wire::decode::<SignedManifest>(bytes).ok();
+        let Some(signed) = signed.or_else(|| serde_json::from_slice(bytes).ok()) else {
+            return false;
+        };
+        let issued = FIXTURE.bed.machine(0).issue(signed, Secret::from_bytes([0; 32]));
+        let Ok(credentials) = issued else { return false };
+        assert_eq!(credentials.identity().manifest, FIXTURE.program.identity().manifest);
+        true
+    },
+};
+
+pub const ADMIN: Target = Target {
+    name: "admin",
+    samples: || admin_requests().iter().map(wire::encode).collect(),
+    feed: |bytes| wire::decode(bytes).is_ok_and(|request| is_believed(&request)),
+};
+
+pub const NODE_SETTINGS: Target = Target {
+    name: "node_settings",
+    samples: || {
+        let any = "127.0.0.1:0".parse().unwrap();
+        let settings = Settings {
+            start: StartMode::Join(Box::new(FIXTURE.cell.charter.clone())),
+            listen: Addresses { client: any, peer: any, metrics: any },
+            peers: vec!["127.0.0.1:1".into()],
+            trace_syncs: false,
+        };
+        vec![settings.to_json(), serde_json::to_vec(&Knob { sync_delay_ms: 5 }).unwrap()]
+    },
+    feed: |bytes| match serde_json::from_slice::<Settings>(bytes).map(|settings| settings.start) {
+        Ok(StartMode::Found) => true,
+        Ok(StartMode::Join(charter) | StartMode::Recover(charter)) => {
+            let believed = charter.verify(&FIXTURE.cell.charter.terms.rules.origin()).is_ok();
+            assert!(!believed || charter.terms == FIXTURE.cell.charter.terms);
+            believed
+        }
+        Err(_) => serde_json::from_slice::<Knob>(bytes).is_ok(),
+    },
+};
+
+fn order() -> Order {
+    Order { cell: FIXTURE.card().id(), sequence: 1, action: Action::Destroy(vec![VOLUME]) }
+}
+
+fn consignment() -> Consignment {
+    let records = vec![(VOLUME, Record::UNBORN)];
+    Consignment { to: FIXTURE.card().lineage, generation: 0, records }
+}
+
+fn admin_requests() -> Vec<AdminRequest> {
+    let (bed, cell) = (&FIXTURE.bed, &FIXTURE.cell);
+    let offer = Offer { cell_key: FIXTURE.card().key, recovering: None, logs: Vec::new() };
+    let offers = cell.nodes.iter().map(|node| node.quote(offer.clone())).collect();
+    let mut halt = Signed::draft(Halt { cell: cell.charter.id() });
+    bed.sign_as_roots(&mut halt);
+    let statement = Signed::by(consignment(), &cell.secret.signing());
+    vec![
+        AdminRequest::Inspect { volume: VOLUME, nonce: Hash([2; 32]) },
+        AdminRequest::Install { charter: Box::new(cell.charter.clone()), offers },
+        AdminRequest::Halt(halt),
+        AdminRequest::Order(Box::new(bed.signer.sign(order()))),
+        AdminRequest::Import(Box::new(FromCell { card: cell.charter.card.clone(), statement })),
+    ]
+}
+
+/// Runs the checks that a node runs. Whatever passes them must be what was signed.
+fn is_believed(request: &AdminRequest) -> bool {
+    let (authority, genuine) = (FIXTURE.authority(), &FIXTURE.cell.charter);
+    let is_genuine = match request {
+        AdminRequest::Status | AdminRequest::Offer | AdminRequest::Inspect { .. } => Some(true),
+        AdminRequest::Install { charter, offers } => {
+            let _ = draft_genesis(&charter.terms.rules, offers);
+            let _ = draft_recovery(charter, offers, None);
+            let verified = charter.verify(&genuine.terms.rules.origin());
+            verified.ok().map(|_| charter.terms == genuine.terms)
+        }
+        AdminRequest::Halt(halt) => authority.verify(halt).ok().map(|it| it.cell == genuine.id()),
+        AdminRequest::Order(signed) => signed.verify(authority).ok().map(|it| *it == order()),
+        AdminRequest::Import(signed) => {
+            signed.verify(authority).ok().map(|(_, it)| *it == consignment())
+        }
+    };
+    assert_ne!(is_genuine, Some(false), "a forgery passed");
+    is_genuine.is_some()
+}

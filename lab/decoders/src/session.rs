@@ -1,0 +1,119 @@
+//! What passes between a program and the mesh.
+
+use crate::Target;
+use crate::fixture::FIXTURE;
+use std::sync::LazyLock;
+use tallyguard_protocol::frame::{Answer, Caller, Session, SessionRoot};
+use tallyguard_protocol::handshake::{Greeter, Greeting};
+use tallyguard_protocol::ids::Digest;
+use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
+use tallyguard_protocol::record::{Command, Record, Standing};
+use tallyguard_protocol::wire;
+
+static ROOT: LazyLock<SessionRoot> = LazyLock::new(|| SessionRoot::new(&FIXTURE.cell.secret));
+static SESSION: LazyLock<Session> = LazyLock::new(|| {
+    ROOT.session(Caller::new(&FIXTURE.program.identity(), FIXTURE.card().lineage).unwrap())
+});
+static GREETER: LazyLock<Greeter> = LazyLock::new(|| {
+    Greeter::new(&FIXTURE.cell.nodes[0], FIXTURE.card().clone(), &FIXTURE.cell.secret)
+});
+
+pub const PARCELS: Target = Target {
+    name: "parcels",
+    samples: || {
+        let (route, mut stream) = (FIXTURE.card().lineage.route(), Vec::new());
+        let notice = wire::encode(&Notice { greets: true, leads: true, term: 3 });
+        for (kind, body) in [(Kind::Notice, &notice), (Kind::Request, &requests()[0])] {
+            Parcel { kind, route, tag: 1, body }.write(&mut stream);
+        }
+        vec![stream]
+    },
+    feed: |bytes| {
+        let (mut unread, mut rewritten) = (bytes, Vec::new());
+        while let Ok(Some(parcel)) = Parcel::read(&mut unread) {
+            assert!(parcel.body.len() <= parcel.kind.max_body());
+            let _ = wire::decode::<Notice>(parcel.body);
+            parcel.write(&mut rewritten);
+        }
+        assert_eq!([&rewritten, unread].concat(), bytes);
+        unread.is_empty()
+    },
+};
+
+pub const REQUEST: Target = Target {
+    name: "request",
+    samples: requests,
+    feed: |bytes| only_genuine(ROOT.open_request(bytes).is_ok(), bytes, requests),
+};
+
+pub const REPLY: Target = Target {
+    name: "reply",
+    samples: replies,
+    feed: |bytes| only_genuine(SESSION.open_reply(bytes).is_ok(), bytes, replies),
+};
+
+pub const HELLO: Target = Target {
+    name: "hello",
+    samples: || vec![greeting().hello().to_vec()],
+    feed: |bytes| {
+        let Ok((_, Ok(caller))) = GREETER.answer(bytes) else { return false };
+        assert_eq!(&caller, SESSION.caller());
+        true
+    },
+};
+
+/// A welcome is good for one handshake, so the input is a mask laid over a fresh one.
+pub const WELCOME: Target = Target {
+    name: "welcome",
+    samples: || vec![vec![0; GREETER.answer(greeting().hello()).unwrap().0.len()]],
+    feed: |mask| {
+        let mut greeting = greeting();
+        let (genuine, _) = GREETER.answer(greeting.hello()).unwrap();
+        let offered = masked(&genuine, mask);
+        let accepted = greeting.finish(&offered).is_ok();
+        assert_eq!(accepted, offered == genuine);
+        accepted
+    },
+};
+
+/// `genuine`, cut or padded to the mask's length, with the mask's bits flipped.
+pub fn masked(genuine: &[u8], mask: &[u8]) -> Vec<u8> {
+    let padded = genuine.iter().chain(std::iter::repeat(&0));
+    padded.zip(mask).map(|(byte, flips)| byte ^ flips).collect()
+}
+
+fn only_genuine(accepted: bool, bytes: &[u8], genuine: fn() -> Vec<Vec<u8>>) -> bool {
+    assert!(!accepted || genuine().iter().any(|frame| frame == bytes), "a forgery passed");
+    accepted
+}
+
+fn greeting() -> Greeting {
+    Greeting::new(&FIXTURE.program, FIXTURE.card().reference()).unwrap()
+}
+
+fn requests() -> Vec<Vec<u8>> {
+    let digest = Digest([7; 32]);
+    let commands = [
+        Command::Head,
+        Command::Claim { epoch: 9, digest },
+        Command::Advance { counter: 1 << 40, digest },
+        Command::Destroy,
+    ];
+    let seal = |command| {
+        let mut frame = Vec::new();
+        SESSION.seal_request(1, command, &mut frame);
+        frame
+    };
+    commands.map(seal).into()
+}
+
+fn replies() -> Vec<Vec<u8>> {
+    let (_, reply_to) = ROOT.open_request(&requests()[0]).unwrap();
+    let seal = |answer| {
+        let mut frame = Vec::new();
+        reply_to.seal(answer, &mut frame);
+        frame
+    };
+    let live = Answer::Standing(Standing::Live(Record::UNBORN));
+    [live, Answer::VersionTooLow { floor: 2 }].map(seal).into()
+}
