@@ -1,0 +1,170 @@
+//! Many agents in one thread of the caller's, each with its own sockets, for programs that live in
+//! the same process. An idle agent costs no time between its probes.
+
+use crate::Upstreams;
+use crate::net::{Downlinks, Scratch, Uplinked};
+use crate::relay::{ClientId, Relay, Violation};
+use crate::settings::MAX_UPSTREAMS;
+use mio::Registry;
+use mio::event::Event;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Instant;
+use tallyguard_protocol::ids::Route;
+use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
+
+/// Agents are numbered from zero, in the order that they were added.
+pub type AgentId = usize;
+
+const READ_SIZE: usize = 64 << 10;
+
+struct Agent {
+    uplinked: Uplinked,
+    /// Its earliest entry among the alarms. Later ones are stale.
+    alarm: Option<Instant>,
+    awake: bool,
+    touched: bool,
+}
+
+/// Hands parcels to a closure. Programs in the process have no use for notices.
+struct Callback<F>(F);
+
+impl<F: FnMut(ClientId, Parcel)> Downlinks for Callback<F> {
+    fn send(&mut self, client: ClientId, parcel: Parcel) {
+        if parcel.kind != Kind::Notice {
+            self.0(client, parcel);
+        }
+    }
+
+    fn announce(&mut self, _: Route, _: Notice) {}
+}
+
+/// Each pass of the caller's loop polls until [`Self::wake_at`], gives events to [`Self::ready`],
+/// calls [`Self::turn`], then [`Self::send`] as it likes, and then [`Self::flush`].
+pub struct Agents {
+    agents: Vec<Agent>,
+    registry: Registry,
+    first_token: usize,
+    scratch: Scratch,
+    alarms: BinaryHeap<Reverse<(Instant, AgentId)>>,
+    /// Agents that need a turn.
+    awake: Vec<AgentId>,
+    /// Agents that need a flush.
+    touched: Vec<AgentId>,
+    /// Parcels that `send` found no room for.
+    refused: Vec<(AgentId, ClientId, Route, u64)>,
+}
+
+impl Agents {
+    /// The agents' sockets take tokens from `first_token` upward.
+    pub fn new(registry: Registry, first_token: usize) -> Self {
+        Self {
+            agents: Vec::new(),
+            registry,
+            first_token,
+            scratch: Scratch::new(READ_SIZE),
+            alarms: BinaryHeap::new(),
+            awake: Vec::new(),
+            touched: Vec::new(),
+            refused: Vec::new(),
+        }
+    }
+
+    /// `seed` picks the agent's gateways, so give each agent its own.
+    pub fn add(&mut self, upstreams: &Upstreams, seed: u64) -> AgentId {
+        let id = self.agents.len();
+        let uplinked = Uplinked::new(upstreams, seed, self.first_token + id * MAX_UPSTREAMS);
+        self.agents.push(Agent { uplinked, alarm: None, awake: false, touched: false });
+        self.wake(id);
+        id
+    }
+
+    pub fn relay(&self, agent: AgentId) -> &Relay {
+        &self.agents[agent].uplinked.relay
+    }
+
+    /// Takes a request or hello from one of the agent's programs, which are numbered from zero.
+    pub fn send(
+        &mut self,
+        agent: AgentId,
+        program: ClientId,
+        parcel: Parcel,
+        now: Instant,
+    ) -> Result<(), Violation> {
+        self.touch(agent);
+        let mut down = Callback(|client, busy: Parcel| {
+            self.refused.push((agent, client, busy.route, busy.tag))
+        });
+        let (relay, mut wiring) = self.agents[agent].uplinked.wired(&self.registry, &mut down);
+        relay.client_sent(program, parcel, now, &mut wiring)
+    }
+
+    /// The program has ended. Nothing that it sent will be resent or answered.
+    pub fn disconnect(&mut self, agent: AgentId, program: ClientId) {
+        self.agents[agent].uplinked.relay.client_left(program);
+        self.refused.retain(|refused| (refused.0, refused.1) != (agent, program));
+    }
+
+    /// Takes an event whose token is `first_token` or higher.
+    pub fn ready(&mut self, event: &Event) {
+        let agent = (event.token().0 - self.first_token) / MAX_UPSTREAMS;
+        self.agents[agent].uplinked.ready(event);
+        self.wake(agent);
+    }
+
+    /// Delivers each reply, welcome and "busy" that has come, and does what is due. Pass the time
+    /// at which the poll returned, so that a pause since then is not taken for a link's silence.
+    pub fn turn(&mut self, now: Instant, mut deliver: impl FnMut(AgentId, ClientId, Parcel)) {
+        for (agent, program, route, tag) in self.refused.drain(..) {
+            deliver(agent, program, Parcel { kind: Kind::Busy, route, tag, body: &[] });
+        }
+        while let Some(&Reverse((at, id))) = self.alarms.peek().filter(|next| next.0.0 <= now) {
+            self.alarms.pop();
+            if self.agents[id].alarm.take_if(|alarm| *alarm == at).is_some() {
+                self.wake(id);
+            }
+        }
+        while let Some(id) = self.awake.pop() {
+            let mut down = Callback(|program, parcel: Parcel| deliver(id, program, parcel));
+            self.agents[id].uplinked.turn(now, &mut self.scratch, &self.registry, &mut down);
+            self.agents[id].awake = false;
+            self.touch(id);
+        }
+        self.flush(now);
+    }
+
+    /// Writes what each agent has gathered to its sockets.
+    pub fn flush(&mut self, now: Instant) {
+        while let Some(id) = self.touched.pop() {
+            let agent = &mut self.agents[id];
+            agent.touched = false;
+            agent.uplinked.flush(now);
+            let at = if agent.uplinked.is_behind() { now } else { agent.uplinked.relay.wake_at() };
+            if agent.alarm.is_none_or(|alarm| at < alarm) {
+                agent.alarm = Some(at);
+                self.alarms.push(Reverse((at, id)));
+            }
+        }
+    }
+
+    /// When the next turn is due, if no event comes first.
+    pub fn wake_at(&self) -> Option<Instant> {
+        if self.awake.is_empty() && self.refused.is_empty() {
+            self.alarms.peek().map(|&Reverse((at, _))| at)
+        } else {
+            Some(Instant::now())
+        }
+    }
+
+    fn wake(&mut self, id: AgentId) {
+        if !std::mem::replace(&mut self.agents[id].awake, true) {
+            self.awake.push(id);
+        }
+    }
+
+    fn touch(&mut self, id: AgentId) {
+        if !std::mem::replace(&mut self.agents[id].touched, true) {
+            self.touched.push(id);
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! A relay together with its sockets to nodes and gateways. The caller supplies the other side.
+
+use super::{Address, Broken, Scratch, Stream};
+use crate::Upstreams;
+use crate::relay::{ClientId, LinkId, Links, Relay};
+use mio::event::Event;
+use mio::net::TcpStream;
+use mio::{Registry, Token};
+use std::io;
+use std::time::Instant;
+use tallyguard_protocol::ids::Route;
+use tallyguard_protocol::parcel::{Notice, Parcel};
+
+/// More than a cell's whole share of the table.
+const MOST_BACKLOG: usize = 32 << 20;
+
+/// The side of a relay that faces its clients.
+pub(crate) trait Downlinks {
+    fn send(&mut self, client: ClientId, parcel: Parcel);
+    fn announce(&mut self, route: Route, notice: Notice);
+}
+
+struct Uplink {
+    address: Address,
+    stream: Option<Box<Stream>>,
+    attempts: usize,
+    /// Its last failure has been logged, and it has not spoken since.
+    reported: bool,
+}
+
+/// The sockets, and the work that they are waiting for.
+struct Sockets {
+    links: Vec<Uplink>,
+    first_token: usize,
+    readable: Vec<LinkId>,
+    unflushed: Vec<LinkId>,
+    broken: Vec<(LinkId, Broken)>,
+}
+
+impl Sockets {
+    fn connect(&mut self, id: LinkId, registry: &Registry) -> io::Result<()> {
+        let link = &mut self.links[id];
+        link.attempts = link.attempts.wrapping_add(1);
+        let socket = TcpStream::connect(link.address.resolve(link.attempts)?)?;
+        link.stream = Some(Box::new(Stream::new(socket, registry, Token(self.first_token + id))?));
+        Ok(())
+    }
+}
+
+pub(crate) struct Wiring<'a, D> {
+    sockets: &'a mut Sockets,
+    registry: &'a Registry,
+    down: &'a mut D,
+}
+
+impl<D: Downlinks> Links for Wiring<'_, D> {
+    fn dial(&mut self, link: LinkId) {
+        if let Err(error) = self.sockets.connect(link, self.registry) {
+            self.sockets.broken.push((link, error.into()));
+        }
+    }
+
+    fn hang_up(&mut self, link: LinkId) {
+        self.sockets.links[link].stream = None;
+    }
+
+    fn send_up(&mut self, link: LinkId, parcel: Parcel) {
+        if let Some(stream) = &mut self.sockets.links[link].stream
+            && (stream.push(parcel) || stream.backlog() > MOST_BACKLOG)
+        {
+            self.sockets.unflushed.push(link);
+        }
+    }
+
+    fn send_down(&mut self, client: ClientId, parcel: Parcel) {
+        self.down.send(client, parcel);
+    }
+
+    fn announce(&mut self, route: Route, notice: Notice) {
+        self.down.announce(route, notice);
+    }
+}
+
+pub(crate) struct Uplinked {
+    pub relay: Relay,
+    sockets: Sockets,
+}
+
+impl Uplinked {
+    /// Its links take one token each, from `first_token` on.
+    pub fn new(upstreams: &Upstreams, seed: u64, first_token: usize) -> Self {
+        let (roles, addresses) = upstreams.ranked(seed);
+        let link = |address| Uplink { address, stream: None, attempts: 0, reported: false };
+        let sockets = Sockets {
+            links: addresses.into_iter().map(link).collect(),
+            first_token,
+            readable: Vec::new(),
+            unflushed: Vec::new(),
+            broken: Vec::new(),
+        };
+        Self { relay: Relay::new(&roles, seed, Instant::now()), sockets }
+    }
+
+    /// The relay, and the links to call it with.
+    pub fn wired<'a, D>(
+        &'a mut self,
+        registry: &'a Registry,
+        down: &'a mut D,
+    ) -> (&'a mut Relay, Wiring<'a, D>) {
+        (&mut self.relay, Wiring { sockets: &mut self.sockets, registry, down })
+    }
+
+    pub fn ready(&mut self, event: &Event) {
+        let id = event.token().0 - self.sockets.first_token;
+        let Some(stream) = &mut self.sockets.links[id].stream else { return };
+        if stream.notice(event) && !self.sockets.readable.contains(&id) {
+            self.sockets.readable.push(id);
+        }
+        if event.is_writable() && stream.backlog() > 0 {
+            self.sockets.unflushed.push(id);
+        }
+    }
+
+    /// Whether some link has more to read than the last turn took.
+    pub fn is_behind(&self) -> bool {
+        !self.sockets.readable.is_empty()
+    }
+
+    /// Reads each ready link once, and then lets the relay do what is due.
+    pub fn turn(
+        &mut self,
+        now: Instant,
+        scratch: &mut Scratch,
+        registry: &Registry,
+        down: &mut impl Downlinks,
+    ) {
+        let mut readable = std::mem::take(&mut self.sockets.readable);
+        readable.retain(|&id| {
+            self.read(id, now, scratch, registry, down).unwrap_or_else(|why| {
+                self.close(id, &why, now);
+                false
+            })
+        });
+        self.sockets.readable = readable;
+        let (relay, mut wiring) = self.wired(registry, down);
+        relay.tick(now, &mut wiring);
+    }
+
+    pub fn flush(&mut self, now: Instant) {
+        while let Some(id) = self.sockets.unflushed.pop() {
+            let stream = self.sockets.links[id].stream.as_mut();
+            if let Some(Err(why)) = stream.map(|stream| stream.flush(MOST_BACKLOG)) {
+                self.close(id, &why, now);
+            }
+        }
+        while let Some((id, why)) = self.sockets.broken.pop() {
+            self.close(id, &why, now);
+        }
+    }
+
+    fn read(
+        &mut self,
+        id: LinkId,
+        now: Instant,
+        scratch: &mut Scratch,
+        registry: &Registry,
+        down: &mut impl Downlinks,
+    ) -> Result<bool, Broken> {
+        let link = &mut self.sockets.links[id];
+        let Some(stream) = &mut link.stream else { return Ok(false) };
+        let (parcels, more) = stream.read(scratch)?;
+        if std::mem::take(&mut link.reported) {
+            tracing::info!(upstream = %link.address, "link is up");
+        }
+        let (relay, mut wiring) = self.wired(registry, down);
+        for parcel in parcels {
+            relay.upstream_sent(id, parcel, now, &mut wiring)?;
+        }
+        Ok(more)
+    }
+
+    fn close(&mut self, id: LinkId, why: &Broken, now: Instant) {
+        let link = &mut self.sockets.links[id];
+        link.stream = None;
+        if !std::mem::replace(&mut link.reported, true) {
+            tracing::info!(upstream = %link.address, %why, "link is down");
+        }
+        self.relay.upstream_lost(id, now);
+    }
+}

@@ -1,0 +1,183 @@
+//! The parcels that have not been answered yet, and each client's share of the room for them.
+
+use super::{ClientId, LinkId};
+use foldhash::{HashMap, quality::FixedState};
+use slab::Slab;
+use std::hash::BuildHasher;
+use std::time::Instant;
+use tallyguard_protocol::frame::MAX_FRAME;
+use tallyguard_protocol::ids::Route;
+use tallyguard_protocol::parcel::{Kind, Parcel};
+
+/// Room for one cell's parcels, in requests. Cells do not share it, so that one cell's failure
+/// leaves the others untouched.
+pub const CELL_ROOM: usize = 1 << 17;
+/// The most of that room that one client may take.
+pub const CLIENT_ROOM: usize = 1 << 12;
+/// An empty table keeps no more slots than this.
+const SLOTS_KEPT: usize = 64;
+
+#[derive(Debug)]
+pub(super) struct Entry {
+    pub client: ClientId,
+    pub kind: Kind,
+    pub route: Route,
+    pub client_tag: u64,
+    pub body: Box<[u8]>,
+    pub arrived: Instant,
+    /// The link that has it now.
+    pub link: Option<LinkId>,
+    pub sent: Option<Instant>,
+    pub timeouts: u32,
+    /// Tells this entry from earlier ones in its slot.
+    serial: u32,
+    fingerprint: u64,
+    account: Route,
+}
+
+pub(super) enum Refusal {
+    /// The client has resent a parcel that is still here.
+    Duplicate,
+    NoRoom,
+}
+
+/// Room taken, by cell.
+#[derive(Debug, Default)]
+struct Usage(Vec<(Route, usize)>);
+
+impl Usage {
+    fn of(&mut self, account: Route) -> &mut usize {
+        let at = self.0.iter().position(|(known, _)| *known == account).unwrap_or_else(|| {
+            self.0.reserve_exact(1);
+            self.0.push((account, 0));
+            self.0.len() - 1
+        });
+        &mut self.0[at].1
+    }
+}
+
+#[derive(Debug, Default)]
+struct Client {
+    slots: HashMap<u64, usize>,
+    usage: Usage,
+}
+
+#[derive(Debug)]
+pub(super) struct Table {
+    entries: Slab<Entry>,
+    clients: Vec<Client>,
+    usage: Usage,
+    serial: u32,
+    hasher: FixedState,
+}
+
+fn weight(body: &[u8]) -> usize {
+    body.len().div_ceil(MAX_FRAME).max(1)
+}
+
+impl Table {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            entries: Slab::new(),
+            clients: Vec::new(),
+            usage: Usage::default(),
+            serial: 0,
+            hasher: FixedState::with_seed(seed),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Stores a parcel, charged to the cell `account`, and returns its slot.
+    pub fn insert(
+        &mut self,
+        id: ClientId,
+        parcel: Parcel,
+        account: Route,
+        now: Instant,
+    ) -> Result<usize, Refusal> {
+        if self.clients.len() <= id {
+            self.clients.resize_with(id + 1, Client::default);
+        }
+        let client = &mut self.clients[id];
+        let Parcel { kind, route, tag, body } = parcel;
+        let fingerprint = self.hasher.hash_one((kind as u8, route, tag, body));
+        if client.slots.contains_key(&fingerprint) {
+            return Err(Refusal::Duplicate);
+        }
+        // A client may take a small part of what is free, so the greedy are refused first.
+        let (mine, all) = (client.usage.of(account), self.usage.of(account));
+        let free = CELL_ROOM - *all;
+        if *mine >= free / (CELL_ROOM / CLIENT_ROOM) || weight(body) > free {
+            return Err(Refusal::NoRoom);
+        }
+        *mine += weight(body);
+        *all += weight(body);
+        self.serial = self.serial.wrapping_add(1);
+        let slot = self.entries.insert(Entry {
+            client: id,
+            kind,
+            route,
+            client_tag: tag,
+            body: body.into(),
+            arrived: now,
+            link: None,
+            sent: None,
+            timeouts: 0,
+            serial: self.serial,
+            fingerprint,
+            account,
+        });
+        client.slots.insert(fingerprint, slot);
+        Ok(slot)
+    }
+
+    pub fn remove(&mut self, slot: usize) -> Entry {
+        let entry = self.entries.remove(slot);
+        let client = &mut self.clients[entry.client];
+        client.slots.remove(&entry.fingerprint);
+        *client.usage.of(entry.account) -= weight(&entry.body);
+        *self.usage.of(entry.account) -= weight(&entry.body);
+        entry
+    }
+
+    pub fn entry(&mut self, slot: usize) -> &mut Entry {
+        &mut self.entries[slot]
+    }
+
+    /// The tag under which the parcel in `slot` travels upstream.
+    pub fn tag(&self, slot: usize) -> u64 {
+        u64::from(self.entries[slot].serial) << 32 | slot as u64
+    }
+
+    pub fn find(&self, tag: u64) -> Option<usize> {
+        let slot = tag as u32 as usize;
+        (self.entries.contains(slot) && self.tag(slot) == tag).then_some(slot)
+    }
+
+    pub fn slots_of(&self, client: ClientId) -> Vec<usize> {
+        let mut slots: Vec<usize> =
+            self.clients.get(client).iter().flat_map(|it| it.slots.values().copied()).collect();
+        slots.sort_unstable();
+        slots
+    }
+
+    /// The slots of the entries that `wanted` picks, oldest first.
+    pub fn select(&self, wanted: impl Fn(&Entry) -> bool) -> Vec<usize> {
+        let picked = self.entries.iter().filter(|(_, entry)| wanted(entry));
+        let mut picked: Vec<_> =
+            picked.map(|(slot, entry)| (self.serial.wrapping_sub(entry.serial), slot)).collect();
+        picked.sort_unstable();
+        picked.into_iter().rev().map(|(_, slot)| slot).collect()
+    }
+
+    /// Gives back the memory that a burst took.
+    pub fn shrink(&mut self) {
+        if self.entries.is_empty() && self.entries.capacity() > SLOTS_KEPT {
+            self.entries = Slab::new();
+            self.clients = Vec::new();
+        }
+    }
+}

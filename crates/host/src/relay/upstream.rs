@@ -1,0 +1,192 @@
+//! One link to a node or gateway: what it offers, and whether it can be relied on.
+
+use std::time::{Duration, Instant};
+use tallyguard_protocol::ids::Route;
+use tallyguard_protocol::parcel::Notice;
+
+/// A link that owes answers is probed after this much quiet.
+pub(super) const QUIET_WHILE_OWING: Duration = Duration::from_millis(40);
+/// Any other link is probed after this much, in case its far end lost power.
+const QUIET_WHILE_IDLE: Duration = Duration::from_secs(2);
+/// A link is passed over while a probe is this late. Probes do not wait for the mesh, so a slow
+/// disk or an election is no cause for alarm.
+const SILENT_AFTER: Duration = Duration::from_millis(100);
+const HANG_UP_AFTER: Duration = Duration::from_secs(3);
+/// A gateway that answers probes but no parcel for this long is a last resort for a while.
+const USELESS_AFTER: Duration = Duration::from_millis(400);
+const SHUN_FOR: Duration = Duration::from_secs(10);
+const FIRST_REDIAL: Duration = Duration::from_millis(10);
+const SLOWEST_REDIAL: Duration = Duration::from_millis(500);
+
+/// What is at the far end of an upstream link.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    /// A node of the cell at this place in the settings.
+    Node {
+        cell: usize,
+    },
+    Gateway,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum State {
+    Unused,
+    Resting { until: Instant },
+    Open { quiet_since: Instant },
+    Probed { at: Instant },
+    Silent { probed_at: Instant },
+}
+
+/// What a link needs when its deadline has come.
+pub(super) enum Due {
+    Dial,
+    Probe,
+    PassOver,
+    HangUp,
+}
+
+#[derive(Debug)]
+pub(super) struct Upstream {
+    pub role: Role,
+    /// How many parcels of the table were last sent here.
+    pub owed: u32,
+    state: State,
+    notices: Vec<(Route, Notice)>,
+    /// Dials that have failed since it last spoke.
+    failures: u32,
+    unserved_since: Option<Instant>,
+    shunned_until: Option<Instant>,
+}
+
+impl Upstream {
+    pub fn new(role: Role) -> Self {
+        Self {
+            role,
+            owed: 0,
+            state: State::Unused,
+            notices: Vec::new(),
+            failures: 0,
+            unserved_since: None,
+            shunned_until: None,
+        }
+    }
+
+    pub fn is_unused(&self) -> bool {
+        self.state == State::Unused
+    }
+
+    pub fn is_responsive(&self) -> bool {
+        self.failures == 0 && matches!(self.state, State::Open { .. } | State::Probed { .. })
+    }
+
+    pub fn is_shunned(&self) -> bool {
+        self.shunned_until.is_some()
+    }
+
+    /// Whether it has said that it reaches no node at all.
+    pub fn is_cut_off(&self) -> bool {
+        !self.notices.is_empty() && self.notices.iter().all(|(_, notice)| !notice.greets)
+    }
+
+    /// What it can do now, for each cell.
+    pub fn offers(&self) -> &[(Route, Notice)] {
+        if self.is_responsive() { &self.notices } else { &[] }
+    }
+
+    pub fn offer(&self, route: Route) -> Notice {
+        let found = self.offers().iter().find(|(offered, _)| *offered == route);
+        found.map_or_else(Notice::default, |&(_, notice)| notice)
+    }
+
+    /// Returns whether the notice is news.
+    pub fn note(&mut self, route: Route, notice: Notice) -> bool {
+        match self.notices.iter_mut().find(|(known, _)| *known == route) {
+            Some((_, known)) => std::mem::replace(known, notice) != notice,
+            None => {
+                self.notices.push((route, notice));
+                true
+            }
+        }
+    }
+
+    /// Returns whether the link had been given up on.
+    pub fn heard(&mut self, now: Instant) -> bool {
+        let revived = !self.is_responsive();
+        self.state = State::Open { quiet_since: now };
+        self.failures = 0;
+        revived
+    }
+
+    pub fn sent(&mut self, now: Instant) {
+        if let (0, State::Open { quiet_since }) = (self.owed, &mut self.state) {
+            *quiet_since = now;
+        }
+        self.owed += 1;
+        self.unserved_since.get_or_insert(now);
+    }
+
+    pub fn served(&mut self) {
+        self.unserved_since = None;
+    }
+
+    pub fn probed(&mut self, now: Instant) {
+        self.state = State::Probed { at: now };
+    }
+
+    pub fn can_be_probed(&self) -> bool {
+        matches!(self.state, State::Open { .. })
+    }
+
+    pub fn lost(&mut self, now: Instant) {
+        let rest = FIRST_REDIAL.saturating_mul(2u32.saturating_pow(self.failures));
+        *self = Self {
+            owed: self.owed,
+            state: State::Resting { until: now + rest.min(SLOWEST_REDIAL) },
+            failures: self.failures.saturating_add(1),
+            shunned_until: self.shunned_until,
+            ..Self::new(self.role)
+        };
+    }
+
+    /// Cuts short the wait before the next dial.
+    pub fn hurry(&mut self, now: Instant) {
+        if let State::Resting { until } = &mut self.state {
+            *until = (*until).min(now + FIRST_REDIAL);
+        }
+    }
+
+    /// Starts or ends the shunning of a gateway, and returns whether it did.
+    pub fn review(&mut self, now: Instant) -> bool {
+        let was_shunned = self.is_shunned();
+        self.shunned_until.take_if(|until| *until <= now);
+        let useless = self.unserved_since.take_if(|since| *since + USELESS_AFTER <= now).is_some();
+        if useless && self.role == Role::Gateway {
+            self.shunned_until = Some(now + SHUN_FOR);
+        }
+        was_shunned != self.is_shunned()
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        Some(match self.state {
+            State::Unused => return None,
+            State::Resting { until } => until,
+            State::Open { quiet_since } if self.owed > 0 => quiet_since + QUIET_WHILE_OWING,
+            State::Open { quiet_since } => quiet_since + QUIET_WHILE_IDLE,
+            State::Probed { at } => at + SILENT_AFTER,
+            State::Silent { probed_at } => probed_at + HANG_UP_AFTER,
+        })
+    }
+
+    pub fn due(&mut self, now: Instant) -> Option<Due> {
+        self.deadline().filter(|deadline| *deadline <= now)?;
+        Some(match self.state {
+            State::Unused | State::Resting { .. } => Due::Dial,
+            State::Open { .. } => Due::Probe,
+            State::Probed { at } => {
+                self.state = State::Silent { probed_at: at };
+                Due::PassOver
+            }
+            State::Silent { .. } => Due::HangUp,
+        })
+    }
+}

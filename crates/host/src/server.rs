@@ -1,0 +1,181 @@
+//! One relay on one thread, for clients that connect over TCP.
+
+use crate::net::{self, Broken, Clients, Scratch, Uplinked};
+use crate::relay::ClientId;
+use crate::settings::MAX_UPSTREAMS;
+use crate::{RelayError, RelaySettings, Upstreams};
+use mio::net::TcpListener;
+use mio::{Events, Interest, Poll, Token, Waker};
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+const LISTENER: Token = Token(MAX_UPSTREAMS);
+const STOP: Token = Token(MAX_UPSTREAMS + 1);
+const FIRST_CLIENT: usize = MAX_UPSTREAMS + 2;
+
+const UPSTREAM_READ: usize = 256 << 10;
+/// Each client gets one small read in a turn, however much it has sent.
+const CLIENT_READ: usize = 4 << 10;
+const ACCEPTS_A_TURN: usize = 16;
+const EVENTS_A_TURN: usize = 4096;
+/// The wait after a failed accept, which usually means that no file descriptor is left.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(250);
+
+pub struct Server {
+    poll: Poll,
+    listener: TcpListener,
+    address: SocketAddr,
+    /// When to look for new clients.
+    accept_at: Option<Instant>,
+    clients: Clients,
+    uplinked: Uplinked,
+    upstream_scratch: Scratch,
+    client_scratch: Scratch,
+}
+
+impl Server {
+    pub fn bind(settings: &RelaySettings) -> Result<Self, RelayError> {
+        let upstreams = Upstreams::new(&settings.cells, &settings.gateways)?;
+        let mut listener = net::listen(&settings.listen)
+            .map_err(|cause| RelayError::Listen { address: settings.listen.clone(), cause })?;
+        let poll = Poll::new()?;
+        poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
+        Ok(Self {
+            poll,
+            address: listener.local_addr()?,
+            listener,
+            accept_at: None,
+            clients: Clients::new(FIRST_CLIENT),
+            uplinked: Uplinked::new(&upstreams, rand::random(), 0),
+            upstream_scratch: Scratch::new(UPSTREAM_READ),
+            client_scratch: Scratch::new(CLIENT_READ),
+        })
+    }
+
+    pub fn local_addr(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Serves on a thread of its own.
+    pub fn spawn(self) -> Result<RunningRelay, RelayError> {
+        let (address, stop) = (self.address, Waker::new(self.poll.registry(), STOP)?);
+        let thread = thread::Builder::new().name("relay".into()).spawn(|| self.run())?;
+        Ok(RunningRelay { address, stop, thread: Some(thread) })
+    }
+
+    /// Serves on this thread until the process ends.
+    pub fn run(mut self) -> Result<(), RelayError> {
+        let mut events = Events::with_capacity(EVENTS_A_TURN);
+        loop {
+            let timeout = self.idle_time();
+            match self.poll.poll(&mut events, Some(timeout)) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                polled => polled?,
+            }
+            let now = Instant::now();
+            for event in &events {
+                match event.token() {
+                    STOP => return Ok(()),
+                    LISTENER => self.accept_at = self.accept_at.or(Some(now)),
+                    Token(FIRST_CLIENT..) => self.clients.ready(event),
+                    _ => self.uplinked.ready(event),
+                }
+            }
+            self.turn(now);
+        }
+    }
+
+    fn idle_time(&self) -> Duration {
+        if self.uplinked.is_behind() || self.clients.queue_length() > 0 {
+            return Duration::ZERO;
+        }
+        let wake_at = self.uplinked.relay.wake_at();
+        wake_at.min(self.accept_at.unwrap_or(wake_at)).saturating_duration_since(Instant::now())
+    }
+
+    fn turn(&mut self, now: Instant) {
+        let registry = self.poll.registry();
+        self.uplinked.turn(now, &mut self.upstream_scratch, registry, &mut self.clients);
+        for _ in 0..self.clients.queue_length() {
+            self.read_next_client(now);
+        }
+        self.uplinked.flush(now);
+        if self.accept_at.is_some_and(|at| at <= now) {
+            self.accept(now);
+        }
+        for (id, why) in self.clients.flush() {
+            self.drop_client(id, &why);
+        }
+    }
+
+    fn read_next_client(&mut self, now: Instant) {
+        let Some((id, stream)) = self.clients.next_readable() else { return };
+        let outcome = stream.read(&mut self.client_scratch).and_then(|(parcels, more)| {
+            let (relay, mut wiring) = self.uplinked.wired(self.poll.registry(), &mut self.clients);
+            for parcel in parcels {
+                relay.client_sent(id, parcel, now, &mut wiring)?;
+            }
+            Ok(more)
+        });
+        match outcome {
+            Ok(true) => self.clients.queue(id),
+            Ok(false) => {}
+            Err(why) => self.drop_client(id, &why),
+        }
+    }
+
+    fn accept(&mut self, now: Instant) {
+        for _ in 0..ACCEPTS_A_TURN {
+            match self.accept_one() {
+                Ok(()) => {}
+                Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    return self.accept_at = None;
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a client");
+                    return self.accept_at = Some(now + ACCEPT_PAUSE);
+                }
+            }
+        }
+    }
+
+    fn accept_one(&mut self) -> io::Result<()> {
+        let (socket, peer) = self.listener.accept()?;
+        let id = self.clients.add(socket, peer, self.poll.registry())?;
+        let (relay, mut wiring) = self.uplinked.wired(self.poll.registry(), &mut self.clients);
+        relay.greet(id, &mut wiring);
+        Ok(())
+    }
+
+    fn drop_client(&mut self, id: ClientId, why: &Broken) {
+        let client = self.clients.remove(id);
+        self.uplinked.relay.client_left(id);
+        tracing::debug!(client = %client.peer, %why, "a client's link ended");
+    }
+}
+
+/// A relay on its own thread. Dropping this stops it and closes its links.
+pub struct RunningRelay {
+    address: SocketAddr,
+    stop: Waker,
+    thread: Option<JoinHandle<Result<(), RelayError>>>,
+}
+
+impl RunningRelay {
+    pub fn local_addr(&self) -> SocketAddr {
+        self.address
+    }
+}
+
+impl Drop for RunningRelay {
+    fn drop(&mut self) {
+        if let (Ok(()), Some(thread)) = (self.stop.wake(), self.thread.take())
+            && let Ok(Err(error)) = thread.join()
+        {
+            tracing::error!(%error, "the relay had stopped");
+        }
+    }
+}

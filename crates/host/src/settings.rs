@@ -1,0 +1,74 @@
+//! What a relay is told when it starts.
+
+use crate::net::Address;
+use crate::relay::Role;
+use rand::rngs::SmallRng;
+use rand::{SeedableRng, seq::SliceRandom};
+use std::io;
+
+/// The most nodes and gateways that one relay can be given.
+pub(crate) const MAX_UPSTREAMS: usize = 1024;
+
+/// The settings of an agent or a gateway. Every address is `host:port`.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct RelaySettings {
+    /// Where programs, or a gateway's agents, connect.
+    pub listen: String,
+    /// For each cell that the relay reaches directly, the client addresses of all its seats.
+    pub cells: Vec<Vec<String>>,
+    /// Interchangeable gateways, which lead to every other cell.
+    pub gateways: Vec<String>,
+    /// Where to serve `/metrics`, `/livez` and `/readyz`.
+    pub metrics: Option<String>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum RelayError {
+    #[error("the relay has nowhere to send to; give it a cell's nodes, or gateways")]
+    NoUpstream,
+    #[error("a cell is listed with no node")]
+    EmptyCell,
+    #[error("a relay takes at most {MAX_UPSTREAMS} nodes and gateways, not {0}")]
+    TooManyUpstreams(usize),
+    #[error("{0:?} is not an address; write host:port, such as node1.example:7400 or [::1]:7400")]
+    BadAddress(String),
+    #[error("cannot listen on {address}: {cause}")]
+    Listen { address: String, cause: io::Error },
+    #[error("the relay's event loop failed: {0}")]
+    EventLoop(#[from] io::Error),
+}
+
+/// Checked addresses of nodes and gateways. Relays that share them share their name look-ups.
+#[derive(Debug, Clone)]
+pub struct Upstreams {
+    nodes: Vec<(Role, Address)>,
+    gateways: Vec<(Role, Address)>,
+}
+
+impl Upstreams {
+    pub fn new(cells: &[Vec<String>], gateways: &[String]) -> Result<Self, RelayError> {
+        match cells.iter().map(Vec::len).sum::<usize>() + gateways.len() {
+            _ if cells.iter().any(Vec::is_empty) => return Err(RelayError::EmptyCell),
+            0 => return Err(RelayError::NoUpstream),
+            count if count > MAX_UPSTREAMS => return Err(RelayError::TooManyUpstreams(count)),
+            _ => {}
+        }
+        let parse = |role, text: &String| Address::parse(text).map(|address| (role, address));
+        let nodes = cells.iter().enumerate().flat_map(|(cell, nodes)| {
+            nodes.iter().map(move |text| parse(Role::Node { cell }, text))
+        });
+        let gateways = gateways.iter().map(|text| parse(Role::Gateway, text));
+        Ok(Self {
+            nodes: nodes.collect::<Result<_, _>>()?,
+            gateways: gateways.collect::<Result<_, _>>()?,
+        })
+    }
+
+    /// One relay's order of preference. Shuffling spreads a fleet over the gateways, and the
+    /// agents of a failed gateway over all the others.
+    pub(crate) fn ranked(&self, seed: u64) -> (Vec<Role>, Vec<Address>) {
+        let mut gateways = self.gateways.clone();
+        gateways.shuffle(&mut SmallRng::seed_from_u64(seed));
+        self.nodes.iter().cloned().chain(gateways).unzip()
+    }
+}
