@@ -34,23 +34,24 @@ pub struct Checker {
 
 impl Checker {
     /// Reads JSON lines, in any order. Blank lines, CRLF and a byte order mark are fine.
-    pub fn read(history: impl BufRead) -> Result<Self, BadHistory> {
-        let mut checker = Self::default();
-        for text in history.split(b'\n') {
+    ///
+    /// A history may come in parts. Violations count lines on through them, as `cat` would.
+    pub fn read(&mut self, part: impl BufRead) -> Result<(), BadHistory> {
+        for (text, line) in part.split(b'\n').zip(1..) {
             let text = text?;
             let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text).trim_ascii_end();
             if text.is_empty() {
-                checker.lines += 1;
+                self.lines += 1;
                 continue;
             }
             let call = serde_json::from_slice(text).map_err(|error| BadHistory::Line {
-                line: checker.lines + 1,
+                line,
                 // The parser sees one line at a time, so its own line number would mislead.
                 reason: error.to_string().replace(" at line 1 column ", " at column "),
             })?;
-            checker.add(&call);
+            self.add(&call);
         }
-        Ok(checker)
+        Ok(())
     }
 
     /// Takes the history's next line.

@@ -150,7 +150,7 @@ impl Volume {
     pub fn sort(&mut self) {
         for instance in self.instances.values_mut() {
             instance.boots.sort_by_key(|boot| boot.counter);
-            instance.writes.sort_unstable_by_key(|write| (write.seq, write.span.line));
+            instance.writes.sort_unstable_by_key(|write| (write.seq, write.counter));
             instance.reads.sort_unstable_by_key(|read| (read.span.start, read.span.line));
         }
     }

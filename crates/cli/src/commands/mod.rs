@@ -1,17 +1,20 @@
 //! One file for each command. Each has its `Args`, and a `run` that calls into a library.
 
+mod check;
 mod completions;
 
 use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    Check(check::Args),
     Completions(completions::Args),
 }
 
 impl Command {
     pub fn run(self, output: Output) -> anyhow::Result<()> {
         match self {
+            Self::Check(args) => check::run(args, output),
             Self::Completions(args) => completions::run(args, output),
         }
     }
