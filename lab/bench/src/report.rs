@@ -1,0 +1,174 @@
+//! The figures of a run, and whether it passed.
+
+use crate::results::{HostDisk, Results, Tally};
+use crate::waits::Waits;
+use serde::Serialize;
+use std::fmt;
+
+#[derive(Debug, Clone, Default, Serialize)]
+pub struct Report {
+    pub workload: String,
+    pub writes: Calls,
+    pub reads: Calls,
+    pub boots: Boots,
+    pub fenced: u64,
+    pub mesh: Mesh,
+    pub floor: Floor,
+    pub host_disk: HostDisk,
+    pub violations: u64,
+    pub unbootable: u64,
+    /// Why the run failed, in words. Empty if it passed.
+    pub failures: Vec<String>,
+}
+
+#[derive(Debug, Clone, Default, Serialize)]
+pub struct Calls {
+    pub offered: u64,
+    pub acked: u64,
+    pub failed: u64,
+    pub skipped: u64,
+    pub per_s: f64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub p999_ms: f64,
+    pub max_ms: f64,
+    pub worst_second_p99_ms: f64,
+    pub worst_host_p99_ms: f64,
+}
+
+#[derive(Debug, Clone, Default, Serialize)]
+pub struct Boots {
+    pub ok: u64,
+    pub refused: u64,
+    pub p99_ms: f64,
+    pub storm_s: f64,
+}
+
+#[derive(Debug, Clone, Default, Serialize)]
+pub struct Mesh {
+    pub cpu_us_per_write: f64,
+    pub max_rss_mib: f64,
+    pub elections: u64,
+    pub rejoin_s: f64,
+}
+
+#[derive(Debug, Clone, Default, Serialize)]
+pub struct Floor {
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+}
+
+fn rounded(figure: f64) -> f64 {
+    (figure * 1e3).round() / 1e3
+}
+
+impl Calls {
+    fn new(tally: &Tally, seconds: f64) -> Self {
+        let mut all = Waits::default();
+        tally.seconds.iter().for_each(|second| all.merge(second));
+        let p99s = tally.seconds.iter().map(|second| second.quantile_ms(0.99));
+        Self {
+            offered: tally.acked + tally.failed,
+            acked: tally.acked,
+            failed: tally.failed,
+            skipped: tally.skipped,
+            per_s: rounded(tally.acked_in_time as f64 / seconds),
+            p50_ms: all.quantile_ms(0.5),
+            p99_ms: all.quantile_ms(0.99),
+            p999_ms: all.quantile_ms(0.999),
+            max_ms: all.longest_ms(),
+            worst_second_p99_ms: p99s.fold(0.0, f64::max),
+            worst_host_p99_ms: tally.worst_host_p99_ms,
+        }
+    }
+}
+
+impl Report {
+    pub fn new(results: &Results) -> Self {
+        let Results { fleet, mesh, floor, .. } = results;
+        let cpu_us_per_write = match fleet.writes.acked_in_time {
+            0 => 0.0,
+            writes => rounded(mesh.cpu.as_micros() as f64 / writes as f64),
+        };
+        let mut report = Self {
+            workload: results.workload.clone(),
+            writes: Calls::new(&fleet.writes, results.duration_s.into()),
+            reads: Calls::new(&fleet.reads, results.duration_s.into()),
+            boots: Boots {
+                ok: fleet.boots.ok.count(),
+                refused: fleet.boots.refused,
+                p99_ms: fleet.boots.ok.quantile_ms(0.99),
+                storm_s: rounded(fleet.boots.storm.as_secs_f64()),
+            },
+            fenced: fleet.fenced,
+            mesh: Mesh {
+                cpu_us_per_write,
+                max_rss_mib: rounded(mesh.max_rss_mib),
+                elections: mesh.elections,
+                rejoin_s: rounded(mesh.slowest_rejoin.as_secs_f64()),
+            },
+            floor: Floor { p50_ms: floor.quantile_ms(0.5), p99_ms: floor.quantile_ms(0.99) },
+            host_disk: results.host_disk,
+            violations: fleet.violations.count,
+            unbootable: fleet.unbootable.count,
+            failures: Vec::new(),
+        };
+        report.failures = report.failures_of(results);
+        report
+    }
+
+    fn failures_of(&self, results: &Results) -> Vec<String> {
+        let violations = results.fleet.violations.examples.iter();
+        let unbootable = results.fleet.unbootable.examples.iter();
+        let missed = results.expect.iter().filter_map(|(field, bound)| {
+            let figure = self.figure(field).filter(|figure| figure > bound)?;
+            Some(format!("{field} is {figure}, and at most {bound} was expected"))
+        });
+        (violations.map(|found| format!("broken promise: {found}")))
+            .chain(unbootable.map(|found| format!("unbootable: {found}")))
+            .chain(missed)
+            .collect()
+    }
+
+    /// The number with a dotted name, such as `writes.p99_ms`.
+    pub fn figure(&self, name: &str) -> Option<f64> {
+        let json = serde_json::to_value(self).expect("a report is plain data");
+        name.split('.').try_fold(&json, |within, key| within.get(key))?.as_f64()
+    }
+}
+
+impl fmt::Display for Calls {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { per_s, acked, failed, skipped, p50_ms, p99_ms, p999_ms, max_ms, .. } = self;
+        writeln!(f, "{per_s:.0}/s: {acked} acked, {failed} failed, {skipped} skipped")?;
+        writeln!(
+            f,
+            "        p50 {p50_ms} ms, p99 {p99_ms} ms, p99.9 {p999_ms} ms, max {max_ms} ms"
+        )?;
+        let (second, host) = (self.worst_second_p99_ms, self.worst_host_p99_ms);
+        write!(f, "        p99 of the worst second {second} ms, of the worst host {host} ms")
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        for (name, calls) in [("writes", &self.writes), ("reads", &self.reads)] {
+            if calls.offered + calls.skipped > 0 {
+                writeln!(f, "{name:8}{calls}")?;
+            }
+        }
+        let Boots { ok, refused, p99_ms, storm_s } = self.boots;
+        if ok + refused > 0 {
+            write!(f, "boots   {ok} ok, {refused} refused, p99 {p99_ms} ms, storm {storm_s} s")?;
+            writeln!(f, "; {} instances fenced", self.fenced)?;
+        }
+        let Mesh { cpu_us_per_write, max_rss_mib, elections, rejoin_s } = self.mesh;
+        write!(f, "mesh    {cpu_us_per_write:.1} CPU-µs a write, {max_rss_mib:.0} MiB at most, ")?;
+        writeln!(f, "{elections} elections, slowest rejoin {rejoin_s} s")?;
+        let disks = if self.host_disk == HostDisk::Real { "real" } else { "modelled" };
+        let Floor { p50_ms, p99_ms } = self.floor;
+        writeln!(f, "floor   p50 {p50_ms} ms, p99 {p99_ms} ms; host disks were {disks}")?;
+        write!(f, "checks  {} violations, {} unbootable", self.violations, self.unbootable)?;
+        self.failures.iter().try_for_each(|failure| write!(f, "\nFAILED  {failure}"))
+    }
+}

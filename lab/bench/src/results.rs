@@ -1,0 +1,203 @@
+//! What a run measured, in a form that threads and machines can add together.
+
+use crate::waits::Waits;
+use crate::workload::Seconds;
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::Duration;
+
+const FORMAT: u32 = 1;
+/// How many findings are kept in words. The rest are only counted.
+const EXAMPLES: usize = 20;
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Results {
+    pub workload: String,
+    pub duration_s: Seconds,
+    pub expect: BTreeMap<String, f64>,
+    pub host_disk: HostDisk,
+    /// Which parts of the fleet are in here, and of how many.
+    pub parts: Vec<Part>,
+    pub faults: Vec<Mark>,
+    pub floor: Waits,
+    pub fleet: FleetResults,
+    pub mesh: MeshResults,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HostDisk {
+    #[default]
+    Modelled,
+    Real,
+}
+
+/// One machine's share of a fleet: the hosts whose number leaves `index` when divided by `of`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    pub index: usize,
+    pub of: usize,
+}
+
+/// When a fault was on.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Mark {
+    pub kind: String,
+    pub at_s: f64,
+    pub for_s: f64,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct FleetResults {
+    pub writes: Tally,
+    pub reads: Tally,
+    pub boots: Boots,
+    pub fenced: u64,
+    pub violations: Findings,
+    pub unbootable: Findings,
+}
+
+/// The calls of one kind that were meant for the measured time.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Tally {
+    pub acked: u64,
+    /// Acked before the measured time ended. A backlog that drains later adds nothing to a rate.
+    pub acked_in_time: u64,
+    pub failed: u64,
+    pub skipped: u64,
+    /// By the second in which each call was meant to be sent.
+    pub seconds: Vec<Waits>,
+    pub worst_host_p99_ms: f64,
+}
+
+/// The boots that faults caused. The first and last boot of each volume are not among them.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Boots {
+    pub ok: Waits,
+    pub refused: u64,
+    pub storm: Duration,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Findings {
+    pub count: u64,
+    pub examples: Vec<String>,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct MeshResults {
+    /// Summed over nodes and gateways.
+    pub cpu: Duration,
+    pub max_rss_mib: f64,
+    pub elections: u64,
+    pub slowest_rejoin: Duration,
+    /// One for each second.
+    pub footprints: Vec<Footprint>,
+}
+
+/// The largest node's memory, and the largest node's files.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Footprint {
+    pub rss_mib: f64,
+    pub disk_mib: f64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Stored<T> {
+    format: u32,
+    results: T,
+}
+
+impl Part {
+    pub const WHOLE: Self = Self { index: 0, of: 1 };
+
+    pub fn has_host(self, host: usize) -> bool {
+        host % self.of == self.index
+    }
+}
+
+impl Results {
+    pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        let json = serde_json::to_vec(&Stored { format: FORMAT, results: self })?;
+        std::fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        let read = || {
+            let stored: Stored<serde_json::Value> = serde_json::from_slice(&std::fs::read(path)?)?;
+            ensure!(stored.format == FORMAT, "format {} is not format {FORMAT}", stored.format);
+            Ok(serde_json::from_value(stored.results)?)
+        };
+        read().with_context(|| format!("cannot read results from {}", path.display()))
+    }
+
+    /// Adds another machine's part of the same run.
+    pub fn merge(&mut self, other: Self) -> anyhow::Result<()> {
+        let run = |results: &Self| {
+            let split = results.parts.first().map(|part| part.of);
+            (results.workload.clone(), results.duration_s, results.host_disk, split)
+        };
+        ensure!(run(self) == run(&other), "the results are not from the same run");
+        for part in other.parts {
+            ensure!(!self.parts.contains(&part), "part {} is given twice", part.index);
+            self.parts.push(part);
+        }
+        self.floor.merge(&other.floor);
+        self.fleet.merge(other.fleet);
+        // Each part watched the same mesh.
+        self.mesh.elections = self.mesh.elections.max(other.mesh.elections);
+        Ok(())
+    }
+
+    pub fn missing_parts(&self) -> Vec<usize> {
+        let of = self.parts.first().map_or(0, |part| part.of);
+        (0..of).filter(|&index| !self.parts.contains(&Part { index, of })).collect()
+    }
+}
+
+impl FleetResults {
+    pub fn merge(&mut self, other: Self) {
+        self.writes.merge(&other.writes);
+        self.reads.merge(&other.reads);
+        self.boots.ok.merge(&other.boots.ok);
+        self.boots.refused += other.boots.refused;
+        self.boots.storm = self.boots.storm.max(other.boots.storm);
+        self.fenced += other.fenced;
+        self.violations.merge(other.violations);
+        self.unbootable.merge(other.unbootable);
+    }
+}
+
+impl Tally {
+    pub fn second(&mut self, second: usize) -> &mut Waits {
+        if self.seconds.len() <= second {
+            self.seconds.resize_with(second + 1, Waits::default);
+        }
+        &mut self.seconds[second]
+    }
+
+    fn merge(&mut self, other: &Self) {
+        self.acked += other.acked;
+        self.acked_in_time += other.acked_in_time;
+        self.failed += other.failed;
+        self.skipped += other.skipped;
+        self.worst_host_p99_ms = self.worst_host_p99_ms.max(other.worst_host_p99_ms);
+        for (second, waits) in other.seconds.iter().enumerate() {
+            self.second(second).merge(waits);
+        }
+    }
+}
+
+impl Findings {
+    pub fn add(&mut self, finding: String) {
+        self.merge(Self { count: 1, examples: vec![finding] });
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.count += other.count;
+        self.examples.extend(other.examples);
+        self.examples.truncate(EXAMPLES);
+    }
+}

@@ -1,0 +1,199 @@
+//! The `[[fault]]` tables of a workload.
+
+use super::{Millis, Pick, Seconds, Share};
+use serde::Deserialize;
+use std::time::Duration;
+
+#[derive(Debug, Clone, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub at_s: Seconds,
+    pub kind: FaultKind,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Deserialize, strum::IntoStaticStr)]
+#[serde(rename_all = "kebab-case", deny_unknown_fields)]
+#[strum(serialize_all = "kebab-case")]
+pub enum FaultKind {
+    NodeKill {
+        target: Target,
+        #[serde(default = "one")]
+        count: usize,
+        for_s: Seconds,
+        #[serde(default)]
+        disk: NodeDisk,
+    },
+    NodePause {
+        target: Target,
+        #[serde(default = "one")]
+        count: usize,
+        for_s: Seconds,
+    },
+    NodeIsolate {
+        target: Target,
+        #[serde(default = "one")]
+        count: usize,
+        for_s: Seconds,
+        #[serde(default)]
+        one_way: bool,
+    },
+    NodeClone {
+        target: Target,
+        #[serde(default = "one")]
+        count: usize,
+        for_s: Seconds,
+    },
+    NodeSlowDisk {
+        target: Target,
+        #[serde(default = "one")]
+        count: usize,
+        for_s: Seconds,
+        delay_ms: Millis,
+    },
+    ZoneOutage {
+        zone: usize,
+        for_s: Seconds,
+        programs: usize,
+        #[serde(default)]
+        reboot_over_s: Seconds,
+    },
+    ProgramCrash {
+        programs: usize,
+        for_s: Seconds,
+        #[serde(default)]
+        pick: Pick,
+    },
+    ProgramRollback {
+        programs: usize,
+        for_s: Seconds,
+        #[serde(default)]
+        pick: Pick,
+    },
+    ProgramTamper {
+        programs: usize,
+        for_s: Seconds,
+        #[serde(default)]
+        how: Tamper,
+        #[serde(default)]
+        pick: Pick,
+    },
+    ProgramClone {
+        programs: usize,
+        clones: usize,
+        #[serde(default)]
+        stale: bool,
+        #[serde(default)]
+        pick: Pick,
+    },
+    ProgramPause {
+        programs: usize,
+        for_s: Seconds,
+        #[serde(default)]
+        pick: Pick,
+    },
+    HostNetwork {
+        hosts: usize,
+        for_s: Seconds,
+        #[serde(default)]
+        drop: Share,
+        #[serde(default)]
+        duplicate: Share,
+        #[serde(default)]
+        replay: Share,
+        #[serde(default)]
+        corrupt: Share,
+        #[serde(default)]
+        delay_ms: Millis,
+    },
+    HostFlood {
+        hosts: usize,
+        for_s: Seconds,
+    },
+}
+
+fn one() -> usize {
+    1
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+#[serde(expecting = r#"must be "leader", "follower", "any" or a node's number"#)]
+pub enum Target {
+    Leader,
+    Follower,
+    Any,
+    #[serde(untagged)]
+    Number(usize),
+}
+
+/// What a killed node restarts on.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum NodeDisk {
+    #[default]
+    Kept,
+    Old,
+    Empty,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Tamper {
+    #[default]
+    Erase,
+    Flip,
+    Truncate,
+    Swap,
+    Splice,
+}
+
+impl FaultKind {
+    pub fn name(&self) -> &'static str {
+        self.into()
+    }
+
+    /// How long it lasts. Clones of a program have no end: one of them stays.
+    pub fn length(&self) -> Duration {
+        match *self {
+            Self::ProgramClone { .. } => Duration::ZERO,
+            Self::NodeKill { for_s, .. }
+            | Self::NodePause { for_s, .. }
+            | Self::NodeIsolate { for_s, .. }
+            | Self::NodeClone { for_s, .. }
+            | Self::NodeSlowDisk { for_s, .. }
+            | Self::ZoneOutage { for_s, .. }
+            | Self::ProgramCrash { for_s, .. }
+            | Self::ProgramRollback { for_s, .. }
+            | Self::ProgramTamper { for_s, .. }
+            | Self::ProgramPause { for_s, .. }
+            | Self::HostNetwork { for_s, .. }
+            | Self::HostFlood { for_s, .. } => for_s.0,
+        }
+    }
+
+    /// The `target` of a node fault, and how many nodes it takes.
+    pub fn nodes(&self) -> Option<(Target, usize)> {
+        match *self {
+            Self::NodeClone { target, .. } => Some((target, 1)),
+            Self::NodeKill { target, count, .. }
+            | Self::NodePause { target, count, .. }
+            | Self::NodeIsolate { target, count, .. }
+            | Self::NodeSlowDisk { target, count, .. } => Some((target, count)),
+            _ => None,
+        }
+    }
+
+    /// How many programs or hosts it takes.
+    pub(super) fn victims_mut(&mut self) -> Option<&mut usize> {
+        match self {
+            Self::ZoneOutage { programs, .. }
+            | Self::ProgramCrash { programs, .. }
+            | Self::ProgramRollback { programs, .. }
+            | Self::ProgramTamper { programs, .. }
+            | Self::ProgramClone { programs, .. }
+            | Self::ProgramPause { programs, .. } => Some(programs),
+            Self::HostNetwork { hosts, .. } | Self::HostFlood { hosts, .. } => Some(hosts),
+            _ => None,
+        }
+    }
+}
