@@ -2,12 +2,14 @@
 
 mod check;
 mod completions;
+mod platform;
 
 use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     Check(check::Args),
+    Platform(platform::Args),
     Completions(completions::Args),
 }
 
@@ -15,6 +17,7 @@ impl Command {
     pub fn run(self, output: Output) -> anyhow::Result<()> {
         match self {
             Self::Check(args) => check::run(args, output),
+            Self::Platform(args) => platform::run(args, output),
             Self::Completions(args) => completions::run(args, output),
         }
     }

@@ -1,0 +1,31 @@
+use crate::output::Output;
+use anyhow::Context;
+use serde_json::json;
+use std::path::PathBuf;
+use tallyguard_platform::{Isolation, Server};
+
+/// Run this machine's platform, which stands in for enclave hardware.
+///
+/// It launches every node and program on the machine, and they all die with it. As root it keeps
+/// hosts from the keys by separate users; as an ordinary user, by Landlock.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The file that enrolling this machine wrote.
+    #[arg(long, value_name = "FILE", env = "TALLYGUARD_SECRETS")]
+    secrets: PathBuf,
+}
+
+pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
+    let server = Server::open(&args.secrets)
+        .with_context(|| format!("cannot start a platform with {:?}", args.secrets))?;
+    let (isolation, trusted) = match server.isolation() {
+        Isolation::Users => ("users", "root"),
+        Isolation::Landlock => ("landlock", "root and this user's processes outside the sandbox"),
+    };
+    let machine = server.machine();
+    output.print(
+        &json!({"ready": true, "machine": machine, "isolation": isolation}),
+        format_args!("ready: machine {machine}, which trusts {trusted}"),
+    )?;
+    server.serve()
+}
