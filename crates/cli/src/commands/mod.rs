@@ -3,6 +3,7 @@
 mod check;
 mod completions;
 mod platform;
+mod relay;
 
 use crate::output::Output;
 
@@ -10,6 +11,10 @@ use crate::output::Output;
 pub enum Command {
     Check(check::Args),
     Platform(platform::Args),
+    /// Run a host's agent, which takes its programs' requests to the mesh.
+    Agent(relay::Args),
+    /// Run a gateway, which packs the requests of many agents. It uses one core; run several.
+    Gateway(relay::Args),
     Completions(completions::Args),
 }
 
@@ -18,6 +23,7 @@ impl Command {
         match self {
             Self::Check(args) => check::run(args, output),
             Self::Platform(args) => platform::run(args, output),
+            Self::Agent(args) | Self::Gateway(args) => relay::run(args, output),
             Self::Completions(args) => completions::run(args, output),
         }
     }

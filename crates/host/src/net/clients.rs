@@ -6,6 +6,7 @@ use mio::event::Event;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Registry, Token};
 use rustix::net::sockopt;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use slab::Slab;
 use std::collections::VecDeque;
 use std::io;
@@ -22,7 +23,10 @@ const KEEPALIVE_AFTER: Duration = Duration::from_secs(60);
 /// When a gateway fails, its agents all arrive at once. The kernel may lower this.
 const LISTEN_BACKLOG: i32 = 8192;
 
+/// Also lifts the process's soft limit on open files, whose usual 1,024 is too few for a gateway.
 pub(crate) fn listen(address: &str) -> io::Result<TcpListener> {
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
     let listener = std::net::TcpListener::bind(address.trim())?;
     listener.set_nonblocking(true)?;
     rustix::net::listen(&listener, LISTEN_BACKLOG)?;
