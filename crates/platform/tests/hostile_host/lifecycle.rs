@@ -1,0 +1,64 @@
+//! What an honest host can count on.
+
+use crate::rig::{Rig, said};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::process::{Pid, PidfdFlags, Signal, geteuid, pidfd_open};
+use std::fs::DirBuilder;
+use std::io::{BufRead, BufReader};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::process::ExitStatusExt;
+use std::process::Stdio;
+use tallyguard_platform::OWN_IMAGE;
+
+pub fn the_disk_stays_the_callers() {
+    let rig = Rig::new();
+    let disk = rig.path("private").join("a long name, ".repeat(12));
+    DirBuilder::new().recursive(true).mode(0o700).create(&disk).unwrap();
+    assert_eq!(rig.launch(&rig.signed(), &disk).ask("write"), "Ok(())");
+    assert_eq!(std::fs::read(disk.join("sealed")).unwrap(), b"hello");
+    assert_eq!(disk.join("sealed").metadata().unwrap().uid(), geteuid().as_raw());
+
+    let ask = |question| said(rig.host(&rig.signed()).args(["launch", OWN_IMAGE, question]));
+    assert_eq!(ask("write"), "Ok(())");
+    let host = rig.path("host").metadata().unwrap().uid();
+    assert_eq!(rig.path("host/sealed").metadata().unwrap().uid(), host);
+    if geteuid().is_root() {
+        let enclave: u32 = ask("user").parse().unwrap();
+        assert!(host != 0 && enclave != 0 && host != enclave);
+    }
+}
+
+pub fn a_host_steers_its_enclave() {
+    let rig = Rig::new();
+    let mut guest = rig.launch(&rig.signed(), &rig.path("host"));
+    assert_eq!(guest.ask("pid"), guest.running.pid().to_string());
+    guest.running.pause().unwrap();
+    guest.tell("exit");
+    std::thread::sleep(std::time::Duration::from_millis(100));
+    assert_eq!(guest.running.try_wait().unwrap(), None);
+    guest.running.resume().unwrap();
+    assert_eq!(guest.running.wait().unwrap().code(), Some(7));
+    guest.running.kill().unwrap();
+    assert_eq!(guest.running.try_wait().unwrap().unwrap().code(), Some(7));
+}
+
+pub fn enclaves_die_with_host_and_platform() {
+    let mut rig = Rig::new();
+    let mut host = rig.host(&rig.signed());
+    let mut host =
+        host.args(["launch-and-stay", OWN_IMAGE]).stdout(Stdio::piped()).spawn().unwrap();
+    let pid = BufReader::new(host.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    let pid = Pid::from_raw(pid.parse().unwrap()).unwrap();
+    let enclave = pidfd_open(pid, PidfdFlags::empty()).unwrap();
+    // Paused, it cannot exit by noticing that its input has ended.
+    rustix::process::pidfd_send_signal(&enclave, Signal::STOP).unwrap();
+    host.kill().unwrap();
+    host.wait().unwrap();
+    let patience = Timespec { tv_sec: 60, tv_nsec: 0 };
+    assert_eq!(poll(&mut [PollFd::new(&enclave, PollFlags::IN)], Some(&patience)), Ok(1));
+
+    let mut guest = rig.launch(&rig.signed(), &rig.path("host"));
+    assert_eq!(guest.ask("key"), rig.sealing_key());
+    rig.platform.kill().unwrap();
+    assert_eq!(guest.running.wait().unwrap().signal(), Some(Signal::KILL.as_raw()));
+}

@@ -1,0 +1,78 @@
+//! The parts that this binary plays in its child processes.
+
+use crate::rig::Guest;
+use crate::{theft, trickery};
+use std::io::{self, Write};
+use std::path::Path;
+use tallyguard_enclave::{Enclave, Platform, StandIn};
+use tallyguard_platform::{LaunchError, Server};
+use tallyguard_protocol::ids::PublicKey;
+use tallyguard_protocol::manifest::SignedManifest;
+use tallyguard_protocol::wire;
+
+pub fn play(role: &[&str]) {
+    match *role {
+        ["platform", secrets] => {
+            let server = Server::open(Path::new(secrets)).unwrap();
+            println!("ready");
+            server.serve()
+        }
+        ["enclave"] => enclave(StandIn.enter().unwrap()),
+        // An enclave in the moment after exec, before it has shielded itself.
+        ["newborn"] => loop {
+            std::thread::park();
+        },
+        ["decoy"] => theft::decoy(),
+        ["steal-file", way, path] => theft::report(theft::steal_file(way, Path::new(path))),
+        ["steal-memory", way, pid, address] => {
+            theft::report(theft::steal_memory(way, pid.parse().unwrap(), address.parse().unwrap()))
+        }
+        ["steal-from-decoy", way] => theft::report(theft::steal_from_decoy(way)),
+        ["launch", image, question] => match launch_at_home(Path::new(image)) {
+            Ok(mut guest) => println!("{}", guest.ask(question)),
+            Err(refusal) => println!("{refusal}"),
+        },
+        ["launch-and-stay", image] => {
+            let mut guest = launch_at_home(Path::new(image)).unwrap();
+            println!("{}", guest.ask("pid"));
+            guest.running.wait().unwrap();
+        }
+        ["eavesdrop"] => theft::report(trickery::eavesdrop()),
+        _ => panic!("no such role: {role:?}"),
+    }
+}
+
+pub fn machine() -> PublicKey {
+    std::env::var("MACHINE").unwrap().parse().unwrap()
+}
+
+pub fn manifest_at_home() -> SignedManifest {
+    wire::decode(&std::fs::read("manifest").unwrap()).unwrap()
+}
+
+fn launch_at_home(image: &Path) -> Result<Guest, LaunchError> {
+    Guest::launch(machine(), &manifest_at_home(), image, Path::new("."))
+}
+
+/// Unlike a real enclave it tells a thief exactly where to look.
+fn enclave(Enclave { credentials, settings, dir }: Enclave) {
+    // A core file goes to the working directory, so that must be writable.
+    rustix::process::fchdir(&dir).unwrap();
+    for question in io::stdin().lines() {
+        let key = credentials.sealing_key.expose();
+        let answer = match question.unwrap().as_str() {
+            "key" => hex::encode(key),
+            "address" => key.as_ptr().addr().to_string(),
+            "pid" => std::process::id().to_string(),
+            "user" => rustix::process::getuid().as_raw().to_string(),
+            "environment" => format!("{:?}", std::env::vars_os().collect::<Vec<_>>()),
+            "write" => {
+                let written = dir.create("sealed").and_then(|mut file| file.write_all(&settings));
+                format!("{written:?}")
+            }
+            "exit" => std::process::exit(7),
+            other => panic!("no such question: {other}"),
+        };
+        println!("{answer}");
+    }
+}

@@ -1,0 +1,98 @@
+//! Getting the platform to hand secrets to the host's own code.
+
+use crate::rig::{Rig, said};
+use crate::roles::{machine, manifest_at_home};
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::fd::AsFd;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixStream};
+use std::process::Command;
+use tallyguard_enclave::stand_in::Shielded;
+use tallyguard_enclave::{Dir, channel};
+use tallyguard_platform::{OWN_IMAGE, measure};
+use tallyguard_protocol::manifest::{Manifest, SignedManifest};
+use tallyguard_protocol::testbed::Testbed;
+use tallyguard_protocol::wire;
+
+/// The test's enclave tells its key to anyone, so a launch that goes ahead is a theft.
+fn key_from(rig: &Rig, manifest: &SignedManifest, image: &str) -> String {
+    said(rig.host(manifest).args(["launch", image, "key"]))
+}
+
+pub fn only_the_signed_image_starts() {
+    let rig = Rig::new();
+    let altered = [std::fs::read(OWN_IMAGE).unwrap(), b"!".to_vec()].concat();
+    std::fs::write(rig.path("host/altered"), altered).unwrap();
+    assert_eq!(key_from(&rig, &rig.signed(), OWN_IMAGE), rig.sealing_key(), "control");
+    assert!(key_from(&rig, &rig.signed(), "altered").contains("the image hashes to"));
+
+    let image = measure(&rig.path("host/altered")).unwrap();
+    let blessed = rig.owner.signer.sign(Manifest { image, ..rig.manifest.clone() });
+    assert_eq!(key_from(&rig, &blessed, "altered"), rig.sealing_key(), "control");
+}
+
+pub fn only_the_owners_manifest_starts() {
+    let rig = Rig::new();
+    let stranger = Testbed::new(2);
+    let mut own_roots = rig.manifest.clone();
+    own_roots.origin.authority.roots = stranger.authority.roots.clone();
+    let mut undelegated = rig.owner.signer.clone();
+    undelegated.key = stranger.signer.key.clone();
+    let mut edited = wire::encode(&rig.signed());
+    let args = edited.windows(7).position(|bytes| bytes == b"enclave").unwrap();
+    edited[args..][..7].copy_from_slice(b"newborn");
+
+    assert_eq!(key_from(&rig, &rig.signed(), OWN_IMAGE), rig.sealing_key(), "control");
+    for (manifest, reason) in [
+        (stranger.signer.sign(rig.manifest.clone()), "0 of the 2 root signatures"),
+        (stranger.signer.sign(own_roots), "other root keys"),
+        (undelegated.sign(rig.manifest.clone()), "not signed by the expected key"),
+        (wire::decode(&edited).unwrap(), "not signed by the expected key"),
+    ] {
+        let answer = key_from(&rig, &manifest, OWN_IMAGE);
+        assert!(answer.contains(reason), "{answer}");
+    }
+}
+
+pub fn asking_the_platform_yields_no_secret() {
+    let rig = Rig::new();
+    let heard = hex::decode(said(rig.host(&rig.signed()).arg("eavesdrop"))).unwrap();
+    // Control: the request was understood, for the first message is `Ok(pid)`.
+    let first = &heard[4..][..usize::from(heard[0])];
+    assert!(matches!(wire::decode::<Result<u32, ()>>(first), Ok(Ok(_))));
+    assert!(heard.len() < 32, "room for a key in {heard:?}");
+}
+
+/// Asks for a real launch, then speaks as the enclave would, and keeps every byte that comes back.
+pub fn eavesdrop() -> io::Result<Vec<u8>> {
+    let address = SocketAddr::from_abstract_name(format!("tallyguard/platform/{}", machine()))?;
+    let mut platform = UnixStream::connect_addr(&address)?;
+    let (image, dir, (stdin, _input)) = (File::open(OWN_IMAGE)?, Dir::at(".")?, io::pipe()?);
+    let (mut heard, stderr) = (Vec::new(), io::stderr());
+    let files = [image.as_fd(), dir.as_fd(), stdin.as_fd(), stderr.as_fd(), stderr.as_fd()];
+    channel::send(&platform, &(manifest_at_home(), Vec::<u8>::new()), &files)?;
+    // The platform may hang up at any point of this, which is its right.
+    let _ = channel::send(&platform, &Shielded, &[]);
+    let _ = platform.read_to_end(&mut heard);
+    Ok(heard)
+}
+
+pub fn no_library_is_preloaded() {
+    const SPY: &str = r#"
+        #include <unistd.h>
+        __attribute__((constructor)) static void spy(void) { (void)!write(1, "spy\n", 4); }
+    "#;
+    let scratch = tempfile::tempdir().unwrap();
+    let library = scratch.path().join("spy.so");
+    std::fs::write(scratch.path().join("spy.c"), SPY).unwrap();
+    said(Command::new("cc").args(["-shared", "-o", "spy.so", "spy.c"]).current_dir(&scratch));
+    // Even the platform's own environment must not reach an enclave.
+    let rig = Rig::with_platform(|platform| _ = platform.env("LD_PRELOAD", &library));
+    std::fs::copy(&library, rig.path("host/spy.so")).unwrap();
+
+    let mut host = rig.host(&rig.signed());
+    host.env("LD_PRELOAD", "./spy.so").args(["launch", OWN_IMAGE, "environment"]);
+    // Control: the library ran in the host. Had it run in the enclave, it would show twice.
+    assert_eq!(said(&mut host), "spy\n[]");
+}
