@@ -2,7 +2,7 @@
 
 use crate::authority::Delegated;
 use crate::cell::{BadRules, CellCard, Seat};
-use crate::ids::{CellId, Hash, SeatId, VolumeId};
+use crate::ids::{CellId, Hash, Lineage, SeatId, VolumeId};
 use crate::signed::{Signed, Statement};
 use serde::{Deserialize, Serialize};
 
@@ -51,12 +51,12 @@ pub enum Action {
     },
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+/// Named in full, so that a cell can tell its own unclaimed volume from a stranger's.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct MovingVolume {
-    pub id: VolumeId,
-    /// It was born in this cell's lineage, so it may move even before its first claim.
-    pub native: bool,
+    pub born_in: Lineage,
+    pub name: String,
 }
 
 /// The cell that volumes move to.
@@ -79,8 +79,6 @@ pub enum OrderRefused {
     RetiresItself,
     #[error("floors only rise, and this one is already {0}")]
     FloorIsHigher(u32),
-    #[error("seat {0} holds a voter below that floor; upgrade it first")]
-    VoterBelowFloor(SeatId),
     #[error("the cell has no seat {0}")]
     NoSuchSeat(SeatId),
     #[error("seat {0} holds no voter, so it can stop without a permit")]

@@ -102,14 +102,12 @@ impl Standing {
                 }
             }
             Command::Advance { counter, digest }
-                if counter > record.counter && fits(counter, generation) =>
+                if owns && counter > record.counter && fits(counter, generation) =>
             {
-                if owns {
-                    *self = Self::Live(Record { counter, digest, ..record });
-                } else if Bug::NoFence.is_planted() {
-                    *self =
-                        Self::Live(Record { counter, digest, owner: Some(sender.owner), ..record });
-                }
+                *self = Self::Live(Record { counter, digest, ..record });
+            }
+            Command::Advance { counter, digest } if !owns && Bug::NoFence.is_planted() => {
+                *self = Self::Live(Record { counter, digest, owner: Some(sender.owner), ..record });
             }
             Command::Destroy if owns => *self = Self::Destroyed,
             _ => {}

@@ -1,0 +1,89 @@
+//! A node that was started to found or recover a cell, until the roots' charter reaches it.
+
+use crate::log::SealedLog;
+use crate::state::{Peer, State};
+use tallyguard_protocol::cell::{Charter, Seated};
+use tallyguard_protocol::founding::{Offer, draft_genesis, draft_recovery};
+use tallyguard_protocol::ids::PublicKey;
+use tallyguard_protocol::keys::CellSecret;
+use tallyguard_protocol::token::{Credentials, Quote};
+
+pub(crate) struct Candidate {
+    /// Becomes the cell's if this node is the keeper.
+    pub secret: CellSecret,
+    pub offer: Quote<Offer>,
+    /// The identity to recover, and its logs on this machine.
+    old: Option<Charter>,
+    logs: Vec<SealedLog>,
+}
+
+impl Candidate {
+    pub fn new(
+        credentials: &Credentials,
+        secret: CellSecret,
+        old: Option<Charter>,
+        logs: Vec<SealedLog>,
+    ) -> Self {
+        let offer = credentials.quote(Offer {
+            cell_key: secret.signing().public(),
+            recovering: old.as_ref().map(Charter::id),
+            logs: logs.iter().map(|log| log.summary.clone()).collect(),
+        });
+        Self { secret, offer, old, logs }
+    }
+
+    /// Checks a charter against the offers that it was drafted from.
+    /// If it makes this node the keeper, returns the cell's first state.
+    pub fn accept(
+        &self,
+        charter: &Charter,
+        offers: &[Quote<Offer>],
+    ) -> Result<Option<State>, Box<dyn std::error::Error>> {
+        let me = self.offer.token.unverified();
+        let card = charter.verify(&me.manifest.origin)?;
+        let draft = match &self.old {
+            None => draft_genesis(&charter.terms.rules, offers)?,
+            Some(old) => draft_recovery(old, offers, Some(card.generation))?,
+        };
+        if draft.id() != charter.id() || !offers.contains(&self.offer) {
+            return Err(
+                "the charter was not drafted from this launch's offer; make a new plan".into()
+            );
+        }
+        if charter.terms.keeper != me.key.member_id() {
+            return Ok(None);
+        }
+        let inherited = match &charter.terms.recovery {
+            None => State::blank(&charter.terms.rules),
+            Some(plan) => {
+                let log = self.logs.iter().find(|log| log.summary.reach == plan.chosen);
+                log.ok_or("this node does not hold the chosen log")?.ledger.state().clone()
+            }
+        };
+        if !inherited.floors.admit(&Peer::new(&me)) {
+            return Err(
+                "this node's manifest is below the floors of the cell that it would recover".into(),
+            );
+        }
+        let founders = charter
+            .terms
+            .founders
+            .iter()
+            .map(|founder| (founder.seat, founder_peer(founder, offers)));
+        Ok(Some(inherited.found(card.generation, founders)))
+    }
+}
+
+/// A vacant seat's member has made no offer. It is on no machine, so any joiner displaces it.
+fn founder_peer(&Seated { member, .. }: &Seated, offers: &[Quote<Offer>]) -> Peer {
+    let offered = offers
+        .iter()
+        .map(|offer| Peer::new(&offer.token.unverified()))
+        .find(|peer| peer.member == member);
+    offered.unwrap_or(Peer {
+        member,
+        machine: PublicKey([0; 32]),
+        security_version: 0,
+        signer_serial: 0,
+    })
+}

@@ -1,0 +1,234 @@
+//! The one place that touches the Raft library, and that keeps clear of its known faults.
+
+mod election;
+mod ready;
+mod store;
+mod translate;
+mod unsynced;
+
+pub use ready::Retention;
+pub(crate) use translate::RaftMessage;
+
+use crate::state::{Body, Change, Entry, Roster, State};
+use election::Election;
+use raft::eraftpb::{Message, MessageType};
+use raft::{INVALID_ID, RawNode, StateRole};
+use std::time::Duration;
+use store::Store;
+use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::wire;
+use translate::{conf_change, member_id, raft_id, snapshot_message};
+use unsynced::Unsynced;
+
+pub(crate) const TICK: Duration = Duration::from_millis(10);
+const HEARTBEAT_TICKS: usize = 2;
+/// A follower gives up on a leader that has been silent this long.
+const SILENCE_TICKS: usize = 10;
+/// A leader steps down after this long without a majority. Clients leave it sooner, for a later term.
+const QUORUM_TICKS: usize = 100;
+/// A leader proposes nothing during a handover, so it gives up on a slow one.
+const HANDOVER_TICKS: usize = 15;
+/// Far enough that the library never campaigns by itself.
+const NEVER_TICKS: usize = 1 << 30;
+
+pub(crate) struct Consensus {
+    node: RawNode<Store>,
+    election: Election,
+    unsynced: Unsynced,
+    /// The state that belongs to the snapshot that the library has just accepted.
+    restored: Option<Box<State>>,
+    /// See [`unsynced::Release::settled`].
+    settled: u64,
+    /// The weight of the entries written since the last checkpoint.
+    logged: usize,
+    /// The last leader that this member knew, and its term.
+    last_leader: Option<(MemberId, u64)>,
+    elections: u64,
+}
+
+impl Consensus {
+    pub fn new(me: MemberId, state: &State) -> Self {
+        let config = raft::Config {
+            id: raft_id(me),
+            applied: state.index,
+            heartbeat_tick: HEARTBEAT_TICKS,
+            election_tick: QUORUM_TICKS,
+            min_election_tick: NEVER_TICKS,
+            max_election_tick: NEVER_TICKS + 1,
+            pre_vote: true,
+            check_quorum: true,
+            skip_bcast_commit: true,
+            max_size_per_msg: 256 << 10,
+            max_inflight_msgs: 512,
+            ..Default::default()
+        };
+        let silent = slog::Logger::root(slog::Discard, slog::o!());
+        Self {
+            node: RawNode::new(&config, Store::new(state), &silent)
+                .expect("the configuration is valid"),
+            election: Election::new(me),
+            unsynced: Unsynced::default(),
+            restored: None,
+            settled: 0,
+            logged: 0,
+            last_leader: None,
+            elections: 0,
+        }
+    }
+
+    pub fn term(&self) -> u64 {
+        self.node.raft.term
+    }
+
+    pub fn leader(&self) -> Option<MemberId> {
+        member_id(self.node.raft.leader_id)
+    }
+
+    pub fn last_leader(&self) -> Option<MemberId> {
+        self.last_leader.map(|(leader, _)| leader)
+    }
+
+    pub fn leads(&self) -> bool {
+        self.node.raft.state == StateRole::Leader
+    }
+
+    pub fn elections(&self) -> u64 {
+        self.elections
+    }
+
+    pub fn settled(&self) -> u64 {
+        self.settled
+    }
+
+    /// How far the leader knows `member`'s synced log to match its own.
+    pub fn matched(&self, member: MemberId) -> u64 {
+        self.node.raft.prs().get(raft_id(member)).map_or(0, |progress| progress.matched)
+    }
+
+    pub fn receive(&mut self, from: MemberId, message: RaftMessage) {
+        let Some(message) = message.into_raft() else { return };
+        match message.msg_type {
+            MessageType::MsgAppend if self.unsynced.is_full() => {}
+            MessageType::MsgTimeoutNow if !self.may_campaign() => {}
+            _ => self.step(from, message),
+        }
+    }
+
+    pub fn receive_snapshot(&mut self, from: MemberId, term: u64, state: Box<State>) {
+        if !self.unsynced.is_full() {
+            self.step(from, snapshot_message(term, &state));
+            if self.node.snap().is_some_and(|accepted| accepted.get_metadata().index == state.index)
+            {
+                self.restored = Some(state);
+            }
+        }
+    }
+
+    fn step(&mut self, from: MemberId, message: Message) {
+        // It fails only for a response from someone who is no longer a member.
+        let _ = self.node.step(Message { from: raft_id(from), to: self.node.raft.id, ..message });
+    }
+
+    /// A member that was out of reach can now be asked for its vote.
+    pub fn met_member(&mut self) {
+        self.election.reset();
+    }
+
+    pub fn lost_link(&mut self, member: MemberId) {
+        self.node.report_unreachable(raft_id(member));
+        if self.leader() == Some(member) {
+            self.node.raft.leader_id = INVALID_ID;
+            self.election.leader_link_reset();
+        }
+    }
+
+    pub fn tick(&mut self) {
+        self.node.tick();
+        let raft = &mut self.node.raft;
+        if raft.state == StateRole::Leader {
+            if raft.election_elapsed >= HANDOVER_TICKS {
+                raft.abort_leader_transfer();
+            }
+        } else if raft.election_elapsed >= SILENCE_TICKS {
+            // While it names a leader, a follower ignores campaigns. No read relies on that lease.
+            raft.leader_id = INVALID_ID;
+        }
+    }
+
+    /// Campaigns if there is no leader and it is our turn. `rank` counts the voters before us.
+    pub fn watch_leader(&mut self, now: Duration, rank: impl FnOnce(&Self) -> u32) {
+        if let Some(leader) = self.leader() {
+            let known = self.last_leader.replace((leader, self.term()));
+            self.elections += u64::from(known.is_some_and(|(_, term)| term != self.term()));
+            self.election.reset();
+        } else if self.may_campaign() && self.election.is_due(now, rank(self)) {
+            self.node.campaign().expect("a campaign is always accepted");
+        }
+    }
+
+    pub fn next_campaign(&self) -> Option<Duration> {
+        self.election.due().filter(|_| self.leader().is_none() && self.may_campaign())
+    }
+
+    /// The library would let a learner campaign, and panics on a campaign while a snapshot syncs.
+    fn may_campaign(&self) -> bool {
+        let log = &self.node.raft.raft_log;
+        self.node.raft.promotable()
+            && self.node.snap().is_none()
+            && log.applied + 1 >= log.first_index()
+    }
+
+    pub fn hand_over(&mut self, to: MemberId) {
+        self.node.transfer_leader(raft_id(to));
+    }
+
+    pub fn can_propose(&self) -> bool {
+        self.leads() && self.node.raft.lead_transferee.is_none() && !self.unsynced.is_full()
+    }
+
+    /// Otherwise the library would silently turn the change into an empty entry.
+    pub fn can_change_members(&self) -> bool {
+        self.can_propose() && !self.node.raft.has_pending_conf()
+    }
+
+    /// Appends an entry and returns its index. The caller has checked [`Self::can_propose`].
+    pub fn propose(&mut self, body: &Body) -> u64 {
+        self.node.propose(wire::encode(body), Vec::new()).expect("a leader takes proposals");
+        self.node.raft.raft_log.last_index()
+    }
+
+    /// The caller has checked [`Self::can_change_members`].
+    pub fn propose_change(&mut self, change: Change, roster: &Roster) {
+        let conf = conf_change(&change, roster);
+        self.node
+            .propose_conf_change(wire::encode(&Body::Change(change)), conf)
+            .expect("a leader takes proposals");
+    }
+
+    /// The next committed entry. The library would hold it back until our own disk had it, but
+    /// commitment already means a majority's disks, so a slow one under the leader delays no ack.
+    pub fn next_committed(&mut self) -> Option<Entry> {
+        let index = self.node.store().applied + 1;
+        if index > self.node.raft.raft_log.committed {
+            return None;
+        }
+        self.node.mut_store().applied = index;
+        self.node.store().from(index).next().cloned()
+    }
+
+    /// Tells the library of a committed change, before `roster` has it.
+    pub fn change_members(&mut self, change: &Change, roster: &Roster) {
+        self.node
+            .apply_conf_change(&conf_change(change, roster))
+            .expect("the roster mirrors the configuration");
+        if self.leads() {
+            // Until followers hear that a swap has ended, they need the old half to elect anyone.
+            self.node.raft.bcast_append();
+            // Elected in mid-swap, we may have just committed our own removal.
+            if !self.node.raft.promotable() {
+                let term = self.term();
+                self.node.raft.become_follower(term, INVALID_ID);
+            }
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! Turning the library's pending work into writes and messages, in a safe order.
+
+use super::store::Store;
+use super::translate::{entry_from_raft, member_id};
+use super::{Consensus, RaftMessage};
+use crate::log::{Content, LogRecord};
+use crate::message::Message as Outgoing;
+use crate::output::Output;
+use crate::state::{Entry, Ledger, State};
+use raft::SnapshotStatus;
+use raft::eraftpb::{Message, MessageType};
+use std::time::Duration;
+use tallyguard_protocol::planted::Bug;
+
+/// A little over what one volume adds to a checkpoint.
+const ROW_WEIGHT: usize = 96;
+/// The least that one sync takes on disk.
+const DISK_BLOCK: usize = 4096;
+
+/// How much log a member keeps. Neither limit bears on safety.
+#[derive(Debug, Clone, Copy)]
+pub struct Retention {
+    /// Bytes of entries in memory. A follower further behind takes a snapshot.
+    pub in_memory: usize,
+    /// Bytes of entries on disk between checkpoints, unless the state is large enough to need more.
+    pub on_disk: usize,
+}
+
+impl Default for Retention {
+    fn default() -> Self {
+        Self { in_memory: 24 << 20, on_disk: 64 << 20 }
+    }
+}
+
+fn state_weight(state: &State) -> usize {
+    state.volumes() as usize * ROW_WEIGHT
+}
+
+impl Consensus {
+    pub fn synced(&mut self, mark: u64) {
+        self.unsynced.synced(mark);
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.unsynced.is_empty()
+    }
+
+    pub fn disk_is_stalled(&self, now: Duration) -> bool {
+        self.unsynced.is_stalled(now)
+    }
+
+    /// Issues all pending writes and messages. A snapshot from the leader replaces `ledger`.
+    pub fn flush<T>(&mut self, ledger: &mut Ledger, now: Duration, out: &mut Vec<Output<T>>) {
+        loop {
+            if self.node.has_ready() {
+                self.take_ready(ledger, now, out);
+            }
+            if Bug::AckBeforeMajoritySync.is_planted() {
+                self.unsynced.synced(u64::MAX);
+            }
+            let Some(release) = self.unsynced.next_release() else { break };
+            self.node.on_persist_ready(release.ready);
+            self.settled = self.settled.max(release.settled);
+            release
+                .messages
+                .into_iter()
+                .for_each(|message| self.send(message, ledger.state(), out));
+        }
+        let applied = self.node.store().applied.min(self.node.raft.raft_log.persisted);
+        if applied > self.node.raft.raft_log.applied {
+            self.node.advance_apply_to(applied);
+        }
+    }
+
+    fn take_ready<T>(&mut self, ledger: &mut Ledger, now: Duration, out: &mut Vec<Output<T>>) {
+        let mut ready = self.node.ready();
+        if !ready.snapshot().is_empty() {
+            *ledger =
+                Ledger::new(*self.restored.take().expect("an accepted snapshot has its state"));
+            *self.node.mut_store() = Store::new(ledger.state());
+            self.write_checkpoint(ledger.state(), false, now, out);
+        }
+        // Only a leader has messages that need not wait. They go first, to overlap its own sync.
+        let immediate = ready.take_messages();
+        let entries: Vec<Entry> = ready.take_entries().into_iter().map(entry_from_raft).collect();
+        let (heartbeats, held): (Vec<_>, Vec<_>) = ready
+            .take_persisted_messages()
+            .into_iter()
+            .partition(|message| message.msg_type == MessageType::MsgHeartbeatResponse);
+        self.node.mut_store().append(&entries);
+        let number = ready.number();
+        self.node.advance_append_async(ready);
+
+        // A heartbeat's reply promises nothing about the disk, and a late one would cost an election.
+        immediate
+            .into_iter()
+            .chain(heartbeats)
+            .for_each(|message| self.send(message, ledger.state(), out));
+        if !entries.is_empty() {
+            self.write_entries(entries, now, out);
+        }
+        if held.iter().any(backs_a_candidate) {
+            self.election.stand_aside(now);
+        }
+        self.unsynced.hold(number, held, now);
+    }
+
+    fn send<T>(&mut self, message: Message, state: &State, out: &mut Vec<Output<T>>) {
+        let Some(to) = member_id(message.to) else { return };
+        if message.msg_type == MessageType::MsgSnapshot {
+            // The library never resends a snapshot that it thinks is on its way. Told that this one
+            // arrived, it probes next, and so finds out if it did not.
+            self.node.report_snapshot(message.to, SnapshotStatus::Finish);
+            out.push(
+                Outgoing::Snapshot { term: message.term, state: Box::new(state.clone()) }.to(to),
+            );
+        } else if let Some(message) = RaftMessage::from_raft(message) {
+            out.push(Outgoing::Raft(message).to(to));
+        }
+    }
+
+    fn write_entries<T>(&mut self, entries: Vec<Entry>, now: Duration, out: &mut Vec<Output<T>>) {
+        let weight = entries.iter().map(Entry::weight).sum();
+        self.logged += DISK_BLOCK.max(weight);
+        let committed = self.node.raft.raft_log.committed;
+        self.unsynced.write(Content::Append { entries, committed }, weight, 0, now, out);
+    }
+
+    /// Records that the change of members at `index` is committed, which a recovery must know
+    /// before it can do without the replaced members' logs.
+    pub fn write_settlement<T>(&mut self, index: u64, now: Duration, out: &mut Vec<Output<T>>) {
+        self.unsynced.write(
+            Content::Append { entries: Vec::new(), committed: index },
+            0,
+            index,
+            now,
+            out,
+        );
+    }
+
+    /// Writes everything that this member holds, in a record that later marks wait for.
+    pub fn write_checkpoint<T>(
+        &mut self,
+        state: &State,
+        halted: bool,
+        now: Duration,
+        out: &mut Vec<Output<T>>,
+    ) {
+        let checkpoint = self.checkpoint(state, halted);
+        self.unsynced.write(checkpoint, state_weight(state), state.index, now, out);
+    }
+
+    /// Keeps memory and disk bounded.
+    pub fn trim<T>(&mut self, state: &State, retention: Retention, out: &mut Vec<Output<T>>) {
+        let handed_out = self.node.raft.raft_log.applied;
+        self.node.mut_store().trim(handed_out, retention.in_memory);
+        if self.logged > retention.on_disk && self.logged > 4 * state_weight(state) {
+            out.push(Output::Compact(LogRecord(self.checkpoint(state, false))));
+        }
+    }
+
+    fn checkpoint(&mut self, state: &State, halted: bool) -> Content {
+        self.logged = 0;
+        let tail = self.node.store().from(state.index + 1).cloned().collect();
+        Content::Checkpoint { state: Box::new(state.clone()), tail, halted }
+    }
+}
+
+fn backs_a_candidate(message: &Message) -> bool {
+    let is_ballot = matches!(
+        message.msg_type,
+        MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse
+    );
+    is_ballot && !message.reject
+}

@@ -1,0 +1,85 @@
+//! Writes that the disk has not confirmed, and everything that must wait for them.
+
+use crate::log::{Content, LogRecord};
+use crate::output::Output;
+use raft::eraftpb::Message;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// Past this backlog the member takes no more entries, so a stuck disk cannot fill its memory.
+const MAX_WEIGHT: usize = 32 << 20;
+/// A disk that takes longer than this makes its member unhealthy.
+const STALLED: Duration = Duration::from_secs(1);
+
+/// What becomes true once a write is synced.
+#[derive(Default)]
+pub(super) struct Release {
+    /// The library's last `Ready` that is then durable.
+    pub ready: u64,
+    /// The disk then shows every change of members up to this index as committed.
+    pub settled: u64,
+    /// Acks and votes.
+    pub messages: Vec<Message>,
+}
+
+struct Write {
+    mark: u64,
+    since: Duration,
+    weight: usize,
+    release: Release,
+}
+
+#[derive(Default)]
+pub(super) struct Unsynced {
+    writes: VecDeque<Write>,
+    weight: usize,
+    issued: u64,
+    synced: u64,
+}
+
+impl Unsynced {
+    pub fn write<T>(
+        &mut self,
+        content: Content,
+        weight: usize,
+        settled: u64,
+        now: Duration,
+        out: &mut Vec<Output<T>>,
+    ) {
+        self.issued += 1;
+        self.weight += weight;
+        let release = Release { settled, ..Release::default() };
+        self.writes.push_back(Write { mark: self.issued, since: now, weight, release });
+        out.push(Output::Write { mark: self.issued, record: LogRecord(content) });
+    }
+
+    /// Holds a `Ready` and its messages behind every write so far, if any is outstanding.
+    pub fn hold(&mut self, ready: u64, messages: Vec<Message>, now: Duration) {
+        let weight = size_of::<Write>() + size_of_val(messages.as_slice());
+        let release = Release { ready, settled: 0, messages };
+        self.weight += weight;
+        self.writes.push_back(Write { mark: self.issued, since: now, weight, release });
+    }
+
+    pub fn synced(&mut self, mark: u64) {
+        self.synced = self.synced.max(mark.min(self.issued));
+    }
+
+    pub fn next_release(&mut self) -> Option<Release> {
+        let write = self.writes.pop_front_if(|write| write.mark <= self.synced)?;
+        self.weight -= write.weight;
+        Some(write.release)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.synced == self.issued
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.weight >= MAX_WEIGHT
+    }
+
+    pub fn is_stalled(&self, now: Duration) -> bool {
+        self.is_full() || self.writes.front().is_some_and(|write| now - write.since > STALLED)
+    }
+}

@@ -1,0 +1,133 @@
+//! What a member writes to its disk. Only a recovery ever reads it back.
+//!
+//! It holds no terms or votes: no member outlives its process, so none can forget one.
+
+use crate::state::{Body, Entry, Ledger, State};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use tallyguard_protocol::cell::Seated;
+use tallyguard_protocol::founding::{LogSummary, Reach};
+use tallyguard_protocol::ids::{MemberId, VolumeId};
+use tallyguard_protocol::record::{Command, Sender};
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct LogRecord(pub(crate) Content);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Content {
+    /// Carries the entries after its state, so that it replaces all earlier records in one step.
+    Checkpoint { state: Box<State>, tail: Vec<Entry>, halted: bool },
+    /// Its first entry replaces any at that index and after.
+    Append { entries: Vec<Entry>, committed: u64 },
+}
+
+impl LogRecord {
+    pub fn is_checkpoint(&self) -> bool {
+        matches!(self.0, Content::Checkpoint { .. })
+    }
+
+    /// It holds the cell's whole state, so encoding it takes a while.
+    pub fn is_bulky(&self) -> bool {
+        self.is_checkpoint()
+    }
+
+    /// The commands in its entries, for audits of what a sync covered.
+    pub fn commands(&self) -> impl Iterator<Item = (VolumeId, Sender, Command)> {
+        let (Content::Checkpoint { tail: entries, .. } | Content::Append { entries, .. }) = &self.0;
+        entries.iter().flat_map(|entry| match entry.body() {
+            Body::Batch(commands) => commands,
+            _ => Vec::new(),
+        })
+    }
+}
+
+/// One member's log, replayed to its very end.
+#[derive(Debug)]
+pub struct SealedLog {
+    pub(crate) summary: LogSummary,
+    pub(crate) ledger: Ledger,
+}
+
+impl SealedLog {
+    /// Replays a checkpoint and the records after it, as far as they follow on.
+    /// Without a checkpoint the member held nothing, and there is no log.
+    pub fn replay(member: MemberId, records: impl IntoIterator<Item = LogRecord>) -> Option<Self> {
+        let mut replay: Option<Replay> = None;
+        for LogRecord(content) in records {
+            match content {
+                Content::Checkpoint { state, tail, halted } => {
+                    replay =
+                        Some(Replay { ledger: Ledger::new(*state), tail: tail.into(), halted });
+                }
+                Content::Append { entries, committed } => {
+                    if !replay.as_mut()?.append(entries, committed) {
+                        break;
+                    }
+                }
+            }
+        }
+        Some(replay?.finish(member))
+    }
+
+    pub fn summary(&self) -> &LogSummary {
+        &self.summary
+    }
+
+    /// What a recovery from this log would find for `volume`.
+    pub fn standing(&self, volume: VolumeId) -> tallyguard_protocol::record::Standing {
+        self.ledger.standing(volume)
+    }
+}
+
+struct Replay {
+    /// Has the entries known to be committed.
+    ledger: Ledger,
+    tail: VecDeque<Entry>,
+    halted: bool,
+}
+
+impl Replay {
+    /// False if the entries leave a gap or rewrite what is committed.
+    fn append(&mut self, entries: Vec<Entry>, committed: u64) -> bool {
+        if let Some(first) = entries.first() {
+            match first.index.checked_sub(self.ledger.state().index + 1) {
+                Some(kept) if kept <= self.tail.len() as u64 => self.tail.truncate(kept as usize),
+                _ => return false,
+            }
+        }
+        self.tail.extend(entries);
+        while let Some(entry) = self.tail.pop_front_if(|entry| entry.index <= committed) {
+            let _refused = self.ledger.apply(&entry, &entry.body());
+        }
+        true
+    }
+
+    /// Applies the uncommitted tail too: any of it may have been acked without this member knowing.
+    fn finish(mut self, member: MemberId) -> SealedLog {
+        let committed = self.ledger.state().index;
+        let mut halves: Vec<Vec<Seated>> = self.ledger.state().roster.halves().collect();
+        for entry in &self.tail {
+            let _refused = self.ledger.apply(entry, &entry.body());
+            if entry.changes_members {
+                let newer: Vec<_> = self.ledger.state().roster.halves().collect();
+                halves.retain(|half| !newer.contains(half));
+                halves.splice(..0, newer);
+            }
+        }
+        let state = self.ledger.state();
+        let summary = LogSummary {
+            reach: Reach {
+                member,
+                last_term: state.term,
+                last_index: state.index,
+                committed,
+                halted: self.halted,
+            },
+            halves,
+            seats: state.roster.seats.values().cloned().collect(),
+            generation: state.generation,
+            volumes: state.volumes(),
+        };
+        SealedLog { summary, ledger: self.ledger }
+    }
+}

@@ -1,0 +1,216 @@
+//! A node that holds the cell's secret: a learner, a voter or the leader.
+
+mod admin;
+mod cell;
+
+pub(crate) use admin::Petition;
+pub(crate) use cell::Cell;
+
+use crate::consensus::{Consensus, Retention, TICK};
+use crate::courier::Courier;
+use crate::message::Message;
+use crate::output::Output;
+use crate::presence::{Presence, Pulse};
+use crate::proposals::Proposals;
+use crate::state::{Body, FIRST_INDEX, Ledger, State};
+use crate::steward::{Step, Steward};
+use std::time::Duration;
+use tallyguard_protocol::frame::{Answer, Request};
+use tallyguard_protocol::ids::{Hash, MemberId};
+use tallyguard_protocol::parcel::Notice;
+use tallyguard_protocol::planted::Bug;
+use tallyguard_protocol::record::Command;
+
+pub(crate) struct Member<T> {
+    me: MemberId,
+    badge: Hash,
+    admitted: u64,
+    pub cell: Cell,
+    pub consensus: Consensus,
+    ledger: Ledger,
+    proposals: Proposals<T>,
+    courier: Courier,
+    next_tick: Duration,
+    announced: bool,
+    forgot_predecessors: bool,
+    /// It takes no further part, and exits once its disk has everything.
+    pub halted: bool,
+}
+
+impl<T> Member<T> {
+    /// `state` is blank for everyone but a cell's keeper: the rest get theirs from the leader.
+    pub fn new(
+        me: MemberId,
+        cell: Cell,
+        admitted: u64,
+        state: State,
+        now: Duration,
+        out: &mut Vec<Output<T>>,
+    ) -> Self {
+        let mut consensus = Consensus::new(me, &state);
+        if !state.is_blank() {
+            consensus.write_checkpoint(&state, false, now, out);
+        }
+        Self {
+            me,
+            badge: cell.secret.badge(me),
+            admitted,
+            cell,
+            consensus,
+            ledger: Ledger::new(state),
+            proposals: Proposals::new(),
+            courier: Courier::default(),
+            next_tick: now,
+            announced: false,
+            forgot_predecessors: false,
+            halted: false,
+        }
+    }
+
+    pub fn state(&self) -> &State {
+        self.ledger.state()
+    }
+
+    pub fn notice(&self) -> Notice {
+        let (greets, leads) =
+            (self.announced && !self.halted, self.consensus.leads() && !self.halted);
+        Notice { greets, leads, term: if leads { self.consensus.term() } else { 0 } }
+    }
+
+    pub fn pulse(&self, now: Duration) -> Pulse {
+        Pulse {
+            badge: Some(self.badge),
+            admitted: self.admitted,
+            leader: self.consensus.leader(),
+            applied: self.state().index,
+            settled: self.consensus.settled(),
+            syncing: !self.consensus.disk_is_stalled(now) && !self.halted,
+        }
+    }
+
+    pub fn request(&mut self, request: Request, ticket: T, out: &mut Vec<Output<T>>) {
+        if Bug::NonLeaderAnswers.is_planted() && request.command == Command::Head {
+            out.push(Output::Answer {
+                ticket,
+                answer: Answer::Standing(self.ledger.standing(request.caller.volume)),
+            });
+        } else if self.consensus.leads() && !self.halted {
+            self.proposals.enqueue(request, ticket, out);
+        } else {
+            out.push(Output::Redirect(ticket));
+        }
+    }
+
+    /// Checks the sender's badge, and tells it if it has been admitted or replaced.
+    pub fn hear_pulse(
+        &mut self,
+        from: MemberId,
+        pulse: Pulse,
+        presence: &mut Presence,
+    ) -> Option<Message> {
+        let contact = presence.hear(from, pulse)?;
+        if !contact.is_insider && pulse.badge == Some(self.cell.secret.badge(from)) {
+            contact.is_insider = true;
+            self.consensus.met_member();
+        }
+        let state = self.ledger.state();
+        match state.roster.members.get(&from) {
+            Some(holder) if pulse.badge.is_none() && state.floors.admit(&contact.peer) => {
+                Some(Message::Admit { secret: self.cell.secret.clone(), index: holder.admitted })
+            }
+            None if contact.is_insider && pulse.admitted <= state.index => {
+                presence.swap_is_complete(&state.roster).then_some(Message::Dismiss)
+            }
+            _ => None,
+        }
+    }
+
+    pub fn poll(
+        &mut self,
+        now: Duration,
+        presence: &mut Presence,
+        retention: Retention,
+        out: &mut Vec<Output<T>>,
+    ) {
+        self.apply_committed(now, out);
+        self.proposals.abandon_unless(self.consensus.leads().then(|| self.consensus.term()), out);
+        if !self.announced && !self.state().is_blank() {
+            self.announced = true;
+            out.push(Output::Admitted(self.cell.secret.clone()));
+        }
+        if now >= self.next_tick {
+            self.next_tick = (self.next_tick + TICK).max(now);
+            self.consensus.tick();
+            self.do_chores(now, presence, out);
+            self.consensus.trim(self.ledger.state(), retention, out);
+        }
+        let roster = &self.ledger.state().roster;
+        self.consensus.watch_leader(now, |consensus| {
+            let could_win = |&&voter: &&MemberId| {
+                presence.is_linked(voter) && Some(voter) != consensus.last_leader()
+            };
+            roster.voters.range(..self.me).filter(could_win).count() as u32
+        });
+        if self.consensus.leads() {
+            self.courier.ship(self.ledger.state(), &self.cell, now, out);
+            self.proposals.propose_batches(&mut self.consensus, &self.ledger, now);
+        }
+        self.apply_committed(now, out);
+    }
+
+    /// When [`Self::poll`] next has something to do without new input.
+    pub fn next_wake(&self) -> Duration {
+        let others = [self.proposals.batch_due(&self.consensus), self.consensus.next_campaign()];
+        others.into_iter().flatten().fold(self.next_tick, Duration::min)
+    }
+
+    fn apply_committed(&mut self, now: Duration, out: &mut Vec<Output<T>>) {
+        self.consensus.flush(&mut self.ledger, now, out);
+        while let Some(entry) = self.consensus.next_committed() {
+            let body = entry.body();
+            if let Body::Change(change) = &body {
+                self.consensus.change_members(change, &self.ledger.state().roster);
+                self.consensus.write_settlement(entry.index, now, out);
+            }
+            let outcome = self.ledger.apply(&entry, &body);
+            self.proposals.applied(&entry, outcome, &self.ledger, &self.cell, out);
+            self.consensus.flush(&mut self.ledger, now, out);
+        }
+    }
+
+    fn do_chores(&mut self, now: Duration, presence: &mut Presence, out: &mut Vec<Output<T>>) {
+        let state = self.ledger.state();
+        presence.review(now, self.pulse(now), &state.roster);
+        if !self.forgot_predecessors && self.has_succeeded_them(presence) {
+            self.forgot_predecessors = true;
+            out.push(Output::ForgetPredecessors);
+        }
+        if self.consensus.leads() {
+            match (Steward { me: self.me, state, presence, consensus: &self.consensus }).next_step()
+            {
+                Some(Step::Change(change)) => self.consensus.propose_change(change, &state.roster),
+                Some(Step::HandOver(heir)) => self.consensus.hand_over(heir),
+                None => {}
+            }
+        }
+    }
+
+    /// Whether this identity has committed something, and our own log has taken our seat's place in it.
+    fn has_succeeded_them(&self, presence: &Presence) -> bool {
+        let State { index, roster, .. } = self.state();
+        let Some(mine) = roster.members.get(&self.me) else { return false };
+        *index > FIRST_INDEX
+            && self.consensus.settled() >= roster.changed
+            && roster.members.values().all(|other| other.seat != mine.seat || other == mine)
+            && presence.swap_is_complete(roster)
+    }
+
+    /// Stops taking part, and writes out memory for a recovery to read.
+    pub fn halt(&mut self, now: Duration, out: &mut Vec<Output<T>>) {
+        self.apply_committed(now, out);
+        self.proposals.abandon_unless(None, out);
+        if !std::mem::replace(&mut self.halted, true) && !self.state().is_blank() {
+            self.consensus.write_checkpoint(self.ledger.state(), true, now, out);
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! What nodes send each other over their attested links.
+
+use crate::consensus::RaftMessage;
+use crate::presence::Pulse;
+use crate::state::State;
+use serde::{Deserialize, Serialize};
+use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::keys::CellSecret;
+
+use crate::output::Output;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PeerMessage(pub(crate) Message);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Pulse(Pulse),
+    /// The log admitted the receiver at this index.
+    Admit {
+        secret: CellSecret,
+        index: u64,
+    },
+    /// The receiver is no longer a member, and the swap that ended it is complete.
+    Dismiss,
+    Raft(RaftMessage),
+    Snapshot {
+        term: u64,
+        state: Box<State>,
+    },
+}
+
+impl PeerMessage {
+    /// It holds the cell's whole state, so encoding it takes a while.
+    pub fn is_bulky(&self) -> bool {
+        matches!(self.0, Message::Snapshot { .. })
+    }
+}
+
+impl Message {
+    pub fn to<T>(self, to: MemberId) -> Output<T> {
+        Output::Send { to, message: PeerMessage(self) }
+    }
+}

@@ -1,0 +1,370 @@
+//! One launch of a node, from its start to its exit.
+
+use crate::candidate::Candidate;
+use crate::consensus::Retention;
+use crate::log::SealedLog;
+use crate::member::{Cell, Member, Petition};
+use crate::message::{Message, PeerMessage};
+use crate::output::{ExitReason, Output};
+use crate::presence::{PULSE, Presence, Pulse};
+use crate::state::{FIRST_INDEX, Peer, Roster, State};
+use crate::view;
+use std::sync::Arc;
+use std::time::Duration;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::cell::Charter;
+use tallyguard_protocol::founding::Offer;
+use tallyguard_protocol::frame::Request;
+use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::keys::{CellSecret, Secret};
+use tallyguard_protocol::manifest::Role;
+use tallyguard_protocol::order::{Halt, Receipt};
+use tallyguard_protocol::parcel::Notice;
+use tallyguard_protocol::signed::{Signed, Untrusted};
+use tallyguard_protocol::status::{Condition, NodeStatus, SeatState};
+use tallyguard_protocol::token::{Credentials, Quote};
+use tallyguard_protocol::transfer::FromCell;
+
+/// A longer gap between polls means that this node was not running. It is no sign that others weren't.
+const LONGEST_STEP: Duration = Duration::from_millis(20);
+const LONGEST_SLEEP: Duration = Duration::from_millis(5);
+
+/// Why a node was launched. One never turns into another: founding is no fallback of joining.
+#[derive(Debug)]
+pub enum Start {
+    Found,
+    Join(Charter),
+    Recover { old: Charter, logs: Vec<SealedLog> },
+}
+
+enum Stage<T> {
+    Candidate(Box<Candidate>),
+    /// It knows its cell, and waits for the cell to know it. The state has only the genesis seats.
+    Stranger(Box<(Charter, State)>),
+    Member(Box<Member<T>>),
+}
+
+/// A mesh node. `T` is the caller's ticket for one request.
+pub struct Node<T> {
+    credentials: Arc<Credentials>,
+    me: Peer,
+    stage: Stage<T>,
+    presence: Presence,
+    retention: Retention,
+    /// The host's last reading, and our own time, which only creeps forward whatever that says.
+    host_time: Duration,
+    now: Duration,
+    next_pulse: Duration,
+    notice: Notice,
+    /// Who is waiting to hear that the halt is complete.
+    halt_tickets: Vec<u64>,
+    exited: bool,
+    out: Vec<Output<T>>,
+}
+
+impl<T> Node<T> {
+    /// `entropy` becomes the cell's secret if this launch founds one.
+    pub fn new(
+        credentials: Arc<Credentials>,
+        start: Start,
+        entropy: Secret,
+    ) -> Result<Self, Untrusted> {
+        let identity = credentials.identity();
+        if identity.manifest.role != Role::Node {
+            return Err(Untrusted::Role("a node"));
+        }
+        if let Start::Join(charter) | Start::Recover { old: charter, .. } = &start {
+            charter.verify(&identity.manifest.origin)?;
+        }
+        let (me, mut out) = (Peer::new(&identity), Vec::new());
+        let candidate =
+            |old, logs| Box::new(Candidate::new(&credentials, CellSecret::new(entropy), old, logs));
+        let stage = match start {
+            Start::Found => Stage::Candidate(candidate(None, Vec::new())),
+            Start::Recover { old, logs } => Stage::Candidate(candidate(Some(old), logs)),
+            Start::Join(charter) => Stage::stranger(charter, &mut out),
+        };
+        Ok(Self {
+            credentials,
+            me,
+            stage,
+            presence: Presence::new(me.member),
+            retention: Retention::default(),
+            host_time: Duration::ZERO,
+            now: Duration::ZERO,
+            next_pulse: Duration::ZERO,
+            notice: Notice::default(),
+            halt_tickets: Vec::new(),
+            exited: false,
+            out,
+        })
+    }
+
+    /// Small limits let a simulation reach snapshots and checkpoints with few writes.
+    pub fn with_retention(self, retention: Retention) -> Self {
+        Self { retention, ..self }
+    }
+
+    /// The planted bug of a node that takes up its old identity and trusts its own disk.
+    #[cfg(feature = "planted-bugs")]
+    pub fn resume_from_disk(
+        old: Arc<Credentials>,
+        charter: Charter,
+        secret: CellSecret,
+        log: SealedLog,
+    ) -> Self {
+        let mut node = Self::new(old, Start::Join(charter), Secret::from_bytes([0; 32]))
+            .expect("it ran before");
+        node.enter(secret, FIRST_INDEX, Some(log.ledger.state().clone()));
+        node
+    }
+
+    /// Call for the first attested link to a member.
+    pub fn link_up(&mut self, peer: Peer) {
+        if peer.member != self.me.member {
+            self.presence.link_up(peer);
+            self.out.push(Message::Pulse(self.pulse()).to(peer.member));
+        }
+    }
+
+    /// Call at once when the last link to a member breaks: if it led, this starts the election.
+    pub fn link_down(&mut self, member: MemberId) {
+        self.presence.link_down(member);
+        if let Stage::Member(me) = &mut self.stage {
+            me.consensus.lost_link(member);
+        }
+    }
+
+    pub fn receive(&mut self, from: MemberId, PeerMessage(message): PeerMessage) {
+        let me = match &mut self.stage {
+            Stage::Member(me) if !me.halted => me,
+            _ => {
+                return match message {
+                    Message::Pulse(pulse) => drop(self.presence.hear(from, pulse)),
+                    Message::Admit { secret, index } => self.enter(secret, index, None),
+                    _ => {}
+                };
+            }
+        };
+        match message {
+            Message::Pulse(pulse) => {
+                self.out.extend(
+                    me.hear_pulse(from, pulse, &mut self.presence).map(|reply| reply.to(from)),
+                );
+            }
+            _ if !self.presence.is_insider(from) => {}
+            Message::Raft(message) => me.consensus.receive(from, message),
+            Message::Snapshot { term, state } => me.consensus.receive_snapshot(from, term, state),
+            Message::Dismiss => self.exit(ExitReason::Replaced),
+            Message::Admit { .. } => {}
+        }
+    }
+
+    /// The request's MAC has been checked.
+    pub fn request(&mut self, request: Request, ticket: T) {
+        match &mut self.stage {
+            Stage::Member(me) => me.request(request, ticket, &mut self.out),
+            _ => self.out.push(Output::Redirect(ticket)),
+        }
+    }
+
+    /// This checks signatures, so the caller must limit its rate.
+    pub fn admin(&mut self, request: AdminRequest, ticket: u64) {
+        let reply = match request {
+            AdminRequest::Status => Some(AdminReply::Status(Box::new(self.status()))),
+            AdminRequest::Offer => Some(match &self.stage {
+                Stage::Candidate(candidate) => AdminReply::Offer(Box::new(candidate.offer.clone())),
+                _ => AdminReply::Refused(
+                    "the node belongs to a cell; it was not started to found or recover one".into(),
+                ),
+            }),
+            AdminRequest::Install { charter, offers } => Some(self.install(*charter, &offers)),
+            AdminRequest::Halt(order) => self.halt(&order, ticket),
+            AdminRequest::Inspect { volume, nonce } => {
+                self.petition(Petition::Inspect { volume, nonce }, ticket)
+            }
+            AdminRequest::Order(order) => self.petition(Petition::Order(order), ticket),
+            AdminRequest::Import(consignment) => {
+                self.petition(Petition::Import(consignment), ticket)
+            }
+        };
+        self.out.extend(reply.map(|reply| Output::Admin { ticket, reply }));
+    }
+
+    /// The answer to an [`Output::Ship`].
+    pub fn delivered(&mut self, receipt: FromCell<Receipt>) {
+        if let Stage::Member(me) = &mut self.stage {
+            me.delivered(&receipt);
+        }
+    }
+
+    /// Every [`Output::Write`] up to `mark` is durable.
+    pub fn synced(&mut self, mark: u64) {
+        if let Stage::Member(me) = &mut self.stage {
+            me.consensus.synced(mark);
+        }
+    }
+
+    /// Does all pending work. Call after each burst of input, and within [`Self::wake_in`].
+    pub fn poll(&mut self, host_time: Duration, out: &mut Vec<Output<T>>) {
+        self.now += host_time
+            .saturating_sub(std::mem::replace(&mut self.host_time, host_time))
+            .min(LONGEST_STEP);
+        out.append(&mut self.out);
+        match &mut self.stage {
+            _ if self.exited => return,
+            Stage::Candidate(_) => return,
+            Stage::Stranger(_) => {
+                self.presence.review(self.now, Pulse::default(), &Roster::default())
+            }
+            Stage::Member(me) if !me.halted => {
+                me.poll(self.now, &mut self.presence, self.retention, out)
+            }
+            Stage::Member(me) if me.consensus.is_synced() => self.exit(ExitReason::Halted),
+            Stage::Member(_) => {}
+        }
+        if let Stage::Member(me) = &self.stage
+            && std::mem::replace(&mut self.notice, me.notice()) != self.notice
+        {
+            out.push(Output::Notice(self.notice));
+        }
+        if self.now >= self.next_pulse {
+            self.next_pulse = self.now + PULSE;
+            let pulse = self.pulse();
+            out.extend(self.presence.linked().map(|peer| Message::Pulse(pulse).to(peer)));
+        }
+        out.append(&mut self.out);
+    }
+
+    pub fn wake_in(&self) -> Duration {
+        match &self.stage {
+            Stage::Member(me) if !me.halted && !self.exited => {
+                me.next_wake().saturating_sub(self.now).min(LONGEST_SLEEP)
+            }
+            _ => LONGEST_SLEEP,
+        }
+    }
+
+    pub fn status(&self) -> NodeStatus {
+        let mut status = NodeStatus {
+            lineage: self.credentials.identity().manifest.origin.lineage(),
+            cell: None,
+            member: self.me.member,
+            seat: None,
+            state: SeatState::Joining,
+            condition: Condition::AwaitingCharter,
+            leader: None,
+            term: 0,
+            elections: 0,
+            applied: 0,
+            view: None,
+        };
+        let Some((charter, state)) = self.stage.cell() else { return status };
+        status.cell = Some(charter.id());
+        status.seat = state.roster.seat_on(self.me.machine);
+        status.state = view::role(self.me.member, &state.roster);
+        status.condition = view::condition(self.me, &state.roster, &self.presence);
+        status.applied = state.index;
+        status.view = (!state.is_blank()).then(|| view::cell_view(state, &self.presence));
+        if let Stage::Member(me) = &self.stage {
+            (status.leader, status.term) = (me.consensus.leader(), me.consensus.term());
+            status.elections = me.consensus.elections();
+            if me.halted {
+                (status.condition, status.leader) = (Condition::Halted, None);
+            }
+        }
+        status
+    }
+
+    fn pulse(&self) -> Pulse {
+        match &self.stage {
+            Stage::Member(me) => me.pulse(self.now),
+            _ => Pulse::default(),
+        }
+    }
+
+    /// Turns a stranger into a member, if `secret` is its cell's.
+    fn enter(&mut self, secret: CellSecret, admitted: u64, first_state: Option<State>) {
+        if let Stage::Stranger(stranger) = &self.stage
+            && let Some(cell) = Cell::new(&stranger.0, secret)
+        {
+            let state = first_state.unwrap_or_else(|| stranger.1.clone());
+            let member =
+                Member::new(self.me.member, cell, admitted, state, self.now, &mut self.out);
+            self.stage = Stage::Member(Box::new(member));
+            self.next_pulse = self.now;
+        }
+    }
+
+    fn install(&mut self, charter: Charter, offers: &[Quote<Offer>]) -> AdminReply {
+        let Stage::Candidate(candidate) = &self.stage else {
+            let is_repeat = self.stage.cell().is_some_and(|(ours, _)| ours.id() == charter.id());
+            return if is_repeat {
+                AdminReply::Done
+            } else {
+                AdminReply::Refused("the node has another charter".into())
+            };
+        };
+        let (first_state, secret) = match candidate.accept(&charter, offers) {
+            Ok(first_state) => (first_state, candidate.secret.clone()),
+            Err(reason) => return AdminReply::Refused(reason.to_string()),
+        };
+        self.stage = Stage::stranger(charter, &mut self.out);
+        if first_state.is_some() {
+            self.enter(secret, FIRST_INDEX, first_state);
+        }
+        AdminReply::Done
+    }
+
+    fn halt(&mut self, order: &Signed<Halt>, ticket: u64) -> Option<AdminReply> {
+        let authority = &self.credentials.identity().manifest.origin.authority;
+        let ours =
+            |halt: &Halt| self.stage.cell().is_some_and(|(charter, _)| charter.id() == halt.cell);
+        let verified = authority
+            .verify(order)
+            .and_then(|halt| ours(halt).then_some(()).ok_or(Untrusted::OtherCell("halt order")));
+        if let Err(untrusted) = verified {
+            return Some(AdminReply::Refused(untrusted.to_string()));
+        }
+        self.halt_tickets.push(ticket);
+        match &mut self.stage {
+            Stage::Member(me) => me.halt(self.now, &mut self.out),
+            _ => self.exit(ExitReason::Halted),
+        }
+        None
+    }
+
+    fn petition(&mut self, petition: Petition, ticket: u64) -> Option<AdminReply> {
+        match &mut self.stage {
+            Stage::Member(me) => me.petition(petition, ticket, &self.presence),
+            _ => Some(AdminReply::NotLeader),
+        }
+    }
+
+    fn exit(&mut self, reason: ExitReason) {
+        self.out.extend(
+            self.halt_tickets
+                .drain(..)
+                .map(|ticket| Output::Admin { ticket, reply: AdminReply::Done }),
+        );
+        if !std::mem::replace(&mut self.exited, true) {
+            self.out.push(Output::Exit(reason));
+        }
+    }
+}
+
+impl<T> Stage<T> {
+    fn stranger(charter: Charter, out: &mut Vec<Output<T>>) -> Self {
+        out.push(Output::Chartered(charter.card.unverified().clone()));
+        let blank = State::blank(&charter.terms.rules);
+        Self::Stranger(Box::new((charter, blank)))
+    }
+
+    fn cell(&self) -> Option<(&Charter, &State)> {
+        match self {
+            Self::Candidate(_) => None,
+            Self::Stranger(stranger) => Some((&stranger.0, &stranger.1)),
+            Self::Member(me) => Some((&me.cell.charter, me.state())),
+        }
+    }
+}

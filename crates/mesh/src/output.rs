@@ -1,0 +1,62 @@
+//! What a node asks of whatever runs it.
+
+use crate::log::LogRecord;
+use crate::message::PeerMessage;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::frame::Answer;
+use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::keys::CellSecret;
+use tallyguard_protocol::parcel::Notice;
+
+/// `T` is the caller's ticket for one request.
+#[derive(Debug)]
+pub enum Output<T> {
+    /// The cell's identity is known. Peer links and the log are bound to it.
+    Chartered(CellCard),
+    /// The node holds the cell's state, and may check frames and answer hellos.
+    Admitted(CellSecret),
+    /// The routing hint has changed.
+    Notice(Notice),
+    /// Send this over an attested link. It may be lost.
+    Send {
+        to: MemberId,
+        message: PeerMessage,
+    },
+    /// Add this to the log, after all earlier writes, and report `mark` once it is synced.
+    /// A synced checkpoint replaces everything before it.
+    Write {
+        mark: u64,
+        record: LogRecord,
+    },
+    /// A checkpoint of all writes so far, which no mark waits for. It may be skipped.
+    Compact(LogRecord),
+    Answer {
+        ticket: T,
+        answer: Answer,
+    },
+    /// The request was shed.
+    Busy(T),
+    /// This node does not lead. The request may still take effect.
+    Redirect(T),
+    Admin {
+        ticket: u64,
+        reply: AdminReply,
+    },
+    /// Offer this to another cell's nodes, and pass its receipt to [`crate::Node::delivered`].
+    Ship {
+        addresses: Vec<String>,
+        request: AdminRequest,
+    },
+    /// No recovery of this cell can need the logs that earlier launches left here.
+    ForgetPredecessors,
+    Exit(ExitReason),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ExitReason {
+    /// A member says that this one's seat has passed on. A new launch can join afresh.
+    Replaced,
+    /// The root keys halted the cell, and this node's memory is on its disk.
+    Halted,
+}

@@ -1,0 +1,149 @@
+//! Which peers are linked, and how well they are doing. Only progress depends on health.
+
+use crate::state::{Peer, Roster};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tallyguard_protocol::ids::{Hash, MemberId};
+
+/// Every node sends each linked peer a [`Pulse`] this often.
+pub(crate) const PULSE: Duration = Duration::from_millis(20);
+const SILENT: Duration = Duration::from_millis(300);
+/// A healthy member has applied what we had applied at least this long ago.
+const BEHIND: Duration = Duration::from_millis(500);
+
+/// A node's report on itself. A stranger's, which is all defaults, asks to be admitted.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Pulse {
+    /// Proves that the sender holds the cell's secret.
+    pub badge: Option<Hash>,
+    /// The log index at which it was admitted.
+    pub admitted: u64,
+    pub leader: Option<MemberId>,
+    pub applied: u64,
+    /// Its disk shows every change of members up to this index as committed.
+    pub settled: u64,
+    pub syncing: bool,
+}
+
+pub(crate) struct Contact {
+    pub peer: Peer,
+    /// It has shown its badge on this link. Raft hears nobody else.
+    pub is_insider: bool,
+    pulse: Option<(Pulse, Duration)>,
+}
+
+pub(crate) struct Presence {
+    me: MemberId,
+    own: Pulse,
+    now: Duration,
+    contacts: BTreeMap<MemberId, Contact>,
+    unwell_since: BTreeMap<MemberId, Duration>,
+    /// What healthy members must have applied, what they must have next, and from when.
+    bar: (u64, u64, Duration),
+}
+
+impl Presence {
+    pub fn new(me: MemberId) -> Self {
+        let (contacts, unwell_since) = Default::default();
+        Self {
+            me,
+            own: Pulse::default(),
+            now: Duration::ZERO,
+            contacts,
+            unwell_since,
+            bar: (0, 0, Duration::ZERO),
+        }
+    }
+
+    pub fn link_up(&mut self, peer: Peer) {
+        self.contacts.insert(peer.member, Contact { peer, is_insider: false, pulse: None });
+    }
+
+    pub fn link_down(&mut self, member: MemberId) {
+        self.contacts.remove(&member);
+    }
+
+    pub fn linked(&self) -> impl Iterator<Item = MemberId> {
+        self.contacts.keys().copied()
+    }
+
+    pub fn is_linked(&self, member: MemberId) -> bool {
+        member == self.me || self.contacts.contains_key(&member)
+    }
+
+    pub fn is_insider(&self, member: MemberId) -> bool {
+        self.contacts.get(&member).is_some_and(|contact| contact.is_insider)
+    }
+
+    pub fn hear(&mut self, from: MemberId, pulse: Pulse) -> Option<&mut Contact> {
+        let contact = self.contacts.get_mut(&from)?;
+        contact.pulse = Some((pulse, self.now));
+        Some(contact)
+    }
+
+    pub fn own_pulse(&self) -> Pulse {
+        self.own
+    }
+
+    /// Brings every judgement up to `now`.
+    pub fn review(&mut self, now: Duration, own: Pulse, roster: &Roster) {
+        (self.now, self.own) = (now, own);
+        if now >= self.bar.2 {
+            self.bar = (self.bar.1, own.applied, now + BEHIND);
+        }
+        // Without a leader nobody can keep up, so nobody is blamed.
+        let unwell = roster
+            .members
+            .keys()
+            .filter(|&&member| own.leader.is_some() && !self.is_healthy(member));
+        self.unwell_since = unwell
+            .map(|&member| (member, *self.unwell_since.get(&member).unwrap_or(&now)))
+            .collect();
+    }
+
+    /// The pulse of a node that has been heard lately.
+    pub fn pulse(&self, member: MemberId) -> Option<Pulse> {
+        if member == self.me {
+            return Some(self.own);
+        }
+        let (pulse, heard) = self.contacts.get(&member)?.pulse?;
+        (self.now - heard < SILENT).then_some(pulse)
+    }
+
+    /// The linked nodes that have been heard lately.
+    pub fn heard(&self) -> impl Iterator<Item = (&Peer, Pulse)> {
+        self.contacts
+            .values()
+            .filter_map(|contact| Some((&contact.peer, self.pulse(contact.peer.member)?)))
+    }
+
+    pub fn is_healthy(&self, member: MemberId) -> bool {
+        let keeps_up = |pulse: Pulse| {
+            pulse.syncing && pulse.leader.is_some() && pulse.applied >= self.bar.0.max(1)
+        };
+        self.pulse(member).is_some_and(keeps_up)
+    }
+
+    pub fn unwell_for(&self, member: MemberId) -> Duration {
+        self.unwell_since.get(&member).map_or(Duration::ZERO, |&since| self.now - since)
+    }
+
+    /// Whether no swap is open and the last one's end is on the disk of every working voter.
+    pub fn swap_is_complete(&self, roster: &Roster) -> bool {
+        let pulses = || {
+            roster
+                .voters
+                .iter()
+                .filter_map(|&voter| self.pulse(voter))
+                .filter(|pulse| pulse.syncing)
+        };
+        !roster.is_swapping()
+            && 2 * pulses().count() > roster.voters.len()
+            && pulses().all(|pulse| pulse.settled >= roster.changed)
+    }
+
+    pub fn cell_is_healthy(&self, roster: &Roster) -> bool {
+        self.swap_is_complete(roster) && roster.voters.iter().all(|&voter| self.is_healthy(voter))
+    }
+}

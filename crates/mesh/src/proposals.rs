@@ -1,0 +1,155 @@
+//! Requests on their way through the leader's log.
+//!
+//! Every answer leaves through [`Proposals::applied`], and so behind a majority's sync.
+
+use crate::consensus::Consensus;
+use crate::output::Output;
+use crate::state::{Body, Entry, Ledger, Outcome};
+use std::collections::VecDeque;
+use std::time::Duration;
+use tallyguard_protocol::admin::{AdminReply, Inspection};
+use tallyguard_protocol::frame::{Answer, Request};
+use tallyguard_protocol::ids::{Hash, VolumeId};
+use tallyguard_protocol::order::Receipt;
+use tallyguard_protocol::record::Command;
+
+use crate::member::Cell;
+
+/// More unanswered requests than this are shed.
+const MAX_WAITING: usize = 1 << 17;
+const MAX_BATCH: usize = 2048;
+const MAX_ENTRIES_IN_FLIGHT: usize = 512;
+/// While an entry is in flight, the next waits this long and gathers a batch. An idle leader doesn't wait.
+const PACE: Duration = Duration::from_micros(250);
+
+/// Who waits for an entry.
+pub(crate) enum Waiting<T> {
+    Requests(Vec<(Request, T)>),
+    Inspection { ticket: u64, volume: VolumeId, nonce: Hash },
+    Receipt { ticket: u64, subject: Hash },
+}
+
+struct InFlight<T> {
+    index: u64,
+    term: u64,
+    waiting: Waiting<T>,
+}
+
+pub(crate) struct Proposals<T> {
+    backlog: VecDeque<(Request, T)>,
+    in_flight: VecDeque<InFlight<T>>,
+    unanswered: usize,
+    next_batch: Duration,
+}
+
+impl<T> Proposals<T> {
+    pub fn new() -> Self {
+        Self {
+            backlog: VecDeque::new(),
+            in_flight: VecDeque::new(),
+            unanswered: 0,
+            next_batch: Duration::ZERO,
+        }
+    }
+
+    pub fn enqueue(&mut self, request: Request, ticket: T, out: &mut Vec<Output<T>>) {
+        if self.unanswered >= MAX_WAITING {
+            return out.push(Output::Busy(ticket));
+        }
+        self.unanswered += 1;
+        self.backlog.push_back((request, ticket));
+    }
+
+    pub fn has_room(&self, consensus: &Consensus) -> bool {
+        consensus.can_propose() && self.in_flight.len() < MAX_ENTRIES_IN_FLIGHT
+    }
+
+    /// When the backlog may next become an entry, if it may.
+    pub fn batch_due(&self, consensus: &Consensus) -> Option<Duration> {
+        let at_once = self.in_flight.is_empty() || self.backlog.len() >= MAX_BATCH;
+        (!self.backlog.is_empty() && self.has_room(consensus)).then_some(if at_once {
+            Duration::ZERO
+        } else {
+            self.next_batch
+        })
+    }
+
+    pub fn propose_batches(&mut self, consensus: &mut Consensus, ledger: &Ledger, now: Duration) {
+        while self.batch_due(consensus).is_some_and(|due| due <= now) {
+            let requests: Vec<_> =
+                self.backlog.drain(..self.backlog.len().min(MAX_BATCH)).collect();
+            let floors = &ledger.state().floors;
+            let mut commands = Vec::with_capacity(requests.len());
+            for (Request { caller, command, .. }, _) in &requests {
+                if *command != Command::Head && floors.refusal(caller).is_none() {
+                    commands.push((caller.volume, caller.sender, *command));
+                }
+            }
+            self.propose(consensus, &Body::Batch(commands), Waiting::Requests(requests));
+            self.next_batch = now + PACE;
+        }
+    }
+
+    /// The caller has checked [`Self::has_room`].
+    pub fn propose(&mut self, consensus: &mut Consensus, body: &Body, waiting: Waiting<T>) {
+        let index = consensus.propose(body);
+        self.in_flight.push_back(InFlight { index, term: consensus.term(), waiting });
+    }
+
+    /// Answers whoever waited for `entry`, which `ledger` has just applied.
+    pub fn applied(
+        &mut self,
+        entry: &Entry,
+        outcome: Outcome,
+        ledger: &Ledger,
+        cell: &Cell,
+        out: &mut Vec<Output<T>>,
+    ) {
+        // Another leader's entry at the same index has another term.
+        let ours =
+            |flight: &mut InFlight<T>| (flight.index, flight.term) == (entry.index, entry.term);
+        let Some(flight) = self.in_flight.pop_front_if(ours) else { return };
+        match flight.waiting {
+            Waiting::Requests(requests) => {
+                self.unanswered -= requests.len();
+                out.extend(requests.into_iter().map(|(Request { caller, .. }, ticket)| {
+                    let refusal = ledger.state().floors.refusal(&caller);
+                    let answer =
+                        refusal.unwrap_or_else(|| Answer::Standing(ledger.standing(caller.volume)));
+                    Output::Answer { ticket, answer }
+                }));
+            }
+            Waiting::Inspection { ticket, volume, nonce } => {
+                let inspection =
+                    cell.sign(Inspection { volume, nonce, standing: ledger.standing(volume) });
+                out.push(Output::Admin { ticket, reply: AdminReply::Inspection(inspection) });
+            }
+            Waiting::Receipt { ticket, subject } => {
+                out.push(Output::Admin {
+                    ticket,
+                    reply: AdminReply::Receipt(cell.sign(Receipt { subject, outcome })),
+                });
+            }
+        }
+    }
+
+    /// Sends everyone elsewhere, unless this node still leads in the term that they waited in.
+    pub fn abandon_unless(&mut self, leading_term: Option<u64>, out: &mut Vec<Output<T>>) {
+        if leading_term
+            .is_some_and(|term| self.in_flight.front().is_none_or(|flight| flight.term == term))
+        {
+            return;
+        }
+        let redirect = |(_, ticket)| Output::Redirect(ticket);
+        for flight in self.in_flight.drain(..) {
+            match flight.waiting {
+                Waiting::Requests(requests) => out.extend(requests.into_iter().map(redirect)),
+                Waiting::Inspection { ticket, .. } | Waiting::Receipt { ticket, .. } => {
+                    out.push(Output::Admin { ticket, reply: AdminReply::NotLeader });
+                }
+            }
+        }
+        out.extend(self.backlog.drain(..).map(redirect));
+        self.unanswered = 0;
+    }
+}

@@ -1,0 +1,45 @@
+//! What a log entry holds.
+
+use super::{Change, Vetted};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tallyguard_protocol::ids::VolumeId;
+use tallyguard_protocol::record::{Command, Record, Sender};
+use tallyguard_protocol::wire;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub term: u64,
+    pub index: u64,
+    /// The payload is a [`Body::Change`], which Raft must know without decoding it.
+    pub changes_members: bool,
+    /// An encoded [`Body`], or nothing.
+    pub payload: Bytes,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// Reads add nothing to a batch. They only wait for it.
+    Batch(Vec<(VolumeId, Sender, Command)>),
+    Change(Change),
+    Order(Box<Vetted>),
+    /// Records from another cell.
+    Import(Vec<(VolumeId, Record)>),
+    /// The destination has imported what the order with this sequence number moved.
+    Delivered(u64),
+}
+
+impl Entry {
+    pub fn body(&self) -> Body {
+        if self.payload.is_empty() {
+            return Body::Batch(Vec::new());
+        }
+        // Skipping an entry would fork the cell, and only attested members write them.
+        wire::decode(&self.payload).expect("the log holds an entry that this release cannot read")
+    }
+
+    /// Roughly the memory that it takes.
+    pub fn weight(&self) -> usize {
+        self.payload.len() + 128
+    }
+}

@@ -1,0 +1,141 @@
+//! What the log's entries build. Every member that has applied the same entries has the same state.
+
+mod entry;
+mod moves;
+mod orders;
+mod policy;
+mod roster;
+mod table;
+
+pub(crate) use entry::{Body, Entry};
+pub(crate) use orders::{Outcome, Vetted};
+pub use roster::Peer;
+pub(crate) use roster::{Change, Holder, Roster};
+
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use tallyguard_protocol::cell::GenesisRules;
+use tallyguard_protocol::ids::{Lineage, SeatId, VolumeId};
+use tallyguard_protocol::record::Standing;
+
+/// Where every cell identity's log begins, as a snapshot. A state before it is an empty joiner's.
+pub(crate) const FIRST_INDEX: u64 = 1;
+
+/// A clone is a snapshot, and is cheap.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct State {
+    /// The last entry applied.
+    pub index: u64,
+    pub term: u64,
+    pub lineage: Lineage,
+    pub generation: u16,
+    pub roster: Roster,
+    pub floors: policy::Floors,
+    pub shipments: BTreeMap<u64, Arc<moves::Shipment>>,
+    last_order: Option<orders::LastOrder>,
+    rows: table::Rows,
+}
+
+impl State {
+    /// The seats of `rules`, with no members and no volumes.
+    pub fn blank(rules: &GenesisRules) -> Self {
+        let seats = rules.seats.iter().map(|seat| (seat.id, seat.clone())).collect();
+        Self {
+            index: 0,
+            term: 0,
+            lineage: rules.lineage(),
+            generation: 0,
+            roster: Roster { seats, wanted_voters: rules.voters, ..Roster::default() },
+            floors: policy::Floors::default(),
+            shipments: BTreeMap::new(),
+            last_order: None,
+            rows: table::Rows::default(),
+        }
+    }
+
+    /// The first state of a new identity: these volumes with no owners, and the founders as voters.
+    pub fn found(
+        mut self,
+        generation: u16,
+        founders: impl Iterator<Item = (SeatId, Peer)>,
+    ) -> Self {
+        for standing in self.rows.standings_mut() {
+            if let Standing::Live(record) = standing {
+                record.owner = None;
+            }
+        }
+        let holder = |(seat, peer): (SeatId, Peer)| {
+            (peer.member, Holder { peer, seat, admitted: FIRST_INDEX })
+        };
+        let members: BTreeMap<_, _> = founders.map(holder).collect();
+        let voters = members.keys().copied().collect();
+        let (outgoing, permit, changed) = (Default::default(), None, FIRST_INDEX);
+        let roster = Roster { members, voters, outgoing, permit, changed, ..self.roster };
+        Self { index: FIRST_INDEX, term: 1, generation, roster, ..self }
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.index < FIRST_INDEX
+    }
+
+    pub fn volumes(&self) -> u64 {
+        self.rows.len()
+    }
+
+    pub fn next_order(&self) -> u64 {
+        self.last_order.as_ref().map_or(1, |last| last.sequence + 1)
+    }
+
+    /// The seat that `node` may take, if it may take one.
+    pub fn seat_for(&self, node: &Peer) -> Option<SeatId> {
+        let seat = self.roster.seat_on(node.machine)?;
+        (self.floors.admit(node) && !self.roster.retired.contains(&seat)).then_some(seat)
+    }
+}
+
+/// A state that entries can be applied to.
+#[derive(Debug)]
+pub(crate) struct Ledger {
+    state: State,
+    index: table::Index,
+}
+
+impl Ledger {
+    pub fn new(state: State) -> Self {
+        Self { index: table::Index::new(&state.rows), state }
+    }
+
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    pub fn standing(&self, volume: VolumeId) -> Standing {
+        self.index.get(&self.state.rows, volume)
+    }
+
+    /// Applies the next entry, whose decoded payload is `body`. Only an order can be refused.
+    pub fn apply(&mut self, entry: &Entry, body: &Body) -> Outcome {
+        assert_eq!(entry.index, self.state.index + 1, "entries are applied in order");
+        (self.state.index, self.state.term) = (entry.index, entry.term);
+        match body {
+            Body::Batch(commands) => {
+                let generation = self.state.generation;
+                for (volume, sender, command) in commands {
+                    let apply =
+                        |standing: &mut Standing| standing.apply(sender, command, generation);
+                    self.index.update(&mut self.state.rows, *volume, apply);
+                }
+            }
+            Body::Change(change) => self.state.roster.apply(change, entry.index),
+            Body::Order(vetted) => return self.obey(vetted),
+            Body::Import(records) => self.import(records),
+            Body::Delivered(sequence) => drop(self.state.shipments.remove(sequence)),
+        }
+        Ok(())
+    }
+
+    fn set(&mut self, volume: VolumeId, to: Standing) {
+        self.index.update(&mut self.state.rows, volume, |standing| *standing = to);
+    }
+}

@@ -1,0 +1,167 @@
+//! The cell's seats and the members that hold them. Raft's configuration mirrors this.
+
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use tallyguard_protocol::cell::{Seat, Seated, check_seats};
+use tallyguard_protocol::ids::{MemberId, PublicKey, SeatId};
+use tallyguard_protocol::order::OrderRefused;
+use tallyguard_protocol::token::Identity;
+
+/// What attestation says of a node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Peer {
+    pub member: MemberId,
+    pub machine: PublicKey,
+    pub security_version: u32,
+    pub signer_serial: u32,
+}
+
+impl Peer {
+    pub fn new(node: &Identity) -> Self {
+        Self {
+            member: node.key.member_id(),
+            machine: node.machine,
+            security_version: node.manifest.security_version,
+            signer_serial: node.signer_serial,
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Holder {
+    pub peer: Peer,
+    pub seat: SeatId,
+    /// The log index at which it became a member.
+    pub admitted: u64,
+}
+
+/// One step of membership. The log holds at most one that is not yet applied.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Change {
+    /// Makes a stranger a learner.
+    Admit {
+        peer: Peer,
+        seat: SeatId,
+    },
+    /// Drops a learner.
+    Evict(MemberId),
+    /// Enters joint consensus between the present voters and these.
+    BeginSwap(BTreeSet<MemberId>),
+    EndSwap,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Roster {
+    pub seats: BTreeMap<SeatId, Seat>,
+    /// Seats that admit nobody, and give up their vote as soon as a spare can take it.
+    pub retired: BTreeSet<SeatId>,
+    pub members: BTreeMap<MemberId, Holder>,
+    pub voters: BTreeSet<MemberId>,
+    /// The other half of a joint configuration; empty unless a swap is open.
+    pub outgoing: BTreeSet<MemberId>,
+    pub wanted_voters: u8,
+    /// The one voter that may stop on purpose.
+    pub permit: Option<MemberId>,
+    /// The log index of the last [`Change`].
+    pub changed: u64,
+}
+
+impl Roster {
+    pub fn apply(&mut self, change: &Change, index: u64) {
+        match *change {
+            Change::Admit { peer, seat } => {
+                self.members.insert(peer.member, Holder { peer, seat, admitted: index });
+            }
+            Change::Evict(member) => {
+                self.members.remove(&member);
+            }
+            Change::BeginSwap(ref voters) => {
+                self.outgoing = std::mem::replace(&mut self.voters, voters.clone())
+            }
+            Change::EndSwap => {
+                for replaced in std::mem::take(&mut self.outgoing).difference(&self.voters) {
+                    self.members.remove(replaced);
+                }
+                self.permit = self.permit.filter(|member| self.voters.contains(member));
+            }
+        }
+        self.changed = index;
+    }
+
+    pub fn is_swapping(&self) -> bool {
+        !self.outgoing.is_empty()
+    }
+
+    pub fn learners(&self) -> impl Iterator<Item = &Holder> {
+        let votes = |member| self.voters.contains(member) || self.outgoing.contains(member);
+        self.members.iter().filter(move |(member, _)| !votes(member)).map(|(_, holder)| holder)
+    }
+
+    pub fn voter_of(&self, seat: SeatId) -> Option<&Holder> {
+        self.voters.iter().map(|member| &self.members[member]).find(|holder| holder.seat == seat)
+    }
+
+    pub fn learner_of(&self, seat: SeatId) -> Option<&Holder> {
+        self.learners().find(|holder| holder.seat == seat)
+    }
+
+    pub fn seat_on(&self, machine: PublicKey) -> Option<SeatId> {
+        self.seats.values().find(|seat| seat.machine == machine).map(|seat| seat.id)
+    }
+
+    pub fn is_held(&self, seat: SeatId) -> bool {
+        self.members.values().any(|holder| holder.seat == seat)
+    }
+
+    /// Each set of voters that a decision needs a majority of.
+    pub fn halves(&self) -> impl Iterator<Item = Vec<Seated>> {
+        let seated = |&member: &MemberId| Seated { seat: self.members[&member].seat, member };
+        let halves = [&self.voters, &self.outgoing].into_iter().filter(|half| !half.is_empty());
+        halves.map(move |half| half.iter().map(seated).collect())
+    }
+
+    fn open_seats(&self) -> impl Iterator<Item = &Seat> {
+        self.seats.values().filter(|seat| !self.retired.contains(&seat.id))
+    }
+
+    pub fn add_seat(&mut self, seat: &Seat) -> Result<(), OrderRefused> {
+        let gone: Vec<SeatId> =
+            self.retired.iter().copied().filter(|&id| !self.is_held(id)).collect();
+        let kept = self.seats.values().filter(|seat| !gone.contains(&seat.id));
+        check_seats(&kept.chain([seat]).collect::<Vec<_>>(), self.wanted_voters)?;
+        self.seats.retain(|id, _| !gone.contains(id));
+        self.retired.retain(|id| !gone.contains(id));
+        self.seats.insert(seat.id, seat.clone());
+        Ok(())
+    }
+
+    pub fn retire_seat(&mut self, id: SeatId) -> Result<(), OrderRefused> {
+        self.seats.get(&id).ok_or(OrderRefused::NoSuchSeat(id))?;
+        check_seats(
+            &self.open_seats().filter(|seat| seat.id != id).collect::<Vec<_>>(),
+            self.wanted_voters,
+        )?;
+        self.retired.insert(id);
+        Ok(())
+    }
+
+    pub fn want_voters(&mut self, voters: u8) -> Result<(), OrderRefused> {
+        check_seats(&self.open_seats().collect::<Vec<_>>(), voters)?;
+        self.wanted_voters = voters;
+        Ok(())
+    }
+
+    /// `healthy` is what the leader saw when it proposed the order.
+    pub fn permit_stop(&mut self, seat: SeatId, healthy: bool) -> Result<(), OrderRefused> {
+        self.seats.get(&seat).ok_or(OrderRefused::NoSuchSeat(seat))?;
+        let voter = self.voter_of(seat).ok_or(OrderRefused::NotAVoter(seat))?.peer.member;
+        if let Some(permitted) = self.permit {
+            return Err(OrderRefused::PermitOpen(self.members[&permitted].seat));
+        }
+        if !healthy || self.is_swapping() {
+            return Err(OrderRefused::Unhealthy);
+        }
+        self.permit = Some(voter);
+        Ok(())
+    }
+}

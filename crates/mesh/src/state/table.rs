@@ -1,0 +1,66 @@
+//! Every volume's standing, laid out so that a snapshot copies almost nothing.
+
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use tallyguard_protocol::ids::VolumeId;
+use tallyguard_protocol::record::Standing;
+
+const PAGE_ROWS: usize = 256;
+
+/// A clone shares its pages. A later change copies only the page that it touches.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Rows(Vec<Arc<Vec<(VolumeId, Standing)>>>);
+
+impl Rows {
+    pub fn len(&self) -> u64 {
+        self.0.iter().map(|page| page.len() as u64).sum()
+    }
+
+    pub fn standings_mut(&mut self) -> impl Iterator<Item = &mut Standing> {
+        self.0.iter_mut().flat_map(Arc::make_mut).map(|(_, standing)| standing)
+    }
+}
+
+/// Finds a volume's page and row. It is rebuilt from the rows, so snapshots leave it out.
+#[derive(Debug, Default)]
+pub(crate) struct Index(foldhash::HashMap<VolumeId, (u32, u32)>);
+
+impl Index {
+    pub fn new(rows: &Rows) -> Self {
+        let mut index = Self::default();
+        index.0.reserve(rows.len() as usize);
+        for (page, rows) in (0..).zip(&rows.0) {
+            index.0.extend((0..).zip(rows.iter()).map(|(row, &(volume, _))| (volume, (page, row))));
+        }
+        index
+    }
+
+    pub fn get(&self, rows: &Rows, volume: VolumeId) -> Standing {
+        self.0
+            .get(&volume)
+            .map_or(Standing::Unknown, |&(page, row)| rows.0[page as usize][row as usize].1)
+    }
+
+    /// A volume that stays unknown takes no row.
+    pub fn update(
+        &mut self,
+        rows: &mut Rows,
+        volume: VolumeId,
+        change: impl FnOnce(&mut Standing),
+    ) {
+        if let Some(&(page, row)) = self.0.get(&volume) {
+            return change(&mut Arc::make_mut(&mut rows.0[page as usize])[row as usize].1);
+        }
+        let mut standing = Standing::Unknown;
+        change(&mut standing);
+        if standing == Standing::Unknown {
+            return;
+        }
+        if rows.0.last().is_none_or(|page| page.len() == PAGE_ROWS) {
+            rows.0.push(Arc::default());
+        }
+        let page = rows.0.len() - 1;
+        self.0.insert(volume, (page as u32, rows.0[page].len() as u32));
+        Arc::make_mut(&mut rows.0[page]).push((volume, standing));
+    }
+}

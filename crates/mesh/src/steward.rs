@@ -1,0 +1,182 @@
+//! The leader's next step towards a full set of healthy voters.
+//!
+//! Each step is derived from the applied roster alone, so a new leader carries on where the old
+//! one stopped, wherever that was.
+
+use crate::consensus::Consensus;
+use crate::presence::Presence;
+use crate::state::{Change, Holder, State};
+use std::collections::BTreeSet;
+use std::time::Duration;
+use tallyguard_protocol::cell::{Seat, survives_a_zone};
+use tallyguard_protocol::ids::MemberId;
+
+/// A linked voter that is unwell for this long gives way to a newcomer on its machine.
+const NEWCOMER_AFTER: Duration = Duration::from_millis(500);
+/// A seat that is unwell for this long gives its vote to a spare. A restart takes much less.
+const SPARE_AFTER: Duration = Duration::from_secs(3);
+/// A linked learner gets this long to catch up.
+const LEARNER_PATIENCE: Duration = Duration::from_secs(10);
+/// A swap waits this long for other joiners, so that they go in together.
+const GATHER: Duration = Duration::from_millis(250);
+
+pub(crate) enum Step {
+    Change(Change),
+    HandOver(MemberId),
+}
+
+pub(crate) struct Steward<'a> {
+    pub me: MemberId,
+    pub state: &'a State,
+    pub presence: &'a Presence,
+    pub consensus: &'a Consensus,
+}
+
+/// Who would vote for a seat, and how little we want that.
+struct Choice<'a> {
+    seat: &'a Seat,
+    member: MemberId,
+    cost: u32,
+}
+
+impl Steward<'_> {
+    pub fn next_step(&self) -> Option<Step> {
+        let roster = &self.state.roster;
+        let must_leave = !roster.voters.contains(&self.me);
+        if must_leave || roster.permit == Some(self.me) || !self.presence.own_pulse().syncing {
+            let handover = self.hand_over(&roster.voters);
+            if handover.is_some() {
+                return handover;
+            }
+        }
+        if !self.consensus.can_change_members() {
+            return None;
+        }
+        if roster.is_swapping() {
+            return Some(Step::Change(Change::EndSwap));
+        }
+        self.eviction().or_else(|| self.admission()).map(Step::Change).or_else(|| self.swap())
+    }
+
+    fn hand_over(&self, voters: &BTreeSet<MemberId>) -> Option<Step> {
+        let roster = &self.state.roster;
+        let able = |&&voter: &&MemberId| {
+            voter != self.me && roster.permit != Some(voter) && self.presence.is_healthy(voter)
+        };
+        let heirs = voters.intersection(&roster.voters).filter(able);
+        heirs.max_by_key(|&&voter| self.consensus.matched(voter)).map(|&heir| Step::HandOver(heir))
+    }
+
+    fn is_admissible(&self, holder: &Holder) -> bool {
+        self.state.seat_for(&holder.peer) == Some(holder.seat)
+    }
+
+    /// A healthy voter keeps its seat, so that launching clones disturbs nothing.
+    fn may_be_displaced(&self, voter: &Holder) -> bool {
+        let member = voter.peer.member;
+        !self.presence.is_linked(member)
+            || self.presence.unwell_for(member) >= NEWCOMER_AFTER
+            || !self.is_admissible(voter)
+            || self.state.roster.permit == Some(member)
+    }
+
+    fn has_room(&self, seat: u16) -> bool {
+        self.state.roster.voter_of(seat).is_none_or(|voter| self.may_be_displaced(voter))
+    }
+
+    fn is_ready(&self, learner: &Holder) -> bool {
+        let member = learner.peer.member;
+        self.presence.is_healthy(member) && self.consensus.matched(member) >= learner.admitted
+    }
+
+    fn eviction(&self) -> Option<Change> {
+        let roster = &self.state.roster;
+        let is_useless = |learner: &&Holder| {
+            let member = learner.peer.member;
+            let patience = if self.presence.pulse(member).is_some() {
+                LEARNER_PATIENCE
+            } else {
+                NEWCOMER_AFTER
+            };
+            let voter = roster.voter_of(learner.seat);
+            !self.presence.is_linked(member)
+                || self.presence.unwell_for(member) >= patience
+                || !self.is_admissible(learner)
+                || voter.is_some_and(|voter| {
+                    self.presence.is_healthy(voter.peer.member) && !self.may_be_displaced(voter)
+                })
+        };
+        roster.learners().find(is_useless).map(|learner| Change::Evict(learner.peer.member))
+    }
+
+    fn admission(&self) -> Option<Change> {
+        let roster = &self.state.roster;
+        let strangers = self.presence.heard().filter(|(_, pulse)| pulse.badge.is_none());
+        strangers.filter(|(peer, _)| !roster.members.contains_key(&peer.member)).find_map(
+            |(&peer, _)| {
+                let seat = self.state.seat_for(&peer)?;
+                (roster.learner_of(seat).is_none() && self.has_room(seat))
+                    .then_some(Change::Admit { peer, seat })
+            },
+        )
+    }
+
+    fn swap(&self) -> Option<Step> {
+        let roster = &self.state.roster;
+        let is_arriving = |learner: &Holder| {
+            let waited = self.presence.unwell_for(learner.peer.member);
+            roster.voter_of(learner.seat).is_some()
+                && !self.presence.is_healthy(learner.peer.member)
+                && waited < GATHER
+        };
+        let nothing_to_do = roster.learners().next().is_none()
+            && roster.voters.len() == roster.wanted_voters.into();
+        if nothing_to_do || roster.learners().any(is_arriving) {
+            return None;
+        }
+        let choices: Vec<Choice> =
+            roster.seats.values().filter_map(|seat| self.choice(seat)).collect();
+        let voters = cheapest(&choices, roster.wanted_voters.into())
+            .or_else(|| cheapest(&choices, roster.voters.len()))?;
+        if voters == roster.voters {
+            None
+        } else if voters.contains(&self.me) {
+            Some(Step::Change(Change::BeginSwap(voters)))
+        } else {
+            self.hand_over(&voters)
+        }
+    }
+
+    /// The costs rank four wishes: drop lost seats, change few, keep the healthy, keep the leader.
+    fn choice<'a>(&self, seat: &'a Seat) -> Option<Choice<'a>> {
+        let roster = &self.state.roster;
+        let joiner = roster
+            .learner_of(seat.id)
+            .filter(|learner| self.is_ready(learner) && self.has_room(seat.id));
+        let (holder, cost) = match (roster.voter_of(seat.id), joiner) {
+            (None, None) => return None,
+            (None, Some(spare)) => (spare, 100),
+            (Some(_), Some(joiner)) => (joiner, 1),
+            (Some(voter), None) => match self.presence.unwell_for(voter.peer.member) {
+                unwell if unwell >= SPARE_AFTER || !self.is_admissible(voter) => (voter, 1000),
+                unwell if !unwell.is_zero() => (voter, 10),
+                _ => (voter, u32::from(voter.peer.member != self.me)),
+            },
+        };
+        Some(Choice { seat, member: holder.peer.member, cost })
+    }
+}
+
+/// The best `size` voters of which no zone holds half. Cells are small enough to try every set.
+fn cheapest(choices: &[Choice], size: usize) -> Option<BTreeSet<MemberId>> {
+    let chosen = |set: u32| {
+        (0..).zip(choices).filter(move |(bit, _)| set >> bit & 1 == 1).map(|(_, choice)| choice)
+    };
+    let mut sets: Vec<u32> =
+        (0..1u32 << choices.len()).filter(|set| set.count_ones() as usize == size).collect();
+    sets.sort_by_cached_key(|&set| chosen(set).map(|choice| choice.cost).sum::<u32>());
+    let best = sets
+        .into_iter()
+        .find(|&set| survives_a_zone(&chosen(set).map(|choice| choice.seat).collect::<Vec<_>>()))?;
+    Some(chosen(best).map(|choice| choice.member).collect())
+}
