@@ -2,6 +2,7 @@
 #![forbid(unsafe_code)]
 
 pub mod floor;
+pub mod picture;
 pub mod plan;
 pub mod report;
 pub mod results;
