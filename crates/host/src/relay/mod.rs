@@ -202,7 +202,7 @@ impl Relay {
         if upstream.role == Role::Gateway && notice.leads && !upstream.offer(route).leads {
             self.patient_until = now + GRACE;
         }
-        self.routes.note(link, route, notice);
+        self.routes.note(link, route, notice, now);
     }
 
     fn admit(&mut self, client: ClientId, parcel: Parcel, now: Instant, out: &mut impl Links) {

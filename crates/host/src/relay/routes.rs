@@ -11,6 +11,8 @@ use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
 pub(super) const NO_CELL: Route = Route([0; 8]);
 /// One gateway in use, and one ready to take over without a handshake of TCP's.
 const GATEWAYS_HELD: usize = 2;
+/// When a cell is down no gateway looks sound, and a fleet must not then link to them all.
+const MOST_GATEWAYS_HELD: usize = 4;
 const MAX_CELLS: usize = 256;
 
 #[derive(Debug)]
@@ -139,7 +141,7 @@ impl Routes {
         self.changed |= self.links[link].heard(now);
     }
 
-    pub fn note(&mut self, link: LinkId, route: Route, notice: Notice) {
+    pub fn note(&mut self, link: LinkId, route: Route, notice: Notice, now: Instant) {
         if !self.knows(route) {
             if route == NO_CELL || self.cells.len() == MAX_CELLS {
                 return;
@@ -148,7 +150,7 @@ impl Routes {
         }
         let role = self.links[link].role;
         self.unnamed.retain(|&cell| role != Role::Node { cell });
-        self.changed |= self.links[link].note(route, notice);
+        self.changed |= self.links[link].note(route, notice, now);
     }
 
     pub fn lost(&mut self, link: LinkId, now: Instant) {
@@ -166,26 +168,33 @@ impl Routes {
 
     /// Dials and probes. Returns the links that have been silent for too long to keep.
     pub fn watch(&mut self, now: Instant, out: &mut impl Links) -> Vec<LinkId> {
-        let mut hopeless = Vec::new();
+        let (mut hopeless, mut doubt) = (Vec::new(), false);
         for (id, link) in self.links.iter_mut().enumerate() {
             self.changed |= link.review(now);
             match link.due(now) {
                 Some(Due::Dial) => dial(id, link, now, out),
-                Some(Due::Probe) => probe(id, link, now, out),
+                Some(Due::Probe) => {
+                    doubt |= link.role == Role::Gateway && link.owed > 0;
+                    probe(id, link, now, out);
+                }
                 Some(Due::PassOver) => self.changed = true,
                 Some(Due::HangUp) => hopeless.push(id),
                 None => {}
             }
         }
+        if doubt {
+            // One outage may have taken the standby too.
+            self.probe_all(|role| role == Role::Gateway, now, out);
+        }
         hopeless
     }
 
-    /// Holds every node, and the most preferred gateways down to the second that works. So agents
+    /// Holds every node, and the most preferred gateways down to the second sound one. So agents
     /// return to a gateway that has recovered, and the load evens out again.
     pub fn hold_links(&mut self, now: Instant, out: &mut impl Links) {
-        let mut working = 0;
+        let (mut sound, mut responsive) = (0, 0);
         for (id, link) in self.links.iter_mut().enumerate() {
-            let wanted = working < GATEWAYS_HELD;
+            let wanted = sound < GATEWAYS_HELD && responsive < MOST_GATEWAYS_HELD;
             if wanted && link.is_unused() {
                 dial(id, link, now, out);
             } else if !wanted && !link.is_unused() && link.owed == 0 {
@@ -193,8 +202,10 @@ impl Routes {
                 *link = Upstream::new(link.role);
                 self.changed = true;
             }
-            let works = link.role == Role::Gateway && link.is_responsive() && !link.is_shunned();
-            working += usize::from(works && !link.is_cut_off());
+            if link.role == Role::Gateway {
+                sound += usize::from(link.is_sound(now));
+                responsive += usize::from(link.is_responsive());
+            }
         }
     }
 
@@ -228,9 +239,13 @@ impl Routes {
 
     /// The next leader may be behind a link that is resting, or that died without a word.
     fn ask_around(&mut self, now: Instant, out: &mut impl Links) {
+        self.links.iter_mut().for_each(|link| link.hurry(now));
+        self.probe_all(|role| role != Role::Gateway, now, out);
+    }
+
+    fn probe_all(&mut self, wanted: impl Fn(Role) -> bool, now: Instant, out: &mut impl Links) {
         for (id, link) in self.links.iter_mut().enumerate() {
-            link.hurry(now);
-            if link.can_be_probed() && link.role != Role::Gateway {
+            if wanted(link.role) && link.can_be_probed() {
                 probe(id, link, now, out);
             }
         }

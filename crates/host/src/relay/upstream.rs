@@ -15,6 +15,8 @@ const HANG_UP_AFTER: Duration = Duration::from_secs(3);
 /// A gateway that answers probes but no parcel for this long is a last resort for a while.
 const USELESS_AFTER: Duration = Duration::from_millis(400);
 const SHUN_FOR: Duration = Duration::from_secs(10);
+/// A gateway that has known no leader for longer than an election may be the one that is cut off.
+const ASTRAY_AFTER: Duration = Duration::from_millis(250);
 const FIRST_REDIAL: Duration = Duration::from_millis(10);
 const SLOWEST_REDIAL: Duration = Duration::from_millis(500);
 
@@ -54,6 +56,7 @@ pub(super) struct Upstream {
     notices: Vec<(Route, Notice)>,
     /// Dials that have failed since it last spoke.
     failures: u32,
+    leaderless_since: Option<Instant>,
     unserved_since: Option<Instant>,
     shunned_until: Option<Instant>,
 }
@@ -66,6 +69,7 @@ impl Upstream {
             state: State::Unused,
             notices: Vec::new(),
             failures: 0,
+            leaderless_since: None,
             unserved_since: None,
             shunned_until: None,
         }
@@ -83,9 +87,10 @@ impl Upstream {
         self.shunned_until.is_some()
     }
 
-    /// Whether it has said that it reaches no node at all.
-    pub fn is_cut_off(&self) -> bool {
-        !self.notices.is_empty() && self.notices.iter().all(|(_, notice)| !notice.greets)
+    /// Whether an agent that holds this gateway need look no further.
+    pub fn is_sound(&self, now: Instant) -> bool {
+        let astray = self.leaderless_since.is_some_and(|since| since + ASTRAY_AFTER <= now);
+        self.is_responsive() && !self.is_shunned() && !astray
     }
 
     /// What it can do now, for each cell.
@@ -99,14 +104,15 @@ impl Upstream {
     }
 
     /// Returns whether the notice is news.
-    pub fn note(&mut self, route: Route, notice: Notice) -> bool {
-        match self.notices.iter_mut().find(|(known, _)| *known == route) {
-            Some((_, known)) => std::mem::replace(known, notice) != notice,
-            None => {
-                self.notices.push((route, notice));
-                true
-            }
+    pub fn note(&mut self, route: Route, notice: Notice, now: Instant) -> bool {
+        if self.notices.contains(&(route, notice)) {
+            return false;
         }
+        self.notices.retain(|(known, _)| *known != route);
+        self.notices.push((route, notice));
+        let leaderless = self.notices.iter().any(|(_, notice)| !notice.leads);
+        self.leaderless_since = self.leaderless_since.or(Some(now)).filter(|_| leaderless);
+        true
     }
 
     /// Returns whether the link had been given up on.

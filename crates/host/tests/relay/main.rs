@@ -1,0 +1,26 @@
+//! The relay from outside: its rules on a made-up clock, under seeded chaos, and over real sockets.
+
+mod chaos;
+mod rig;
+mod rules;
+mod sockets;
+
+use tallyguard_protocol::ids::Route;
+use tallyguard_protocol::parcel::Notice;
+
+const NORTH: Route = Route([1; 8]);
+const SOUTH: Route = Route([2; 8]);
+const FOLLOWS: Notice = Notice { greets: true, leads: false, term: 1 };
+
+const fn leads(term: u64) -> Notice {
+    Notice { greets: true, leads: true, term }
+}
+
+fn seeded(cases: u32) -> proptest::test_runner::Config {
+    proptest::test_runner::Config {
+        cases,
+        rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+        failure_persistence: None,
+        ..Default::default()
+    }
+}

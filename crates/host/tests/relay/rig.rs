@@ -1,0 +1,176 @@
+//! A relay with a made-up clock, between scripted upstreams and a record of what clients get.
+
+use std::time::{Duration, Instant};
+use tallyguard_host::relay::{ClientId, LinkId, Links, Relay, Role};
+use tallyguard_protocol::ids::Route;
+use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
+use tallyguard_protocol::wire;
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Owned {
+    pub kind: Kind,
+    pub route: Route,
+    pub tag: u64,
+    pub body: Vec<u8>,
+}
+
+impl Owned {
+    pub fn new(Parcel { kind, route, tag, body }: Parcel) -> Self {
+        Self { kind, route, tag, body: body.to_vec() }
+    }
+
+    pub fn parcel(&self) -> Parcel<'_> {
+        Parcel { kind: self.kind, route: self.route, tag: self.tag, body: &self.body }
+    }
+}
+
+/// The far end of an upstream link. It answers probes by itself, unless it is frozen.
+#[derive(Default)]
+pub struct Far {
+    pub notices: Vec<(Route, Notice)>,
+    pub frozen: bool,
+    pub dead: bool,
+    pub linked: bool,
+    pub dials: u32,
+    /// Requests and hellos that it has not dealt with.
+    pub inbox: Vec<Owned>,
+    probed: bool,
+}
+
+#[derive(Default)]
+pub struct World {
+    pub far: Vec<Far>,
+    pub delivered: Vec<(ClientId, Owned)>,
+    pub announced: Vec<(Route, Notice)>,
+}
+
+impl Links for World {
+    fn dial(&mut self, link: LinkId) {
+        let far = &mut self.far[link];
+        assert!(!std::mem::replace(&mut far.linked, true), "link {link} was dialled twice");
+        far.dials += 1;
+    }
+
+    fn hang_up(&mut self, link: LinkId) {
+        self.far[link].linked = false;
+        self.far[link].inbox.clear();
+    }
+
+    fn send_up(&mut self, link: LinkId, parcel: Parcel) {
+        let far = &mut self.far[link];
+        assert!(far.linked, "{parcel:?} was sent on closed link {link}");
+        match parcel.kind {
+            Kind::Probe => far.probed = true,
+            _ => far.inbox.push(Owned::new(parcel)),
+        }
+    }
+
+    fn send_down(&mut self, client: ClientId, parcel: Parcel) {
+        self.delivered.push((client, Owned::new(parcel)));
+    }
+
+    fn announce(&mut self, route: Route, notice: Notice) {
+        self.announced.push((route, notice));
+    }
+}
+
+pub struct Rig {
+    pub relay: Relay,
+    pub world: World,
+    now: Instant,
+}
+
+impl Rig {
+    /// Each upstream with the notices that it starts with. The relay has not linked yet.
+    pub fn unlinked(upstreams: &[(Role, &[(Route, Notice)])]) -> Self {
+        let roles: Vec<Role> = upstreams.iter().map(|it| it.0).collect();
+        let far = upstreams.iter().map(|it| Far { notices: it.1.to_vec(), ..Far::default() });
+        let (now, world) = (Instant::now(), World { far: far.collect(), ..World::default() });
+        Self { relay: Relay::new(&roles, 7, now), world, now }
+    }
+
+    pub fn new(upstreams: &[(Role, &[(Route, Notice)])]) -> Self {
+        let mut rig = Self::unlinked(upstreams);
+        rig.wait(200);
+        rig
+    }
+
+    pub fn far(&mut self, link: LinkId) -> &mut Far {
+        &mut self.world.far[link]
+    }
+
+    /// How many parcels each upstream holds.
+    pub fn held(&self) -> Vec<usize> {
+        self.world.far.iter().map(|far| far.inbox.len()).collect()
+    }
+
+    /// Lets time pass. Zero runs only what is due at once.
+    pub fn wait(&mut self, milliseconds: u64) {
+        self.relay.tick(self.now, &mut self.world);
+        for _ in 0..milliseconds {
+            self.now += Duration::from_millis(1);
+            for link in 0..self.world.far.len() {
+                let far = self.far(link);
+                if far.linked && far.dead {
+                    self.reset(link);
+                } else if far.linked && !far.frozen && std::mem::take(&mut far.probed) {
+                    self.send_notices(link);
+                }
+            }
+            self.relay.tick(self.now, &mut self.world);
+            assert!(self.relay.wake_at() > self.now, "the relay would spin");
+        }
+    }
+
+    /// Time passes while the relay's own process is stopped.
+    pub fn stall(&mut self, milliseconds: u64) {
+        self.now += Duration::from_millis(milliseconds);
+    }
+
+    /// Sends a parcel whose body is its tag.
+    pub fn send(&mut self, client: ClientId, kind: Kind, route: Route, tag: u64) {
+        let parcel = Parcel { kind, route, tag, body: &tag.to_le_bytes() };
+        self.relay.client_sent(client, parcel, self.now, &mut self.world).unwrap();
+    }
+
+    pub fn reset(&mut self, link: LinkId) {
+        if self.far(link).linked {
+            self.world.hang_up(link);
+            self.relay.upstream_lost(link, self.now);
+        }
+    }
+
+    pub fn turn_into(&mut self, link: LinkId, route: Route, notice: Notice) {
+        let far = self.far(link);
+        far.notices.retain(|(other, _)| *other != route);
+        far.notices.push((route, notice));
+        if far.linked && !far.frozen && !far.dead {
+            self.send_notices(link);
+        }
+    }
+
+    fn send_notices(&mut self, link: LinkId) {
+        for (route, notice) in self.far(link).notices.clone() {
+            let body = &wire::encode(&notice);
+            self.upstream_sends(link, Parcel { kind: Kind::Notice, route, tag: 0, body });
+        }
+    }
+
+    pub fn upstream_sends(&mut self, link: LinkId, parcel: Parcel) {
+        self.relay.upstream_sent(link, parcel, self.now, &mut self.world).unwrap();
+    }
+
+    /// The upstream responds to all that it holds. Replies and welcomes echo the body.
+    pub fn respond(&mut self, link: LinkId, kind: impl Fn(&Owned) -> Kind) {
+        for held in std::mem::take(&mut self.far(link).inbox) {
+            let kind = kind(&held);
+            let body = if kind.max_body() == 0 { &[][..] } else { &held.body };
+            self.upstream_sends(link, Parcel { kind, body, ..held.parcel() });
+        }
+    }
+
+    /// What clients have got since the last call, as client, kind and tag.
+    pub fn delivered(&mut self) -> Vec<(ClientId, Kind, u64)> {
+        self.world.delivered.drain(..).map(|(client, it)| (client, it.kind, it.tag)).collect()
+    }
+}
