@@ -1,0 +1,83 @@
+//! The host's disk, as a volume sees it: a flat directory of append-only files.
+//!
+//! Nothing that a disk says is believed. An honest one is needed only to boot again.
+
+use std::{fmt, io};
+
+/// Carries out a volume's disk operations.
+pub trait Disk: Send + Sync + 'static {
+    /// Starts `op`, and later calls [`Completion::finish`] from any thread. It must not block.
+    ///
+    /// Operations may finish in any order. No two that are outstanding write to one file.
+    fn submit(&self, op: DiskOp, done: crate::Completion);
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum DiskOp {
+    /// Answered with [`DiskReply::Files`]: every name that [`FileName::parse`] accepts.
+    List,
+    /// Answered with [`DiskReply::Bytes`]: short at the end of a file, empty if there is none.
+    Read { file: FileName, offset: u64, length: usize },
+    /// Writes at the end of the file's data, and syncs.
+    /// At offset 0 it creates the file, and syncs the directory too.
+    Append { file: FileName, offset: u64, bytes: Vec<u8> },
+    /// Syncs those of the files that exist, and the directory.
+    Sync(Vec<FileName>),
+    /// Gives back any zeros that the disk wrote ahead of the file's data. Needs no sync.
+    Trim { file: FileName, length: u64 },
+    /// Removes those of the files that exist. Needs no sync.
+    Remove(Vec<FileName>),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum DiskReply {
+    Files(Vec<FileName>),
+    Bytes(Vec<u8>),
+    Done,
+}
+
+pub type DiskResult = io::Result<DiskReply>;
+
+/// Tells apart the operations that can be outstanding together. Each lane has at most one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Lane {
+    /// Booting, and the log.
+    Main,
+    /// Checkpoints, which must not hold up the log.
+    Background,
+}
+
+/// A file of a volume. Names sort in the order of the chain.
+///
+/// No two instances share a counter, so no two write to one file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct FileName {
+    /// Of a log's first write, or of the last write that a checkpoint holds.
+    pub counter: u64,
+    pub kind: FileKind,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum FileKind {
+    Log,
+    Checkpoint,
+}
+
+impl FileName {
+    /// The inverse of `to_string`. Any other file in the directory is not the volume's.
+    pub fn parse(name: &str) -> Option<Self> {
+        let counter = u64::from_str_radix(name.split_once('.')?.0, 16).ok()?;
+        let candidates = [FileKind::Log, FileKind::Checkpoint].map(|kind| Self { counter, kind });
+        candidates.into_iter().find(|file| file.to_string() == name)
+    }
+}
+
+impl fmt::Display for FileName {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let extension = match self.kind {
+            FileKind::Log => "log",
+            FileKind::Checkpoint => "checkpoint",
+        };
+        write!(f, "{:016x}.{extension}", self.counter)
+    }
+}

@@ -1,0 +1,175 @@
+//! Errors, grouped by what the caller should do next.
+
+use serde::{Deserialize, Serialize};
+use std::{fmt, io};
+
+/// Why a call failed. Unless it is [`Error::InDoubt`], the call changed nothing and never will.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// Try again.
+    #[error("{0}; try again")]
+    Unavailable(Stall),
+    /// The write may or may not land, for the reason inside. Read it back to find out:
+    /// on this instance if it is still alive, or else after the next boot.
+    #[error("the write is in doubt: {0}")]
+    InDoubt(Box<Error>),
+    /// Stop. This instance has wiped its keys and state.
+    #[error("a newer instance owns the volume; this one must stop")]
+    Fenced,
+    /// Stop, and tell a person. The host or the deployment is wrong, and a retry will not help.
+    #[error("{message}")]
+    Alarm { reason: Refusal, message: String },
+    /// Send less. The volume goes on.
+    #[error("the {what} would be {found} bytes, over the limit of {limit}")]
+    TooLarge { what: &'static str, found: usize, limit: usize },
+    /// Mend the caller.
+    #[error("{0}")]
+    BadRequest(String),
+    /// Mend the host, and launch again. This instance has ended.
+    #[error("{0}")]
+    Io(String),
+}
+
+/// Why a call could not be served for now.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Stall {
+    #[error("no majority of the mesh answered in time, or the disk did not")]
+    Timeout,
+    #[error("another instance kept changing the volume, so no claim was won")]
+    Contested,
+    #[error("too many earlier writes still wait for the disk or the mesh")]
+    Backlog,
+}
+
+/// Why an instance may not have its volume.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Refusal {
+    /// The disk has no sealed files.
+    Missing,
+    /// A sound chain that ends before the mesh's head.
+    Stale,
+    /// A sound chain that passes the head by.
+    Forked,
+    /// Any other disk that cannot show the head.
+    Corrupt,
+    Destroyed,
+    /// The cell is not the pinned one, or has never seen the volume whose files are on the disk.
+    WrongMesh,
+    /// The node does not accept the program's attestation, or the program the node's.
+    NotAttested,
+    VersionTooLow,
+    /// The volume has moved to a cell that no longer has the identity that the move named.
+    Moved,
+}
+
+/// The stable name of a failure, as the `error` field of JSON output shows it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Code {
+    Io,
+    TooLarge,
+    BadRequest,
+    Unavailable,
+    Fenced,
+    Missing,
+    Stale,
+    Forked,
+    Corrupt,
+    Destroyed,
+    WrongMesh,
+    NotAttested,
+    VersionTooLow,
+    Moved,
+}
+
+impl Error {
+    pub fn code(&self) -> Code {
+        match self {
+            Self::Unavailable(_) => Code::Unavailable,
+            Self::InDoubt(cause) => cause.code(),
+            Self::Fenced => Code::Fenced,
+            Self::Alarm { reason, .. } => (*reason).into(),
+            Self::TooLarge { .. } => Code::TooLarge,
+            Self::BadRequest(_) => Code::BadRequest,
+            Self::Io(_) => Code::Io,
+        }
+    }
+
+    /// Whether the write may still land.
+    pub fn in_doubt(&self) -> bool {
+        matches!(self, Self::InDoubt(_))
+    }
+
+    /// Whether the instance has ended, so that every later call will fail too.
+    pub fn is_fatal(&self) -> bool {
+        !matches!(self.code(), Code::Unavailable | Code::TooLarge | Code::BadRequest)
+    }
+
+    pub(crate) fn doubted_if(self, in_doubt: bool) -> Self {
+        if in_doubt { Self::InDoubt(Box::new(self)) } else { self }
+    }
+
+    pub(crate) fn disk(error: io::Error) -> Self {
+        Self::Io(format!("the volume's disk failed: {error}"))
+    }
+}
+
+impl Refusal {
+    pub(crate) fn because(self, message: impl fmt::Display) -> Error {
+        Error::Alarm { reason: self, message: message.to_string() }
+    }
+}
+
+impl From<Refusal> for Code {
+    fn from(reason: Refusal) -> Self {
+        match reason {
+            Refusal::Missing => Self::Missing,
+            Refusal::Stale => Self::Stale,
+            Refusal::Forked => Self::Forked,
+            Refusal::Corrupt => Self::Corrupt,
+            Refusal::Destroyed => Self::Destroyed,
+            Refusal::WrongMesh => Self::WrongMesh,
+            Refusal::NotAttested => Self::NotAttested,
+            Refusal::VersionTooLow => Self::VersionTooLow,
+            Refusal::Moved => Self::Moved,
+        }
+    }
+}
+
+impl Code {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Io => "io",
+            Self::TooLarge => "too_large",
+            Self::BadRequest => "bad_request",
+            Self::Unavailable => "unavailable",
+            Self::Fenced => "fenced",
+            Self::Missing => "missing",
+            Self::Stale => "stale",
+            Self::Forked => "forked",
+            Self::Corrupt => "corrupt",
+            Self::Destroyed => "destroyed",
+            Self::WrongMesh => "wrong_mesh",
+            Self::NotAttested => "not_attested",
+            Self::VersionTooLow => "version_too_low",
+            Self::Moved => "moved",
+        }
+    }
+
+    /// What a program exits with, so that its supervisor knows whether to restart it.
+    pub fn exit_code(self) -> u8 {
+        match self {
+            Self::Io | Self::TooLarge | Self::BadRequest => 1,
+            Self::Unavailable => 3,
+            Self::Fenced => 4,
+            _ => 5,
+        }
+    }
+}
+
+impl fmt::Display for Code {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(self.as_str())
+    }
+}

@@ -1,0 +1,199 @@
+//! A sealed file: a preamble in the clear, then AES-256-GCM blocks.
+//!
+//! Each file has a key of its own, from a salt that no other launch can draw, and a block's nonce
+//! is its number. The first block holds a digest: the one that a log starts from, or the one
+//! whose state a checkpoint holds.
+
+use super::Keys;
+use crate::disk::{DiskOp, FileName};
+use crate::limits::MAX_TRANSACTION;
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use tallyguard_protocol::ids::Digest;
+
+const MAGIC: &[u8; 7] = b"TGUARD\n";
+const VERSION: u8 = 1;
+const SALT_LEN: usize = 32;
+const PREAMBLE_LEN: usize = MAGIC.len() + 1 + SALT_LEN;
+/// A block's length and that length's complement, so that damage is not taken for a cut.
+const FRAMING_LEN: usize = 8;
+const TAG_LEN: usize = 16;
+/// The preamble and the first block.
+pub(crate) const HEADER_LEN: usize = PREAMBLE_LEN + FRAMING_LEN + size_of::<Digest>() + TAG_LEN;
+/// A record holds one transaction of any size, after a few small ones.
+const MAX_BLOCK: usize = MAX_TRANSACTION + (4 << 20);
+
+/// Bytes that no instance of this volume wrote in this place.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Damage {
+    #[error("is damaged, or belongs to another volume")]
+    Unsealed,
+    #[error("has format version {0}, but this release reads version {VERSION}")]
+    Version(u8),
+}
+
+struct Cipher {
+    key: LessSafeKey,
+    blocks: u64,
+}
+
+impl Cipher {
+    /// The key binds the name and the preamble, so neither can be changed.
+    fn new(keys: &Keys, file: FileName, preamble: &[u8]) -> Self {
+        let context = [preamble, file.to_string().as_bytes()].concat();
+        let key = keys.files.derive("tallyguard volume file key", &context);
+        let key = UnboundKey::new(&AES_256_GCM, key.expose()).expect("the key has 256 bits");
+        Self { key: LessSafeKey::new(key), blocks: 0 }
+    }
+
+    fn next_nonce(&mut self) -> Nonce {
+        let mut nonce = [0; 12];
+        nonce[..8].copy_from_slice(&self.blocks.to_le_bytes());
+        self.blocks += 1;
+        Nonce::assume_unique_for_key(nonce)
+    }
+}
+
+/// A block's plaintext, with room to be sealed in place.
+pub(crate) struct Block(Vec<u8>);
+
+impl Block {
+    pub fn with_capacity(capacity: usize) -> Self {
+        let mut bytes = Vec::with_capacity(FRAMING_LEN + capacity + TAG_LEN);
+        bytes.resize(FRAMING_LEN, 0);
+        Self(bytes)
+    }
+
+    /// For appending only.
+    pub fn buffer(&mut self) -> &mut Vec<u8> {
+        &mut self.0
+    }
+
+    pub fn plaintext(&self) -> &[u8] {
+        &self.0[FRAMING_LEN..]
+    }
+}
+
+impl Drop for Block {
+    fn drop(&mut self) {
+        zeroize::Zeroize::zeroize(&mut self.0);
+    }
+}
+
+/// Seals the blocks of one new file.
+pub(crate) struct Writer {
+    file: FileName,
+    cipher: Cipher,
+    /// Sealed, and not yet handed to the disk.
+    sealed: Vec<u8>,
+    length: u64,
+}
+
+impl Writer {
+    pub fn create(keys: &Keys, file: FileName, digest: Digest) -> Self {
+        let salt = keys.salts.derive("tallyguard volume file salt", file.to_string().as_bytes());
+        let preamble = [&MAGIC[..], &[VERSION], salt.expose()].concat();
+        let cipher = Cipher::new(keys, file, &preamble);
+        let mut writer = Self { file, cipher, sealed: preamble, length: 0 };
+        let mut header = Block::with_capacity(digest.0.len());
+        header.buffer().extend_from_slice(&digest.0);
+        writer.seal(header);
+        writer
+    }
+
+    pub fn seal(&mut self, mut block: Block) {
+        let mut bytes = std::mem::take(&mut block.0);
+        let (framing, plaintext) = bytes.split_at_mut(FRAMING_LEN);
+        let length = plaintext.len() as u32;
+        framing.copy_from_slice([length, !length].map(u32::to_le_bytes).as_flattened());
+        let nonce = self.cipher.next_nonce();
+        let tag = self.cipher.key.seal_in_place_separate_tag(nonce, Aad::empty(), plaintext);
+        bytes.extend_from_slice(tag.expect("a block is within the cipher's limit").as_ref());
+        if self.sealed.is_empty() {
+            self.sealed = bytes;
+        } else {
+            self.sealed.extend_from_slice(&bytes);
+        }
+    }
+
+    /// The append of all that was sealed since the last one.
+    pub fn flush(&mut self) -> DiskOp {
+        let (offset, bytes) = (self.length, std::mem::take(&mut self.sealed));
+        self.length += bytes.len() as u64;
+        DiskOp::Append { file: self.file, offset, bytes }
+    }
+
+    pub fn trim(self) -> DiskOp {
+        DiskOp::Trim { file: self.file, length: self.length }
+    }
+}
+
+/// Opens the blocks of one file, as its bytes come from the disk.
+pub(crate) struct Reader {
+    cipher: Cipher,
+    buffer: Vec<u8>,
+    /// How much of the buffer has been opened.
+    opened: usize,
+    reached_zeros: bool,
+}
+
+impl Reader {
+    /// Opens the first [`HEADER_LEN`] bytes of a file. None if they were never written whole.
+    pub fn open(
+        keys: &Keys,
+        file: FileName,
+        start: &[u8],
+    ) -> Result<Option<(Self, Digest)>, Damage> {
+        let Some(start) = start.first_chunk::<HEADER_LEN>() else { return Ok(None) };
+        let (preamble, header) = start.split_at(PREAMBLE_LEN);
+        match preamble.strip_prefix(MAGIC) {
+            Some([VERSION, ..]) => {}
+            Some([version, ..]) => return Err(Damage::Version(*version)),
+            _ if *start == [0; HEADER_LEN] => return Ok(None),
+            _ => return Err(Damage::Unsealed),
+        }
+        let cipher = Cipher::new(keys, file, preamble);
+        let mut reader = Self { cipher, buffer: header.to_vec(), opened: 0, reached_zeros: false };
+        let digest = reader.next_block()?.and_then(|digest| digest.try_into().ok());
+        Ok(Some((reader, Digest(digest.ok_or(Damage::Unsealed)?))))
+    }
+
+    /// Takes the file's next bytes.
+    pub fn feed(&mut self, bytes: Vec<u8>) {
+        if self.opened == self.buffer.len() {
+            self.buffer = bytes;
+        } else {
+            self.buffer.drain(..self.opened);
+            self.buffer.extend_from_slice(&bytes);
+        }
+        self.opened = 0;
+    }
+
+    /// Whether the data has ended, in space that the disk wrote ahead.
+    pub fn reached_zeros(&self) -> bool {
+        self.reached_zeros
+    }
+
+    /// The next block's plaintext, if all of it has been fed.
+    pub fn next_block(&mut self) -> Result<Option<&[u8]>, Damage> {
+        let rest = &mut self.buffer[self.opened..];
+        let Some((framing, rest)) = rest.split_first_chunk_mut::<FRAMING_LEN>() else {
+            return Ok(None);
+        };
+        let framing = u64::from_le_bytes(*framing);
+        let (length, complement) = (framing as u32, (framing >> 32) as u32);
+        if framing == 0 {
+            self.reached_zeros = true;
+            return Ok(None);
+        }
+        if length != !complement || length as usize > MAX_BLOCK {
+            return Err(Damage::Unsealed);
+        }
+        let Some(sealed) = rest.get_mut(..length as usize + TAG_LEN) else { return Ok(None) };
+        self.opened += FRAMING_LEN + sealed.len();
+        let nonce = self.cipher.next_nonce();
+        match self.cipher.key.open_in_place(nonce, Aad::empty(), sealed) {
+            Ok(plaintext) => Ok(Some(plaintext)),
+            Err(_) => Err(Damage::Unsealed),
+        }
+    }
+}

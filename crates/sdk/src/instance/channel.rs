@@ -1,0 +1,180 @@
+//! An instance's conversation with whichever cell holds its volume.
+//!
+//! It numbers requests, drops what is not an answer to one, follows moves, and says when to resend.
+
+use super::{Output, Outputs};
+use crate::{Error, Refusal};
+use tallyguard_protocol::cell::CellRef;
+use tallyguard_protocol::frame::{Answer, MAX_FRAME, Session};
+use tallyguard_protocol::handshake::HandshakeError;
+use tallyguard_protocol::keys::Secret;
+use tallyguard_protocol::planted::Bug;
+use tallyguard_protocol::record::{Command, Record, Sender, Standing};
+
+/// More requests than this are not sent ahead of an answer. A later one says all they would have.
+const MAX_UNANSWERED: u64 = 16;
+/// Ticks of silence before a resend. The agent resends sooner; this is for hosts that do not.
+const FIRST_PATIENCE: u32 = 4;
+const LONGEST_PATIENCE: u32 = 16;
+
+/// What the volume's cell said.
+pub(super) struct Heard {
+    /// The request that it answers: the cell spoke after that request was made.
+    pub serial: u64,
+    /// A volume that its native cell has never seen is [`Record::UNBORN`].
+    pub record: Result<Record, Error>,
+}
+
+pub(super) struct Channel {
+    cell: CellRef,
+    session: Option<Session>,
+    /// The number of the last move that was followed.
+    moves: u32,
+    /// Serials start at a random number and never repeat, so each is its request's nonce.
+    next_serial: u64,
+    /// Every request before this one has been answered or overtaken.
+    first_unanswered: u64,
+    silent_ticks: u32,
+    patience: u32,
+    resend_due: bool,
+}
+
+impl Channel {
+    pub fn new(cell: CellRef, entropy: &Secret) -> Self {
+        let drawn = entropy.derive("tallyguard first serial", &[]);
+        let first = u64::from_le_bytes(std::array::from_fn(|at| drawn.expose()[at])) >> 8;
+        Self {
+            cell,
+            session: None,
+            moves: 0,
+            next_serial: first,
+            first_unanswered: first,
+            silent_ticks: 0,
+            patience: FIRST_PATIENCE,
+            resend_due: true,
+        }
+    }
+
+    pub fn next_serial(&self) -> u64 {
+        self.next_serial
+    }
+
+    pub fn sender(&self) -> Option<Sender> {
+        self.session.as_ref().map(|session| session.caller().sender)
+    }
+
+    /// Whether `record` names this very launch as the owner.
+    pub fn owns(&self, record: &Record) -> bool {
+        self.sender().is_some_and(|me| record.owner == Some(me.owner))
+    }
+
+    /// Sends `command` if it is `news` and the cell is keeping up, or if a resend is due.
+    /// Returns whether it went.
+    pub fn ask(&mut self, command: Command, news: bool, out: &mut Outputs) -> bool {
+        let resend = std::mem::take(&mut self.resend_due);
+        let Some(session) = &self.session else {
+            out.extend(resend.then_some(Output::Greet(self.cell)));
+            return false;
+        };
+        let unanswered = self.next_serial - self.first_unanswered;
+        if !(resend || news && unanswered < MAX_UNANSWERED) {
+            return false;
+        }
+        let (serial, mut frame) = (self.next_serial, Vec::with_capacity(MAX_FRAME));
+        session.seal_request(serial, command, &mut frame);
+        out.push_back(Output::Request { route: self.cell.route, serial, frame });
+        self.next_serial += 1;
+        true
+    }
+
+    /// Takes the end of a handshake. After a failure it greets again, when a resend is due.
+    pub fn greeted(
+        &mut self,
+        cell: CellRef,
+        result: Result<Session, HandshakeError>,
+    ) -> Result<(), Error> {
+        if cell != self.cell || self.session.is_some() {
+            return Ok(());
+        }
+        match result {
+            Ok(session) => {
+                self.session = Some(session);
+                self.start_over();
+                Ok(())
+            }
+            Err(HandshakeError::Unreadable) => Ok(()),
+            Err(HandshakeError::WrongCell { pinned, found }) if self.moves > 0 => {
+                Err(Refusal::Moved.because(format_args!(
+                    "the volume moved to cell {pinned}, but cell {found} answers there; \
+                     sign a manifest that pins the volume's present cell"
+                )))
+            }
+            Err(error @ HandshakeError::WrongCell { .. }) => Err(Refusal::WrongMesh.because(error)),
+            Err(error) => Err(Refusal::NotAttested.because(error)),
+        }
+    }
+
+    /// What a reply frame says of the volume, if it is genuine and the volume is in that cell.
+    pub fn hear(&mut self, frame: &[u8]) -> Option<Heard> {
+        let session = self.session.as_ref()?;
+        let born_here = session.caller().sender.native && self.moves == 0;
+        let reply = session.open_reply(frame).ok()?;
+        let latest = self.next_serial.checked_sub(1)?;
+        let serial = if Bug::ReplayedReplyAccepted.is_planted() { latest } else { reply.serial };
+        if !(self.first_unanswered..=latest).contains(&serial) {
+            return None;
+        }
+        let record = match reply.answer {
+            Answer::Standing(Standing::Live(record)) => Ok(record),
+            Answer::Standing(Standing::Unknown) if born_here => Ok(Record::UNBORN),
+            Answer::Standing(Standing::Moved { to, moves }) if moves > self.moves => {
+                (self.cell, self.moves, self.session) = (to, moves, None);
+                self.start_over();
+                return None;
+            }
+            // The record is still on its way here. To start afresh would fork the volume.
+            Answer::Standing(Standing::Unknown | Standing::Moved { .. }) => {
+                self.resend_soon();
+                return None;
+            }
+            Answer::Standing(Standing::Destroyed) => Err(super::destroyed()),
+            Answer::VersionTooLow { floor } => Err(too_low(floor)),
+            Answer::SignerRetired => Err(Refusal::NotAttested
+                .because("the key that signed this program's manifest is retired; sign it anew")),
+        };
+        (self.first_unanswered, self.silent_ticks, self.patience) = (serial + 1, 0, FIRST_PATIENCE);
+        Some(Heard { serial, record })
+    }
+
+    /// Forgets what is unanswered, and sends at the next chance.
+    fn start_over(&mut self) {
+        self.first_unanswered = self.next_serial;
+        (self.silent_ticks, self.patience, self.resend_due) = (0, FIRST_PATIENCE, true);
+    }
+
+    /// Resends at the next tick.
+    pub fn resend_soon(&mut self) {
+        (self.silent_ticks, self.patience) = (FIRST_PATIENCE, FIRST_PATIENCE);
+    }
+
+    pub fn tick(&mut self) {
+        if self.session.is_some() && self.first_unanswered == self.next_serial {
+            return;
+        }
+        self.silent_ticks += 1;
+        if self.silent_ticks >= self.patience {
+            (self.silent_ticks, self.resend_due) = (0, true);
+            self.patience = (2 * self.patience).min(LONGEST_PATIENCE);
+        }
+    }
+
+    pub fn wipe(&mut self) {
+        self.session = None;
+    }
+}
+
+pub(super) fn too_low(floor: u32) -> Error {
+    Refusal::VersionTooLow.because(format_args!(
+        "this program's security version is retired; launch a release of version {floor} or later"
+    ))
+}

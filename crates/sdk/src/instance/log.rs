@@ -1,0 +1,195 @@
+//! The owner's files: writes queue up, and each batch becomes one sealed record and one sync.
+
+use super::boot::Verified;
+use super::checkpoint::Checkpoint;
+use super::{Output, Outputs};
+use crate::disk::{DiskOp, FileKind, FileName, Lane};
+use crate::format::Keys;
+use crate::format::chain::end_record;
+use crate::format::entry::Entry;
+use crate::format::file::{Block, Writer};
+use crate::store::{Page, Store};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use tallyguard_protocol::ids::Digest;
+use tallyguard_protocol::record::WINDOW;
+
+/// A batch takes no more writes once it has this many bytes, or this many writes.
+const BATCH_BYTES: usize = 1 << 20;
+const BATCH_WRITES: u64 = WINDOW / 4;
+/// Each launch that writes adds a log. Past this many files, a checkpoint sweeps them up.
+const MAX_LOOSE_FILES: usize = 8;
+
+/// Writes that are in memory and not yet sealed.
+struct Batch {
+    first: u64,
+    last: u64,
+    block: Block,
+    /// The state after `last`, if a checkpoint is to be made of it.
+    snapshot: Option<Vec<Arc<Page>>>,
+}
+
+impl Batch {
+    fn is_open(&self) -> bool {
+        let small = self.block.plaintext().len() < BATCH_BYTES;
+        small && self.last - self.first + 1 < BATCH_WRITES && self.snapshot.is_none()
+    }
+}
+
+pub(super) struct Log {
+    keys: Keys,
+    backlog: VecDeque<Batch>,
+    backlog_bytes: usize,
+    /// The digest of the last record that was sealed.
+    tip: Digest,
+    /// None until the first write after a claim or a snapshot.
+    writer: Option<Writer>,
+    /// Those that were there before the claim and those made since: never a successor's.
+    files: Vec<FileName>,
+    bytes_since_snapshot: usize,
+    checkpoint_after: usize,
+    /// From the snapshot until the files that it replaces are let go.
+    checkpointing: bool,
+    checkpoint: Option<Box<Checkpoint>>,
+    main_busy: bool,
+    background_busy: bool,
+}
+
+impl Log {
+    pub fn new(keys: Keys, boot: &mut Verified, checkpoint_after: usize) -> Self {
+        let mut files = std::mem::take(&mut boot.files);
+        files.retain(|file| file.counter < boot.record.epoch);
+        Self {
+            keys,
+            backlog: VecDeque::new(),
+            backlog_bytes: 0,
+            tip: boot.record.digest,
+            writer: None,
+            files,
+            bytes_since_snapshot: boot.loaded.log_bytes,
+            checkpoint_after,
+            checkpointing: false,
+            checkpoint: None,
+            main_busy: false,
+            background_busy: false,
+        }
+    }
+
+    pub fn tip(&self) -> Digest {
+        self.tip
+    }
+
+    pub fn backlog_bytes(&self) -> usize {
+        self.backlog_bytes
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.backlog.is_empty() && !(self.main_busy || self.background_busy || self.checkpointing)
+    }
+
+    /// Queues write `counter`, which `store` already shows.
+    pub fn push<'a>(
+        &mut self,
+        counter: u64,
+        entries: impl Iterator<Item = Entry<'a>> + Clone,
+        store: &Store,
+    ) {
+        let length: usize = entries.clone().map(|entry| entry.encoded_len()).sum();
+        let mut batch = self.backlog.pop_back_if(|batch| batch.is_open()).unwrap_or_else(|| {
+            let block = Block::with_capacity(length + size_of::<u64>());
+            Batch { first: counter, last: counter, block, snapshot: None }
+        });
+        batch.last = counter;
+        entries.for_each(|entry| entry.append_to(batch.block.buffer()));
+        self.backlog_bytes += length;
+        self.bytes_since_snapshot += length;
+        if self.checkpoint_is_due(store) {
+            batch.snapshot = Some(store.snapshot());
+            (self.checkpointing, self.bytes_since_snapshot) = (true, 0);
+        }
+        self.backlog.push_back(batch);
+    }
+
+    fn checkpoint_is_due(&self, store: &Store) -> bool {
+        let outgrown = self.bytes_since_snapshot > store.live_bytes().max(self.checkpoint_after);
+        !self.checkpointing && (outgrown || self.files.len() > MAX_LOOSE_FILES)
+    }
+
+    /// Starts what the disk is free for.
+    pub fn drive(&mut self, acked: u64, out: &mut Outputs) {
+        // A claim jumps over one window, so a counter past it could label two states.
+        let within_window = |batch: &mut Batch| batch.last <= acked + WINDOW;
+        if !self.main_busy
+            && let Some(batch) = self.backlog.pop_front_if(within_window)
+        {
+            let append = self.seal(batch);
+            self.submit(Lane::Main, append, out);
+        }
+        if !self.background_busy
+            && let Some(op) = self.continue_checkpoint(acked)
+        {
+            self.submit(Lane::Background, op, out);
+        }
+    }
+
+    fn seal(&mut self, Batch { first, last, mut block, snapshot }: Batch) -> DiskOp {
+        self.backlog_bytes -= block.plaintext().len();
+        let writer = self.writer.get_or_insert_with(|| {
+            let file = FileName { counter: first, kind: FileKind::Log };
+            self.files.push(file);
+            Writer::create(&self.keys, file, self.tip)
+        });
+        end_record(block.buffer(), last);
+        self.tip = self.keys.extend(self.tip, last, block.plaintext());
+        writer.seal(block);
+        let append = writer.flush();
+        if let Some(pages) = snapshot {
+            let checkpoint = Checkpoint::new(&self.keys, self.tip, pages);
+            self.files.push(checkpoint.file);
+            (self.checkpoint, self.writer) = (Some(Box::new(checkpoint)), None);
+        }
+        append
+    }
+
+    fn continue_checkpoint(&mut self, acked: u64) -> Option<DiskOp> {
+        let checkpoint = self.checkpoint.as_mut()?;
+        let file = checkpoint.file;
+        checkpoint.next_piece().or_else(|| {
+            (acked >= file.counter).then(|| {
+                (self.checkpoint, self.checkpointing) = (None, false);
+                DiskOp::Remove(self.files.extract_if(.., |old| *old < file).collect())
+            })
+        })
+    }
+
+    /// Tidies the open log, if there is one. The log must be idle.
+    pub fn close(&mut self, out: &mut Outputs) {
+        if let Some(writer) = self.writer.take() {
+            self.submit(Lane::Background, writer.trim(), out);
+        }
+    }
+
+    /// Removes the files of a destroyed volume. The log must be idle.
+    pub fn remove_all(&mut self, out: &mut Outputs) {
+        self.writer = None;
+        let files = std::mem::take(&mut self.files);
+        self.submit(Lane::Background, DiskOp::Remove(files), out);
+    }
+
+    fn submit(&mut self, lane: Lane, op: DiskOp, out: &mut Outputs) {
+        *self.busy(lane) = true;
+        out.push_back(Output::Disk(lane, op));
+    }
+
+    /// Returns whether `lane` had an operation outstanding.
+    pub fn disk_done(&mut self, lane: Lane) -> bool {
+        std::mem::take(self.busy(lane))
+    }
+
+    fn busy(&mut self, lane: Lane) -> &mut bool {
+        match lane {
+            Lane::Main => &mut self.main_busy,
+            Lane::Background => &mut self.background_busy,
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! A key-value volume for enclave programs, which its host can neither roll back nor fork.
+//!
+//! Start at [`Volume`], or [`blocking::Volume`]. Beneath them, [`instance`] holds all of the logic
+//! as a state machine, and a [`Disk`] and a [`Link`] join it to the untrusted host.
+#![forbid(unsafe_code)]
+
+mod attest;
+pub mod blocking;
+mod disk;
+mod driver;
+mod error;
+mod format;
+pub mod instance;
+pub mod limits;
+mod link;
+mod pending;
+mod store;
+mod transaction;
+mod volume;
+
+pub use attest::{Attestation, BadAttestation, Expected};
+pub use disk::{Disk, DiskOp, DiskReply, DiskResult, FileKind, FileName, Lane};
+pub use driver::{Completion, Inbox};
+pub use error::{Code, Error, Refusal, Stall};
+pub use instance::Booted;
+pub use link::{Link, TICK};
+pub use pending::Pending;
+pub use tallyguard_protocol as protocol;
+pub use transaction::{Committed, Transaction, View};
+pub use volume::{Options, Pairs, Volume, verify};

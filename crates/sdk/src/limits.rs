@@ -1,0 +1,23 @@
+//! How much a volume takes. Past a limit the call fails, and the volume is as it was.
+
+use crate::Error;
+
+pub const MAX_KEY: usize = 1 << 10;
+pub const MAX_VALUE: usize = 1 << 20;
+/// The sum of a volume's keys and values.
+pub const MAX_LIVE: usize = 256 << 20;
+/// The sum of the keys and values that one transaction writes, with 6 bytes more for each.
+pub const MAX_TRANSACTION: usize = 64 << 20;
+/// While this many bytes wait for the disk or the mesh, new transactions are turned away.
+pub const MAX_BACKLOG: usize = 64 << 20;
+/// A directory with more volume files than this is not an honest one.
+pub const MAX_FILES: usize = 1 << 20;
+
+pub(crate) fn check(what: &'static str, found: usize, limit: usize) -> Result<(), Error> {
+    if found > limit { Err(Error::TooLarge { what, found, limit }) } else { Ok(()) }
+}
+
+pub(crate) fn check_entry(key: &[u8], value: Option<&[u8]>) -> Result<(), Error> {
+    check("key", key.len(), MAX_KEY)?;
+    check("value", value.map_or(0, <[u8]>::len), MAX_VALUE)
+}

@@ -1,0 +1,59 @@
+//! The future of a call that the volume has already taken.
+
+use crate::Error;
+use crate::driver::Driver;
+use crate::instance::Ticket;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+/// A call's result, held back until the mesh has vouched for it. Any executor can poll it.
+///
+/// The call was made when the method returned, so calls take effect in the order in which they
+/// were made, however their futures are polled. Dropping this cancels nothing: a write goes on,
+/// and is in doubt until a later call succeeds.
+#[must_use = "a write is not saved, and a read is not true, until this resolves to Ok"]
+pub struct Pending<T, E = Error> {
+    /// None if the call was turned away.
+    call: Option<(Arc<Driver>, Ticket)>,
+    result: Option<Result<T, E>>,
+    stamp: fn(&mut T, u64),
+}
+
+impl<T, E: From<Error>> Pending<T, E> {
+    /// `stamp` puts the acked counter into the result.
+    pub(crate) fn new(
+        driver: &Arc<Driver>,
+        taken: Result<(Result<T, E>, Ticket), Error>,
+        stamp: fn(&mut T, u64),
+    ) -> Self {
+        let (call, result) = match taken {
+            Ok((result, ticket)) => (Some((driver.clone(), ticket)), result),
+            Err(error) => (None, Err(error.into())),
+        };
+        Self { call, result: Some(result), stamp }
+    }
+
+    /// Blocks this thread until the call ends.
+    pub fn wait(self) -> Result<T, E> {
+        pollster::block_on(self)
+    }
+}
+
+impl<T, E> Unpin for Pending<T, E> {}
+
+impl<T, E: From<Error>> Future for Pending<T, E> {
+    type Output = Result<T, E>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let counter = match &self.call {
+            Some((driver, ticket)) => ready!(driver.poll_call(*ticket, context.waker()))?,
+            None => 0,
+        };
+        let mut result = self.result.take().expect("a call is not polled after it has ended");
+        if let Ok(value) = &mut result {
+            (self.stamp)(value, counter);
+        }
+        Poll::Ready(result)
+    }
+}

@@ -1,0 +1,116 @@
+//! What the closure of a read or a transaction works on.
+
+use crate::Error;
+use crate::format::entry::Entry;
+use crate::limits::{self, MAX_LIVE, MAX_TRANSACTION};
+use crate::store::Store;
+use std::collections::BTreeMap;
+use std::ops::{Bound, Deref};
+use zeroize::Zeroizing;
+
+/// The volume at one point: after every earlier call, and before every later one.
+pub struct View<'a> {
+    store: &'a Store,
+    changes: Changes,
+}
+
+/// Reads and writes that take effect together or not at all. It sees its own writes.
+pub struct Transaction<'a>(View<'a>);
+
+/// The writes of one transaction, the last for each key.
+#[derive(Default)]
+pub(crate) struct Changes(BTreeMap<Vec<u8>, Option<Zeroizing<Vec<u8>>>>);
+
+/// What a transaction returned, and the counter of the state that it left.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Committed<T> {
+    pub value: T,
+    /// The transaction's own, if it wrote anything.
+    pub counter: u64,
+}
+
+impl Changes {
+    fn starting_at<'a>(&'a self, key: &[u8]) -> impl Iterator<Item = Entry<'a>> + use<'a> {
+        let range = self.0.range::<[u8], _>((Bound::Included(key), Bound::Unbounded));
+        range.map(|(key, value)| Entry { key, value: value.as_ref().map(|value| &value[..]) })
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = Entry<'_>> + Clone {
+        let all = self.0.iter();
+        all.map(|(key, value)| Entry { key, value: value.as_ref().map(|value| &value[..]) })
+    }
+}
+
+impl<'a> View<'a> {
+    pub(crate) fn new(store: &'a Store) -> Self {
+        Self { store, changes: Changes::default() }
+    }
+
+    pub fn get(&self, key: impl AsRef<[u8]>) -> Option<&[u8]> {
+        match self.changes.0.get(key.as_ref()) {
+            Some(changed) => changed.as_ref().map(|value| &value[..]),
+            None => self.store.get(key.as_ref()),
+        }
+    }
+
+    /// The keys that start with `prefix`, with their values, in byte order.
+    pub fn scan<'v, P: AsRef<[u8]> + ?Sized>(
+        &'v self,
+        prefix: &P,
+    ) -> impl Iterator<Item = (&'v [u8], &'v [u8])> {
+        let prefix = prefix.as_ref();
+        let mut stored = self.store.scan(prefix).peekable();
+        let changed = self.changes.starting_at(prefix);
+        let mut changed = changed.take_while(move |entry| entry.key.starts_with(prefix)).peekable();
+        let merged = std::iter::from_fn(move || {
+            let Some(change) = changed.peek() else { return stored.next() };
+            stored.next_if(|entry| entry.key == change.key);
+            stored.next_if(|entry| entry.key < change.key).or_else(|| changed.next())
+        });
+        merged.filter_map(|entry| Some((entry.key, entry.value?)))
+    }
+}
+
+impl<'a> Transaction<'a> {
+    pub(crate) fn new(store: &'a Store) -> Self {
+        Self(View::new(store))
+    }
+
+    pub fn put(&mut self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<(), Error> {
+        self.set(key.as_ref(), Some(value.as_ref()))
+    }
+
+    /// Deleting an absent key is a write all the same.
+    pub fn delete(&mut self, key: impl AsRef<[u8]>) -> Result<(), Error> {
+        self.set(key.as_ref(), None)
+    }
+
+    pub(crate) fn set(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), Error> {
+        limits::check_entry(key, value)?;
+        self.0.changes.0.insert(key.to_vec(), value.map(|value| Zeroizing::new(value.to_vec())));
+        Ok(())
+    }
+
+    /// Its writes, if the volume can take them.
+    pub(crate) fn finish(self) -> Result<Changes, Error> {
+        let View { store, changes } = self.0;
+        let written = changes.entries().map(|entry| entry.encoded_len()).sum();
+        limits::check("transaction", written, MAX_TRANSACTION)?;
+        if store.live_bytes() + written > MAX_LIVE {
+            let replaced = |key| Entry { key, value: store.get(key) }.live_len();
+            let grow = |live, entry: Entry<'_>| live + entry.live_len();
+            let freed: usize = changes.entries().map(|entry| replaced(entry.key)).sum();
+            let live = changes.entries().fold(store.live_bytes() - freed, grow);
+            limits::check("volume", live, MAX_LIVE)?;
+        }
+        Ok(changes)
+    }
+}
+
+impl<'a> Deref for Transaction<'a> {
+    type Target = View<'a>;
+
+    fn deref(&self) -> &View<'a> {
+        &self.0
+    }
+}

@@ -1,0 +1,160 @@
+//! The handle that programs hold.
+
+use crate::driver::Driver;
+use crate::instance::{Booted, Instance, Purpose, Ticket};
+use crate::{Attestation, Committed, Disk, Error, Link, Pending, Transaction, View, limits};
+use std::sync::Arc;
+use std::time::Duration;
+use tallyguard_protocol::token::{Credentials, Quote};
+
+/// Keys with their values, in byte order.
+pub type Pairs = Vec<(Vec<u8>, Vec<u8>)>;
+
+/// Settings that trade time and space. None of them can weaken a promise.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Options {
+    /// How long the boot, and each call, waits before it fails as unavailable.
+    pub timeout: Duration,
+    /// A checkpoint is made once the log outgrows both the live data and this many bytes.
+    pub checkpoint_after: usize,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { timeout: Duration::from_secs(10), checkpoint_after: 32 << 10 }
+    }
+}
+
+/// A key-value store that the host can neither roll back nor fork.
+///
+/// Calls take effect in the order in which they are made, and any number may be in flight: those
+/// that wait together share a sync and a round trip. Clones of a handle are the same instance.
+#[derive(Clone)]
+pub struct Volume {
+    driver: Arc<Driver>,
+    epoch: u64,
+}
+
+impl Volume {
+    /// Boots on exactly the latest acked state, or refuses, and fences every older instance.
+    ///
+    /// A launch opens its volume once, so this takes the credentials. If the future is dropped,
+    /// the claim may still land; the next launch claims again.
+    pub async fn open(
+        credentials: Credentials,
+        disk: impl Disk,
+        link: impl Link,
+        options: Options,
+    ) -> Result<Self, Error> {
+        let driver = Driver::start(credentials, disk, link, options, Purpose::Serve)?;
+        let epoch = boot(&driver).await?.counter;
+        Ok(Self { driver, epoch })
+    }
+
+    /// The counter at which this instance claimed the volume. Its writes count on from there.
+    pub fn epoch(&self) -> u64 {
+        self.epoch
+    }
+
+    /// Runs `body` now, and applies all of its writes if it returns `Ok`, or else none.
+    ///
+    /// Either result is released only once the mesh has confirmed that this instance owns the
+    /// volume, and has acked every write that `body` made or saw. So `body` must not let anything
+    /// out by another way. It runs under the volume's lock, and must not call the volume.
+    pub fn transact<T, E: From<Error>>(
+        &self,
+        body: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
+    ) -> Pending<Committed<T>, E> {
+        let body = |tx: &mut Transaction<'_>| body(tx).map(|value| Committed { value, counter: 0 });
+        let taken = self.driver.step(|state| state.instance.transact(body));
+        Pending::new(&self.driver, taken, |committed, counter| committed.counter = counter)
+    }
+
+    /// Like [`Self::transact`], for a `body` that only reads.
+    pub fn read<T>(&self, body: impl FnOnce(&View<'_>) -> T) -> Pending<T> {
+        let taken = self.driver.step(|state| state.instance.read(body));
+        Pending::new(&self.driver, taken.map(|(value, ticket)| (Ok(value), ticket)), |_, _| ())
+    }
+
+    /// Resolves to the write's counter.
+    pub fn put(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Pending<u64> {
+        self.set(key.as_ref(), Some(value.as_ref()))
+    }
+
+    /// Resolves to the write's counter, whether or not the key was there.
+    pub fn delete(&self, key: impl AsRef<[u8]>) -> Pending<u64> {
+        self.set(key.as_ref(), None)
+    }
+
+    fn set(&self, key: &[u8], value: Option<&[u8]>) -> Pending<u64> {
+        let taken = limits::check_entry(key, value).and_then(|()| {
+            self.driver.step(|state| state.instance.transact(|tx| tx.set(key, value).map(|()| 0)))
+        });
+        Pending::new(&self.driver, taken, |result, counter| *result = counter)
+    }
+
+    pub fn get(&self, key: impl AsRef<[u8]>) -> Pending<Option<Vec<u8>>> {
+        match limits::check_entry(key.as_ref(), None) {
+            Ok(()) => self.read(|view| view.get(key).map(<[u8]>::to_vec)),
+            Err(error) => Pending::new(&self.driver, Err(error), |_, _| ()),
+        }
+    }
+
+    /// Copies out every key that starts with `prefix`. To copy less, scan inside [`Self::read`].
+    pub fn scan(&self, prefix: impl AsRef<[u8]>) -> Pending<Pairs> {
+        let copy = |(key, value): (&[u8], &[u8])| (key.to_vec(), value.to_vec());
+        self.read(|view| view.scan(prefix.as_ref()).map(copy).collect())
+    }
+
+    /// Proves to a client that this program, and no clone, owned the volume after `challenge`
+    /// reached it. The client checks that with [`crate::Expected::verify`].
+    pub fn attest(&self, challenge: impl Into<Vec<u8>>) -> Pending<Quote<Attestation>> {
+        let taken = self.driver.step(|state| {
+            let credentials = state.credentials.clone();
+            state.instance.read(|_| credentials.expect("a live instance has its credentials"))
+        });
+        let attestation = Attestation { challenge: challenge.into() };
+        let taken = taken.map(|(credentials, ticket)| (Ok(credentials.quote(attestation)), ticket));
+        Pending::new(&self.driver, taken, |_, _| ())
+    }
+
+    /// Waits for the calls and the checkpoint in flight, then wipes the keys and the state.
+    ///
+    /// Nothing acked depends on it: dropping every handle and future is as safe as a crash.
+    pub fn close(self) -> Pending<()> {
+        self.finish(Instance::close)
+    }
+
+    /// Retires the volume for ever, and removes its files. No copy of them will boot again.
+    pub fn destroy(self) -> Pending<()> {
+        self.finish(Instance::destroy)
+    }
+
+    fn finish(self, how: fn(&mut Instance) -> Result<Ticket, Error>) -> Pending<()> {
+        let taken = self.driver.step(|state| how(&mut state.instance));
+        Pending::new(&self.driver, taken.map(|ticket| (Ok(()), ticket)), |_, _| ())
+    }
+}
+
+impl std::fmt::Debug for Volume {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.debug_struct("Volume").field("epoch", &self.epoch).finish_non_exhaustive()
+    }
+}
+
+/// Checks that a disk holds the mesh's head, and fails just as a boot on it would.
+///
+/// It claims nothing and writes nothing, so the live owner is not disturbed.
+pub async fn verify(
+    credentials: Credentials,
+    disk: impl Disk,
+    link: impl Link,
+    options: Options,
+) -> Result<Booted, Error> {
+    let driver = Driver::start(credentials, disk, link, options, Purpose::Verify)?;
+    boot(&driver).await
+}
+
+async fn boot(driver: &Driver) -> Result<Booted, Error> {
+    std::future::poll_fn(|context| driver.poll_boot(context.waker())).await
+}
