@@ -2,6 +2,7 @@
 
 use crate::{Attestation, Booted, Committed, Disk, Error, Link, Options, Pairs, Transaction, View};
 use pollster::block_on;
+use tallyguard_enclave::Enclave;
 use tallyguard_protocol::token::{Credentials, Quote};
 
 /// See [`crate::Volume`], whose methods these wait for. Threads that call at once share syncs.
@@ -9,6 +10,16 @@ use tallyguard_protocol::token::{Credentials, Quote};
 pub struct Volume(crate::Volume);
 
 impl Volume {
+    /// See [`crate::open_in_enclave`].
+    pub fn open_in_enclave() -> Result<Self, Error> {
+        block_on(crate::open_in_enclave()).map(Self)
+    }
+
+    /// See [`crate::open_in`].
+    pub fn open_in(enclave: Enclave) -> Result<Self, Error> {
+        block_on(crate::open_in(enclave)).map(Self)
+    }
+
     pub fn open(
         credentials: Credentials,
         disk: impl Disk,
@@ -75,4 +86,9 @@ pub fn verify(
     options: Options,
 ) -> Result<Booted, Error> {
     block_on(crate::verify(credentials, disk, link, options))
+}
+
+/// See [`crate::verify_in`].
+pub fn verify_in(enclave: Enclave) -> Result<Booted, Error> {
+    block_on(crate::verify_in(enclave))
 }

@@ -99,7 +99,11 @@ impl Driver {
         result
     }
 
-    pub fn poll_boot(&self, waker: &Waker) -> Poll<Result<Booted, Error>> {
+    pub async fn booted(&self) -> Result<Booted, Error> {
+        std::future::poll_fn(|context| self.poll_boot(context.waker())).await
+    }
+
+    fn poll_boot(&self, waker: &Waker) -> Poll<Result<Booted, Error>> {
         let mut state = self.lock();
         let booted = state.instance.booted();
         state.opener = booted.is_none().then(|| waker.clone());
@@ -183,8 +187,8 @@ impl Inbox {
         });
     }
 
-    /// Says that what was sent may have been lost, as when a connection has been made anew.
-    pub fn reconnected(&self) {
+    /// Says that what was sent may have been lost, as when a connection breaks.
+    pub fn parcels_lost(&self) {
         step(&self.0, |state| state.instance.shed());
     }
 

@@ -11,7 +11,7 @@ pub const MAX_TRANSACTION: usize = 64 << 20;
 /// While this many bytes wait for the disk or the mesh, new transactions are turned away.
 pub const MAX_BACKLOG: usize = 64 << 20;
 /// A directory with more volume files than this is not an honest one.
-pub const MAX_FILES: usize = 1 << 20;
+pub const MAX_FILES: usize = 100_000;
 
 pub(crate) fn check(what: &'static str, found: usize, limit: usize) -> Result<(), Error> {
     if found > limit { Err(Error::TooLarge { what, found, limit }) } else { Ok(()) }

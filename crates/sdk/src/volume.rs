@@ -46,8 +46,11 @@ impl Volume {
         link: impl Link,
         options: Options,
     ) -> Result<Self, Error> {
-        let driver = Driver::start(credentials, disk, link, options, Purpose::Serve)?;
-        let epoch = boot(&driver).await?.counter;
+        Self::claim(Driver::start(credentials, disk, link, options, Purpose::Serve)?).await
+    }
+
+    pub(crate) async fn claim(driver: Arc<Driver>) -> Result<Self, Error> {
+        let epoch = driver.booted().await?.counter;
         Ok(Self { driver, epoch })
     }
 
@@ -151,10 +154,5 @@ pub async fn verify(
     link: impl Link,
     options: Options,
 ) -> Result<Booted, Error> {
-    let driver = Driver::start(credentials, disk, link, options, Purpose::Verify)?;
-    boot(&driver).await
-}
-
-async fn boot(driver: &Driver) -> Result<Booted, Error> {
-    std::future::poll_fn(|context| driver.poll_boot(context.waker())).await
+    Driver::start(credentials, disk, link, options, Purpose::Verify)?.booted().await
 }
