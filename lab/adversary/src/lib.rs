@@ -4,4 +4,5 @@
 //! on processes, files and ports that it started or made.
 #![forbid(unsafe_code)]
 
+pub mod disk;
 pub mod net;
