@@ -1,0 +1,281 @@
+//! A cell in memory, with instant links and disks.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tallyguard_mesh::{LogRecord, Node, Output, Peer, SealedLog, Start};
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::cell::{Charter, GenesisRules};
+use tallyguard_protocol::founding::{DraftError, Offer, draft_genesis, draft_recovery};
+use tallyguard_protocol::frame::{Answer, Caller, Request};
+use tallyguard_protocol::ids::{Digest, MemberId};
+use tallyguard_protocol::order::{Action, Order, OrderRefused};
+use tallyguard_protocol::record::{Command, Record, Standing};
+use tallyguard_protocol::status::CellView;
+use tallyguard_protocol::testbed::Testbed;
+use tallyguard_protocol::token::Quote;
+
+pub struct Running {
+    pub node: Node<()>,
+    pub peer: Peer,
+    pub seat: u16,
+    pub paused: bool,
+    pub disk_stalled: bool,
+    linked: bool,
+    written: u64,
+}
+
+pub struct Cell {
+    pub keys: Testbed,
+    pub rules: GenesisRules,
+    pub charter: Option<Charter>,
+    pub nodes: BTreeMap<MemberId, Running>,
+    pub now: Duration,
+    disks: BTreeMap<(u16, MemberId), Vec<LogRecord>>,
+    answers: Vec<Answer>,
+    replies: Vec<AdminReply>,
+}
+
+impl Cell {
+    pub fn found(voters: u8, spares: u8) -> Self {
+        let keys = Testbed::new(1);
+        let rules = keys.rules(voters, spares);
+        let (nodes, disks, answers, replies) = Default::default();
+        let mut cell = Self {
+            keys,
+            rules,
+            charter: None,
+            nodes,
+            now: Duration::ZERO,
+            disks,
+            answers,
+            replies,
+        };
+        for seat in 0..voters + spares {
+            cell.launch(seat.into(), Start::Found, 1);
+        }
+        let offers = cell.offers();
+        cell.install(draft_genesis(&cell.rules, &offers).unwrap(), offers);
+        cell
+    }
+
+    /// Cuts every node's power, and recovers from the disks of `seats`.
+    pub fn recover(&mut self, seats: &[u16]) -> Result<(), DraftError> {
+        self.nodes.clear();
+        let old = self.charter().clone();
+        for &seat in seats {
+            let here = self.disks.iter().filter(|((holder, _), _)| *holder == seat);
+            let logs = here
+                .filter_map(|(&(_, member), log)| SealedLog::replay(member, log.clone()))
+                .collect();
+            self.launch(seat, Start::Recover { old: old.clone(), logs }, 1);
+        }
+        let offers = self.offers();
+        let charter = draft_recovery(&old, &offers, None)?;
+        self.disks.clear();
+        self.install(charter, offers);
+        Ok(())
+    }
+
+    fn offers(&mut self) -> Vec<Quote<Offer>> {
+        let members = self.members();
+        let offer = |member| match self.admin(member, AdminRequest::Offer) {
+            AdminReply::Offer(offer) => *offer,
+            other => panic!("{other:?}"),
+        };
+        members.into_iter().map(offer).collect()
+    }
+
+    fn install(&mut self, mut charter: Charter, offers: Vec<Quote<Offer>>) {
+        self.keys.sign_as_roots(&mut charter.card);
+        for member in self.members() {
+            let install = AdminRequest::Install {
+                charter: Box::new(charter.clone()),
+                offers: offers.clone(),
+            };
+            assert_eq!(self.admin(member, install), AdminReply::Done);
+        }
+        self.charter = Some(charter);
+        self.run(500);
+    }
+
+    pub fn charter(&self) -> &Charter {
+        self.charter.as_ref().unwrap()
+    }
+
+    pub fn members(&self) -> Vec<MemberId> {
+        self.nodes.keys().copied().collect()
+    }
+
+    fn launch(&mut self, seat: u16, start: Start, security_version: u32) -> MemberId {
+        let mut manifest = Testbed::node_manifest(self.rules.origin());
+        manifest.security_version = security_version;
+        let credentials = Arc::new(self.keys.launch(seat.into(), manifest));
+        let peer = Peer::new(&credentials.identity());
+        let node = Node::new(credentials, start, self.keys.secret()).unwrap();
+        let running = Running {
+            node,
+            peer,
+            seat,
+            paused: false,
+            disk_stalled: false,
+            linked: false,
+            written: 0,
+        };
+        self.nodes.insert(peer.member, running);
+        peer.member
+    }
+
+    pub fn join(&mut self, seat: u16, security_version: u32) -> MemberId {
+        self.launch(seat, Start::Join(self.charter().clone()), security_version)
+    }
+
+    /// Returns the seat that the member held.
+    pub fn kill(&mut self, member: MemberId) -> u16 {
+        let seat = self.nodes.remove(&member).unwrap().seat;
+        self.nodes.values_mut().for_each(|other| other.node.link_down(member));
+        seat
+    }
+
+    pub fn node(&mut self, member: MemberId) -> &mut Running {
+        self.nodes.get_mut(&member).unwrap()
+    }
+
+    pub fn on_seat(&self, seat: u16) -> MemberId {
+        self.nodes.values().find(|running| running.seat == seat).unwrap().peer.member
+    }
+
+    pub fn leader(&self) -> Option<MemberId> {
+        let statuses = self
+            .nodes
+            .values()
+            .filter(|running| !running.paused)
+            .map(|running| running.node.status());
+        statuses
+            .filter(|status| status.leader == Some(status.member))
+            .max_by_key(|status| status.term)
+            .map(|s| s.member)
+    }
+
+    pub fn followers(&self) -> Vec<MemberId> {
+        self.members().into_iter().filter(|&member| Some(member) != self.leader()).collect()
+    }
+
+    pub fn view(&self) -> CellView {
+        self.nodes[&self.leader().unwrap()].node.status().view.unwrap()
+    }
+
+    /// Lets this many milliseconds pass. Each message and sync takes one at most.
+    pub fn run(&mut self, millis: u64) {
+        for _ in 0..millis {
+            self.now += Duration::from_millis(1);
+            for member in self.members() {
+                let mut outputs = Vec::new();
+                let running = self.nodes.get_mut(&member).unwrap();
+                if !running.disk_stalled {
+                    running.node.synced(running.written);
+                }
+                if !running.paused {
+                    running.node.poll(self.now, &mut outputs);
+                }
+                outputs.into_iter().for_each(|output| self.carry_out(member, output));
+            }
+        }
+    }
+
+    fn carry_out(&mut self, from: MemberId, output: Output<()>) {
+        match output {
+            Output::Chartered(_) => {
+                let peers: Vec<Peer> = self
+                    .nodes
+                    .values()
+                    .filter(|other| other.linked)
+                    .map(|other| other.peer)
+                    .collect();
+                let me = self.node(from).peer;
+                self.node(from).linked = true;
+                for peer in peers {
+                    self.node(from).node.link_up(peer);
+                    self.node(peer.member).node.link_up(me);
+                }
+            }
+            Output::Send { to, message } => {
+                if let Some(receiver) = self.nodes.get_mut(&to).filter(|receiver| !receiver.paused)
+                {
+                    receiver.node.receive(from, message);
+                }
+            }
+            Output::Write { mark, record } => {
+                self.node(from).written = mark;
+                let seat = self.node(from).seat;
+                self.disks.entry((seat, from)).or_default().push(record);
+            }
+            Output::Answer { answer, .. } => self.answers.push(answer),
+            Output::Admin { reply, .. } => self.replies.push(reply),
+            Output::Exit(_) => {
+                self.kill(from);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn admin(&mut self, member: MemberId, request: AdminRequest) -> AdminReply {
+        self.node(member).node.admin(request, 0);
+        self.run(20);
+        self.replies.pop().unwrap()
+    }
+
+    pub fn send_order(&mut self, order: Order) -> Result<(), OrderRefused> {
+        let request = AdminRequest::Order(Box::new(self.keys.signer.sign(order)));
+        match self.admin(self.leader().unwrap(), request) {
+            AdminReply::Receipt(receipt) => {
+                receipt.verify(&self.keys.authority).unwrap().1.outcome.clone()
+            }
+            other => panic!("{other:?}"),
+        }
+    }
+
+    pub fn order(&mut self, action: Action) -> Result<(), OrderRefused> {
+        self.send_order(Order {
+            cell: self.charter().id(),
+            sequence: self.view().next_order,
+            action,
+        })
+    }
+
+    /// A new launch of a program on `volume`.
+    pub fn caller(&self, volume: &str) -> Caller {
+        Caller::new(
+            &self.keys.launch_program(self.charter(), volume).identity(),
+            self.rules.lineage(),
+        )
+        .unwrap()
+    }
+
+    pub fn ask(&mut self, member: MemberId, caller: Caller, command: Command) -> Option<Answer> {
+        self.answers.clear();
+        self.node(member).node.request(Request { caller, serial: 0, command }, ());
+        self.run(20);
+        self.answers.pop()
+    }
+
+    /// Asks the leader about a live volume.
+    pub fn record(&mut self, caller: Caller, command: Command) -> Record {
+        match self.ask(self.leader().unwrap(), caller, command) {
+            Some(Answer::Standing(Standing::Live(record))) => record,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// Creates a volume and writes to it once.
+    pub fn written_volume(&mut self, volume: &str) -> (Caller, Record) {
+        let caller = self.caller(volume);
+        let claimed = self.record(caller, Command::Claim { epoch: 0, digest: Digest::EMPTY });
+        let record = self.record(
+            caller,
+            Command::Advance { counter: claimed.counter + 1, digest: Digest([7; 32]) },
+        );
+        assert_eq!(record.digest, Digest([7; 32]));
+        (caller, record)
+    }
+}

@@ -1,0 +1,94 @@
+use crate::harness::Cell;
+use tallyguard_protocol::frame::Answer;
+use tallyguard_protocol::order::{Action, Order, OrderRefused};
+use tallyguard_protocol::record::{Command, Standing};
+use tallyguard_protocol::status::SeatState;
+
+#[test]
+fn one_permit_at_a_time_and_the_leader_hands_over() {
+    let mut cell = Cell::found(5, 0);
+    let leader = cell.leader().unwrap();
+    let seat = cell.node(leader).seat;
+    cell.order(Action::Permit(seat)).unwrap();
+    cell.run(50);
+    assert_ne!(cell.leader(), Some(leader));
+    assert_eq!(cell.order(Action::Permit((seat + 1) % 5)), Err(OrderRefused::PermitOpen(seat)));
+
+    cell.kill(leader);
+    cell.join(seat, 1);
+    cell.run(300);
+    assert_eq!(cell.view().permit, None);
+    cell.kill(cell.followers()[0]);
+    let seat = cell.node(cell.leader().unwrap()).seat;
+    assert_eq!(cell.order(Action::Permit(seat)), Err(OrderRefused::Unhealthy));
+}
+
+#[test]
+fn a_refused_order_cannot_be_replayed_when_it_would_pass() {
+    let mut cell = Cell::found(3, 0);
+    let seat = cell.kill(cell.followers()[0]);
+    let order = Order { cell: cell.charter().id(), sequence: 1, action: Action::Permit(seat) };
+    assert_eq!(cell.send_order(order.clone()), Err(OrderRefused::Unhealthy));
+    cell.join(seat, 1);
+    cell.run(300);
+    assert_eq!(cell.send_order(order.clone()), Err(OrderRefused::Unhealthy));
+    cell.order(Action::CancelPermit).unwrap();
+    assert_eq!(cell.send_order(order), Err(OrderRefused::Sequence { next: 3 }));
+}
+
+#[test]
+fn a_node_floor_gates_admission_and_keeps_the_voters() {
+    let mut cell = Cell::found(3, 0);
+    cell.order(Action::NodeFloor(2)).unwrap();
+    assert_eq!(cell.order(Action::NodeFloor(1)), Err(OrderRefused::FloorIsHigher(2)));
+    cell.written_volume("a");
+
+    let seat = cell.kill(cell.followers()[0]);
+    let old = cell.join(seat, 1);
+    cell.run(1000);
+    assert_eq!(cell.node(old).node.status().applied, 0);
+    let new = cell.join(seat, 2);
+    cell.run(300);
+    assert_eq!(cell.node(new).node.status().state, SeatState::Voter);
+}
+
+#[test]
+fn a_program_floor_and_a_tombstone_stop_a_running_owner() {
+    let mut cell = Cell::found(3, 0);
+    let (doomed, _) = cell.written_volume("a");
+    let (outdated, _) = cell.written_volume("b");
+    let leader = cell.leader().unwrap();
+    cell.order(Action::Destroy(vec![doomed.volume])).unwrap();
+    assert_eq!(
+        cell.ask(leader, doomed, Command::Head),
+        Some(Answer::Standing(Standing::Destroyed))
+    );
+    cell.order(Action::ProgramFloor { program: "test".into(), version: 2 }).unwrap();
+    assert_eq!(cell.ask(leader, outdated, Command::Head), Some(Answer::VersionTooLow { floor: 2 }));
+}
+
+#[test]
+fn a_cell_grows_replaces_its_leaders_seat_and_shrinks() {
+    let mut cell = Cell::found(3, 0);
+    let (caller, record) = cell.written_volume("a");
+    assert!(matches!(cell.order(Action::RemoveSeat(0)), Err(OrderRefused::Seats(_))));
+    for seat in 3..6 {
+        cell.order(Action::AddSeat(cell.keys.seat(seat))).unwrap();
+        cell.join(seat, 1);
+    }
+    cell.order(Action::SetVoters(5)).unwrap();
+    cell.run(1000);
+    assert_eq!((cell.view().voters, cell.view().failures_tolerated), (5, 2));
+
+    let leader = cell.leader().unwrap();
+    let seat = cell.node(leader).seat;
+    cell.order(Action::RemoveSeat(seat)).unwrap();
+    cell.run(1000);
+    assert!(!cell.nodes.contains_key(&leader));
+    assert_eq!(cell.view().seats.len(), 5);
+
+    cell.order(Action::SetVoters(3)).unwrap();
+    cell.run(1000);
+    assert_eq!((cell.view().voters, cell.view().healthy), (3, true));
+    assert_eq!(cell.record(caller, Command::Head), record);
+}

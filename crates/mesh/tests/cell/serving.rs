@@ -1,0 +1,84 @@
+use crate::harness::Cell;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::founding::DraftError;
+use tallyguard_protocol::order::Halt;
+use tallyguard_protocol::record::{Command, generation_of};
+use tallyguard_protocol::signed::Signed;
+use tallyguard_protocol::status::Condition;
+
+#[test]
+fn only_the_leader_answers() {
+    let mut cell = Cell::found(5, 0);
+    let (caller, _) = cell.written_volume("a");
+    for follower in cell.followers() {
+        assert_eq!(cell.ask(follower, caller, Command::Head), None);
+    }
+}
+
+#[test]
+fn a_stalled_minority_of_disks_delays_nothing_and_a_stalled_majority_stops_every_answer() {
+    let mut cell = Cell::found(5, 0);
+    let (leader, followers) = (cell.leader().unwrap(), cell.followers());
+    cell.node(leader).disk_stalled = true;
+    cell.node(followers[0]).disk_stalled = true;
+    let (caller, _) = cell.written_volume("a");
+
+    cell.node(followers[1]).disk_stalled = true;
+    assert_eq!(cell.ask(leader, caller, Command::Head), None);
+}
+
+#[test]
+fn a_leader_with_a_stalled_disk_hands_over() {
+    let mut cell = Cell::found(5, 0);
+    let leader = cell.leader().unwrap();
+    cell.node(leader).disk_stalled = true;
+    let (caller, record) = cell.written_volume("a");
+    cell.run(1500);
+    assert_ne!(cell.leader(), Some(leader));
+    assert_eq!(cell.record(caller, Command::Head), record);
+}
+
+#[test]
+fn a_restarted_majority_stays_closed_until_a_recovery() {
+    let mut cell = Cell::found(5, 0);
+    let (caller, before) = cell.written_volume("a");
+    for seat in 0..3 {
+        cell.kill(cell.on_seat(seat));
+    }
+    (0..3).for_each(|seat| _ = cell.join(seat, 1));
+    cell.run(5000);
+    assert_eq!(cell.leader(), None);
+    for running in cell.nodes.values() {
+        assert_eq!(running.node.status().condition, Condition::MajorityRestarted);
+    }
+
+    assert!(matches!(cell.recover(&[0, 1]), Err(DraftError::TooFewLogs(_))));
+    cell.recover(&[0, 1, 4]).unwrap();
+    let after = cell.record(caller, Command::Head);
+    assert_eq!((after.counter, after.digest, after.owner), (before.counter, before.digest, None));
+    let claimed =
+        cell.record(cell.caller("a"), Command::Claim { epoch: after.epoch, digest: after.digest });
+    assert_eq!(generation_of(claimed.counter), 1);
+
+    (2..4).for_each(|seat| _ = cell.join(seat, 1));
+    cell.run(500);
+    assert_eq!(cell.view().failures_tolerated, 2);
+}
+
+#[test]
+fn a_halt_needs_the_root_threshold_and_leaves_a_marked_log() {
+    let mut cell = Cell::found(3, 0);
+    cell.written_volume("a");
+    let mut halt = Signed::by(Halt { cell: cell.charter().id() }, &cell.keys.roots[0]);
+    assert!(matches!(
+        cell.admin(cell.on_seat(0), AdminRequest::Halt(halt.clone())),
+        AdminReply::Refused(_)
+    ));
+
+    cell.keys.sign_as_roots(&mut halt);
+    assert_eq!(cell.admin(cell.on_seat(0), AdminRequest::Halt(halt)), AdminReply::Done);
+    assert_eq!(cell.nodes.len(), 2);
+    cell.recover(&[0, 1, 2]).unwrap();
+    let found = &cell.charter().terms.recovery.as_ref().unwrap().found;
+    assert_eq!(found.iter().map(|(_, log)| log.halted).collect::<Vec<_>>(), [true, false, false]);
+}
