@@ -1,0 +1,26 @@
+//! Three sample enclave programs, written on the public SDK alone.
+//!
+//! Each is one function from a request to an answer. They share a loop that speaks JSON lines.
+#![forbid(unsafe_code)]
+
+mod kv;
+mod limiter;
+mod requests;
+mod serve;
+mod stored;
+mod vault;
+
+use std::process::ExitCode;
+
+/// A program's `main`, for an enclave to run.
+pub type Entry = fn() -> ExitCode;
+
+pub const SAMPLES: [(&str, Entry); 3] = [
+    ("kv", || serve::main(kv::answer)),
+    ("limiter", || serve::main(limiter::answer)),
+    ("vault", || serve::main(vault::answer)),
+];
+
+pub fn sample(name: &str) -> Option<Entry> {
+    SAMPLES.iter().find(|(sample, _)| *sample == name).map(|&(_, entry)| entry)
+}

@@ -1,0 +1,150 @@
+//! The loop that the samples share: boot, then one line out for each line in, in order.
+//!
+//! One thread makes each call as its request arrives, and another waits for the results. So
+//! requests that wait together share a sync and a round trip.
+
+use crate::requests;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use std::io::{self, BufReader, BufWriter, Write};
+use std::pin::Pin;
+use std::process::ExitCode;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::task::{Context, Poll, Waker};
+use tallyguard_sdk::{Code, Error, Volume};
+
+/// Reading pauses while unanswered requests hold this many bytes. It is well below the volume's
+/// own backlog limit, so a long pipe is slowed down and not refused.
+const BUDGET: usize = 16 << 20;
+/// What even the smallest request counts for, which bounds their number.
+const OVERHEAD: usize = 4 << 10;
+const BUFFER: usize = 64 << 10;
+
+/// The fields of a successful answer, once the mesh has vouched for them.
+pub struct Answer {
+    fields: Pin<Box<dyn Future<Output = Result<Value, Error>> + Send>>,
+    bytes: usize,
+}
+
+impl Answer {
+    pub fn ready(fields: Result<Value, Error>) -> Self {
+        Self::after(std::future::ready(fields), Ok)
+    }
+
+    pub fn after<T>(
+        call: impl Future<Output = Result<T, Error>> + Send + 'static,
+        fields: impl FnOnce(T) -> Result<Value, Error> + Send + 'static,
+    ) -> Self {
+        Self { fields: Box::pin(async move { fields(call.await?) }), bytes: OVERHEAD }
+    }
+
+    /// Counts memory that stays in use until the answer is written.
+    pub fn holding(self, bytes: usize) -> Self {
+        Self { bytes: self.bytes + bytes, ..self }
+    }
+}
+
+pub fn main<R: DeserializeOwned + 'static>(program: fn(&Volume, R) -> Answer) -> ExitCode {
+    let mut output = BufWriter::with_capacity(BUFFER, io::stdout());
+    match serve(program, &mut output).and_then(|ended| output.flush().map(|()| ended)) {
+        Ok(ended) => ended.map_or(0, Code::exit_code).into(),
+        Err(error) => {
+            eprintln!("error: cannot talk to the host: {error}");
+            Code::Io.exit_code().into()
+        }
+    }
+}
+
+/// Returns the error that ended the instance, if one did.
+fn serve<R: DeserializeOwned + 'static>(
+    program: fn(&Volume, R) -> Answer,
+    output: &mut impl Write,
+) -> io::Result<Option<Code>> {
+    let volume = match pollster::block_on(tallyguard_sdk::open_in_enclave()) {
+        Ok(volume) => volume,
+        Err(error) => {
+            write_line(
+                output,
+                false,
+                json!({"error": error.code(), "message": error.to_string()}),
+            )?;
+            return Ok(Some(error.code()));
+        }
+    };
+    write_line(output, true, json!({"counter": volume.epoch(), "pid": std::process::id()}))?;
+
+    let ((made, answers), (release, released)) = (mpsc::channel(), mpsc::channel());
+    let reader = std::thread::spawn(move || {
+        make_calls(|request| program(&volume, request), &made, &released).map(|()| volume)
+    });
+    let ended = write_answers(&answers, &release, output)?;
+    if ended.is_none() {
+        let volume = reader.join().expect("the reader does not panic")?;
+        // Every request has had its answer. Closing only lets a checkpoint finish.
+        let _ = volume.close().wait();
+    }
+    Ok(ended)
+}
+
+fn make_calls<R: DeserializeOwned>(
+    call: impl Fn(R) -> Answer,
+    made: &Sender<Answer>,
+    released: &Receiver<usize>,
+) -> io::Result<()> {
+    let (mut input, mut held) = (BufReader::with_capacity(BUFFER, io::stdin()), 0);
+    while let Some((request, bytes)) = requests::next(&mut input)? {
+        let answer = request.map_or_else(|error| Answer::ready(Err(error)), &call).holding(bytes);
+        held += answer.bytes;
+        made.send(answer).map_err(|_| io::ErrorKind::BrokenPipe)?;
+        while held > BUDGET {
+            held -= released.recv().map_err(|_| io::ErrorKind::BrokenPipe)?;
+        }
+    }
+    Ok(())
+}
+
+/// Flushes only when it is about to wait, so that a burst of answers is one write.
+fn write_answers(
+    answers: &Receiver<Answer>,
+    release: &Sender<usize>,
+    output: &mut impl Write,
+) -> io::Result<Option<Code>> {
+    loop {
+        let next = match answers.try_recv() {
+            Ok(answer) => Some(answer),
+            Err(_) => output.flush().map(|()| answers.recv().ok())?,
+        };
+        let Some(Answer { mut fields, bytes }) = next else { return Ok(None) };
+        let result = match fields.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(result) => result,
+            Poll::Pending => output.flush().map(|()| pollster::block_on(fields))?,
+        };
+        match result {
+            Ok(fields) => write_line(output, true, fields)?,
+            Err(error) => {
+                write_line(output, false, failure(&error))?;
+                if error.is_fatal() {
+                    return Ok(Some(error.code()));
+                }
+            }
+        }
+        // The reader stops listening at the end of the input.
+        let _ = release.send(bytes);
+    }
+}
+
+fn failure(error: &Error) -> Value {
+    json!({"error": error.code(), "in_doubt": error.in_doubt(), "message": error.to_string()})
+}
+
+fn write_line(output: &mut impl Write, ok: bool, fields: Value) -> io::Result<()> {
+    #[derive(Serialize)]
+    struct Line {
+        ok: bool,
+        #[serde(flatten)]
+        fields: Value,
+    }
+    serde_json::to_writer(&mut *output, &Line { ok, fields })?;
+    output.write_all(b"\n")
+}

@@ -1,0 +1,91 @@
+//! Ed25519 keys that never leave the enclave, and never sign again once deleted.
+//!
+//! A paused instance still holds a deleted key in its memory. So a signature is made inside a read,
+//! and is released only once the mesh has confirmed that this instance still owns the volume.
+
+use crate::serve::Answer;
+use crate::stored::Stored;
+use ed25519_dalek::{Signer, SigningKey};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use tallyguard_sdk::protocol::ids::PublicKey;
+use tallyguard_sdk::protocol::keys::Secret;
+use tallyguard_sdk::{Error, View, Volume};
+
+#[derive(Deserialize)]
+#[serde(tag = "op", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Request {
+    Create { key: String },
+    Sign { key: String, message: String },
+    Delete { key: String },
+    Describe { key: String },
+    ProveDeleted { key: String, nonce: String },
+}
+
+/// Without its seed it is the deletion record, which stays for ever and keeps the name taken.
+#[derive(Serialize, Deserialize)]
+struct Key {
+    public: PublicKey,
+    seed: Option<Secret>,
+}
+
+impl Stored for Key {
+    const KIND: &'static str = "key";
+}
+
+impl Key {
+    fn generate() -> Self {
+        let seed = Secret::random();
+        let public = SigningKey::from_bytes(seed.expose()).verifying_key();
+        Self { public: PublicKey(public.to_bytes()), seed: Some(seed) }
+    }
+
+    fn describe(&self) -> Value {
+        json!({"public_key": self.public, "deleted": self.seed.is_none()})
+    }
+}
+
+pub fn answer(volume: &Volume, request: Request) -> Answer {
+    match request {
+        Request::Create { key: name } => {
+            let key = Key::generate();
+            let created = volume.transact(|tx| key.save_new(tx, &name).map(|()| key.describe()));
+            Answer::after(created, |created| Ok(created.value))
+        }
+        Request::Sign { key, message } => {
+            Answer::after(volume.read(|view| sign(view, &key, &message)), |signed| signed)
+        }
+        Request::Delete { key: name } => {
+            let deleted = volume.transact(|tx| {
+                let record = Key { seed: None, ..Key::load(tx, &name)? };
+                record.save(tx, &name).map(|()| record.describe())
+            });
+            Answer::after(deleted, |deleted| Ok(deleted.value))
+        }
+        Request::Describe { key } => {
+            Answer::after(volume.read(|view| Key::load(view, &key)), |key| Ok(key?.describe()))
+        }
+        Request::ProveDeleted { key, nonce } => Answer::ready(prove_deleted(volume, &key, &nonce)),
+    }
+}
+
+fn sign(view: &View, name: &str, message: &str) -> Result<Value, Error> {
+    let seed = Key::load(view, name)?.seed;
+    let seed = seed.ok_or_else(|| Error::BadRequest(format!("the key {name:?} was deleted")))?;
+    let signature = SigningKey::from_bytes(seed.expose()).sign(message.as_bytes());
+    Ok(json!({"signature": hex::encode(signature.to_bytes())}))
+}
+
+/// The deletion record, attested, for someone who trusts the owner's root keys but not the host.
+fn prove_deleted(volume: &Volume, name: &str, nonce: &str) -> Result<Value, Error> {
+    const MAX_NONCE: usize = 256;
+    if nonce.len() > MAX_NONCE {
+        return Err(Error::TooLarge { what: "nonce", found: nonce.len(), limit: MAX_NONCE });
+    }
+    let key = volume.read(|view| Key::load(view, name)).wait()??;
+    if key.seed.is_some() {
+        return Err(Error::BadRequest(format!("the key {name:?} has not been deleted")));
+    }
+    let record = json!(["deleted", name, key.public, nonce]).to_string();
+    Ok(json!({"quote": volume.attest(record.as_bytes()).wait()?, "record": record}))
+}
