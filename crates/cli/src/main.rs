@@ -1,6 +1,7 @@
 //! The `tallyguard` command. Each subcommand is a thin file in [`commands`].
 
 mod commands;
+mod enclave;
 mod failure;
 mod output;
 
@@ -25,6 +26,9 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    if let Some(enclave) = enclave::entry() {
+        return enclave();
+    }
     let cli = Cli::try_parse().unwrap_or_else(|error| failure::exit_on_bad_arguments(error));
     let output = Output::new(cli.json);
     output.log_to_stderr(cli.log);
