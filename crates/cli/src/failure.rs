@@ -4,6 +4,7 @@ use crate::output::Output;
 use serde_json::json;
 use std::fmt::Display;
 use std::process::ExitCode;
+use tallyguard_ops::{Invalid, Unavailable};
 
 /// An error with an exit code of its own. Any other error exits 1, as `io`.
 #[derive(Debug, thiserror::Error)]
@@ -53,6 +54,8 @@ pub fn exit_on_bad_arguments(error: clap::Error) -> ! {
 fn classify(error: &anyhow::Error) -> (u8, &'static str) {
     match error.downcast_ref::<Failure>() {
         Some(failure) => (failure.exit, failure.error),
+        None if error.is::<Invalid>() => (2, "bad_request"),
+        None if error.is::<Unavailable>() => (3, "unavailable"),
         None => (1, "io"),
     }
 }

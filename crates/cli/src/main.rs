@@ -1,9 +1,11 @@
 //! The `tallyguard` command. Each subcommand is a thin file in [`commands`].
 
+mod args;
 mod commands;
 mod enclave;
 mod failure;
 mod output;
+mod table;
 
 use clap::Parser;
 use output::Output;

@@ -2,8 +2,10 @@
 
 mod check;
 mod completions;
+mod dev;
 mod platform;
 mod relay;
+mod status;
 
 use crate::output::Output;
 
@@ -15,6 +17,8 @@ pub enum Command {
     Agent(relay::Args),
     /// Run a gateway, which packs the requests of many agents. It uses one core; run several.
     Gateway(relay::Args),
+    Dev(dev::Args),
+    Status(status::Args),
     Completions(completions::Args),
 }
 
@@ -24,6 +28,8 @@ impl Command {
             Self::Check(args) => check::run(args, output),
             Self::Platform(args) => platform::run(args, output),
             Self::Agent(args) | Self::Gateway(args) => relay::run(args, output),
+            Self::Dev(args) => dev::run(args, output),
+            Self::Status(args) => status::run(args, output),
             Self::Completions(args) => completions::run(args, output),
         }
     }

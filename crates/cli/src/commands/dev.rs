@@ -1,0 +1,58 @@
+use crate::output::Output;
+use serde_json::json;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use tallyguard_ops::local::{CellPlan, LocalMesh, Options};
+use tallyguard_protocol::cell::{MAX_SEATS, VOTER_COUNTS};
+
+/// Run a whole mesh on this machine, with throwaway keys, until it is interrupted.
+///
+/// SIGINT or SIGTERM stops everything at once, like a power cut.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Holds the keys, the config and the nodes' disks. Give it to other commands as --mesh.
+    #[arg(long)]
+    dir: PathBuf,
+    /// How many nodes a new mesh has. Of these 3, 5 or 7 vote, and any others are spares.
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(3..=MAX_SEATS as i64))]
+    nodes: u8,
+    /// Leave a node that dies dead.
+    #[arg(long)]
+    no_restart: bool,
+    /// Reopen the stopped mesh in the directory from its logs, under a new identity.
+    #[arg(long)]
+    recover: bool,
+}
+
+pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
+    let voters = VOTER_COUNTS.into_iter().filter(|&voters| voters <= args.nodes).max().unwrap_or(3);
+    let options = Options {
+        cells: vec![CellPlan::new(voters, args.nodes - voters)],
+        restart: !args.no_restart,
+        ..Options::new(&args.dir, tallyguard_platform::OWN_IMAGE)
+    };
+    // Starting may be cut off at any point, and the kernel then kills what it has started.
+    let starting = Arc::new(AtomicBool::new(true));
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register_conditional_shutdown(signal, 1, starting.clone())?;
+    }
+    let mut signals = Signals::new([SIGINT, SIGTERM])?;
+    let mesh = if args.recover { LocalMesh::recover(options) } else { LocalMesh::found(options) }?;
+    starting.store(false, Ordering::SeqCst);
+
+    let (id, nodes) = (mesh.charters()[0].id(), mesh.nodes().len());
+    output.print(
+        &json!({"ready": true, "mesh_id": id, "nodes": nodes, "agent": mesh.agent()}),
+        format_args!("ready: mesh {id:.16} has {nodes} nodes, and an agent on {}", mesh.agent()),
+    )?;
+    if !output.json {
+        let dir = shlex::try_quote(&args.dir.to_string_lossy())?.into_owned();
+        eprintln!("next: tallyguard status --mesh {dir}");
+        eprintln!("      tallyguard run kv --mesh {dir} --volume notes --disk {dir}/notes");
+    }
+    signals.forever().next();
+    Ok(())
+}

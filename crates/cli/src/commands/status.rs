@@ -1,0 +1,81 @@
+use crate::args::{MeshArg, TimeoutArg};
+use crate::output::Output;
+use crate::table::{or_dash, table};
+use tallyguard_ops::status::{self, CellStatus, NodeReport};
+use tallyguard_protocol::status::{CellView, SeatState};
+
+/// Show every cell's nodes, and how many more failures it can take.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    mesh: MeshArg,
+    /// First wait until every cell is healthy, and exit 3 if one is not by --timeout.
+    #[arg(long)]
+    wait: bool,
+    #[command(flatten)]
+    timeout: TimeoutArg,
+}
+
+pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
+    let mesh = args.mesh.open()?;
+    let status = match args.wait {
+        true => status::when_healthy(&mesh, args.timeout.timeout)?,
+        false => status::of_mesh(&mesh)?,
+    };
+    let cells: Vec<String> = status.cells.iter().map(describe).collect();
+    let text = if cells.is_empty() { "the config has no cell".into() } else { cells.join("\n\n") };
+    Ok(output.print(&status, text)?)
+}
+
+fn describe(cell: &CellStatus) -> String {
+    let id = cell.id.map_or("not founded".into(), |id| format!("{id:.16}"));
+    let margin = match cell.failures_tolerated {
+        0 => "the next failure closes it".into(),
+        1 => "it can take 1 more failure".into(),
+        many => format!("it can take {many} more failures"),
+    };
+    let verdict = match (cell.open, cell.healthy) {
+        (false, _) => format!("CLOSED: {}", cell.reason),
+        (true, false) => format!("DEGRADED: {}; {margin}", cell.trouble()),
+        (true, true) => format!("healthy; {margin}"),
+    };
+    let mut lines = vec![format!("cell {} ({id}) is {verdict}", cell.name)];
+    lines.extend(cell.view.iter().map(facts));
+    let heading = ["SEAT", "ZONE", "STATE", "MEMBER", "VERSION", "ADDRESS", "PID", "NOTE"];
+    lines.push(table(heading, cell.nodes.iter().map(|node| row(node, cell.view.as_ref()))));
+    lines.join("\n")
+}
+
+fn facts(view: &CellView) -> String {
+    let mut facts = vec![
+        format!("volumes {}", view.volumes),
+        format!("generation {}", view.generation),
+        format!("node floor {}", view.node_floor),
+        format!("signer floor {}", view.signer_floor),
+    ];
+    let floor = |(program, floor): &(String, u32)| format!("floor of {program:?} {floor}");
+    facts.extend(view.program_floors.iter().map(floor));
+    facts.extend((view.moving > 0).then(|| format!("moving out {}", view.moving)));
+    facts.join(", ")
+}
+
+fn row(node: &NodeReport, view: Option<&CellView>) -> [String; 8] {
+    let state = match node.state {
+        SeatState::Voter if node.leader => "leader",
+        SeatState::Voter => "voter",
+        SeatState::Joining => "joining",
+        SeatState::Spare => "spare",
+        SeatState::Down => "down",
+    };
+    let permitted = view.is_some_and(|view| view.permit == Some(node.seat));
+    [
+        node.seat.to_string(),
+        node.zone.clone(),
+        state.into(),
+        or_dash(node.member),
+        or_dash(node.security_version),
+        node.address.clone(),
+        or_dash(node.pid),
+        node.note.or(permitted.then_some("has the permit to stop")).unwrap_or_default().into(),
+    ]
+}

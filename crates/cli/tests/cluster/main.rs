@@ -1,0 +1,4 @@
+//! Tests that run real processes. They are one binary, so that they can share the machine's cores.
+
+mod dev;
+mod support;

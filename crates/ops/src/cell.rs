@@ -1,0 +1,122 @@
+//! One cell of a mesh directory: its documents, and how to reach its nodes.
+
+use crate::config::{CellConfig, Name, SeatConfig};
+use crate::document::Document;
+use crate::invalid;
+use crate::waiting::in_parallel;
+use anyhow::Result;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use tallyguard_node::admin_client::{AdminError, ask};
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::authority::Authority;
+use tallyguard_protocol::cell::{Charter, GenesisRules};
+use tallyguard_protocol::ids::SeatId;
+
+const CHARTER: &str = "charter.json";
+
+impl Document for GenesisRules {
+    const FORMAT: &'static str = "genesis rules";
+}
+
+impl Document for Charter {
+    const FORMAT: &'static str = "charter";
+}
+
+#[derive(Debug, Clone)]
+pub struct Cell {
+    pub name: Name,
+    pub seats: Vec<SeatConfig>,
+    pub authority: Authority,
+    pub dir: PathBuf,
+}
+
+impl Cell {
+    pub(crate) fn new(mesh: &Path, authority: &Authority, config: &CellConfig) -> Self {
+        let CellConfig { name, seats } = config.clone();
+        let dir = mesh.join("cells").join(&*name);
+        Self { name, seats, authority: authority.clone(), dir }
+    }
+
+    pub fn rules_path(&self) -> PathBuf {
+        self.dir.join("rules.json")
+    }
+
+    pub fn charter_path(&self) -> PathBuf {
+        self.dir.join(CHARTER)
+    }
+
+    pub fn proposal_path(&self) -> PathBuf {
+        self.dir.join("proposal.json")
+    }
+
+    pub fn node_manifest_path(&self) -> PathBuf {
+        self.dir.join("node.manifest")
+    }
+
+    pub fn is_founded(&self) -> bool {
+        Self::is_founded_in(&self.dir)
+    }
+
+    pub(crate) fn is_founded_in(dir: &Path) -> bool {
+        dir.join(CHARTER).exists()
+    }
+
+    pub fn rules(&self) -> Result<GenesisRules> {
+        let path = self.rules_path();
+        if !path.exists() {
+            return Err(invalid!(
+                "cell {} has no rules in {path:?}; copy them there, or run `tallyguard cell define` \
+                 if the cell is new",
+                self.name
+            ));
+        }
+        let rules = GenesisRules::load(&path)?;
+        if rules.authority != self.authority {
+            return Err(invalid!("{path:?} answers to other root keys than this mesh"));
+        }
+        Ok(rules)
+    }
+
+    /// The cell's current charter, with its signatures checked.
+    pub fn charter(&self) -> Result<Charter> {
+        let path = self.charter_path();
+        if !self.is_founded() {
+            return Err(invalid!(
+                "cell {} has no charter in {path:?}; copy it there, or found the cell if it is new",
+                self.name
+            ));
+        }
+        let charter = Charter::load(&path)?;
+        charter.verify(&self.rules()?.origin()).map_err(|error| invalid!("{path:?}: {error}"))?;
+        Ok(charter)
+    }
+
+    pub fn seat(&self, id: SeatId) -> Result<&SeatConfig> {
+        let seat = self.seats.iter().find(|seat| seat.id == id);
+        seat.ok_or_else(|| invalid!("the config lists no seat {id} in cell {}", self.name))
+    }
+
+    pub fn client_addresses(&self) -> Vec<String> {
+        self.seats.iter().map(|seat| seat.client.to_string()).collect()
+    }
+
+    /// Every seat's reply, in the config's order.
+    pub(crate) fn ask_all(
+        &self,
+        request: &AdminRequest,
+        timeout: Duration,
+    ) -> Vec<(&SeatConfig, Result<AdminReply, AdminError>)> {
+        in_parallel(&self.seats, |seat| (seat, ask(&seat.client, request, timeout)))
+    }
+}
+
+/// Why a node's reply is not the one that was hoped for.
+pub(crate) fn complaint(reply: &Result<AdminReply, AdminError>) -> String {
+    match reply {
+        Ok(AdminReply::Refused(reason)) => reason.escape_debug().to_string(),
+        Ok(AdminReply::NotLeader) => "it is not the leader".into(),
+        Ok(_) => "it answered another question".into(),
+        Err(error) => error.to_string(),
+    }
+}

@@ -1,0 +1,167 @@
+//! The files that operators keep and carry: JSON that names its format and version.
+
+use crate::invalid;
+use anyhow::{Context, Result};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File, Permissions};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use tempfile::NamedTempFile;
+use zeroize::Zeroizing;
+
+const VERSION: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Envelope<T> {
+    format: String,
+    version: u32,
+    body: T,
+}
+
+pub trait Document: Serialize + DeserializeOwned {
+    /// Names the document in its file and in errors.
+    const FORMAT: &'static str;
+    /// Only the file's owner may read it.
+    const SECRET: bool = false;
+
+    fn load(path: &Path) -> Result<Self> {
+        let text = read_text(path).with_context(|| format!("cannot load the {}", Self::FORMAT))?;
+        let found = format_in(path, &text)?;
+        if found != Self::FORMAT {
+            return Err(invalid!("{path:?} holds a {found:?}, not the {} needed", Self::FORMAT));
+        }
+        Ok(parse(path, &text)?.body)
+    }
+
+    /// Writes a new file, durably. It never replaces one.
+    fn create(&self, path: &Path) -> Result<()> {
+        create_file(path, self.to_text().as_bytes(), Self::SECRET)
+    }
+
+    /// Writes the file durably. A crash leaves the old content or the new.
+    fn replace(&self, path: &Path) -> Result<()> {
+        replace_file(path, self.to_text().as_bytes(), Self::SECRET)
+    }
+
+    fn to_text(&self) -> Zeroizing<String> {
+        let envelope = Envelope { format: Self::FORMAT.into(), version: VERSION, body: self };
+        let json = serde_json::to_string_pretty(&envelope).expect("our maps have text keys");
+        Zeroizing::new(json + "\n")
+    }
+}
+
+/// Which [`Document::FORMAT`] a file holds.
+pub fn format_of(path: &Path) -> Result<String> {
+    format_in(path, &read_text(path)?)
+}
+
+fn format_in(path: &Path, text: &str) -> Result<String> {
+    let Envelope { format, version, .. } = parse::<serde::de::IgnoredAny>(path, text)?;
+    if version != VERSION {
+        return Err(invalid!("{path:?} has version {version}; this release reads {VERSION}"));
+    }
+    Ok(format)
+}
+
+fn parse<T: DeserializeOwned>(path: &Path, text: &str) -> Result<Envelope<T>> {
+    serde_json::from_str(text)
+        .map_err(|error| invalid!("{path:?} is damaged, or is not a Tallyguard document: {error}"))
+}
+
+/// A UTF-8 file, without the byte order mark that some editors add.
+pub fn read_text(path: &Path) -> Result<Zeroizing<String>> {
+    let text = fs::read_to_string(path).map_err(|error| invalid!("cannot read {path:?}: {error}"));
+    Ok(Zeroizing::new(Zeroizing::new(text?).trim_start_matches('\u{feff}').to_owned()))
+}
+
+/// Refuses early, so that a command which writes several files writes all or none.
+pub fn ensure_absent(path: &Path) -> Result<()> {
+    if path.symlink_metadata().is_ok() { Err(already_exists(path)) } else { Ok(()) }
+}
+
+fn already_exists(path: &Path) -> anyhow::Error {
+    invalid!("{path:?} already exists and is never overwritten; choose another name")
+}
+
+pub(crate) fn create_file(path: &Path, content: &[u8], secret: bool) -> Result<()> {
+    match stage(path, content, secret)?.persist_noclobber(path) {
+        Err(failed) if failed.error.kind() == ErrorKind::AlreadyExists => Err(already_exists(path)),
+        outcome => outcome.map_err(Into::into).and_then(|_| sync_parent(path)),
+    }
+}
+
+pub(crate) fn replace_file(path: &Path, content: &[u8], secret: bool) -> Result<()> {
+    stage(path, content, secret)?
+        .persist(path)
+        .with_context(|| format!("cannot write {path:?}"))?;
+    sync_parent(path)
+}
+
+/// Makes a directory and its missing parents, durably.
+pub(crate) fn create_dir(path: &Path) -> Result<()> {
+    if path.is_dir() {
+        return Ok(());
+    }
+    create_dir(parent(path))?;
+    fs::create_dir_all(path).with_context(|| format!("cannot create the directory {path:?}"))?;
+    sync_parent(path)
+}
+
+fn stage(path: &Path, content: &[u8], secret: bool) -> Result<NamedTempFile> {
+    let mode = Permissions::from_mode(if secret { 0o600 } else { 0o644 });
+    let write = || {
+        let mut file = tempfile::Builder::new().permissions(mode).tempfile_in(parent(path))?;
+        file.write_all(content)?;
+        file.as_file().sync_all().map(|()| file)
+    };
+    write().with_context(|| format!("cannot write {path:?}"))
+}
+
+pub(crate) fn sync_parent(path: &Path) -> Result<()> {
+    let synced = File::open(parent(path)).and_then(|dir| dir.sync_all());
+    synced.with_context(|| format!("cannot sync the directory of {path:?}"))
+}
+
+fn parent(path: &Path) -> &Path {
+    path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::keys::{RootKey, SignerKey};
+
+    #[test]
+    fn a_key_is_private_and_never_overwritten() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("root.key");
+        let key = RootKey::generate();
+        key.create(&path).unwrap();
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+
+        let refusal = RootKey::generate().create(&path).unwrap_err();
+        assert!(refusal.to_string().contains("never overwritten"), "{refusal}");
+        assert_eq!(RootKey::load(&path).unwrap().key().public(), key.key().public());
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1, "no secret is left beside it");
+    }
+
+    #[test]
+    fn loading_survives_an_editor_and_names_what_is_wrong() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("root.key");
+        let text = RootKey::generate().to_text();
+        let load = |text: &str| {
+            fs::write(&path, text).unwrap();
+            RootKey::load(&path).map(drop).map_err(|error| error.to_string())
+        };
+        assert!(load(&text[..text.len() / 2]).unwrap_err().contains("damaged"));
+        let future = text.replace("\"version\": 1", "\"version\": 2");
+        assert!(load(&future).unwrap_err().contains("version 2"));
+        assert_eq!(load(&format!("\u{feff}{}", text.replace('\n', "\r\n"))), Ok(()));
+        let other_kind = SignerKey::load(&path).map(drop).unwrap_err();
+        assert!(other_kind.to_string().contains("holds a \"root key\""), "{other_kind}");
+    }
+}

@@ -1,0 +1,26 @@
+//! What an operator does to a mesh, from the first key to a recovery.
+//!
+//! Everything starts from a [`MeshDir`]: one config file and the public documents beside it.
+//! [`local::LocalMesh`] goes through the same steps on one machine, with throwaway keys.
+//!
+//! Errors are for people. Two kinds can be told apart by downcasting: [`Invalid`] and [`Unavailable`].
+#![forbid(unsafe_code)]
+
+pub mod cell;
+pub mod config;
+pub mod document;
+mod error;
+pub mod founding;
+pub mod keys;
+pub mod local;
+pub mod manifests;
+mod mesh_dir;
+pub mod node;
+pub mod recovery;
+pub mod register;
+pub mod status;
+pub mod supervisor;
+mod waiting;
+
+pub use error::{Invalid, Unavailable};
+pub use mesh_dir::MeshDir;

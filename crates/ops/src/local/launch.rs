@@ -1,0 +1,173 @@
+//! The steps from an empty or stopped directory to a healthy mesh.
+
+use super::daemons::Daemons;
+use super::lock::Lock;
+use super::opening::open_cells;
+use super::ports::Reserved;
+use super::{LocalMesh, LocalNode, Options, STARTUP_TIMEOUT, Throwaway, node_home, seat};
+use crate::cell::Cell;
+use crate::config::{Address, CellConfig, Config, RelayConfig, SeatConfig};
+use crate::document::{create_dir, replace_file};
+use crate::mesh_dir::CONFIG;
+use crate::node::{NodeJob, Ports};
+use crate::supervisor::Policy;
+use crate::{Invalid, MeshDir};
+use anyhow::{Context, Result};
+use std::process::Command;
+use std::sync::{Arc, Mutex};
+use tallyguard_node::settings::Addresses;
+use tallyguard_platform::{host_command, tied_command};
+
+const HOST: &str = "host";
+
+impl LocalMesh {
+    pub(super) fn launch(
+        options: Options,
+        lock: Lock,
+        platforms: Option<Arc<Daemons>>,
+    ) -> Result<Self> {
+        let keys = Throwaway::open(&options.dir)?;
+        let mut ports = Reserved::new(options.gateways)?;
+        let dir = configure(&options, &mut ports)?;
+        let machines = dir.config.cells.iter().flat_map(|cell| &cell.seats);
+        let machines = machines.map(|seat| &*seat.machine).chain([HOST]);
+        let commands = machines.map(|name| platform_command(&options, &dir, &keys, name));
+        let commands = commands.collect::<Result<_>>()?;
+        let platforms = match platforms {
+            Some(shared) => shared,
+            None => Arc::new(Daemons::start(commands, dir.path.join("platforms.log"))?),
+        };
+        let nodes = seat_nodes(&options, &dir)?;
+        let charters = open_cells(&options, &dir, &keys, &nodes)?;
+        let relays = relay_commands(&options, &dir, &ports)?;
+        let relays = Daemons::start(relays, dir.path.join("relays.log"))?;
+        let mesh =
+            Self { nodes, relays, platforms, ports, _lock: lock, dir, options, keys, charters };
+        mesh.wait_healthy(STARTUP_TIMEOUT)?;
+        Ok(mesh)
+    }
+}
+
+/// Writes the config: the seats that the directory's rules already fix, if any, on fresh ports.
+fn configure(options: &Options, ports: &mut Reserved) -> Result<MeshDir> {
+    let before = MeshDir::open(&options.dir)?;
+    let defined = before.cells().iter().any(|cell| cell.rules_path().exists());
+    let mut cells = if defined { before.config.cells } else { plan_cells(options, ports)? };
+    for seat in cells.iter_mut().flat_map(|cell| &mut cell.seats) {
+        (seat.client, seat.peer) = (ports.another()?.into(), ports.another()?.into());
+        seat.metrics = Some(ports.another()?);
+    }
+    let config = Config {
+        machine: Some(HOST.parse().map_err(Invalid)?),
+        signing_key: Some(Throwaway::signer_path()),
+        gateways: ports.gateways.iter().map(|&gateway| gateway.into()).collect(),
+        agent: RelayConfig { listen: Some(ports.agent.into()), metrics: None },
+        cells,
+        ..Config::default()
+    };
+    replace_file(&options.dir.join(CONFIG), toml::to_string(&config)?.as_bytes(), false)?;
+    MeshDir::open(&options.dir)
+}
+
+fn plan_cells(options: &Options, ports: &Reserved) -> Result<Vec<CellConfig>> {
+    let unassigned = Address::from(ports.agent);
+    let mut cells = Vec::new();
+    for (number, plan) in options.cells.iter().enumerate() {
+        let name = if number == 0 { "main".to_owned() } else { format!("cell{number}") };
+        let seat = |(id, zone): (_, &String)| {
+            Ok(SeatConfig {
+                id,
+                machine: format!("{name}-{id}").parse().map_err(Invalid)?,
+                zone: zone.clone(),
+                client: unassigned.clone(),
+                peer: unassigned.clone(),
+                metrics: None,
+            })
+        };
+        let seats = (0..).zip(&plan.zones).map(seat).collect::<Result<_>>()?;
+        cells.push(CellConfig { name: name.parse().map_err(Invalid)?, seats });
+    }
+    Ok(cells)
+}
+
+fn platform_command(
+    options: &Options,
+    dir: &MeshDir,
+    keys: &Throwaway,
+    machine: &str,
+) -> Result<Command> {
+    let mut command = tied_command(&options.image);
+    command.args(["platform", "--secrets"]).arg(keys.machine(dir, machine)?);
+    Ok(command)
+}
+
+/// The gateways, then the agent. They run in the host's role, so they cannot read the config.
+fn relay_commands(options: &Options, dir: &MeshDir, ports: &Reserved) -> Result<Vec<Command>> {
+    let cells = dir.cells().into_iter().map(|cell| cell.client_addresses().join(","));
+    let to_nodes: Vec<String> = cells.map(|nodes| format!("--cell={nodes}")).collect();
+    let to_gateways: Vec<String> =
+        ports.gateways.iter().map(|at| format!("--gateway={at}")).collect();
+    let relay = |role, listen, upstreams: &[String]| {
+        let mut command = host_command(&options.image, None)?;
+        command.env_clear().arg(role).arg(format!("--listen={listen}")).args(upstreams);
+        Ok(command)
+    };
+    let agent =
+        relay("agent", ports.agent, if to_gateways.is_empty() { &to_nodes } else { &to_gateways });
+    ports.gateways.iter().map(|&at| relay("gateway", at, &to_nodes)).chain([agent]).collect()
+}
+
+fn seat_nodes(options: &Options, dir: &MeshDir) -> Result<Vec<LocalNode>> {
+    let mut nodes = Vec::new();
+    for (number, cell) in dir.cells().iter().enumerate() {
+        for seat in &cell.seats {
+            nodes.push(seat_node(options, dir, (number, cell), seat)?);
+        }
+    }
+    let Some(detour) = &options.detour else { return Ok(nodes) };
+    let seats: Vec<_> =
+        nodes.iter().map(|node| (node.cell, node.seat, node.addresses.peer)).collect();
+    for (from, node) in nodes.iter_mut().enumerate() {
+        for (to, &(cell, seat, peer)) in seats.iter().enumerate() {
+            if cell == node.cell && to != from {
+                node.job.detours.insert(seat, detour(from, to, peer));
+            }
+        }
+    }
+    Ok(nodes)
+}
+
+fn seat_node(
+    options: &Options,
+    dir: &MeshDir,
+    (number, cell): (usize, &Cell),
+    seat: &SeatConfig,
+) -> Result<LocalNode> {
+    let home = node_home(&dir.path, &cell.name, seat.id);
+    create_dir(&home)?;
+    let (data_dir, log) = (home.join(seat::DATA), home.join(seat::LOG));
+    let job = NodeJob {
+        mesh: dir.path.clone(),
+        cell: cell.name.clone(),
+        seat: seat.id,
+        image: options.image.clone(),
+        manifest: cell.node_manifest_path(),
+        data_dir: data_dir.clone(),
+        ports: Ports::Configured(None),
+        detours: Default::default(),
+        trace_syncs: options.trace_syncs,
+        log: Some(log.clone()),
+    };
+    let metrics = seat.metrics.context("every local seat has a metrics port")?;
+    Ok(LocalNode {
+        cell: number,
+        seat: seat.id,
+        zone: seat.zone.clone(),
+        addresses: Addresses { client: seat.client.parse()?, peer: seat.peer.parse()?, metrics },
+        data_dir,
+        log,
+        job,
+        policy: Policy { restart: options.restart, pid_file: Some(home.join(seat::PID)) },
+        supervisor: Mutex::new(None),
+    })
+}

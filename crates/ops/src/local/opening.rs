@@ -1,0 +1,76 @@
+//! Opening each cell of a local mesh, with the throwaway roots signing on the spot.
+//!
+//! A cell with no charter is founded, since nothing can have pinned it. A cell with one is
+//! recovered. Either can be interrupted at any point and run again.
+
+use super::{LocalNode, Options, STARTUP_TIMEOUT, Throwaway};
+use crate::cell::Cell;
+use crate::document::Document;
+use crate::founding::{self, Proposal};
+use crate::supervisor::Purpose;
+use crate::waiting::in_parallel;
+use crate::{MeshDir, manifests, recovery};
+use anyhow::{Context, Result};
+use tallyguard_protocol::cell::Charter;
+use tallyguard_protocol::founding::DraftError;
+use tallyguard_protocol::ids::Hash;
+use tallyguard_protocol::manifest::SignedManifest;
+
+pub fn open_cells(
+    options: &Options,
+    dir: &MeshDir,
+    keys: &Throwaway,
+    nodes: &[LocalNode],
+) -> Result<Vec<Charter>> {
+    let image = manifests::measure(&options.image)?;
+    let open = |(number, cell): (usize, Cell)| {
+        if !cell.rules_path().exists() {
+            let plan = options.cells.get(number).context("the config has a cell with no rules")?;
+            founding::define(dir, &cell, plan.voters, options.recovery_allowed)?;
+        }
+        sign_nodes(&cell, keys, image)?;
+        let nodes: Vec<&LocalNode> = nodes.iter().filter(|node| node.cell == number).collect();
+        let mut proposal = if cell.is_founded() {
+            plan_recovery(&cell, &nodes)?
+        } else {
+            start_all(&nodes, Purpose::Found)?;
+            founding::propose(&cell, STARTUP_TIMEOUT)?
+        };
+        keys.sign_as_roots(&mut proposal.charter.card);
+        proposal.replace(&cell.proposal_path())?;
+        founding::install(&cell, STARTUP_TIMEOUT)
+    };
+    in_parallel(dir.cells().into_iter().enumerate(), open).into_iter().collect()
+}
+
+/// The binary may have been rebuilt since the last start. The security version must not fall.
+fn sign_nodes(cell: &Cell, keys: &Throwaway, image: Hash) -> Result<()> {
+    let path = cell.node_manifest_path();
+    let earlier = SignedManifest::load(&path);
+    let version = earlier.map_or(1, |manifest| manifest.unverified().security_version);
+    manifests::sign_node(cell, &keys.signer, image, version)?.replace(&path)
+}
+
+fn start_all(nodes: &[&LocalNode], purpose: Purpose) -> Result<()> {
+    in_parallel(nodes, |node| node.start_to(purpose.clone())).into_iter().collect()
+}
+
+/// A signed proposal that is still here is from a recovery that was interrupted. If its logs are
+/// on a majority, it may have replaced the older ones, so we go on from it. If not, it never opened.
+fn plan_recovery(cell: &Cell, nodes: &[&LocalNode]) -> Result<Proposal> {
+    let mut generation = None;
+    let current = recovery::recoverable(cell)?;
+    if let Ok(pending) = Proposal::load_signed(cell)
+        && pending.succeeds.as_ref() == Some(&current)
+    {
+        generation = pending.charter.card.unverified().generation.checked_add(1);
+        start_all(nodes, Purpose::Recover(Box::new(pending.charter.clone())))?;
+        match recovery::survey(cell, pending.charter.clone(), None, STARTUP_TIMEOUT).plan {
+            Err(DraftError::NoLogs | DraftError::TooFewLogs(_)) => {}
+            plan => return founding::adopt(cell, pending).and(Ok(plan?)),
+        }
+    }
+    start_all(nodes, Purpose::Recover(Box::new(current.clone())))?;
+    let plan = recovery::survey(cell, current, generation, STARTUP_TIMEOUT).plan;
+    plan.with_context(|| format!("cell {} cannot be recovered", cell.name))
+}

@@ -1,0 +1,54 @@
+//! The shape of a local mesh.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+/// Given two indexes into [`super::LocalMesh::nodes`], from and to, and the second node's peer
+/// port, returns where the first should dial it. It is called once for each pair, before any launch.
+pub type Detour = Arc<dyn Fn(usize, usize, SocketAddr) -> SocketAddr + Send + Sync>;
+
+#[derive(Clone)]
+pub struct Options {
+    pub dir: PathBuf,
+    /// The `tallyguard` binary.
+    pub image: PathBuf,
+    pub cells: Vec<CellPlan>,
+    pub gateways: usize,
+    /// Restart a node that dies, unless [`super::LocalNode::kill`] did it.
+    pub restart: bool,
+    pub recovery_allowed: bool,
+    pub trace_syncs: bool,
+    pub detour: Option<Detour>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct CellPlan {
+    pub voters: u8,
+    /// Each seat's zone. The seats after the voters are spares.
+    pub zones: Vec<String>,
+}
+
+impl Options {
+    /// One cell of five voters, and no gateway.
+    pub fn new(dir: impl Into<PathBuf>, image: impl Into<PathBuf>) -> Self {
+        Self {
+            dir: dir.into(),
+            image: image.into(),
+            cells: vec![CellPlan::new(5, 0)],
+            gateways: 0,
+            restart: true,
+            recovery_allowed: true,
+            trace_syncs: false,
+            detour: None,
+        }
+    }
+}
+
+impl CellPlan {
+    /// Seat `i` is in zone `i % 3`.
+    pub fn new(voters: u8, spares: u8) -> Self {
+        let seats = 0..u16::from(voters) + u16::from(spares);
+        Self { voters, zones: seats.map(|seat| format!("zone-{}", seat % 3)).collect() }
+    }
+}

@@ -1,0 +1,123 @@
+//! A local mesh's secrets, all in one private directory. They protect nothing of value.
+
+use crate::MeshDir;
+use crate::document::{Document, create_dir};
+use crate::keys::{self, ForRoots, RootKey};
+use crate::mesh_dir::{AUTHORITY, CONFIG};
+use anyhow::Result;
+use std::fs::{self, DirBuilder};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use tallyguard_platform::PlatformRoot;
+use tallyguard_protocol::authority::{Authority, Delegation, Signer};
+use tallyguard_protocol::keys::SigningKey;
+use tallyguard_protocol::signed::{Signed, Statement};
+
+const DIR: &str = "throwaway";
+const ROOTS: [&str; 3] = ["root-1.key", "root-2.key", "root-3.key"];
+const THRESHOLD: u8 = 2;
+const PLATFORM_ROOT: &str = "platform-root.key";
+const SIGNER: &str = "signing.key";
+
+pub struct Throwaway {
+    pub dir: PathBuf,
+    pub roots: Vec<SigningKey>,
+    pub platform_root: PlatformRoot,
+    pub signer: Signer,
+}
+
+impl Throwaway {
+    pub fn is_in(mesh: &Path) -> bool {
+        mesh.join(DIR).join(PLATFORM_ROOT).exists()
+    }
+
+    /// Loads the keys in `mesh`, first making them if the directory is new.
+    pub(super) fn open(mesh: &Path) -> Result<Self> {
+        let dir = std::path::absolute(mesh.join(DIR))?;
+        if !Self::is_in(mesh) {
+            // Made aside and renamed, so that an interrupted start leaves all of them or none.
+            let staged = tempfile::Builder::new().prefix(".throwaway").tempdir_in(mesh)?;
+            make_keys(&staged.path().join(DIR))?;
+            fs::rename(staged.path().join(DIR), &dir)?;
+        }
+        let (roots, platform_root, authority) = load_roots(&dir)?;
+        if !mesh.join(AUTHORITY).exists() {
+            MeshDir::init(mesh, &authority)?;
+        }
+        let signer = keys::load_signer(&authority, &dir.join(SIGNER))?;
+        Ok(Self { dir, roots, platform_root, signer })
+    }
+
+    pub fn sign_as_roots<T: Statement>(&self, statement: &mut Signed<T>) {
+        self.roots[..THRESHOLD.into()].iter().for_each(|root| statement.sign(root));
+    }
+
+    /// Where the signing key is, from the mesh directory.
+    pub(super) fn signer_path() -> PathBuf {
+        Path::new(DIR).join(SIGNER)
+    }
+
+    /// The secrets file of the machine called `name`, which is enrolled if it is new.
+    pub fn machine(&self, mesh: &MeshDir, name: &str) -> Result<PathBuf> {
+        let record = mesh.machine_path(name)?;
+        let secrets = self.dir.join(format!("{name}.machine"));
+        if !record.exists() {
+            if secrets.exists() {
+                // An enrolment was interrupted, so nothing names this machine yet.
+                fs::remove_file(&secrets)?;
+            }
+            keys::enrol(mesh, &self.platform_root, name, &secrets)?;
+        }
+        Ok(secrets)
+    }
+
+    /// Copies all that a founding starts from, and nothing that it produces.
+    pub(super) fn copy_with_rules(&self, mesh: &MeshDir, to: &Path) -> Result<()> {
+        private_dir(&to.join(DIR))?;
+        create_dir(&to.join("machines"))?;
+        for folder in [DIR, "machines"] {
+            for file in fs::read_dir(mesh.path.join(folder))? {
+                let file = file?;
+                fs::copy(file.path(), to.join(folder).join(file.file_name()))?;
+            }
+        }
+        fs::copy(mesh.path.join(CONFIG), to.join(CONFIG))?;
+        let twin = MeshDir::init(to, &mesh.authority)?;
+        for (cell, twin) in mesh.cells().iter().zip(twin.cells()) {
+            create_dir(&twin.dir)?;
+            cell.rules()?.create(&twin.rules_path())?;
+        }
+        Ok(())
+    }
+}
+
+fn private_dir(dir: &Path) -> Result<()> {
+    Ok(DirBuilder::new().mode(0o700).create(dir)?)
+}
+
+fn make_keys(dir: &Path) -> Result<()> {
+    private_dir(dir)?;
+    for name in ROOTS {
+        keys::create_root(&dir.join(name))?;
+    }
+    keys::create_platform_root(&dir.join(PLATFORM_ROOT))?;
+    let (roots, _, authority) = load_roots(dir)?;
+    keys::create_signer(&authority, 1, &dir.join(SIGNER))?;
+
+    let path = keys::delegation_path(&dir.join(SIGNER));
+    let mut delegation = ForRoots::<Delegation>::load(&path)?;
+    roots[..THRESHOLD.into()].iter().for_each(|root| delegation.statement.sign(root));
+    delegation.replace(&path)
+}
+
+fn load_roots(dir: &Path) -> Result<(Vec<SigningKey>, PlatformRoot, Authority)> {
+    let load = |name: &&str| Ok(RootKey::load(&dir.join(name))?.key());
+    let roots = ROOTS.iter().map(load).collect::<Result<Vec<_>>>()?;
+    let platform_root = PlatformRoot::load(&dir.join(PLATFORM_ROOT))?;
+    let authority = Authority {
+        roots: roots.iter().map(SigningKey::public).collect(),
+        threshold: THRESHOLD,
+        platform_root: platform_root.public(),
+    };
+    Ok((roots, platform_root, authority))
+}

@@ -1,0 +1,122 @@
+//! The mesh directory: the config and the public documents, which every machine has a copy of.
+//!
+//! ```text
+//! tallyguard.toml   authority.json   volumes.json   machines/NAME.pub
+//! cells/NAME/       rules.json  node.manifest  proposal.json  charter.json
+//! ```
+
+use crate::cell::Cell;
+use crate::config::{Config, Name};
+use crate::document::{Document, create_dir, create_file, ensure_absent};
+use crate::register::Register;
+use crate::{Invalid, invalid, keys};
+use anyhow::{Context, Result};
+use std::path::{Path, PathBuf};
+use tallyguard_protocol::authority::{Authority, MAX_ROOTS, Signer};
+use tallyguard_protocol::cell::BadRules;
+use tallyguard_protocol::ids::{Lineage, PublicKey};
+
+pub(crate) const CONFIG: &str = "tallyguard.toml";
+pub(crate) const AUTHORITY: &str = "authority.json";
+pub(crate) const REGISTER: &str = "volumes.json";
+const MACHINES: &str = "machines";
+
+#[derive(Debug, Clone)]
+pub struct MeshDir {
+    pub path: PathBuf,
+    pub config: Config,
+    pub authority: Authority,
+}
+
+impl MeshDir {
+    /// Starts the directory of a new mesh. A config that is already there is kept.
+    pub fn init(path: &Path, authority: &Authority) -> Result<Self> {
+        let Authority { roots, threshold, .. } = authority;
+        let distinct = roots.iter().enumerate().all(|(at, root)| !roots[..at].contains(root));
+        if !distinct || roots.len() > MAX_ROOTS || !(1..=roots.len()).contains(&(*threshold).into())
+        {
+            return Err(invalid!("{}", BadRules::Roots));
+        }
+        ensure_absent(&path.join(AUTHORITY))?;
+        create_dir(&path.join(MACHINES))?;
+        if !path.join(CONFIG).exists() {
+            create_file(&path.join(CONFIG), include_bytes!("template.toml"), false)?;
+        }
+        if !path.join(REGISTER).exists() {
+            Register::default().create(&path.join(REGISTER))?;
+        }
+        authority.create(&path.join(AUTHORITY))?;
+        Self::open(path)
+    }
+
+    pub fn open(path: &Path) -> Result<Self> {
+        if !path.join(CONFIG).exists() {
+            return Err(invalid!(
+                "{path:?} is not a mesh directory: it has no {CONFIG}. Name one with --mesh, or \
+                 make one with `tallyguard dev` or `tallyguard init`"
+            ));
+        }
+        Ok(Self {
+            path: std::path::absolute(path)?,
+            config: Config::load(&path.join(CONFIG))?,
+            authority: Authority::load(&path.join(AUTHORITY))?,
+        })
+    }
+
+    pub fn cells(&self) -> Vec<Cell> {
+        let cell = |config| Cell::new(&self.path, &self.authority, config);
+        self.config.cells.iter().map(cell).collect()
+    }
+
+    /// The cell of that name, or the only one.
+    pub fn cell(&self, name: Option<&str>) -> Result<Cell> {
+        let mut cells = self.cells();
+        cells.retain(|cell| name.is_none_or(|name| *cell.name == *name));
+        let known = || self.config.cells.iter().map(|cell| &*cell.name).collect::<Vec<_>>();
+        match (<[Cell; 1]>::try_from(cells), name) {
+            (Ok([cell]), _) => Ok(cell),
+            (_, Some(name)) => Err(invalid!("{CONFIG} has no cell {name:?}; it has {:?}", known())),
+            (Err(cells), None) if cells.is_empty() => Err(invalid!("{CONFIG} has no [[cell]] yet")),
+            _ => Err(invalid!("choose one of the cells {:?} with --cell", known())),
+        }
+    }
+
+    pub fn cell_of(&self, lineage: Lineage) -> Result<Cell> {
+        let matches = |cell: &Cell| cell.rules().is_ok_and(|rules| rules.lineage() == lineage);
+        self.cells().into_iter().find(matches).ok_or_else(|| {
+            invalid!("no cell in {CONFIG} has the lineage {lineage:.16}; put its [[cell]] back")
+        })
+    }
+
+    /// The public key of an enrolled machine.
+    pub fn machine(&self, name: &str) -> Result<PublicKey> {
+        PublicKey::load(&self.machine_path(name)?).with_context(|| {
+            format!("machine {name} is not known here; see `tallyguard machine enrol`")
+        })
+    }
+
+    /// The machine called `name`, or else the one that the config says this is.
+    pub fn this_machine(&self, name: Option<Name>) -> Result<Name> {
+        name.or_else(|| self.config.machine.clone()).ok_or_else(|| {
+            invalid!("say which machine this is, with --machine, TALLYGUARD_MACHINE or {CONFIG}")
+        })
+    }
+
+    pub(crate) fn machine_path(&self, name: &str) -> Result<PathBuf> {
+        let name: Name = name.parse().map_err(Invalid)?;
+        Ok(self.path.join(MACHINES).join(format!("{name}.pub")))
+    }
+
+    /// The signing key at `path`, or else the config's.
+    pub fn signer(&self, path: Option<PathBuf>) -> Result<Signer> {
+        let path = self.choose_path(path, &self.config.signing_key).ok_or_else(|| {
+            invalid!("name the signing key, with --signing-key, TALLYGUARD_SIGNING_KEY or {CONFIG}")
+        })?;
+        keys::load_signer(&self.authority, &path)
+    }
+
+    /// A path from a flag, or else from the config, where it counts from this directory.
+    pub fn choose_path(&self, flag: Option<PathBuf>, config: &Option<PathBuf>) -> Option<PathBuf> {
+        flag.or_else(|| config.as_ref().map(|path| self.path.join(path)))
+    }
+}

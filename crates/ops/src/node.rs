@@ -1,0 +1,126 @@
+//! One launch of a node: the settings that its host gives it, and the process that results.
+
+use crate::MeshDir;
+use crate::cell::Cell;
+use crate::config::Name;
+use crate::document::Document;
+use anyhow::{Context, Result, anyhow};
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, ErrorKind, PipeWriter, Write};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::os::fd::{AsFd, OwnedFd};
+use std::path::PathBuf;
+use tallyguard_node::settings::{Addresses, Knob, Listening, Settings, StartMode};
+use tallyguard_platform::{Launch, Running};
+use tallyguard_protocol::ids::SeatId;
+use tallyguard_protocol::manifest::SignedManifest;
+
+/// How to launch the node of one seat. The files that it names are read again at each launch.
+#[derive(Debug, Clone)]
+pub struct NodeJob {
+    pub mesh: PathBuf,
+    pub cell: Name,
+    pub seat: SeatId,
+    pub image: PathBuf,
+    pub manifest: PathBuf,
+    pub data_dir: PathBuf,
+    pub ports: Ports,
+    /// Peers to dial somewhere else than the config says.
+    pub detours: BTreeMap<SeatId, SocketAddr>,
+    pub trace_syncs: bool,
+    /// Where the node logs, if not to our standard error.
+    pub log: Option<PathBuf>,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub enum Ports {
+    /// The seat's, on this address or else on the one that others dial.
+    Configured(Option<IpAddr>),
+    /// Any that are free on loopback.
+    Free,
+}
+
+/// A running node. Dropping it kills the node.
+#[derive(Debug)]
+pub struct NodeProcess {
+    pub enclave: Running,
+    pub listening: Addresses,
+    stdin: PipeWriter,
+}
+
+impl NodeJob {
+    pub fn launch(&self, start: impl FnOnce(&Cell) -> Result<StartMode>) -> Result<NodeProcess> {
+        let mesh = MeshDir::open(&self.mesh)?;
+        let cell = mesh.cell(Some(&self.cell))?;
+        let machine = mesh.machine(&cell.seat(self.seat)?.machine)?;
+        let settings = self.settings(&cell, start(&cell)?)?.to_json();
+        let manifest = SignedManifest::load(&self.manifest)?;
+        self.create_data_dir()?;
+
+        let ((its_stdin, stdin), (stdout, its_stdout)) = (io::pipe()?, io::pipe()?);
+        let log = self.open_log()?;
+        let stdio = [its_stdin.as_fd(), its_stdout.as_fd(), log.as_fd()];
+        let (image, dir) = (&self.image, &self.data_dir);
+        let launch = Launch { manifest: &manifest, image, dir, settings: &settings, stdio };
+        let enclave = tallyguard_platform::launch(machine, launch)?;
+        drop(its_stdout);
+
+        let mut line = String::new();
+        BufReader::new(stdout).read_line(&mut line)?;
+        let Listening { listening } = serde_json::from_str(&line).map_err(|_| match &self.log {
+            Some(log) => anyhow!("the node stopped before it opened its ports; see {log:?}"),
+            None => anyhow!("the node stopped before it opened its ports; its log is above"),
+        })?;
+        Ok(NodeProcess { enclave, listening, stdin })
+    }
+
+    fn settings(&self, cell: &Cell, start: StartMode) -> Result<Settings> {
+        let seat = cell.seat(self.seat)?;
+        let free = SocketAddr::from(([127, 0, 0, 1], 0));
+        let listen = match self.ports {
+            Ports::Free => Addresses { client: free, peer: free, metrics: free },
+            Ports::Configured(bind) => Addresses {
+                client: listen_address(&seat.client, bind)?,
+                peer: listen_address(&seat.peer, bind)?,
+                metrics: seat.metrics.unwrap_or(free),
+            },
+        };
+        let others = cell.seats.iter().filter(|other| other.id != self.seat);
+        let peers = others.map(|other| match self.detours.get(&other.id) {
+            Some(detour) => detour.to_string(),
+            None => other.peer.to_string(),
+        });
+        Ok(Settings { start, listen, peers: peers.collect(), trace_syncs: self.trace_syncs })
+    }
+
+    /// Its parent must exist, so that a disk that is not mounted is noticed.
+    fn create_data_dir(&self) -> Result<()> {
+        match fs::create_dir(&self.data_dir) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+            made => {
+                made.with_context(|| format!("cannot create the directory {:?}", self.data_dir))?;
+                crate::document::sync_parent(&self.data_dir)
+            }
+        }
+    }
+
+    fn open_log(&self) -> io::Result<OwnedFd> {
+        match &self.log {
+            Some(path) => Ok(File::options().create(true).append(true).open(path)?.into()),
+            None => io::stderr().as_fd().try_clone_to_owned(),
+        }
+    }
+}
+
+fn listen_address(dialled: &str, bind: Option<IpAddr>) -> Result<SocketAddr> {
+    let resolved = dialled.to_socket_addrs().map(|mut found| found.next());
+    let address = resolved.ok().flatten().with_context(|| format!("cannot resolve {dialled}"))?;
+    Ok(SocketAddr::new(bind.unwrap_or(address.ip()), address.port()))
+}
+
+impl NodeProcess {
+    pub fn turn(&self, knob: Knob) -> Result<()> {
+        Ok((&self.stdin).write_all(format!("{}\n", serde_json::to_string(&knob)?).as_bytes())?)
+    }
+}

@@ -1,0 +1,204 @@
+//! What the nodes say of themselves and their cell, put together. Nothing here is authenticated.
+
+use crate::cell::Cell;
+use crate::config::{Name, SeatConfig};
+use crate::waiting::{in_parallel, retry};
+use crate::{MeshDir, local, unavailable};
+use anyhow::Result;
+use serde::Serialize;
+use std::path::PathBuf;
+use std::time::Duration;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::ids::{CellId, MemberId, SeatId};
+use tallyguard_protocol::status::{CellView, Condition, NodeStatus, SeatState};
+
+/// A node that takes longer to answer counts as down.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Clone, Serialize)]
+pub struct MeshStatus {
+    /// The first cell's identity.
+    pub mesh_id: Option<CellId>,
+    pub healthy: bool,
+    /// The least of any cell.
+    pub failures_tolerated: u8,
+    pub nodes: Vec<NodeReport>,
+    pub cells: Vec<CellStatus>,
+}
+
+#[derive(Debug, Clone, Serialize)]
+pub struct CellStatus {
+    pub name: Name,
+    pub id: Option<CellId>,
+    /// It has a leader and a majority.
+    pub open: bool,
+    /// Every voter is alive and no swap is open.
+    pub healthy: bool,
+    pub failures_tolerated: u8,
+    pub condition: Condition,
+    /// The condition, in words.
+    pub reason: String,
+    /// The leader's.
+    pub view: Option<CellView>,
+    #[serde(skip)]
+    pub nodes: Vec<NodeReport>,
+}
+
+#[derive(Debug, Clone, Serialize)]
+pub struct NodeReport {
+    pub cell: Name,
+    pub seat: SeatId,
+    pub zone: String,
+    pub address: String,
+    pub member: Option<MemberId>,
+    pub state: SeatState,
+    pub leader: bool,
+    pub security_version: Option<u32>,
+    /// Why a node that answers counts as down, or a seat is on its way out.
+    pub note: Option<&'static str>,
+    pub pid: Option<u32>,
+    pub data_dir: Option<PathBuf>,
+    pub metrics_url: Option<String>,
+}
+
+pub fn of_mesh(mesh: &MeshDir) -> Result<MeshStatus> {
+    let mut cells = in_parallel(&mesh.cells(), of_cell).into_iter().collect::<Result<Vec<_>>>()?;
+    for node in cells.iter_mut().flat_map(|cell| &mut cell.nodes) {
+        local::describe(mesh, node);
+    }
+    Ok(MeshStatus {
+        mesh_id: cells.first().and_then(|cell| cell.id),
+        healthy: !cells.is_empty() && cells.iter().all(|cell| cell.healthy),
+        failures_tolerated: cells.iter().map(|cell| cell.failures_tolerated).min().unwrap_or(0),
+        nodes: cells.iter().flat_map(|cell| cell.nodes.clone()).collect(),
+        cells,
+    })
+}
+
+/// Waits until every cell is healthy, and every node that runs has its place.
+pub fn when_healthy(mesh: &MeshDir, timeout: Duration) -> Result<MeshStatus> {
+    retry(timeout, || {
+        let status = of_mesh(mesh)?;
+        let unsettled = |cell: &&CellStatus| {
+            !cell.healthy || cell.nodes.iter().any(|node| node.state == SeatState::Joining)
+        };
+        match status.cells.iter().find(unsettled) {
+            None => Ok(status),
+            Some(cell) => {
+                Err(unavailable!("cell {} is not healthy: {}", cell.name, cell.trouble()))
+            }
+        }
+    })
+}
+
+pub fn of_cell(cell: &Cell) -> Result<CellStatus> {
+    let id = if cell.is_founded() { Some(cell.charter()?.id()) } else { None };
+    Ok(summarise(cell, id, &probe(cell)))
+}
+
+pub(crate) fn of_identity(cell: &Cell, id: CellId) -> CellStatus {
+    summarise(cell, Some(id), &probe(cell))
+}
+
+fn probe(cell: &Cell) -> Vec<Option<NodeStatus>> {
+    let status = |(_, reply)| match reply {
+        Ok(AdminReply::Status(status)) => Some(*status),
+        _ => None,
+    };
+    cell.ask_all(&AdminRequest::Status, PROBE_TIMEOUT).into_iter().map(status).collect()
+}
+
+fn summarise(cell: &Cell, id: Option<CellId>, answers: &[Option<NodeStatus>]) -> CellStatus {
+    let members = || answers.iter().flatten().filter(|node| id.is_some() && node.cell == id);
+    let leads = |node: &&NodeStatus| node.leader == Some(node.member) && node.view.is_some();
+    let leader = members().filter(leads).max_by_key(|node| node.term);
+    let view = leader.and_then(|leader| leader.view.clone());
+    let report = |(seat, answer): (_, &Option<_>)| report(cell, seat, id, answer.as_ref(), leader);
+    let nodes: Vec<NodeReport> = cell.seats.iter().zip(answers).map(report).collect();
+
+    // The leader takes a moment to notice a death, so count only the voters that answered too.
+    let alive = nodes.iter().filter(|node| node.state == SeatState::Voter).count() as u8;
+    let margin = view.as_ref().and_then(|view| {
+        Some(alive.checked_sub(view.voters / 2 + 1)?.min(view.failures_tolerated))
+    });
+    let condition = if margin.is_some() { Condition::Open } else { why_closed(id, answers) };
+    let reason = if answers.iter().all(Option::is_none) {
+        "no node answers".to_owned()
+    } else {
+        condition.to_string()
+    };
+    CellStatus {
+        name: cell.name.clone(),
+        id,
+        open: margin.is_some(),
+        healthy: view.as_ref().is_some_and(|view| view.healthy && alive >= view.voters),
+        failures_tolerated: margin.unwrap_or(0),
+        condition,
+        reason,
+        view,
+        nodes,
+    }
+}
+
+fn why_closed(id: Option<CellId>, answers: &[Option<NodeStatus>]) -> Condition {
+    let said = |condition: &Condition| {
+        let ours = |node: &&NodeStatus| node.cell.is_none() || node.cell == id;
+        answers.iter().flatten().filter(ours).any(|node| node.condition == *condition)
+    };
+    let gravest = [Condition::Halted, Condition::MajorityRestarted, Condition::AwaitingCharter];
+    gravest.into_iter().find(said).unwrap_or(Condition::NoMajority)
+}
+
+fn report(
+    cell: &Cell,
+    seat: &SeatConfig,
+    id: Option<CellId>,
+    answer: Option<&NodeStatus>,
+    leader: Option<&NodeStatus>,
+) -> NodeReport {
+    let view = leader.and_then(|leader| leader.view.as_ref());
+    let seen = view.and_then(|view| view.seats.iter().find(|seen| seen.seat.id == seat.id));
+    let (state, note) = match (answer, seen) {
+        (None, _) => (SeatState::Down, None),
+        (Some(node), _) if node.cell.is_none() => (SeatState::Joining, Some("awaits a charter")),
+        (Some(node), _) if node.cell != id => (SeatState::Down, Some("runs under another charter")),
+        (Some(_), None) if view.is_some() => (SeatState::Down, Some("is not a seat of the cell")),
+        (Some(node), None) => (node.state, None),
+        (Some(node), Some(seen)) if seen.member != Some(node.member) => (SeatState::Joining, None),
+        (Some(_), Some(seen)) if seen.state == SeatState::Down => {
+            (SeatState::Down, Some("is not keeping up with the leader"))
+        }
+        (Some(_), Some(seen)) => (seen.state, seen.retired.then_some("is being removed")),
+    };
+    let member = answer.map(|node| node.member);
+    NodeReport {
+        cell: cell.name.clone(),
+        seat: seat.id,
+        zone: seat.zone.clone(),
+        address: seat.client.to_string(),
+        member: member.or(seen.and_then(|seen| seen.member)),
+        state,
+        leader: leader.is_some_and(|leader| Some(leader.member) == member),
+        security_version: seen.and_then(|seen| seen.security_version),
+        note,
+        pid: None,
+        data_dir: None,
+        metrics_url: seat.metrics.map(|address| format!("http://{address}/metrics")),
+    }
+}
+
+impl CellStatus {
+    /// Why the cell is not healthy.
+    pub fn trouble(&self) -> String {
+        let seats = |state| {
+            let nodes = self.nodes.iter().filter(|node| node.state == state);
+            nodes.map(|node| node.seat).collect::<Vec<_>>()
+        };
+        match (self.open, seats(SeatState::Down), seats(SeatState::Joining)) {
+            (false, ..) => self.reason.clone(),
+            (_, down, _) if !down.is_empty() => format!("seats {down:?} are down"),
+            (_, _, joining) if !joining.is_empty() => format!("seats {joining:?} are joining"),
+            _ => "a swap is open, or the config lacks a voter's seat".into(),
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! Keeps a node running. How soon a dead node is back decides how long its cell is one short.
+//!
+//! Only the first launch may found or recover. Every later one joins, and waits for a charter
+//! rather than fall back to anything else.
+
+use crate::cell::Cell;
+use crate::node::{NodeJob, NodeProcess};
+use crate::{invalid, unavailable};
+use anyhow::Result;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+use tallyguard_node::settings::{EXIT_HALTED, EXIT_REPLACED, StartMode};
+use tallyguard_protocol::cell::Charter;
+use tallyguard_protocol::ids::CellId;
+
+/// The least time between two launches, so that a node which cannot start does not spin.
+const LAUNCH_GAP: Duration = Duration::from_millis(100);
+
+/// What the first launch is for.
+#[derive(Debug, Clone)]
+pub enum Purpose {
+    Join,
+    Found,
+    /// Recovers this identity.
+    Recover(Box<Charter>),
+}
+
+#[derive(Debug, Clone, Default)]
+pub struct Policy {
+    pub restart: bool,
+    /// Holds the node's process id while there is one.
+    pub pid_file: Option<PathBuf>,
+}
+
+/// Dropping it kills the node.
+pub struct Supervisor {
+    watch: Arc<Watch>,
+    thread: Option<JoinHandle<()>>,
+}
+
+struct Watch {
+    job: NodeJob,
+    policy: Policy,
+    /// The identity that the first launch was to recover. No later one may join it.
+    superseded: Option<CellId>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    process: Option<Arc<NodeProcess>>,
+    stopping: bool,
+    crashes: u32,
+}
+
+impl Supervisor {
+    /// Returns once the node's ports are open.
+    pub fn start(job: NodeJob, purpose: Purpose, policy: Policy) -> Result<Self> {
+        let mut superseded = None;
+        let first = job.launch(|cell| match purpose {
+            Purpose::Join => join(cell, None),
+            Purpose::Found if cell.is_founded() => Err(invalid!(
+                "cell {} is already founded; start this node without `--start found`",
+                cell.name
+            )),
+            Purpose::Found => Ok(StartMode::Found),
+            Purpose::Recover(old) => {
+                superseded = Some(old.id());
+                Ok(StartMode::Recover(old))
+            }
+        })?;
+        let watch = Arc::new(Watch { job, policy, superseded, state: Mutex::default() });
+        let first = watch.publish(first);
+        let watcher = watch.clone();
+        Ok(Self { watch, thread: Some(thread::spawn(move || watcher.run(first))) })
+    }
+
+    pub fn process(&self) -> Option<Arc<NodeProcess>> {
+        self.watch.state().process.clone()
+    }
+
+    /// How many launches ended without being stopped, replaced or halted.
+    pub fn crashes(&self) -> u32 {
+        self.watch.state().crashes
+    }
+
+    /// Kills the node for good, without waiting for it to be gone.
+    pub fn kill(&self) {
+        let mut state = self.watch.state();
+        state.stopping = true;
+        if let Some(Err(error)) = state.process.as_ref().map(|process| process.enclave.kill()) {
+            tracing::warn!(%error, "cannot kill the node");
+        }
+    }
+
+    /// Returns once the root keys have halted the node, or it has died and is not to be restarted.
+    pub fn wait(&mut self) {
+        if let Some(thread) = self.thread.take() {
+            thread.join().expect("the watcher does not panic");
+        }
+    }
+}
+
+impl Drop for Supervisor {
+    fn drop(&mut self) {
+        self.kill();
+        self.wait();
+    }
+}
+
+fn join(cell: &Cell, superseded: Option<CellId>) -> Result<StartMode> {
+    let charter = cell.charter()?;
+    if Some(charter.id()) == superseded {
+        let path = cell.charter_path();
+        return Err(unavailable!("{path:?} is from before the recovery; copy the new one there"));
+    }
+    Ok(StartMode::Join(Box::new(charter)))
+}
+
+impl Watch {
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder of the lock panics")
+    }
+
+    fn run(&self, mut current: Option<Arc<NodeProcess>>) {
+        let _span =
+            tracing::info_span!("node", cell = %self.job.cell, seat = self.job.seat).entered();
+        while let Some(process) = current {
+            let launched = Instant::now();
+            if !self.outlive(process) {
+                return;
+            }
+            thread::sleep(LAUNCH_GAP.saturating_sub(launched.elapsed()));
+            current = self.relaunch();
+        }
+    }
+
+    /// Waits for the node's exit, and says whether to launch another.
+    fn outlive(&self, process: Arc<NodeProcess>) -> bool {
+        let exit = process.enclave.wait();
+        let mut state = self.state();
+        state.process = None;
+        self.record_pid(None);
+        match exit.as_ref().ok().and_then(|exit| u8::try_from(exit.code()?).ok()) {
+            _ if state.stopping => return false,
+            Some(EXIT_HALTED) => {
+                tracing::info!("the root keys halted the node; it stays down for the recovery");
+                return false;
+            }
+            Some(EXIT_REPLACED) => tracing::info!("a newer member took the node's seat"),
+            _ => {
+                state.crashes += 1;
+                let exit = exit.map_or_else(|error| error.to_string(), |exit| exit.to_string());
+                tracing::warn!(exit, restart = self.policy.restart, "the node died");
+            }
+        }
+        self.policy.restart
+    }
+
+    fn relaunch(&self) -> Option<Arc<NodeProcess>> {
+        let mut last_problem = String::new();
+        while !self.state().stopping {
+            match self.job.launch(|cell| join(cell, self.superseded)) {
+                Ok(process) => return self.publish(process),
+                Err(error) => {
+                    let problem = format!("{error:#}");
+                    if problem != last_problem {
+                        tracing::error!(problem, "cannot restart the node; still trying");
+                    }
+                    last_problem = problem;
+                    thread::sleep(LAUNCH_GAP);
+                }
+            }
+        }
+        None
+    }
+
+    fn publish(&self, process: NodeProcess) -> Option<Arc<NodeProcess>> {
+        let mut state = self.state();
+        if !state.stopping {
+            self.record_pid(Some(process.enclave.pid()));
+            state.process = Some(Arc::new(process));
+        }
+        state.process.clone()
+    }
+
+    fn record_pid(&self, pid: Option<u32>) {
+        let Some(path) = &self.policy.pid_file else { return };
+        let text = pid.map_or_else(String::new, |pid| format!("{pid}\n"));
+        if let Err(error) = std::fs::write(path, text) {
+            tracing::warn!(%error, ?path, "cannot record the node's process id");
+        }
+    }
+}
