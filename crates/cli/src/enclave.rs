@@ -6,6 +6,7 @@ use std::process::ExitCode;
 pub fn entry() -> Option<fn() -> ExitCode> {
     let args: Vec<_> = std::env::args_os().skip(1).collect();
     match &args[..] {
+        [first, name] if first == "enclave" && name == "node" => Some(tallyguard_node::main),
         [first, name] if first == "enclave" => tallyguard_programs::sample(name.to_str()?),
         _ => None,
     }

@@ -2,8 +2,9 @@
 //!
 //! The channel is not authenticated. Verify the signatures in a reply before relying on it.
 
+use crate::net::connect;
 use std::io::{self, Read, Write};
-use std::net::{TcpStream, ToSocketAddrs};
+use std::net::TcpStream;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::Route;
@@ -61,19 +62,6 @@ pub fn ask(
             None => std::thread::sleep(BUSY_PAUSE),
         }
     }
-}
-
-/// Connects to the first of a name's addresses that answers. They share `timeout`.
-pub(crate) fn connect(address: &str, timeout: Duration) -> io::Result<TcpStream> {
-    let candidates: Vec<_> = address.to_socket_addrs()?.collect();
-    let mut outcome = Err(io::Error::new(io::ErrorKind::NotFound, "the name has no address"));
-    for candidate in &candidates {
-        outcome = outcome
-            .or_else(|_| TcpStream::connect_timeout(candidate, timeout / candidates.len() as u32));
-    }
-    let stream = outcome?;
-    stream.set_nodelay(true)?;
-    Ok(stream)
 }
 
 /// The reply, or none if the node was too busy to take the request.

@@ -1,5 +1,35 @@
 //! A mesh node's process: the sockets, disk and threads round the state machine.
+//!
+//! ```text
+//! clients ◀──▶ doors ◀──▶ core ◀──▶ peers
+//!                ▲          ▲
+//!                ▼          ▼
+//!            greeters   log writer ──▶ checkpoints
+//! ```
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `launch` | From the host's settings to running threads |
+//! | `driver` | The core's thread: feeds the state machine and carries out what it says |
+//! | `door` | Client links: MACs, handshakes and fair budgets |
+//! | `peers` | Attested, encrypted links to other nodes |
+//! | `log`, `disk` | The sealed log, and the core's use of it |
+//! | `monitor` | Metrics, probes and the account of the node's state in its logs |
 #![forbid(unsafe_code)]
 
 pub mod admin_client;
+mod clerk;
+mod courier;
+mod disk;
+mod door;
+mod driver;
+mod launch;
+pub mod log;
+mod monitor;
+mod net;
+pub mod peers;
 pub mod settings;
+mod threads;
+pub mod trace;
+
+pub use launch::main;

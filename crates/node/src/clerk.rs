@@ -1,0 +1,59 @@
+//! Admin requests. Anyone can send them and some are costly to check, so they get a small share
+//! of the core's time.
+
+use crate::door::{Doors, Sender, Ticket};
+use slab::Slab;
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+use tallyguard_mesh::Node;
+use tallyguard_protocol::admin::AdminReply;
+use tallyguard_protocol::wire;
+
+/// Each request is followed by this many times its cost of rest.
+const REST_FACTOR: u32 = 20;
+/// For what a request costs later, such as a log entry and a signed reply.
+const LATER_COST: Duration = Duration::from_micros(25);
+/// Requests go on until this much rest is owed, so that a few in a row do not wait.
+const CREDIT: Duration = Duration::from_millis(5);
+/// A cost that seems higher was the thread being descheduled.
+const MAX_COST: Duration = Duration::from_millis(20);
+
+pub struct AdminCall {
+    pub body: Vec<u8>,
+    pub door: u16,
+    pub from: Sender,
+}
+
+/// The doors' budgets bound what is held here.
+#[derive(Default)]
+pub struct Clerk {
+    queue: VecDeque<AdminCall>,
+    awaiting_reply: Slab<(u16, Sender)>,
+    rest_until: Option<Instant>,
+}
+
+impl Clerk {
+    pub fn enqueue(&mut self, call: AdminCall) {
+        self.queue.push_back(call);
+    }
+
+    pub fn serve(&mut self, node: &mut Node<Ticket>, doors: &mut Doors) {
+        while !self.queue.is_empty() {
+            let started = Instant::now();
+            let rested = self.rest_until.map_or(started, |until| until.max(started));
+            let Some(call) = self.queue.pop_front_if(|_| rested - started < CREDIT) else { return };
+            let ticket = self.awaiting_reply.insert((call.door, call.from)) as u64;
+            match wire::decode(&call.body) {
+                Ok(request) => node.admin(request, ticket),
+                Err(why) => self.reply(ticket, AdminReply::Refused(why.to_string()), doors),
+            }
+            let cost = started.elapsed().min(MAX_COST) + LATER_COST;
+            self.rest_until = Some(rested + cost * REST_FACTOR);
+        }
+    }
+
+    pub fn reply(&mut self, ticket: u64, reply: AdminReply, doors: &mut Doors) {
+        let (door, to) = self.awaiting_reply.remove(ticket as usize);
+        doors.reply_to_admin(door, to, reply);
+    }
+}

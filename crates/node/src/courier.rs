@@ -1,0 +1,50 @@
+//! Carries the records of moving volumes to their new cell, and brings back its receipt.
+
+use crate::admin_client::ask;
+use crate::driver::Input;
+use crate::threads::{Mailbox, spawn_vital};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+
+/// The core repeats a shipment until it has the receipt, so one that finds no room is dropped.
+const MAX_UNDER_WAY: usize = 16;
+const PATIENCE: Duration = Duration::from_secs(1);
+
+pub struct Courier {
+    core: Arc<Mailbox<Input>>,
+    under_way: Arc<AtomicUsize>,
+}
+
+impl Courier {
+    pub fn new(core: Arc<Mailbox<Input>>) -> Self {
+        Self { core, under_way: Arc::default() }
+    }
+
+    /// Each shipment has its own thread, so that a cell that is down holds up no other's.
+    pub fn ship(&self, addresses: Vec<String>, request: AdminRequest) {
+        if self.under_way.load(Ordering::Relaxed) >= MAX_UNDER_WAY {
+            return;
+        }
+        self.under_way.fetch_add(1, Ordering::Relaxed);
+        let (core, under_way) = (self.core.clone(), self.under_way.clone());
+        spawn_vital("courier", move || {
+            for address in &addresses {
+                match ask(address, &request, PATIENCE) {
+                    Ok(AdminReply::Receipt(receipt)) => {
+                        core.post(Input::Delivered(receipt));
+                        break;
+                    }
+                    Ok(AdminReply::Refused(why)) => {
+                        tracing::warn!(address, why, "the other cell refused a move")
+                    }
+                    Ok(_) => {}
+                    Err(why) => tracing::warn!(address, %why, "cannot deliver a move there"),
+                }
+            }
+            under_way.fetch_sub(1, Ordering::Relaxed);
+            Ok(())
+        });
+    }
+}

@@ -1,0 +1,189 @@
+//! Decides what becomes of each parcel, and seals the replies. It touches no socket.
+
+use super::greeters::Hello;
+use super::repeats::Repeats;
+use super::shares::Shares;
+use super::{Admission, Letter, MACHINE_NUMBERS, Outcome, Sender, Ticket, machine_number};
+use crate::clerk::AdminCall;
+use crate::driver::Input;
+use crate::monitor::Metrics;
+use crate::threads::Mailbox;
+use slab::Slab;
+use std::sync::Arc;
+use std::time::Instant;
+use tallyguard_protocol::frame::{BadFrame, ReplyTo, Request};
+use tallyguard_protocol::ids::Route;
+use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
+use tallyguard_protocol::wire;
+
+/// What one door may have in hand. Half of each is open to anyone; see [`Shares`].
+const MAX_REQUESTS: usize = 32 << 10;
+const MAX_HELLOS: usize = 512;
+const MAX_ADMIN_REQUESTS: usize = 16;
+
+/// A request that the core has yet to answer.
+struct Pending {
+    from: Sender,
+    request: Request,
+    reply_to: ReplyTo,
+    arrived: Instant,
+}
+
+pub struct Desk {
+    door: u16,
+    route: Route,
+    mailbox: Arc<Mailbox<Letter>>,
+    metrics: Arc<Metrics>,
+    pub notice: Notice,
+    pub admission: Option<Admission>,
+    /// For the core, at the end of the round.
+    pub admitted: Vec<Input>,
+    pending: Slab<Pending>,
+    requests_by_link: Shares,
+    requests_by_machine: Shares,
+    repeats: Repeats,
+    hellos_by_link: Shares,
+    admin_by_link: Shares,
+}
+
+impl Desk {
+    pub fn new(
+        door: u16,
+        route: Route,
+        max_links: usize,
+        mailbox: Arc<Mailbox<Letter>>,
+        metrics: Arc<Metrics>,
+    ) -> Self {
+        Self {
+            door,
+            route,
+            mailbox,
+            metrics,
+            notice: Notice::default(),
+            admission: None,
+            admitted: Vec::new(),
+            pending: Slab::new(),
+            requests_by_link: Shares::new(MAX_REQUESTS, max_links),
+            requests_by_machine: Shares::new(MAX_REQUESTS, MACHINE_NUMBERS),
+            repeats: Repeats::new(Instant::now()),
+            hellos_by_link: Shares::new(MAX_HELLOS, max_links),
+            admin_by_link: Shares::new(MAX_ADMIN_REQUESTS, max_links),
+        }
+    }
+
+    /// Takes in a parcel, and appends any immediate response to `out`.
+    /// Returns whether it was a new request, which only an enclave can make.
+    pub fn take(&mut self, parcel: Parcel, from: Sender, now: Instant, out: &mut Vec<u8>) -> bool {
+        match parcel.kind {
+            Kind::Request => return self.take_request(parcel.body, from, now, out),
+            Kind::Hello => self.take_hello(parcel.body, from, out),
+            Kind::Admin => self.take_admin(parcel.body, from, out),
+            Kind::Probe => self.announce(from.tag, out),
+            _ => {
+                self.metrics.malformed.inc();
+            }
+        }
+        false
+    }
+
+    pub fn announce(&self, tag: u64, out: &mut Vec<u8>) {
+        Parcel::write_with(Kind::Notice, self.route, tag, out, |out| {
+            wire::encode_into(&self.notice, out)
+        });
+    }
+
+    fn take_request(
+        &mut self,
+        frame: &[u8],
+        from: Sender,
+        now: Instant,
+        out: &mut Vec<u8>,
+    ) -> bool {
+        let Some(admission) = self.admission.as_ref().filter(|_| self.notice.leads) else {
+            from.respond(Kind::Redirect, &[], out);
+            return false;
+        };
+        // Shedding comes before the MAC where it can, so that overload is cheap.
+        if !self.requests_by_link.has_room_for(from.link.slot) {
+            from.shed(&self.metrics.shed_requests, out);
+            return false;
+        }
+        let (request, reply_to) = match admission.sessions.open_request(frame) {
+            Ok(opened) => opened,
+            Err(bad) => {
+                match bad {
+                    BadFrame::Forged => self.metrics.forged.inc(),
+                    BadFrame::Malformed(_) => self.metrics.malformed.inc(),
+                };
+                return false;
+            }
+        };
+        let machine = machine_number(request.caller.machine);
+        if !self.requests_by_machine.has_room_for(machine) {
+            from.shed(&self.metrics.shed_requests, out);
+            return false;
+        }
+        let new = self.repeats.note_if_new(&request);
+        if !new && !self.repeats.allow(&request, now) {
+            from.shed(&self.metrics.shed_repeats, out);
+            return false;
+        }
+        self.requests_by_link.take(from.link.slot);
+        self.requests_by_machine.take(machine);
+        let slot = self.pending.insert(Pending { from, request, reply_to, arrived: now }) as u32;
+        self.admitted.push(Input::Request(request, Ticket { door: self.door, slot }));
+        new
+    }
+
+    fn take_hello(&mut self, body: &[u8], from: Sender, out: &mut Vec<u8>) {
+        let Some(admission) = &self.admission else {
+            return from.respond(Kind::Redirect, &[], out);
+        };
+        if !self.hellos_by_link.has_room_for(from.link.slot) {
+            return from.shed(&self.metrics.shed_hellos, out);
+        }
+        self.hellos_by_link.take(from.link.slot);
+        let hello = Hello { body: body.to_vec(), from, door: self.mailbox.clone() };
+        admission.greeters.send(hello).expect("the greeters run for as long as the process");
+    }
+
+    fn take_admin(&mut self, body: &[u8], from: Sender, out: &mut Vec<u8>) {
+        if !self.admin_by_link.has_room_for(from.link.slot) {
+            return from.shed(&self.metrics.shed_admin, out);
+        }
+        self.admin_by_link.take(from.link.slot);
+        self.admitted.push(Input::Admin(AdminCall { body: body.to_vec(), door: self.door, from }));
+    }
+
+    /// Whom `ticket` is for, and when their request arrived.
+    pub fn holder(&self, ticket: Ticket) -> (Sender, Instant) {
+        let pending = &self.pending[ticket.slot as usize];
+        (pending.from, pending.arrived)
+    }
+
+    /// Frees a request's place, and appends its response to `out` if its link is still open.
+    pub fn finish_request(&mut self, ticket: Ticket, outcome: Outcome, out: Option<&mut Vec<u8>>) {
+        let Pending { from, request, reply_to, .. } = self.pending.remove(ticket.slot as usize);
+        self.requests_by_link.give_back(from.link.slot);
+        self.requests_by_machine.give_back(machine_number(request.caller.machine));
+        let Some(out) = out else { return };
+        match outcome {
+            Outcome::Answer(answer) => {
+                self.metrics.count_answer(&request, &answer);
+                Parcel::write_with(Kind::Reply, from.route, from.tag, out, |out| {
+                    reply_to.seal(answer, out)
+                });
+            }
+            Outcome::Busy => from.shed(&self.metrics.shed_requests, out),
+            Outcome::Redirect => from.respond(Kind::Redirect, &[], out),
+        }
+    }
+
+    pub fn finish_hello(&mut self, to: Sender) {
+        self.hellos_by_link.give_back(to.link.slot);
+    }
+
+    pub fn finish_admin(&mut self, to: Sender) {
+        self.admin_by_link.give_back(to.link.slot);
+    }
+}

@@ -1,0 +1,32 @@
+//! Threads that answer hellos. A handshake costs as much as some hundreds of writes.
+
+use super::{Letter, Sender};
+use crate::threads::{Mailbox, lock, spawn_vital};
+use std::sync::{Arc, Mutex, mpsc};
+use tallyguard_protocol::handshake::Greeter;
+
+pub struct Hello {
+    pub body: Vec<u8>,
+    pub from: Sender,
+    pub door: Arc<Mailbox<Letter>>,
+}
+
+/// The doors' budgets bound the queue.
+pub fn start(greeter: Greeter, threads: usize) -> mpsc::Sender<Hello> {
+    let (queue, hellos) = mpsc::channel::<Hello>();
+    let shared = Arc::new((greeter, Mutex::new(hellos)));
+    for _ in 0..threads {
+        let shared = shared.clone();
+        spawn_vital("greeter", move || {
+            let (greeter, hellos) = &*shared;
+            let next = || lock(hellos).recv().ok();
+            while let Some(Hello { body, from, door }) = next() {
+                let welcome = greeter.answer(&body).ok();
+                let welcome = welcome.map(|(welcome, caller)| (welcome, caller.is_ok()));
+                door.post(Letter::Greeted { to: from, welcome });
+            }
+            Ok(())
+        });
+    }
+    queue
+}

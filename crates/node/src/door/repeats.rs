@@ -1,0 +1,67 @@
+//! Keeps replayed requests from crowding out new ones.
+//!
+//! A repeat has a true MAC and must be answerable, since its first reply may have been lost. But
+//! honest hosts send few, so they get a small ration. Only speed depends on what is remembered here.
+
+use super::machine_number;
+use std::time::{Duration, Instant};
+use tallyguard_protocol::frame::Request;
+
+/// Launches whose highest serial is remembered. Of two in one slot, the later is kept.
+const SLOTS: usize = 1 << 17;
+const PERIOD: Duration = Duration::from_millis(10);
+/// In each period, this many repeats pass whoever sends them, and then a few for each machine.
+const COMMON_RATION: u32 = 256;
+const MACHINE_RATION: u8 = 4;
+
+#[derive(Clone, Copy, Default)]
+struct Seen {
+    launch: u32,
+    /// The low bits of the highest serial.
+    serial: u32,
+}
+
+pub struct Repeats {
+    seen: Vec<Seen>,
+    period_start: Instant,
+    passed: u32,
+    passed_by_machine: Vec<u8>,
+}
+
+impl Repeats {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            seen: vec![Seen::default(); SLOTS],
+            period_start: now,
+            passed: 0,
+            passed_by_machine: vec![0; super::MACHINE_NUMBERS],
+        }
+    }
+
+    /// Whether `request` is later than all that were noted of its launch. If so it is noted.
+    pub fn note_if_new(&mut self, request: &Request) -> bool {
+        let owner = u128::from_le_bytes(request.caller.sender.owner.0);
+        let this = Seen { launch: (owner >> 64) as u32, serial: request.serial as u32 };
+        let seen = &mut self.seen[owner as usize % SLOTS];
+        let new = seen.launch != this.launch || this.serial.wrapping_sub(seen.serial) as i32 > 0;
+        if new {
+            *seen = this;
+        }
+        new
+    }
+
+    /// Whether the ration has room for this repeat. If so it is charged.
+    pub fn allow(&mut self, request: &Request, now: Instant) -> bool {
+        if now - self.period_start >= PERIOD {
+            (self.period_start, self.passed) = (now, 0);
+            self.passed_by_machine.fill(0);
+        }
+        let by_machine = &mut self.passed_by_machine[machine_number(request.caller.machine)];
+        let allowed = self.passed < COMMON_RATION || *by_machine < MACHINE_RATION;
+        if allowed {
+            self.passed += 1;
+            *by_machine = by_machine.saturating_add(1);
+        }
+        allowed
+    }
+}

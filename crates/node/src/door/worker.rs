@@ -1,0 +1,150 @@
+//! One door's thread: it reads its links in turn, and writes back what the core and greeters say.
+
+use super::desk::Desk;
+use super::links::{LinkId, Links};
+use super::{Letter, Sender};
+use crate::driver::Input;
+use crate::monitor::Metrics;
+use crate::net;
+use crate::threads::Mailbox;
+use mio::{Events, Poll};
+use std::io;
+use std::sync::Arc;
+use std::time::Instant;
+use tallyguard_protocol::parcel::{Kind, Parcel};
+use tallyguard_protocol::wire;
+
+/// The most that a link may say before the others get their turn.
+const TURN_BYTES: usize = 16 << 10;
+/// A round ends after this much, so that replies and the core do not wait behind a long queue.
+const ROUND_BYTES: usize = 32 << 10;
+
+pub struct Worker {
+    pub poll: Poll,
+    pub mailbox: Arc<Mailbox<Letter>>,
+    pub core: Arc<Mailbox<Input>>,
+    pub metrics: Arc<Metrics>,
+    pub links: Links,
+    pub desk: Desk,
+}
+
+impl Worker {
+    pub fn run(mut self) -> io::Result<()> {
+        let (mut events, mut letters) = (Events::with_capacity(1024), Vec::new());
+        let mut buffer = vec![0; TURN_BYTES];
+        loop {
+            net::wait(&mut self.poll, &mut events, self.links.next_turn_in())?;
+            let now = Instant::now();
+            events.iter().for_each(|event| self.links.note(event));
+
+            let mut read = 0;
+            while read < ROUND_BYTES
+                && let Some(length) = self.take_turn(&mut buffer, now)
+            {
+                read += length;
+            }
+            self.core.post_all(&mut self.desk.admitted);
+
+            self.mailbox.collect(&mut letters);
+            self.time_oldest(&letters, now);
+            letters.drain(..).for_each(|letter| self.open(letter, now));
+            self.flush();
+        }
+    }
+
+    /// Reads the next link that has something to say, and returns how much that was.
+    fn take_turn(&mut self, buffer: &mut [u8], now: Instant) -> Option<usize> {
+        let link = self.links.next_turn(now)?;
+        let id = link.id;
+        let Ok(length) = link.socket.read(buffer) else {
+            self.links.close(id);
+            return Some(0);
+        };
+        link.partial.extend_from_slice(&buffer[..length]);
+        let (mut unread, mut useful) = (link.partial.as_slice(), false);
+        loop {
+            match Parcel::read(&mut unread) {
+                Ok(Some(parcel)) => {
+                    let from = Sender { link: id, route: parcel.route, tag: parcel.tag };
+                    useful |= self.desk.take(parcel, from, now, &mut link.socket.unsent);
+                }
+                Ok(None) => break,
+                Err(_) => {
+                    // Nothing says where the next parcel starts.
+                    self.metrics.malformed.inc();
+                    self.links.close(id);
+                    return Some(length);
+                }
+            }
+        }
+        link.partial.drain(..link.partial.len() - unread.len());
+        if useful {
+            link.last_useful = now;
+        } else if length == buffer.len() {
+            self.links.rest(id, now);
+        }
+        Some(length)
+    }
+
+    /// One sample for each batch of answers costs next to nothing, and errs on the slow side.
+    fn time_oldest(&self, letters: &[Letter], now: Instant) {
+        if let Some(Letter::Outcome(ticket, _)) = letters.first() {
+            let (_, arrived) = self.desk.holder(*ticket);
+            self.metrics.commit_seconds.observe((now - arrived).as_secs_f64());
+        }
+    }
+
+    fn open(&mut self, letter: Letter, now: Instant) {
+        match letter {
+            Letter::Outcome(ticket, outcome) => {
+                let (to, _) = self.desk.holder(ticket);
+                let out = self.links.touch(to.link).map(|link| &mut link.socket.unsent);
+                self.desk.finish_request(ticket, outcome, out);
+            }
+            Letter::Greeted { to, welcome } => {
+                self.desk.finish_hello(to);
+                self.metrics.count_hello(welcome.as_ref().map(|(_, attested)| *attested));
+                if let Some((welcome, _)) = welcome {
+                    self.respond(to, Kind::Welcome, &welcome);
+                }
+            }
+            Letter::AdminReply { to, reply } => {
+                self.desk.finish_admin(to);
+                self.respond(to, Kind::AdminReply, &wire::encode(&reply));
+            }
+            Letter::Link(stream) => {
+                if let Some(link) = self.links.add(stream, self.poll.registry(), now) {
+                    self.announce(link);
+                }
+            }
+            Letter::Notice(notice) => {
+                self.desk.notice = notice;
+                self.links.ids().into_iter().for_each(|link| self.announce(link));
+            }
+            Letter::Admitted(admission) => self.desk.admission = Some(admission),
+            Letter::Flush(flushed) => {
+                self.flush();
+                flushed.send(()).ok();
+            }
+        }
+    }
+
+    fn announce(&mut self, link: LinkId) {
+        if let Some(link) = self.links.touch(link) {
+            self.desk.announce(0, &mut link.socket.unsent);
+        }
+    }
+
+    fn respond(&mut self, to: Sender, kind: Kind, body: &[u8]) {
+        if let Some(link) = self.links.touch(to.link) {
+            to.respond(kind, body, &mut link.socket.unsent);
+        }
+    }
+
+    fn flush(&mut self) {
+        let hoarders = self.links.flush();
+        if hoarders > 0 {
+            self.metrics.links_cut.inc_by(hoarders);
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! The core's thread. Each turn gathers input, polls the state machine and carries out its output.
+//! It waits in one place only, and never for a disk, a peer or a client.
+
+use crate::clerk::{AdminCall, Clerk};
+use crate::courier::Courier;
+use crate::disk::Disk;
+use crate::door::{Doors, Outcome, Ticket};
+use crate::monitor::{Metrics, Reporter};
+use crate::net;
+use crate::peers::attest::Attestor;
+use crate::peers::{Connector, NewLink, Peers};
+use crate::threads::Mailbox;
+use mio::{Events, Poll};
+use std::io;
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tallyguard_mesh::{ExitReason, Node, Output};
+use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::frame::{Request, SessionRoot};
+use tallyguard_protocol::handshake::Greeter;
+use tallyguard_protocol::keys::CellSecret;
+use tallyguard_protocol::order::Receipt;
+use tallyguard_protocol::token::Credentials;
+use tallyguard_protocol::transfer::FromCell;
+
+/// What other threads tell the core.
+pub enum Input {
+    Request(Request, Ticket),
+    Admin(AdminCall),
+    Synced(u64),
+    Linked(Box<NewLink>),
+    Delivered(Box<FromCell<Receipt>>),
+}
+
+/// Open, but unserved until the cell's identity is known.
+pub struct PeerPort {
+    pub listener: TcpListener,
+    pub addresses: Vec<String>,
+}
+
+pub struct Driver {
+    pub node: Node<Ticket>,
+    pub credentials: Arc<Credentials>,
+    pub card: Option<CellCard>,
+    pub poll: Poll,
+    pub mailbox: Arc<Mailbox<Input>>,
+    pub doors: Doors,
+    pub peer_port: Option<PeerPort>,
+    pub peers: Peers,
+    pub disk: Disk,
+    pub clerk: Clerk,
+    pub courier: Courier,
+    pub metrics: Arc<Metrics>,
+    pub reporter: Reporter,
+}
+
+impl Driver {
+    pub fn run(mut self) -> io::Result<ExitReason> {
+        let (mut events, started) = (Events::with_capacity(256), Instant::now());
+        let (mut inputs, mut outputs) = (Vec::new(), Vec::new());
+        loop {
+            let now = Instant::now();
+            self.peers.receive(now, &mut self.node);
+            self.mailbox.collect(&mut inputs);
+            inputs.drain(..).for_each(|input| self.take(input));
+            self.clerk.serve(&mut self.node, &mut self.doors);
+
+            self.node.poll(now - started, &mut outputs);
+            for output in outputs.drain(..) {
+                if let Some(reason) = self.carry_out(output)? {
+                    self.doors.drain();
+                    return Ok(reason);
+                }
+            }
+            self.disk.flush();
+            self.doors.flush();
+            self.peers.flush(now, &mut self.node);
+            self.reporter.update(now, &self.node, self.doors.link_count(), self.peers.link_count());
+
+            let sleep = if self.peers.has_work() { Duration::ZERO } else { self.node.wake_in() };
+            net::wait(&mut self.poll, &mut events, Some(sleep))?;
+            events.iter().for_each(|event| self.peers.note(event));
+        }
+    }
+
+    fn take(&mut self, input: Input) {
+        match input {
+            Input::Request(request, ticket) => self.node.request(request, ticket),
+            Input::Admin(call) => self.clerk.enqueue(call),
+            Input::Synced(mark) => self.node.synced(mark),
+            Input::Linked(link) => self.peers.add(*link, self.poll.registry(), &mut self.node),
+            Input::Delivered(receipt) => self.node.delivered(*receipt),
+        }
+    }
+
+    fn carry_out(&mut self, output: Output<Ticket>) -> io::Result<Option<ExitReason>> {
+        match output {
+            Output::Answer { ticket, answer } => {
+                self.doors.respond(ticket, Outcome::Answer(answer))
+            }
+            Output::Busy(ticket) => self.doors.respond(ticket, Outcome::Busy),
+            Output::Redirect(ticket) => self.doors.respond(ticket, Outcome::Redirect),
+            Output::Notice(notice) => self.doors.announce(notice),
+            Output::Admin { ticket, reply } => self.clerk.reply(ticket, reply, &mut self.doors),
+            Output::Send { to, message } => self.peers.send(to, message),
+            Output::Write { mark, record } => self.disk.write(mark, record),
+            Output::Compact(checkpoint) => self.disk.compact(checkpoint),
+            Output::ForgetPredecessors => self.disk.forget_predecessors(),
+            Output::Ship { addresses, request } => self.courier.ship(addresses, request),
+            Output::Chartered(card) => self.enter_cell(card)?,
+            Output::Admitted(secret) => self.serve_programs(&secret),
+            Output::Exit(reason) => return Ok(Some(reason)),
+        }
+        Ok(None)
+    }
+
+    /// Starts the log and the peer links, which are both bound to the cell's identity.
+    fn enter_cell(&mut self, card: CellCard) -> io::Result<()> {
+        let card = self.card.insert(card);
+        self.disk.open_log(&self.credentials, card, self.mailbox.clone(), self.metrics.clone())?;
+        let PeerPort { listener, addresses } =
+            self.peer_port.take().expect("a node has one charter");
+        let mailbox = self.mailbox.clone();
+        Connector {
+            attestor: Attestor { credentials: self.credentials.clone(), cell: card.id() },
+            metrics: self.metrics.clone(),
+            deliver: Box::new(move |link| mailbox.post(Input::Linked(Box::new(link)))),
+        }
+        .start(listener, addresses)
+    }
+
+    fn serve_programs(&mut self, secret: &CellSecret) {
+        let card = self.card.clone().expect("the charter comes before admission");
+        self.doors.admit(SessionRoot::new(secret), Greeter::new(&self.credentials, card, secret));
+    }
+}

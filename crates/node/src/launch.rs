@@ -1,0 +1,138 @@
+//! From the host's settings to a running node.
+
+use crate::courier::Courier;
+use crate::disk::{self, Disk};
+use crate::door::{Doors, Sizes};
+use crate::driver::{Driver, Input, PeerPort};
+use crate::monitor::Reporter;
+use crate::peers::Peers;
+use crate::settings::{Addresses, EXIT_HALTED, EXIT_REPLACED, Listening, Settings, StartMode};
+use crate::threads::Mailbox;
+use mio::{Poll, Token, Waker};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::io::{self, Write};
+use std::net::{SocketAddr, TcpListener};
+use std::process::ExitCode;
+use std::sync::Arc;
+use tallyguard_enclave::{Enclave, NotAttested, Platform, StandIn};
+use tallyguard_mesh::{ExitReason, Node, Start};
+use tallyguard_protocol::keys::Secret;
+use tallyguard_protocol::signed::Untrusted;
+
+/// Each has a thread that dials it.
+const MAX_PEER_ADDRESSES: usize = 64;
+const MAX_CLIENT_LINKS: u64 = 16 << 10;
+/// Client links never take the files that the log and the peers need.
+const RESERVED_FILES: u64 = 512;
+
+#[derive(Debug, thiserror::Error)]
+enum Failure {
+    #[error(transparent)]
+    NotAttested(#[from] NotAttested),
+    #[error("the node's settings are not valid: {0}")]
+    Settings(#[from] serde_json::Error),
+    #[error("the settings name {0} peer addresses, and the limit is {MAX_PEER_ADDRESSES}")]
+    TooManyPeers(usize),
+    #[error("the node's manifest or charter does not fit: {0}")]
+    Untrusted(#[from] Untrusted),
+    #[error("cannot listen on {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    #[error("the process may open {0} files; raise that limit to {least} or more", least = 2 * RESERVED_FILES)]
+    FileLimit(u64),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// The enclave's entry point. It logs JSON lines to standard error.
+pub fn main() -> ExitCode {
+    tracing_subscriber::fmt().json().flatten_event(true).with_writer(io::stderr).init();
+    std::panic::set_hook(Box::new(|panic| {
+        tracing::error!(%panic, "the node stops, because it has a bug");
+        std::process::exit(101);
+    }));
+    match StandIn.enter().map_err(Failure::from).and_then(run) {
+        Ok(ExitReason::Replaced) => {
+            tracing::warn!("a newer member holds this seat; start the node again to rejoin");
+            ExitCode::from(EXIT_REPLACED)
+        }
+        Ok(ExitReason::Halted) => {
+            tracing::warn!("the root keys halted this node, and its log is ready for a recovery");
+            ExitCode::from(EXIT_HALTED)
+        }
+        Err(error) => {
+            tracing::error!(%error, "the node cannot run");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(Enclave { credentials, settings, dir }: Enclave) -> Result<ExitReason, Failure> {
+    let Settings { start, listen, peers, trace_syncs } = serde_json::from_slice(&settings)?;
+    if peers.len() > MAX_PEER_ADDRESSES {
+        return Err(Failure::TooManyPeers(peers.len()));
+    }
+    let credentials = Arc::new(credentials);
+    let start = match start {
+        StartMode::Found => Start::Found,
+        StartMode::Join(charter) => Start::Join(*charter),
+        StartMode::Recover(old) => {
+            let logs = disk::read_logs(&dir, &credentials.sealing_key, old.card.unverified())?;
+            Start::Recover { old: *old, logs }
+        }
+    };
+    let node = Node::new(credentials.clone(), start, Secret::random())?;
+    let (sizes, [client, peer, monitoring]) = (sizes()?, open_ports(listen)?);
+
+    let poll = Poll::new()?;
+    let waker = Arc::new(Waker::new(poll.registry(), Token(usize::MAX))?);
+    let mailbox = Mailbox::<Input>::new(waker.clone());
+    let (reporter, metrics) = Reporter::start(monitoring, node.status())?;
+    let route = credentials.identity().manifest.origin.lineage().route();
+    Driver {
+        reporter,
+        doors: Doors::start(client, route, sizes, &mailbox, &metrics)?,
+        disk: Disk::new(dir, trace_syncs)?,
+        peers: Peers::new(waker),
+        peer_port: Some(PeerPort { listener: peer, addresses: peers }),
+        courier: Courier::new(mailbox.clone()),
+        clerk: Default::default(),
+        card: None,
+        node,
+        credentials,
+        poll,
+        mailbox,
+        metrics,
+    }
+    .run()
+    .map_err(Failure::from)
+}
+
+/// Opens the client, peer and metrics ports, and tells the host which they are.
+fn open_ports(wanted: Addresses) -> Result<[TcpListener; 3], Failure> {
+    let bind =
+        |address| tallyguard_serve::bind(address).map_err(|why| Failure::Listen(address, why));
+    let (client, peer, metrics) = (bind(wanted.client)?, bind(wanted.peer)?, bind(wanted.metrics)?);
+    let listening = Addresses {
+        client: client.local_addr()?,
+        peer: peer.local_addr()?,
+        metrics: metrics.local_addr()?,
+    };
+    tracing::info!(client = %listening.client, peer = %listening.peer, metrics = %listening.metrics, "listening");
+    writeln!(io::stdout(), "{}", serde_json::to_string(&Listening { listening })?)?;
+    Ok([client, peer, metrics])
+}
+
+fn sizes() -> Result<Sizes, Failure> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).map_err(io::Error::from)?;
+    let files = maximum.unwrap_or(u64::MAX);
+    if files < 2 * RESERVED_FILES {
+        return Err(Failure::FileLimit(files));
+    }
+    let cores = std::thread::available_parallelism()?.get();
+    Ok(Sizes {
+        doors: (cores / 4).clamp(1, 3),
+        greeters: (cores / 2).clamp(1, 4),
+        links: (files - RESERVED_FILES).min(MAX_CLIENT_LINKS) as usize,
+    })
+}

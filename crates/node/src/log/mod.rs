@@ -1,0 +1,18 @@
+//! The sealed log. A node only writes it; fresh enclaves read it in a recovery.
+//!
+//! One member's log is its newest checkpoint, and the segments from the place that it names.
+//! `docs/node-formats.md` gives the layout.
+
+mod checkpoints;
+mod format;
+mod names;
+mod reader;
+mod segments;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+pub use format::LogKeys;
+pub use names::{CellLabel, FileKind, FileName};
+pub use reader::{members, read};
+pub use writer::{Job, Log, Synced};

@@ -1,0 +1,79 @@
+//! The names of log files: `ROUTE-GENERATION-CELL-MEMBER-NUMBER.log` or `.checkpoint`.
+
+use serde::Serialize;
+use std::io;
+use tallyguard_enclave::Dir;
+use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::ids::{MemberId, Route};
+
+/// Which cell identity a file claims to belong to. Only its key proves that.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub struct CellLabel {
+    route: Route,
+    generation: u16,
+    /// The start of the cell's id.
+    id: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub enum FileKind {
+    Segment,
+    Checkpoint,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub struct FileName {
+    pub cell: CellLabel,
+    pub member: MemberId,
+    pub kind: FileKind,
+    pub number: u64,
+}
+
+impl CellLabel {
+    pub fn new(card: &CellCard) -> Self {
+        let id = u64::from_be_bytes(*card.id().0.first_chunk().expect("an id has 32 bytes"));
+        Self { route: card.lineage.route(), generation: card.generation, id }
+    }
+
+    /// Whether `other` is this identity, or one that a recovery has since replaced.
+    pub fn continues(self, other: Self) -> bool {
+        self == other || (self.route == other.route && self.generation > other.generation)
+    }
+}
+
+impl FileKind {
+    fn extension(self) -> &'static str {
+        match self {
+            Self::Segment => "log",
+            Self::Checkpoint => "checkpoint",
+        }
+    }
+}
+
+impl FileName {
+    /// The files in `dir` that are named as parts of a log.
+    pub fn list(dir: &Dir) -> io::Result<Vec<Self>> {
+        Ok(dir.list()?.iter().filter_map(|name| Self::parse(name)).collect())
+    }
+
+    pub fn parse(text: &str) -> Option<Self> {
+        let parts: Vec<&str> = text.split(['-', '.']).collect();
+        let [route, generation, id, member, number, extension] = parts[..] else { return None };
+        let cell = CellLabel {
+            route: route.parse().ok()?,
+            generation: generation.parse().ok()?,
+            id: u64::from_str_radix(id, 16).ok()?,
+        };
+        let kinds = [FileKind::Segment, FileKind::Checkpoint];
+        let kind = kinds.into_iter().find(|kind| kind.extension() == extension)?;
+        let name = Self { cell, member: member.parse().ok()?, kind, number: number.parse().ok()? };
+        (name.to_string() == text).then_some(name)
+    }
+}
+
+impl std::fmt::Display for FileName {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let Self { cell: CellLabel { route, generation, id }, member, kind, number } = self;
+        write!(f, "{route}-{generation}-{id:016x}-{member}-{number:08}.{}", kind.extension())
+    }
+}

@@ -1,0 +1,101 @@
+//! The node's status, as metrics.
+
+use super::metrics::{family, series};
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::info::Info;
+use prometheus_client::registry::Registry;
+use tallyguard_protocol::status::{CellView, Condition, NodeStatus, SeatState};
+
+const STATES: [SeatState; 3] = [SeatState::Voter, SeatState::Joining, SeatState::Spare];
+const CONDITIONS: [(Condition, &str); 5] = [
+    (Condition::Open, "open"),
+    (Condition::AwaitingCharter, "awaiting_charter"),
+    (Condition::NoMajority, "no_majority"),
+    (Condition::MajorityRestarted, "majority_restarted"),
+    (Condition::Halted, "halted"),
+];
+
+/// The name and help of a gauge, and how to read it.
+type Reading<T> = (&'static str, &'static str, fn(&T) -> u64);
+
+const OF_THE_NODE: [Reading<NodeStatus>; 4] = [
+    ("is_leader", "1 if this node leads", |node| (node.leader == Some(node.member)).into()),
+    ("has_leader", "1 if this node knows of a leader", |node| node.leader.is_some().into()),
+    ("term", "The Raft term", |node| node.term),
+    ("applied_index", "The last log entry that this node has applied", |node| node.applied),
+];
+const OF_THE_CELL: [Reading<CellView>; 6] = [
+    ("healthy", "1 if every voter is healthy and no swap is open", |cell| cell.healthy.into()),
+    ("failures_tolerated", "How many more voters may fail", |cell| cell.failures_tolerated.into()),
+    ("permit_open", "1 while a seat has a permit to stop", |cell| cell.permit.is_some().into()),
+    ("generation", "Zero at genesis, and higher after each recovery", |cell| {
+        cell.generation.into()
+    }),
+    ("volumes", "Volumes that the cell has a record of", |cell| cell.volumes),
+    ("volumes_moving", "Volumes that their new cell has not yet confirmed", |cell| cell.moving),
+];
+
+pub fn state_label(state: SeatState) -> &'static str {
+    match state {
+        SeatState::Voter => "voter",
+        SeatState::Joining => "joining",
+        SeatState::Spare => "spare",
+        SeatState::Down => "down",
+    }
+}
+
+pub struct Gauges {
+    states: [Gauge; STATES.len()],
+    conditions: [Gauge; CONDITIONS.len()],
+    of_the_node: [Gauge; OF_THE_NODE.len()],
+    of_the_cell: [Gauge; OF_THE_CELL.len()],
+    elections: Counter,
+    client_links: Gauge,
+    peer_links: Gauge,
+}
+
+impl Gauges {
+    pub fn new(registry: &mut Registry, first: &NodeStatus) -> Self {
+        let identity = [
+            ("lineage", first.lineage.to_string()),
+            ("member", first.member.to_string()),
+            ("release", env!("CARGO_PKG_VERSION").into()),
+        ];
+        registry.register("node", "This launch of the node", Info::new(identity));
+        let state = family(registry, "node_state", "state", "1 for the state that the node is in");
+        let condition = family(registry, "cell_condition", "condition", "1 for how the cell seems");
+        let links = family(registry, "links", "kind", "Open links");
+        let mut gauge = |name, help| series(registry, name, help, Gauge::default());
+        Self {
+            states: STATES.map(state_label).map(state),
+            conditions: CONDITIONS.map(|(_, label)| condition(label)),
+            of_the_node: OF_THE_NODE.map(|(name, help, _)| gauge(name, help)),
+            of_the_cell: OF_THE_CELL.map(|(name, help, _)| gauge(name, help)),
+            elections: series(registry, "elections", "Changes of leader", Counter::default()),
+            client_links: links("client"),
+            peer_links: links("peer"),
+        }
+    }
+
+    pub fn show(&self, status: &NodeStatus) {
+        for (gauge, state) in self.states.iter().zip(STATES) {
+            gauge.set((state == status.state).into());
+        }
+        for (gauge, (condition, _)) in self.conditions.iter().zip(CONDITIONS) {
+            gauge.set((condition == status.condition).into());
+        }
+        for (gauge, (.., read)) in self.of_the_node.iter().zip(OF_THE_NODE) {
+            gauge.set(read(status) as i64);
+        }
+        for (gauge, (.., read)) in self.of_the_cell.iter().zip(OF_THE_CELL) {
+            gauge.set(status.view.as_ref().map_or(0, read) as i64);
+        }
+        self.elections.inc_by(status.elections.saturating_sub(self.elections.get()));
+    }
+
+    pub fn show_links(&self, clients: usize, peers: usize) {
+        self.client_links.set(clients as i64);
+        self.peer_links.set(peers as i64);
+    }
+}

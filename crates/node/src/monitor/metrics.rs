@@ -1,0 +1,146 @@
+//! What the node counts. No series names a volume or a host, so their number is fixed.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::{Metric, Registry};
+use tallyguard_protocol::frame::{Answer, Request};
+use tallyguard_protocol::record::{Command, Standing};
+
+pub struct Metrics {
+    reads: Counter,
+    advances: Counter,
+    claims: Counter,
+    destroys: Counter,
+    sessions: Counter,
+
+    fenced: Counter,
+    claim_lost: Counter,
+    version_too_low: Counter,
+    signer_retired: Counter,
+    destroyed: Counter,
+    moved: Counter,
+    unknown_volume: Counter,
+    not_attested: Counter,
+
+    pub shed_requests: Counter,
+    pub shed_repeats: Counter,
+    pub shed_hellos: Counter,
+    pub shed_admin: Counter,
+
+    pub forged: Counter,
+    pub malformed: Counter,
+
+    pub links_cut: Counter,
+    pub peers_rejected: Counter,
+    pub commit_seconds: Histogram,
+    pub sync_seconds: Histogram,
+}
+
+/// Registers `metric`, and returns a handle to it.
+pub(super) fn series<M: Metric + Clone>(
+    registry: &mut Registry,
+    name: &str,
+    help: &str,
+    metric: M,
+) -> M {
+    registry.register(name, help, metric.clone());
+    metric
+}
+
+/// Registers a family with one label. The result makes the series for a value of that label.
+pub(super) fn family<M>(
+    registry: &mut Registry,
+    name: &str,
+    label: &'static str,
+    help: &str,
+) -> impl Fn(&'static str) -> M + use<M>
+where
+    M: Clone + Default,
+    Family<[(&'static str, &'static str); 1], M>: Metric,
+{
+    let family = series(registry, name, help, Family::default());
+    move |value| family.get_or_create_owned(&[(label, value)])
+}
+
+impl Metrics {
+    pub fn new(registry: &mut Registry) -> Self {
+        let served = family(registry, "served", "kind", "Requests and handshakes that succeeded");
+        let refused =
+            family(registry, "refused", "reason", "Final refusals; they may show an attack");
+        let shed = family(registry, "shed", "kind", "Parcels that were answered with busy");
+        let dropped = family(registry, "dropped", "reason", "Parcels that no enclave sent");
+        let mut counter = |name, help| series(registry, name, help, Counter::default());
+        let links_cut = counter("links_cut", "Client links closed for holding too much memory");
+        let peers_rejected = counter("peers_rejected", "Peer handshakes that failed attestation");
+        let mut seconds = |name, help| {
+            series(registry, name, help, Histogram::new(exponential_buckets(0.000_125, 2.0, 15)))
+        };
+        Self {
+            reads: served("head"),
+            advances: served("advance"),
+            claims: served("claim"),
+            destroys: served("destroy"),
+            sessions: served("handshake"),
+            fenced: refused("fenced"),
+            claim_lost: refused("claim_lost"),
+            version_too_low: refused("version_too_low"),
+            signer_retired: refused("signer_retired"),
+            destroyed: refused("destroyed"),
+            moved: refused("moved"),
+            unknown_volume: refused("unknown_volume"),
+            not_attested: refused("not_attested"),
+            shed_requests: shed("request"),
+            shed_repeats: shed("repeat"),
+            shed_hellos: shed("handshake"),
+            shed_admin: shed("admin"),
+            forged: dropped("forged"),
+            malformed: dropped("malformed"),
+            links_cut,
+            peers_rejected,
+            commit_seconds: seconds("commit_seconds", "The longest wait in each batch of answers"),
+            sync_seconds: seconds(
+                "sync_seconds",
+                "Sealing, writing and syncing one group of records",
+            ),
+        }
+    }
+
+    /// Works out from a request and its answer what the program will conclude.
+    pub fn count_answer(&self, request: &Request, answer: &Answer) {
+        let sender = &request.caller.sender;
+        let counter = match (answer, request.command) {
+            (Answer::VersionTooLow { .. }, _) => &self.version_too_low,
+            (Answer::SignerRetired, _) => &self.signer_retired,
+            (Answer::Standing(Standing::Moved { .. }), _) => &self.moved,
+            (Answer::Standing(Standing::Destroyed), Command::Destroy) => &self.destroys,
+            (Answer::Standing(Standing::Destroyed), _) => &self.destroyed,
+            (Answer::Standing(Standing::Live(record)), _)
+                if record.security_version > sender.security_version
+                    && matches!(request.command, Command::Head | Command::Claim { .. }) =>
+            {
+                &self.version_too_low
+            }
+            (_, Command::Head) => &self.reads,
+            (Answer::Standing(Standing::Unknown), _) => &self.unknown_volume,
+            (Answer::Standing(Standing::Live(record)), command) => {
+                match (command, record.owner == Some(sender.owner)) {
+                    (Command::Claim { .. }, true) => &self.claims,
+                    (Command::Claim { .. }, false) => &self.claim_lost,
+                    (_, true) => &self.advances,
+                    (_, false) => &self.fenced,
+                }
+            }
+        };
+        counter.inc();
+    }
+
+    /// `attested` is none if the hello was unreadable.
+    pub fn count_hello(&self, attested: Option<bool>) {
+        match attested {
+            Some(true) => self.sessions.inc(),
+            Some(false) => self.not_attested.inc(),
+            None => self.malformed.inc(),
+        };
+    }
+}

@@ -1,0 +1,36 @@
+//! TCP plumbing that client links and peer links share.
+
+mod socket;
+
+pub use socket::Socket;
+
+use std::io;
+use std::net::{TcpStream, ToSocketAddrs};
+use std::time::Duration;
+
+/// Connects to the first of a name's addresses that answers. They share `timeout`.
+pub fn connect(address: &str, timeout: Duration) -> io::Result<TcpStream> {
+    let candidates: Vec<_> = address.to_socket_addrs()?.collect();
+    let mut outcome = Err(io::Error::new(io::ErrorKind::NotFound, "the name has no address"));
+    for candidate in &candidates {
+        outcome = outcome
+            .or_else(|_| TcpStream::connect_timeout(candidate, timeout / candidates.len() as u32));
+    }
+    let stream = outcome?;
+    stream.set_nodelay(true)?;
+    Ok(stream)
+}
+
+/// Polls again after a signal, so that a thread that was frozen reads before it looks at its timers.
+pub fn wait(
+    poll: &mut mio::Poll,
+    events: &mut mio::Events,
+    timeout: Option<Duration>,
+) -> io::Result<()> {
+    loop {
+        match poll.poll(events, timeout) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            outcome => return outcome,
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! Messages over a [`Channel`], in order. Big ones are coded on another thread, and pass in slices,
+//! so a whole state in transit does not hold up the core.
+
+use super::channel::Channel;
+use crate::threads::{spawn_vital, wake};
+use mio::Waker;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, channel};
+use std::time::Instant;
+use tallyguard_protocol::wire::{self, Malformed};
+
+const LENGTH_LEN: usize = size_of::<u32>();
+/// Enough for the state of some millions of volumes.
+const MAX_MESSAGE: usize = 1 << 30;
+/// The most bytes that one flush encrypts, and that the core's thread decodes as one message.
+const SLICE: usize = 256 << 10;
+/// A peer that lets more than this pile up loses its link, and catches up later.
+const MAX_BACKLOG: usize = 16 << 20;
+const MAX_BULKY_BACKLOG: usize = 2;
+
+enum Outgoing {
+    Small(Vec<u8>),
+    Encoding(Receiver<Vec<u8>>),
+    Bulky(Vec<u8>),
+}
+
+pub struct Link<M> {
+    pub channel: Channel,
+    waker: Arc<Waker>,
+    outgoing: VecDeque<Outgoing>,
+    /// How much of the first of `outgoing` has been encrypted.
+    taken: usize,
+    incoming: Vec<u8>,
+    decoding: Option<Receiver<Result<M, Malformed>>>,
+}
+
+impl<M: Serialize + DeserializeOwned + Send + 'static> Link<M> {
+    /// `waker` is rung when another thread has finished with a message.
+    pub fn new(channel: Channel, waker: Arc<Waker>) -> Self {
+        let (outgoing, incoming) = Default::default();
+        Self { channel, waker, outgoing, taken: 0, incoming, decoding: None }
+    }
+
+    pub fn send(&mut self, message: &M) {
+        match self.outgoing.back_mut() {
+            Some(Outgoing::Small(bytes)) if bytes.len() < SLICE => encode(message, bytes),
+            _ => self.outgoing.push_back(Outgoing::Small(encoded(message))),
+        }
+    }
+
+    pub fn send_bulky(&mut self, message: M) {
+        let encoding = self.in_background(move || encoded(&message));
+        self.outgoing.push_back(Outgoing::Encoding(encoding));
+    }
+
+    pub fn flush(&mut self, now: Instant) -> io::Result<()> {
+        self.channel.socket.flush()?;
+        while self.channel.socket.unsent.len() < SLICE
+            && let Some(first) = self.outgoing.front_mut()
+        {
+            match first {
+                Outgoing::Encoding(encoding) => match encoding.try_recv() {
+                    Ok(bytes) => *first = Outgoing::Bulky(bytes),
+                    Err(_) => break,
+                },
+                Outgoing::Small(bytes) | Outgoing::Bulky(bytes) => {
+                    let end = bytes.len().min(self.taken + SLICE);
+                    self.channel.write(&bytes[self.taken..end], now);
+                    self.taken = end;
+                    if end == bytes.len() {
+                        self.outgoing.pop_front();
+                        self.taken = 0;
+                    }
+                }
+            }
+        }
+        self.channel.flush(now)?;
+        self.check_backlog()
+    }
+
+    fn check_backlog(&self) -> io::Result<()> {
+        let (mut small, mut bulky) = (0, 0);
+        for outgoing in &self.outgoing {
+            match outgoing {
+                Outgoing::Small(bytes) => small += bytes.len(),
+                Outgoing::Encoding(_) | Outgoing::Bulky(_) => bulky += 1,
+            }
+        }
+        if small > MAX_BACKLOG || bulky > MAX_BULKY_BACKLOG {
+            return Err(io::Error::other("the peer is not reading fast enough"));
+        }
+        Ok(())
+    }
+
+    /// Reads once, and delivers each message that is then complete.
+    pub fn receive(&mut self, now: Instant, mut deliver: impl FnMut(M)) -> io::Result<()> {
+        if let Some(decoding) = &self.decoding {
+            let Ok(decoded) = decoding.try_recv() else { return Ok(()) };
+            deliver(decoded.map_err(io::Error::other)?);
+            self.decoding = None;
+            self.deliver_complete(&mut deliver)?;
+        }
+        if self.decoding.is_none() {
+            self.channel.read(&mut self.incoming, now)?;
+            self.deliver_complete(&mut deliver)?;
+        }
+        Ok(())
+    }
+
+    fn deliver_complete(&mut self, deliver: &mut impl FnMut(M)) -> io::Result<()> {
+        let mut consumed = 0;
+        while let Some((length, rest)) = self.incoming[consumed..].split_first_chunk() {
+            let length = u32::from_le_bytes(*length) as usize;
+            if length > MAX_MESSAGE {
+                let too_large = Malformed::TooLarge { found: length, limit: MAX_MESSAGE };
+                return Err(io::Error::other(too_large));
+            }
+            let Some(body) = rest.get(..length) else { break };
+            let start = consumed + LENGTH_LEN;
+            if length > SLICE {
+                let rest = self.incoming.split_off(start + length);
+                let bytes = std::mem::replace(&mut self.incoming, rest);
+                self.decoding = Some(self.in_background(move || wire::decode(&bytes[start..])));
+                return Ok(());
+            }
+            deliver(wire::decode(body).map_err(io::Error::other)?);
+            consumed = start + length;
+        }
+        self.incoming.drain(..consumed);
+        Ok(())
+    }
+
+    /// Whether another turn would make progress with no further event.
+    pub fn has_work(&self) -> bool {
+        let socket = &self.channel.socket;
+        let can_send =
+            matches!(self.outgoing.front(), Some(Outgoing::Small(_) | Outgoing::Bulky(_)));
+        (socket.is_readable() && self.decoding.is_none()) || (can_send && socket.unsent.is_empty())
+    }
+
+    fn in_background<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Receiver<T> {
+        let ((finish, result), waker) = (channel(), self.waker.clone());
+        spawn_vital("peer coder", move || {
+            finish.send(work()).ok();
+            wake(&waker);
+            Ok(())
+        });
+        result
+    }
+}
+
+fn encode(message: &impl Serialize, out: &mut Vec<u8>) {
+    let start = out.len();
+    out.extend_from_slice(&[0; LENGTH_LEN]);
+    wire::encode_into(message, out);
+    let length = u32::try_from(out.len() - start - LENGTH_LEN).unwrap_or(u32::MAX);
+    out[start..start + LENGTH_LEN].copy_from_slice(&length.to_le_bytes());
+}
+
+fn encoded(message: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    encode(message, &mut bytes);
+    bytes
+}

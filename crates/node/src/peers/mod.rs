@@ -1,0 +1,141 @@
+//! The links to other nodes. The core's own thread reads and writes them, to save hand-offs.
+//!
+//! Every node both dials and accepts, so a pair often has two links. Each sends on its oldest.
+
+pub mod attest;
+mod channel;
+mod connect;
+mod link;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use connect::{Connector, NewLink};
+
+use crate::net::Socket;
+use channel::Channel;
+use link::Link;
+use mio::event::Event;
+use mio::{Registry, Token, Waker};
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::Sender;
+use std::time::Instant;
+use tallyguard_mesh::{Node, Peer, PeerMessage};
+use tallyguard_protocol::ids::MemberId;
+
+/// Any host can launch nodes that attest. Links that this node dials are outside these limits, so
+/// a crowd of such strangers cannot keep it from the peers in its settings.
+const MAX_ACCEPTED: usize = 64;
+const MAX_ACCEPTED_FROM_A_MACHINE: usize = 12;
+
+struct PeerLink {
+    token: Token,
+    peer: Peer,
+    link: Link<PeerMessage>,
+    dialler: Option<Sender<()>>,
+}
+
+pub(crate) struct Peers {
+    /// The oldest first.
+    links: Vec<PeerLink>,
+    next_token: usize,
+    waker: Arc<Waker>,
+    /// A link closed since the core was last polled.
+    changed: bool,
+}
+
+impl Peers {
+    pub fn new(waker: Arc<Waker>) -> Self {
+        Self { links: Vec::new(), next_token: 0, waker, changed: false }
+    }
+
+    pub fn add<T>(&mut self, new: NewLink, registry: &Registry, node: &mut Node<T>) {
+        let NewLink { stream, attested, dialler } = new;
+        if dialler.is_none() && !self.has_room_for(&attested.peer) {
+            return;
+        }
+        let token = Token(self.next_token);
+        self.next_token += 1;
+        // A link that cannot be polled is dropped, and dialled again.
+        let Ok(socket) = Socket::new(stream, registry, token) else { return };
+        let (peer, channel) = (attested.peer, Channel::new(socket, attested.noise, Instant::now()));
+        if self.sending_link(peer.member).is_none() {
+            tracing::info!(peer = %peer.member, "linked to a peer");
+            node.link_up(peer);
+        }
+        let link = Link::new(channel, self.waker.clone());
+        self.links.push(PeerLink { token, peer, link, dialler });
+    }
+
+    fn has_room_for(&self, peer: &Peer) -> bool {
+        let accepted = || self.links.iter().filter(|link| link.dialler.is_none());
+        let from_its_machine = accepted().filter(|link| link.peer.machine == peer.machine);
+        accepted().count() < MAX_ACCEPTED && from_its_machine.count() < MAX_ACCEPTED_FROM_A_MACHINE
+    }
+
+    fn sending_link(&self, member: MemberId) -> Option<usize> {
+        self.links.iter().position(|link| link.peer.member == member)
+    }
+
+    pub fn note(&mut self, event: &Event) {
+        if let Some(link) = self.links.iter_mut().find(|link| link.token == event.token()) {
+            link.link.channel.socket.note(event);
+        }
+    }
+
+    /// Queues a message. With no link to `to`, it is lost.
+    pub fn send(&mut self, to: MemberId, message: PeerMessage) {
+        let Some(at) = self.sending_link(to) else { return };
+        let link = &mut self.links[at].link;
+        if message.is_bulky() { link.send_bulky(message) } else { link.send(&message) }
+    }
+
+    pub fn receive<T>(&mut self, now: Instant, node: &mut Node<T>) {
+        self.for_each(node, |PeerLink { peer, link, .. }, node| {
+            link.receive(now, |message| node.receive(peer.member, message))
+        });
+        self.changed = false;
+    }
+
+    pub fn flush<T>(&mut self, now: Instant, node: &mut Node<T>) {
+        self.for_each(node, |link, _| link.link.flush(now));
+    }
+
+    /// Whether the core should take another turn without waiting.
+    pub fn has_work(&self) -> bool {
+        self.changed || self.links.iter().any(|link| link.link.has_work())
+    }
+
+    pub fn link_count(&self) -> usize {
+        self.links.len()
+    }
+
+    /// Closes each link for which `work` fails.
+    fn for_each<T>(
+        &mut self,
+        node: &mut Node<T>,
+        mut work: impl FnMut(&mut PeerLink, &mut Node<T>) -> io::Result<()>,
+    ) {
+        let mut at = 0;
+        while at < self.links.len() {
+            match work(&mut self.links[at], node) {
+                Ok(()) => at += 1,
+                Err(why) => self.close(at, &why, node),
+            }
+        }
+    }
+
+    fn close<T>(&mut self, at: usize, why: &io::Error, node: &mut Node<T>) {
+        let was_sending = self.sending_link(self.links[at].peer.member) == Some(at);
+        let peer = self.links.remove(at).peer;
+        if was_sending {
+            // Messages may be lost, which the core must hear of even if another link is left.
+            node.link_down(peer.member);
+            self.changed = true;
+            match self.sending_link(peer.member) {
+                Some(_) => node.link_up(peer),
+                None => tracing::warn!(peer = %peer.member, %why, "lost the link to a peer"),
+            }
+        }
+    }
+}
