@@ -1,8 +1,24 @@
 //! A hostile host, for showing that the promises hold.
 //!
-//! It has a host's powers and no more: disks, network, scheduling and launches. It uses them only
-//! on processes, files and ports that it started or made.
+//! It has a host's powers and no more: [`disk`], [`net`], launching and pausing a [`guest`], and the
+//! same over the nodes of a [`mesh`]. It uses them only on processes, files and ports that it
+//! started or made. [`demo`] tells a story with them.
 #![forbid(unsafe_code)]
 
+pub mod controls;
+pub mod demo;
 pub mod disk;
+pub mod guest;
+pub mod mesh;
 pub mod net;
+
+/// Maps each item on a thread of its own, so that launches really race.
+pub fn all_at_once<T: Send, R: Send>(
+    items: impl IntoIterator<Item = T>,
+    work: impl Fn(T) -> anyhow::Result<R> + Sync,
+) -> anyhow::Result<Vec<R>> {
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| work(item))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("the work does not panic")).collect()
+    })
+}

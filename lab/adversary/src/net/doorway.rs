@@ -1,9 +1,11 @@
 //! A loopback listener that serves each connection on its own thread.
 
-use std::io;
+use std::io::{self, Read};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+
+const CHUNK_BYTES: usize = 64 << 10;
 
 /// It stops accepting when dropped. Open connections last until either end closes.
 pub(super) struct Doorway {
@@ -40,4 +42,10 @@ impl Drop for Doorway {
         // Wakes the thread that is blocked in accept.
         let _ = TcpStream::connect(self.address);
     }
+}
+
+/// Reads until the stream ends or `take` declines.
+pub(super) fn each_chunk(mut stream: &TcpStream, mut take: impl FnMut(&[u8]) -> bool) {
+    let mut buffer = vec![0; CHUNK_BYTES];
+    while stream.read(&mut buffer).is_ok_and(|read| read > 0 && take(&buffer[..read])) {}
 }

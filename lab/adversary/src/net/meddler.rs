@@ -87,7 +87,7 @@ impl<To: Clone> Meddler<To> {
         if self.rng.random_bool(replay)
             && let Some(old) = self.earlier_body(parcel.kind)
         {
-            self.queue(now, to.clone(), Captured { body: old, ..parcel.clone() });
+            self.inject(now, to.clone(), Captured { body: old, ..parcel.clone() });
         }
         self.record(&parcel);
         if self.rng.random_bool(drop) {
@@ -97,9 +97,9 @@ impl<To: Clone> Meddler<To> {
             flip_a_bit(&mut parcel.body, &mut self.rng);
         }
         if self.rng.random_bool(duplicate) {
-            self.queue(now, to.clone(), parcel.clone());
+            self.inject(now, to.clone(), parcel.clone());
         }
-        self.queue(now, to, parcel);
+        self.inject(now, to, parcel);
     }
 
     pub fn take_due(&mut self, now: Duration) -> Option<(To, Captured)> {
@@ -137,7 +137,8 @@ impl<To: Clone> Meddler<To> {
         }
     }
 
-    fn queue(&mut self, now: Duration, to: To, parcel: Captured) {
+    /// Queues a parcel that nobody sent.
+    pub fn inject(&mut self, now: Duration, to: To, parcel: Captured) {
         let mut due = now + self.mischief.delay;
         if self.rng.random_bool(self.mischief.reorder) {
             due += REORDER_SPREAD.mul_f64(self.rng.random());

@@ -4,7 +4,9 @@ mod doorway;
 mod flood;
 mod meddler;
 mod switchboard;
+mod tap;
 
 pub use flood::Flood;
 pub use meddler::{Captured, Meddler, Mischief, flip_a_bit};
 pub use switchboard::{Cut, Switchboard};
+pub use tap::{Tap, Toward};

@@ -3,15 +3,14 @@
 //! A cut link stays open and says nothing, not even that its other end has closed. What was sent
 //! meanwhile arrives when it heals, as it would over TCP.
 
-use super::doorway::Doorway;
+use super::doorway::{Doorway, each_chunk};
 use std::collections::{HashMap, HashSet};
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::sync::mpsc::sync_channel;
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::{Duration, Instant};
 
-const CHUNK_BYTES: usize = 64 << 10;
 /// How many chunks a delayed link may have on the wire.
 const CHUNKS_IN_FLIGHT: usize = 4096;
 
@@ -133,15 +132,10 @@ impl Lane {
     }
 }
 
-/// Reads until the stream ends or `take` declines.
-fn each_chunk(mut stream: &TcpStream, mut take: impl FnMut(&[u8]) -> bool) {
-    let mut buffer = vec![0; CHUNK_BYTES];
-    while stream.read(&mut buffer).is_ok_and(|read| read > 0 && take(&buffer[..read])) {}
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::io::Read;
     use std::net::TcpListener;
 
     /// Node 0's and node 1's ends of a proxied link.

@@ -1,0 +1,188 @@
+//! Enclave programs as their host sees them: things to launch, talk to, pause and kill.
+
+use crate::disk::Snapshot;
+use anyhow::{Result, bail};
+use serde_json::Value;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, PipeWriter, Write};
+use std::net::SocketAddr;
+use std::os::fd::AsFd;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::time::Duration;
+use tallyguard_ops::local::{LocalMesh, ProgramHost};
+use tallyguard_ops::manifests::{self, Release};
+use tallyguard_platform::{Launch, Running};
+use tallyguard_protocol::ids::PublicKey;
+use tallyguard_protocol::manifest::SignedManifest;
+use tallyguard_sdk::HostSettings;
+
+/// How long to wait for an answer that is due. Generous, for a busy machine with two cores.
+pub const LONG_WAIT: Duration = Duration::from_secs(60);
+
+/// An executable, and the arguments that its manifest gives it.
+#[derive(Debug, Clone)]
+pub struct Program {
+    pub image: PathBuf,
+    pub release: Release,
+}
+
+impl Program {
+    pub fn new(image: &Path, args: Vec<String>) -> Result<Self> {
+        let (program, hash) = ("guest".into(), manifests::measure(image)?);
+        let release = Release { program, image: hash, args, security_version: 1 };
+        Ok(Self { image: image.into(), release })
+    }
+
+    /// A sample or a control, in the `tallyguard` binary at `image`.
+    pub fn built_in(image: &Path, name: &str) -> Result<Self> {
+        Self::new(image, vec!["enclave".into(), name.into()])
+    }
+}
+
+/// A program that is signed for one volume. A host may launch it any number of times.
+#[derive(Debug, Clone)]
+pub struct Guest {
+    pub settings: HostSettings,
+    image: PathBuf,
+    manifest: SignedManifest,
+    machine: PublicKey,
+    home: PathBuf,
+}
+
+impl Guest {
+    /// Signs `program` with the mesh's throwaway key, for a volume in its first cell.
+    pub fn new(mesh: &LocalMesh, program: &Program, volume: &str) -> Result<Self> {
+        let cell = &mesh.charters()[0];
+        let manifest = program.release.manifest(volume, cell.terms.rules.origin(), cell.reference());
+        let home = mesh.dir().path.join("guests");
+        std::fs::create_dir_all(&home)?;
+        Ok(Self {
+            settings: HostSettings { agent: mesh.agent(), timeout_s: None },
+            image: program.image.clone(),
+            manifest: mesh.signer().sign(manifest),
+            machine: ProgramHost::of(mesh.dir())?.machine,
+            home,
+        })
+    }
+
+    /// The same guest, told that its agent is at `agent`.
+    pub fn via(&self, agent: SocketAddr) -> Self {
+        Self { settings: HostSettings { agent, ..self.settings }, ..self.clone() }
+    }
+
+    /// The same guest, told how long to wait for the mesh.
+    pub fn waiting(&self, timeout: Duration) -> Self {
+        let settings = HostSettings { timeout_s: Some(timeout.as_secs_f64()), ..self.settings };
+        Self { settings, ..self.clone() }
+    }
+
+    /// Launches it in a new directory that holds `disk`.
+    pub fn launch(&self, disk: &Snapshot) -> Result<Instance> {
+        let dir = tempfile::Builder::new().prefix("disk-").tempdir_in(&self.home)?.keep();
+        disk.restore(&dir)?;
+        self.launch_in(&dir)
+    }
+
+    pub fn launch_in(&self, dir: &Path) -> Result<Instance> {
+        let ((its_stdin, stdin), (stdout, its_stdout)) = (io::pipe()?, io::pipe()?);
+        let log = File::options().create(true).append(true).open(self.log())?;
+        let launch = Launch {
+            manifest: &self.manifest,
+            image: &self.image,
+            dir,
+            settings: &serde_json::to_vec(&self.settings)?,
+            stdio: [its_stdin.as_fd(), its_stdout.as_fd(), log.as_fd()],
+        };
+        let enclave = tallyguard_platform::launch(self.machine, launch)?;
+        let (said, lines) = mpsc::channel();
+        std::thread::spawn(move || {
+            let lines = BufReader::new(stdout).split(b'\n').map_while(Result::ok);
+            lines.map(|line| String::from_utf8_lossy(&line).trim().into()).try_for_each(|line| said.send(line))
+        });
+        Ok(Instance { enclave, dir: dir.into(), stdin, lines })
+    }
+
+    /// Where every guest of the mesh writes its standard error.
+    pub fn log(&self) -> PathBuf {
+        self.home.join("stderr.log")
+    }
+}
+
+/// One launch. It is killed when dropped, and its directory stays until the mesh's goes.
+#[derive(Debug)]
+pub struct Instance {
+    pub enclave: Running,
+    pub dir: PathBuf,
+    stdin: PipeWriter,
+    lines: Receiver<String>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Heard {
+    Line(String),
+    Silence,
+    Exit,
+}
+
+impl Instance {
+    /// If the program has exited, [`Self::hear`] will say so.
+    pub fn send(&self, line: impl std::fmt::Display) {
+        let _ = (&self.stdin).write_all(format!("{line}\n").as_bytes());
+    }
+
+    pub fn hear(&self, patience: Duration) -> Heard {
+        match self.lines.recv_timeout(patience) {
+            Ok(line) => Heard::Line(line),
+            Err(RecvTimeoutError::Timeout) => Heard::Silence,
+            Err(RecvTimeoutError::Disconnected) => Heard::Exit,
+        }
+    }
+
+    /// The next line of a program that speaks JSON. Its first is the result of its boot.
+    pub fn answer(&self) -> Result<Value> {
+        match self.hear(LONG_WAIT) {
+            Heard::Line(line) => Ok(serde_json::from_str(&line)?),
+            unanswered => bail!("the program {unanswered}"),
+        }
+    }
+
+    pub fn ask(&self, request: &Value) -> Result<Value> {
+        self.send(request);
+        self.answer()
+    }
+
+    /// Like [`Self::ask`], but only success will do.
+    pub fn demand(&self, request: &Value) -> Result<Value> {
+        succeeded(self.ask(request)?)
+    }
+
+    /// Waits for a program that speaks JSON to boot.
+    pub fn booted(self) -> Result<Self> {
+        succeeded(self.answer()?).map(|_| self)
+    }
+
+    pub fn snapshot(&self) -> io::Result<Snapshot> {
+        Snapshot::of_dir(&self.dir)
+    }
+
+    /// SIGKILL. Returns the disk that it leaves.
+    pub fn kill(self) -> io::Result<Snapshot> {
+        drop(self.enclave);
+        Snapshot::of_dir(&self.dir)
+    }
+}
+
+fn succeeded(answer: Value) -> Result<Value> {
+    if answer["ok"] == true { Ok(answer) } else { bail!("the program said {answer}") }
+}
+
+impl std::fmt::Display for Heard {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self {
+            Self::Line(line) => write!(f, "said {}", line.replace(char::is_control, " ")),
+            Self::Silence => f.write_str("said nothing"),
+            Self::Exit => f.write_str("exited"),
+        }
+    }
+}

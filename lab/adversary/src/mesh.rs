@@ -1,0 +1,164 @@
+//! A local mesh whose every host is hostile. Nodes are numbered as in [`LocalMesh::nodes`].
+
+use crate::disk::Snapshot;
+use crate::net::{Cut, Switchboard};
+use anyhow::{Context, Result};
+use serde::Deserialize;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tallyguard_node::settings::Knob;
+use tallyguard_ops::local::{LocalMesh, Options};
+use tallyguard_ops::node::NodeProcess;
+use tempfile::TempDir;
+
+/// What lies between the nodes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Wiring {
+    /// Nothing, so nothing can be cut.
+    Direct,
+    /// A proxy on each link, which adds this round trip between zones.
+    Proxied { zone_rtt: Duration },
+}
+
+/// What a killed node restarts on.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum NodeDisk {
+    #[default]
+    Kept,
+    /// As it was at the last [`HostileMesh::remember_disks`].
+    Old,
+    Empty,
+}
+
+pub struct HostileMesh {
+    mesh: LocalMesh,
+    switchboard: Option<Arc<Switchboard>>,
+    old_disks: Mutex<Vec<Snapshot>>,
+}
+
+/// A fault on one launch of a node. It ends when dropped.
+#[must_use = "the fault ends when this is dropped"]
+pub struct Affliction {
+    process: Arc<NodeProcess>,
+    cure: fn(&NodeProcess),
+}
+
+/// One more copy of a node. It dies when dropped, and its disk goes with it.
+pub struct NodeClone {
+    pub process: NodeProcess,
+    _disk: TempDir,
+}
+
+impl HostileMesh {
+    /// Founds a mesh, and remembers its newborn disks.
+    pub fn found(mut options: Options, wiring: Wiring) -> Result<Self> {
+        let switchboard = match wiring {
+            Wiring::Direct => None,
+            Wiring::Proxied { zone_rtt } => Some(wire_up(&mut options, zone_rtt)),
+        };
+        let mesh = LocalMesh::found(options)?;
+        let hostile = Self { mesh, switchboard, old_disks: Mutex::default() };
+        hostile.remember_disks()?;
+        Ok(hostile)
+    }
+
+    /// Copies every node's disk, for [`NodeDisk::Old`].
+    pub fn remember_disks(&self) -> Result<()> {
+        let copies = self.nodes().iter().map(|node| Snapshot::of_dir(&node.data_dir));
+        *self.old_disks.lock().unwrap() = copies.collect::<Result<_, _>>()?;
+        Ok(())
+    }
+
+    /// The first cell's leader, as the nodes that answer see it.
+    pub fn leader(&self) -> Result<usize> {
+        let nodes = self.status()?.nodes;
+        nodes.iter().position(|node| node.leader).context("the cell has no leader")
+    }
+
+    /// SIGKILL. The node stays down until [`Self::restart`].
+    pub fn kill(&self, node: usize) {
+        self.nodes()[node].kill();
+    }
+
+    /// Kills the node if it runs, and starts it on `disk`.
+    pub fn restart(&self, node: usize, disk: NodeDisk) -> Result<()> {
+        let seat = &self.nodes()[node];
+        seat.kill();
+        match disk {
+            NodeDisk::Kept => {}
+            NodeDisk::Old => self.old_disks.lock().unwrap()[node].restore(&seat.data_dir)?,
+            NodeDisk::Empty => Snapshot::default().restore(&seat.data_dir)?,
+        }
+        seat.start()
+    }
+
+    /// SIGSTOP, and later SIGCONT.
+    pub fn pause(&self, node: usize) -> Result<Affliction> {
+        let process = self.process(node)?;
+        process.enclave.pause()?;
+        Ok(Affliction { process, cure: |process| drop(process.enclave.resume()) })
+    }
+
+    /// Makes each of the node's syncs take `delay` longer.
+    pub fn slow_disk(&self, node: usize, delay: Duration) -> Result<Affliction> {
+        let process = self.process(node)?;
+        process.turn(Knob { sync_delay_ms: delay.as_millis().try_into()? })?;
+        Ok(Affliction { process, cure: |process| drop(process.turn(Knob { sync_delay_ms: 0 })) })
+    }
+
+    /// Silently cuts `group` off from the other nodes. With `one_way` it still hears them.
+    pub fn isolate(&self, group: &[usize], one_way: bool) -> Result<Cut> {
+        let others = (0..self.nodes().len()).filter(|node| !group.contains(node));
+        let outward = others.flat_map(|other| group.iter().map(move |&inside| (inside, other)));
+        let inward = outward.clone().map(|(inside, other)| (other, inside)).filter(|_| !one_way);
+        Ok(self.switchboard()?.cut(outward.chain(inward)))
+    }
+
+    pub fn switchboard(&self) -> Result<&Switchboard> {
+        self.switchboard.as_deref().context("this mesh was wired directly, so nothing can be cut")
+    }
+
+    /// Starts `count` more copies of a node at once, each on its own copy of the node's disk.
+    pub fn clone_node(&self, node: usize, count: usize) -> Result<Vec<NodeClone>> {
+        let seat = &self.nodes()[node];
+        let snapshot = Snapshot::of_dir(&seat.data_dir)?;
+        crate::all_at_once(0..count, |_| {
+            let disk = tempfile::Builder::new().prefix("clone-").tempdir_in(&self.dir().path)?;
+            snapshot.restore(disk.path())?;
+            Ok(NodeClone { process: seat.start_clone(disk.path())?, _disk: disk })
+        })
+    }
+
+    fn process(&self, node: usize) -> Result<Arc<NodeProcess>> {
+        self.nodes()[node].process().with_context(|| format!("node {node} is not running"))
+    }
+}
+
+/// Routes every peer link of the mesh in `options` through a new switchboard.
+fn wire_up(options: &mut Options, zone_rtt: Duration) -> Arc<Switchboard> {
+    let zones: Vec<String> = options.cells.iter().flat_map(|cell| cell.zones.clone()).collect();
+    let switchboard = Arc::new(Switchboard::new(move |from, to| {
+        if zones[from] == zones[to] { Duration::ZERO } else { zone_rtt / 2 }
+    }));
+    let board = switchboard.clone();
+    options.detour = Some(Arc::new(move |from, to, real| {
+        board.reroute(from, to, real).expect("loopback has a free port")
+    }));
+    switchboard
+}
+
+impl std::ops::Deref for HostileMesh {
+    type Target = LocalMesh;
+
+    fn deref(&self) -> &LocalMesh {
+        &self.mesh
+    }
+}
+
+impl Drop for Affliction {
+    /// A node that has died meanwhile needs no cure.
+    fn drop(&mut self) {
+        (self.cure)(&self.process);
+    }
+}
