@@ -139,7 +139,7 @@ impl Agents {
             let agent = &mut self.agents[id];
             agent.touched = false;
             agent.uplinked.flush(now);
-            let at = if agent.uplinked.is_behind() { now } else { agent.uplinked.relay.wake_at() };
+            let at = agent.uplinked.wake_at(now);
             if agent.alarm.is_none_or(|alarm| at < alarm) {
                 agent.alarm = Some(at);
                 self.alarms.push(Reverse((at, id)));

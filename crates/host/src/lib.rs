@@ -9,6 +9,7 @@
 #![forbid(unsafe_code)]
 
 mod agents;
+mod monitor;
 mod net;
 pub mod relay;
 mod server;

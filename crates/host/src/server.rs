@@ -1,5 +1,6 @@
 //! One relay on one thread, for clients that connect over TCP.
 
+use crate::monitor::Monitor;
 use crate::net::{self, Broken, Clients, Scratch, Uplinked};
 use crate::relay::ClientId;
 use crate::settings::MAX_UPSTREAMS;
@@ -27,6 +28,8 @@ pub struct Server {
     poll: Poll,
     listener: TcpListener,
     address: SocketAddr,
+    metrics_address: Option<SocketAddr>,
+    monitor: Option<Monitor>,
     /// When to look for new clients.
     accept_at: Option<Instant>,
     clients: Clients,
@@ -38,14 +41,18 @@ pub struct Server {
 impl Server {
     pub fn bind(settings: &RelaySettings) -> Result<Self, RelayError> {
         let upstreams = Upstreams::new(&settings.cells, &settings.gateways)?;
-        let mut listener = net::listen(&settings.listen)
-            .map_err(|cause| RelayError::Listen { address: settings.listen.clone(), cause })?;
+        let listener = net::listen(&settings.listen)?;
+        listener.set_nonblocking(true)?;
+        let mut listener = TcpListener::from_std(listener);
+        let monitoring = settings.metrics.as_deref().map(net::listen).transpose()?;
         let poll = Poll::new()?;
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
         Ok(Self {
             poll,
             address: listener.local_addr()?,
             listener,
+            metrics_address: monitoring.as_ref().map(|it| it.local_addr()).transpose()?,
+            monitor: monitoring.map(Monitor::start).transpose()?,
             accept_at: None,
             clients: Clients::new(FIRST_CLIENT),
             uplinked: Uplinked::new(&upstreams, rand::random(), 0),
@@ -56,6 +63,10 @@ impl Server {
 
     pub fn local_addr(&self) -> SocketAddr {
         self.address
+    }
+
+    pub fn metrics_addr(&self) -> Option<SocketAddr> {
+        self.metrics_address
     }
 
     /// Serves on a thread of its own.
@@ -88,17 +99,15 @@ impl Server {
     }
 
     fn idle_time(&self) -> Duration {
-        if self.uplinked.is_behind() || self.clients.queue_length() > 0 {
-            return Duration::ZERO;
-        }
-        let wake_at = self.uplinked.relay.wake_at();
-        wake_at.min(self.accept_at.unwrap_or(wake_at)).saturating_duration_since(Instant::now())
+        let now = Instant::now();
+        let deadlines = [self.clients.wake_at(now), self.accept_at].into_iter().flatten();
+        deadlines.fold(self.uplinked.wake_at(now), Instant::min) - now
     }
 
     fn turn(&mut self, now: Instant) {
         let registry = self.poll.registry();
         self.uplinked.turn(now, &mut self.upstream_scratch, registry, &mut self.clients);
-        for _ in 0..self.clients.queue_length() {
+        for _ in 0..self.clients.start_round(now) {
             self.read_next_client(now);
         }
         self.uplinked.flush(now);
@@ -108,21 +117,21 @@ impl Server {
         for (id, why) in self.clients.flush() {
             self.drop_client(id, &why);
         }
+        if let Some(monitor) = &self.monitor {
+            monitor.report(&self.uplinked.relay, self.clients.counts(), now);
+        }
     }
 
     fn read_next_client(&mut self, now: Instant) {
-        let Some((id, stream)) = self.clients.next_readable() else { return };
-        let outcome = stream.read(&mut self.client_scratch).and_then(|(parcels, more)| {
-            let (relay, mut wiring) = self.uplinked.wired(self.poll.registry(), &mut self.clients);
-            for parcel in parcels {
-                relay.client_sent(id, parcel, now, &mut wiring)?;
-            }
-            Ok(more)
+        let Some((id, read)) = self.clients.read_next(&mut self.client_scratch, now) else {
+            return;
+        };
+        let (relay, mut wiring) = self.uplinked.wired(self.poll.registry(), &mut self.clients);
+        let outcome = read.and_then(|mut parcels| {
+            Ok(parcels.try_for_each(|parcel| relay.client_sent(id, parcel, now, &mut wiring))?)
         });
-        match outcome {
-            Ok(true) => self.clients.queue(id),
-            Ok(false) => {}
-            Err(why) => self.drop_client(id, &why),
+        if let Err(why) = outcome {
+            self.drop_client(id, &why);
         }
     }
 
@@ -151,9 +160,8 @@ impl Server {
     }
 
     fn drop_client(&mut self, id: ClientId, why: &Broken) {
-        let client = self.clients.remove(id);
+        self.clients.remove(id, why);
         self.uplinked.relay.client_left(id);
-        tracing::debug!(client = %client.peer, %why, "a client's link ended");
     }
 }
 

@@ -1,17 +1,21 @@
 //! The TCP links that clients have opened to a relay.
 
-use super::{Downlinks, Stream};
+use super::allowance::Allowance;
+use super::stream::Parcels;
+use super::{Broken, Downlinks, Scratch, Stream};
+use crate::RelayError;
+use crate::monitor::ClientCounts;
 use crate::relay::ClientId;
 use mio::event::Event;
-use mio::net::{TcpListener, TcpStream};
+use mio::net::TcpStream;
 use mio::{Registry, Token};
 use rustix::net::sockopt;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use slab::Slab;
 use std::collections::VecDeque;
 use std::io;
-use std::net::SocketAddr;
-use std::time::Duration;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::time::{Duration, Instant};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
 use tallyguard_protocol::wire;
@@ -20,23 +24,25 @@ use tallyguard_protocol::wire;
 const MOST_BACKLOG: usize = 256 << 10;
 /// Frees the links of hosts that lost power.
 const KEEPALIVE_AFTER: Duration = Duration::from_secs(60);
-/// When a gateway fails, its agents all arrive at once. The kernel may lower this.
-const LISTEN_BACKLOG: i32 = 8192;
+/// How often a muted client's allowance is looked at again.
+const MUTE_FOR: Duration = Duration::from_millis(10);
 
 /// Also lifts the process's soft limit on open files, whose usual 1,024 is too few for a gateway.
-pub(crate) fn listen(address: &str) -> io::Result<TcpListener> {
-    let files = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
-    let listener = std::net::TcpListener::bind(address.trim())?;
-    listener.set_nonblocking(true)?;
-    rustix::net::listen(&listener, LISTEN_BACKLOG)?;
-    Ok(TcpListener::from_std(listener))
+pub(crate) fn listen(address: &str) -> Result<std::net::TcpListener, RelayError> {
+    let listen = || {
+        let files = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
+        let found = address.trim().to_socket_addrs()?.next();
+        tallyguard_serve::bind(found.ok_or(io::ErrorKind::AddrNotAvailable)?)
+    };
+    listen().map_err(|cause| RelayError::Listen { address: address.to_owned(), cause })
 }
 
-pub(crate) struct Client {
-    pub stream: Stream,
-    pub peer: SocketAddr,
-    /// It is in the queue for a read.
+struct Client {
+    stream: Stream,
+    peer: SocketAddr,
+    allowance: Allowance,
+    /// It has more to read, and so is among the readable or the muted.
     queued: bool,
 }
 
@@ -44,12 +50,21 @@ pub(crate) struct Clients {
     clients: Slab<Client>,
     first_token: usize,
     readable: VecDeque<ClientId>,
+    muted: VecDeque<(Instant, ClientId)>,
     unflushed: Vec<ClientId>,
+    cut: u64,
 }
 
 impl Clients {
     pub fn new(first_token: usize) -> Self {
-        Self { clients: Slab::new(), first_token, readable: VecDeque::new(), unflushed: Vec::new() }
+        Self {
+            clients: Slab::new(),
+            first_token,
+            readable: VecDeque::new(),
+            muted: VecDeque::new(),
+            unflushed: Vec::new(),
+            cut: 0,
+        }
     }
 
     pub fn add(
@@ -62,11 +77,23 @@ impl Clients {
         sockopt::set_tcp_keepidle(&socket, KEEPALIVE_AFTER)?;
         let token = Token(self.first_token + self.clients.vacant_key());
         let stream = Stream::new(socket, registry, token)?;
-        Ok(self.clients.insert(Client { stream, peer, queued: false }))
+        let allowance = Allowance::new(Instant::now());
+        Ok(self.clients.insert(Client { stream, peer, allowance, queued: false }))
     }
 
-    pub fn remove(&mut self, id: ClientId) -> Client {
-        self.clients.remove(id)
+    pub fn remove(&mut self, id: ClientId, why: &Broken) {
+        let client = self.clients.remove(id);
+        if client.queued {
+            self.readable.retain(|&other| other != id);
+            self.muted.retain(|&(_, other)| other != id);
+        }
+        self.cut += u64::from(matches!(why, Broken::Clogged | Broken::Violation(_)));
+        tracing::debug!(client = %client.peer, %why, "a client's link ended");
+    }
+
+    pub fn counts(&self) -> ClientCounts {
+        let (linked, muted) = (self.clients.len() as u64, self.muted.len() as u64);
+        ClientCounts { linked, muted, cut: self.cut }
     }
 
     pub fn ready(&mut self, event: &Event) {
@@ -75,32 +102,47 @@ impl Clients {
         if event.is_writable() && client.stream.backlog() > 0 {
             self.unflushed.push(id);
         }
-        if client.stream.notice(event) {
-            self.queue(id);
-        }
-    }
-
-    /// Puts the client at the back of the queue for a read.
-    pub fn queue(&mut self, id: ClientId) {
-        if self.clients.get_mut(id).is_some_and(|it| !std::mem::replace(&mut it.queued, true)) {
+        if client.stream.notice(event) && !std::mem::replace(&mut client.queued, true) {
             self.readable.push_back(id);
         }
     }
 
-    pub fn queue_length(&self) -> usize {
+    /// When the next client is to be read, if any is waiting.
+    pub fn wake_at(&self, now: Instant) -> Option<Instant> {
+        if self.readable.is_empty() { self.muted.front().map(|it| it.0) } else { Some(now) }
+    }
+
+    /// Starts a round of reads, and returns how many clients are in it.
+    pub fn start_round(&mut self, now: Instant) -> usize {
+        while let Some((_, id)) = self.muted.pop_front_if(|(until, _)| *until <= now) {
+            self.readable.push_back(id);
+        }
         self.readable.len()
     }
 
-    /// Takes the front of the queue, which may have left meanwhile.
-    pub fn next_readable(&mut self) -> Option<(ClientId, &mut Stream)> {
+    /// Reads the client at the front of the queue, unless it has spent its allowance.
+    pub fn read_next<'a>(
+        &mut self,
+        scratch: &'a mut Scratch,
+        now: Instant,
+    ) -> Option<(ClientId, Result<Parcels<'a>, Broken>)> {
         let id = self.readable.pop_front()?;
-        let client = self.clients.get_mut(id)?;
-        client.queued = false;
-        Some((id, &mut client.stream))
+        let client = &mut self.clients[id];
+        if client.allowance.is_spent(now) {
+            self.muted.push_back((now + MUTE_FOR, id));
+            return None;
+        }
+        let read = client.stream.read(scratch).map(|(parcels, more)| {
+            parcels.clone().for_each(|parcel| client.allowance.charge(parcel, now));
+            client.queued = more;
+            self.readable.extend(more.then_some(id));
+            parcels
+        });
+        Some((id, read))
     }
 
     /// Writes to every client that has parcels waiting. Returns those whose links have broken.
-    pub fn flush(&mut self) -> Vec<(ClientId, super::Broken)> {
+    pub fn flush(&mut self) -> Vec<(ClientId, Broken)> {
         let flush = |id| Some((id, self.clients.get_mut(id)?.stream.flush(MOST_BACKLOG).err()?));
         self.unflushed.sort_unstable();
         self.unflushed.dedup();
@@ -110,7 +152,8 @@ impl Clients {
 
 impl Downlinks for Clients {
     fn send(&mut self, id: ClientId, parcel: Parcel) {
-        let stream = &mut self.clients[id].stream;
+        let Client { stream, allowance, .. } = &mut self.clients[id];
+        allowance.refund(parcel);
         if stream.push(parcel) || stream.backlog() > MOST_BACKLOG {
             self.unflushed.push(id);
         }

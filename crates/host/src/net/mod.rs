@@ -1,6 +1,7 @@
 //! Sockets that never block, for both sides of a relay.
 
 mod address;
+mod allowance;
 mod clients;
 mod stream;
 mod uplinks;

@@ -117,6 +117,7 @@ fn unfinished(mut bytes: &[u8]) -> Result<&[u8], Malformed> {
 }
 
 /// Parcels that are known to be whole.
+#[derive(Clone)]
 pub(crate) struct Parcels<'a>(&'a [u8]);
 
 impl<'a> Iterator for Parcels<'a> {

@@ -121,9 +121,9 @@ impl Uplinked {
         }
     }
 
-    /// Whether some link has more to read than the last turn took.
-    pub fn is_behind(&self) -> bool {
-        !self.sockets.readable.is_empty()
+    /// When the next turn is due. That is now if a link has more to read than the last one took.
+    pub fn wake_at(&self, now: Instant) -> Instant {
+        if self.sockets.readable.is_empty() { self.relay.wake_at() } else { now }
     }
 
     /// Reads each ready link once, and then lets the relay do what is due.

@@ -7,6 +7,7 @@ mod routes;
 mod table;
 mod upstream;
 
+pub(crate) use table::weight;
 pub use table::{CELL_ROOM, CLIENT_ROOM};
 pub use upstream::Role;
 

@@ -71,7 +71,8 @@ pub(super) struct Table {
     hasher: FixedState,
 }
 
-fn weight(body: &[u8]) -> usize {
+/// How many requests a body counts as.
+pub(crate) fn weight(body: &[u8]) -> usize {
     body.len().div_ceil(MAX_FRAME).max(1)
 }
 

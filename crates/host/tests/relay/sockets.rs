@@ -5,7 +5,7 @@ use crate::{FOLLOWS, NORTH, leads, seeded};
 use proptest::prelude::*;
 use std::collections::BTreeSet;
 use std::io::{Read, Write};
-use std::net::{Shutdown, TcpListener, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
 use tallyguard_host::{Agents, RelaySettings, RunningRelay, Server, Upstreams};
@@ -14,6 +14,8 @@ use tallyguard_protocol::wire;
 
 /// Only a hung test waits this long.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// A body that the nodes drop without a word.
+const FORGED: &[u8] = &[0; 128];
 
 struct Link {
     socket: TcpStream,
@@ -88,6 +90,7 @@ fn node(notice: Notice) -> String {
             match kind {
                 Kind::Probe => link.send(Kind::Notice, 0, &wire::encode(&notice)),
                 Kind::Hello => link.send(Kind::Welcome, tag, &body),
+                _ if body == FORGED => {}
                 _ if notice.leads => link.send(Kind::Reply, tag, &body),
                 _ => link.send(Kind::Redirect, tag, &[]),
             }
@@ -175,6 +178,54 @@ fn hostile_bytes_cost_only_their_sender_its_link() {
         while hostile.receive().is_some() {}
         honest.borrow_mut().assert_echoes(1);
     });
+}
+
+fn fetch(address: SocketAddr, path: &str) -> String {
+    let mut socket = TcpStream::connect(address).unwrap();
+    socket.write_all(format!("GET {path} HTTP/1.1\r\n\r\n").as_bytes()).unwrap();
+    std::io::read_to_string(socket).unwrap()
+}
+
+fn wait_for_page(address: SocketAddr, path: &str, words: &str) {
+    let started = Instant::now();
+    while !fetch(address, path).contains(words) {
+        assert!(started.elapsed() < PATIENCE, "no {words:?} in {}", fetch(address, path));
+    }
+}
+
+/// A gateway in front of one node, and where to monitor it.
+fn monitored(node: String) -> (RunningRelay, SocketAddr) {
+    let any = String::from("127.0.0.1:0");
+    let (cells, metrics) = (vec![vec![node]], Some(any.clone()));
+    let server = Server::bind(&RelaySettings { listen: any, cells, gateways: vec![], metrics });
+    let server = server.unwrap();
+    let metrics = server.metrics_addr().unwrap();
+    (server.spawn().unwrap(), metrics)
+}
+
+#[test]
+fn a_relay_with_no_leader_is_live_but_not_ready() {
+    let (_gateway, metrics) = monitored(node(FOLLOWS));
+    wait_for_page(metrics, "/metrics", &format!("relay_has_leader{{cell=\"{NORTH}\"}} 0"));
+    assert!(fetch(metrics, "/livez").starts_with("HTTP/1.1 200"));
+    assert!(fetch(metrics, "/readyz").starts_with("HTTP/1.1 503"));
+}
+
+#[test]
+fn a_flood_is_muted_while_an_honest_client_sends_far_more() {
+    let (gateway, metrics) = monitored(node(leads(1)));
+    let mut flooder = Link::to(&gateway).socket;
+    thread::spawn(move || {
+        (0..).try_for_each(|tag| flooder.write_all(&packed(Kind::Request, tag, FORGED)))
+    });
+    wait_for_page(metrics, "/metrics", "tallyguard_relay_clients_muted 1\n");
+    let mut honest = Link::to(&gateway);
+    for _ in 0..100 {
+        (0..100).for_each(|tag| honest.send(Kind::Request, tag, b"ping"));
+        assert!((0..100).all(|_| honest.response().unwrap().kind == Kind::Reply));
+    }
+    wait_for_page(metrics, "/metrics", "tallyguard_relay_answered_total 10000\n");
+    assert!(fetch(metrics, "/readyz").starts_with("HTTP/1.1 200"));
 }
 
 #[test]

@@ -1,0 +1,121 @@
+//! What a relay shows of itself. A scrape reads the last report, and never waits for the relay.
+
+use crate::relay::{Counts, Relay};
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::{MetricType, counter::ConstCounter, gauge::ConstGauge};
+use prometheus_client::registry::Registry;
+use std::net::TcpListener;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+use std::{fmt, io};
+use tallyguard_protocol::ids::Route;
+use tallyguard_protocol::parcel::Notice;
+use tallyguard_serve::{Monitored, serve_monitoring};
+
+/// An idle relay still wakes every few seconds, to probe its links.
+const MAX_STALL: Duration = Duration::from_secs(15);
+
+/// The state of the links to a relay's clients.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct ClientCounts {
+    pub linked: u64,
+    pub muted: u64,
+    pub cut: u64,
+}
+
+#[derive(Debug)]
+struct Report {
+    made: Instant,
+    counts: Counts,
+    clients: ClientCounts,
+    unanswered: u64,
+    cells: Vec<(Route, Notice)>,
+}
+
+#[derive(Debug, Clone)]
+pub(crate) struct Monitor(Arc<Mutex<Report>>);
+
+impl Monitor {
+    pub fn start(listener: TcpListener) -> io::Result<Self> {
+        let monitor = Self(Arc::new(Mutex::new(Report {
+            made: Instant::now(),
+            counts: Counts::default(),
+            clients: ClientCounts::default(),
+            unanswered: 0,
+            cells: Vec::new(),
+        })));
+        let mut registry = Registry::with_prefix("tallyguard_relay");
+        registry.register_collector(Box::new(monitor.clone()));
+        serve_monitoring(listener, Endpoints { registry, monitor: monitor.clone() })?;
+        Ok(monitor)
+    }
+
+    /// Skips the report if a scrape is under way.
+    pub fn report(&self, relay: &Relay, clients: ClientCounts, now: Instant) {
+        let Ok(mut report) = self.0.try_lock() else { return };
+        (report.made, report.counts, report.clients) = (now, relay.counts(), clients);
+        report.unanswered = relay.unanswered() as u64;
+        report.cells.clear();
+        report.cells.extend(relay.notices());
+    }
+
+    fn latest(&self) -> MutexGuard<'_, Report> {
+        self.0.lock().expect("nothing panics with this lock")
+    }
+}
+
+impl Collector for Monitor {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let Report { counts, clients, unanswered, cells, .. } = &*self.latest();
+        for (name, help, value) in [
+            ("answered", "Replies and welcomes passed on", counts.answered),
+            ("shed", "Parcels answered with busy, here or further up", counts.shed),
+            ("resent", "Parcels sent upstream again", counts.resent),
+            ("upstream_links_lost", "Links to nodes or gateways that ended", counts.links_lost),
+            ("clients_cut", "Clients dropped for bad bytes or for not reading", clients.cut),
+        ] {
+            let series = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
+            ConstCounter::new(value).encode(series)?;
+        }
+        for (name, help, value) in [
+            ("clients", "Programs or agents that are linked", clients.linked),
+            ("clients_muted", "Clients held back for sending in vain", clients.muted),
+            ("unanswered", "Parcels that wait for an answer", *unanswered),
+        ] {
+            let series = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+            ConstGauge::new(value).encode(series)?;
+        }
+        let help = "1 if the cell's leader is in reach";
+        let mut family = encoder.encode_descriptor("has_leader", help, None, MetricType::Gauge)?;
+        cells.iter().try_for_each(|(route, notice)| {
+            let labels = [("cell", route.to_string())];
+            ConstGauge::new(u64::from(notice.leads)).encode(family.encode_family(&labels)?)
+        })
+    }
+}
+
+struct Endpoints {
+    registry: Registry,
+    monitor: Monitor,
+}
+
+impl Monitored for Endpoints {
+    fn metrics(&self) -> &Registry {
+        &self.registry
+    }
+
+    fn live(&self) -> Result<(), String> {
+        match self.monitor.latest().made.elapsed() {
+            stall if stall > MAX_STALL => Err(format!("the relay has not run for {stall:.0?}")),
+            _ => Ok(()),
+        }
+    }
+
+    /// One cell is enough, so that its neighbour's failure takes no gateway out of service.
+    fn ready(&self) -> Result<(), String> {
+        self.live()?;
+        let leads = self.monitor.latest().cells.iter().any(|(_, notice)| notice.leads);
+        if leads { Ok(()) } else { Err("no cell's leader is in reach".into()) }
+    }
+}
