@@ -54,7 +54,8 @@ impl Guest {
     /// Signs `program` with the mesh's throwaway key, for a volume in its first cell.
     pub fn new(mesh: &LocalMesh, program: &Program, volume: &str) -> Result<Self> {
         let cell = &mesh.charters()[0];
-        let manifest = program.release.manifest(volume, cell.terms.rules.origin(), cell.reference());
+        let manifest =
+            program.release.manifest(volume, cell.terms.rules.origin(), cell.reference());
         let home = mesh.dir().path.join("guests");
         std::fs::create_dir_all(&home)?;
         Ok(Self {
@@ -98,7 +99,9 @@ impl Guest {
         let (said, lines) = mpsc::channel();
         std::thread::spawn(move || {
             let lines = BufReader::new(stdout).split(b'\n').map_while(Result::ok);
-            lines.map(|line| String::from_utf8_lossy(&line).trim().into()).try_for_each(|line| said.send(line))
+            lines
+                .map(|line| String::from_utf8_lossy(&line).trim().into())
+                .try_for_each(|line| said.send(line))
         });
         Ok(Instance { enclave, dir: dir.into(), stdin, lines })
     }

@@ -4,7 +4,7 @@ use crate::node::{NodeJob, NodeProcess, Ports};
 use crate::supervisor::{Policy, Purpose, Supervisor};
 use anyhow::{Context, Result, bail};
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use tallyguard_node::admin_client::ask;
 use tallyguard_node::settings::{Addresses, Knob, StartMode};
@@ -32,8 +32,13 @@ pub struct LocalNode {
 }
 
 impl LocalNode {
+    /// The current launch.
+    pub fn process(&self) -> Option<Arc<NodeProcess>> {
+        self.supervisor().as_ref()?.process()
+    }
+
     pub fn pid(&self) -> Option<u32> {
-        Some(self.supervisor().as_ref()?.process()?.enclave.pid())
+        Some(self.process()?.enclave.pid())
     }
 
     /// How often the node has died, since [`Self::start`], without being replaced or halted.
@@ -79,8 +84,7 @@ impl LocalNode {
 
     /// Writes to the standard input of the current launch.
     pub fn turn(&self, knob: Knob) -> Result<()> {
-        let process = self.supervisor().as_ref().and_then(Supervisor::process);
-        process.context("the node is not running")?.turn(knob)
+        self.process().context("the node is not running")?.turn(knob)
     }
 
     pub(super) fn signal_kill(&self) {

@@ -53,7 +53,9 @@ impl Limiter {
                 json!({"remaining": attempts})
             }
             Request::Guess { account, pin } => self.account(&account)?.guess(&pin),
-            Request::Remaining { account } => json!({"remaining": self.account(&account)?.remaining}),
+            Request::Remaining { account } => {
+                json!({"remaining": self.account(&account)?.remaining})
+            }
         };
         self.seal().map(|()| answer)
     }
@@ -65,7 +67,11 @@ impl Limiter {
     fn seal(&self) -> Result<()> {
         let (nonce, mut sealed) = (rand::random(), wire::encode(&self.accounts));
         self.key
-            .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut sealed)
+            .seal_in_place_append_tag(
+                Nonce::assume_unique_for_key(nonce),
+                Aad::empty(),
+                &mut sealed,
+            )
             .expect("the accounts are within the cipher's limit");
         self.dir.create(STAGED)?.write_all(&[&nonce[..], &sealed].concat())?;
         Ok(self.dir.rename(STAGED, FILE)?)

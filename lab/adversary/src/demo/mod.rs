@@ -75,7 +75,11 @@ struct Stage<'a> {
 }
 
 impl Stage<'_> {
-    fn play(&mut self, number: u32, (name, title, play): (&'static str, &'static str, Play)) -> Scene {
+    fn play(
+        &mut self,
+        number: u32,
+        (name, title, play): (&'static str, &'static str, Play),
+    ) -> Scene {
         (self.narrate)(&format!("\n{number}. {title}"));
         let played = play(self);
         let ok = played.is_ok();

@@ -74,8 +74,10 @@ impl Tap {
     /// Waits until a request or a reply is being held, and says whether one is.
     pub fn catch(&self, toward: Toward, patience: Duration) -> bool {
         let is_frame = |parcel: &Captured| matches!(parcel.kind, Kind::Request | Kind::Reply);
-        let empty_handed = |state: &mut State| !state.meddlers[toward as usize].waiting().any(is_frame);
-        let waited = self.shared.changed.wait_timeout_while(self.shared.lock(), patience, empty_handed);
+        let empty_handed =
+            |state: &mut State| !state.meddlers[toward as usize].waiting().any(is_frame);
+        let waited =
+            self.shared.changed.wait_timeout_while(self.shared.lock(), patience, empty_handed);
         !waited.unwrap().1.timed_out()
     }
 
