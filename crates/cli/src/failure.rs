@@ -3,7 +3,6 @@
 use crate::output::Output;
 use serde_json::json;
 use std::fmt::Display;
-use std::process::ExitCode;
 use tallyguard_ops::{Invalid, Unavailable};
 
 /// An error with an exit code of its own. Any other error exits 1, as `io`.
@@ -31,16 +30,17 @@ impl Failure {
 #[error("exit code {0}")]
 pub struct Exit(pub u8);
 
-pub fn report(error: &anyhow::Error, output: Output) -> ExitCode {
+/// Prints the error, and returns its exit code.
+pub fn report(error: &anyhow::Error, output: Output) -> u8 {
     if let Some(&Exit(exit)) = error.downcast_ref() {
-        return exit.into();
+        return exit;
     }
     let (exit, name) = classify(error);
     eprintln!("error: {error:#}");
     if output.json {
         print_json(name, format!("{error:#}"));
     }
-    exit.into()
+    exit
 }
 
 pub fn exit_on_bad_arguments(error: clap::Error) -> ! {

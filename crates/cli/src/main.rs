@@ -36,6 +36,6 @@ fn main() -> ExitCode {
     output.log_to_stderr(cli.log);
     match cli.command.run(output) {
         Ok(()) => ExitCode::SUCCESS,
-        Err(error) => failure::report(&error, output),
+        Err(error) => failure::report(&error, output).into(),
     }
 }

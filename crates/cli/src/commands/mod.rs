@@ -5,6 +5,7 @@ mod completions;
 mod dev;
 mod platform;
 mod relay;
+mod run;
 mod status;
 
 use crate::output::Output;
@@ -18,6 +19,7 @@ pub enum Command {
     /// Run a gateway, which packs the requests of many agents. It uses one core; run several.
     Gateway(relay::Args),
     Dev(dev::Args),
+    Run(run::Args),
     Status(status::Args),
     Completions(completions::Args),
 }
@@ -29,6 +31,7 @@ impl Command {
             Self::Platform(args) => platform::run(args, output),
             Self::Agent(args) | Self::Gateway(args) => relay::run(args, output),
             Self::Dev(args) => dev::run(args, output),
+            Self::Run(args) => run::run(args, output),
             Self::Status(args) => status::run(args, output),
             Self::Completions(args) => completions::run(args, output),
         }

@@ -1,6 +1,6 @@
 //! What it takes to launch a program against a local mesh, from its directory alone.
 
-use crate::config::Address;
+use crate::config::{Address, Name};
 use crate::manifests::{self, Release};
 use crate::{MeshDir, invalid};
 use anyhow::Result;
@@ -15,9 +15,14 @@ pub struct ProgramHost {
 
 impl ProgramHost {
     pub fn of(mesh: &MeshDir) -> Result<Self> {
+        Self::on(mesh, None)
+    }
+
+    /// With `machine` in place of the one that the config names.
+    pub fn on(mesh: &MeshDir, machine: Option<Name>) -> Result<Self> {
         let agent = mesh.config.agent.listen.clone();
         Ok(Self {
-            machine: mesh.machine(&mesh.this_machine(None)?)?,
+            machine: mesh.machine(&mesh.this_machine(machine)?)?,
             agent: agent.ok_or_else(|| invalid!("the config has no `listen` under [agent]"))?,
         })
     }

@@ -1,0 +1,153 @@
+use crate::args::{MeshArg, seconds};
+use crate::failure::{self, Exit, Failure};
+use crate::output::Output;
+use anyhow::{Context, Result, anyhow};
+use std::io;
+use std::net::ToSocketAddrs;
+use std::os::fd::AsFd;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use tallyguard_ops::MeshDir;
+use tallyguard_ops::config::Name;
+use tallyguard_ops::document::Document;
+use tallyguard_ops::local::{ProgramHost, Throwaway, sample_release};
+use tallyguard_ops::manifests::{self, Release};
+use tallyguard_platform::{Launch, LaunchError, OWN_IMAGE, Running};
+use tallyguard_protocol::manifest::SignedManifest;
+use tallyguard_sdk::{Code, HostSettings};
+
+/// Launch a program as an enclave, joined to this command's input and output.
+///
+/// The samples speak JSON lines, and their first line is the boot's result. The enclave dies with
+/// this command, and its exit code is this command's.
+#[derive(clap::Args)]
+pub struct Args {
+    /// `kv`, `limiter`, `vault`, or the path of your own program, such as `./counter`.
+    #[arg(value_parser = Program::parse)]
+    program: Program,
+    #[command(flatten)]
+    mesh: MeshArg,
+    /// The volume to open. A `dev` mesh signs a manifest for it with its throwaway key.
+    #[arg(long, value_name = "NAME", required_unless_present = "manifest")]
+    volume: Option<String>,
+    /// The program's signed manifest, which names the volume. Any other mesh needs one.
+    #[arg(long, value_name = "FILE")]
+    manifest: Option<PathBuf>,
+    /// Where this host keeps the volume's sealed files. It is made if it is missing.
+    #[arg(long, value_name = "DIR")]
+    disk: PathBuf,
+    /// The enrolled machine that this is, if the config does not say.
+    #[arg(long, value_name = "NAME", env = "TALLYGUARD_MACHINE")]
+    machine: Option<Name>,
+    /// How long the boot and each request wait for a majority of the mesh.
+    #[arg(long, value_name = "SECONDS", env = "TALLYGUARD_TIMEOUT")]
+    #[arg(default_value = "10", value_parser = seconds)]
+    timeout: Duration,
+}
+
+#[derive(Clone)]
+enum Program {
+    Sample(String),
+    Image(PathBuf),
+}
+
+pub fn run(args: Args, _: Output) -> Result<()> {
+    // Whoever reads the program's lines also learns, in the same form, why there are none.
+    let enclave =
+        launch(&args).map_err(|error| Exit(failure::report(&error, Output::new(true))))?;
+    let status = enclave.wait()?;
+    match status.code() {
+        Some(0) => Ok(()),
+        Some(code) => Err(Exit(code as u8).into()),
+        None => Err(anyhow!("the enclave was killed ({status}); unanswered writes are in doubt")),
+    }
+}
+
+fn launch(args: &Args) -> Result<Running> {
+    let mesh = args.mesh.open()?;
+    let host = ProgramHost::on(&mesh, args.machine.clone())?;
+    let manifest = match (&args.manifest, &args.volume) {
+        (Some(path), volume) => load(path, &args.program, volume.as_deref())?,
+        (None, volume) => sign(&mesh, &args.program, volume.clone().unwrap_or_default())?,
+    };
+    let agent = host.agent.to_socket_addrs()?.next().context("the agent has no address")?;
+    let settings = HostSettings { agent, timeout_s: Some(args.timeout.as_secs_f64()) };
+    std::fs::create_dir_all(&args.disk)
+        .with_context(|| format!("cannot use {:?} as a disk", args.disk))?;
+    let (stdin, stdout, stderr) = (io::stdin(), io::stdout(), io::stderr());
+    let launch = Launch {
+        manifest: &manifest,
+        image: args.program.image(),
+        dir: &args.disk,
+        settings: &serde_json::to_vec(&settings)?,
+        stdio: [stdin.as_fd(), stdout.as_fd(), stderr.as_fd()],
+    };
+    Ok(tallyguard_platform::launch(host.machine, launch).map_err(explain)?)
+}
+
+/// Reads a manifest, which must agree with the command line.
+fn load(path: &Path, program: &Program, volume: Option<&str>) -> Result<SignedManifest> {
+    let signed = SignedManifest::load(path)?;
+    let (manifest, disagree) = (signed.unverified(), |why| Err(Failure::usage(why).into()));
+    let signed_volume = &manifest.program().map_err(Failure::usage)?.volume;
+    match (program, volume) {
+        (_, Some(volume)) if volume != signed_volume => {
+            disagree(format!("{path:?} is for the volume {signed_volume:?}, not {volume:?}"))
+        }
+        (Program::Sample(name), _) if manifest.args != ["enclave", name] => disagree(format!(
+            "{path:?} has the arguments {:?}, which do not start {name}",
+            manifest.args
+        )),
+        _ => Ok(signed),
+    }
+}
+
+fn sign(mesh: &MeshDir, program: &Program, volume: String) -> Result<SignedManifest> {
+    if !Throwaway::is_in(&mesh.path) {
+        let why =
+            "only a `dev` mesh signs as it launches; sign a manifest, and name it with --manifest";
+        return Err(Failure::usage(why).into());
+    }
+    let release = program.release()?;
+    Ok(manifests::sign_programs(mesh, &mesh.signer(None)?, &release, &[volume], None)?.remove(0))
+}
+
+fn explain(error: LaunchError) -> Failure {
+    let (code, advice) = match error {
+        LaunchError::NoPlatform(_) => {
+            (Code::Unavailable, "; is `tallyguard dev` or `tallyguard platform` running?")
+        }
+        LaunchError::Untrusted(_) | LaunchError::WrongImage { .. } => (Code::NotAttested, ""),
+        LaunchError::Io(_) => (Code::Io, ""),
+    };
+    Failure::new(code.exit_code(), code.as_str(), format_args!("{error}{advice}"))
+}
+
+impl Program {
+    fn parse(text: &str) -> Result<Self, &'static str> {
+        match tallyguard_programs::sample(text) {
+            Some(_) => Ok(Self::Sample(text.into())),
+            None if text.contains('/') => Ok(Self::Image(text.into())),
+            None => Err("choose kv, limiter or vault, or give a path with a `/` in it"),
+        }
+    }
+
+    fn image(&self) -> &Path {
+        match self {
+            Self::Sample(_) => Path::new(OWN_IMAGE),
+            Self::Image(path) => path,
+        }
+    }
+
+    fn release(&self) -> Result<Release> {
+        match self {
+            Self::Sample(name) => sample_release(name, self.image()),
+            Self::Image(path) => Ok(Release {
+                program: path.file_name().unwrap_or_default().to_string_lossy().into(),
+                image: manifests::measure(path)?,
+                args: Vec::new(),
+                security_version: 1,
+            }),
+        }
+    }
+}
