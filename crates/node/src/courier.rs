@@ -2,7 +2,7 @@
 
 use crate::admin_client::ask;
 use crate::driver::Input;
-use crate::threads::{Mailbox, spawn_vital};
+use crate::threads::{Mailbox, spawn};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -29,7 +29,7 @@ impl Courier {
         }
         self.under_way.fetch_add(1, Ordering::Relaxed);
         let (core, under_way) = (self.core.clone(), self.under_way.clone());
-        spawn_vital("courier", move || {
+        spawn("courier", move || {
             for address in &addresses {
                 match ask(address, &request, PATIENCE) {
                     Ok(AdminReply::Receipt(receipt)) => {
@@ -44,7 +44,6 @@ impl Courier {
                 }
             }
             under_way.fetch_sub(1, Ordering::Relaxed);
-            Ok(())
         });
     }
 }

@@ -4,7 +4,7 @@ use crate::driver::Input;
 use crate::log::{self, CellLabel, FileName, Job, Log, LogKeys};
 use crate::monitor::Metrics;
 use crate::settings::Knob;
-use crate::threads::{Mailbox, spawn_vital};
+use crate::threads::{Mailbox, spawn};
 use crate::trace::Trace;
 use std::io::{self, BufRead, Read};
 use std::sync::Arc;
@@ -56,10 +56,7 @@ impl Disk {
     pub fn new(dir: Dir, trace_syncs: bool) -> io::Result<Self> {
         let sync_delay_ms = Arc::<AtomicU64>::default();
         let delay = sync_delay_ms.clone();
-        spawn_vital("host's knob", move || {
-            follow_knob(io::stdin().lock(), &delay);
-            Ok(())
-        });
+        spawn("host's knob", move || follow_knob(io::stdin().lock(), &delay));
         let predecessors = FileName::list(&dir)?;
         Ok(Self { dir, trace_syncs, predecessors, sync_delay_ms, log: None, batch: Vec::new() })
     }
@@ -110,14 +107,13 @@ impl Disk {
 
     pub fn forget_predecessors(&mut self) {
         let (dir, files) = (self.dir.clone(), std::mem::take(&mut self.predecessors));
-        spawn_vital("old logs", move || {
+        spawn("old logs", move || {
             for file in files {
                 // A leftover only takes space, and the next launch tries again.
                 if let Err(why) = dir.remove(&file.to_string()) {
                     tracing::warn!(%file, %why, "cannot delete an old log file");
                 }
             }
-            Ok(())
         });
     }
 }

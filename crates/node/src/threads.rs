@@ -4,15 +4,19 @@ use mio::Waker;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) {
+    let thread = std::thread::Builder::new().name(name.into()).spawn(work);
+    thread.expect("the system lets the node start a thread");
+}
+
 /// Starts a thread whose failure ends the process: a node must not limp on without one of its parts.
 pub fn spawn_vital(name: &'static str, work: impl FnOnce() -> io::Result<()> + Send + 'static) {
-    let thread = std::thread::Builder::new().name(name.into()).spawn(move || {
+    spawn(name, move || {
         if let Err(error) = work() {
             tracing::error!(part = name, %error, "the node stops, because a part of it failed");
             std::process::exit(1);
         }
     });
-    thread.expect("the system lets the node start a thread");
 }
 
 pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -1,6 +1,7 @@
 //! Decides what becomes of each parcel, and seals the replies. It touches no socket.
 
 use super::greeters::Hello;
+use super::links::LINK_NUMBERS;
 use super::repeats::Repeats;
 use super::shares::Shares;
 use super::{Admission, Letter, MACHINE_NUMBERS, Outcome, Sender, Ticket, machine_number};
@@ -50,7 +51,6 @@ impl Desk {
     pub fn new(
         door: u16,
         route: Route,
-        max_links: usize,
         mailbox: Arc<Mailbox<Letter>>,
         metrics: Arc<Metrics>,
     ) -> Self {
@@ -63,11 +63,11 @@ impl Desk {
             admission: None,
             admitted: Vec::new(),
             pending: Slab::new(),
-            requests_by_link: Shares::new(MAX_REQUESTS, max_links),
+            requests_by_link: Shares::new(MAX_REQUESTS, LINK_NUMBERS),
             requests_by_machine: Shares::new(MAX_REQUESTS, MACHINE_NUMBERS),
             repeats: Repeats::new(Instant::now()),
-            hellos_by_link: Shares::new(MAX_HELLOS, max_links),
-            admin_by_link: Shares::new(MAX_ADMIN_REQUESTS, max_links),
+            hellos_by_link: Shares::new(MAX_HELLOS, LINK_NUMBERS),
+            admin_by_link: Shares::new(MAX_ADMIN_REQUESTS, LINK_NUMBERS),
         }
     }
 
@@ -104,7 +104,7 @@ impl Desk {
             return false;
         };
         // Shedding comes before the MAC where it can, so that overload is cheap.
-        if !self.requests_by_link.has_room_for(from.link.slot) {
+        if !self.requests_by_link.has_room_for(from.link.number()) {
             from.shed(&self.metrics.shed_requests, out);
             return false;
         }
@@ -128,7 +128,7 @@ impl Desk {
             from.shed(&self.metrics.shed_repeats, out);
             return false;
         }
-        self.requests_by_link.take(from.link.slot);
+        self.requests_by_link.take(from.link.number());
         self.requests_by_machine.take(machine);
         let slot = self.pending.insert(Pending { from, request, reply_to, arrived: now }) as u32;
         self.admitted.push(Input::Request(request, Ticket { door: self.door, slot }));
@@ -139,19 +139,19 @@ impl Desk {
         let Some(admission) = &self.admission else {
             return from.respond(Kind::Redirect, &[], out);
         };
-        if !self.hellos_by_link.has_room_for(from.link.slot) {
+        if !self.hellos_by_link.has_room_for(from.link.number()) {
             return from.shed(&self.metrics.shed_hellos, out);
         }
-        self.hellos_by_link.take(from.link.slot);
+        self.hellos_by_link.take(from.link.number());
         let hello = Hello { body: body.to_vec(), from, door: self.mailbox.clone() };
         admission.greeters.send(hello).expect("the greeters run for as long as the process");
     }
 
     fn take_admin(&mut self, body: &[u8], from: Sender, out: &mut Vec<u8>) {
-        if !self.admin_by_link.has_room_for(from.link.slot) {
+        if !self.admin_by_link.has_room_for(from.link.number()) {
             return from.shed(&self.metrics.shed_admin, out);
         }
-        self.admin_by_link.take(from.link.slot);
+        self.admin_by_link.take(from.link.number());
         self.admitted.push(Input::Admin(AdminCall { body: body.to_vec(), door: self.door, from }));
     }
 
@@ -164,7 +164,7 @@ impl Desk {
     /// Frees a request's place, and appends its response to `out` if its link is still open.
     pub fn finish_request(&mut self, ticket: Ticket, outcome: Outcome, out: Option<&mut Vec<u8>>) {
         let Pending { from, request, reply_to, .. } = self.pending.remove(ticket.slot as usize);
-        self.requests_by_link.give_back(from.link.slot);
+        self.requests_by_link.give_back(from.link.number());
         self.requests_by_machine.give_back(machine_number(request.caller.machine));
         let Some(out) = out else { return };
         match outcome {
@@ -180,10 +180,10 @@ impl Desk {
     }
 
     pub fn finish_hello(&mut self, to: Sender) {
-        self.hellos_by_link.give_back(to.link.slot);
+        self.hellos_by_link.give_back(to.link.number());
     }
 
     pub fn finish_admin(&mut self, to: Sender) {
-        self.admin_by_link.give_back(to.link.slot);
+        self.admin_by_link.give_back(to.link.number());
     }
 }

@@ -1,7 +1,7 @@
 //! Threads that answer hellos. A handshake costs as much as some hundreds of writes.
 
 use super::{Letter, Sender};
-use crate::threads::{Mailbox, lock, spawn_vital};
+use crate::threads::{Mailbox, lock, spawn};
 use std::sync::{Arc, Mutex, mpsc};
 use tallyguard_protocol::handshake::Greeter;
 
@@ -17,7 +17,7 @@ pub fn start(greeter: Greeter, threads: usize) -> mpsc::Sender<Hello> {
     let shared = Arc::new((greeter, Mutex::new(hellos)));
     for _ in 0..threads {
         let shared = shared.clone();
-        spawn_vital("greeter", move || {
+        spawn("greeter", move || {
             let (greeter, hellos) = &*shared;
             let next = || lock(hellos).recv().ok();
             while let Some(Hello { body, from, door }) = next() {
@@ -25,7 +25,6 @@ pub fn start(greeter: Greeter, threads: usize) -> mpsc::Sender<Hello> {
                 let welcome = welcome.map(|(welcome, caller)| (welcome, caller.is_ok()));
                 door.post(Letter::Greeted { to: from, welcome });
             }
-            Ok(())
         });
     }
     queue

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
+pub const LINK_NUMBERS: usize = 1 << 16;
 /// A link with this much unsent is not read until it has read its replies.
 const MAX_UNSENT: usize = 256 << 10;
 /// For all links' buffers together. Past it, the links that hold most are closed.
@@ -20,8 +21,15 @@ const REST: Duration = Duration::from_millis(5);
 /// Names a link for as long as it is open, though its slot is used again.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct LinkId {
-    pub slot: usize,
+    slot: usize,
     serial: u64,
+}
+
+impl LinkId {
+    /// What its budgets are kept under. By its slot, it would inherit a closed link's debts.
+    pub fn number(self) -> usize {
+        self.serial as usize % LINK_NUMBERS
+    }
 }
 
 pub struct Link {

@@ -14,7 +14,7 @@ mod worker;
 
 use crate::driver::Input;
 use crate::monitor::Metrics;
-use crate::threads::{Mailbox, spawn_vital};
+use crate::threads::{Mailbox, spawn, spawn_vital};
 use desk::Desk;
 use links::{LinkId, Links};
 use mio::{Poll, Token, Waker};
@@ -135,14 +135,14 @@ impl Doors {
             let mailbox = Mailbox::new(Arc::new(Waker::new(poll.registry(), Token(usize::MAX))?));
             let handle = Handle { mailbox: mailbox.clone(), load: Arc::default() };
             let links = Links::new(capacity, handle.load.clone());
-            let desk = Desk::new(door, route, capacity, mailbox.clone(), metrics.clone());
+            let desk = Desk::new(door, route, mailbox.clone(), metrics.clone());
             let (core, metrics) = (core.clone(), metrics.clone());
             let worker = Worker { poll, mailbox, core, metrics, links, desk };
             spawn_vital("door", move || worker.run());
             handles.push(handle);
         }
         let doors = handles.clone();
-        spawn_vital("door listener", move || deal_links(&listener, &doors, capacity));
+        spawn("door listener", move || deal_links(&listener, &doors, capacity));
         let outboxes = handles.iter().map(|_| Vec::new()).collect();
         Ok(Self { handles, outboxes, greeters: sizes.greeters })
     }

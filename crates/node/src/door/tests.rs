@@ -1,1 +1,244 @@
+//! One real door, with the test in the core's place.
 
+use super::*;
+use prometheus_client::registry::Registry;
+use std::io::{Read, Write};
+use std::net::SocketAddr;
+use tallyguard_protocol::frame::{Caller, Request, Session};
+use tallyguard_protocol::handshake::Greeting;
+use tallyguard_protocol::ids::OwnerId;
+use tallyguard_protocol::record::{Command, Standing};
+use tallyguard_protocol::testbed::{PaperCell, Testbed};
+
+const LINKS: usize = 128;
+const UNKNOWN: Answer = Answer::Standing(Standing::Unknown);
+
+struct Rig {
+    testbed: Testbed,
+    cell: PaperCell,
+    address: SocketAddr,
+    doors: Doors,
+    core: Arc<Mailbox<Input>>,
+    metrics: Arc<Metrics>,
+    _poll: Poll,
+}
+
+impl Rig {
+    fn leading() -> Self {
+        let (testbed, poll) = (Testbed::new(1), Poll::new().unwrap());
+        let cell = testbed.paper_cell();
+        let core = Mailbox::new(Arc::new(Waker::new(poll.registry(), Token(0)).unwrap()));
+        let metrics = Arc::new(Metrics::new(&mut Registry::default()));
+        let listener = tallyguard_serve::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (address, card) = (listener.local_addr().unwrap(), cell.charter.card.unverified());
+        let sizes = Sizes { doors: 1, greeters: 1, links: LINKS };
+        let mut doors =
+            Doors::start(listener, card.lineage.route(), sizes, &core, &metrics).unwrap();
+        let greeter = Greeter::new(&cell.nodes[0], card.clone(), &cell.secret);
+        doors.admit(SessionRoot::new(&cell.secret), greeter);
+        doors.announce(Notice { greets: true, leads: true, term: 1 });
+        doors.drain();
+        Self { testbed, cell, address, doors, core, metrics, _poll: poll }
+    }
+
+    fn connect(&self) -> Client {
+        let mut client =
+            Client { stream: TcpStream::connect(self.address).unwrap(), unread: vec![] };
+        assert_eq!(client.receive().unwrap().0, Kind::Notice);
+        client
+    }
+
+    /// The session of a program on machine `number`.
+    fn session(&self, number: u8) -> Session {
+        let program = self.testbed.launch_program(&self.cell.charter, "volume");
+        let mut caller =
+            Caller::new(&program.identity(), self.cell.charter.terms.rules.lineage()).unwrap();
+        (caller.machine, caller.sender.owner) = (MachineTag([number; 8]), OwnerId([number; 16]));
+        SessionRoot::new(&self.cell.secret).session(caller)
+    }
+
+    /// The requests that have reached the core since the last call.
+    fn admitted(&mut self) -> Vec<(Request, Ticket)> {
+        self.doors.drain();
+        let mut inputs = Vec::new();
+        self.core.collect(&mut inputs);
+        let request = |input| match input {
+            Input::Request(request, ticket) => Some((request, ticket)),
+            _ => None,
+        };
+        inputs.into_iter().filter_map(request).collect()
+    }
+}
+
+struct Client {
+    stream: TcpStream,
+    unread: Vec<u8>,
+}
+
+fn parcel(kind: Kind, tag: u64, body: &[u8]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    Parcel { kind, route: Route([0; 8]), tag, body }.write(&mut bytes);
+    bytes
+}
+
+fn heads(session: &Session, serials: impl IntoIterator<Item = u64>) -> Vec<u8> {
+    let head = |serial| {
+        let mut frame = Vec::new();
+        session.seal_request(serial, Command::Head, &mut frame);
+        parcel(Kind::Request, serial, &frame)
+    };
+    serials.into_iter().flat_map(head).collect()
+}
+
+impl Client {
+    /// None once the door has closed the link.
+    fn receive(&mut self) -> Option<(Kind, Vec<u8>)> {
+        loop {
+            let mut rest = self.unread.as_slice();
+            if let Some(parcel) = Parcel::read(&mut rest).unwrap() {
+                let received = (parcel.kind, parcel.body.to_vec());
+                self.unread = rest.to_vec();
+                return Some(received);
+            }
+            let mut chunk = [0; 1024];
+            let length = self.stream.read(&mut chunk).ok().filter(|&length| length > 0)?;
+            self.unread.extend_from_slice(&chunk[..length]);
+        }
+    }
+
+    /// Sends `bytes` and then a probe, and returns the kinds of all that came before its answer.
+    fn exchange(&mut self, bytes: &[u8]) -> Vec<Kind> {
+        let mut writer = self.stream.try_clone().unwrap();
+        std::thread::scope(|scope| {
+            scope.spawn(move || writer.write_all(&[bytes, &parcel(Kind::Probe, 0, &[])].concat()));
+            let kinds = std::iter::from_fn(|| self.receive().map(|(kind, _)| kind));
+            kinds.take_while(|&kind| kind != Kind::Notice).collect()
+        })
+    }
+}
+
+#[test]
+fn a_program_is_greeted_and_its_request_answered_under_its_session() {
+    let mut rig = Rig::leading();
+    let (mut client, program) = (rig.connect(), rig.testbed.launch_program(&rig.cell.charter, "v"));
+    let mut greeting = Greeting::new(&program, rig.cell.charter.reference()).unwrap();
+    for byte in parcel(Kind::Hello, 0, greeting.hello()) {
+        client.stream.write_all(&[byte]).unwrap();
+    }
+    let session = greeting.finish(&client.receive().unwrap().1).unwrap();
+
+    assert_eq!(client.exchange(&heads(&session, [9])), []);
+    let [(request, ticket)] = rig.admitted()[..] else { panic!("one request was sent") };
+    assert_eq!(request.caller, *session.caller());
+    rig.doors.respond(ticket, Outcome::Answer(UNKNOWN));
+    rig.doors.flush();
+    let reply = session.open_reply(&client.receive().unwrap().1).unwrap();
+    assert_eq!((reply.serial, reply.answer), (9, UNKNOWN));
+}
+
+#[test]
+fn no_altered_frame_reaches_the_core() {
+    let mut rig = Rig::leading();
+    let (mut client, honest) = (rig.connect(), heads(&rig.session(1), [1]));
+    let body = tallyguard_protocol::parcel::HEADER_LEN..honest.len();
+    for at in body.clone() {
+        let mut altered = honest.clone();
+        altered[at] ^= 1;
+        assert_eq!(client.exchange(&altered), []);
+    }
+    assert!(rig.admitted().is_empty());
+    assert_eq!(rig.metrics.forged.get() + rig.metrics.malformed.get(), body.len() as u64);
+    client.stream.write_all(&[0xff; 64]).unwrap();
+    assert_eq!(client.receive(), None);
+}
+
+#[test]
+fn a_node_that_stops_leading_says_so_and_redirects() {
+    let mut rig = Rig::leading();
+    let mut client = rig.connect();
+    rig.doors.announce(Notice::default());
+    rig.doors.flush();
+    assert_eq!(client.receive().unwrap().0, Kind::Notice);
+    assert_eq!(client.exchange(&heads(&rig.session(1), [1])), [Kind::Redirect]);
+}
+
+#[test]
+fn a_flooding_machine_gets_busy_while_another_gets_in() {
+    let mut rig = Rig::leading();
+    let flooder = rig.session(1);
+    let shed = rig.connect().exchange(&heads(&flooder, 1..=40_000));
+    let held = rig.admitted();
+    assert!(held.len() < 20_000 && shed.iter().all(|&kind| kind == Kind::Busy));
+    assert_eq!(held.len() + shed.len(), 40_000);
+
+    // A fresh link is no way round the machine's budget.
+    let mut gateway = rig.connect();
+    assert_eq!(gateway.exchange(&heads(&flooder, [40_001])), [Kind::Busy]);
+    assert_eq!(gateway.exchange(&heads(&rig.session(2), [1])), []);
+
+    held.into_iter().for_each(|(_, ticket)| rig.doors.respond(ticket, Outcome::Redirect));
+    assert_eq!(rig.admitted().len(), 1);
+    assert_eq!(gateway.exchange(&heads(&flooder, [40_002])), []);
+}
+
+#[test]
+fn repeats_are_rationed_by_machine_and_new_requests_are_not() {
+    let (rig, now) = (Rig::leading(), std::time::Instant::now());
+    let mut repeats = repeats::Repeats::new(now);
+    let [flooder, honest] = [1, 2].map(|machine| *rig.session(machine).caller());
+    let request = |caller, serial| Request { caller, serial, command: Command::Head };
+    assert!((1..10_000).all(|serial| repeats.note_if_new(&request(flooder, serial))));
+    assert!((1..10_000).all(|serial| !repeats.note_if_new(&request(flooder, serial))));
+
+    let allowed = (1..10_000).filter(|&serial| repeats.allow(&request(flooder, serial), now));
+    assert_eq!(allowed.count(), 256);
+    assert!(repeats.allow(&request(honest, 1), now));
+    assert!(repeats.allow(&request(flooder, 1), now + Duration::from_secs(1)));
+}
+
+#[test]
+fn a_flood_of_admin_requests_is_shed_and_leaves_room_for_the_operator() {
+    let rig = Rig::leading();
+    let request = parcel(Kind::Admin, 0, &[1, 0]);
+    assert_eq!(rig.connect().exchange(&request.repeat(100)), [Kind::Busy; 92]);
+    assert_eq!(rig.connect().exchange(&request), []);
+}
+
+#[test]
+fn links_that_hoard_memory_are_cut() {
+    let rig = Rig::leading();
+    let (mut honest, huge) = (rig.connect(), parcel(Kind::Admin, 0, &[0; 256 << 10]));
+    let mut hoarders: Vec<_> = (0..100).map(|_| rig.connect()).collect();
+    for hoarder in &mut hoarders {
+        hoarder.stream.write_all(&huge[..huge.len() - 1]).ok();
+    }
+    while rig.metrics.links_cut.get() < 30 {
+        assert_eq!(honest.exchange(&[]), []);
+    }
+    assert!(
+        honest.stream.write_all(&parcel(Kind::Probe, 0, &[])).is_ok() && honest.receive().is_some()
+    );
+}
+
+#[test]
+fn a_link_that_never_reads_is_no_longer_read() {
+    let rig = Rig::leading();
+    let (mut deaf, probes) = (rig.connect(), parcel(Kind::Probe, 0, &[]).repeat(50_000));
+    deaf.stream.set_write_timeout(Some(Duration::from_millis(300))).unwrap();
+    assert!((0..200).any(|_| deaf.stream.write_all(&probes).is_err()));
+    assert_eq!(rig.metrics.links_cut.get(), 0);
+    rig.connect();
+}
+
+#[test]
+fn idle_links_make_room_and_a_working_one_stays() {
+    let mut rig = Rig::leading();
+    let (mut first_idle, mut working, session) = (rig.connect(), rig.connect(), rig.session(1));
+    let mut idle = Vec::new();
+    for serial in 1..=2 * LINKS as u64 {
+        working.exchange(&heads(&session, [serial]));
+        idle.push(rig.connect());
+    }
+    assert_eq!(first_idle.receive(), None);
+    assert_eq!((rig.admitted().len(), rig.doors.link_count()), (2 * LINKS, LINKS));
+}

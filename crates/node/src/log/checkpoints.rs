@@ -3,7 +3,7 @@
 use super::format::{Frame, LogKeys, Position};
 use super::names::FileKind;
 use super::segments::{Recycler, Segment};
-use crate::threads::spawn_vital;
+use crate::threads::spawn;
 use serde::Serialize;
 use std::io::{self, Write};
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -20,46 +20,53 @@ pub struct Checkpoint<R> {
     pub replaces: Vec<Segment>,
 }
 
+/// A failure comes back from the next call that asks how it is getting on.
 pub struct Checkpointer<R> {
     queue: Sender<Checkpoint<R>>,
-    finished: Receiver<()>,
+    finished: Receiver<io::Result<()>>,
     unfinished: usize,
 }
 
 impl<R: Serialize + Send + 'static> Checkpointer<R> {
     pub fn start(dir: Dir, keys: LogKeys, recycler: Recycler) -> Self {
-        let (queue, checkpoints) = channel::<Checkpoint<R>>();
+        let (queue, checkpoints) = channel();
         let (finish, finished) = channel();
-        spawn_vital("log checkpoints", move || {
-            for (number, Checkpoint { record, resume, replaces }) in (0..).zip(checkpoints) {
-                write(&dir, &keys, number, (resume, record))?;
-                if let Some(previous) = number.checked_sub(1) {
-                    dir.remove(&keys.name(FileKind::Checkpoint, previous).to_string())?;
-                }
-                replaces.into_iter().try_for_each(|segment| recycler.recycle(segment))?;
-                finish.send(()).ok();
+        let carry_out = move |number: u64, Checkpoint::<R> { record, resume, replaces }| {
+            write(&dir, &keys, number, (resume, record))?;
+            if let Some(previous) = number.checked_sub(1) {
+                dir.remove(&keys.name(FileKind::Checkpoint, previous).to_string())?;
             }
-            Ok(())
+            replaces.into_iter().try_for_each(|segment| recycler.recycle(segment))
+        };
+        spawn("log checkpoints", move || {
+            for (number, checkpoint) in (0..).zip(checkpoints) {
+                let outcome = carry_out(number, checkpoint);
+                let failed = outcome.is_err();
+                if finish.send(outcome).is_err() || failed {
+                    return;
+                }
+            }
         });
         Self { queue, finished, unfinished: 0 }
     }
 
-    pub fn is_busy(&mut self) -> bool {
-        self.unfinished -= self.finished.try_iter().count();
-        self.unfinished > 0
+    pub fn is_busy(&mut self) -> io::Result<bool> {
+        for outcome in self.finished.try_iter() {
+            outcome?;
+            self.unfinished -= 1;
+        }
+        Ok(self.unfinished > 0)
     }
 
-    pub fn submit(&mut self, checkpoint: Checkpoint<R>) -> io::Result<()> {
+    pub fn submit(&mut self, checkpoint: Checkpoint<R>) {
         self.unfinished += 1;
-        self.queue.send(checkpoint).map_err(|_| io::Error::other("the checkpoint thread is gone"))
+        // If the thread has stopped, its failure is waiting in `finished`.
+        self.queue.send(checkpoint).ok();
     }
 
     /// Returns once every submitted checkpoint is durable.
     pub fn wait(&mut self) -> io::Result<()> {
-        for _ in 0..std::mem::take(&mut self.unfinished) {
-            self.finished.recv().map_err(io::Error::other)?;
-        }
-        Ok(())
+        self.finished.iter().take(std::mem::take(&mut self.unfinished)).collect()
     }
 }
 

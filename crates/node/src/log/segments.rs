@@ -6,7 +6,7 @@
 
 use super::format::{FileCipher, LogKeys};
 use super::names::{FileKind, FileName};
-use crate::threads::spawn_vital;
+use crate::threads::spawn;
 use std::fs::File;
 use std::io::{self, Write};
 use std::sync::mpsc::{Receiver, SyncSender, TrySendError, sync_channel};
@@ -42,23 +42,25 @@ impl Recycler {
 }
 
 /// Supplies segments 0, 1, 2 and so on, each with its name and size already durable.
-pub fn start_stock(dir: Dir, keys: LogKeys) -> (Receiver<Segment>, Recycler) {
+pub fn start_stock(dir: Dir, keys: LogKeys) -> (Receiver<io::Result<Segment>>, Recycler) {
     let (supply, ready) = sync_channel(0);
     let (spent, to_reuse) = sync_channel(MAX_SPENT);
     let recycler = Recycler { dir: dir.clone(), spent };
-    spawn_vital("log stock", move || {
+    let prepare = move |number| {
+        let name = keys.name(FileKind::Segment, number);
+        let file = match to_reuse.try_recv() {
+            Ok(spent) => reuse(&dir, spent, name)?,
+            Err(_) => create(&dir, name)?,
+        };
+        dir.sync()?;
+        Ok(Segment { name, file, cipher: keys.cipher(name) })
+    };
+    spawn("log stock", move || {
         for number in 0.. {
-            let name = keys.name(FileKind::Segment, number);
-            let file = match to_reuse.try_recv() {
-                Ok(spent) => reuse(&dir, spent, name)?,
-                Err(_) => create(&dir, name)?,
-            };
-            dir.sync()?;
-            if supply.send(Segment { name, file, cipher: keys.cipher(name) }).is_err() {
-                break;
+            if supply.send(prepare(number)).is_err() {
+                return;
             }
         }
-        Ok(())
     });
     (ready, recycler)
 }

@@ -1,1 +1,217 @@
+use super::format::BLOCK;
+use super::segments::SEGMENT_SIZE;
+use super::*;
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::mpsc::{Receiver, channel};
+use tallyguard_enclave::Dir;
+use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::ids::{Hash, Lineage, MemberId, PublicKey};
+use tallyguard_protocol::keys::Secret;
 
+/// A number, and padding. A checkpoint has the number of the last record that it sums up.
+type Record = (u64, String);
+
+const MEMBER: MemberId = MemberId([7; 8]);
+
+fn card(lineage: u8, generation: u16, key: u8) -> CellCard {
+    let (lineage, key) = (Lineage([lineage; 32]), PublicKey([key; 32]));
+    CellCard { lineage, key, generation, terms: Hash([0; 32]) }
+}
+
+fn keys(sealing_key: u8, cell: &CellCard, member: MemberId) -> LogKeys {
+    LogKeys::new(&Secret::from_bytes([sealing_key; 32]), cell, member)
+}
+
+struct Written {
+    scratch: tempfile::TempDir,
+    dir: Dir,
+    keys: LogKeys,
+    log: Log<Record>,
+    synced: Receiver<u64>,
+    last: u64,
+}
+
+impl Written {
+    /// A log that holds checkpoint 0.
+    fn new(keys: LogKeys) -> Self {
+        let (scratch, (report, synced)) = (tempfile::tempdir().unwrap(), channel());
+        let dir = Dir::at(scratch.path()).unwrap();
+        let log = Log::start(dir.clone(), keys.clone(), move |group| {
+            report.send(group.mark).map_err(std::io::Error::other)
+        });
+        let written = Self { scratch, dir, keys, log, synced, last: 0 };
+        written.replace();
+        written
+    }
+
+    fn honest() -> Self {
+        Self::new(keys(1, &card(1, 0, 1), MEMBER))
+    }
+
+    fn commit(&self, jobs: Vec<Job<Record>>) {
+        self.log.submit(jobs);
+        assert_eq!(self.synced.recv().unwrap(), self.last);
+    }
+
+    fn append(&mut self, count: u64, size: usize) {
+        for _ in 0..count {
+            self.last += 1;
+            let record = (self.last, "x".repeat(size));
+            self.commit(vec![Job::Append { mark: self.last, record }]);
+        }
+    }
+
+    fn replace(&self) {
+        self.commit(vec![Job::Replace { mark: self.last, record: (self.last, String::new()) }]);
+    }
+
+    fn path(&self, kind: FileKind, number: u64) -> PathBuf {
+        self.scratch.path().join(self.keys.name(kind, number).to_string())
+    }
+
+    fn edit(&self, kind: FileKind, number: u64) -> File {
+        File::options().read(true).write(true).open(self.path(kind, number)).unwrap()
+    }
+
+    fn read_with(&self, keys: &LogKeys) -> Vec<u64> {
+        let checkpoints = (0..100).collect();
+        let records = read::<Record>(&self.dir, keys, &checkpoints).into_iter().flatten();
+        records.map(|(number, _)| number).collect()
+    }
+
+    fn read(&self) -> Vec<u64> {
+        self.read_with(&self.keys)
+    }
+}
+
+fn numbers(range: std::ops::RangeInclusive<u64>) -> Vec<u64> {
+    range.collect()
+}
+
+#[test]
+fn every_synced_record_is_read_back_across_segments() {
+    let mut log = Written::honest();
+    log.append(3, 10);
+    log.append(10, 1 << 20);
+    log.append(1, 2 * SEGMENT_SIZE as usize);
+    log.append(2, 10);
+    assert_eq!(log.read(), numbers(0..=16));
+    assert_eq!(members(&log.dir, &card(1, 0, 1)).unwrap(), [(MEMBER, [0].into())].into());
+    assert!(members(&log.dir, &card(1, 0, 2)).unwrap().is_empty());
+}
+
+#[test]
+fn checkpoints_bound_the_disk_and_reused_segments_bring_nothing_back() {
+    let mut log = Written::honest();
+    for _ in 0..12 {
+        log.append(8, 1 << 20);
+        log.replace();
+        log.append(1, 10);
+        assert_eq!(log.read(), [log.last - 1, log.last]);
+    }
+    assert!(FileName::list(&log.dir).unwrap().len() <= 6);
+}
+
+#[test]
+fn a_background_checkpoint_keeps_the_records_that_shared_its_group() {
+    let mut log = Written::honest();
+    let append = |mark| Job::Append { mark, record: (mark, String::new()) };
+    log.last = 2;
+    log.commit(vec![append(1), Job::Compact((1, String::new())), append(2)]);
+    while log.path(FileKind::Checkpoint, 0).exists() {
+        std::thread::yield_now();
+    }
+    assert_eq!(log.read(), [1, 2]);
+}
+
+#[test]
+fn a_cut_or_missing_segment_ends_the_log_though_later_ones_are_whole() {
+    let mut log = Written::honest();
+    log.append(16, 1 << 20);
+    fs::remove_file(log.path(FileKind::Segment, 1)).unwrap();
+    assert_eq!(log.read(), numbers(0..=7));
+    fs::rename(log.path(FileKind::Segment, 2), log.path(FileKind::Segment, 1)).unwrap();
+    assert_eq!(log.read(), numbers(0..=7));
+
+    let mut log = Written::honest();
+    log.append(16, 1 << 20);
+    log.edit(FileKind::Segment, 0).set_len(3 << 20).unwrap();
+    assert_eq!(log.read(), numbers(0..=2));
+}
+
+#[test]
+fn an_old_checkpoint_does_not_run_on_into_a_log_that_was_started_afresh() {
+    let mut log = Written::honest();
+    log.append(2, 10);
+    let old = fs::read(log.path(FileKind::Checkpoint, 0)).unwrap();
+    log.last = 50;
+    log.replace();
+    log.append(2, 10);
+    fs::write(log.path(FileKind::Checkpoint, 0), old).unwrap();
+    assert_eq!(log.read(), numbers(50..=52));
+    log.edit(FileKind::Checkpoint, 1).set_len(40).unwrap();
+    assert_eq!(log.read(), numbers(0..=2));
+}
+
+#[test]
+fn files_of_another_lineage_cell_or_member_do_not_open_under_this_name() {
+    let mut log = Written::honest();
+    log.append(1, 10);
+    for foreign in [
+        keys(2, &card(1, 0, 1), MEMBER),
+        keys(1, &card(1, 0, 2), MEMBER),
+        keys(1, &card(1, 0, 1), MemberId([8; 8])),
+    ] {
+        for kind in [FileKind::Checkpoint, FileKind::Segment] {
+            let renamed = log.scratch.path().join(foreign.name(kind, 0).to_string());
+            if !renamed.exists() {
+                fs::hard_link(log.path(kind, 0), renamed).unwrap();
+            }
+        }
+        assert!(log.read_with(&foreign).is_empty());
+    }
+}
+
+#[test]
+fn a_huge_file_or_a_directory_in_a_checkpoints_place_is_passed_over() {
+    let mut log = Written::honest();
+    log.append(1, 10);
+    let huge = File::create(log.path(FileKind::Checkpoint, 1)).unwrap();
+    huge.write_all_at(&[1, 255, 255, 255, 255, 255, 255, 255, 127], 0).unwrap();
+    huge.set_len(1 << 40).unwrap();
+    fs::create_dir(log.path(FileKind::Checkpoint, 2)).unwrap();
+    assert_eq!(log.read(), [0, 1]);
+}
+
+#[test]
+fn a_cell_continues_only_itself_and_its_earlier_generations() {
+    let ours = CellLabel::new(&card(1, 1, 1));
+    let continues = |other| ours.continues(CellLabel::new(&other));
+    assert!(continues(card(1, 1, 1)) && continues(card(1, 0, 2)));
+    assert!(!continues(card(1, 1, 2)) && !continues(card(1, 2, 2)) && !continues(card(2, 0, 2)));
+}
+
+#[test]
+fn whatever_is_overwritten_or_moved_the_result_is_a_prefix() {
+    const FRAMES: usize = 8;
+    let mut log = Written::honest();
+    log.append(FRAMES as u64, BLOCK - 100);
+    let (file, mut whole) = (log.edit(FileKind::Segment, 0), vec![0; FRAMES * BLOCK]);
+    file.read_exact_at(&mut whole, 0).unwrap();
+
+    let config = ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() };
+    proptest!(config, |(from in 0..FRAMES, to in 0..FRAMES, at in 0..FRAMES * BLOCK, junk: Vec<u8>)| {
+        let mut bytes = whole.clone();
+        bytes.copy_within(from * BLOCK..(from + 1) * BLOCK, to * BLOCK);
+        bytes[at..].iter_mut().zip(junk).for_each(|(byte, junk)| *byte = junk);
+        file.write_all_at(&bytes, 0)?;
+        let intact = bytes.chunks(BLOCK).zip(whole.chunks(BLOCK)).take_while(|(a, b)| a == b);
+        let read = log.read();
+        prop_assert_eq!(&read, &numbers(0..=read.len() as u64 - 1));
+        prop_assert!(read.len() > intact.count());
+    });
+}

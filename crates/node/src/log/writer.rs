@@ -65,7 +65,7 @@ impl<R: Serialize + Send + 'static> Log<R> {
 }
 
 struct Writer<R> {
-    stock: Receiver<Segment>,
+    stock: Receiver<io::Result<Segment>>,
     /// The segments that no checkpoint has replaced. The last is being written.
     segments: Vec<Segment>,
     next: Position,
@@ -89,6 +89,7 @@ impl<R: Serialize + Send + 'static> Writer<R> {
     fn commit(&mut self, group: Vec<Job<R>>) -> io::Result<(Option<u64>, Vec<R>)> {
         let (mut last_mark, mut appended, mut written) = (None, Vec::new(), 0);
         let (mut checkpoint, mut awaited) = (None, false);
+        let busy = self.checkpointer.is_busy()?;
         for job in group {
             match job {
                 Job::Append { mark, record } => {
@@ -103,7 +104,7 @@ impl<R: Serialize + Send + 'static> Writer<R> {
                     checkpoint = Some((record, self.next));
                     (last_mark, awaited) = (Some(mark), true);
                 }
-                Job::Compact(_) if self.checkpointer.is_busy() => {}
+                Job::Compact(_) if busy => {}
                 Job::Compact(record) => {
                     self.append(&appended[written..])?;
                     written = appended.len();
@@ -115,7 +116,7 @@ impl<R: Serialize + Send + 'static> Writer<R> {
         if let Some((record, resume)) = checkpoint {
             let spent = self.segments.partition_point(|old| old.name.number < resume.segment);
             let replaces = self.segments.drain(..spent).collect();
-            self.checkpointer.submit(Checkpoint { record, resume, replaces })?;
+            self.checkpointer.submit(Checkpoint { record, resume, replaces });
         }
         if awaited {
             self.checkpointer.wait()?;
@@ -131,7 +132,7 @@ impl<R: Serialize + Send + 'static> Writer<R> {
         self.frame.fill(records);
         let size = self.frame.size();
         if self.segments.is_empty() || self.next.offset + size > SEGMENT_SIZE {
-            let segment = self.stock.recv().map_err(io::Error::other)?;
+            let segment = self.stock.recv().map_err(io::Error::other)??;
             (self.next.segment, self.next.offset) = (segment.name.number, 0);
             self.segments.push(segment);
         }

@@ -3,7 +3,7 @@
 use super::attest::{Attested, Attestor, Rejection};
 use crate::monitor::Metrics;
 use crate::net;
-use crate::threads::spawn_vital;
+use crate::threads::spawn;
 use std::io;
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
@@ -35,10 +35,7 @@ impl Connector {
         let connector = Arc::new(self);
         for address in addresses {
             let connector = connector.clone();
-            spawn_vital("peer dialler", move || {
-                connector.keep_dialling(&address);
-                Ok(())
-            });
+            spawn("peer dialler", move || connector.keep_dialling(&address));
         }
         tallyguard_serve::serve_each("peer listener", listener, move |stream| {
             // Anyone can call, so a rejection is counted and not logged.

@@ -2,7 +2,7 @@
 //! so a whole state in transit does not hold up the core.
 
 use super::channel::Channel;
-use crate::threads::{spawn_vital, wake};
+use crate::threads::{spawn, wake};
 use mio::Waker;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -147,10 +147,9 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Link<M> {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Receiver<T> {
         let ((finish, result), waker) = (channel(), self.waker.clone());
-        spawn_vital("peer coder", move || {
+        spawn("peer coder", move || {
             finish.send(work()).ok();
             wake(&waker);
-            Ok(())
         });
         result
     }
