@@ -1,4 +1,5 @@
 //! Tests that run real processes. They are one binary, so that they can share the machine's cores.
 
 mod dev;
+mod relays;
 mod support;

@@ -1,0 +1,60 @@
+//! Real programs behind a real agent and gateways, while parts of the way fail.
+
+use crate::support::{Local, Program, Signal, run, signal, tallyguard};
+use serde_json::json;
+use tallyguard_ops::local::CellPlan;
+
+fn small_mesh(gateways: usize) -> Local {
+    Local::start(|options| {
+        (options.cells, options.gateways) = (vec![CellPlan::new(3, 0)], gateways);
+    })
+}
+
+/// Sends writes, lets `fault` strike while they are on their way, and expects an ack for each.
+fn write_through(kv: &mut Program, fault: impl FnOnce()) {
+    for n in 0..50 {
+        kv.send(&json!({"op": "put", "key": "n", "value": n.to_string()}));
+    }
+    fault();
+    for _ in 0..50 {
+        let answer = kv.receive().unwrap();
+        assert_eq!(answer["ok"], true, "{answer}");
+    }
+    assert_eq!(kv.get("n").as_deref(), Some("49"));
+}
+
+#[test]
+fn no_write_fails_when_any_gateway_or_the_leader_does() {
+    let mesh = small_mesh(3);
+    let mut kv = mesh.kv("orders", &mesh.scratch("disk")).booted();
+    let gateways = mesh.local.gateway_pids();
+    // The agent's choice is its own, so each gateway in turn is left as the only one.
+    for survivor in gateways {
+        let others = || gateways.iter().filter(|&pid| pid != survivor);
+        write_through(&mut kv, || others().for_each(|&pid| signal(pid, Signal::STOP)));
+        others().for_each(|&pid| signal(pid, Signal::CONT));
+    }
+    write_through(&mut kv, || gateways[1..].iter().for_each(|&pid| signal(pid, Signal::KILL)));
+
+    for failure in [Signal::KILL, Signal::STOP] {
+        mesh.healthy();
+        let leader = mesh.node_pid(mesh.leader());
+        write_through(&mut kv, || signal(leader, failure));
+    }
+}
+
+#[test]
+fn a_program_whose_agent_serves_another_mesh_is_told_so() {
+    let (home, other) = (small_mesh(0), small_mesh(1));
+    let config = home.dir.join("tallyguard.toml");
+    let text = std::fs::read_to_string(&config).unwrap();
+    let agent = |mesh: &Local| format!("\"{}\"", mesh.local.agent());
+    std::fs::write(&config, text.replace(&agent(&home), &agent(&other))).unwrap();
+    home.kv("orders", &home.scratch("disk")).refused("wrong_mesh", 5);
+}
+
+#[test]
+fn a_bad_address_is_named() {
+    let args = ["gateway", "--listen", "127.0.0.1:0", "--cell", "127.0.0.1:7400,node2"];
+    run(tallyguard().args(args)).fails(2, "\"node2\" is not an address");
+}
