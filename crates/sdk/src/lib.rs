@@ -16,6 +16,8 @@ mod link;
 mod os;
 mod pending;
 mod store;
+#[cfg(feature = "testbed")]
+pub mod testbed;
 mod transaction;
 mod volume;
 
@@ -25,7 +27,9 @@ pub use driver::{Completion, Inbox};
 pub use error::{Code, Error, Refusal, Stall};
 pub use instance::Booted;
 pub use link::{Link, TICK};
-pub use os::{DirDisk, DiskThreads, HostSettings, TcpLink, open_in, open_in_enclave, verify_in};
+pub use os::{
+    DirDisk, Directory, DiskThreads, HostSettings, TcpLink, open_in, open_in_enclave, verify_in,
+};
 pub use pending::Pending;
 pub use tallyguard_enclave as enclave;
 pub use tallyguard_protocol as protocol;

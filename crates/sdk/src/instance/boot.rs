@@ -43,8 +43,10 @@ pub(super) struct Boot {
     head: Record,
     files: Vec<FileName>,
     attempts: u32,
-    /// Why the last attempt failed. It stands if neither the head nor the files have changed since,
-    /// for an owner in the same directory may have been at work.
+    /// The listing was the same before the head was asked for as after.
+    files_steady: bool,
+    /// Why the last attempt failed. An owner in the same directory may have removed files under
+    /// it, so it stands only once another look shows that this was not the cause.
     refusal: Option<Error>,
 }
 
@@ -53,7 +55,15 @@ type Progress = Result<Option<Verified>, Error>;
 impl Boot {
     pub fn new(purpose: Purpose, channel: &Channel) -> Self {
         let stage = Stage::AskingHead { since: channel.next_serial() };
-        Self { purpose, stage, head: Record::UNBORN, files: Vec::new(), attempts: 1, refusal: None }
+        Self {
+            purpose,
+            stage,
+            head: Record::UNBORN,
+            files: Vec::new(),
+            attempts: 1,
+            files_steady: false,
+            refusal: None,
+        }
     }
 
     pub fn drive(&mut self, channel: &mut Channel, out: &mut Outputs) {
@@ -94,7 +104,8 @@ impl Boot {
         if channel.sender().is_some_and(|me| me.security_version < head.security_version) {
             return Err(too_low(head.security_version));
         }
-        if (head.digest, head.epoch == 0) != (self.head.digest, self.head.epoch == 0) {
+        let moved = (head.digest, head.epoch == 0) != (self.head.digest, self.head.epoch == 0);
+        if moved && !self.files_steady {
             self.refusal = None;
         }
         self.head = head;
@@ -144,11 +155,9 @@ impl Boot {
             return Err(Refusal::Corrupt.because(why));
         }
         files.sort_unstable();
-        match self.refusal.take() {
-            Some(refusal) if files == self.files => return Err(refusal),
-            _ => self.files = files,
-        }
-        Ok(())
+        self.files_steady = self.attempts > 1 && files == self.files;
+        self.files = files;
+        self.refusal.take().filter(|_| self.files_steady).map_or(Ok(()), Err)
     }
 
     fn start_loading(&mut self, keys: &Keys) -> Result<Step, Error> {
@@ -174,7 +183,7 @@ impl Boot {
 
     fn start_again(&mut self, refusal: Option<Error>, channel: &Channel) -> Progress {
         if self.attempts == MAX_ATTEMPTS {
-            return Err(refusal.unwrap_or(Error::Unavailable(Stall::Contested)));
+            return Err(Error::Unavailable(Stall::Contested));
         }
         self.attempts += 1;
         (self.stage, self.refusal) = (Stage::AskingHead { since: channel.next_serial() }, refusal);

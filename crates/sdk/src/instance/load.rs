@@ -163,6 +163,7 @@ impl Loader {
                 self.read(Reading::Checkpoint(Cursor::new(file, reader), digest))
             }
             (FileKind::Log, Err(damage)) => Err(corrupt(file, damage)),
+            (_, Err(damage)) if self.earlier.is_empty() => Err(corrupt(file, damage)),
             // A crash can leave a checkpoint in any state, but then what it replaces is still there.
             (FileKind::Checkpoint, _) | (FileKind::Log, Ok(None)) => self.walk_back(keys),
         }

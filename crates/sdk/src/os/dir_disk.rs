@@ -13,7 +13,7 @@ use tallyguard_enclave::Dir;
 const LEAST_AHEAD: u64 = 48 << 10;
 const MOST_AHEAD: u64 = 1 << 20;
 
-type Job = (Arc<Files>, DiskOp, Completion);
+type Job = (Arc<Directory>, DiskOp, Completion);
 
 /// Threads that any number of volumes may share. They end when the last disk is dropped.
 #[derive(Clone)]
@@ -29,7 +29,7 @@ impl DiskThreads {
             let next = move || queue.lock().ok()?.recv().ok();
             std::thread::Builder::new().name("volume-disk".into()).spawn(move || {
                 while let Some((files, op, done)) = next() {
-                    done.finish(files.run(op));
+                    done.finish(files.perform(op));
                 }
             })?;
         }
@@ -37,14 +37,13 @@ impl DiskThreads {
     }
 
     pub fn disk(&self, dir: Dir) -> DirDisk {
-        let files = Files { dir, log: Mutex::new(None), checkpoint: Mutex::new(None) };
-        DirDisk { files: Arc::new(files), threads: self.clone() }
+        DirDisk { files: Arc::new(Directory::new(dir)), threads: self.clone() }
     }
 }
 
 /// One volume's directory. It holds that and its log open, and a checkpoint while one is written.
 pub struct DirDisk {
-    files: Arc<Files>,
+    files: Arc<Directory>,
     threads: DiskThreads,
 }
 
@@ -58,7 +57,8 @@ impl Disk for DirDisk {
     }
 }
 
-struct Files {
+/// Carries out one volume's disk operations, blocking, for a [`Disk`] with threads of its own.
+pub struct Directory {
     dir: Dir,
     log: Mutex<Option<Growing>>,
     checkpoint: Mutex<Option<Growing>>,
@@ -72,8 +72,12 @@ struct Growing {
     length: u64,
 }
 
-impl Files {
-    fn run(&self, op: DiskOp) -> DiskResult {
+impl Directory {
+    pub fn new(dir: Dir) -> Self {
+        Self { dir, log: Mutex::new(None), checkpoint: Mutex::new(None) }
+    }
+
+    pub fn perform(&self, op: DiskOp) -> DiskResult {
         match op {
             DiskOp::List => {
                 let names = self.dir.list()?;

@@ -3,7 +3,7 @@
 mod dir_disk;
 mod tcp_link;
 
-pub use dir_disk::{DirDisk, DiskThreads};
+pub use dir_disk::{DirDisk, Directory, DiskThreads};
 pub use tcp_link::TcpLink;
 
 use crate::driver::Driver;

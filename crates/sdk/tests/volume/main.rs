@@ -1,0 +1,10 @@
+//! The SDK from outside: its state machine under a seeded scheduler, and its handles on threads.
+
+mod clones;
+mod crashes;
+mod handles;
+mod moves;
+mod real_io;
+mod rig;
+mod stored_format;
+mod tampering;

@@ -1,0 +1,122 @@
+//! The real directory and the real socket, against an agent that answers from a mesh in memory.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::path::{Path, PathBuf};
+use tallyguard_protocol::parcel::Parcel;
+use tallyguard_sdk::blocking::{self, Volume};
+use tallyguard_sdk::enclave::{Dir, Enclave};
+use tallyguard_sdk::testbed::MemoryMesh;
+use tallyguard_sdk::{Code, HostSettings};
+
+/// Answers `quota` parcels on each connection, and then sends half of a parcel and hangs up.
+fn agent(mesh: &MemoryMesh, quota: usize) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, mesh) = (listener.local_addr().unwrap(), mesh.clone());
+    std::thread::spawn(move || {
+        for stream in listener.incoming() {
+            let mesh = mesh.clone();
+            std::thread::spawn(move || relay(&mesh, stream?, quota));
+        }
+    });
+    address
+}
+
+fn relay(mesh: &MemoryMesh, mut stream: TcpStream, mut quota: usize) -> std::io::Result<()> {
+    let mut received = Vec::new();
+    for byte in std::io::BufReader::new(stream.try_clone()?).bytes() {
+        received.push(byte?);
+        let Some(parcel) = Parcel::read(&mut &received[..]).unwrap() else { continue };
+        let ((kind, body), mut answer) = (mesh.cell().answer(parcel).unwrap(), Vec::new());
+        Parcel { kind, body: &body, ..parcel }.write(&mut answer);
+        if quota == 0 {
+            return stream.write_all(&answer[..answer.len() / 2]);
+        }
+        stream.write_all(&answer)?;
+        (quota, received) = (quota - 1, Vec::new());
+    }
+    Ok(())
+}
+
+fn enclave(mesh: &MemoryMesh, agent: SocketAddr, dir: &Path) -> Enclave {
+    let settings = serde_json::to_vec(&HostSettings { agent, timeout_s: Some(60.0) }).unwrap();
+    Enclave { credentials: mesh.launch("v"), settings, dir: Dir::at(dir).unwrap() }
+}
+
+fn files(dir: &Path) -> Vec<PathBuf> {
+    let mut files: Vec<_> = dir.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
+    files.sort();
+    files
+}
+
+#[test]
+fn a_volume_survives_restarts_on_a_real_directory_and_leaves_other_files_alone() {
+    let (mesh, dir) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
+    let (agent, notes) = (agent(&mesh, usize::MAX), dir.path().join("notes.log"));
+    std::fs::write(&notes, "the host's own").unwrap();
+    let open = || Volume::open_in(enclave(&mesh, agent, dir.path())).unwrap();
+    for round in 0..4_u8 {
+        let volume = open();
+        assert_eq!(volume.get([99]).unwrap(), round.checked_sub(1).map(|last| vec![last; 9000]));
+        (0..100).for_each(|key| assert!(volume.put([key], [round; 9000]).is_ok()));
+        if round % 2 == 1 {
+            volume.close().unwrap();
+        }
+    }
+    assert_eq!(blocking::verify_in(enclave(&mesh, agent, dir.path())).unwrap().keys, 100);
+    open().destroy().unwrap();
+    assert_eq!(files(dir.path()), [notes]);
+}
+
+#[test]
+fn a_closed_log_has_no_padding_and_a_link_in_its_place_is_not_followed() {
+    let (mesh, dir) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
+    let agent = agent(&mesh, usize::MAX);
+    let volume = Volume::open_in(enclave(&mesh, agent, dir.path())).unwrap();
+    volume.put("a", "1").unwrap();
+    let [log] = &files(dir.path())[..] else { panic!("one write makes one file") };
+    assert!(log.metadata().unwrap().len() > 32 << 10);
+    volume.close().unwrap();
+    assert_eq!(log.metadata().unwrap().len(), 136);
+
+    std::fs::rename(log, dir.path().join("elsewhere")).unwrap();
+    std::os::unix::fs::symlink("elsewhere", log).unwrap();
+    let refused = Volume::open_in(enclave(&mesh, agent, dir.path())).unwrap_err();
+    assert_eq!(refused.code(), Code::Corrupt);
+}
+
+#[test]
+fn a_huge_file_is_read_no_further_than_the_head() {
+    let (mesh, dir) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
+    let agent = agent(&mesh, usize::MAX);
+    let open = || Volume::open_in(enclave(&mesh, agent, dir.path()));
+    open().unwrap().put("a", "1").unwrap();
+    let log = std::fs::File::options().write(true).open(&files(dir.path())[0]).unwrap();
+    log.set_len(1 << 40).unwrap();
+    open().unwrap().put("a", "2").unwrap();
+    std::fs::remove_file(&files(dir.path())[1]).unwrap();
+    assert_eq!(open().unwrap_err().code(), Code::Stale);
+}
+
+#[test]
+fn no_call_fails_when_the_agent_keeps_hanging_up() {
+    let (mesh, dir) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
+    let volume = Volume::open_in(enclave(&mesh, agent(&mesh, 2), dir.path())).unwrap();
+    for n in 1..=8 {
+        assert_eq!(volume.put("k", [n]).unwrap(), volume.epoch() + u64::from(n));
+    }
+}
+
+#[test]
+fn bad_settings_are_named() {
+    let (mesh, dir) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
+    for (settings, cause) in
+        [("{}", "agent"), (r#"{"agent":"127.0.0.1:1","timeout_s":-1}"#, "negative")]
+    {
+        let (credentials, dir) = (mesh.launch("v"), Dir::at(dir.path()).unwrap());
+        let error =
+            Volume::open_in(Enclave { credentials, settings: settings.into(), dir }).unwrap_err();
+        assert_eq!(error.code(), Code::BadRequest);
+        assert!(error.to_string().contains(cause), "{error}");
+    }
+}
