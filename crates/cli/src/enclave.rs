@@ -7,7 +7,10 @@ pub fn entry() -> Option<fn() -> ExitCode> {
     let args: Vec<_> = std::env::args_os().skip(1).collect();
     match &args[..] {
         [first, name] if first == "enclave" && name == "node" => Some(tallyguard_node::main),
-        [first, name] if first == "enclave" => tallyguard_programs::sample(name.to_str()?),
+        [first, name] if first == "enclave" => {
+            let name = name.to_str()?;
+            tallyguard_programs::sample(name).or(tallyguard_adversary::controls::entry(name))
+        }
         _ => None,
     }
 }

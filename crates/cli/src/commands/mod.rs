@@ -2,6 +2,7 @@
 
 mod check;
 mod completions;
+mod demo;
 mod dev;
 mod platform;
 mod relay;
@@ -12,6 +13,7 @@ use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    Demo(demo::Args),
     Check(check::Args),
     Platform(platform::Args),
     /// Run a host's agent, which takes its programs' requests to the mesh.
@@ -27,6 +29,7 @@ pub enum Command {
 impl Command {
     pub fn run(self, output: Output) -> anyhow::Result<()> {
         match self {
+            Self::Demo(args) => demo::run(args, output),
             Self::Check(args) => check::run(args, output),
             Self::Platform(args) => platform::run(args, output),
             Self::Agent(args) | Self::Gateway(args) => relay::run(args, output),
