@@ -1,5 +1,8 @@
 //! Tests that run real processes. They are one binary, so that they can share the machine's cores.
 
 mod dev;
+mod disks;
+mod launches;
 mod relays;
+mod samples;
 mod support;
