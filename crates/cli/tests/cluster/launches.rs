@@ -1,13 +1,19 @@
 //! Which programs and nodes get to start, and to be believed.
 
-use crate::support::{BINARY, Local, Mesh, Program, run, tallyguard};
+use crate::support::{BINARY, Local, Mesh, Process, Program, Slot, eventually, run, tallyguard};
 use std::fs;
+use std::os::unix::fs::{PermissionsExt, chown};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
+use tallyguard_node::settings::StartMode;
 use tallyguard_ops::document::Document;
-use tallyguard_ops::local::sample_release;
+use tallyguard_ops::local::{LocalMesh, sample_release};
+use tallyguard_ops::node::NodeJob;
+use tallyguard_platform::LaunchError;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::keys::{Secret, SigningKey};
-use tallyguard_protocol::manifest::{Manifest, Role};
+use tallyguard_protocol::manifest::{Manifest, Role, SignedManifest};
 
 fn kv_manifest(mesh: &Local) -> Manifest {
     let (charter, release) = (&mesh.local.charters()[0], sample_release("kv", Path::new(BINARY)));
@@ -51,6 +57,39 @@ fn a_program_with_a_wrong_image_signer_or_mesh_is_refused_and_the_owner_goes_on(
 }
 
 #[test]
+fn a_node_with_a_wrong_image_signer_or_mesh_never_takes_an_empty_seat() {
+    let mesh = Local::start(|_| {});
+    let twin = mesh.local.found_twin(&mesh.scratch("twin")).unwrap();
+    let seat = &mesh.local.nodes()[0];
+    seat.kill();
+    let join = |job: NodeJob, cell: &LocalMesh| {
+        job.launch(|_| Ok(StartMode::Join(Box::new(cell.charters()[0].clone()))))
+    };
+    let refusal = |job| join(job, &mesh.local).unwrap_err().downcast::<LaunchError>().unwrap();
+
+    let altered = NodeJob { image: altered_binary(&mesh), ..seat.job() };
+    assert!(matches!(refusal(altered), LaunchError::WrongImage { .. }));
+    let genuine = SignedManifest::load(&seat.job().manifest).unwrap().unverified().clone();
+    impostor(mesh.local.signer()).sign(genuine).replace(&mesh.scratch("forged")).unwrap();
+    let forged = NodeJob { manifest: mesh.scratch("forged"), ..seat.job() };
+    assert!(matches!(refusal(forged), LaunchError::Untrusted(_)));
+
+    // The right image, machine and addresses, with the identity of a second founding.
+    let log = mesh.scratch("stranger.log");
+    let stranger = join(NodeJob { log: Some(log.clone()), ..seat.job() }, &twin).unwrap();
+    eventually("all four peers turn the stranger away", || {
+        let log = fs::read_to_string(&log).unwrap();
+        assert!(!log.contains("linked to a peer"), "{log}");
+        (log.matches("cannot link to a peer").count() >= 4).then_some(())
+    });
+    assert_eq!(mesh.status()["healthy"], false);
+    drop(stranger);
+
+    let _genuine = join(seat.job(), &mesh.local).unwrap();
+    mesh.healthy();
+}
+
+#[test]
 fn an_upgrade_keeps_the_volume_and_shuts_out_the_older_security_version() {
     let mesh = Local::start(|_| {});
     let (signer, first) = (mesh.local.signer(), kv_manifest(&mesh));
@@ -71,4 +110,37 @@ fn a_program_without_a_platform_says_so() {
 
     let stopped = Local::start(|_| {}).stop();
     stopped.kv("notes", &stopped.scratch("disk")).refused("unavailable", 3);
+}
+
+#[test]
+fn the_agent_of_a_dev_mesh_is_confined() {
+    let mesh = Local::start(|_| {});
+    let status = fs::read_to_string(format!("/proc/{}/status", mesh.local.agent_pid())).unwrap();
+    assert!(status.contains("NoNewPrivs:\t1") && !status.contains("Uid:\t0"), "{status}");
+}
+
+#[test]
+fn an_ordinary_user_runs_a_mesh_from_a_private_directory() {
+    const ORDINARY_USER: u32 = 61_234;
+    let (_slot, home) = (Slot::take(), tempfile::tempdir().unwrap());
+    let user = rustix::process::geteuid().is_root().then_some(ORDINARY_USER);
+    let binary = home.path().join("tallyguard");
+    // A copy written by this process could still be open in another thread's fork, and so not run.
+    run(Command::new("cp").arg(BINARY).arg(&binary)).ok();
+    for path in [home.path(), &binary] {
+        fs::set_permissions(path, PermissionsExt::from_mode(0o700)).unwrap();
+        chown(path, user, user).unwrap();
+    }
+    let as_user = |line: &str| {
+        let mut command = tallyguard_platform::tied_command(&binary);
+        command.args(line.split(' ')).current_dir(&home);
+        if let Some(user) = user {
+            command.uid(user).gid(user);
+        }
+        command
+    };
+    let _dev = Process::spawn(&mut as_user("dev --dir mesh --nodes 3")).expect_ready();
+    let kv = || Program::start(&mut as_user("run kv --mesh mesh --volume v --disk d --timeout 60"));
+    kv().booted().put("a", "1");
+    assert_eq!(kv().booted().get("a").unwrap(), "1");
 }
