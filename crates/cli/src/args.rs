@@ -1,8 +1,14 @@
 //! Arguments that many commands share.
 
+use crate::failure::Failure;
+use std::collections::BTreeSet;
+use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 use std::time::Duration;
-use tallyguard_ops::MeshDir;
+use tallyguard_ops::cell::Cell;
+use tallyguard_ops::config::Name;
+use tallyguard_ops::{MeshDir, volumes};
+use tallyguard_protocol::authority::Signer;
 
 #[derive(clap::Args)]
 pub struct MeshArg {
@@ -30,5 +36,98 @@ pub fn seconds(text: &str) -> Result<Duration, String> {
     match text.parse::<f64>() {
         Ok(seconds) if seconds > 0.0 && seconds <= 86_400.0 => Ok(Duration::from_secs_f64(seconds)),
         _ => Err("expected a number of seconds, above 0 and at most 86400".into()),
+    }
+}
+
+#[derive(clap::Args)]
+pub struct CellArg {
+    #[command(flatten)]
+    pub mesh: MeshArg,
+    /// The cell's name in the config, if there are several.
+    #[arg(long, value_name = "NAME", env = "TALLYGUARD_CELL", global = true)]
+    pub cell: Option<String>,
+}
+
+impl CellArg {
+    pub fn open(&self) -> anyhow::Result<(MeshDir, Cell)> {
+        let mesh = self.mesh.open()?;
+        let cell = mesh.cell(self.cell.as_deref())?;
+        Ok((mesh, cell))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct MachineArg {
+    /// The name that this machine was enrolled under.
+    #[arg(long, value_name = "NAME", env = "TALLYGUARD_MACHINE")]
+    machine: Option<Name>,
+}
+
+impl MachineArg {
+    pub fn name(&self, mesh: &MeshDir) -> anyhow::Result<Name> {
+        mesh.this_machine(self.machine.clone())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct SignerArg {
+    /// The signing key, with its signed delegation beside it.
+    #[arg(long, value_name = "FILE", env = "TALLYGUARD_SIGNING_KEY", global = true)]
+    signing_key: Option<PathBuf>,
+}
+
+impl SignerArg {
+    pub fn load(&self, mesh: &MeshDir) -> anyhow::Result<Signer> {
+        mesh.signer(self.signing_key.clone())
+    }
+}
+
+#[derive(clap::Args)]
+#[group(required = true)]
+pub struct VolumesArg {
+    /// A volume's name. Repeat it for more.
+    #[arg(long = "volume", value_name = "NAME")]
+    names: Vec<String>,
+    /// A file with one volume's name on each line.
+    #[arg(long = "volumes", value_name = "FILE")]
+    list: Option<PathBuf>,
+}
+
+impl VolumesArg {
+    /// Sorted, with each name once.
+    pub fn read(self) -> anyhow::Result<Vec<String>> {
+        let listed = self.list.as_deref().map(volumes::read_list).transpose()?;
+        let names: BTreeSet<String> = listed.into_iter().flatten().chain(self.names).collect();
+        if names.is_empty() {
+            return Err(Failure::usage("the list of volumes is empty").into());
+        }
+        Ok(names.into_iter().collect())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Confirm {
+    /// Go ahead without asking.
+    #[arg(long)]
+    yes: bool,
+}
+
+impl Confirm {
+    /// Shows what is about to happen, and goes on only with --yes or once `word` is typed.
+    pub fn ask(&self, meaning: &str, word: &str) -> anyhow::Result<()> {
+        eprintln!("{meaning}");
+        if self.yes {
+            return Ok(());
+        }
+        let mut answer = String::new();
+        if io::stdin().is_terminal() {
+            eprint!("Type {word:?} to go ahead: ");
+            io::stdin().read_line(&mut answer)?;
+        }
+        if answer.trim() != word {
+            let how = format!("nothing was done; type {word:?} at a terminal, or add --yes");
+            return Err(Failure::usage(how).into());
+        }
+        Ok(())
     }
 }

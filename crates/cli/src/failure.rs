@@ -4,6 +4,7 @@ use crate::output::Output;
 use serde_json::json;
 use std::fmt::Display;
 use tallyguard_ops::{Invalid, Unavailable};
+use tallyguard_protocol::order::OrderRefused;
 
 /// An error with an exit code of its own. Any other error exits 1, as `io`.
 #[derive(Debug, thiserror::Error)]
@@ -56,6 +57,7 @@ fn classify(error: &anyhow::Error) -> (u8, &'static str) {
         Some(failure) => (failure.exit, failure.error),
         None if error.is::<Invalid>() => (2, "bad_request"),
         None if error.is::<Unavailable>() => (3, "unavailable"),
+        None if error.is::<OrderRefused>() => (1, "bad_request"),
         None => (1, "io"),
     }
 }

@@ -7,6 +7,7 @@
 #![forbid(unsafe_code)]
 
 pub mod cell;
+pub mod checkup;
 pub mod config;
 pub mod document;
 mod error;
@@ -16,10 +17,13 @@ pub mod local;
 pub mod manifests;
 mod mesh_dir;
 pub mod node;
+pub mod orders;
 pub mod recovery;
 pub mod register;
+pub mod signing;
 pub mod status;
 pub mod supervisor;
+pub mod volumes;
 mod waiting;
 
 pub use error::{Invalid, Unavailable};

@@ -79,8 +79,8 @@ pub fn sign_programs(
     let mut pins = BTreeMap::new();
     for &home in &homes {
         if let std::collections::btree_map::Entry::Vacant(pin) = pins.entry(home) {
-            let born_in = mesh.cell_of(home.born_in)?.rules()?.origin();
-            pin.insert((born_in, mesh.cell_of(home.kept_by)?.charter()?.reference()));
+            let born_in = mesh.cell_on(home.born_in.route())?.rules()?.origin();
+            pin.insert((born_in, mesh.cell_on(home.kept_by.route())?.charter()?.reference()));
         }
     }
     let placed: Vec<_> = volumes.iter().zip(&homes).collect();
@@ -106,6 +106,14 @@ fn check_name(name: &str) -> Result<()> {
     }
     let start: String = name.chars().take(40).collect();
     Err(invalid!("a name has 1 to {MAX_NAME} bytes, and {start:?} has {}", name.len()))
+}
+
+/// Replaces an earlier manifest at `path`, and nothing else.
+pub fn write_node(path: &Path, manifest: &SignedManifest) -> Result<()> {
+    match SignedManifest::load(path) {
+        Ok(_) => manifest.replace(path),
+        Err(_) => manifest.create(path),
+    }
 }
 
 /// Writes each program manifest to its own file in `dir`, in place of any earlier release's.

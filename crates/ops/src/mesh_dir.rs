@@ -14,7 +14,7 @@ use anyhow::{Context, Result};
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::authority::{Authority, MAX_ROOTS, Signer};
 use tallyguard_protocol::cell::BadRules;
-use tallyguard_protocol::ids::{Lineage, PublicKey};
+use tallyguard_protocol::ids::{PublicKey, Route, SeatId};
 
 pub(crate) const CONFIG: &str = "tallyguard.toml";
 pub(crate) const AUTHORITY: &str = "authority.json";
@@ -81,11 +81,27 @@ impl MeshDir {
         }
     }
 
-    pub fn cell_of(&self, lineage: Lineage) -> Result<Cell> {
-        let matches = |cell: &Cell| cell.rules().is_ok_and(|rules| rules.lineage() == lineage);
+    /// The cell whose lineage starts with `route`.
+    pub fn cell_on(&self, route: Route) -> Result<Cell> {
+        let matches =
+            |cell: &Cell| cell.rules().is_ok_and(|rules| rules.lineage().route() == route);
         self.cells().into_iter().find(matches).ok_or_else(|| {
-            invalid!("no cell in {CONFIG} has the lineage {lineage:.16}; put its [[cell]] back")
+            invalid!("no cell in {CONFIG} has the lineage {route}; put its [[cell]] back")
         })
+    }
+
+    /// The seat on `machine`, in the cell of that name or in the only one where it has a seat.
+    pub fn seat_on(&self, machine: &Name, cell: Option<&str>) -> Result<(Cell, SeatId)> {
+        let cells = if cell.is_some() { vec![self.cell(cell)?] } else { self.cells() };
+        let mut seated = cells.into_iter().filter_map(|cell| {
+            let seat = cell.seats.iter().find(|seat| seat.machine == *machine)?.id;
+            Some((cell, seat))
+        });
+        match (seated.next(), seated.next()) {
+            (Some(only), None) => Ok(only),
+            (None, _) => Err(invalid!("{CONFIG} has no such seat with machine = \"{machine}\"")),
+            _ => Err(invalid!("machine {machine} has seats in several cells; choose with --cell")),
+        }
     }
 
     /// The public key of an enrolled machine.

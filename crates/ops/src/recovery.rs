@@ -86,6 +86,20 @@ pub fn survey(cell: &Cell, old: Charter, generation: Option<u16>, timeout: Durat
     Survey { logs, absent, plan }
 }
 
+/// Writes a plan for the roots to sign. An earlier signed plan is kept beside it, since it is the
+/// only record of an identity that may have opened.
+pub fn write_plan(cell: &Cell, plan: &Proposal) -> Result<()> {
+    match Proposal::load_signed(cell) {
+        Ok(earlier) if earlier.charter.id() == plan.charter.id() => return Ok(()),
+        Ok(earlier) => {
+            earlier
+                .replace(&cell.dir.join(format!("proposal-{:.16}.json", earlier.charter.id())))?;
+        }
+        Err(_) => {}
+    }
+    plan.replace(&cell.proposal_path())
+}
+
 /// Takes a signed plan as the cell's charter without installing it. This is for an installation
 /// that opened the cell but was cut off before it could record that.
 pub fn adopt(cell: &Cell) -> Result<Charter> {

@@ -95,18 +95,18 @@ impl Supervisor {
         }
     }
 
-    /// Returns once the root keys have halted the node, or it has died and is not to be restarted.
-    pub fn wait(&mut self) {
-        if let Some(thread) = self.thread.take() {
-            thread.join().expect("the watcher does not panic");
-        }
+    /// Whether the root keys have halted the node, or it has died and is not to be restarted.
+    pub fn has_finished(&self) -> bool {
+        self.thread.as_ref().is_none_or(JoinHandle::is_finished)
     }
 }
 
 impl Drop for Supervisor {
     fn drop(&mut self) {
         self.kill();
-        self.wait();
+        if let Some(thread) = self.thread.take() {
+            thread.join().expect("the watcher does not panic");
+        }
     }
 }
 

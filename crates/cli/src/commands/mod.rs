@@ -1,12 +1,22 @@
 //! One file for each command. Each has its `Args`, and a `run` that calls into a library.
 
+mod cell;
 mod check;
 mod completions;
 mod demo;
+mod config;
 mod dev;
+mod init;
+mod machine;
+mod manifest;
+mod node;
+mod order;
 mod platform;
+mod recover;
 mod relay;
 mod run;
+mod root;
+mod signer;
 mod status;
 
 use crate::output::Output;
@@ -23,6 +33,16 @@ pub enum Command {
     Dev(dev::Args),
     Run(run::Args),
     Status(status::Args),
+    Root(root::Args),
+    Init(init::Args),
+    Signer(signer::Args),
+    Machine(machine::Args),
+    Config(config::Args),
+    Cell(cell::Args),
+    Manifest(manifest::Args),
+    Node(node::Args),
+    Order(order::Args),
+    Recover(recover::Args),
     Completions(completions::Args),
 }
 
@@ -36,6 +56,16 @@ impl Command {
             Self::Dev(args) => dev::run(args, output),
             Self::Run(args) => run::run(args, output),
             Self::Status(args) => status::run(args, output),
+            Self::Root(args) => root::run(args, output),
+            Self::Init(args) => init::run(args, output),
+            Self::Signer(args) => signer::run(args, output),
+            Self::Machine(args) => machine::run(args, output),
+            Self::Config(args) => config::run(args, output),
+            Self::Cell(args) => cell::run(args, output),
+            Self::Manifest(args) => manifest::run(args, output),
+            Self::Node(args) => node::run(args, output),
+            Self::Order(args) => order::run(args, output),
+            Self::Recover(args) => recover::run(args, output),
             Self::Completions(args) => completions::run(args, output),
         }
     }

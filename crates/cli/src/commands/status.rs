@@ -50,6 +50,7 @@ fn facts(view: &CellView) -> String {
     let mut facts = vec![
         format!("volumes {}", view.volumes),
         format!("generation {}", view.generation),
+        format!("next order {}", view.next_order),
         format!("node floor {}", view.node_floor),
         format!("signer floor {}", view.signer_floor),
     ];

@@ -1,0 +1,72 @@
+use crate::args::{CellArg, TimeoutArg};
+use crate::output::Output;
+use serde_json::json;
+use tallyguard_ops::cell::Cell;
+use tallyguard_ops::document::Document;
+use tallyguard_ops::{founding, signing};
+use tallyguard_protocol::cell::Charter;
+
+/// Found a cell: define it, start its nodes, propose a charter, have it signed, and install it.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cell: CellArg,
+    #[command(flatten)]
+    timeout: TimeoutArg,
+    #[command(subcommand)]
+    verb: Verb,
+}
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    /// Fix the genesis rules from the cell's seats in the config. They can never change.
+    Define {
+        /// 3, 5 or 7. That many seats vote, from the top of the list, and the rest are spares.
+        #[arg(long, default_value_t = 5, value_name = "COUNT")]
+        voters: u8,
+        /// If a majority ever restarts at once, the cell and its volumes are then lost for good.
+        #[arg(long)]
+        forbid_recovery: bool,
+    },
+    /// Draft a charter for the roots to sign, from nodes started with `node --start found`.
+    Propose,
+    /// Hand the signed charter to those nodes, and wait until the cell opens.
+    Install,
+}
+
+pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
+    let (mesh, cell) = args.cell.open()?;
+    match args.verb {
+        Verb::Define { voters, forbid_recovery } => {
+            let lineage = founding::define(&mesh, &cell, voters, !forbid_recovery)?.lineage();
+            let next = "Next, sign the nodes' manifest with `tallyguard manifest node`.";
+            let text = format!("cell {} has lineage {lineage}\n{next}", cell.name);
+            Ok(output.print(&json!({"lineage": lineage}), text)?)
+        }
+        Verb::Propose => {
+            let proposal = founding::propose(&cell, args.timeout.timeout)?;
+            let path = cell.proposal_path();
+            proposal.replace(&path)?;
+            let meaning = signing::describe_proposal(&proposal);
+            let text = format!("{meaning}\nNext, have the roots sign {path:?}, and install it.");
+            Ok(output.print(
+                &json!({"id": proposal.charter.id(), "proposal": path.to_string_lossy()}),
+                text,
+            )?)
+        }
+        Verb::Install => {
+            print_opened(&cell, &founding::install(&cell, args.timeout.timeout)?, output)
+        }
+    }
+}
+
+pub fn print_opened(cell: &Cell, charter: &Charter, output: Output) -> anyhow::Result<()> {
+    let (id, path) = (charter.id(), cell.charter_path());
+    let text = format!(
+        "cell {} is now {id}\nCopy {path:?} to each node's machine: no node can restart without it.\n\
+         Programs need manifests that pin this identity; see `tallyguard manifest program`.",
+        cell.name
+    );
+    Ok(output
+        .print(&json!({"id": id, "generation": charter.card.unverified().generation}), text)?)
+}

@@ -1,0 +1,85 @@
+use crate::args::{CellArg, SignerArg, VolumesArg};
+use crate::output::Output;
+use serde_json::json;
+use std::path::PathBuf;
+use tallyguard_ops::manifests::{self, Release};
+
+/// Sign what platforms may launch. This needs no network.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cell: CellArg,
+    #[command(flatten)]
+    signer: SignerArg,
+    #[command(subcommand)]
+    verb: Verb,
+}
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    /// Sign a tallyguard binary to run as a node of the cell.
+    Node {
+        #[command(flatten)]
+        image: Image,
+        /// Where to write the manifest [default: cells/CELL/node.manifest].
+        #[arg(long, value_name = "FILE")]
+        out: Option<PathBuf>,
+    },
+    /// Sign a program once for each volume, pinned to the current identity of the volume's cell.
+    ///
+    /// New volumes go to --cell, or else to whichever cells keep the fewest. volumes.json records
+    /// where each was born, so that signing it again never makes it another volume.
+    Program {
+        #[command(flatten)]
+        image: Image,
+        /// The name that all of the program's releases share.
+        #[arg(long)]
+        name: String,
+        #[command(flatten)]
+        volumes: VolumesArg,
+        /// The directory for the VOLUME.manifest files. Earlier ones are replaced.
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+        /// The program's arguments. They are signed, so no host can change them.
+        #[arg(last = true)]
+        args: Vec<String>,
+    },
+}
+
+#[derive(clap::Args)]
+struct Image {
+    /// The executable. Platforms launch only these exact bytes.
+    #[arg(long = "image", value_name = "FILE")]
+    path: PathBuf,
+    /// Raise it only for a security fix: a volume never goes back to a lower one.
+    #[arg(long, value_name = "NUMBER")]
+    security_version: u32,
+}
+
+pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
+    let mesh = args.cell.mesh.open()?;
+    let (cell, signer) = (args.cell.cell.as_deref(), args.signer.load(&mesh)?);
+    let (signed, image, out) = match args.verb {
+        Verb::Node { image, out } => {
+            let (cell, hash) = (mesh.cell(cell)?, manifests::measure(&image.path)?);
+            let manifest = manifests::sign_node(&cell, &signer, hash, image.security_version)?;
+            let out = out.unwrap_or_else(|| cell.node_manifest_path());
+            manifests::write_node(&out, &manifest)?;
+            (1, hash, out)
+        }
+        Verb::Program { image, name, volumes, out, args } => {
+            let (hash, security_version) =
+                (manifests::measure(&image.path)?, image.security_version);
+            let release = Release { program: name, image: hash, args, security_version };
+            let signed =
+                manifests::sign_programs(&mesh, &signer, &release, &volumes.read()?, cell)?;
+            manifests::write_all(&out, &signed)?;
+            (signed.len(), hash, out)
+        }
+    };
+    let plural = if signed == 1 { "" } else { "s" };
+    Ok(output.print(
+        &json!({"signed": signed, "image": image}),
+        format_args!("signed {signed} manifest{plural} for image {image}: {out:?}"),
+    )?)
+}

@@ -1,0 +1,94 @@
+use crate::args::{CellArg, MachineArg};
+use crate::failure::Failure;
+use crate::output::Output;
+use serde_json::json;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+use tallyguard_ops::node::{NodeJob, Ports};
+use tallyguard_ops::supervisor::{Policy, Purpose, Supervisor};
+use tallyguard_ops::{MeshDir, recovery};
+
+/// Run this machine's node, and restart it at once whenever it dies.
+///
+/// Every restart is a new member, which takes its state from its peers. Get a permit before
+/// stopping a voter: a cell whose majority is down at once stays closed until it is recovered.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cell: CellArg,
+    #[command(flatten)]
+    machine: MachineArg,
+    /// What the first launch is for. Every later one joins.
+    #[arg(long, value_enum, default_value = "join", env = "TALLYGUARD_START")]
+    start: Start,
+    /// The directory for the sealed logs. Its parent must exist.
+    #[arg(long, value_name = "DIR", env = "TALLYGUARD_DATA_DIR")]
+    data_dir: Option<PathBuf>,
+    /// The binary that the manifest names [default: this one].
+    #[arg(long, value_name = "FILE", env = "TALLYGUARD_IMAGE")]
+    image: Option<PathBuf>,
+    /// The node's manifest [default: cells/CELL/node.manifest].
+    #[arg(long, value_name = "FILE", env = "TALLYGUARD_MANIFEST")]
+    manifest: Option<PathBuf>,
+    /// Listen on this address, and not on the one that others dial.
+    #[arg(long, value_name = "IP", env = "TALLYGUARD_BIND")]
+    bind: Option<IpAddr>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Start {
+    /// Join the cell that the charter names.
+    Join,
+    /// Offer to found a new cell.
+    Found,
+    /// Read this disk's logs, and offer to recover the cell from them.
+    Recover,
+}
+
+pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
+    let (mesh, start) = (args.cell.mesh.open()?, args.start);
+    let job = job(&mesh, args)?;
+    let purpose = match start {
+        Start::Join => Purpose::Join,
+        Start::Found => Purpose::Found,
+        Start::Recover => {
+            Purpose::Recover(Box::new(recovery::recoverable(&mesh.cell(Some(&job.cell))?)?))
+        }
+    };
+    let (cell, seat, mut signals) = (job.cell.clone(), job.seat, Signals::new([SIGINT, SIGTERM])?);
+    let supervisor = Supervisor::start(job, purpose, Policy { restart: true, pid_file: None })?;
+    output.print(
+        &json!({"ready": true, "cell": cell, "seat": seat}),
+        format_args!("ready: seat {seat} of cell {cell}"),
+    )?;
+    while signals.pending().next().is_none() && !supervisor.has_finished() {
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    Ok(())
+}
+
+fn job(mesh: &MeshDir, args: Args) -> anyhow::Result<NodeJob> {
+    let (cell, seat) = mesh.seat_on(&args.machine.name(mesh)?, args.cell.cell.as_deref())?;
+    let config = &mesh.config.node;
+    let data_dir = mesh.choose_path(args.data_dir, &config.data_dir).ok_or_else(|| {
+        Failure::usage("name the node's disk, with --data-dir or `data_dir` under [node]")
+    })?;
+    let image = mesh.choose_path(args.image, &config.image);
+    let manifest = mesh.choose_path(args.manifest, &config.manifest);
+    Ok(NodeJob {
+        mesh: mesh.path.clone(),
+        seat,
+        // By its path, so that a new release installed there runs from the next launch.
+        image: image.map_or_else(std::env::current_exe, Ok)?,
+        manifest: manifest.unwrap_or_else(|| cell.node_manifest_path()),
+        cell: cell.name,
+        data_dir,
+        ports: Ports::Configured(args.bind.or(config.bind)),
+        detours: Default::default(),
+        trace_syncs: false,
+        log: None,
+    })
+}

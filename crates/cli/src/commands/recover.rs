@@ -1,0 +1,127 @@
+use super::cell::print_opened;
+use crate::args::{CellArg, TimeoutArg};
+use crate::failure::Exit;
+use crate::output::Output;
+use crate::table::table;
+use serde_json::json;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use tallyguard_ops::cell::Cell;
+use tallyguard_ops::document::Document;
+use tallyguard_ops::keys::ForRoots;
+use tallyguard_ops::recovery::{self, FoundLog, Survey};
+use tallyguard_ops::{founding, signing};
+
+/// Reopen a cell whose majority has restarted, under a new identity.
+///
+/// Halt any nodes that still run. Start each with `node --start recover`. Then plan, have the
+/// roots sign, apply, and sign every program's manifest anew. A cell that is only paused or cut
+/// off needs none of this: it resumes by itself.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cell: CellArg,
+    #[command(flatten)]
+    timeout: TimeoutArg,
+    #[command(subcommand)]
+    verb: Verb,
+}
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    /// Write an order for the roots to sign, on which running nodes save their memory and stop.
+    DraftHalt { file: PathBuf },
+    /// Send a signed halt order to every seat.
+    Halt { file: PathBuf },
+    /// Show whose logs were found and how far each reaches, and write the plan for the roots.
+    ///
+    /// It waits up to --timeout for every seat, and then plans without those that are absent.
+    Plan {
+        /// Write nothing.
+        #[arg(long)]
+        dry_run: bool,
+        /// The new generation [default: the lowest that the logs allow].
+        #[arg(long, value_name = "NUMBER")]
+        generation: Option<u16>,
+    },
+    /// Hand the signed plan to the nodes that it names, and wait until the cell opens.
+    Apply,
+    /// Record a signed plan as applied, after a power cut during `apply`, to recover from it.
+    Adopt,
+}
+
+pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
+    let ((_, cell), timeout) = (args.cell.open()?, args.timeout.timeout);
+    match args.verb {
+        Verb::DraftHalt { file } => {
+            let order = recovery::draft_halt(&cell)?;
+            order.create(&file)?;
+            let text = format!("Next, have the roots sign {file:?}, and send it with `halt`.");
+            Ok(output.print(order.statement.unverified(), text)?)
+        }
+        Verb::Halt { file } => halt(&cell, &file, timeout, output),
+        Verb::Plan { dry_run, generation } => {
+            let survey =
+                recovery::survey(&cell, recovery::recoverable(&cell)?, generation, timeout);
+            if let (Ok(plan), false) = (&survey.plan, dry_run) {
+                recovery::write_plan(&cell, plan)?;
+            }
+            print_survey(&cell, &survey, dry_run, output)
+        }
+        Verb::Apply => print_opened(&cell, &founding::install(&cell, timeout)?, output),
+        Verb::Adopt => print_opened(&cell, &recovery::adopt(&cell)?, output),
+    }
+}
+
+fn halt(cell: &Cell, file: &Path, timeout: Duration, output: Output) -> anyhow::Result<()> {
+    let seats = recovery::halt(cell, ForRoots::load(file)?.statement, timeout)?;
+    let lines = seats.iter().map(|(seat, problem)| match problem {
+        None => format!("seat {seat} has halted"),
+        Some(problem) => format!("seat {seat} did not confirm, so make sure it is off: {problem}"),
+    });
+    let report = |(seat, problem): &(_, Option<String>)| json!({"seat": seat, "halted": problem.is_none(), "problem": problem});
+    let seats_json: Vec<_> = seats.iter().map(report).collect();
+    Ok(output.print(&json!({"seats": seats_json}), lines.collect::<Vec<_>>().join("\n"))?)
+}
+
+fn print_survey(cell: &Cell, survey: &Survey, dry_run: bool, output: Output) -> anyhow::Result<()> {
+    let heading =
+        ["ON SEAT", "LOG OF MEMBER", "TERM", "LAST ENTRY", "COMMITTED", "VOLUMES", "FROM"];
+    let mut text = vec![table(heading, survey.logs.iter().map(row))];
+    text.extend(survey.absent.iter().map(|absent| format!("no offer from {absent}")));
+    let mut report =
+        json!({"ok": survey.plan.is_ok(), "logs": survey.logs, "absent": survey.absent});
+    match &survey.plan {
+        Ok(plan) => {
+            report["id"] = json!(plan.charter.id());
+            report["generation"] = json!(plan.charter.card.unverified().generation);
+            report["plan"] = json!(plan.charter.terms.recovery);
+            text.extend([String::new(), signing::describe_proposal(plan)]);
+            text.push(match dry_run {
+                true => "This was a dry run, so nothing was written.".into(),
+                false => {
+                    format!("Next, have the roots sign {:?}, and apply it.", cell.proposal_path())
+                }
+            });
+        }
+        Err(error) => {
+            (report["error"], report["message"]) = (json!("io"), json!(error.to_string()));
+        }
+    }
+    output.print(&report, text.join("\n"))?;
+    let Err(error) = &survey.plan else { return Ok(()) };
+    eprintln!("error: there is no safe plan: {error}");
+    Err(Exit(1).into())
+}
+
+fn row(log: &FoundLog) -> [String; 7] {
+    [
+        log.on_seat.to_string(),
+        log.reach.member.to_string(),
+        log.reach.last_term.to_string(),
+        log.reach.last_index.to_string(),
+        log.reach.committed.to_string(),
+        log.volumes.to_string(),
+        if log.reach.halted { "memory" } else { "disk" }.into(),
+    ]
+}

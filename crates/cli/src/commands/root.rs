@@ -1,0 +1,60 @@
+use crate::args::Confirm;
+use crate::output::Output;
+use serde_json::json;
+use std::path::PathBuf;
+use tallyguard_ops::document::Document;
+use tallyguard_ops::keys::{self, RootKey};
+use tallyguard_ops::signing::RootDocument;
+
+/// Make and use the root keys. None of this needs a network or a mesh directory.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    verb: Verb,
+}
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    /// Write a new root key to FILE, and its public half to FILE.pub.
+    New { file: PathBuf },
+    /// Check a delegation, a proposal or a halt order, and say what signing it would mean.
+    Show { document: PathBuf },
+    /// Show a delegation, a proposal or a halt order, then add one root's signature to it.
+    Sign {
+        document: PathBuf,
+        /// The root key to sign with.
+        #[arg(long, value_name = "FILE")]
+        key: PathBuf,
+        #[command(flatten)]
+        confirm: Confirm,
+    },
+}
+
+pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
+    match args.verb {
+        Verb::New { file } => {
+            let (key, public) = (keys::create_root(&file)?, keys::public_path(&file));
+            let text = format!("root key {key}\nKeep {file:?} offline. Give {public:?} to `init`.");
+            Ok(output.print(&json!({"key": key}), text)?)
+        }
+        Verb::Show { document } => {
+            let document = RootDocument::load(&document)?;
+            print_tally(&document, &(document.describe() + "\n"), output)
+        }
+        Verb::Sign { document: path, key, confirm } => {
+            let mut document = RootDocument::load(&path)?;
+            document.sign(&RootKey::load(&key)?.key())?;
+            confirm.ask(&document.describe(), "sign")?;
+            document.replace(&path)?;
+            print_tally(&document, "", output)
+        }
+    }
+}
+
+fn print_tally(document: &RootDocument, preface: &str, output: Output) -> anyhow::Result<()> {
+    let (found, needed) = (document.signatures(), document.authority().threshold);
+    Ok(output.print(
+        &json!({"signatures": found, "needed": needed, "meaning": document.describe()}),
+        format_args!("{preface}It has {found} of the {needed} root signatures that it needs."),
+    )?)
+}

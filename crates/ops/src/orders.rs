@@ -1,0 +1,200 @@
+//! Giving a cell orders and asking it about volumes. Only what the cell has signed is believed.
+
+use crate::cell::{Cell, complaint};
+use crate::document::Document;
+use crate::status::{self, CellStatus};
+use crate::waiting::retry;
+use crate::{MeshDir, invalid, unavailable, volumes};
+use anyhow::{Result, anyhow};
+use std::time::Duration;
+use tallyguard_node::admin_client::ask;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::authority::Signer;
+use tallyguard_protocol::ids::{CellId, Hash, VolumeId};
+use tallyguard_protocol::keys::Secret;
+use tallyguard_protocol::order::{Action, Order, OrderRefused, SignedOrder};
+use tallyguard_protocol::record::Standing;
+use tallyguard_protocol::signed::Statement;
+use tallyguard_protocol::status::{CellView, SeatState};
+use tallyguard_protocol::transfer::FromCell;
+
+/// How long one node is given before the next is asked.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Document for SignedOrder {
+    const FORMAT: &'static str = "order";
+}
+
+/// Gives each cell its orders, in turn, and waits for their effects.
+pub fn give(
+    mesh: &MeshDir,
+    signer: &Signer,
+    drafts: Vec<(Cell, Action)>,
+    timeout: Duration,
+) -> Result<Vec<Order>> {
+    let mut accepted = Vec::new();
+    let outcome = drafts.into_iter().try_for_each(|(cell, action)| {
+        let mut leader = Leader::of(cell, timeout)?;
+        accepted.push(leader.order(signer, &action)?.unverified().clone());
+        leader.await_effect(&action)
+    });
+    volumes::record_moves(mesh, accepted.iter().map(|order| &order.action))?;
+    outcome.map(|()| accepted)
+}
+
+/// Gives a cell an order that was signed elsewhere, and waits for its effect.
+pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result<()> {
+    let order = signed.verify(&mesh.authority).map_err(|error| invalid!("{error}"))?;
+    let is_addressed = |cell: &Cell| cell.charter().is_ok_and(|charter| charter.id() == order.cell);
+    let cell = mesh.cells().into_iter().find(is_addressed).ok_or_else(|| {
+        invalid!("the order is for {:.16}, which is no cell's current identity", order.cell)
+    })?;
+    let mut leader = Leader::of(cell, timeout)?;
+    leader.decide(signed)??;
+    volumes::record_moves(mesh, [&order.action].into_iter())?;
+    leader.await_effect(&order.action)
+}
+
+/// A line to whichever node leads a cell.
+pub struct Leader {
+    cell: Cell,
+    id: CellId,
+    timeout: Duration,
+    /// The index of the seat to try first.
+    likely: usize,
+}
+
+impl Leader {
+    pub fn of(cell: Cell, timeout: Duration) -> Result<Self> {
+        Ok(Self { id: cell.charter()?.id(), cell, timeout, likely: 0 })
+    }
+
+    /// Signs and submits the next order. A refusal is an [`OrderRefused`].
+    ///
+    /// Refusals that pass by themselves, such as a permit while a swap is open, are waited out.
+    fn order(&mut self, signer: &Signer, action: &Action) -> Result<SignedOrder> {
+        retry(self.timeout, || {
+            let sequence = self.view_when(|status, _| may_succeed(action, status))?.next_order;
+            let order = signer.sign(Order { cell: self.id, sequence, action: action.clone() });
+            match self.decide(&order)? {
+                Ok(()) => Ok(order),
+                Err(refusal) if passes(&refusal) => Err(unavailable!("{refusal}")),
+                Err(refusal) => Err(refusal.into()),
+            }
+        })
+    }
+
+    /// Waits until an accepted order has had its effect on the seats, or its volumes have arrived.
+    fn await_effect(&self, action: &Action) -> Result<()> {
+        self.view_when(|status, view| pending_effect(action, status, view).map_or(Ok(()), Err))
+            .map(drop)
+            .map_err(|error| {
+                error.context("the cell accepted the order, and is still working on it")
+            })
+    }
+
+    /// The volume's standing at some moment after this call began.
+    pub fn inspect(&mut self, volume: VolumeId) -> Result<Standing> {
+        let nonce = Hash(*Secret::random().expose());
+        self.ask(&AdminRequest::Inspect { volume, nonce }, |this, reply| match reply {
+            AdminReply::Inspection(signed) => this
+                .believe(signed)
+                .filter(|seen| (seen.volume, seen.nonce) == (volume, nonce))
+                .map(|seen| seen.standing),
+            _ => None,
+        })
+    }
+
+    fn decide(&mut self, order: &SignedOrder) -> Result<Result<(), OrderRefused>> {
+        let subject = order.unverified().hash();
+        let request = AdminRequest::Order(Box::new(order.clone()));
+        let decided = self.ask(&request, |this, reply| match reply {
+            AdminReply::Receipt(signed) => this
+                .believe(signed)
+                .filter(|receipt| receipt.subject == subject)
+                .map(|receipt| receipt.outcome.clone()),
+            _ => None,
+        });
+        decided.map_err(|error| error.context("no receipt came, so the order may yet take effect"))
+    }
+
+    fn believe<'a, T: Statement>(&self, signed: &'a FromCell<T>) -> Option<&'a T> {
+        let (card, statement) = signed.verify(&self.cell.authority).ok()?;
+        (card.id() == self.id).then_some(statement)
+    }
+
+    /// Tries each seat in turn until `accept` believes a reply.
+    fn ask<T>(
+        &mut self,
+        request: &AdminRequest,
+        accept: impl Fn(&Self, &AdminReply) -> Option<T>,
+    ) -> Result<T> {
+        retry(self.timeout, || {
+            let (mut complaints, mut refused) = (Vec::new(), false);
+            for _ in 0..self.cell.seats.len() {
+                let seat = &self.cell.seats[self.likely];
+                let reply = ask(&seat.client, request, ANSWER_TIMEOUT.min(self.timeout));
+                if let Some(believed) = reply.as_ref().ok().and_then(|reply| accept(self, reply)) {
+                    return Ok(believed);
+                }
+                refused |= matches!(reply, Ok(AdminReply::Refused(_)));
+                complaints.push(format!("seat {}: {}", seat.id, complaint(&reply)));
+                self.likely = (self.likely + 1) % self.cell.seats.len();
+            }
+            let why = format!("cell {} gave no answer ({})", self.cell.name, complaints.join("; "));
+            Err(if refused { anyhow!(why) } else { unavailable!("{why}") })
+        })
+    }
+
+    /// The leader's view, once the cell is open and `ready` has no objection.
+    fn view_when(
+        &self,
+        ready: impl Fn(&CellStatus, &CellView) -> Result<(), String>,
+    ) -> Result<CellView> {
+        retry(self.timeout, || {
+            let status = status::of_identity(&self.cell, self.id);
+            let Some(view) = status.view.as_ref().filter(|_| status.open) else {
+                return Err(unavailable!("cell {} is closed: {}", status.name, status.reason));
+            };
+            ready(&status, view).map_err(|objection| unavailable!("{objection}"))?;
+            Ok(view.clone())
+        })
+    }
+}
+
+/// Saves a sequence number, and the leader's time, where a refusal is certain.
+fn may_succeed(action: &Action, status: &CellStatus) -> Result<(), String> {
+    match action {
+        Action::Permit(_) if !status.healthy => {
+            Err(format!("a permit needs every voter healthy, and {}", status.trouble()))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn passes(refusal: &OrderRefused) -> bool {
+    use OrderRefused::{Sequence, TooManyMoves, Unhealthy};
+    matches!(refusal, Sequence { .. } | Unhealthy | TooManyMoves)
+}
+
+/// What an accepted order has yet to bring about.
+fn pending_effect(action: &Action, status: &CellStatus, view: &CellView) -> Option<String> {
+    let leads = |seat| status.nodes.iter().any(|node| node.seat == seat && node.leader);
+    let votes = |id| {
+        let seen = view.seats.iter().find(|seen| seen.seat.id == id);
+        seen.is_some_and(|seen| seen.member.is_some() && seen.state != SeatState::Spare)
+    };
+    match *action {
+        Action::Permit(seat) if leads(seat) => Some(format!("seat {seat} still leads")),
+        Action::RemoveSeat(seat) if votes(seat) => {
+            Some(format!("seat {seat} keeps its vote until a spare's node is running"))
+        }
+        Action::SetVoters(wanted) if view.voters != wanted => {
+            Some(format!("{} seats vote; more can once their nodes are running", view.voters))
+        }
+        Action::Move { .. } if view.moving > 0 => {
+            Some(format!("the new cell has not yet confirmed {} volumes", view.moving))
+        }
+        _ => None,
+    }
+}

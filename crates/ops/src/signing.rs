@@ -1,0 +1,158 @@
+//! The three documents that root keys sign, and what each signature vouches for.
+
+use crate::document::{Document, format_of};
+use crate::founding::Proposal;
+use crate::invalid;
+use crate::keys::ForRoots;
+use anyhow::Result;
+use std::path::Path;
+use tallyguard_protocol::authority::{Authority, Delegation};
+use tallyguard_protocol::founding::Recovery;
+use tallyguard_protocol::keys::SigningKey;
+use tallyguard_protocol::order::Halt;
+
+pub enum RootDocument {
+    Delegation(ForRoots<Delegation>),
+    Halt(ForRoots<Halt>),
+    Proposal(Box<Proposal>),
+}
+
+impl RootDocument {
+    /// Needs nothing but the file, so it works offline. A proposal is checked against its offers.
+    pub fn load(path: &Path) -> Result<Self> {
+        match format_of(path)?.as_str() {
+            ForRoots::<Delegation>::FORMAT => Document::load(path).map(Self::Delegation),
+            ForRoots::<Halt>::FORMAT => Document::load(path).map(Self::Halt),
+            Proposal::FORMAT => {
+                let proposal = Proposal::load(path)?;
+                proposal.check().map(|()| Self::Proposal(Box::new(proposal)))
+            }
+            other => Err(invalid!("{path:?} holds a {other:?}, which root keys do not sign")),
+        }
+    }
+
+    pub fn authority(&self) -> &Authority {
+        match self {
+            Self::Delegation(document) => &document.authority,
+            Self::Halt(document) => &document.authority,
+            Self::Proposal(proposal) => &proposal.charter.terms.rules.authority,
+        }
+    }
+
+    /// How many of the roots have signed.
+    pub fn signatures(&self) -> usize {
+        let roots = &self.authority().roots;
+        match self {
+            Self::Delegation(document) => document.statement.count_signers(roots),
+            Self::Halt(document) => document.statement.count_signers(roots),
+            Self::Proposal(proposal) => proposal.charter.card.count_signers(roots),
+        }
+    }
+
+    /// Adds a signature, in memory.
+    pub fn sign(&mut self, key: &SigningKey) -> Result<()> {
+        if !self.authority().roots.contains(&key.public()) {
+            return Err(invalid!("key {:.16} is not one of this document's roots", key.public()));
+        }
+        match self {
+            Self::Delegation(document) => document.statement.sign(key),
+            Self::Halt(document) => document.statement.sign(key),
+            Self::Proposal(proposal) => proposal.charter.card.sign(key),
+        }
+        Ok(())
+    }
+
+    pub fn replace(&self, path: &Path) -> Result<()> {
+        match self {
+            Self::Delegation(document) => document.replace(path),
+            Self::Halt(document) => document.replace(path),
+            Self::Proposal(proposal) => proposal.replace(path),
+        }
+    }
+
+    /// All that a holder of a root key should read before signing.
+    pub fn describe(&self) -> String {
+        match self {
+            Self::Delegation(document) => {
+                let Delegation { key, serial } = document.statement.unverified();
+                format!(
+                    "A delegation to the signing key {key}, with serial {serial}.\n\
+                     Whoever holds that key can sign any program or node for any volume, and give \
+                     any order, until a cell's signer floor is raised above {serial}."
+                )
+            }
+            Self::Halt(document) => format!(
+                "An order to halt the cell {}.\n\
+                 Every node of it that still runs writes out its memory and stops. The order never \
+                 expires, and only a recovery opens the cell again.",
+                document.statement.unverified().cell
+            ),
+            Self::Proposal(proposal) => describe_proposal(proposal),
+        }
+    }
+}
+
+pub fn describe_proposal(proposal: &Proposal) -> String {
+    let (card, terms) = (proposal.charter.card.unverified(), &proposal.charter.terms);
+    let Authority { roots, threshold, platform_root } = &terms.rules.authority;
+    let occasion = if terms.recovery.is_some() { "The recovery of a cell" } else { "A new cell" };
+    let recoverable = if terms.rules.recovery_allowed { "allowed" } else { "forbidden for ever" };
+    let mut lines = vec![
+        format!("{occasion}."),
+        format!("  identity       {}", card.id()),
+        format!("  lineage        {}", card.lineage),
+        format!("  generation     {}", card.generation),
+        format!("  platform root  {platform_root}"),
+        format!("  roots          {threshold} of these must sign"),
+    ];
+    lines.extend(roots.iter().map(|root| format!("                 {root}")));
+    lines.push(format!("  recovery       {recoverable}"));
+    if terms.recovery.is_none() {
+        lines.push(format!("Its seats, of which the first {} vote:", terms.rules.voters));
+        lines.extend(terms.rules.seats.iter().map(|seat| {
+            format!("  seat {} in zone {:?}, on machine {}", seat.id, seat.zone, seat.machine)
+        }));
+    }
+    lines.push("The attested nodes that will start it:".into());
+    lines.extend(proposal.offers.iter().map(|offer| {
+        let node = offer.token.unverified();
+        format!(
+            "  member {} on machine {:.16}: image {}, security version {}, signer serial {}",
+            node.key.member_id(),
+            node.machine,
+            node.manifest.image,
+            node.manifest.security_version,
+            node.signer_serial,
+        )
+    }));
+    lines.extend(terms.recovery.iter().flat_map(describe_recovery));
+    lines.join("\n")
+}
+
+fn describe_recovery(plan: &Recovery) -> Vec<String> {
+    let mut lines = vec![format!("It succeeds {}, whose voters' logs are:", plan.from)];
+    lines.extend(plan.found.iter().map(|(seat, log)| {
+        format!(
+            "  seat {seat}, member {}: to entry {} of term {}{}{}",
+            log.member,
+            log.last_index,
+            log.last_term,
+            if log.halted { ", from memory on a halt" } else { "" },
+            if *log == plan.chosen { " (chosen)" } else { "" },
+        )
+    }));
+    let missing = plan.missing.iter();
+    lines.extend(
+        missing.map(|voter| format!("  seat {}, member {}: MISSING", voter.seat, voter.member)),
+    );
+    lines
+        .push(format!("The new cell starts with {} volumes. A signer vouches that:", plan.volumes));
+    lines.push("  - that identity is the cell's latest, and none of its nodes still runs;".into());
+    lines.push(if plan.missing.is_empty() {
+        "  - of the majority that held each write, at least one host kept its log intact.".into()
+    } else {
+        "  - no log above is an old or cut copy. With logs missing, one such copy can lose acked writes."
+            .to_owned()
+    });
+    lines
+}
