@@ -6,11 +6,13 @@ use std::process::ExitCode;
 pub fn entry() -> Option<fn() -> ExitCode> {
     let args: Vec<_> = std::env::args_os().skip(1).collect();
     match &args[..] {
-        [first, name] if first == "enclave" && name == "node" => Some(tallyguard_node::main),
-        [first, name] if first == "enclave" => {
-            let name = name.to_str()?;
-            tallyguard_programs::sample(name).or(tallyguard_adversary::controls::entry(name))
-        }
+        [first, name] if first == "enclave" => match name.to_str()? {
+            "node" => Some(tallyguard_node::main),
+            "verify" => Some(tallyguard_programs::verifier::main),
+            name => {
+                tallyguard_programs::sample(name).or(tallyguard_adversary::controls::entry(name))
+            }
+        },
         _ => None,
     }
 }

@@ -1,9 +1,10 @@
 //! One launch of a node: the settings that its host gives it, and the process that results.
 
-use crate::MeshDir;
 use crate::cell::Cell;
 use crate::config::Name;
 use crate::document::Document;
+use crate::waiting::retry;
+use crate::{MeshDir, unavailable};
 use anyhow::{Context, Result, anyhow};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -11,10 +12,14 @@ use std::io::{self, BufRead, BufReader, ErrorKind, PipeWriter, Write};
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::PathBuf;
+use std::time::Duration;
 use tallyguard_node::settings::{Addresses, Knob, Listening, Settings, StartMode};
-use tallyguard_platform::{Launch, Running};
+use tallyguard_platform::{Launch, LaunchError, Running};
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_protocol::manifest::SignedManifest;
+
+/// A machine that boots starts its platform and its node together.
+const PLATFORM_PATIENCE: Duration = Duration::from_secs(5);
 
 /// How to launch the node of one seat. The files that it names are read again at each launch.
 #[derive(Debug, Clone)]
@@ -63,7 +68,13 @@ impl NodeJob {
         let stdio = [its_stdin.as_fd(), its_stdout.as_fd(), log.as_fd()];
         let (image, dir) = (&self.image, &self.data_dir);
         let launch = Launch { manifest: &manifest, image, dir, settings: &settings, stdio };
-        let enclave = tallyguard_platform::launch(machine, launch)?;
+        let enclave =
+            retry(PLATFORM_PATIENCE, || match tallyguard_platform::launch(machine, launch) {
+                Err(error @ LaunchError::NoPlatform(_)) => {
+                    Err(unavailable!("{error}; start `tallyguard platform` there"))
+                }
+                launched => launched.with_context(|| format!("cannot launch {:?}", self.manifest)),
+            })?;
         drop(its_stdout);
 
         let mut line = String::new();

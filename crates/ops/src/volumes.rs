@@ -20,6 +20,7 @@ const MAX_HOPS: usize = 64;
 
 pub struct Located {
     pub id: VolumeId,
+    pub born_in: Lineage,
     pub cell: Cell,
     pub standing: Standing,
 }
@@ -45,21 +46,26 @@ pub fn locate(mesh: &MeshDir, name: &str, timeout: Duration) -> Result<Located> 
         }
         (None, Err(_)) => return Err(unregistered(name)),
     };
-    let id = VolumeId::new(home.born_in, name);
-    let found = follow(mesh, id, home.kept_by, timeout)?;
+    let found = follow(mesh, (home.born_in, name), home.kept_by, timeout)?;
     if found.standing == Standing::Unknown && home.kept_by != home.born_in {
         // A tombstone stays where it is, and a volume in transit is known only to its old cell.
-        return follow(mesh, id, home.born_in, timeout);
+        return follow(mesh, (home.born_in, name), home.born_in, timeout);
     }
     Ok(found)
 }
 
-fn follow(mesh: &MeshDir, id: VolumeId, from: Lineage, timeout: Duration) -> Result<Located> {
+fn follow(
+    mesh: &MeshDir,
+    (born_in, name): (Lineage, &str),
+    from: Lineage,
+    timeout: Duration,
+) -> Result<Located> {
+    let id = VolumeId::new(born_in, name);
     let mut cell = mesh.cell_on(from.route())?;
     for _ in 0..MAX_HOPS {
         match Leader::of(cell.clone(), timeout)?.inspect(id)? {
             Standing::Moved { to, .. } => cell = mesh.cell_on(to.route)?,
-            standing => return Ok(Located { id, cell, standing }),
+            standing => return Ok(Located { id, born_in, cell, standing }),
         }
     }
     bail!("volume {id} is between two cells; ask again once `tallyguard status` shows no move")
@@ -124,6 +130,6 @@ fn in_batches(
     Ok(orders)
 }
 
-pub(crate) fn unregistered(name: &str) -> anyhow::Error {
+fn unregistered(name: &str) -> anyhow::Error {
     invalid!("no manifest for a volume {name:?} has been signed in this mesh directory")
 }

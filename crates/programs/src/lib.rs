@@ -9,6 +9,7 @@ mod requests;
 mod serve;
 mod stored;
 mod vault;
+pub mod verifier;
 
 use std::process::ExitCode;
 

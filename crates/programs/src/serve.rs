@@ -64,11 +64,7 @@ fn serve<R: DeserializeOwned + 'static>(
     let volume = match pollster::block_on(tallyguard_sdk::open_in_enclave()) {
         Ok(volume) => volume,
         Err(error) => {
-            write_line(
-                output,
-                false,
-                json!({"error": error.code(), "message": error.to_string()}),
-            )?;
+            write_line(output, false, boot_failure(&error))?;
             return Ok(Some(error.code()));
         }
     };
@@ -134,11 +130,15 @@ fn write_answers(
     }
 }
 
+pub fn boot_failure(error: &Error) -> Value {
+    json!({"error": error.code(), "message": error.to_string()})
+}
+
 fn failure(error: &Error) -> Value {
     json!({"error": error.code(), "in_doubt": error.in_doubt(), "message": error.to_string()})
 }
 
-fn write_line(output: &mut impl Write, ok: bool, fields: Value) -> io::Result<()> {
+pub fn write_line(output: &mut impl Write, ok: bool, fields: Value) -> io::Result<()> {
     #[derive(Serialize)]
     struct Line {
         ok: bool,

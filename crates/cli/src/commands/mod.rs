@@ -3,8 +3,8 @@
 mod cell;
 mod check;
 mod completions;
-mod demo;
 mod config;
+mod demo;
 mod dev;
 mod init;
 mod machine;
@@ -14,35 +14,37 @@ mod order;
 mod platform;
 mod recover;
 mod relay;
-mod run;
 mod root;
+mod run;
 mod signer;
 mod status;
+mod volume;
 
 use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     Demo(demo::Args),
-    Check(check::Args),
+    Dev(dev::Args),
+    Run(run::Args),
+    Status(status::Args),
+    Volume(volume::Args),
+    Root(root::Args),
+    Machine(machine::Args),
+    Init(init::Args),
+    Signer(signer::Args),
+    Config(config::Args),
+    Cell(cell::Args),
+    Manifest(manifest::Args),
     Platform(platform::Args),
+    Node(node::Args),
     /// Run a host's agent, which takes its programs' requests to the mesh.
     Agent(relay::Args),
     /// Run a gateway, which packs the requests of many agents. It uses one core; run several.
     Gateway(relay::Args),
-    Dev(dev::Args),
-    Run(run::Args),
-    Status(status::Args),
-    Root(root::Args),
-    Init(init::Args),
-    Signer(signer::Args),
-    Machine(machine::Args),
-    Config(config::Args),
-    Cell(cell::Args),
-    Manifest(manifest::Args),
-    Node(node::Args),
     Order(order::Args),
     Recover(recover::Args),
+    Check(check::Args),
     Completions(completions::Args),
 }
 
@@ -50,22 +52,24 @@ impl Command {
     pub fn run(self, output: Output) -> anyhow::Result<()> {
         match self {
             Self::Demo(args) => demo::run(args, output),
-            Self::Check(args) => check::run(args, output),
-            Self::Platform(args) => platform::run(args, output),
-            Self::Agent(args) | Self::Gateway(args) => relay::run(args, output),
             Self::Dev(args) => dev::run(args, output),
             Self::Run(args) => run::run(args, output),
             Self::Status(args) => status::run(args, output),
+            Self::Volume(args) => volume::run(args, output),
             Self::Root(args) => root::run(args, output),
+            Self::Machine(args) => machine::run(args, output),
             Self::Init(args) => init::run(args, output),
             Self::Signer(args) => signer::run(args, output),
-            Self::Machine(args) => machine::run(args, output),
             Self::Config(args) => config::run(args, output),
             Self::Cell(args) => cell::run(args, output),
             Self::Manifest(args) => manifest::run(args, output),
+            Self::Platform(args) => platform::run(args, output),
             Self::Node(args) => node::run(args, output),
+            Self::Agent(args) => relay::run(relay::Role::Agent, args, output),
+            Self::Gateway(args) => relay::run(relay::Role::Gateway, args, output),
             Self::Order(args) => order::run(args, output),
             Self::Recover(args) => recover::run(args, output),
+            Self::Check(args) => check::run(args, output),
             Self::Completions(args) => completions::run(args, output),
         }
     }

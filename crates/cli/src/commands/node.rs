@@ -1,5 +1,5 @@
 use crate::args::{CellArg, MachineArg};
-use crate::failure::Failure;
+use crate::failure::{Exit, Failure};
 use crate::output::Output;
 use serde_json::json;
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -7,6 +7,7 @@ use signal_hook::iterator::Signals;
 use std::net::IpAddr;
 use std::path::PathBuf;
 use std::time::Duration;
+use tallyguard_node::settings::EXIT_HALTED;
 use tallyguard_ops::node::{NodeJob, Ports};
 use tallyguard_ops::supervisor::{Policy, Purpose, Supervisor};
 use tallyguard_ops::{MeshDir, recovery};
@@ -64,7 +65,10 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
         &json!({"ready": true, "cell": cell, "seat": seat}),
         format_args!("ready: seat {seat} of cell {cell}"),
     )?;
-    while signals.pending().next().is_none() && !supervisor.has_finished() {
+    while signals.pending().next().is_none() {
+        if supervisor.has_finished() {
+            return Err(Exit(EXIT_HALTED).into());
+        }
         std::thread::sleep(Duration::from_millis(20));
     }
     Ok(())

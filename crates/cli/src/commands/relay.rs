@@ -1,13 +1,17 @@
+use crate::args::MeshArg;
 use crate::failure::Failure;
 use crate::output::Output;
 use serde_json::json;
 use tallyguard_host::{RelayError, RelaySettings, Server};
+use tallyguard_ops::config::Address;
 
 #[derive(clap::Args)]
 pub struct Args {
+    #[command(flatten)]
+    mesh: MeshArg,
     /// Where to listen, as host:port. Port 0 picks a free one.
     #[arg(long, value_name = "ADDRESS", env = "TALLYGUARD_LISTEN")]
-    listen: String,
+    listen: Option<String>,
     /// The client addresses of one cell's nodes, with commas between. Repeat it for each cell.
     #[arg(long = "cell", value_name = "ADDRESSES")]
     cells: Vec<String>,
@@ -19,14 +23,39 @@ pub struct Args {
     metrics: Option<String>,
 }
 
-pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
-    let Args { listen, cells, gateways, metrics } = args;
-    let cells = cells.iter().map(|nodes| nodes.split(',').map(str::to_owned).collect()).collect();
-    let server = match Server::bind(&RelaySettings { listen, cells, gateways, metrics }) {
+#[derive(Clone, Copy, PartialEq)]
+pub enum Role {
+    Agent,
+    Gateway,
+}
+
+pub fn run(role: Role, args: Args, output: Output) -> anyhow::Result<()> {
+    let server = match Server::bind(&settings(role, args)?) {
         Err(error @ (RelayError::Listen { .. } | RelayError::EventLoop(_))) => Err(error)?,
         bound => bound.map_err(Failure::usage)?,
     };
     let address = server.local_addr();
     output.print(&json!({"ready": true, "address": address}), format_args!("ready {address}"))?;
     Ok(server.run()?)
+}
+
+/// A relay that is told where to listen and where to send needs no mesh directory.
+fn settings(role: Role, args: Args) -> anyhow::Result<RelaySettings> {
+    let Args { mesh, mut listen, cells, mut gateways, mut metrics } = args;
+    let split = |nodes: &String| nodes.split(',').map(str::to_owned).collect();
+    let mut cells: Vec<Vec<String>> = cells.iter().map(split).collect();
+    let needs_upstreams = cells.is_empty() && gateways.is_empty();
+    if needs_upstreams || listen.is_none() {
+        let mesh = mesh.open()?;
+        let config = if role == Role::Agent { &mesh.config.agent } else { &mesh.config.gateway };
+        listen = listen.or(config.listen.as_ref().map(Address::to_string));
+        metrics = metrics.or(config.metrics.as_ref().map(Address::to_string));
+        if needs_upstreams && role == Role::Agent && !mesh.config.gateways.is_empty() {
+            gateways = mesh.config.gateways.iter().map(Address::to_string).collect();
+        } else if needs_upstreams {
+            cells = mesh.cells().iter().map(|cell| cell.client_addresses()).collect();
+        }
+    }
+    let missing = || Failure::usage("say where to listen, with --listen or `listen` in the config");
+    Ok(RelaySettings { listen: listen.ok_or_else(missing)?, cells, gateways, metrics })
 }

@@ -4,7 +4,7 @@ use crate::output::Output;
 use anyhow::{Context, Result, anyhow};
 use std::io;
 use std::net::ToSocketAddrs;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tallyguard_ops::MeshDir;
@@ -13,6 +13,7 @@ use tallyguard_ops::document::Document;
 use tallyguard_ops::local::{ProgramHost, Throwaway, sample_release};
 use tallyguard_ops::manifests::{self, Release};
 use tallyguard_platform::{Launch, LaunchError, OWN_IMAGE, Running};
+use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::manifest::SignedManifest;
 use tallyguard_sdk::{Code, HostSettings};
 
@@ -65,24 +66,42 @@ pub fn run(args: Args, _: Output) -> Result<()> {
 
 fn launch(args: &Args) -> Result<Running> {
     let mesh = args.mesh.open()?;
-    let host = ProgramHost::on(&mesh, args.machine.clone())?;
+    let host = Host::new(&mesh, args.machine.clone(), args.timeout)?;
     let manifest = match (&args.manifest, &args.volume) {
         (Some(path), volume) => load(path, &args.program, volume.as_deref())?,
         (None, volume) => sign(&mesh, &args.program, volume.clone().unwrap_or_default())?,
     };
-    let agent = host.agent.to_socket_addrs()?.next().context("the agent has no address")?;
-    let settings = HostSettings { agent, timeout_s: Some(args.timeout.as_secs_f64()) };
     std::fs::create_dir_all(&args.disk)
         .with_context(|| format!("cannot use {:?} as a disk", args.disk))?;
     let (stdin, stdout, stderr) = (io::stdin(), io::stdout(), io::stderr());
-    let launch = Launch {
-        manifest: &manifest,
-        image: args.program.image(),
-        dir: &args.disk,
-        settings: &serde_json::to_vec(&settings)?,
-        stdio: [stdin.as_fd(), stdout.as_fd(), stderr.as_fd()],
-    };
-    Ok(tallyguard_platform::launch(host.machine, launch).map_err(explain)?)
+    let stdio = [stdin.as_fd(), stdout.as_fd(), stderr.as_fd()];
+    host.launch(&manifest, args.program.image(), &args.disk, stdio)
+}
+
+/// The machine that a program is launched on, and what it tells the program.
+pub struct Host {
+    machine: PublicKey,
+    settings: Vec<u8>,
+}
+
+impl Host {
+    pub fn new(mesh: &MeshDir, machine: Option<Name>, timeout: Duration) -> Result<Self> {
+        let ProgramHost { machine, agent } = ProgramHost::on(mesh, machine)?;
+        let agent = agent.to_socket_addrs()?.next().context("the agent has no address")?;
+        let settings = HostSettings { agent, timeout_s: Some(timeout.as_secs_f64()) };
+        Ok(Self { machine, settings: serde_json::to_vec(&settings)? })
+    }
+
+    pub fn launch(
+        &self,
+        manifest: &SignedManifest,
+        image: &Path,
+        dir: &Path,
+        stdio: [BorrowedFd; 3],
+    ) -> Result<Running> {
+        let launch = Launch { manifest, image, dir, settings: &self.settings, stdio };
+        Ok(tallyguard_platform::launch(self.machine, launch).map_err(explain)?)
+    }
 }
 
 /// Reads a manifest, which must agree with the command line.

@@ -1,0 +1,126 @@
+use super::run::Host;
+use crate::args::{MeshArg, SignerArg, TimeoutArg};
+use crate::failure::Failure;
+use crate::output::Output;
+use anyhow::Context;
+use serde_json::{Value, json};
+use std::io;
+use std::os::fd::AsFd;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use tallyguard_ops::MeshDir;
+use tallyguard_ops::config::Name;
+use tallyguard_ops::document::Document;
+use tallyguard_ops::local::sample_release;
+use tallyguard_ops::manifests::Release;
+use tallyguard_ops::volumes::{self, Located};
+use tallyguard_platform::OWN_IMAGE;
+use tallyguard_protocol::manifest::SignedManifest;
+use tallyguard_protocol::record::Standing;
+
+/// Look at a volume without disturbing its owner. To retire or move one, see `order`.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    mesh: MeshArg,
+    #[command(flatten)]
+    timeout: TimeoutArg,
+    #[command(subcommand)]
+    verb: Verb,
+}
+
+#[derive(clap::Subcommand)]
+enum Verb {
+    /// Show the volume's counter, digest and owner, as its cell signs for them now.
+    Inspect { name: String },
+    /// Check that a disk holds exactly the volume's latest acked state. It exits as a boot would.
+    Verify(Verify),
+}
+
+#[derive(clap::Args)]
+struct Verify {
+    name: String,
+    /// The volume's sealed files, or a copy of them. Nothing is written there.
+    #[arg(long, value_name = "DIR")]
+    disk: PathBuf,
+    /// For a host with no signing key: a manifest of this binary, with arguments `enclave verify`.
+    #[arg(long, value_name = "FILE")]
+    manifest: Option<PathBuf>,
+    /// The enrolled machine that this is, if the config does not say.
+    #[arg(long, value_name = "NAME", env = "TALLYGUARD_MACHINE")]
+    machine: Option<Name>,
+    #[command(flatten)]
+    signer: SignerArg,
+}
+
+pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
+    let (mesh, timeout) = (args.mesh.open()?, args.timeout.timeout);
+    match args.verb {
+        Verb::Inspect { name } => inspect(&volumes::locate(&mesh, &name, timeout)?, &name, output),
+        Verb::Verify(args) => verify(&mesh, &args, timeout, output),
+    }
+}
+
+fn inspect(found: &Located, name: &str, output: Output) -> anyhow::Result<()> {
+    let (state, mut report) = match found.standing {
+        Standing::Live(record) => ("live", json!(record)),
+        Standing::Destroyed => ("destroyed", json!({})),
+        Standing::Unknown | Standing::Moved { .. } => ("unknown", json!({})),
+    };
+    let mut lines =
+        vec![format!("volume {name:?} ({}) is {state} in cell {}", found.id, found.cell.name)];
+    let fields = report.as_object().into_iter().flatten();
+    lines.extend(fields.map(|(field, value)| match value {
+        Value::String(text) => format!("  {field:18}{text}"),
+        Value::Null => format!("  {field:18}none"),
+        number => format!("  {field:18}{number}"),
+    }));
+    (report["volume"], report["id"]) = (json!(name), json!(found.id));
+    (report["cell"], report["state"]) = (json!(found.cell.name), json!(state));
+    Ok(output.print(&report, lines.join("\n"))?)
+}
+
+fn verify(mesh: &MeshDir, args: &Verify, timeout: Duration, output: Output) -> anyhow::Result<()> {
+    if !args.disk.is_dir() {
+        return Err(Failure::usage(format!("{:?} is not a directory", args.disk)).into());
+    }
+    let host = Host::new(mesh, args.machine.clone(), timeout)?;
+    let manifest = verifier(mesh, args, timeout)?;
+    let ((no_input, _), (answer, its_stdout), stderr) = (io::pipe()?, io::pipe()?, io::stderr());
+    let stdio = [no_input.as_fd(), its_stdout.as_fd(), stderr.as_fd()];
+    let enclave = host.launch(&manifest, Path::new(OWN_IMAGE), &args.disk, stdio)?;
+    drop(its_stdout);
+    let answer: Value = serde_json::from_reader(answer).context("the verifier gave no answer")?;
+    enclave.wait()?;
+    if answer["ok"] != true {
+        let code: tallyguard_sdk::Code = serde_json::from_value(answer["error"].clone())?;
+        let message = answer["message"].as_str().unwrap_or_default();
+        return Err(Failure::new(code.exit_code(), code.as_str(), message).into());
+    }
+    let (counter, keys) = (&answer["counter"], &answer["keys"]);
+    let text = format!("the disk holds the latest acked state: counter {counter}, {keys} keys");
+    Ok(output.print(&answer, text)?)
+}
+
+/// Any other manifest would start a program that claims the volume.
+fn verifier(mesh: &MeshDir, args: &Verify, timeout: Duration) -> anyhow::Result<SignedManifest> {
+    let release = sample_release("verify", Path::new(OWN_IMAGE))?;
+    if let Some(path) = &args.manifest {
+        let signed = SignedManifest::load(path)?;
+        let manifest = signed.unverified();
+        if manifest.args != release.args || manifest.program()?.volume != args.name {
+            let why = format!("{path:?} is not for `enclave verify` of the volume {:?}", args.name);
+            return Err(Failure::usage(why).into());
+        }
+        return Ok(signed);
+    }
+    let signer = args.signer.load(mesh)?;
+    let found = volumes::locate(mesh, &args.name, timeout)?;
+    let security_version = match found.standing {
+        Standing::Live(record) => record.security_version,
+        _ => release.security_version,
+    };
+    let born_in = mesh.cell_on(found.born_in.route())?.rules()?.origin();
+    let release = Release { security_version, ..release };
+    Ok(signer.sign(release.manifest(&args.name, born_in, found.cell.charter()?.reference())))
+}

@@ -1,0 +1,20 @@
+//! Checks a disk against the mesh's head without claiming the volume, and prints one line.
+
+use crate::serve::{boot_failure, write_line};
+use serde_json::json;
+use std::process::ExitCode;
+use tallyguard_sdk::enclave::{Platform, StandIn};
+use tallyguard_sdk::{Code, Error, Refusal, blocking};
+
+pub fn main() -> ExitCode {
+    let enclave = StandIn
+        .enter()
+        .map_err(|why| Error::Alarm { reason: Refusal::NotAttested, message: why.to_string() });
+    let verified = enclave.and_then(blocking::verify_in);
+    let (line, exit) = match &verified {
+        Ok(found) => (json!(found), 0),
+        Err(error) => (boot_failure(error), error.code().exit_code()),
+    };
+    let written = write_line(&mut std::io::stdout(), verified.is_ok(), line);
+    written.map_or(Code::Io.exit_code(), |()| exit).into()
+}
