@@ -31,7 +31,7 @@ We built only the last. The others fail on safety, so there was nothing to time.
   shows a badge, derived from the cell's secret and its own id, on each attested link. Only admitted nodes can make one.
 - **The leader keeps no plan.** Every 10 ms it derives one step (evict, admit, begin a swap, end it, hand over) from the applied roster.
   A leader that dies mid-swap leaves nothing to resume. Same-seat rejoin, spares, seat removal and resizing are one search for the
-  cheapest set of voters that no zone dominates; with at most 12 seats, trying every set is cheap.
+  cheapest set of voters that no zone dominates; with at most 16 seats, trying every set is cheap.
 - **A swap's end is written down.** Recovery needs a majority of the last configuration *known* to be committed. If the commit of a swap's end
   were only in memory when the new member deleted its predecessor's log, a power cut would leave a configuration that wants a log that is gone.
   So each member syncs a small record when it applies a change, and old logs go only once every working voter has.

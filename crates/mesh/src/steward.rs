@@ -20,6 +20,14 @@ const LEARNER_PATIENCE: Duration = Duration::from_secs(10);
 /// A swap waits this long for other joiners, so that they go in together.
 const GATHER: Duration = Duration::from_millis(250);
 
+/// What a seat adds to a set of voters. Each outweighs a whole cell of the one before.
+mod cost {
+    pub const FOLLOWER: u32 = 1;
+    pub const UNWELL: u32 = 10;
+    pub const SPARE: u32 = 100;
+    pub const LOST: u32 = 1000;
+}
+
 pub(crate) enum Step {
     Change(Change),
     HandOver(MemberId),
@@ -129,13 +137,15 @@ impl Steward<'_> {
                 && !self.presence.is_healthy(learner.peer.member)
                 && waited < GATHER
         };
-        let nothing_to_do = roster.learners().next().is_none()
-            && roster.voters.len() == roster.wanted_voters.into();
-        if nothing_to_do || roster.learners().any(is_arriving) {
-            return None;
-        }
         let choices: Vec<Choice> =
             roster.seats.values().filter_map(|seat| self.choice(seat)).collect();
+        let stays =
+            |choice: &&Choice| choice.cost < cost::SPARE && roster.voters.contains(&choice.member);
+        let is_whole = roster.voters.len() == roster.wanted_voters.into()
+            && roster.voters.len() == choices.iter().filter(stays).count();
+        if is_whole || roster.learners().any(is_arriving) {
+            return None;
+        }
         let voters = cheapest(&choices, roster.wanted_voters.into())
             .or_else(|| cheapest(&choices, roster.voters.len()))?;
         if voters == roster.voters {
@@ -147,7 +157,6 @@ impl Steward<'_> {
         }
     }
 
-    /// The costs rank four wishes: drop lost seats, change few, keep the healthy, keep the leader.
     fn choice<'a>(&self, seat: &'a Seat) -> Option<Choice<'a>> {
         let roster = &self.state.roster;
         let joiner = roster
@@ -155,12 +164,15 @@ impl Steward<'_> {
             .filter(|learner| self.is_ready(learner) && self.has_room(seat.id));
         let (holder, cost) = match (roster.voter_of(seat.id), joiner) {
             (None, None) => return None,
-            (None, Some(spare)) => (spare, 100),
-            (Some(_), Some(joiner)) => (joiner, 1),
+            (None, Some(spare)) => (spare, cost::SPARE),
+            (Some(_), Some(joiner)) => (joiner, cost::FOLLOWER),
             (Some(voter), None) => match self.presence.unwell_for(voter.peer.member) {
-                unwell if unwell >= SPARE_AFTER || !self.is_admissible(voter) => (voter, 1000),
-                unwell if !unwell.is_zero() => (voter, 10),
-                _ => (voter, u32::from(voter.peer.member != self.me)),
+                unwell if unwell >= SPARE_AFTER || !self.is_admissible(voter) => {
+                    (voter, cost::LOST)
+                }
+                unwell if !unwell.is_zero() => (voter, cost::UNWELL),
+                _ if voter.peer.member == self.me => (voter, 0),
+                _ => (voter, cost::FOLLOWER),
             },
         };
         Some(Choice { seat, member: holder.peer.member, cost })

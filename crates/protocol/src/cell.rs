@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 /// The most seats in a cell, spares included.
-pub const MAX_SEATS: usize = 12;
+pub const MAX_SEATS: usize = 16;
 /// The numbers of voters that a cell may have.
 pub const VOTER_COUNTS: [u8; 3] = [3, 5, 7];
 const MAX_ZONE_NAME: usize = 64;
