@@ -8,6 +8,7 @@ use landlock::{
 };
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::{Gid, Uid, geteuid, getpid};
+use rustix::thread::{CapabilitySet, capabilities};
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
@@ -47,7 +48,7 @@ const LANDLOCK: ABI = ABI::V9;
 pub enum Isolation {
     /// Started as root: the platform, the enclaves and the host are three users.
     Users,
-    /// Started as an ordinary user: the host runs in a Landlock sandbox. Every other process of
+    /// Started as anyone else: the host runs in a Landlock sandbox. Every other process of
     /// that user can read the key files, and so is trusted.
     Landlock,
 }
@@ -55,7 +56,7 @@ pub enum Isolation {
 impl Isolation {
     /// What this process can use. With neither, nothing may start.
     pub fn detect() -> io::Result<Self> {
-        if geteuid().is_root() { Ok(Self::Users) } else { sandbox(None).map(|_| Self::Landlock) }
+        if can_change_users() { Ok(Self::Users) } else { sandbox(None).map(|_| Self::Landlock) }
     }
 
     /// Refuses a place for secrets that the sandbox leaves readable.
@@ -106,7 +107,6 @@ pub fn host_command(program: &Path, home: Option<&Path>) -> io::Result<Command> 
     let copy = image::seal(&image::read(&File::open(program)?)?, 0o555)?;
     let mut command = sys::command_for(Arc::new(copy));
     command.current_dir(home.unwrap_or(Path::new("/")));
-    sys::before_exec(&mut command, Step::NoNewPrivileges);
     let confine = match Isolation::detect()? {
         Isolation::Landlock => Step::Landlock(sandbox(home)?),
         Isolation::Users => {
@@ -117,6 +117,7 @@ pub fn host_command(program: &Path, home: Option<&Path>) -> io::Result<Command> 
             Step::Become { real: user, effective: user, group, groups: Vec::new() }
         }
     };
+    sys::before_exec(&mut command, Step::NoNewPrivileges);
     sys::before_exec(&mut command, confine);
     sys::before_exec(&mut command, Step::DieWith(getpid()));
     Ok(command)
@@ -127,6 +128,26 @@ pub fn tied_command(program: impl AsRef<OsStr>) -> Command {
     let mut command = Command::new(program);
     sys::before_exec(&mut command, Step::DieWith(getpid()));
     command
+}
+
+/// A container's root may lack the capabilities, or any user but itself to change to.
+fn can_change_users() -> bool {
+    let needed = CapabilitySet::SETUID
+        | CapabilitySet::SETGID
+        | CapabilitySet::SETPCAP
+        | CapabilitySet::CHOWN
+        | CapabilitySet::KILL;
+    // A kernel without user namespaces has no map, and every user.
+    let map = std::fs::read_to_string("/proc/self/uid_map").ok();
+    geteuid().is_root()
+        && capabilities(None).is_ok_and(|ours| ours.effective.contains(needed))
+        && map.is_none_or(|map| maps(&map, HOST_USER) && maps(&map, ENCLAVE_USER))
+}
+
+/// Each line of a map is a first user, what that user is outside, and a count.
+fn maps(map: &str, user: u32) -> bool {
+    let numbers: Vec<u32> = map.split_whitespace().flat_map(str::parse).collect();
+    numbers.chunks_exact(3).any(|line| user.checked_sub(line[0]).is_some_and(|at| at < line[2]))
 }
 
 fn sandbox(home: Option<&Path>) -> io::Result<OwnedFd> {
@@ -150,4 +171,17 @@ fn rules(home: Option<&Path>) -> Result<RulesetCreated, Box<dyn std::error::Erro
         Some(home) => rules.add_rule(PathBeneath::new(PathFd::new(home)?, everything))?,
         None => rules,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_namespace_with_one_user_has_none_to_change_to() {
+        assert!(maps("         0          0 4294967295\n", HOST_USER));
+        assert!(maps("0 1000 1\n1 100000 65534\n", HOST_USER));
+        assert!(!maps("0 1000 1\n1 100000 65533\n", HOST_USER));
+        assert!(!maps("0 1000 1\n", HOST_USER));
+    }
 }

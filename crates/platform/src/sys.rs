@@ -4,7 +4,7 @@
 //! that were built before the fork, and nothing else.
 
 use rustix::process::{Gid, Signal, Uid};
-use rustix::thread::{self, CapabilitiesSecureBits};
+use rustix::thread::{self, CapabilitiesSecureBits, CapabilitySet, CapabilitySets};
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -26,7 +26,7 @@ pub enum Step {
         groups: Vec<Gid>,
     },
     NoNewPrivileges,
-    /// Enters a Landlock ruleset, after `NoNewPrivileges`.
+    /// Gives up any capabilities and enters a Landlock ruleset, after `NoNewPrivileges`.
     Landlock(OwnedFd),
     /// Dies with the thread that spawned it. `Become` undoes this, so it comes later.
     DieWith(rustix::process::Pid),
@@ -66,6 +66,9 @@ impl Step {
             }
             Self::NoNewPrivileges => thread::set_no_new_privs(true)?,
             Self::Landlock(ruleset) => {
+                let none = CapabilitySet::empty();
+                let sets = CapabilitySets { effective: none, permitted: none, inheritable: none };
+                thread::set_capabilities(None, sets)?;
                 let ruleset = libc::c_long::from(ruleset.as_raw_fd());
                 // SAFETY: the call takes two integers and touches no memory.
                 if unsafe { libc::syscall(libc::SYS_landlock_restrict_self, ruleset, 0) } != 0 {
