@@ -3,6 +3,7 @@
 mod dev;
 mod disks;
 mod launches;
+mod node;
 mod relays;
 mod samples;
 mod support;

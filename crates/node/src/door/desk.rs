@@ -72,11 +72,11 @@ impl Desk {
     }
 
     /// Takes in a parcel, and appends any immediate response to `out`.
-    /// Returns whether it was a new request, which only an enclave can make.
+    /// Returns whether it was a new request or a hello, and there was room for it.
     pub fn take(&mut self, parcel: Parcel, from: Sender, now: Instant, out: &mut Vec<u8>) -> bool {
         match parcel.kind {
             Kind::Request => return self.take_request(parcel.body, from, now, out),
-            Kind::Hello => self.take_hello(parcel.body, from, out),
+            Kind::Hello => return self.take_hello(parcel.body, from, out),
             Kind::Admin => self.take_admin(parcel.body, from, out),
             Kind::Probe => self.announce(from.tag, out),
             _ => {
@@ -135,16 +135,19 @@ impl Desk {
         new
     }
 
-    fn take_hello(&mut self, body: &[u8], from: Sender, out: &mut Vec<u8>) {
+    fn take_hello(&mut self, body: &[u8], from: Sender, out: &mut Vec<u8>) -> bool {
         let Some(admission) = &self.admission else {
-            return from.respond(Kind::Redirect, &[], out);
+            from.respond(Kind::Redirect, &[], out);
+            return false;
         };
         if !self.hellos_by_link.has_room_for(from.link.number()) {
-            return from.shed(&self.metrics.shed_hellos, out);
+            from.shed(&self.metrics.shed_hellos, out);
+            return false;
         }
         self.hellos_by_link.take(from.link.number());
         let hello = Hello { body: body.to_vec(), from, door: self.mailbox.clone() };
         admission.greeters.send(hello).expect("the greeters run for as long as the process");
+        true
     }
 
     fn take_admin(&mut self, body: &[u8], from: Sender, out: &mut Vec<u8>) {

@@ -5,6 +5,9 @@ use crate::threads::{Mailbox, lock, spawn};
 use std::sync::{Arc, Mutex, mpsc};
 use tallyguard_protocol::handshake::Greeter;
 
+/// Anyone can make hellos, so they yield a busy core to the threads that serve writes.
+const NICENESS: i32 = 5;
+
 pub struct Hello {
     pub body: Vec<u8>,
     pub from: Sender,
@@ -18,6 +21,8 @@ pub fn start(greeter: Greeter, threads: usize) -> mpsc::Sender<Hello> {
     for _ in 0..threads {
         let shared = shared.clone();
         spawn("greeter", move || {
+            // On Linux this lowers only the calling thread. Failing that, it runs as it is.
+            rustix::process::nice(NICENESS).ok();
             let (greeter, hellos) = &*shared;
             let next = || lock(hellos).recv().ok();
             while let Some(Hello { body, from, door }) = next() {

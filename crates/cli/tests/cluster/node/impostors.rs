@@ -1,0 +1,116 @@
+//! What a running node does with callers that are not its cell's nodes.
+
+use super::{metric, total};
+use crate::support::{BINARY, Local, eventually};
+use serde::Serialize;
+use serde_json::json;
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read};
+use std::net::TcpStream;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::time::Duration;
+use tallyguard_node::admin_client::ask;
+use tallyguard_node::peers::attest::Attestor;
+use tallyguard_node::settings::{Addresses, Listening, Settings, StartMode};
+use tallyguard_ops::document::Document;
+use tallyguard_ops::local::ProgramHost;
+use tallyguard_platform::Launch;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::ids::CellId;
+use tallyguard_protocol::keys::{LaunchKey, LaunchPublic, Secret};
+use tallyguard_protocol::manifest::SignedManifest;
+use tallyguard_protocol::signed::{Signed, Statement};
+use tallyguard_protocol::status::SeatState;
+use tallyguard_protocol::testbed::Testbed;
+use tallyguard_protocol::token::{Credentials, Machine};
+
+#[derive(Serialize)]
+struct LaunchStatement {
+    manifest: SignedManifest,
+    key: LaunchPublic,
+}
+
+impl Statement for LaunchStatement {
+    const KIND: &'static str = "identity token";
+}
+
+/// What a platform that checked nothing would issue.
+fn forge(machine: &Machine, manifest: SignedManifest) -> Arc<Credentials> {
+    let launch_key = LaunchKey::new(Secret::random());
+    let launch = Signed::by(LaunchStatement { manifest, key: launch_key.public() }, &machine.key);
+    let token = json!({"enrolment": machine.enrolment, "launch": launch});
+    let token = serde_json::from_value(token).unwrap();
+    Arc::new(Credentials { token, launch_key, sealing_key: Secret::random() })
+}
+
+#[test]
+fn a_peer_with_a_wrong_signer_image_role_machine_or_cell_gets_no_link() {
+    let (mesh, stranger) = (Local::start(|_| {}), Testbed::new(1));
+    let (node, charter) = (&mesh.local.nodes()[0], &mesh.local.charters()[0]);
+    let gets_a_link = |credentials, cell| {
+        let mut stream = TcpStream::connect(node.addresses.peer).unwrap();
+        Attestor { credentials, cell }.initiate(&stream).is_ok()
+            && stream.read_exact(&mut [0]).is_ok()
+    };
+    let (machine, cell) = (mesh.local.enrol(), charter.id());
+    let genuine = SignedManifest::load(&node.job().manifest).unwrap();
+    assert!(gets_a_link(forge(&machine, genuine.clone()), cell), "a true token must pass");
+
+    let other_signer = stranger.signer.sign(genuine.unverified().clone());
+    let mut other_image = serde_json::to_value(&genuine).unwrap();
+    other_image["statement"]["body"]["image"] = json!("00".repeat(32));
+    let program = Testbed::program_manifest(charter.terms.rules.origin(), charter.reference(), "v");
+    for (wrong, credentials) in [
+        ("signer", forge(&machine, other_signer)),
+        ("image", forge(&machine, serde_json::from_value(other_image).unwrap())),
+        ("role", forge(&machine, mesh.local.signer().sign(program))),
+        ("machine", forge(&stranger.machine(0), genuine.clone())),
+    ] {
+        assert!(!gets_a_link(credentials, cell), "a wrong {wrong} got a link");
+    }
+    assert_eq!(metric(node.addresses.metrics, "peers_rejected_total"), 4);
+    assert!(!gets_a_link(forge(&machine, genuine), CellId([1; 32])));
+    mesh.healthy();
+}
+
+#[test]
+fn a_true_node_on_a_machine_with_no_seat_links_but_is_never_admitted() {
+    let mesh = Local::start(|_| {});
+    let (nodes, free) = (mesh.local.nodes(), ([127, 0, 0, 1], 0).into());
+    let settings = Settings {
+        start: StartMode::Join(Box::new(mesh.local.charters()[0].clone())),
+        listen: Addresses { client: free, peer: free, metrics: free },
+        peers: nodes.iter().map(|node| node.addresses.peer.to_string()).collect(),
+        trace_syncs: false,
+    };
+    let (dir, null) = (mesh.scratch("outsider"), File::open("/dev/null").unwrap());
+    std::fs::create_dir(&dir).unwrap();
+    let ((output, its_output), log) = (std::io::pipe().unwrap(), tempfile::tempfile().unwrap());
+    let launch = Launch {
+        manifest: &SignedManifest::load(&nodes[0].job().manifest).unwrap(),
+        image: BINARY.as_ref(),
+        dir: &dir,
+        settings: &settings.to_json(),
+        stdio: [null.as_fd(), its_output.as_fd(), log.as_fd()],
+    };
+    let machine = ProgramHost::of(mesh.local.dir()).unwrap().machine;
+    let _outsider = tallyguard_platform::launch(machine, launch).unwrap();
+    drop(its_output);
+    let line = BufReader::new(output).lines().next().unwrap().unwrap();
+    let Listening { listening } = serde_json::from_str(&line).unwrap();
+    eventually("it has linked to every node", || {
+        (metric(listening.metrics, "links{kind=\"peer\"}") == 5).then_some(())
+    });
+
+    // A rightful joiner that starts later is admitted meanwhile.
+    nodes[4].kill();
+    nodes[4].start().unwrap();
+    eventually("all five vote", || {
+        (total(nodes, "node_state{state=\"voter\"}") == 5).then_some(())
+    });
+    let reply = ask(&listening.client.to_string(), &AdminRequest::Status, Duration::from_secs(60));
+    let Ok(AdminReply::Status(status)) = reply else { panic!("{reply:?}") };
+    assert_eq!((status.state, status.seat, status.view), (SeatState::Joining, None, None));
+    assert_eq!(std::fs::read_dir(dir).unwrap().count(), 0);
+}

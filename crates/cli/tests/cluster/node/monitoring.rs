@@ -1,0 +1,61 @@
+//! Metrics, probes, logs, and the documents that name them.
+
+use super::{http_get, metric, total};
+use crate::support::{Local, eventually};
+use serde_json::{Value, json};
+use std::collections::BTreeSet;
+use tallyguard_ops::local::CellPlan;
+
+const ALERTS: &str = include_str!("../../../../../deploy/alerts.yml");
+const GUIDE: &str = include_str!("../../../../../docs/monitoring.md");
+
+fn metric_names(text: &str) -> BTreeSet<&str> {
+    let words = text.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
+    let suffixes = ["_total", "_bucket", "_count", "_sum", "_info"];
+    let stem =
+        |name| suffixes.iter().find_map(|suffix| str::strip_suffix(name, suffix)).unwrap_or(name);
+    words.filter_map(|word| word.strip_prefix("tallyguard_")).map(stem).collect()
+}
+
+#[test]
+fn fencings_are_counted_and_the_alerts_and_guide_name_real_metrics() {
+    let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0)]);
+    let (nodes, disk) = (mesh.local.nodes(), mesh.scratch("disk"));
+    let mut owner = mesh.kv("ledger", &disk).booted();
+    owner.put("key", "value");
+    let fenced = || total(nodes, "refused_total{reason=\"fenced\"}");
+    assert_eq!(fenced(), 0);
+    let _clone = mesh.kv("ledger", &disk).booted();
+    assert_eq!(owner.call(json!({"op": "put", "key": "key", "value": "late"}))["error"], "fenced");
+    assert!(fenced() > 0 && total(nodes, "served_total{kind=\"claim\"}") >= 2);
+    eventually("one node leads", || (total(nodes, "is_leader") == 1).then_some(()));
+
+    let (_, exposed) = http_get(nodes[0].addresses.metrics, "/metrics");
+    let exposed = metric_names(&exposed);
+    let of_nodes = |text| metric_names(text).into_iter().filter(|name| !name.starts_with("relay_"));
+    assert_eq!(of_nodes(GUIDE).collect::<BTreeSet<_>>(), exposed);
+    of_nodes(ALERTS).for_each(|name| assert!(exposed.contains(name), "no metric {name}"));
+}
+
+#[test]
+fn a_node_of_a_closed_cell_is_live_but_not_ready_and_says_why() {
+    let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0)]);
+    let [survivor, others @ ..] = mesh.local.nodes() else { unreachable!() };
+    let probe = |path| http_get(survivor.addresses.metrics, path);
+    let unready_because = |words| {
+        eventually(words, || Some(probe("/readyz")).filter(|(_, why)| why.contains(words))).0
+    };
+    eventually("the node is ready", || (probe("/readyz").0 == 200).then_some(()));
+
+    others.iter().for_each(|node| node.kill());
+    assert_eq!((unready_because("no majority"), probe("/livez").0), (503, 200));
+    others.iter().for_each(|node| node.start().unwrap());
+    assert_eq!((unready_because("has restarted"), probe("/livez").0), (503, 200));
+    let closed = "cell_condition{condition=\"majority_restarted\"}";
+    assert_eq!(metric(survivor.addresses.metrics, closed), 1);
+
+    let log = std::fs::read_to_string(&survivor.log).unwrap();
+    let lines: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let error = lines.iter().find(|line| line["level"] == "ERROR").unwrap();
+    assert!(error["message"].as_str().unwrap().contains("only a recovery"), "{error}");
+}

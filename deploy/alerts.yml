@@ -1,0 +1,92 @@
+# Prometheus rules for a mesh. docs/monitoring.md says what to do about each.
+# They expect the nodes under the job `tallyguard-node`, each target with a `cell` label.
+groups:
+  - name: tallyguard-availability
+    rules:
+      - alert: TallyguardCellClosed
+        expr: max by (cell) (tallyguard_cell_condition{condition="majority_restarted"}) == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: A majority of cell {{ $labels.cell }} has restarted. Only a recovery opens it.
+      - alert: TallyguardNoLeader
+        expr: max by (cell) (tallyguard_is_leader or 0 * up{job="tallyguard-node"}) == 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: Cell {{ $labels.cell }} serves nothing. Restore its network; do not restart nodes.
+      - alert: TallyguardOneFailureFromClosing
+        expr: max by (cell) (tallyguard_failures_tolerated and tallyguard_is_leader == 1) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: One more failed voter stops cell {{ $labels.cell }}.
+      - alert: TallyguardCellDegraded
+        expr: max by (cell) (tallyguard_healthy and tallyguard_is_leader == 1) == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: A voter of cell {{ $labels.cell }} is down or behind, or a swap is stuck.
+      - alert: TallyguardNodeDown
+        expr: up{job="tallyguard-node"} == 0 or tallyguard_node_state{state="joining"} == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is down, or cannot join its cell."
+      - alert: TallyguardPermitLeftOpen
+        expr: max by (cell) (tallyguard_permit_open) == 1
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: Cell {{ $labels.cell }} has an open permit, which blocks every other planned stop.
+      - alert: TallyguardMoveStuck
+        expr: max by (cell) (tallyguard_volumes_moving) > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: Volumes have left cell {{ $labels.cell }}, and their new cell has not confirmed them.
+
+  - name: tallyguard-speed
+    rules:
+      - alert: TallyguardLeaderUnsteady
+        expr: max by (cell) (increase(tallyguard_elections_total[15m])) > 5
+        labels: { severity: ticket }
+        annotations:
+          summary: Cell {{ $labels.cell }} keeps changing its leader.
+      - alert: TallyguardSlowDisk
+        expr: histogram_quantile(0.99, rate(tallyguard_sync_seconds_bucket[5m])) > 0.02
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: The log of {{ $labels.instance }} takes over 20 ms to sync.
+      - alert: TallyguardOverloaded
+        expr: sum by (cell) (rate(tallyguard_shed_total{kind="request"}[5m])) > 100
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: Cell {{ $labels.cell }} is shedding requests. Move volumes to another cell.
+
+  - name: tallyguard-attacks
+    rules:
+      - alert: TallyguardInstanceFenced
+        expr: sum by (cell, reason) (increase(tallyguard_refused_total{reason=~"fenced|claim_lost"}[10m])) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: Two instances of one volume ran at once in cell {{ $labels.cell }}.
+      - alert: TallyguardBootRefused
+        expr: >-
+          sum by (cell, reason) (increase(tallyguard_refused_total{
+            reason=~"not_attested|version_too_low|signer_retired|destroyed"}[10m])) > 0
+        labels: { severity: page }
+        annotations:
+          summary: Cell {{ $labels.cell }} refused a program ({{ $labels.reason }}).
+      - alert: TallyguardPeerRejected
+        expr: increase(tallyguard_peers_rejected_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: Something that is not a node of its cell spoke to the peer port of {{ $labels.instance }}.
+      - alert: TallyguardTampering
+        expr: sum by (cell, reason) (increase(tallyguard_dropped_total[10m])) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: A host is sending {{ $labels.reason }} frames to cell {{ $labels.cell }}.
