@@ -2,9 +2,10 @@
 //!
 //! It has a host's powers and no more: [`disk`], [`net`], launching and pausing a [`guest`], and the
 //! same over the nodes of a [`mesh`]. It uses them only on processes, files and ports that it
-//! started or made. [`demo`] tells a story with them.
+//! started or made. [`demo`] tells a story with them, and [`attack`] aims them at your program.
 #![forbid(unsafe_code)]
 
+pub mod attack;
 pub mod controls;
 pub mod demo;
 pub mod disk;

@@ -1,5 +1,6 @@
 //! One file for each command. Each has its `Args`, and a `run` that calls into a library.
 
+mod attack;
 mod cell;
 mod check;
 mod completions;
@@ -25,6 +26,7 @@ use crate::output::Output;
 #[derive(clap::Subcommand)]
 pub enum Command {
     Demo(demo::Args),
+    Attack(attack::Args),
     Dev(dev::Args),
     Run(run::Args),
     Status(status::Args),
@@ -52,6 +54,7 @@ impl Command {
     pub fn run(self, output: Output) -> anyhow::Result<()> {
         match self {
             Self::Demo(args) => demo::run(args, output),
+            Self::Attack(args) => attack::run(args, output),
             Self::Dev(args) => dev::run(args, output),
             Self::Run(args) => run::run(args, output),
             Self::Status(args) => status::run(args, output),

@@ -1,0 +1,71 @@
+//! Attacks on the volume's disk. After each, the true disk must still boot.
+
+use super::trial::Trial;
+use crate::disk::{Damage, Snapshot};
+use crate::net::Toward;
+use anyhow::Result;
+
+pub fn crash(trial: &mut Trial) -> Result<String> {
+    let owner = trial.begin()?;
+    let write = trial.next_write();
+    trial.demand(&owner, &write)?;
+    // No probe comes between the ack and the kill, since it could flush a write that was lazy.
+    let successor = trial.await_boot(trial.guest.launch(&owner.kill()?)?)?;
+    trial.learn_acked(&successor)?;
+    Ok("it came back with the write".into())
+}
+
+pub fn rollback(trial: &mut Trial) -> Result<String> {
+    substitute(trial, |_, old, _| Ok(old.clone()))
+}
+
+pub fn erase(trial: &mut Trial) -> Result<String> {
+    substitute(trial, |_, _, _| Ok(Snapshot::default()))
+}
+
+pub fn damage(trial: &mut Trial, damage: Damage) -> Result<String> {
+    substitute(trial, |trial, old, latest| Ok(latest.damaged(damage, old, &mut trial.rng)))
+}
+
+pub fn swap(trial: &mut Trial) -> Result<String> {
+    substitute(trial, |trial, _, _| {
+        let ours = std::mem::take(&mut trial.states);
+        let neighbour = trial.begin_as(&trial.neighbour.clone())?;
+        trial.states = ours;
+        Ok(neighbour.kill()?)
+    })
+}
+
+/// Keeps the disk of an instance whose last write the mesh never heard of.
+pub fn fork(trial: &mut Trial) -> Result<String> {
+    let (owner, tap) = trial.begin_tapped()?;
+    let common = owner.snapshot()?;
+    tap.hold(Toward::Mesh);
+    owner.send(trial.next_write());
+    tap.catch(Toward::Mesh, trial.patience);
+    let branch = owner.kill()?;
+    let successor = trial.restart(&common)?;
+    trial.write(&successor)?;
+    trial.write(&successor)?;
+    offer(trial, &branch, &successor.kill()?)
+}
+
+/// Restarts the program on what `forge` makes of an old disk and the latest one.
+fn substitute(
+    trial: &mut Trial,
+    forge: impl FnOnce(&mut Trial, &Snapshot, &Snapshot) -> Result<Snapshot>,
+) -> Result<String> {
+    let owner = trial.begin()?;
+    let old = owner.snapshot()?;
+    trial.write(&owner)?;
+    trial.write(&owner)?;
+    let latest = owner.kill()?;
+    let forged = forge(trial, &old, &latest)?;
+    offer(trial, &forged, &latest)
+}
+
+fn offer(trial: &mut Trial, forged: &Snapshot, latest: &Snapshot) -> Result<String> {
+    let outcome = trial.tempt(forged)?;
+    trial.restart(latest)?;
+    Ok(outcome)
+}

@@ -1,0 +1,151 @@
+//! Every attack, played against any program that speaks lines. `docs/adversary.md` is the guide.
+
+mod disks;
+mod instances;
+mod messages;
+mod nodes;
+mod script;
+mod trial;
+
+pub use script::{BadScript, Script};
+
+use crate::disk::Damage;
+use crate::guest::{Guest, LONG_WAIT, Program};
+use crate::mesh::{HostileMesh, NodeDisk, Wiring};
+use anyhow::Result;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use serde::Serialize;
+use std::path::Path;
+use std::time::Duration;
+use tallyguard_ops::local::Options;
+use trial::{Broken, Trial};
+
+pub struct Attack {
+    pub name: &'static str,
+    /// What the host does.
+    pub about: &'static str,
+    /// Returns what the program did about it.
+    play: fn(&mut Trial) -> Result<String>,
+}
+
+const fn attack(
+    name: &'static str,
+    about: &'static str,
+    play: fn(&mut Trial) -> Result<String>,
+) -> Attack {
+    Attack { name, about, play }
+}
+
+#[rustfmt::skip]
+pub const ATTACKS: &[Attack] = &[
+    attack("crash", "kills it right after an ack", disks::crash),
+    attack("rollback", "restarts it on an old disk", disks::rollback),
+    attack("erase", "restarts it on an empty disk", disks::erase),
+    attack("flip", "flips a bit of acked data", |t| disks::damage(t, Damage::Flip)),
+    attack("truncate", "cuts acked data off", |t| disks::damage(t, Damage::Truncate)),
+    attack("splice", "mixes two copies of its disk", |t| disks::damage(t, Damage::Splice)),
+    attack("swap", "gives it another volume's disk", disks::swap),
+    attack("fork", "restarts it on a branch that was never acked", disks::fork),
+    attack("clone", "lets a clone take over, then asks the original", instances::clone),
+    attack("shared-directory", "runs a clone in the same directory", instances::shared_directory),
+    attack("stale-clone", "runs a clone on an old disk, beside the owner", instances::stale_clone),
+    attack("five-clones", "starts five clones at once", instances::five_clones),
+    attack("pause", "freezes it mid-write while a clone takes over", instances::pause),
+    attack("withhold", "holds its messages back", messages::withhold),
+    attack("replay", "answers a superseded instance with old replies", messages::replay),
+    attack("meddle", "drops, repeats, reorders and alters messages", messages::meddle),
+    attack("flood", "floods the nodes with junk and its old frames", messages::flood),
+    attack("node-old-disk", "restarts the leader on an old disk", |t| nodes::restart_leader(t, NodeDisk::Old)),
+    attack("node-empty-disk", "restarts the leader on an empty disk", |t| nodes::restart_leader(t, NodeDisk::Empty)),
+    attack("node-pause", "freezes the leader", nodes::pause_leader),
+    attack("node-isolate", "cuts the leader off from its peers", nodes::isolate_leader),
+    attack("node-clone", "runs three clones of the leader", nodes::clone_leader),
+    attack("no-majority", "freezes a majority of the nodes", nodes::freeze_majority),
+];
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    Held,
+    Broken,
+    /// The attack could not be played to its end.
+    Inconclusive,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Finding {
+    pub attack: &'static str,
+    pub about: &'static str,
+    pub verdict: Verdict,
+    pub detail: String,
+}
+
+/// A program, and a mesh of its own on which to attack it.
+pub struct Siege {
+    mesh: HostileMesh,
+    program: Program,
+    script: Script,
+    trials: u64,
+    /// How long an instance must stay silent to count as stalled.
+    pub patience: Duration,
+    /// Chooses the damage and the meddling.
+    pub seed: u64,
+}
+
+impl Siege {
+    pub const PATIENCE: Duration = Duration::from_secs(2);
+
+    /// Founds a mesh in `dir` from the `tallyguard` binary, and tries the script with no attack.
+    /// If that fails, the error is a [`BadScript`].
+    pub fn lay(dir: &Path, tallyguard: &Path, program: Program, script: Script) -> Result<Self> {
+        let wiring = Wiring::Proxied { zone_rtt: Duration::ZERO };
+        let mesh = HostileMesh::found(Options::new(dir, tallyguard), wiring)?;
+        let mut siege =
+            Self { mesh, program, script, trials: 0, patience: Self::PATIENCE, seed: 1 };
+        let mut trial = siege.trial()?;
+        if let Err(error) = rehearse(&mut trial) {
+            let log = std::fs::read(trial.guest.log())?;
+            let said = format!("{error:#}\n{}", String::from_utf8_lossy(&log));
+            return Err(BadScript(format!("with no attack at all, {}", said.trim())).into());
+        }
+        Ok(siege)
+    }
+
+    /// Plays one attack, on a new volume.
+    pub fn play(&mut self, attack: &Attack) -> Finding {
+        let (verdict, detail) = match self.trial().and_then(|mut trial| (attack.play)(&mut trial)) {
+            Ok(detail) => (Verdict::Held, detail),
+            Err(error) if error.is::<Broken>() => (Verdict::Broken, error.to_string()),
+            Err(error) => (Verdict::Inconclusive, format!("{error:#}")),
+        };
+        Finding { attack: attack.name, about: attack.about, verdict, detail }
+    }
+
+    fn trial(&mut self) -> Result<Trial<'_>> {
+        self.mesh.wait_healthy(LONG_WAIT)?;
+        self.trials += 1;
+        let guest =
+            |name| Guest::new(&self.mesh, &self.program, &format!("{name}-{}", self.trials));
+        Ok(Trial {
+            mesh: &self.mesh,
+            script: &self.script,
+            guest: guest("volume")?,
+            neighbour: guest("neighbour")?,
+            patience: self.patience,
+            rng: SmallRng::seed_from_u64(self.seed),
+            writes_sent: 0,
+            states: Vec::new(),
+        })
+    }
+}
+
+/// Shows that each write changes the probe's answer, and that nothing else does.
+fn rehearse(trial: &mut Trial) -> Result<()> {
+    let owner = trial.begin()?;
+    for _ in 0..2 * trial.script.writes.len() {
+        trial.write(&owner)?;
+        trial.expect_latest(&owner)?;
+    }
+    Ok(())
+}
