@@ -6,6 +6,7 @@
 mod fixture;
 mod papers;
 mod session;
+mod volume;
 
 /// One decoder.
 pub struct Target {
@@ -26,6 +27,7 @@ pub const TARGETS: &[Target] = &[
     papers::MANIFEST,
     papers::ADMIN,
     papers::NODE_SETTINGS,
+    volume::VOLUME_FILES,
 ];
 
 /// The body of the fuzz target called `name`.
