@@ -35,3 +35,7 @@ pub use tallyguard_enclave as enclave;
 pub use tallyguard_protocol as protocol;
 pub use transaction::{Committed, Transaction, View};
 pub use volume::{Options, Pairs, Volume, verify};
+
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/sdk.md")]
+struct Guide;
