@@ -1,9 +1,11 @@
 //! Tests that run real processes. They are one binary, so that they can share the machine's cores.
 
+mod adversary;
 mod dev;
 mod disks;
 mod launches;
 mod node;
 mod relays;
 mod samples;
+mod scenarios;
 mod support;

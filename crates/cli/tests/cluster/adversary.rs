@@ -1,0 +1,103 @@
+//! The `demo` and `attack` commands.
+
+use crate::support::{
+    BINARY, Outcome, Process, Signal, Slot, descendants, eventually, is_alive, run, signal,
+    tallyguard,
+};
+use serde_json::Value;
+use std::path::Path;
+
+/// Runs a command in a temporary directory of its own, which it must leave empty.
+fn tidy(args: &[&str]) -> Outcome {
+    let (_slot, scratch) = (Slot::take(), tempfile::tempdir().unwrap());
+    let outcome = run(tallyguard().args(args).env("TMPDIR", scratch.path()));
+    assert!(is_empty(scratch.path()), "{args:?} left files behind");
+    outcome
+}
+
+fn is_empty(dir: &Path) -> bool {
+    dir.read_dir().unwrap().next().is_none()
+}
+
+fn names<'a>(items: &'a Value, name: &str, wanted: impl Fn(&Value) -> bool) -> Vec<&'a str> {
+    let items = items.as_array().unwrap().iter().filter(|item| wanted(item));
+    items.map(|item| item[name].as_str().unwrap()).collect()
+}
+
+/// The attacks that break `program`, of those in `only`.
+fn broken_by(program: &str, only: &str) -> String {
+    let outcome = tidy(&["attack", program, "--json", "--only", only]);
+    assert_eq!((outcome.code, &outcome.json()["ok"]), (Some(1), &false.into()), "{outcome:#?}");
+    names(&outcome.json()["findings"], "attack", |it| it["verdict"] == "broken").join(",")
+}
+
+#[test]
+fn the_demo_plays_every_scene_to_its_right_end() {
+    let story = tidy(&["demo", "--json"]).ok().json();
+    let passed = names(&story["scenes"], "name", |scene| scene["ok"] == true);
+    let all = ["write", "control", "limiter", "deleted-key", "clones", "paused-owner", "old-node"];
+    assert_eq!((&story["ok"], passed), (&true.into(), all.into()));
+}
+
+#[test]
+fn an_interrupted_attack_leaves_no_process_and_no_file() {
+    let (_slot, scratch) = (Slot::take(), tempfile::tempdir().unwrap());
+    let args = ["attack", "kv", "--only", "crash,withhold", "--patience", "600"];
+    let mut attack = Process::spawn(tallyguard().args(args).env("TMPDIR", scratch.path()));
+    assert!(attack.read_line().unwrap().starts_with("held"));
+    let started = descendants(attack.pid());
+    assert!(started.len() > 10 && !is_empty(scratch.path()));
+    signal(attack.pid(), Signal::INT);
+    assert_eq!(attack.finish(), Some(130));
+    eventually("its processes are gone", || (!started.iter().copied().any(is_alive)).then_some(()));
+    assert!(is_empty(scratch.path()));
+}
+
+#[test]
+fn a_careful_program_holds_against_every_attack() {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../lab/adversary/scripts/limiter.toml");
+    let args = ["attack", BINARY, "--json", "--script", script, "--", "enclave", "limiter"];
+    let findings = &tidy(&args).ok().json()["findings"];
+    let held = names(findings, "attack", |it| it["verdict"] == "held");
+    assert_eq!(held.len(), tallyguard_adversary::attack::ATTACKS.len());
+
+    let ended_in = |error: &str| {
+        let said = format!(r#""error":"{error}""#);
+        names(findings, "attack", |it| it["detail"].as_str().unwrap().contains(&said))
+    };
+    assert_eq!(ended_in("stale"), ["rollback", "truncate", "fork", "stale-clone"]);
+    assert_eq!(ended_in("missing"), ["erase"]);
+    assert_eq!(ended_in("corrupt"), ["flip", "splice", "swap"]);
+}
+
+#[test]
+fn a_program_that_serves_from_a_cache_is_caught() {
+    let broken = broken_by("careless-kv", "crash,rollback,clone,pause,replay,no-majority");
+    assert_eq!(broken, "clone,pause,replay,no-majority");
+}
+
+#[test]
+fn a_program_with_sealing_alone_is_caught() {
+    let only = "crash,rollback,erase,flip,fork,five-clones,withhold,node-old-disk";
+    assert_eq!(
+        broken_by("sealed-limiter", only),
+        "rollback,erase,fork,five-clones,withhold,node-old-disk"
+    );
+}
+
+#[test]
+fn a_script_that_could_detect_nothing_is_refused() {
+    let scratch = tempfile::tempdir().unwrap();
+    let script = scratch.path().join("blind.toml");
+    let text = r#"
+        greets = true
+        success = '"ok":true'
+        writes = ['{"op": "put", "key": "a", "value": "{n}"}']
+        probe = '{"op": "get", "key": "b"}'
+    "#;
+    std::fs::write(&script, text).unwrap();
+    let args = ["attack", BINARY, "--script", script.to_str().unwrap(), "--", "enclave", "kv"];
+    tidy(&args).fails(2, "the probe gave an earlier answer");
+    tidy(&["attack", "./mine"]).fails(2, "give one with --script");
+    tidy(&["attack", "kv", "--only", "nonsense"]).fails(2, "rollback");
+}
