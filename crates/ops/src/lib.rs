@@ -28,3 +28,4 @@ mod waiting;
 
 pub use error::{Invalid, Unavailable};
 pub use mesh_dir::MeshDir;
+pub use waiting::in_parallel;

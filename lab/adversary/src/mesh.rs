@@ -12,12 +12,13 @@ use tallyguard_ops::node::NodeProcess;
 use tempfile::TempDir;
 
 /// What lies between the nodes.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Wiring {
     /// Nothing, so nothing can be cut.
     Direct,
-    /// A proxy on each link, which adds this round trip between zones.
-    Proxied { zone_rtt: Duration },
+    /// A proxy on each link, which adds this round trip between nodes in different zones.
+    /// `zones` gives each node's. If it is empty, the seats' labels do.
+    Proxied { zone_rtt: Duration, zones: Vec<String> },
 }
 
 /// What a killed node restarts on.
@@ -55,7 +56,7 @@ impl HostileMesh {
     pub fn found(mut options: Options, wiring: Wiring) -> Result<Self> {
         let switchboard = match wiring {
             Wiring::Direct => None,
-            Wiring::Proxied { zone_rtt } => Some(wire_up(&mut options, zone_rtt)),
+            Wiring::Proxied { zone_rtt, zones } => Some(wire_up(&mut options, zone_rtt, zones)),
         };
         let mesh = LocalMesh::found(options)?;
         let hostile = Self { mesh, switchboard, old_disks: Mutex::default() };
@@ -136,8 +137,10 @@ impl HostileMesh {
 }
 
 /// Routes every peer link of the mesh in `options` through a new switchboard.
-fn wire_up(options: &mut Options, zone_rtt: Duration) -> Arc<Switchboard> {
-    let zones: Vec<String> = options.cells.iter().flat_map(|cell| cell.zones.clone()).collect();
+fn wire_up(options: &mut Options, zone_rtt: Duration, mut zones: Vec<String>) -> Arc<Switchboard> {
+    if zones.is_empty() {
+        zones = options.cells.iter().flat_map(|cell| cell.zones.clone()).collect();
+    }
     let switchboard = Arc::new(Switchboard::new(move |from, to| {
         if zones[from] == zones[to] { Duration::ZERO } else { zone_rtt / 2 }
     }));

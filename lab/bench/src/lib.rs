@@ -1,15 +1,30 @@
 //! Runs workload files on real node processes, checks every answer and reports.
+//!
+//! A [`workload`] and its seed give a `plan`. [`run`] measures the `floor`, founds a `mesh` or finds
+//! a running one, and plays the `traffic` through a `fleet` of real SDK volumes while the `conductor`
+//! times the faults. The `witness` checks each answer. [`results`] add up to a [`report`].
 #![forbid(unsafe_code)]
 
-pub mod floor;
+mod conductor;
+mod cores;
+mod fleet;
+mod floor;
+mod mesh;
+mod options;
 pub mod picture;
-pub mod plan;
+mod plan;
 pub mod report;
 pub mod results;
-pub mod traffic;
+mod run;
+mod site;
+pub mod sweep;
+mod traffic;
 pub mod waits;
-pub mod witness;
+mod witness;
 pub mod workload;
+
+pub use options::{Options, Running};
+pub use run::run;
 
 /// A run's name keeps its volumes apart from those of other runs on the same mesh.
 fn volume_name(run: &str, program: usize) -> String {

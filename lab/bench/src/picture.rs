@@ -2,12 +2,13 @@
 
 use crate::results::{Footprint, Results};
 use crate::waits::Waits;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use plotters::coord::Shift;
 use plotters::prelude::*;
 use serde::Deserialize;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::path::Path;
 
 const WIDTH: u32 = 960;
 const PANEL_HEIGHT: u32 = 380;
@@ -38,6 +39,15 @@ pub struct LoadPoint {
 #[derive(Debug, Clone, Deserialize)]
 pub struct LoadWrites {
     pub p99_ms: f64,
+}
+
+pub fn read_points(path: &Path) -> Result<Vec<LoadPoint>> {
+    let read = || {
+        let text = std::fs::read_to_string(path)?;
+        let points = serde_json::Deserializer::from_str(text.trim_start_matches('\u{feff}'));
+        anyhow::Ok(points.into_iter().collect::<Result<_, _>>()?)
+    };
+    read().with_context(|| format!("cannot read points from {}", path.display()))
 }
 
 /// Each second's waits with the faults marked, and under them the largest node's memory and disk.

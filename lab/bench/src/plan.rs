@@ -6,6 +6,7 @@ use crate::workload::{Fault, FaultKind, Pick, Workload};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
+use std::ops::Range;
 use std::time::Duration;
 use tallyguard_protocol::ids::Hash;
 
@@ -65,6 +66,11 @@ impl Plan {
         Self { shares: shares(&by_heat, workload.traffic.zipf), bursts, faults, workload }
     }
 
+    /// From the start of the measured time. It may be past its end.
+    pub fn last_fault_ends(&self) -> Duration {
+        self.workload.faults.iter().map(over_at).max().unwrap_or_default()
+    }
+
     /// Deals `hosts` into `hands` that carry about the same traffic.
     pub fn deal(&self, hosts: impl Iterator<Item = usize>, hands: usize) -> Vec<Vec<usize>> {
         let load = |host| self.workload.programs_on(host).map(|at| self.shares[at]).sum::<f64>();
@@ -78,6 +84,14 @@ impl Plan {
             hand.push(host);
         }
         dealt.into_iter().map(|(_, hand)| hand).collect()
+    }
+}
+
+/// When a fault lets its last victim go.
+fn over_at(fault: &Fault) -> Duration {
+    match fault.kind {
+        FaultKind::ZoneOutage { reboot_over_s, .. } => fault.during().end + reboot_over_s.0,
+        _ => fault.during().end,
     }
 }
 
@@ -110,13 +124,10 @@ impl Chooser<'_> {
         let mut faults = self.workload.faults.clone();
         faults.sort_by_key(|fault| fault.at_s.0);
         let plan = |(index, fault): (usize, Fault)| {
-            let (from, to) = (fault.at_s.0, fault.at_s.0 + fault.kind.length());
-            let reboots_by = match fault.kind {
-                FaultKind::ZoneOutage { reboot_over_s, .. } => to + reboot_over_s.0,
-                _ => to,
-            };
+            let Range { start: from, end: to } = fault.during();
             let programs = self.programs(index, fault.kind);
-            let programs = take(programs, &mut programs_free_at, from, reboots_by, BOOT_ALLOWANCE);
+            let programs =
+                take(programs, &mut programs_free_at, from, over_at(&fault), BOOT_ALLOWANCE);
             let hosts =
                 take(self.hosts(index, fault.kind), &mut hosts_free_at, from, to, Duration::ZERO);
             PlannedFault { fault, programs, hosts }

@@ -14,6 +14,8 @@ pub struct Report {
     pub fenced: u64,
     pub mesh: Mesh,
     pub floor: Floor,
+    /// How late the fleet made its calls. It is part of each wait, and no fault of the mesh.
+    pub fleet_late_p99_ms: f64,
     pub host_disk: HostDisk,
     pub violations: u64,
     pub unbootable: u64,
@@ -50,6 +52,8 @@ pub struct Mesh {
     pub max_rss_mib: f64,
     pub elections: u64,
     pub rejoin_s: f64,
+    /// Nodes that died although no fault killed them.
+    pub crashes: u32,
 }
 
 #[derive(Debug, Clone, Default, Serialize)]
@@ -105,9 +109,11 @@ impl Report {
                 cpu_us_per_write,
                 max_rss_mib: rounded(mesh.max_rss_mib),
                 elections: mesh.elections,
+                crashes: mesh.crashes,
                 rejoin_s: rounded(mesh.slowest_rejoin.as_secs_f64()),
             },
             floor: Floor { p50_ms: floor.quantile_ms(0.5), p99_ms: floor.quantile_ms(0.99) },
+            fleet_late_p99_ms: fleet.late.quantile_ms(0.99),
             host_disk: results.host_disk,
             violations: fleet.violations.count,
             unbootable: fleet.unbootable.count,
@@ -162,12 +168,13 @@ impl fmt::Display for Report {
             write!(f, "boots   {ok} ok, {refused} refused, p99 {p99_ms} ms, storm {storm_s} s")?;
             writeln!(f, "; {} instances fenced", self.fenced)?;
         }
-        let Mesh { cpu_us_per_write, max_rss_mib, elections, rejoin_s } = self.mesh;
+        let Mesh { cpu_us_per_write, max_rss_mib, elections, rejoin_s, crashes } = self.mesh;
         write!(f, "mesh    {cpu_us_per_write:.1} CPU-µs a write, {max_rss_mib:.0} MiB at most, ")?;
-        writeln!(f, "{elections} elections, slowest rejoin {rejoin_s} s")?;
+        writeln!(f, "{elections} elections, {crashes} crashes, slowest rejoin {rejoin_s} s")?;
         let disks = if self.host_disk == HostDisk::Real { "real" } else { "modelled" };
         let Floor { p50_ms, p99_ms } = self.floor;
         writeln!(f, "floor   p50 {p50_ms} ms, p99 {p99_ms} ms; host disks were {disks}")?;
+        writeln!(f, "fleet   p99 {} ms late in making its calls", self.fleet_late_p99_ms)?;
         write!(f, "checks  {} violations, {} unbootable", self.violations, self.unbootable)?;
         self.failures.iter().try_for_each(|failure| write!(f, "\nFAILED  {failure}"))
     }

@@ -5,7 +5,8 @@ use crate::workload::Seconds;
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
 use std::time::Duration;
 
 const FORMAT: u32 = 1;
@@ -15,6 +16,8 @@ const EXAMPLES: usize = 20;
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Results {
     pub workload: String,
+    /// What its volumes' names start with.
+    pub run: String,
     pub duration_s: Seconds,
     pub expect: BTreeMap<String, f64>,
     pub host_disk: HostDisk,
@@ -26,8 +29,9 @@ pub struct Results {
     pub mesh: MeshResults,
 }
 
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, strum::EnumString)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum HostDisk {
     #[default]
     Modelled,
@@ -57,6 +61,8 @@ pub struct FleetResults {
     pub fenced: u64,
     pub violations: Findings,
     pub unbootable: Findings,
+    /// How long after their intended time a sample of the calls were made.
+    pub late: Waits,
 }
 
 /// The calls of one kind that were meant for the measured time.
@@ -92,6 +98,8 @@ pub struct MeshResults {
     pub cpu: Duration,
     pub max_rss_mib: f64,
     pub elections: u64,
+    /// Nodes that died although no fault killed them.
+    pub crashes: u32,
     pub slowest_rejoin: Duration,
     /// One for each second.
     pub footprints: Vec<Footprint>,
@@ -118,13 +126,38 @@ impl Part {
     }
 }
 
+impl FromStr for Part {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = |(index, of): (&str, &str)| Some((index.parse().ok()?, of.parse().ok()?));
+        let part = text.split_once('/').and_then(parse).map(|(index, of)| Self { index, of });
+        part.filter(|part| part.index < part.of).ok_or("write I/N, from 0/4 to 3/4 for four parts")
+    }
+}
+
 impl Results {
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
         let json = serde_json::to_vec(&Stored { format: FORMAT, results: self })?;
         std::fs::write(path, json).with_context(|| format!("cannot write {}", path.display()))
     }
 
-    pub fn load(path: &Path) -> anyhow::Result<Self> {
+    /// Adds up the parts of one run. Unless `partial`, all of them must be there.
+    pub fn load_parts(paths: &[PathBuf], partial: bool) -> anyhow::Result<Self> {
+        let (first, rest) = paths.split_first().context("there are no results")?;
+        let mut all = Self::load(first)?;
+        for path in rest {
+            all.merge(Self::load(path)?).with_context(|| path.display().to_string())?;
+        }
+        let missing = all.missing_parts();
+        ensure!(
+            partial || missing.is_empty(),
+            "parts {missing:?} are missing; add them, or --partial"
+        );
+        Ok(all)
+    }
+
+    fn load(path: &Path) -> anyhow::Result<Self> {
         let read = || {
             let stored: Stored<serde_json::Value> = serde_json::from_slice(&std::fs::read(path)?)?;
             ensure!(stored.format == FORMAT, "format {} is not format {FORMAT}", stored.format);
@@ -134,10 +167,16 @@ impl Results {
     }
 
     /// Adds another machine's part of the same run.
-    pub fn merge(&mut self, other: Self) -> anyhow::Result<()> {
+    fn merge(&mut self, other: Self) -> anyhow::Result<()> {
         let run = |results: &Self| {
             let split = results.parts.first().map(|part| part.of);
-            (results.workload.clone(), results.duration_s, results.host_disk, split)
+            (
+                results.workload.clone(),
+                results.run.clone(),
+                results.duration_s,
+                results.host_disk,
+                split,
+            )
         };
         ensure!(run(self) == run(&other), "the results are not from the same run");
         for part in other.parts {
@@ -151,7 +190,7 @@ impl Results {
         Ok(())
     }
 
-    pub fn missing_parts(&self) -> Vec<usize> {
+    fn missing_parts(&self) -> Vec<usize> {
         let of = self.parts.first().map_or(0, |part| part.of);
         (0..of).filter(|&index| !self.parts.contains(&Part { index, of })).collect()
     }
@@ -165,6 +204,7 @@ impl FleetResults {
         self.boots.refused += other.boots.refused;
         self.boots.storm = self.boots.storm.max(other.boots.storm);
         self.fenced += other.fenced;
+        self.late.merge(&other.late);
         self.violations.merge(other.violations);
         self.unbootable.merge(other.unbootable);
     }

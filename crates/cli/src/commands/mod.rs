@@ -1,6 +1,7 @@
 //! One file for each command. Each has its `Args`, and a `run` that calls into a library.
 
 mod attack;
+mod bench;
 mod cell;
 mod check;
 mod completions;
@@ -46,6 +47,7 @@ pub enum Command {
     Gateway(relay::Args),
     Order(order::Args),
     Recover(recover::Args),
+    Bench(Box<bench::Args>),
     Check(check::Args),
     Completions(completions::Args),
 }
@@ -72,6 +74,7 @@ impl Command {
             Self::Gateway(args) => relay::run(relay::Role::Gateway, args, output),
             Self::Order(args) => order::run(args, output),
             Self::Recover(args) => recover::run(args, output),
+            Self::Bench(args) => bench::run(*args, output),
             Self::Check(args) => check::run(args, output),
             Self::Completions(args) => completions::run(args, output),
         }

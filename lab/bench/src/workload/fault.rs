@@ -2,7 +2,9 @@
 
 use super::{Millis, Pick, Seconds, Share};
 use serde::Deserialize;
+use std::ops::Range;
 use std::time::Duration;
+use tallyguard_adversary::mesh::NodeDisk;
 
 #[derive(Debug, Clone, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -126,16 +128,6 @@ pub enum Target {
     Number(usize),
 }
 
-/// What a killed node restarts on.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum NodeDisk {
-    #[default]
-    Kept,
-    Old,
-    Empty,
-}
-
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Tamper {
@@ -145,6 +137,13 @@ pub enum Tamper {
     Truncate,
     Swap,
     Splice,
+}
+
+impl Fault {
+    /// From the start of the measured time.
+    pub fn during(&self) -> Range<Duration> {
+        self.at_s.0..self.at_s.0 + self.kind.length()
+    }
 }
 
 impl FaultKind {

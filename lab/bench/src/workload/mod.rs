@@ -6,7 +6,7 @@ mod parse;
 #[cfg(test)]
 mod tests;
 
-pub use fault::{Fault, FaultKind, NodeDisk, Tamper, Target};
+pub use fault::{Fault, FaultKind, Tamper, Target};
 pub use parse::BadWorkload;
 
 use serde::{Deserialize, Serialize};

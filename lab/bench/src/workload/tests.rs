@@ -1,6 +1,7 @@
 use super::*;
 use proptest::prelude::*;
 use proptest::test_runner::{Config, RngSeed};
+use tallyguard_adversary::mesh::NodeDisk;
 
 const FAILOVER: &str = include_str!("../../../../workloads/failover.toml");
 const ZONE_OUTAGE: &str = include_str!("../../../../workloads/zone-outage.toml");

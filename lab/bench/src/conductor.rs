@@ -1,0 +1,169 @@
+//! The thread that leads a run: it starts the clock, times the faults that are not the shards' own,
+//! watches the mesh and reports progress.
+
+use crate::fleet::Setup;
+use crate::mesh::OwnMesh;
+use crate::plan::PlannedFault;
+use crate::results::MeshResults;
+use crate::run::Aborted;
+use crate::workload::FaultKind;
+use anyhow::{Context, Result, ensure};
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+use std::time::{Duration, SystemTime};
+use tallyguard_adversary::net::Flood;
+
+const NAP: Duration = Duration::from_millis(20);
+const SAMPLE: Duration = Duration::from_millis(100);
+const SECOND: Duration = Duration::from_secs(1);
+/// Time for every shard to see the start before it comes.
+const NOTICE: Duration = Duration::from_millis(50);
+/// More threads than this would take the fleet's cores, and add little.
+const FLOOD_THREADS: usize = 2;
+
+pub struct Conductor<'a> {
+    pub setup: &'a Setup<'a>,
+    pub mesh: Option<&'a OwnMesh>,
+    pub shards: usize,
+    /// When the warm-up must start, if other machines take part.
+    pub start_at: Option<SystemTime>,
+}
+
+impl Conductor<'_> {
+    pub fn conduct(&self) -> Result<MeshResults> {
+        let (setup, workload) = (self.setup, &self.setup.plan.workload);
+        let zero = self.start()? + workload.warmup_s.0;
+        let end = zero + workload.duration_s.0;
+        let results = thread::scope(|scope| {
+            let faults = setup.plan.faults.iter().enumerate();
+            let faults: Vec<_> =
+                faults.map(|(at, it)| scope.spawn(move || self.inflict(at, it, zero))).collect();
+            let mut results = self.watch(zero, end);
+            for fault in faults {
+                let rejoin = fault.join().expect("a fault does not panic")?;
+                results.slowest_rejoin = results.slowest_rejoin.max(rejoin);
+            }
+            anyhow::Ok(results)
+        })?;
+        setup.signals.calm.store(true, Relaxed);
+        tracing::info!("rebooting every volume");
+        Ok(results)
+    }
+
+    /// Waits for the fleet to boot, and returns the start of the warm-up.
+    fn start(&self) -> Result<Duration> {
+        let (setup, signals) = (self.setup, &self.setup.signals);
+        let mut next_report = setup.now() + SECOND;
+        while signals.ready.load(Relaxed) < self.shards as u64 {
+            ensure!(self.sleep_until(setup.now() + NAP), Aborted);
+            if setup.now() > next_report {
+                tracing::info!("{} programs have booted", signals.booted.load(Relaxed));
+                next_report += SECOND;
+            }
+        }
+        self.mesh.map(|mesh| mesh.hostile.remember_disks()).transpose()?;
+        let wait = self.start_at.map(|at| at.duration_since(SystemTime::now())).transpose();
+        let wait = wait.context("the fleet was not ready by the common start; name a later one")?;
+        Ok(*signals.start.get_or_init(|| setup.now() + wait.unwrap_or(NOTICE)))
+    }
+
+    /// Returns false at once if the run is given up.
+    fn sleep_until(&self, time: Duration) -> bool {
+        while !self.setup.signals.abort.load(Relaxed) {
+            match time.checked_sub(self.setup.now()) {
+                Some(left) => thread::sleep(left.min(NAP)),
+                None => return true,
+            }
+        }
+        false
+    }
+
+    fn watch(&self, zero: Duration, end: Duration) -> MeshResults {
+        let mut results = MeshResults::default();
+        self.sleep_until(zero.saturating_sub(NOTICE));
+        let terms = self.setup.site.terms();
+        self.sleep_until(zero);
+        let before = self.mesh.map(OwnMesh::read_usage);
+        let (mut time, mut counted) = (zero, self.counts());
+        while time < end && self.sleep_until(end.min(time + SAMPLE)) {
+            time += SAMPLE;
+            if let Some((now, before)) = self.mesh.map(OwnMesh::read_usage).zip(before) {
+                results.cpu = now.cpu - before.cpu;
+            }
+            if (time - zero).subsec_nanos() == 0 {
+                results.footprints.extend(self.mesh.map(OwnMesh::footprint));
+                counted = self.report_progress(time - zero, counted);
+            }
+        }
+        let elections = terms.into_iter().zip(self.setup.site.terms());
+        results.elections = elections.filter_map(|(then, now)| now?.checked_sub(then?)).sum();
+        results
+    }
+
+    fn counts(&self) -> [u64; 2] {
+        [&self.setup.signals.answered, &self.setup.signals.failed].map(|count| count.load(Relaxed))
+    }
+
+    fn report_progress(&self, elapsed: Duration, before: [u64; 2]) -> [u64; 2] {
+        let (now, length) = (self.counts(), self.setup.plan.workload.duration_s.0);
+        let (answered, failed) = (now[0] - before[0], now[1] - before[1]);
+        tracing::info!("{elapsed:?} of {length:?}: {answered} calls answered, {failed} failed");
+        now
+    }
+
+    /// Keeps the fleet's delays between zones true to where the leaders are, until the run is over.
+    pub fn follow_leaders(&self) {
+        let (setup, workload) = (self.setup, &self.setup.plan.workload);
+        let Some(mesh) = self.mesh.filter(|_| !workload.zone_rtt().is_zero()) else { return };
+        while !setup.signals.calm.load(Relaxed) && self.sleep_until(setup.now() + SAMPLE) {
+            mesh.find_leaders(workload, setup.site);
+        }
+    }
+
+    fn inflict(&self, number: usize, planned: &PlannedFault, zero: Duration) -> Result<Duration> {
+        let (kind, during) = (planned.fault.kind, planned.fault.during());
+        if !self.sleep_until(zero + during.start) {
+            return Ok(Duration::ZERO);
+        }
+        let last = || _ = self.sleep_until(zero + during.end);
+        if kind.nodes().is_none() {
+            let (programs, hosts) = (planned.programs.len(), planned.hosts.len());
+            let whom = if hosts > 0 { "hosts" } else { "programs" };
+            tracing::info!("{} takes {} {whom}", kind.name(), programs + hosts);
+        }
+        let outcome = match (kind, self.mesh) {
+            (FaultKind::HostFlood { .. }, _) => {
+                self.flood(&planned.hosts, last).map(|()| Duration::ZERO)
+            }
+            (_, Some(mesh)) => mesh.inflict(&self.setup.plan.workload, number, kind, last),
+            (_, None) => Ok(Duration::ZERO),
+        };
+        outcome
+            .with_context(|| format!("cannot carry out the {} at {:?}", kind.name(), during.start))
+    }
+
+    /// Each host floods a gateway, if there is one, and every node of a cell.
+    fn flood(&self, hosts: &[usize], last: impl Fn()) -> Result<()> {
+        let Setup { site, signals, part, .. } = self.setup;
+        let recorded = signals.recorded.lock().expect("no holder of the lock panics").clone();
+        let hosts: Vec<usize> = hosts.iter().copied().filter(|&host| part.has_host(host)).collect();
+        let mut floods = Vec::new();
+        for group in hosts.chunks(hosts.len().div_ceil(FLOOD_THREADS).max(1)) {
+            let cell = site.cell_of(group[0]);
+            let gateway = |host: usize| site.gateways.get(host % site.gateways.len().max(1));
+            let doors = group.iter().flat_map(|&host| cell.nodes.iter().chain(gateway(host)));
+            let doors = doors.map(|door| resolve(door)).collect::<Result<_>>()?;
+            floods.push(Flood::start(doors, cell.reference.route, &recorded, group[0] as u64));
+        }
+        last();
+        let sent: u64 = floods.iter().map(Flood::bytes_sent).sum();
+        tracing::info!("the flood sent {} MiB", sent >> 20);
+        Ok(())
+    }
+}
+
+pub fn resolve(address: &str) -> Result<SocketAddr> {
+    let found = address.to_socket_addrs().ok().and_then(|mut all| all.next());
+    found.with_context(|| format!("cannot resolve {address}"))
+}

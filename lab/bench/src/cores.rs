@@ -1,0 +1,36 @@
+//! Which cores the mesh runs on, and which the fleet.
+
+use anyhow::{Result, ensure};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use tallyguard_ops::Invalid;
+
+#[derive(Debug, Clone)]
+pub struct Cores(Vec<usize>);
+
+impl Cores {
+    /// Those that this thread may use.
+    pub fn allowed() -> Result<Self> {
+        let allowed = sched_getaffinity(None)?;
+        Ok(Self((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect()))
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    /// The first `count` and the rest. Without a count, both get all.
+    pub fn split(&self, count: Option<usize>) -> Result<(Self, Self)> {
+        let Some(count) = count else { return Ok((self.clone(), self.clone())) };
+        let problem = format!("the mesh and the fleet each need one of the {} cores", self.count());
+        ensure!((1..self.count()).contains(&count), Invalid(problem));
+        let (first, rest) = self.0.split_at(count);
+        Ok((Self(first.to_vec()), Self(rest.to_vec())))
+    }
+
+    /// Moves this thread, and so the threads and processes that it goes on to start.
+    pub fn enter(&self) -> std::io::Result<()> {
+        let mut set = CpuSet::new();
+        self.0.iter().for_each(|&core| set.set(core));
+        Ok(sched_setaffinity(None, &set)?)
+    }
+}

@@ -1,0 +1,182 @@
+//! A shard's hosts: each a real agent with sockets of its own, and perhaps a meddler before it.
+
+use super::Setup;
+use super::port::{Address, Event, Mailbox};
+use crate::workload::FaultKind;
+use mio::Registry;
+use slab::Slab;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+use tallyguard_adversary::net::{Captured, Meddler, Mischief};
+use tallyguard_host::Agents;
+use tallyguard_protocol::ids::Route;
+use tallyguard_protocol::parcel::{Kind, Parcel};
+use tallyguard_protocol::token::Machine;
+
+/// How many parcels each flooding host keeps to replay.
+const KEPT_FOR_FLOODS: usize = 32;
+
+/// An instance's connection to its agent.
+#[derive(Debug, Clone, Copy)]
+pub struct Client {
+    pub host: usize,
+    number: usize,
+}
+
+#[derive(Clone, Copy)]
+enum Bound {
+    ForMesh(usize, Address),
+    ForProgram(Address),
+}
+
+pub struct Host {
+    pub machine: Machine,
+    zone: usize,
+    /// When it floods the mesh, from the start of the measured time.
+    pub floods: Vec<Range<Duration>>,
+    to_record: usize,
+    /// When it tampers, likewise.
+    mischief: Vec<(Range<Duration>, Mischief)>,
+    clients: Slab<Address>,
+}
+
+pub struct Network {
+    /// In the order of the agents.
+    pub hosts: Vec<Host>,
+    pub agents: Agents,
+    /// When the measured time starts, once that is known.
+    pub measured_from: Duration,
+    meddler: Meddler<(usize, Bound)>,
+}
+
+impl Host {
+    fn new(setup: &Setup, number: usize) -> Self {
+        let (mut floods, mut mischief) = (Vec::new(), Vec::new());
+        for planned in setup.plan.faults.iter().filter(|planned| planned.hosts.contains(&number)) {
+            let during = planned.fault.during();
+            if let FaultKind::HostNetwork { drop, duplicate, replay, corrupt, delay_ms, .. } =
+                planned.fault.kind
+            {
+                let [drop, duplicate, replay, corrupt] = [drop.0, duplicate.0, replay.0, corrupt.0];
+                let (delay, reorder) = (delay_ms.0, 0.0);
+                mischief
+                    .push((during, Mischief { drop, duplicate, replay, corrupt, reorder, delay }));
+            } else {
+                floods.push(during);
+            }
+        }
+        let to_record = if floods.is_empty() { 0 } else { KEPT_FOR_FLOODS };
+        let zone = setup.plan.workload.zone_of(number);
+        Self {
+            machine: setup.site.enrol(),
+            zone,
+            floods,
+            to_record,
+            mischief,
+            clients: Slab::new(),
+        }
+    }
+
+    /// What becomes of a parcel to or from `route`'s leader, if anything does.
+    fn mischief(
+        &self,
+        setup: &Setup,
+        route: Route,
+        measured: Option<Duration>,
+    ) -> Option<Mischief> {
+        let now = self
+            .mischief
+            .iter()
+            .find(|(during, _)| measured.is_some_and(|at| during.contains(&at)));
+        let mischief = now.map(|found| found.1);
+        let one_way = setup.plan.workload.zone_rtt() / 2;
+        if one_way.is_zero() || setup.site.leader_zone(route) == Some(self.zone) {
+            return mischief;
+        }
+        let mischief = mischief.unwrap_or_default();
+        Some(Mischief { delay: mischief.delay + one_way, ..mischief })
+    }
+}
+
+impl Network {
+    pub fn new(setup: &Setup, hosts: &[usize], registry: Registry, first_token: usize) -> Self {
+        let workload = &setup.plan.workload;
+        let mut agents = Agents::new(registry, first_token);
+        for &host in hosts {
+            agents.add(&setup.site.upstreams, host as u64);
+        }
+        Self {
+            hosts: hosts.iter().map(|&number| Host::new(setup, number)).collect(),
+            agents,
+            measured_from: Duration::MAX,
+            meddler: Meddler::new(workload.seed ^ hosts[0] as u64, Mischief::default()),
+        }
+    }
+
+    pub fn connect(&mut self, host: usize, address: Address) -> Client {
+        Client { host, number: self.hosts[host].clients.insert(address) }
+    }
+
+    pub fn disconnect(&mut self, client: Client) {
+        self.hosts[client.host].clients.remove(client.number);
+        self.agents.disconnect(client.host, client.number);
+    }
+
+    pub fn send(&mut self, setup: &Setup, client: Client, parcel: Captured, now: Duration) {
+        let host = &mut self.hosts[client.host];
+        if host.to_record > 0 && (parcel.kind == Kind::Request || host.to_record == KEPT_FOR_FLOODS)
+        {
+            host.to_record -= 1;
+            setup.signals.recorded.lock().expect("no holder panics").push(parcel.clone());
+        }
+        if let Some(mischief) =
+            host.mischief(setup, parcel.route, now.checked_sub(self.measured_from))
+        {
+            let bound = Bound::ForMesh(client.number, host.clients[client.number]);
+            self.meddler.set(mischief);
+            return self.meddler.offer(now, (client.host, bound), parcel.parcel());
+        }
+        self.give_to_agent(client, parcel.parcel(), setup.instant(now));
+    }
+
+    fn give_to_agent(&mut self, client: Client, parcel: Parcel, now: Instant) {
+        let taken = self.agents.send(client.host, client.number, parcel, now);
+        taken.expect("the SDK sends only hellos and requests");
+    }
+
+    /// Posts whatever has come for the programs.
+    pub fn receive(&mut self, setup: &Setup, mailbox: &Mailbox, now: Duration) {
+        let measured = now.checked_sub(self.measured_from);
+        self.agents.turn(setup.instant(now), |host, client, parcel| {
+            let address = self.hosts[host].clients[client];
+            match self.hosts[host].mischief(setup, parcel.route, measured) {
+                None => mailbox.post(address, Event::Receive(Captured::new(parcel))),
+                Some(mischief) => {
+                    self.meddler.set(mischief);
+                    self.meddler.offer(now, (host, Bound::ForProgram(address)), parcel);
+                }
+            }
+        });
+        while let Some(((host, bound), parcel)) = self.meddler.take_due(now) {
+            match bound {
+                Bound::ForProgram(address) => mailbox.post(address, Event::Receive(parcel)),
+                Bound::ForMesh(number, from)
+                    if self.hosts[host].clients.get(number) == Some(&from) =>
+                {
+                    self.give_to_agent(
+                        Client { host, number },
+                        parcel.parcel(),
+                        setup.instant(now),
+                    );
+                }
+                Bound::ForMesh(..) => {}
+            }
+        }
+    }
+
+    pub fn next_due(&self, setup: &Setup, now: Duration) -> Option<Duration> {
+        let agents = self.agents.wake_at();
+        let agents = agents.map(|at| now + at.saturating_duration_since(setup.instant(now)));
+        agents.into_iter().chain(self.meddler.next_due()).min()
+    }
+}

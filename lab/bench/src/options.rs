@@ -1,0 +1,175 @@
+//! How to run a workload: all that its file leaves open, and the defaults.
+
+use crate::results::{HostDisk, Part};
+use crate::site::Site;
+use crate::witness::{Event, Journal};
+use crate::workload::{FaultKind, Workload};
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::SystemTime;
+use tallyguard_ops::config::Name;
+use tallyguard_ops::document::Document;
+use tallyguard_ops::{Invalid, MeshDir};
+use tallyguard_platform::PlatformRoot;
+use tempfile::TempDir;
+
+/// Below this many calls a second and this many links, hosts go straight to the nodes.
+const DIRECT_RATE: f64 = 20_000.0;
+const DIRECT_LINKS: usize = 2_000;
+const RATE_OF_A_GATEWAY: f64 = 100_000.0;
+const RATE_OF_A_THREAD: f64 = 25_000.0;
+const PROGRAMS_OF_A_THREAD: usize = 2_500;
+/// Files that the process needs besides those of its hosts and programs.
+const SPARE_FILES: usize = 256;
+
+#[derive(Clone)]
+pub struct Options {
+    /// The `tallyguard` binary.
+    pub image: PathBuf,
+    /// Where the run's files go: a folder on the disk that is to be measured.
+    pub dir: PathBuf,
+    /// Leave the run's files there, the nodes' logs among them.
+    pub keep: bool,
+    pub host_disk: HostDisk,
+    pub disk_threads: NonZero<usize>,
+    pub history: Option<PathBuf>,
+    pub history_every: NonZero<usize>,
+    pub gateways: Option<usize>,
+    pub mesh_cores: Option<usize>,
+    pub threads: Option<NonZero<usize>>,
+    pub running: Option<Running>,
+    /// Set this to end the run early. A run that fails sets it too.
+    pub stop: Arc<AtomicBool>,
+}
+
+/// A mesh that is running already, and this machine's share of the fleet.
+#[derive(Clone)]
+pub struct Running {
+    pub mesh: PathBuf,
+    pub signing_key: Option<PathBuf>,
+    pub platform_root: PathBuf,
+    /// What the volumes' names start with. All parts of a run share it, and no two runs.
+    pub name: Name,
+    pub part: Part,
+    pub start_at: Option<SystemTime>,
+    pub journal: Option<PathBuf>,
+    /// Boot the volumes that the journal knows, from the disks that its run left.
+    pub resume: bool,
+}
+
+impl Workload {
+    /// As if every burst came at once.
+    fn peak_rate(&self) -> f64 {
+        let bursts = self.bursts.iter().map(|burst| burst.writes_per_s + burst.reads_per_s);
+        self.traffic.writes_per_s + self.traffic.reads_per_s + bursts.sum::<f64>()
+    }
+}
+
+impl Options {
+    pub(crate) fn check(&self, workload: &Workload) -> Result<()> {
+        let Some(running) = &self.running else { return Ok(()) };
+        let require = |holds: bool, problem: &str| {
+            ensure!(holds, Invalid(problem.into()));
+            Ok(())
+        };
+        let has = |test: fn(&FaultKind) -> bool| workload.faults.iter().any(|it| test(&it.kind));
+        require(
+            !has(|kind| kind.nodes().is_some() || matches!(kind, FaultKind::ZoneOutage { .. })),
+            "the benchmark harms only nodes that it started; take the node faults and zone outages \
+             out of the workload, and do them to the running mesh yourself",
+        )?;
+        require(workload.zone_rtt().is_zero(), "`zone_rtt_ms` cannot be added to a running mesh")?;
+        require(running.part.of <= workload.fleet.hosts, "there are more parts than hosts")?;
+        let moves_disks = has(|kind| {
+            matches!(
+                kind,
+                FaultKind::ProgramPause { .. } | FaultKind::ProgramClone { stale: false, .. }
+            )
+        });
+        require(
+            running.journal.is_none() || self.host_disk == HostDisk::Real && !moves_disks,
+            "a journal needs --host-disk real, and a workload in which no clone takes over",
+        )
+    }
+
+    pub(crate) fn part(&self) -> Part {
+        self.running.as_ref().map_or(Part::WHOLE, |running| running.part)
+    }
+
+    pub(crate) fn scratch(&self) -> Result<TempDir> {
+        let mut folder = tempfile::Builder::new();
+        let folder =
+            folder.prefix("tallyguard-bench-").disable_cleanup(self.keep).tempdir_in(&self.dir);
+        let folder =
+            folder.with_context(|| format!("cannot make a folder in {}", self.dir.display()))?;
+        if self.keep {
+            tracing::info!("the run's files are in {}", folder.path().display());
+        }
+        Ok(folder)
+    }
+
+    /// Real disks that a journal describes must outlive the run, in a place that can be found again.
+    pub(crate) fn volumes(&self, scratch: &Path) -> PathBuf {
+        match self.running.as_ref().filter(|running| running.journal.is_some()) {
+            Some(running) => self.dir.join(format!("{}-part-{}", running.name, running.part.index)),
+            None => scratch.join("volumes"),
+        }
+    }
+
+    pub(crate) fn gateways(&self, workload: &Workload) -> usize {
+        let (rate, links) = (workload.peak_rate(), workload.fleet.hosts * workload.mesh.nodes);
+        let is_small = rate <= DIRECT_RATE && links <= DIRECT_LINKS || workload.fleet.hosts == 1;
+        let needed = (rate / RATE_OF_A_GATEWAY).ceil().clamp(2.0, 8.0) as usize;
+        self.gateways.unwrap_or(if is_small { 0 } else { needed })
+    }
+
+    pub(crate) fn threads(&self, workload: &Workload, cores: usize) -> usize {
+        let for_rate = (workload.peak_rate() / RATE_OF_A_THREAD).ceil() as usize;
+        let needed = for_rate.max(workload.fleet.programs.div_ceil(PROGRAMS_OF_A_THREAD));
+        let shares_cores = self.mesh_cores.is_none() && self.running.is_none();
+        let most = if shares_cores { cores * 5 / 8 } else { cores };
+        // Alone on a machine, the fleet loses nothing by spreading out.
+        let default = if self.running.is_some() { most } else { needed.min(most) };
+        self.threads.map_or(default.max(1), NonZero::get)
+    }
+
+    /// Raises this process's limit on open files, and says so now if that will not be enough.
+    pub(crate) fn make_room_for_files(&self, workload: &Workload, site: &Site) -> Result<()> {
+        let limit = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit })?;
+        let nodes = site.cells.iter().map(|cell| cell.nodes.len()).sum();
+        let links = if site.gateways.is_empty() { nodes } else { site.gateways.len().min(2) };
+        let files = if self.host_disk == HostDisk::Real { 2 } else { 0 };
+        let fleet = workload.fleet.hosts * links + workload.fleet.programs * files;
+        let (needed, limit) = (fleet / self.part().of + SPARE_FILES, limit.unwrap_or(u64::MAX));
+        let problem = format!(
+            "the fleet needs about {needed} open files, and a process may have {limit}; \
+             lower --scale, or split the fleet with --part"
+        );
+        ensure!(needed as u64 <= limit, Invalid(problem));
+        Ok(())
+    }
+}
+
+impl Running {
+    pub(crate) fn site(&self) -> Result<Site> {
+        let mesh = MeshDir::open(&self.mesh)?;
+        let signer = mesh.signer(self.signing_key.clone())?;
+        Site::new(&mesh, signer, PlatformRoot::load(&self.platform_root)?)
+    }
+
+    /// The journal, and the events in it if the run resumes.
+    pub(crate) fn open_journal(&self) -> Result<(Option<Journal>, Option<Vec<Event>>)> {
+        Ok(match &self.journal {
+            Some(path) if self.resume => {
+                Journal::resume(path).map(|(it, past)| (Some(it), Some(past)))?
+            }
+            Some(path) => (Some(Journal::create(path)?), None),
+            None => (None, None),
+        })
+    }
+}

@@ -1,0 +1,108 @@
+//! The mesh as a fleet sees it: where to send, and the keys that launch its programs.
+
+use anyhow::{Context, Result, ensure};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+use tallyguard_host::Upstreams;
+use tallyguard_node::admin_client::ask;
+use tallyguard_ops::manifests::Release;
+use tallyguard_ops::{MeshDir, in_parallel};
+use tallyguard_platform::PlatformRoot;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::authority::{Authority, Signer};
+use tallyguard_protocol::cell::{CellRef, Origin};
+use tallyguard_protocol::ids::{Hash, Route};
+use tallyguard_protocol::keys::Secret;
+use tallyguard_protocol::status::NodeStatus;
+use tallyguard_protocol::token::{Credentials, Machine};
+
+/// A node that takes longer to give its status is passed over.
+const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub struct Site {
+    pub cells: Vec<Cell>,
+    pub gateways: Vec<String>,
+    pub upstreams: Upstreams,
+    authority: Authority,
+    signer: Signer,
+    platform_root: PlatformRoot,
+    release: Release,
+}
+
+pub struct Cell {
+    pub reference: CellRef,
+    /// The nodes' client ports.
+    pub nodes: Vec<String>,
+    /// Kept up to date only if there is a delay between zones.
+    pub leader_zone: AtomicUsize,
+    origin: Origin,
+}
+
+impl Site {
+    pub fn new(mesh: &MeshDir, signer: Signer, platform_root: PlatformRoot) -> Result<Self> {
+        let authority = mesh.authority.clone();
+        let is_ours = platform_root.public() == authority.platform_root;
+        ensure!(is_ours, "this is not the platform root that the mesh was initialised with");
+        let cell = |cell: tallyguard_ops::cell::Cell| {
+            let charter = cell.charter()?;
+            let (reference, origin) = (charter.reference(), charter.terms.rules.origin());
+            Ok(Cell { reference, origin, nodes: cell.client_addresses(), leader_zone: 0.into() })
+        };
+        let cells: Vec<Cell> = mesh.cells().into_iter().map(cell).collect::<Result<_>>()?;
+        let gateways: Vec<String> = mesh.config.gateways.iter().map(ToString::to_string).collect();
+        let direct = cells.iter().filter(|_| gateways.is_empty()).map(|cell| cell.nodes.clone());
+        let upstreams = Upstreams::new(&direct.collect::<Vec<_>>(), &gateways)
+            .context("the mesh's config has no usable addresses")?;
+        // These programs live in this process, so there is no image to measure.
+        let (program, image) = ("bench".into(), Hash::of_image(b"bench"));
+        let release = Release { program, image, args: Vec::new(), security_version: 1 };
+        Ok(Self { cells, gateways, upstreams, authority, signer, platform_root, release })
+    }
+
+    /// A new machine for a host.
+    pub fn enrol(&self) -> Machine {
+        self.platform_root.enrol(&self.authority).into_machine()
+    }
+
+    pub fn cell_of(&self, program: usize) -> &Cell {
+        &self.cells[program % self.cells.len()]
+    }
+
+    /// What `machine`'s platform would hand to a new launch of `program`.
+    pub fn credentials(&self, machine: &Machine, run: &str, program: usize) -> Credentials {
+        let (volume, cell) = (crate::volume_name(run, program), self.cell_of(program));
+        let manifest = self.release.manifest(&volume, cell.origin.clone(), cell.reference);
+        let issued = machine.issue(self.signer.sign(manifest), Secret::random());
+        issued.expect("the signer and the platform root are the mesh's own")
+    }
+
+    pub fn leader_zone(&self, route: Route) -> Option<usize> {
+        let cell = self.cells.iter().find(|cell| cell.reference.route == route)?;
+        Some(cell.leader_zone.load(Relaxed))
+    }
+
+    /// Each cell's newest term. Every election starts one.
+    pub fn terms(&self) -> Vec<Option<u64>> {
+        let term = |cell: &Cell| statuses(&cell.nodes).iter().flatten().map(|it| it.term).max();
+        self.cells.iter().map(term).collect()
+    }
+}
+
+pub fn status(node: &str) -> Option<NodeStatus> {
+    match ask(node, &AdminRequest::Status, STATUS_TIMEOUT) {
+        Ok(AdminReply::Status(status)) => Some(*status),
+        _ => None,
+    }
+}
+
+/// Asks them all at once.
+pub fn statuses(nodes: &[String]) -> Vec<Option<NodeStatus>> {
+    in_parallel(nodes, |node| status(node))
+}
+
+/// Which of these nodes of one cell leads the newest term.
+pub fn leader_among(statuses: &[Option<NodeStatus>]) -> Option<usize> {
+    let newest = statuses.iter().flatten().map(|status| status.term).max()?;
+    let leads = |it: &NodeStatus| it.term == newest && it.leader == Some(it.member);
+    statuses.iter().position(|status| status.as_ref().is_some_and(leads))
+}
