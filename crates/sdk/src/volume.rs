@@ -14,6 +14,7 @@ pub type Pairs = Vec<(Vec<u8>, Vec<u8>)>;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Options {
     /// How long the boot, and each call, waits before it fails as unavailable.
+    /// The time in which a boot reads its disk does not count.
     pub timeout: Duration,
     /// A checkpoint is made once the log outgrows both the live data and this many bytes.
     pub checkpoint_after: usize,

@@ -43,6 +43,9 @@ pub(super) struct Boot {
     head: Record,
     files: Vec<FileName>,
     attempts: u32,
+    /// Ticks in which the disk did nothing. A large volume on a slow disk must still boot.
+    idle_ticks: u64,
+    disk_worked: bool,
     /// The listing was the same before the head was asked for as after.
     files_steady: bool,
     /// Why the last attempt failed. An owner in the same directory may have removed files under
@@ -61,6 +64,8 @@ impl Boot {
             head: Record::UNBORN,
             files: Vec::new(),
             attempts: 1,
+            idle_ticks: 0,
+            disk_worked: false,
             files_steady: false,
             refusal: None,
         }
@@ -74,6 +79,15 @@ impl Boot {
             _ => return,
         };
         channel.ask(command, channel.next_serial() == since, out);
+    }
+
+    pub fn tick(&mut self, timeout_ticks: u64) -> Result<(), Error> {
+        self.idle_ticks += u64::from(!std::mem::take(&mut self.disk_worked));
+        if self.idle_ticks < timeout_ticks.max(1) {
+            Ok(())
+        } else {
+            Err(Error::Unavailable(Stall::Timeout))
+        }
     }
 
     pub fn hear(&mut self, heard: Heard, channel: &Channel, out: &mut Outputs) -> Progress {
@@ -119,6 +133,7 @@ impl Boot {
         channel: &Channel,
         out: &mut Outputs,
     ) -> Progress {
+        self.disk_worked = true;
         let step = match (&mut self.stage, reply) {
             (Stage::Listing, DiskReply::Files(files)) => {
                 self.take_files(files)?;

@@ -188,8 +188,11 @@ impl Instance {
     pub fn tick(&mut self) {
         self.ticks += 1;
         self.channel.tick();
-        let late = matches!(self.phase, Phase::Booting(..)) && self.ticks >= self.timeout_ticks;
-        self.drive(if late { Err(Error::Unavailable(Stall::Timeout)) } else { Ok(()) });
+        let result = match &mut self.phase {
+            Phase::Booting(boot, _) => boot.tick(self.timeout_ticks),
+            _ => Ok(()),
+        };
+        self.drive(result);
     }
 
     /// Runs a transaction now. Its result, even an `Err`, may be used only if the ticket succeeds.

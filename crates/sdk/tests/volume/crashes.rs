@@ -5,7 +5,8 @@ use rand::Rng;
 use std::panic::catch_unwind;
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::WINDOW;
-use tallyguard_sdk::{Code, Error, FileKind, Lane, Stall};
+use tallyguard_sdk::instance::Purpose;
+use tallyguard_sdk::{Code, Error, FileKind, Lane, Stall, TICK};
 
 /// Creates a volume and cuts the power after `first` steps, then after `second` more.
 /// Returns whether the volume had a checkpoint by then.
@@ -116,6 +117,31 @@ fn a_write_that_timed_out_is_in_doubt_and_lands_when_the_mesh_returns() {
     assert_eq!(rig.boot(0), Err(Code::Unavailable));
     rig.loss = 0.0;
     assert_eq!(rig.content(program).unwrap(), content(&[("a", "1")]));
+}
+
+#[test]
+fn a_boot_times_out_on_a_stalled_disk_but_not_on_a_slow_one() {
+    let mut rig = Rig::new(0);
+    let first = rig.boot(0).unwrap();
+    (0..4).for_each(|key| assert!(rig.put(first, &key.to_string(), &"x".repeat(1 << 20)).is_ok()));
+    rig.settle();
+    rig.options.timeout = 3 * TICK;
+    let slow = rig.launch(0, Purpose::Serve);
+    let mut ticks = 0;
+    while rig.step() {
+        if rig.programs[slow].events.is_empty()
+            && rig.step_where(|it| matches!(it, Event::Write(..)))
+        {
+            rig.instance(slow).tick();
+            ticks += 1;
+        }
+    }
+    assert!(rig.finish_boot(slow).is_ok() && ticks > 6);
+
+    let stalled = rig.launch(0, Purpose::Serve);
+    while rig.step_where(|event| !event.is_disk()) {}
+    (0..3).for_each(|_| rig.instance(stalled).tick());
+    assert_eq!(rig.instance(stalled).booted(), Some(Err(Error::Unavailable(Stall::Timeout))));
 }
 
 #[test]
