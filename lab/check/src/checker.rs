@@ -3,7 +3,7 @@
 use crate::history::{Call, Op, Outcome};
 use crate::report::{Findings, Kind, Report, Violation};
 use crate::volume::{Keys, Volume, entry};
-use crate::{counters, fencing, state};
+use crate::{counters, fencing, progress, state};
 use std::collections::BTreeMap;
 use std::io::BufRead;
 
@@ -87,10 +87,8 @@ fn check(volume: &Volume, keys: &Keys, ending: Ending, findings: &mut Findings) 
     fencing::check(volume, &reigns, findings);
     state::check(volume, &reigns, keys, findings);
     counters::check(&reigns, findings);
-    if let Some(last) = volume.left_down() {
-        findings.report.volumes_down += 1;
-        if ending == Ending::Healed {
-            findings.add(Kind::Unbootable, last.line, "the volume's last boot failed");
-        }
+    findings.report.volumes_down += u64::from(volume.left_down().is_some());
+    if ending == Ending::Healed {
+        progress::check(volume, &reigns, findings);
     }
 }

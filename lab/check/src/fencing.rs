@@ -1,4 +1,4 @@
-//! An instance is served only between its own claim and the next, and is fenced only by a rival.
+//! An instance is served only between its own claim and the next.
 
 use crate::report::{Findings, Kind};
 use crate::volume::{Instance, Reign, Span, Volume};
@@ -8,23 +8,10 @@ pub fn check(volume: &Volume, reigns: &[Reign], findings: &mut Findings) {
         check_booted_once(name, instance, findings);
         check_stays_fenced(name, instance, findings);
     }
-    // A boot that failed may have claimed all the same, if only its result was lost.
-    let failed = volume.instances.values().flat_map(|instance| &instance.failed_boots);
-    let mut first_rival = failed.map(|span| span.start).min().unwrap_or(u64::MAX);
     let mut first_to_boot: Option<&Reign> = None;
-    for (at, reign) in reigns.iter().enumerate().rev() {
-        if let (Some(next), Some(newer)) = (reigns.get(at + 1), first_to_boot) {
-            check_superseded(reign, next, newer, findings);
-        }
-        if let Some(fenced) = reign.instance.fenced.filter(|fenced| fenced.end < first_rival) {
-            let message =
-                format!("instance {:?} was fenced before any newer one began", reign.name);
-            findings.add(Kind::FencedByNobody, fenced.line, message);
-        }
-        first_rival = first_rival.min(reign.boot.span.start);
-        if first_to_boot.is_none_or(|newer| reign.boot.span.end < newer.boot.span.end) {
-            first_to_boot = Some(reign);
-        }
+    for [old, next] in reigns.array_windows().rev() {
+        let newer = first_to_boot.filter(|newer| newer.boot.span.end < next.boot.span.end);
+        check_superseded(old, next, first_to_boot.insert(newer.unwrap_or(next)), findings);
     }
 }
 

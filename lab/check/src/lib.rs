@@ -10,6 +10,7 @@ mod checker;
 mod counters;
 mod fencing;
 mod history;
+mod progress;
 mod report;
 mod state;
 mod timeline;

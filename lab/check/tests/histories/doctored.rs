@@ -159,7 +159,7 @@ fn a_fenced_instance_stays_fenced() {
         (in_doubt(boot("b", 31..32, 0, "")), refused("fenced", read("a", 33..34, "k")));
     expect(&[], &[rival.clone(), told.clone()]);
     expect(&[NotFenced], &[rival, told.clone(), read("a", 35..36, "k=2")]);
-    expect(&[FencedByNobody], &[told]);
+    assert_eq!(crate::kinds(&after_two_writes(&[told]), Ending::Healed), [FencedByNobody]);
 }
 
 #[test]
