@@ -1,1 +1,34 @@
-//! A seeded, deterministic simulator.
+//! A seeded, deterministic simulator that drives the real mesh and SDK cores.
+//!
+//! It stands in for everything round them: clocks, links, disks, hosts and the fleet's owner. One
+//! seed draws a `plan`, and plays a spell of chaos and then a calm in which all must heal.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `story` | One seed from start to end |
+//! | `world` | Virtual time and its events |
+//! | `mesh` | Nodes, their links and their disks |
+//! | `fleet` | Programs, their hosts' relays and their disks |
+//! | `owner` | Founding, orders and recovery |
+//! | `faults` | What goes wrong |
+//! | `audit` | Checks on every answer, beside those that `tallyguard-check` makes on the history |
+#![forbid(unsafe_code)]
+
+mod audit;
+mod dice;
+mod faults;
+mod fleet;
+mod hard;
+mod keys;
+mod mesh;
+mod owner;
+mod plan;
+mod story;
+mod sweep;
+#[cfg(test)]
+mod tests;
+mod world;
+
+pub use hard::Hard;
+pub use story::{Run, run};
+pub use sweep::{Failure, Summary, sweep};

@@ -19,6 +19,7 @@ mod relay;
 mod root;
 mod run;
 mod signer;
+mod sim;
 mod status;
 mod volume;
 
@@ -49,6 +50,7 @@ pub enum Command {
     Recover(recover::Args),
     Bench(Box<bench::Args>),
     Check(check::Args),
+    Sim(sim::Args),
     Completions(completions::Args),
 }
 
@@ -76,6 +78,7 @@ impl Command {
             Self::Recover(args) => recover::run(args, output),
             Self::Bench(args) => bench::run(*args, output),
             Self::Check(args) => check::run(args, output),
+            Self::Sim(args) => sim::run(args, output),
             Self::Completions(args) => completions::run(args, output),
         }
     }

@@ -1,0 +1,218 @@
+//! One launch of a program: the driver of a real SDK instance, and of its disk.
+
+use super::calls::Waiting;
+use crate::hard::Hard;
+use crate::keys;
+use crate::world::{Event, World, log};
+use std::io;
+use std::time::Duration;
+use tallyguard_adversary::disk::ModelDisk;
+use tallyguard_protocol::frame::Caller;
+use tallyguard_protocol::ids::{self, MachineTag, OwnerId};
+use tallyguard_protocol::record::Sender;
+use tallyguard_sdk::instance::{Instance, Launch, Output, Purpose};
+use tallyguard_sdk::{DiskOp, Error, FileKind, Lane, TICK};
+
+pub type ProgramId = usize;
+
+pub struct Program {
+    pub volume: usize,
+    pub disk: usize,
+    pub release: u32,
+    /// None once it is dead.
+    pub core: Option<Box<Instance>>,
+    /// Why it ended by itself.
+    pub ended: Option<Error>,
+    /// Its boot's line in the history, until that has a result.
+    pub booting: Option<usize>,
+    pub has_booted: bool,
+    pub waiting: Vec<Waiting>,
+    pub writes: u64,
+    pub acks: u64,
+    /// Its disk has been the volume's true one since it was launched.
+    pub has_true_disk: bool,
+    pub claimed_in: Option<usize>,
+    pub appending: usize,
+    pub tick: Duration,
+    /// What has piled up since it was paused.
+    pub held: Option<Vec<Event>>,
+    /// Until this, its host passes nothing on, and answers with `replies`.
+    pub stonewalled_until: Duration,
+    pub replies: Vec<Vec<u8>>,
+}
+
+impl Program {
+    pub const NAME: &str = "simulated";
+
+    pub fn is_alive(&self) -> bool {
+        self.core.is_some()
+    }
+}
+
+impl World {
+    pub fn launch_program(&mut self, volume: usize, disk: usize) -> ProgramId {
+        let (id, of) = (self.programs.len(), &self.volumes[volume]);
+        log!(
+            self,
+            "program {id} starts on disk {disk} of volume {volume}, pinned to cell {}",
+            of.pinned
+        );
+        let launch = Launch {
+            volume: of.id,
+            sealing_key: keys::secret(&of.id),
+            cell: self.cells[of.pinned].charter().reference(),
+            entropy: keys::secret(&id),
+            purpose: Purpose::Serve,
+        };
+        let has_true_disk = disk == of.true_disk;
+        if self.running(volume).iter().any(|&other| self.programs[other].disk == disk) {
+            self.reach(Hard::SharedDirectory);
+        }
+        self.programs.push(Program {
+            volume,
+            disk,
+            release: self.release,
+            core: Some(Box::new(Instance::new(launch, self.plan.options))),
+            ended: None,
+            booting: None,
+            has_booted: false,
+            waiting: Vec::new(),
+            writes: 0,
+            acks: 0,
+            has_true_disk,
+            claimed_in: None,
+            appending: 0,
+            tick: TICK,
+            held: None,
+            stonewalled_until: Duration::ZERO,
+            replies: Vec::new(),
+        });
+        self.begin_boot(id);
+        self.drive(id, |_| {});
+        self.keep_ticking(id);
+        id
+    }
+
+    /// What an attested handshake with a node of `cell` would establish.
+    pub fn caller(&self, id: ProgramId, cell: usize) -> Caller {
+        let Program { volume, release, .. } = self.programs[id];
+        let (owner, volume) = (OwnerId((id as u128).to_le_bytes()), &self.volumes[volume]);
+        Caller {
+            volume: volume.id,
+            sender: Sender { owner, security_version: release, native: volume.born_in == cell },
+            machine: MachineTag([0; 8]),
+            program: ids::ProgramId::new(Program::NAME),
+            signer_serial: release,
+        }
+    }
+
+    /// Runs `event` now, or when the program wakes, or never if it is dead.
+    pub fn on_program(&mut self, id: ProgramId, event: impl FnOnce(&mut Self) + 'static) {
+        let program = &mut self.programs[id];
+        match &mut program.held {
+            _ if program.core.is_none() => {}
+            Some(held) => held.push(Box::new(move |world| world.on_program(id, event))),
+            None => event(self),
+        }
+    }
+
+    /// Gives the instance an input, and carries out all that follows.
+    pub fn drive(&mut self, id: ProgramId, input: impl FnOnce(&mut Instance) + 'static) {
+        self.on_program(id, move |world| {
+            input(world.instance(id));
+            while let Some(output) = world.instance(id).next_output() {
+                match output {
+                    Output::Greet(cell) => world.greet(id, cell),
+                    Output::Request { route, frame, .. } => world.relay_request(id, route, frame),
+                    Output::Disk(lane, op) => world.submit(id, lane, op),
+                }
+            }
+            world.collect_results(id);
+        });
+    }
+
+    pub fn instance(&mut self, id: ProgramId) -> &mut Instance {
+        self.programs[id].core.as_mut().expect("the program is alive")
+    }
+
+    fn keep_ticking(&mut self, id: ProgramId) {
+        let tick = if self.is_calm() { TICK } else { self.programs[id].tick };
+        self.after(tick, move |world| {
+            world.on_program(id, move |world| {
+                world.keep_ticking(id);
+                if world.instance(id).wants_tick() {
+                    world.drive(id, Instance::tick);
+                }
+            });
+        });
+    }
+
+    pub fn pause_program(&mut self, id: ProgramId) {
+        log!(self, "program {id} is paused");
+        self.programs[id].held.get_or_insert_default();
+    }
+
+    pub fn resume_program(&mut self, id: ProgramId) {
+        log!(self, "program {id} wakes");
+        self.programs[id].held.take().into_iter().flatten().for_each(|event| event(self));
+    }
+
+    /// Its calls never return, and what it wrote is never synced.
+    pub fn kill_program(&mut self, id: ProgramId) {
+        log!(self, "program {id} ends");
+        (self.programs[id].core, self.programs[id].held) = (None, None);
+    }
+
+    /// Cuts the power of the program's host, and so of all that share its disk.
+    pub fn cut_power(&mut self, id: ProgramId) {
+        let Program { volume, disk, .. } = self.programs[id];
+        log!(self, "disk {disk} of volume {volume} loses power");
+        for other in self.running(volume) {
+            if self.programs[other].disk == disk {
+                self.reached
+                    .extend((self.programs[other].appending > 0).then_some(Hard::TornVolume));
+                self.kill_program(other);
+            }
+        }
+        self.disk(id).crash(&mut self.dice.0);
+    }
+
+    fn disk(&self, id: ProgramId) -> ModelDisk {
+        self.volumes[self.programs[id].volume].disks[self.programs[id].disk].clone()
+    }
+
+    fn submit(&mut self, id: ProgramId, lane: Lane, op: DiskOp) {
+        let delay = self.dice.up_to(self.plan.sync / 2);
+        self.after(delay, move |world| {
+            world.on_program(id, move |world| world.start(id, lane, op))
+        });
+    }
+
+    fn start(&mut self, id: ProgramId, lane: Lane, op: DiskOp) {
+        let volume = &self.volumes[self.programs[id].volume];
+        let (is_full, stalled_until) = (self.now < volume.full_until, volume.stalled_until);
+        let appended = if let DiskOp::Append { file, .. } = op { Some(file.kind) } else { None };
+        self.reached
+            .extend((appended == Some(FileKind::Checkpoint)).then_some(Hard::VolumeCheckpoint));
+        let (disk, appends) = (self.disk(id), usize::from(appended.is_some()));
+        let started = disk.start(op);
+        if is_full && appended.is_some() {
+            return self.drive(id, move |core| {
+                core.disk_done(lane, Err(io::ErrorKind::StorageFull.into()))
+            });
+        }
+        self.programs[id].appending += appends;
+        let time = match started.needs_sync() {
+            true => stalled_until.max(self.now) + self.dice.about(self.plan.sync),
+            false => self.now,
+        };
+        self.at(time, move |world| {
+            world.programs[id].appending -= appends;
+            if let Some(result) =
+                world.programs[id].is_alive().then(|| disk.finish(started)).flatten()
+            {
+                world.drive(id, move |core| core.disk_done(lane, result));
+            }
+        });
+    }
+}

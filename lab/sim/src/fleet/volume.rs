@@ -1,0 +1,109 @@
+//! A volume, every copy of its directory, and the host that keeps a program running on it.
+
+use super::ProgramId;
+use crate::dice::ms;
+use crate::hard::Hard;
+use crate::world::World;
+use std::time::Duration;
+use tallyguard_adversary::disk::{ModelDisk, Snapshot};
+use tallyguard_protocol::ids::{OwnerId, VolumeId};
+
+pub struct Volume {
+    pub name: String,
+    pub id: VolumeId,
+    pub born_in: usize,
+    /// The cell that the owner pins in new manifests.
+    pub pinned: usize,
+    /// The cell that it was last said to be in, or to have left for.
+    pub home: usize,
+    pub disks: Vec<ModelDisk>,
+    /// The disk of the last owner that the mesh has named. It must always boot.
+    pub true_disk: usize,
+    pub owner: Option<ProgramId>,
+    /// What the host has kept for later.
+    pub snapshots: Vec<Snapshot>,
+    pub stalled_until: Duration,
+    pub full_until: Duration,
+    /// Somebody has asked to destroy it.
+    pub is_condemned: bool,
+}
+
+impl World {
+    pub fn create_volume(&mut self, born_in: usize) -> usize {
+        let name = format!("volume-{}", self.volumes.len());
+        self.volumes.push(Volume {
+            id: VolumeId::new(self.cells[born_in].origin.lineage(), &name),
+            name,
+            born_in,
+            pinned: born_in,
+            home: born_in,
+            disks: vec![ModelDisk::default()],
+            true_disk: 0,
+            owner: None,
+            snapshots: vec![Snapshot::default()],
+            stalled_until: Duration::ZERO,
+            full_until: Duration::ZERO,
+            is_condemned: false,
+        });
+        self.volumes.len() - 1
+    }
+
+    pub fn running(&self, volume: usize) -> Vec<ProgramId> {
+        let runs =
+            |&id: &ProgramId| self.programs[id].volume == volume && self.programs[id].is_alive();
+        (0..self.programs.len()).filter(runs).collect()
+    }
+
+    pub fn launch_on_true_disk(&mut self, volume: usize) -> ProgramId {
+        self.launch_program(volume, self.volumes[volume].true_disk)
+    }
+
+    pub fn launch_on_copy(&mut self, volume: usize, copy: &Snapshot) -> ProgramId {
+        self.volumes[volume].disks.push(ModelDisk::holding(copy));
+        self.launch_program(volume, self.volumes[volume].disks.len() - 1)
+    }
+
+    pub fn snapshot(&self, volume: usize) -> Snapshot {
+        let volume = &self.volumes[volume];
+        volume.disks[volume.true_disk].snapshot()
+    }
+
+    /// Until the calm, keeps a program running and calling, and saves its disk now and then.
+    pub fn host(&mut self, volume: usize) {
+        if self.is_calm() {
+            return;
+        }
+        let running = self.running(volume);
+        if running.is_empty() && self.dice.chance(0.5) {
+            self.launch_on_true_disk(volume);
+        }
+        for id in running {
+            for _ in 0..self.dice.one_of(&[0, 1, 1, 1, 2, 4]) {
+                self.on_program(id, move |world| world.make_any_call(id));
+            }
+        }
+        if self.dice.chance(0.1) {
+            let snapshot = self.snapshot(volume);
+            self.volumes[volume].snapshots.push(snapshot);
+        }
+        let delay = ms(1) + self.dice.up_to(2 * self.plan.between_calls);
+        self.after(delay, move |world| world.host(volume));
+    }
+
+    /// Notes that `cell` has named `owner`, in the furthest record of its volume so far.
+    pub fn owner_is(&mut self, owner: OwnerId, cell: usize) {
+        let id = u128::from_le_bytes(owner.0) as ProgramId;
+        let program = &mut self.programs[id];
+        let volume = &mut self.volumes[program.volume];
+        let has_moved = *program.claimed_in.get_or_insert(cell) != cell;
+        volume.owner = Some(id);
+        if std::mem::replace(&mut volume.true_disk, program.disk) != program.disk {
+            let volume = program.volume;
+            let others = self.programs.iter_mut().filter(|other| other.volume == volume);
+            others.for_each(|other| other.has_true_disk = false);
+        }
+        if has_moved {
+            self.reach(Hard::OwnerFollowedMove);
+        }
+    }
+}

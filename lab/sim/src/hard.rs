@@ -1,0 +1,55 @@
+//! States that are hard to reach. A sweep counts them, since one that never got there shows little.
+
+macro_rules! hard_states {
+    ($($name:ident: $text:literal,)*) => {
+        #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+        #[serde(rename_all = "snake_case")]
+        pub enum Hard { $(#[doc = $text] $name,)* }
+
+        impl Hard {
+            pub const ALL: &[Self] = &[$(Self::$name,)*];
+
+            pub fn describe(self) -> &'static str {
+                match self { $(Self::$name => $text,)* }
+            }
+        }
+    };
+}
+
+hard_states! {
+    NewLeader: "A new leader took over",
+    DeposedLeaderAsked: "A request reached a deposed leader that still thought it led",
+    SnapshotToMember: "A member fell so far behind that it was sent a snapshot",
+    TornNodeLog: "A node died with unsynced records",
+    LeaderKilledInSwap: "The leader died in the joint phase of a swap",
+    FollowerKilledInSwap: "Another member died in the joint phase of a swap",
+    Dismissed: "A replaced member woke and was dismissed",
+    CloneAdmitted: "A node's clone was admitted",
+    SpareVoted: "A spare seat took a vote",
+    PermittedStop: "A voter stopped under a permit",
+    SeatsChanged: "An order changed the seats or the number of voters",
+    FloorRaised: "An order raised a floor",
+    MajorityLost: "A cell lost its majority for good",
+    ClosedCellAsked: "A request reached such a cell",
+    Halted: "A survivor halted on the roots' order",
+    Recovered: "A cell was recovered",
+    RecoveredAgain: "A recovered cell was recovered again",
+    RecoveredInSwap: "A recovery started from the joint phase of a swap",
+    RecoveredWithoutAll: "A recovery did without some voter's log",
+    RecoveredDespiteLie: "A recovery was shown cut or missing logs",
+    RecoveredFromParent: "A recovery died before it served, and was made again from the old logs",
+    BeyondRecovery: "A lying disk left too few logs, so a cell stayed closed",
+    Moved: "A volume was served by a cell that it had moved to",
+    MovedBack: "A volume moved more than once",
+    KilledInMove: "A node died while a move was under way",
+    OwnerFollowedMove: "A running owner was acked in two cells",
+    Destroyed: "A volume was destroyed",
+    Fenced: "An instance was fenced",
+    ClaimLost: "A claim lost a race",
+    SharedDirectory: "Two instances ran in one directory",
+    BootRefused: "A boot refused an old or damaged disk",
+    TornVolume: "A program's host lost power during a write",
+    VolumeCheckpoint: "A volume made a checkpoint",
+    InDoubt: "A write was reported as in doubt",
+    ReplyReplayed: "A host answered a request with an old reply",
+}

@@ -1,0 +1,69 @@
+//! Admin requests: the owner's, and those that carry volumes from one cell to another.
+
+use super::NodeId;
+use crate::dice::ms;
+use crate::world::{Checked, World};
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+
+/// Who waits for the reply to an admin request.
+pub enum Errand {
+    Owner(Option<AdminReply>),
+    Courier(NodeId),
+}
+
+impl World {
+    /// Asks each of `nodes` at once, and lets the world run until they answer or seem not to.
+    pub fn ask(
+        &mut self,
+        nodes: &[NodeId],
+        request: &AdminRequest,
+    ) -> Checked<Vec<Option<AdminReply>>> {
+        let tickets = self.errands.len()..self.errands.len() + nodes.len();
+        for &id in nodes {
+            let (ticket, request, delay) = (self.errands.len() as u64, request.clone(), self.hop());
+            self.errands.push(Errand::Owner(None));
+            self.after(delay, move |world| world.feed(id, move |core| core.admin(request, ticket)));
+        }
+        let is_answered = |errand: &Errand| !matches!(errand, Errand::Owner(None));
+        self.run_until(ms(200), |world| world.errands[tickets.clone()].iter().all(is_answered))?;
+        let reply = |errand: &mut Errand| match errand {
+            Errand::Owner(reply) => reply.take(),
+            Errand::Courier(_) => None,
+        };
+        Ok(self.errands[tickets].iter_mut().map(reply).collect())
+    }
+
+    /// A host has kept a signed request, and shows it to whoever leads later.
+    pub fn replay_later(&mut self, cell: usize, request: AdminRequest) {
+        let (ticket, time) = (self.errands.len() as u64, self.spell_end());
+        self.errands.push(Errand::Owner(None));
+        self.at(time, move |world| world.tell_leader(cell, request, ticket));
+    }
+
+    fn tell_leader(&mut self, cell: usize, request: AdminRequest, ticket: u64) {
+        if let Some(leader) = self.leader(cell) {
+            self.feed(leader, move |core| core.admin(request, ticket));
+        }
+    }
+
+    /// A destination's one address is its cell's number.
+    pub fn ship(&mut self, from: NodeId, addresses: &[String], request: AdminRequest) {
+        let cell = addresses[0].parse().expect("the owner wrote the address");
+        let ticket = self.errands.len() as u64;
+        self.errands.push(Errand::Courier(from));
+        self.send(self.plan.host_weather, move |world| world.tell_leader(cell, request, ticket));
+    }
+
+    pub fn admin_replied(&mut self, id: NodeId, ticket: u64, reply: AdminReply) {
+        self.cells[self.nodes[id].place.cell].has_served |= matches!(reply, AdminReply::Receipt(_));
+        match (&mut self.errands[ticket as usize], reply) {
+            (Errand::Owner(slot), reply) => *slot = Some(reply),
+            (&mut Errand::Courier(sender), AdminReply::Receipt(receipt)) => {
+                self.send(self.plan.host_weather, move |world| {
+                    world.feed(sender, move |core| core.delivered(*receipt));
+                });
+            }
+            (Errand::Courier(_), _) => {}
+        }
+    }
+}

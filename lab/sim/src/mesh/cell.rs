@@ -1,0 +1,146 @@
+//! A cell as only the simulator can see it: who is really alive, and what that leaves possible.
+
+use super::{Cut, NodeId, Process};
+use crate::keys;
+use crate::plan::Plan;
+use crate::world::World;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use tallyguard_protocol::cell::{Charter, GenesisRules, Origin, Seated};
+use tallyguard_protocol::ids::Route;
+use tallyguard_protocol::status::{CellView, SeatState};
+
+/// A machine of a cell. Its number is also its seat's.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Place {
+    pub cell: usize,
+    pub machine: usize,
+}
+
+#[derive(Debug, Clone, Default)]
+pub struct Machine {
+    pub launches: usize,
+    /// Its supervisor starts nothing before this.
+    pub down_until: Duration,
+    pub stalled_until: Duration,
+    pub full_until: Duration,
+}
+
+pub struct Cell {
+    pub rules: GenesisRules,
+    pub origin: Origin,
+    pub route: Route,
+    /// Each identity that it has had, the present one last.
+    pub charters: Vec<Charter>,
+    pub machines: Vec<Machine>,
+    /// From one machine to another.
+    pub cuts: BTreeMap<(usize, usize), Cut>,
+    /// The owner is founding or recovering it, and supervisors stand back.
+    pub in_owners_hands: bool,
+    /// The lowest number of voters that it has ever been told to have.
+    pub fewest_voters: u8,
+    /// Machines that have lost a node since the cell was last seen whole.
+    pub wounded: BTreeSet<usize>,
+    /// So many members are dead that this identity must never answer again.
+    pub doomed: bool,
+    /// This identity has answered somebody.
+    pub has_served: bool,
+}
+
+impl Cell {
+    pub fn new(number: usize, plan: &Plan) -> Self {
+        let rules = keys::rules(number, plan.voters, plan.spares);
+        Self {
+            origin: rules.origin(),
+            route: rules.lineage().route(),
+            charters: Vec::new(),
+            machines: vec![Machine::default(); rules.seats.len()],
+            cuts: BTreeMap::new(),
+            in_owners_hands: true,
+            fewest_voters: plan.voters,
+            wounded: BTreeSet::new(),
+            doomed: false,
+            has_served: false,
+            rules,
+        }
+    }
+
+    pub fn charter(&self) -> &Charter {
+        self.charters.last().expect("the cell has been founded")
+    }
+
+    pub fn majority(&self) -> usize {
+        usize::from(self.fewest_voters) / 2 + 1
+    }
+
+    /// Whether it keeps a majority even if `machine` loses its node too.
+    pub fn can_bear(&self, machine: usize) -> bool {
+        self.wounded.len() + usize::from(!self.wounded.contains(&machine)) < self.majority()
+    }
+}
+
+impl World {
+    pub fn machine(&mut self, place: Place) -> &mut Machine {
+        &mut self.cells[place.cell].machines[place.machine]
+    }
+
+    pub fn places(&self, cell: usize) -> impl Iterator<Item = Place> + use<> {
+        (0..self.cells[cell].machines.len()).map(move |machine| Place { cell, machine })
+    }
+
+    pub fn live(&self, cell: usize) -> impl Iterator<Item = (NodeId, &Process)> {
+        let nodes = self.nodes.iter().enumerate();
+        nodes.filter(move |(_, node)| node.place.cell == cell && node.is_alive())
+    }
+
+    pub fn live_ids(&self, cell: usize) -> Vec<NodeId> {
+        self.live(cell).map(|(id, _)| id).collect()
+    }
+
+    /// Of the nodes that say they lead, the one with the highest term.
+    pub fn leader(&self, cell: usize) -> Option<NodeId> {
+        let leaders = self.live(cell).filter(|(_, node)| node.notice.leads);
+        leaders.max_by_key(|(_, node)| node.notice.term).map(|(id, _)| id)
+    }
+
+    pub fn view(&self, cell: usize) -> Option<CellView> {
+        self.nodes[self.leader(cell)?].status()?.view
+    }
+
+    /// Whether the leader finds every seat filled and well, and is right that they are alive.
+    pub fn is_whole(&self, cell: usize) -> bool {
+        let is_alive = |member| self.live(cell).any(|(_, node)| Some(node.peer.member) == member);
+        self.view(cell).is_some_and(|view| {
+            view.healthy
+                && view.seats.iter().all(|seat| {
+                    matches!(seat.state, SeatState::Voter | SeatState::Spare)
+                        && is_alive(seat.member)
+                })
+        })
+    }
+
+    /// Whether the furthest log in any live memory names voters of which half are dead.
+    /// Only then may a cell stay closed.
+    pub fn has_lost_majority(&self, cell: usize) -> bool {
+        let logs = self.live(cell).filter_map(|(_, node)| node.log.in_memory());
+        let furthest =
+            logs.max_by_key(|log| (log.summary().reach.rank(), log.summary().reach.committed));
+        let is_alive =
+            |voter: &&Seated| self.live(cell).any(|(_, node)| node.peer.member == voter.member);
+        furthest.is_none_or(|log| {
+            let mut halves = log.summary().halves.iter();
+            halves.any(|half| 2 * half.iter().filter(is_alive).count() <= half.len())
+        })
+    }
+
+    /// Whether too few machines hold a member for any set of voters to have a majority again.
+    pub fn is_doomed(&self, cell: usize) -> bool {
+        let founders = &self.cells[cell].charter().terms.founders;
+        let members = self.live(cell).map(|(_, node)| node).filter(|node| {
+            node.sessions.is_some()
+                || founders.iter().any(|founder| founder.member == node.peer.member)
+        });
+        let machines: BTreeSet<usize> = members.map(|node| node.place.machine).collect();
+        machines.len() < self.cells[cell].majority()
+    }
+}

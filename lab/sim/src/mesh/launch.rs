@@ -1,0 +1,121 @@
+//! How nodes start and end, and the supervisor that starts them again.
+
+use super::disk::Log;
+use super::process::{Clock, Ticket};
+use super::{NodeId, Place, Process};
+use crate::dice::ms;
+use crate::hard::Hard;
+use crate::keys;
+use crate::world::{World, log};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tallyguard_mesh::{Node, Peer, Start};
+use tallyguard_protocol::parcel::Notice;
+
+/// Keeps the sets of launch keys apart.
+const LAUNCHES_IN_A_SET: usize = 1 << 20;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Death {
+    Exit,
+    /// Its peers see their links reset.
+    Kill,
+    /// Its peers hear nothing more.
+    PowerLoss,
+}
+
+impl World {
+    pub fn launch_node(&mut self, place: Place, start: Start) -> NodeId {
+        self.machine(place).launches += 1;
+        let number = self.launch_number(place);
+        let credentials =
+            keys::node(&self.cells[place.cell].origin, place.machine, self.release, number);
+        let peer = Peer::new(&credentials.identity());
+        let core = Node::new(credentials, start, keys::secret(&peer.member));
+        self.run_core(place, peer, core.expect("the node's papers are in order"))
+    }
+
+    pub fn launch_number(&mut self, place: Place) -> usize {
+        self.plan.keys * LAUNCHES_IN_A_SET + self.machine(place).launches
+    }
+
+    pub fn run_core(&mut self, place: Place, peer: Peer, core: Node<Ticket>) -> NodeId {
+        let id = self.nodes.len();
+        log!(self, "node {id} starts on {place:?} as {}", peer.member);
+        let predecessors = self.logs_on(place).collect();
+        self.nodes.push(Process {
+            place,
+            peer,
+            is_clone: self.is_running(place),
+            core: Some(Box::new(core.with_retention(self.plan.retention))),
+            identity: None,
+            secret: None,
+            sessions: None,
+            notice: Notice::default(),
+            log: Log::new(peer.member, predecessors),
+            links: BTreeMap::new(),
+            clock: Clock { reading: Duration::ZERO, read_at: self.now, rate: 1.0 },
+            held: None,
+            next_poll: Duration::MAX,
+        });
+        self.poll_within(id, Duration::ZERO);
+        id
+    }
+
+    pub fn launch_joiner(&mut self, place: Place) -> NodeId {
+        self.launch_node(place, Start::Join(self.cells[place.cell].charter().clone()))
+    }
+
+    pub fn end_node(&mut self, id: NodeId, death: Death) {
+        if !self.nodes[id].is_alive() {
+            return;
+        }
+        log!(self, "node {id} ends: {death:?}");
+        let place = self.nodes[id].place;
+        if death != Death::Exit {
+            self.note_what_is_interrupted(id);
+            self.cells[place.cell].wounded.insert(place.machine);
+        }
+        (self.nodes[id].core, self.nodes[id].held) = (None, None);
+        self.tear_log(id);
+        self.drop_links(id, death);
+        if !self.cells[place.cell].in_owners_hands {
+            self.cells[place.cell].doomed |= self.is_doomed(place.cell);
+        }
+        self.supervise(place);
+    }
+
+    /// Starts a joiner on the machine soon, unless something runs there by then.
+    pub fn supervise(&mut self, place: Place) {
+        let machine = self.machine(place);
+        let time =
+            machine.down_until.max(machine.full_until).max(self.now) + self.dice.about(ms(10));
+        self.at(time, move |world| {
+            if world.cells[place.cell].in_owners_hands || world.is_running(place) {
+                return;
+            }
+            #[cfg(test)]
+            if world.resume_if_planted(place) {
+                return;
+            }
+            world.launch_joiner(place);
+            world.ambush(place.cell);
+        });
+    }
+
+    fn is_running(&self, place: Place) -> bool {
+        self.live(place.cell).any(|(_, node)| node.place == place)
+    }
+
+    fn note_what_is_interrupted(&mut self, id: NodeId) {
+        let node = &self.nodes[id];
+        let leads = node.notice.leads;
+        if node.log.in_memory().is_some_and(|log| log.summary().halves.len() > 1) {
+            self.reach(if leads { Hard::LeaderKilledInSwap } else { Hard::FollowerKilledInSwap });
+        }
+        let cells = 0..self.cells.len();
+        if cells.len() > 1 && cells.filter_map(|cell| self.view(cell)).any(|view| view.moving > 0) {
+            self.reach(Hard::KilledInMove);
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Links between nodes. Each delivers in order, until the weather or a cut says otherwise.
+
+use super::{Death, NodeId};
+use crate::dice::ms;
+use crate::hard::Hard;
+use crate::plan::Weather;
+use crate::world::{World, log};
+use std::time::Duration;
+use tallyguard_mesh::PeerMessage;
+use tallyguard_protocol::ids::MemberId;
+
+const REDIAL: Duration = ms(40);
+
+/// A break in one direction between two machines, of which neither is told.
+#[derive(Debug, Clone, Copy)]
+pub struct Cut {
+    pub until: Duration,
+    /// What is sent meanwhile arrives afterwards, as it would over TCP. Otherwise it is lost.
+    pub holds: bool,
+}
+
+impl World {
+    fn cut(&self, from: NodeId, to: NodeId) -> Option<Cut> {
+        let (from, to) = (self.nodes[from].place, self.nodes[to].place);
+        let cut = self.cells[from.cell].cuts.get(&(from.machine, to.machine));
+        cut.copied().filter(|cut| cut.until > self.now)
+    }
+
+    pub fn dial_all(&mut self, id: NodeId) {
+        for other in self.live_ids(self.nodes[id].place.cell) {
+            if other != id && self.nodes[other].identity == self.nodes[id].identity {
+                let delay = 3 * self.hop();
+                self.after(delay, move |world| world.dial(id, other));
+            }
+        }
+    }
+
+    fn dial(&mut self, a: NodeId, b: NodeId) {
+        let ends = [&self.nodes[a], &self.nodes[b]];
+        if ends.iter().any(|end| !end.is_alive())
+            || ends[0].links.contains_key(&ends[1].peer.member)
+        {
+            return;
+        }
+        if ends.iter().any(|end| end.held.is_some()) || self.cut(a, b).or(self.cut(b, a)).is_some()
+        {
+            return self.after(REDIAL, move |world| world.dial(a, b));
+        }
+        for (from, to) in [(a, b), (b, a)] {
+            let (peer, member) = (self.nodes[from].peer, self.nodes[to].peer.member);
+            let time = self.now + self.hop();
+            self.nodes[from].links.insert(member, (to, time));
+            self.at(time, move |world| world.feed(to, move |core| core.link_up(peer)));
+        }
+    }
+
+    pub fn send_to_peer(&mut self, from: NodeId, member: MemberId, message: PeerMessage) {
+        let Some(&(to, last)) = self.nodes[from].links.get(&member) else { return };
+        let sent = match self.cut(from, to) {
+            Some(Cut { holds: false, .. }) => return,
+            Some(Cut { until, .. }) => until,
+            None => self.now,
+        };
+        if message.is_bulky() && self.nodes[to].sessions.is_some() {
+            self.reach(Hard::SnapshotToMember);
+        }
+        let sender = self.nodes[from].peer.member;
+        let arrive =
+            move |world: &mut Self| world.feed(to, move |core| core.receive(sender, message));
+        // A pair may have two links, so a host can lose and reorder messages without breaking both.
+        let weather = if self.is_calm() { Weather::default() } else { self.plan.peer_weather };
+        let is_late = self.dice.chance(weather.late);
+        if is_late || self.dice.chance(weather.repeated) {
+            let time = self.spell_end().max(sent);
+            self.at(time, arrive.clone());
+        }
+        if !is_late && !self.dice.chance(weather.lost) {
+            let time = last.max(sent + self.hop());
+            self.nodes[from].links.insert(member, (to, time));
+            self.at(time, arrive);
+        }
+    }
+
+    /// Breaks a link. Both ends are told, and it is dialled again.
+    pub fn reset_link(&mut self, a: NodeId, b: NodeId) {
+        log!(self, "the link of nodes {a} and {b} is reset");
+        let told = self.hang_up(a, b, self.now).max(self.hang_up(b, a, self.now));
+        let time = told + self.dice.up_to(REDIAL);
+        self.at(time, move |world| world.dial(a, b));
+    }
+
+    pub fn drop_links(&mut self, id: NodeId, death: Death) {
+        let peers: Vec<NodeId> = self.nodes[id].links.values().map(|&(peer, _)| peer).collect();
+        for peer in peers {
+            let silence = if death == Death::PowerLoss { self.dice.about(ms(1500)) } else { ms(0) };
+            self.hang_up(id, peer, self.now + silence);
+            let member = self.nodes[id].peer.member;
+            self.nodes[peer].links.remove(&member);
+        }
+    }
+
+    /// Ends one direction of a link, and returns when its far end finds out.
+    fn hang_up(&mut self, from: NodeId, to: NodeId, earliest: Duration) -> Duration {
+        let (sender, member) = (self.nodes[from].peer.member, self.nodes[to].peer.member);
+        let Some((_, last)) = self.nodes[from].links.remove(&member) else { return earliest };
+        let time = last.max(earliest + self.hop());
+        self.at(time, move |world| world.feed(to, move |core| core.link_down(sender)));
+        time
+    }
+}

@@ -1,0 +1,14 @@
+//! The mesh's side of the world: cells, their machines, and the launches of nodes on them.
+
+mod admin;
+mod cell;
+mod disk;
+mod launch;
+mod links;
+mod process;
+
+pub use admin::Errand;
+pub use cell::{Cell, Place};
+pub use launch::Death;
+pub use links::Cut;
+pub use process::{NodeId, Process, Ticket};

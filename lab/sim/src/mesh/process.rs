@@ -1,0 +1,181 @@
+//! One launch of a node: the shell that feeds the real core and carries out what it asks.
+
+use super::disk::Log;
+use super::{Death, Place};
+use crate::audit::Asked;
+use crate::dice::ms;
+use crate::hard::Hard;
+use crate::world::{Event, World, log};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tallyguard_mesh::{ExitReason, Node, Output, Peer};
+use tallyguard_protocol::frame::{ReplyTo, SessionRoot};
+use tallyguard_protocol::ids::{CellId, MemberId};
+use tallyguard_protocol::keys::CellSecret;
+use tallyguard_protocol::parcel::Notice;
+use tallyguard_protocol::status::NodeStatus;
+
+pub type NodeId = usize;
+
+pub struct Ticket {
+    pub asked: Asked,
+    pub reply_to: ReplyTo,
+    pub frame: Vec<u8>,
+}
+
+pub struct Process {
+    pub place: Place,
+    pub peer: Peer,
+    /// It was launched beside another on its machine.
+    pub is_clone: bool,
+    /// None once it is dead.
+    pub core: Option<Box<Node<Ticket>>>,
+    pub identity: Option<CellId>,
+    pub secret: Option<CellSecret>,
+    pub sessions: Option<SessionRoot>,
+    pub notice: Notice,
+    pub log: Log,
+    /// Each linked peer, and when the last thing sent to it arrives.
+    pub links: BTreeMap<MemberId, (NodeId, Duration)>,
+    pub clock: Clock,
+    /// What has piled up since it was paused.
+    pub held: Option<Vec<Event>>,
+    pub next_poll: Duration,
+}
+
+/// What the host tells the node of the time.
+pub struct Clock {
+    pub reading: Duration,
+    pub read_at: Duration,
+    pub rate: f64,
+}
+
+impl Clock {
+    pub fn read(&mut self, now: Duration) -> Duration {
+        self.reading += (now - std::mem::replace(&mut self.read_at, now)).mul_f64(self.rate);
+        self.reading
+    }
+}
+
+impl Process {
+    pub fn is_alive(&self) -> bool {
+        self.core.is_some()
+    }
+
+    pub fn status(&self) -> Option<NodeStatus> {
+        Some(self.core.as_ref()?.status())
+    }
+}
+
+impl World {
+    /// Runs `event` now, or when the node wakes, or never if it is dead.
+    pub fn on_node(&mut self, id: NodeId, event: impl FnOnce(&mut Self) + 'static) {
+        let node = &mut self.nodes[id];
+        match &mut node.held {
+            _ if node.core.is_none() => {}
+            Some(held) => held.push(Box::new(move |world| world.on_node(id, event))),
+            None => event(self),
+        }
+    }
+
+    /// Gives the core an input. Sometimes the poll waits for more, as a busy shell's would.
+    pub fn feed(&mut self, id: NodeId, input: impl FnOnce(&mut Node<Ticket>) + 'static) {
+        self.on_node(id, move |world| {
+            input(world.nodes[id].core.as_mut().expect("it is alive"));
+            if world.dice.chance(0.8) {
+                world.poll(id);
+            } else {
+                let delay = world.dice.up_to(world.plan.hop.min(ms(1)));
+                world.poll_within(id, delay);
+            }
+        });
+    }
+
+    pub fn pause_node(&mut self, id: NodeId) {
+        log!(self, "node {id} is paused");
+        self.nodes[id].held.get_or_insert_default();
+    }
+
+    pub fn resume_node(&mut self, id: NodeId) {
+        log!(self, "node {id} wakes");
+        self.nodes[id].held.take().into_iter().flatten().for_each(|event| event(self));
+    }
+
+    pub fn poll_within(&mut self, id: NodeId, delay: Duration) {
+        let time = self.now + delay;
+        if time < self.nodes[id].next_poll {
+            self.nodes[id].next_poll = time;
+            self.at(time, move |world| {
+                if world.nodes[id].next_poll == time {
+                    world.nodes[id].next_poll = Duration::MAX;
+                    world.on_node(id, move |world| world.poll(id));
+                }
+            });
+        }
+    }
+
+    fn poll(&mut self, id: NodeId) {
+        let (node, mut outputs) = (&mut self.nodes[id], Vec::new());
+        let core = node.core.as_mut().expect("it is alive");
+        core.poll(node.clock.read(self.now), &mut outputs);
+        let sleep = core.wake_in().max(Duration::from_micros(50));
+        self.poll_within(id, sleep);
+        for output in outputs {
+            if self.nodes[id].is_alive() {
+                self.carry_out(id, output);
+            }
+        }
+    }
+
+    fn carry_out(&mut self, id: NodeId, output: Output<Ticket>) {
+        match output {
+            Output::Chartered(card) => {
+                self.nodes[id].identity = Some(card.id());
+                self.dial_all(id);
+            }
+            Output::Admitted(secret) => self.admitted(id, secret),
+            Output::Notice(notice) => self.noticed(id, notice),
+            Output::Send { to, message } => self.send_to_peer(id, to, message),
+            Output::Write { mark, record } => self.write(id, Some(mark), record),
+            // A shell skips one while it is busy with the last.
+            Output::Compact(_) if self.dice.chance(0.2) => {}
+            Output::Compact(record) => self.write(id, None, record),
+            Output::Answer { ticket, answer } => {
+                self.audit_answer(id, &ticket.asked, answer);
+                let mut frame = Vec::new();
+                ticket.reply_to.seal(answer, &mut frame);
+                self.relay_reply(ticket.asked.program, frame);
+            }
+            Output::Busy(ticket) | Output::Redirect(ticket) => {
+                self.relay_again(ticket.asked.program, self.nodes[id].place.cell, ticket.frame);
+            }
+            Output::Admin { ticket, reply } => self.admin_replied(id, ticket, reply),
+            Output::Ship { addresses, request } => self.ship(id, &addresses, request),
+            Output::ForgetPredecessors => self.forget_predecessors(id),
+            Output::Exit(reason) => {
+                self.reach(match reason {
+                    ExitReason::Replaced => Hard::Dismissed,
+                    ExitReason::Halted => Hard::Halted,
+                });
+                self.end_node(id, Death::Exit);
+            }
+        }
+    }
+
+    fn admitted(&mut self, id: NodeId, secret: CellSecret) {
+        log!(self, "node {id} has the cell's state");
+        let node = &mut self.nodes[id];
+        (node.sessions, node.secret) = (Some(SessionRoot::new(&secret)), Some(secret));
+        if node.is_clone {
+            self.reach(Hard::CloneAdmitted);
+        }
+    }
+
+    fn noticed(&mut self, id: NodeId, notice: Notice) {
+        log!(self, "node {id}: {notice:?}");
+        self.nodes[id].notice = notice;
+        if notice.leads && self.cells[self.nodes[id].place.cell].has_served {
+            self.reach(Hard::NewLeader);
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! The owner's routine work, done in the middle of the chaos.
+
+use crate::fleet::Program;
+use crate::hard::Hard;
+use crate::keys::{self, RELEASES, TESTBED};
+use crate::mesh::{Death, Place};
+use crate::world::{Checked, World, log};
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::cell::{MAX_SEATS, VOTER_COUNTS};
+use tallyguard_protocol::ids::SeatId;
+use tallyguard_protocol::order::{Action, Destination, MovingVolume, Order};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Chore {
+    /// Stops a voter under a permit, or leaves the permit open.
+    Stop,
+    AddSeat,
+    RemoveSeat,
+    SetVoters,
+    /// Starts a new release, or retires the older ones.
+    Upgrade,
+    Destroy,
+    /// Halts a cell that may be well, and recovers it.
+    Drill,
+}
+
+impl Chore {
+    pub const ALL: [Self; 7] = [
+        Self::Stop,
+        Self::AddSeat,
+        Self::RemoveSeat,
+        Self::SetVoters,
+        Self::Upgrade,
+        Self::Destroy,
+        Self::Drill,
+    ];
+}
+
+impl World {
+    pub fn do_a_chore(&mut self, cell: usize) -> Checked {
+        if self.cells.len() > 1 && self.dice.chance(0.5) {
+            return self.move_volumes(cell);
+        }
+        let seat = self.dice.within(0..self.cells[cell].machines.len()) as SeatId;
+        match self.dice.any(&self.plan.chores).copied() {
+            Some(Chore::Stop) => self.stop(cell, seat),
+            Some(Chore::AddSeat) => self.add_seat(cell),
+            Some(Chore::RemoveSeat) => {
+                self.achieve(cell, Action::RemoveSeat(seat), Hard::SeatsChanged)
+            }
+            Some(Chore::SetVoters) => self.set_voters(cell),
+            Some(Chore::Upgrade) => self.upgrade(cell),
+            Some(Chore::Destroy) if self.dice.chance(0.2) => self.destroy(cell),
+            Some(Chore::Drill) if !self.plan.careful && self.dice.chance(0.2) => {
+                self.shut_down(cell)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether the cell signed for having obeyed. An order that it did not may still land.
+    pub fn order(&mut self, cell: usize, action: Action) -> Checked<bool> {
+        let (Some(leader), Some(view)) = (self.leader(cell), self.view(cell)) else {
+            return Ok(false);
+        };
+        log!(self, "the owner gives cell {cell} order {}: {action:?}", view.next_order);
+        let order =
+            Order { cell: self.cells[cell].charter().id(), sequence: view.next_order, action };
+        let request = AdminRequest::Order(Box::new(keys::signer(self.release).sign(order)));
+        if !self.is_calm() && self.dice.chance(0.3) {
+            self.replay_later(cell, request.clone());
+        }
+        self.ambush(cell);
+        let outcome = match self.ask(&[leader], &request)?.remove(0) {
+            Some(AdminReply::Receipt(receipt)) => {
+                Some(receipt.statement.unverified().outcome.clone())
+            }
+            _ => None,
+        };
+        log!(self, "its outcome is {outcome:?}");
+        Ok(outcome == Some(Ok(())))
+    }
+
+    fn achieve(&mut self, cell: usize, action: Action, state: Hard) -> Checked {
+        let obeyed = self.order(cell, action)?;
+        self.reached.extend(obeyed.then_some(state));
+        Ok(())
+    }
+
+    fn stop(&mut self, cell: usize, seat: SeatId) -> Checked {
+        if self.dice.chance(0.3) {
+            self.order(cell, Action::CancelPermit)?;
+        }
+        if self.order(cell, Action::Permit(seat))? && self.dice.chance(0.8) {
+            let place = Place { cell, machine: seat.into() };
+            let wait = self.dice.up_to(self.plan.between_faults);
+            self.run_for(wait)?;
+            for id in self.live_ids(cell) {
+                if self.nodes[id].place == place && self.try_kill(id, Death::Kill) {
+                    self.reach(Hard::PermittedStop);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The machine is a new one, or one whose seat may have been removed.
+    fn add_seat(&mut self, cell: usize) -> Checked {
+        let machines = &mut self.cells[cell].machines;
+        let most = MAX_SEATS.min(usize::from(self.plan.voters + self.plan.spares) + 2);
+        let machine =
+            if machines.len() < most { machines.len() } else { self.dice.within(0..most) };
+        if machine == machines.len() {
+            machines.push(Default::default());
+            self.supervise(Place { cell, machine });
+        }
+        self.achieve(cell, Action::AddSeat(TESTBED.seat(machine as SeatId)), Hard::SeatsChanged)
+    }
+
+    fn set_voters(&mut self, cell: usize) -> Checked {
+        if self.plan.careful && !self.is_whole(cell) {
+            return Ok(());
+        }
+        let voters = self.dice.one_of(&VOTER_COUNTS);
+        self.cells[cell].fewest_voters = self.cells[cell].fewest_voters.min(voters);
+        self.achieve(cell, Action::SetVoters(voters), Hard::SeatsChanged)
+    }
+
+    fn upgrade(&mut self, cell: usize) -> Checked {
+        if self.release == 1 || self.dice.chance(0.2) {
+            self.release = RELEASES.min(self.release + 1);
+            return Ok(());
+        }
+        let (program, version) = (Program::NAME.into(), self.release);
+        let floors = [
+            Action::NodeFloor(version),
+            Action::SignerFloor(version),
+            Action::ProgramFloor { program, version },
+        ];
+        let floor = self.dice.one_of(&floors);
+        self.achieve(cell, floor, Hard::FloorRaised)
+    }
+
+    /// By order, or by the program that owns it.
+    fn destroy(&mut self, cell: usize) -> Checked {
+        let volume = self.dice.within(0..self.volumes.len());
+        self.volumes[volume].is_condemned = true;
+        match self.volumes[volume].owner.filter(|_| self.dice.chance(0.5)) {
+            Some(owner) => self.drive(owner, |core| _ = core.destroy()),
+            None => _ = self.order(cell, Action::Destroy(vec![self.volumes[volume].id]))?,
+        }
+        Ok(())
+    }
+
+    fn move_volumes(&mut self, from: usize) -> Checked {
+        let to = (from + 1) % self.cells.len();
+        let chosen = self.volumes.iter().filter(|_| self.dice.chance(0.5));
+        let volumes = chosen
+            .map(|volume| MovingVolume {
+                born_in: self.cells[volume.born_in].origin.lineage(),
+                name: volume.name.clone(),
+            })
+            .collect();
+        let card = self.cells[to].charter().card.clone();
+        self.ambush(to);
+        self.order(
+            from,
+            Action::Move {
+                volumes,
+                to: Box::new(Destination { card, addresses: vec![to.to_string()] }),
+            },
+        )?;
+        Ok(())
+    }
+}

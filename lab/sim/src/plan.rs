@@ -1,0 +1,82 @@
+//! What a seed decides before its run begins.
+
+use crate::dice::{Dice, ms};
+use crate::faults::Fault;
+use crate::owner::Chore;
+use std::time::Duration;
+use tallyguard_mesh::Retention;
+use tallyguard_sdk::Options;
+
+#[derive(Debug, Clone)]
+pub struct Plan {
+    pub cells: usize,
+    pub voters: u8,
+    pub spares: u8,
+    pub volumes: usize,
+    /// Chooses among a few sets of launch keys, and so the order of the members' ids.
+    pub keys: usize,
+    pub retention: Retention,
+    pub options: Options,
+
+    pub hop: Duration,
+    pub sync: Duration,
+    pub between_calls: Duration,
+    pub peer_weather: Weather,
+    pub host_weather: Weather,
+
+    pub chaos: Duration,
+    pub between_faults: Duration,
+    pub faults: Vec<Fault>,
+    pub chores: Vec<Chore>,
+    /// Nodes die only while their cell can bear it, so it must never lose its majority by that.
+    pub careful: bool,
+    /// This machine of each cell shows a recovery cut logs, or none.
+    pub liar: Option<usize>,
+}
+
+/// The shares of messages that suffer each fate during the chaos.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Weather {
+    pub lost: f64,
+    pub late: f64,
+    pub repeated: f64,
+}
+
+impl Weather {
+    fn draw(dice: &mut Dice) -> Self {
+        let mut share = || dice.one_of(&[0.0, 0.0, 0.0, 0.005, 0.03, 0.15]);
+        Self { lost: share(), late: share(), repeated: share() }
+    }
+}
+
+impl Plan {
+    pub fn draw(dice: &mut Dice) -> Self {
+        let voters = dice.one_of(&[3, 3, 3, 3, 5, 5, 5, 5, 5, 7]);
+        Self {
+            cells: dice.one_of(&[1, 1, 1, 2]),
+            voters,
+            spares: dice.one_of(&[0, 0, 1, 2]),
+            volumes: dice.within(1..4),
+            keys: dice.within(0..8),
+            retention: Retention {
+                in_memory: dice.one_of(&[0, 1 << 10, 16 << 10, 1 << 20]),
+                on_disk: dice.one_of(&[16 << 10, 128 << 10, 1 << 20]),
+            },
+            options: Options {
+                timeout: ms(dice.one_of(&[300, 1000, 10_000])),
+                checkpoint_after: dice.one_of(&[0, 600, 4000]),
+            },
+            hop: Duration::from_micros(dice.one_of(&[100, 500, 2000, 10_000])),
+            sync: Duration::from_micros(dice.one_of(&[200, 1000, 8000])),
+            between_calls: ms(dice.one_of(&[10, 30, 30, 100, 400])),
+            peer_weather: Weather::draw(dice),
+            host_weather: Weather::draw(dice),
+            chaos: ms(dice.one_of(&[600, 1500, 1500, 3000, 5000])),
+            between_faults: ms(dice.one_of(&[25, 80, 200, 500])),
+            faults: dice.some_of(&Fault::ALL),
+            chores: if dice.chance(0.6) { dice.some_of(&Chore::ALL) } else { Vec::new() },
+            careful: dice.chance(0.5),
+            liar: dice.chance(0.25).then(|| dice.within(0..voters.into())),
+        }
+    }
+}

@@ -1,0 +1,5 @@
+//! Seeds, planted bugs and scripted races. They live here because they reach inside the world.
+
+mod planted;
+mod scenarios;
+mod seeds;

@@ -1,0 +1,155 @@
+//! Everything that a run holds, and the virtual time that moves it.
+
+use crate::audit::Audit;
+use crate::dice::{Dice, ms};
+use crate::fleet::{Program, Volume};
+use crate::hard::Hard;
+use crate::mesh::{Cell, Errand, Process};
+use crate::plan::{Plan, Weather};
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap};
+use std::time::Duration;
+use tallyguard_check::Call;
+
+pub type Event = Box<dyn FnOnce(&mut World)>;
+/// An error says which promise or invariant broke.
+pub type Checked<T = ()> = Result<T, String>;
+
+/// Logs an event of the run, for whoever replays a seed.
+macro_rules! log {
+    ($world:expr, $($text:tt)*) => {
+        tracing::debug!("{:9.3} ms  {}", $world.now.as_secs_f64() * 1e3, format_args!($($text)*))
+    };
+}
+pub(crate) use log;
+
+pub struct World {
+    pub plan: Plan,
+    pub dice: Dice,
+    pub now: Duration,
+    /// No fault outlasts this.
+    pub calm_at: Duration,
+    pub cells: Vec<Cell>,
+    /// Every launch of a node or a program, dead or alive.
+    pub nodes: Vec<Process>,
+    pub programs: Vec<Program>,
+    pub volumes: Vec<Volume>,
+    /// Admin requests, by ticket.
+    pub errands: Vec<Errand>,
+    /// What new launches run.
+    pub release: u32,
+    pub history: Vec<Call>,
+    pub audit: Audit,
+    pub reached: BTreeSet<Hard>,
+    violation: Option<String>,
+    /// Times, each with its event's place in `events`.
+    agenda: BinaryHeap<Reverse<(u64, usize)>>,
+    events: Vec<Option<Event>>,
+}
+
+impl World {
+    pub fn new(plan: Plan, dice: Dice) -> Self {
+        Self {
+            plan,
+            dice,
+            now: Duration::ZERO,
+            calm_at: Duration::ZERO,
+            cells: Vec::new(),
+            nodes: Vec::new(),
+            programs: Vec::new(),
+            volumes: Vec::new(),
+            errands: Vec::new(),
+            release: 1,
+            history: Vec::new(),
+            audit: Audit::default(),
+            reached: BTreeSet::new(),
+            violation: None,
+            agenda: BinaryHeap::new(),
+            events: Vec::new(),
+        }
+    }
+
+    /// Events for one instant happen in the order in which they were set.
+    pub fn at(&mut self, time: Duration, event: impl FnOnce(&mut Self) + 'static) {
+        self.agenda.push(Reverse((time.max(self.now).as_nanos() as u64, self.events.len())));
+        self.events.push(Some(Box::new(event)));
+    }
+
+    pub fn after(&mut self, delay: Duration, event: impl FnOnce(&mut Self) + 'static) {
+        self.at(self.now + delay, event);
+    }
+
+    pub fn events(&self) -> usize {
+        self.events.len()
+    }
+
+    /// Plays the next event, if it is due by `limit`.
+    pub fn step(&mut self, limit: Duration) -> Checked<bool> {
+        if let Some(violation) = self.violation.take() {
+            return Err(violation);
+        }
+        let next = self.agenda.peek().map(|&Reverse((time, at))| (Duration::from_nanos(time), at));
+        let Some((time, at)) = next.filter(|&(time, _)| time <= limit) else {
+            self.now = limit;
+            return Ok(false);
+        };
+        self.agenda.pop();
+        self.now = time;
+        self.events[at].take().expect("an event happens once")(self);
+        Ok(true)
+    }
+
+    pub fn run_for(&mut self, time: Duration) -> Checked {
+        let limit = self.now + time;
+        while self.step(limit)? {}
+        Ok(())
+    }
+
+    /// Returns whether `done` came true within `patience`. It is asked ever less often.
+    pub fn run_until(&mut self, patience: Duration, done: impl Fn(&Self) -> bool) -> Checked<bool> {
+        let start = self.now;
+        while !done(self) {
+            if self.now - start >= patience {
+                return Ok(false);
+            }
+            self.run_for(ms(1) + (self.now - start) / 8)?;
+        }
+        Ok(true)
+    }
+
+    /// Ends the run after this event.
+    pub fn violate(&mut self, violation: String) {
+        self.violation.get_or_insert(violation);
+    }
+
+    pub fn reach(&mut self, state: Hard) {
+        self.reached.insert(state);
+    }
+
+    pub fn is_calm(&self) -> bool {
+        self.now >= self.calm_at
+    }
+
+    /// When a fault that begins now is over.
+    pub fn spell_end(&mut self) -> Duration {
+        (self.now + self.dice.spell()).min(self.calm_at)
+    }
+
+    pub fn hop(&mut self) -> Duration {
+        self.dice.about(self.plan.hop)
+    }
+
+    /// Sends something that relays may lose, hold or repeat. `arrive` runs for each copy.
+    pub fn send(&mut self, weather: Weather, arrive: impl FnOnce(&mut Self) + Clone + 'static) {
+        let weather = if self.is_calm() { Weather::default() } else { weather };
+        if self.dice.chance(weather.repeated) {
+            let time = self.spell_end();
+            self.at(time, arrive.clone());
+        }
+        if !self.dice.chance(weather.lost) {
+            let sent = if self.dice.chance(weather.late) { self.spell_end() } else { self.now };
+            let time = sent + self.hop();
+            self.at(time, arrive);
+        }
+    }
+}
