@@ -16,6 +16,6 @@ mod sys;
 pub use client::{Launch, Running, launch};
 pub use image::{OWN_IMAGE, measure};
 pub use isolation::{Isolation, host_command, tied_command};
-pub use messages::LaunchError;
+pub use messages::{LaunchError, Request as LaunchRequest};
 pub use secrets::{MachineSecrets, PlatformRoot};
 pub use server::Server;

@@ -85,6 +85,11 @@ impl Guest {
         self.launch_in(&dir)
     }
 
+    /// Launches `count` clones at once, each on its own copy of `disk`.
+    pub fn launch_clones(&self, count: usize, disk: &Snapshot) -> Result<Vec<Instance>> {
+        tallyguard_ops::in_parallel(0..count, |_| self.launch(disk)).into_iter().collect()
+    }
+
     pub fn launch_in(&self, dir: &Path) -> Result<Instance> {
         let ((its_stdin, stdin), (stdout, its_stdout)) = (io::pipe()?, io::pipe()?);
         let log = File::options().create(true).append(true).open(self.log())?;

@@ -12,14 +12,3 @@ pub mod disk;
 pub mod guest;
 pub mod mesh;
 pub mod net;
-
-/// Maps each item on a thread of its own, so that launches really race.
-pub fn all_at_once<T: Send, R: Send>(
-    items: impl IntoIterator<Item = T>,
-    work: impl Fn(T) -> anyhow::Result<R> + Sync,
-) -> anyhow::Result<Vec<R>> {
-    std::thread::scope(|scope| {
-        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| work(item))).collect();
-        threads.into_iter().map(|thread| thread.join().expect("the work does not panic")).collect()
-    })
-}

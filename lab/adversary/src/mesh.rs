@@ -7,6 +7,7 @@ use serde::Deserialize;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tallyguard_node::settings::Knob;
+use tallyguard_ops::in_parallel;
 use tallyguard_ops::local::{LocalMesh, Options};
 use tallyguard_ops::node::NodeProcess;
 use tempfile::TempDir;
@@ -124,11 +125,12 @@ impl HostileMesh {
     pub fn clone_node(&self, node: usize, count: usize) -> Result<Vec<NodeClone>> {
         let seat = &self.nodes()[node];
         let snapshot = Snapshot::of_dir(&seat.data_dir)?;
-        crate::all_at_once(0..count, |_| {
+        let clones = in_parallel(0..count, |_| {
             let disk = tempfile::Builder::new().prefix("clone-").tempdir_in(&self.dir().path)?;
             snapshot.restore(disk.path())?;
             Ok(NodeClone { process: seat.start_clone(disk.path())?, _disk: disk })
-        })
+        });
+        clones.into_iter().collect()
     }
 
     fn process(&self, node: usize) -> Result<Arc<NodeProcess>> {

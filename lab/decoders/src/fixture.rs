@@ -3,19 +3,26 @@
 use std::sync::LazyLock;
 use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::frame::{Caller, Session, SessionRoot};
 use tallyguard_protocol::testbed::{PaperCell, Testbed};
 use tallyguard_protocol::token::Credentials;
+use tallyguard_protocol::wire;
 
 pub struct Fixture {
     pub bed: Testbed,
     pub cell: PaperCell,
+    pub sessions: SessionRoot,
     pub program: Credentials,
+    pub session: Session,
 }
 
 pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
     let bed = Testbed::new(1);
     let cell = bed.paper_cell();
-    Fixture { program: bed.launch_program(&cell.charter, "keys"), bed, cell }
+    let (program, sessions) =
+        (bed.launch_program(&cell.charter, "keys"), SessionRoot::new(&cell.secret));
+    let caller = Caller::new(&program.identity(), cell.charter.terms.rules.lineage()).unwrap();
+    Fixture { session: sessions.session(caller), bed, cell, sessions, program }
 });
 
 impl Fixture {
@@ -25,5 +32,10 @@ impl Fixture {
 
     pub fn card(&self) -> &CellCard {
         self.cell.charter.card.unverified()
+    }
+
+    /// A copy of a founder's credentials, which only a test may make.
+    pub fn node(&self, seat: usize) -> Credentials {
+        wire::decode(&wire::encode(&self.cell.nodes[seat])).unwrap()
     }
 }

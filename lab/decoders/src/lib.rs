@@ -3,7 +3,9 @@
 //! A target panics if its decoder does, and also if the decoder believes something forged.
 #![forbid(unsafe_code)]
 
+mod archive;
 mod fixture;
+mod node;
 mod papers;
 mod session;
 mod volume;
@@ -26,7 +28,10 @@ pub const TARGETS: &[Target] = &[
     papers::TOKEN,
     papers::MANIFEST,
     papers::ADMIN,
+    papers::LAUNCH_REQUEST,
     papers::NODE_SETTINGS,
+    node::PEER_HANDSHAKE,
+    node::NODE_LOG,
     volume::VOLUME_FILES,
 ];
 
@@ -34,4 +39,10 @@ pub const TARGETS: &[Target] = &[
 pub fn fuzz(name: &str, bytes: &[u8]) {
     let target = TARGETS.iter().find(|target| target.name == name);
     (target.expect("each fuzz target is named after a decoder").feed)(bytes);
+}
+
+/// `genuine`, cut or padded to the mask's length, with the mask's bits flipped.
+fn masked(genuine: &[u8], mask: &[u8]) -> Vec<u8> {
+    let padded = genuine.iter().chain(std::iter::repeat(&0));
+    padded.zip(mask).map(|(byte, flips)| byte ^ flips).collect()
 }

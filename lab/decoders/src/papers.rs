@@ -2,7 +2,14 @@
 
 use crate::Target;
 use crate::fixture::FIXTURE;
+use std::io::{Read, Write};
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::time::Duration;
+use tallyguard_enclave::channel;
+use tallyguard_mesh::{Node, Start};
 use tallyguard_node::settings::{Addresses, Knob, Settings, StartMode};
+use tallyguard_platform::LaunchRequest;
 use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_protocol::founding::{Offer, draft_genesis, draft_recovery};
 use tallyguard_protocol::ids::{Hash, VolumeId};
@@ -35,25 +42,50 @@ pub const TOKEN: Target = Target {
 pub const MANIFEST: Target = Target {
     name: "manifest",
     samples: || {
-        let signed = FIXTURE.bed.signer.sign(FIXTURE.program.identity().manifest.clone());
+        let signed = signed_manifest();
         vec![wire::encode(&signed), serde_json::to_vec(&signed).unwrap()]
     },
     feed: |bytes| {
         let signed = wire::decode::<SignedManifest>(bytes).ok();
-        let Some(signed) = signed.or_else(|| serde_json::from_slice(bytes).ok()) else {
-            return false;
-        };
-        let issued = FIXTURE.bed.machine(0).issue(signed, Secret::from_bytes([0; 32]));
-        let Ok(credentials) = issued else { return false };
-        assert_eq!(credentials.identity().manifest, FIXTURE.program.identity().manifest);
-        true
+        signed.or_else(|| serde_json::from_slice(bytes).ok()).is_some_and(launches)
     },
 };
 
 pub const ADMIN: Target = Target {
     name: "admin",
     samples: || admin_requests().iter().map(wire::encode).collect(),
-    feed: |bytes| wire::decode(bytes).is_ok_and(|request| is_believed(&request)),
+    feed: |bytes| {
+        let Ok(request) = wire::decode::<AdminRequest>(bytes) else { return false };
+        let charter = || FIXTURE.cell.charter.clone();
+        let recover = Start::Recover { old: charter(), logs: Vec::new() };
+        for start in [Start::Found, Start::Join(charter()), recover] {
+            let entropy = Secret::from_bytes([0; 32]);
+            let mut node = Node::<()>::new(Arc::new(FIXTURE.node(0)), start, entropy).unwrap();
+            node.admin(request.clone(), 1);
+            node.poll(Duration::ZERO, &mut Vec::new());
+        }
+        is_believed(&request)
+    },
+};
+
+pub const LAUNCH_REQUEST: Target = Target {
+    name: "launch_request",
+    samples: || {
+        let request = LaunchRequest { manifest: signed_manifest(), settings: b"{}".to_vec() };
+        let (host, mut platform) = UnixStream::pair().unwrap();
+        channel::send(host, &request, &[]).unwrap();
+        let mut bytes = Vec::new();
+        platform.read_to_end(&mut bytes).unwrap();
+        vec![bytes]
+    },
+    feed: |bytes| {
+        let (mut host, platform) = UnixStream::pair().unwrap();
+        // What does not fit in the socket is cut off.
+        let _ = host.set_nonblocking(true).and_then(|()| host.write_all(bytes));
+        drop(host);
+        channel::receive(platform)
+            .is_ok_and(|(LaunchRequest { manifest, .. }, [])| launches(manifest))
+    },
 };
 
 pub const NODE_SETTINGS: Target = Target {
@@ -78,6 +110,18 @@ pub const NODE_SETTINGS: Target = Target {
         Err(_) => serde_json::from_slice::<Knob>(bytes).is_ok(),
     },
 };
+
+fn signed_manifest() -> SignedManifest {
+    FIXTURE.bed.signer.sign(FIXTURE.program.identity().manifest.clone())
+}
+
+/// Whether a platform would launch it, which it may only if nothing in it has changed.
+fn launches(manifest: SignedManifest) -> bool {
+    let issued = FIXTURE.bed.machine(0).issue(manifest, Secret::from_bytes([0; 32]));
+    let Ok(credentials) = issued else { return false };
+    assert_eq!(credentials.identity().manifest, FIXTURE.program.identity().manifest);
+    true
+}
 
 fn order() -> Order {
     Order { cell: FIXTURE.card().id(), sequence: 1, action: Action::Destroy(vec![VOLUME]) }

@@ -1,19 +1,15 @@
 //! What passes between a program and the mesh.
 
-use crate::Target;
 use crate::fixture::FIXTURE;
+use crate::{Target, masked};
 use std::sync::LazyLock;
-use tallyguard_protocol::frame::{Answer, Caller, Session, SessionRoot};
+use tallyguard_protocol::frame::Answer;
 use tallyguard_protocol::handshake::{Greeter, Greeting};
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
 use tallyguard_protocol::record::{Command, Record, Standing};
 use tallyguard_protocol::wire;
 
-static ROOT: LazyLock<SessionRoot> = LazyLock::new(|| SessionRoot::new(&FIXTURE.cell.secret));
-static SESSION: LazyLock<Session> = LazyLock::new(|| {
-    ROOT.session(Caller::new(&FIXTURE.program.identity(), FIXTURE.card().lineage).unwrap())
-});
 static GREETER: LazyLock<Greeter> = LazyLock::new(|| {
     Greeter::new(&FIXTURE.cell.nodes[0], FIXTURE.card().clone(), &FIXTURE.cell.secret)
 });
@@ -43,13 +39,13 @@ pub const PARCELS: Target = Target {
 pub const REQUEST: Target = Target {
     name: "request",
     samples: requests,
-    feed: |bytes| only_genuine(ROOT.open_request(bytes).is_ok(), bytes, requests),
+    feed: |bytes| only_genuine(FIXTURE.sessions.open_request(bytes).is_ok(), bytes, requests),
 };
 
 pub const REPLY: Target = Target {
     name: "reply",
     samples: replies,
-    feed: |bytes| only_genuine(SESSION.open_reply(bytes).is_ok(), bytes, replies),
+    feed: |bytes| only_genuine(FIXTURE.session.open_reply(bytes).is_ok(), bytes, replies),
 };
 
 pub const HELLO: Target = Target {
@@ -57,7 +53,7 @@ pub const HELLO: Target = Target {
     samples: || vec![greeting().hello().to_vec()],
     feed: |bytes| {
         let Ok((_, Ok(caller))) = GREETER.answer(bytes) else { return false };
-        assert_eq!(&caller, SESSION.caller());
+        assert_eq!(&caller, FIXTURE.session.caller());
         true
     },
 };
@@ -75,12 +71,6 @@ pub const WELCOME: Target = Target {
         accepted
     },
 };
-
-/// `genuine`, cut or padded to the mask's length, with the mask's bits flipped.
-pub fn masked(genuine: &[u8], mask: &[u8]) -> Vec<u8> {
-    let padded = genuine.iter().chain(std::iter::repeat(&0));
-    padded.zip(mask).map(|(byte, flips)| byte ^ flips).collect()
-}
 
 fn only_genuine(accepted: bool, bytes: &[u8], genuine: fn() -> Vec<Vec<u8>>) -> bool {
     assert!(!accepted || genuine().iter().any(|frame| frame == bytes), "a forgery passed");
@@ -101,14 +91,14 @@ fn requests() -> Vec<Vec<u8>> {
     ];
     let seal = |command| {
         let mut frame = Vec::new();
-        SESSION.seal_request(1, command, &mut frame);
+        FIXTURE.session.seal_request(1, command, &mut frame);
         frame
     };
     commands.map(seal).into()
 }
 
 fn replies() -> Vec<Vec<u8>> {
-    let (_, reply_to) = ROOT.open_request(&requests()[0]).unwrap();
+    let (_, reply_to) = FIXTURE.sessions.open_request(&requests()[0]).unwrap();
     let seal = |answer| {
         let mut frame = Vec::new();
         reply_to.seal(answer, &mut frame);

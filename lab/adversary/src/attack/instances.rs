@@ -32,7 +32,7 @@ pub fn stale_clone(trial: &mut Trial) -> Result<String> {
 
 pub fn five_clones(trial: &mut Trial) -> Result<String> {
     let disk = trial.begin()?.kill()?;
-    let clones = crate::all_at_once(0..5, |_| trial.guest.launch(&disk))?;
+    let clones = trial.guest.launch_clones(5, &disk)?;
     // Each has won or lost its claim once it has answered.
     for clone in &clones {
         trial.greeting(clone);

@@ -12,7 +12,7 @@ pub fn five_clones(stage: &mut Stage) -> Result<&'static str> {
     stage.say("limiter", enrol(&original)?);
     let disk = original.kill()?;
     stage.say("host", format_args!("starts five clones at once, for {ATTEMPTS} guesses with each"));
-    let clones = crate::all_at_once(0..5, |_| guest.launch(&disk))?;
+    let clones = guest.launch_clones(5, &disk)?;
     let boots = clones.iter().map(|clone| clone.answer()).collect::<Result<Vec<_>>>()?;
     let mut judged_in_all = 0;
     for (number, (clone, mut answer)) in (1..).zip(clones.iter().zip(boots)) {
