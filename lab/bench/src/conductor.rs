@@ -35,7 +35,9 @@ impl Conductor<'_> {
         let (setup, workload) = (self.setup, &self.setup.plan.workload);
         let zero = self.start()? + workload.warmup_s.0;
         let end = zero + workload.duration_s.0;
-        let results = thread::scope(|scope| {
+        self.sleep_until(zero - NOTICE);
+        let terms = setup.site.terms();
+        let mut results = thread::scope(|scope| {
             let faults = setup.plan.faults.iter().enumerate();
             let faults: Vec<_> =
                 faults.map(|(at, it)| scope.spawn(move || self.inflict(at, it, zero))).collect();
@@ -46,6 +48,8 @@ impl Conductor<'_> {
             }
             anyhow::Ok(results)
         })?;
+        let terms = terms.into_iter().zip(setup.site.terms());
+        results.elections = terms.filter_map(|(then, now)| now?.checked_sub(then?)).sum();
         setup.signals.calm.store(true, Relaxed);
         tracing::info!("rebooting every volume");
         Ok(results)
@@ -81,8 +85,6 @@ impl Conductor<'_> {
 
     fn watch(&self, zero: Duration, end: Duration) -> MeshResults {
         let mut results = MeshResults::default();
-        self.sleep_until(zero.saturating_sub(NOTICE));
-        let terms = self.setup.site.terms();
         self.sleep_until(zero);
         let before = self.mesh.map(OwnMesh::read_usage);
         let (mut time, mut counted) = (zero, self.counts());
@@ -96,8 +98,6 @@ impl Conductor<'_> {
                 counted = self.report_progress(time - zero, counted);
             }
         }
-        let elections = terms.into_iter().zip(self.setup.site.terms());
-        results.elections = elections.filter_map(|(then, now)| now?.checked_sub(then?)).sum();
         results
     }
 

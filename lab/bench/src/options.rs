@@ -34,6 +34,7 @@ pub struct Options {
     pub dir: PathBuf,
     /// Leave the run's files there, the nodes' logs among them.
     pub keep: bool,
+    pub trace_syncs: bool,
     pub host_disk: HostDisk,
     pub disk_threads: NonZero<usize>,
     pub history: Option<PathBuf>,
@@ -81,6 +82,10 @@ impl Options {
             !has(|kind| kind.nodes().is_some() || matches!(kind, FaultKind::ZoneOutage { .. })),
             "the benchmark harms only nodes that it started; take the node faults and zone outages \
              out of the workload, and do them to the running mesh yourself",
+        )?;
+        require(
+            running.start_at.is_none_or(|at| at > SystemTime::now()),
+            "the common start has passed",
         )?;
         require(workload.zone_rtt().is_zero(), "`zone_rtt_ms` cannot be added to a running mesh")?;
         require(running.part.of <= workload.fleet.hosts, "there are more parts than hosts")?;

@@ -2,7 +2,7 @@
 
 use crate::conductor::{Conductor, resolve};
 use crate::cores::Cores;
-use crate::fleet::{Disks, Setup, Signals};
+use crate::fleet::{Clock, Disks, Setup, Signals};
 use crate::floor::{self, Far, Floor};
 use crate::mesh::OwnMesh;
 use crate::options::{Options, Running};
@@ -16,7 +16,6 @@ use std::fs::File;
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
-use std::time::{Duration, Instant};
 use tallyguard_ops::Unavailable;
 use tallyguard_sdk::DiskThreads;
 
@@ -59,8 +58,7 @@ fn prepare_and_play(plan: &Plan, options: &Options) -> Result<Results> {
                 Far::Echo(workload.zone_rtt()),
             )?;
             mesh_cores.enter()?;
-            let (dir, gateways) = (scratch.path().join("mesh"), options.gateways(workload));
-            let mesh = OwnMesh::found(workload, &dir, &options.image, gateways, mesh_cores)?;
+            let mesh = OwnMesh::found(workload, options, &scratch.path().join("mesh"), mesh_cores)?;
             let site = mesh.site()?;
             (floor, Some(mesh), site)
         }
@@ -85,8 +83,7 @@ fn prepare_and_play(plan: &Plan, options: &Options) -> Result<Results> {
         history,
         journal,
         past,
-        origin: Instant::now(),
-        resumed_at: last_event.map_or(Duration::ZERO, |last| last + Duration::from_nanos(1)),
+        clock: Clock::after(last_event.unwrap_or_default()),
         signals: Signals { abort: options.stop.clone(), ..Signals::default() },
     };
     let hosts = (0..workload.fleet.hosts).filter(|&host| setup.part.has_host(host));

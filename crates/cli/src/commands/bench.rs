@@ -92,6 +92,9 @@ struct MachineArgs {
     /// Leave the run's files in that folder, the nodes' logs among them.
     #[arg(long)]
     keep: bool,
+    /// Have each node note when it synced what, on the history's clock.
+    #[arg(long, requires = "keep")]
+    trace_syncs: bool,
     /// With 0, hosts go straight to the nodes. [default: by the load]
     #[arg(long, value_name = "N")]
     gateways: Option<u8>,
@@ -216,6 +219,7 @@ impl MachineArgs {
             image: std::env::current_exe()?,
             dir,
             keep,
+            trace_syncs: self.trace_syncs,
             host_disk,
             disk_threads,
             history: None,

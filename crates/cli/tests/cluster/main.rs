@@ -1,6 +1,7 @@
 //! Tests that run real processes. They are one binary, so that they can share the machine's cores.
 
 mod adversary;
+mod bench;
 mod dev;
 mod disks;
 mod launches;

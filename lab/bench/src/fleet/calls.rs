@@ -76,7 +76,7 @@ impl Program {
         let call = match ask {
             Ask::Put { key, value } => {
                 // A resumed run repeats the seed's calls, but must not repeat their values.
-                let seed = value ^ cx.setup.resumed_at.as_nanos() as u64;
+                let seed = value ^ cx.setup.past.as_ref().map_or(0, |past| past.len() as u64);
                 draw_value(seed, cx.setup.plan.workload.fleet.value_bytes, &mut cx.value);
                 Call::Write { key, tag: Some(Tag::of(&cx.value)) }
             }

@@ -5,6 +5,7 @@
 
 mod boots;
 mod calls;
+mod clock;
 mod disks;
 mod network;
 mod port;
@@ -15,6 +16,7 @@ mod shard;
 mod stages;
 mod timers;
 
+pub use clock::Clock;
 pub use disks::Disks;
 
 use crate::plan::Plan;
@@ -23,7 +25,7 @@ use crate::site::Site;
 use crate::witness::{Event, Journal, SharedFile};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tallyguard_adversary::net::Captured;
 
 /// What every shard works from.
@@ -39,9 +41,7 @@ pub struct Setup<'a> {
     pub journal: Option<Journal>,
     /// What happened before this machine lost power, if it did.
     pub past: Option<Vec<Event>>,
-    pub origin: Instant,
-    /// The time at `origin`. A resumed run's clock goes on from the last event before it.
-    pub resumed_at: Duration,
+    pub clock: Clock,
     pub signals: Signals,
 }
 
@@ -64,11 +64,7 @@ pub struct Signals {
 
 impl Setup<'_> {
     pub fn now(&self) -> Duration {
-        self.origin.elapsed() + self.resumed_at
-    }
-
-    fn instant(&self, time: Duration) -> Instant {
-        self.origin + time.saturating_sub(self.resumed_at)
+        self.clock.now()
     }
 
     /// Runs `hosts` from their first boot to their last.

@@ -136,7 +136,7 @@ impl Network {
             self.meddler.set(mischief);
             return self.meddler.offer(now, (client.host, bound), parcel.parcel());
         }
-        self.give_to_agent(client, parcel.parcel(), setup.instant(now));
+        self.give_to_agent(client, parcel.parcel(), setup.clock.instant(now));
     }
 
     fn give_to_agent(&mut self, client: Client, parcel: Parcel, now: Instant) {
@@ -147,7 +147,7 @@ impl Network {
     /// Posts whatever has come for the programs.
     pub fn receive(&mut self, setup: &Setup, mailbox: &Mailbox, now: Duration) {
         let measured = now.checked_sub(self.measured_from);
-        self.agents.turn(setup.instant(now), |host, client, parcel| {
+        self.agents.turn(setup.clock.instant(now), |host, client, parcel| {
             let address = self.hosts[host].clients[client];
             match self.hosts[host].mischief(setup, parcel.route, measured) {
                 None => mailbox.post(address, Event::Receive(Captured::new(parcel))),
@@ -166,7 +166,7 @@ impl Network {
                     self.give_to_agent(
                         Client { host, number },
                         parcel.parcel(),
-                        setup.instant(now),
+                        setup.clock.instant(now),
                     );
                 }
                 Bound::ForMesh(..) => {}
@@ -176,7 +176,7 @@ impl Network {
 
     pub fn next_due(&self, setup: &Setup, now: Duration) -> Option<Duration> {
         let agents = self.agents.wake_at();
-        let agents = agents.map(|at| now + at.saturating_duration_since(setup.instant(now)));
+        let agents = agents.map(|at| now + at.saturating_duration_since(setup.clock.instant(now)));
         agents.into_iter().chain(self.meddler.next_due()).min()
     }
 }

@@ -212,7 +212,7 @@ impl<'a> Shard<'a> {
             }
         }
         self.cx.witness.flush()?;
-        self.cx.network.agents.flush(self.cx.setup.instant(self.cx.now));
+        self.cx.network.agents.flush(self.cx.setup.clock.instant(self.cx.now));
         Ok(())
     }
 }

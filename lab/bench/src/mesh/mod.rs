@@ -36,9 +36,8 @@ impl OwnMesh {
     /// Its processes inherit the cores of this thread, which should be `cores`.
     pub fn found(
         workload: &Workload,
+        how: &crate::Options,
         dir: &Path,
-        image: &Path,
-        gateways: usize,
         cores: Cores,
     ) -> Result<Self> {
         let cells = cells(&workload.mesh);
@@ -53,8 +52,9 @@ impl OwnMesh {
         };
         let options = Options {
             cells: cells.iter().map(plan).collect(),
-            gateways,
-            ..Options::new(dir, image)
+            gateways: how.gateways(workload),
+            trace_syncs: how.trace_syncs,
+            ..Options::new(dir, &how.image)
         };
         let numbers = cells.concat();
         let zone_rtt = workload.zone_rtt();

@@ -34,7 +34,10 @@ impl Scene {
         let place = Mesh::empty();
         let options =
             Options { restart: false, trace_syncs: true, ..Options::new(&place.dir, BINARY) };
-        let mesh = HostileMesh::found(options, Wiring::Proxied { zone_rtt: Duration::ZERO });
+        let mesh = HostileMesh::found(
+            options,
+            Wiring::Proxied { zone_rtt: Duration::ZERO, zones: Vec::new() },
+        );
         Self { mesh: mesh.unwrap(), place, kv: Program::built_in(Path::new(BINARY), "kv").unwrap() }
     }
 

@@ -1,0 +1,77 @@
+//! Faults of nodes and zones.
+
+use super::{ARRIVALS, Bench, Report, with_faults};
+use crate::support::run;
+
+#[track_caller]
+fn play(faults: &[&str]) -> Report {
+    let report = Bench::new(&with_faults(faults)).passes(&[]);
+    assert_eq!(report.arrivals(), ARRIVALS);
+    report
+}
+
+#[test]
+fn a_killed_leader_and_a_killed_follower_rejoin_on_old_and_empty_disks() {
+    let report = play(&[
+        r#"at_s = 0.3, kind = "node-kill", target = "leader", for_s = 0.5, disk = "old""#,
+        r#"at_s = 0.5, kind = "node-kill", target = "follower", for_s = 0.5, disk = "empty""#,
+    ]);
+    assert!(report.get("mesh.elections") >= 1.0 && report.get("mesh.rejoin_s") > 0.0);
+    assert_eq!(report.get("writes.skipped"), 0.0);
+}
+
+#[test]
+fn a_paused_leader_is_replaced() {
+    let report = play(&[r#"at_s = 0.2, kind = "node-pause", target = "leader", for_s = 3"#]);
+    assert!(report.get("mesh.elections") >= 1.0);
+}
+
+#[test]
+fn a_paused_majority_stalls_every_call_and_fails_none() {
+    let pause = r#"at_s = 0.2, kind = "node-pause", target = 1, count = 3, for_s = 1.5"#;
+    assert!(play(&[pause]).get("writes.max_ms") > 500.0);
+}
+
+#[test]
+fn a_leader_that_is_cut_off_is_replaced_whether_or_not_it_still_hears() {
+    for keys in ["count = 2", "one_way = true"] {
+        let cut =
+            format!(r#"at_s = 0.2, kind = "node-isolate", target = "leader", for_s = 3, {keys}"#);
+        assert!(play(&[&cut]).get("mesh.elections") >= 1.0);
+    }
+}
+
+#[test]
+fn clones_of_the_leader_and_a_slow_majority_cost_only_time() {
+    let report = play(&[
+        r#"at_s = 0.2, kind = "node-clone", target = "leader", count = 2, for_s = 1.5"#,
+        r#"at_s = 0.4, kind = "node-slow-disk", target = "any", count = 3, for_s = 1, delay_ms = 40"#,
+    ]);
+    assert!(report.get("writes.max_ms") >= 40.0);
+}
+
+#[test]
+fn a_zone_goes_dark_and_its_programs_boot_in_a_storm() {
+    let outage = r#"at_s = 0.3, kind = "zone-outage", zone = 0, for_s = 0.5, programs = 10, reboot_over_s = 0.5"#;
+    let report = play(&[outage]);
+    assert_eq!(report.boots(), [10, 0, 0]);
+    assert!(
+        report.get("boots.storm_s") >= 0.45,
+        "the last boot is due nine tenths of the way through"
+    );
+    assert!(report.get("mesh.rejoin_s") > 0.0 && report.get("writes.skipped") > 0.0);
+}
+
+#[test]
+fn a_restarted_majority_fails_the_run_with_every_volume_unbootable() {
+    let kill = r#"at_s = 1, kind = "node-kill", target = "any", count = 3, for_s = 0.1"#;
+    let bench = Bench::new(&with_faults(&[kill]).replace("timeout_s = 60", "timeout_s = 1"));
+    let outcome = run(&mut bench.command(&["--history", "history"]));
+    let report = Report(outcome.json());
+    assert_eq!((outcome.code, report.arrivals()), (Some(1), ARRIVALS));
+    assert_eq!((report.get("violations"), report.get("unbootable")), (0.0, 24.0));
+    assert!(report.get("writes.failed") > 0.0);
+    assert_eq!(report.get("writes.max_ms"), 1000.0);
+    run(&mut bench.tallyguard(&["check", "history"])).ok();
+    assert_eq!(run(&mut bench.tallyguard(&["check", "history", "--healed"])).code, Some(1));
+}

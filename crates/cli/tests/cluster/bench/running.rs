@@ -1,0 +1,83 @@
+//! Fleets in parts, against a mesh that is running already.
+
+use super::{ARRIVALS, Bench, Report, SMALL, with_faults};
+use crate::support::{Dev, Mesh, Outcome, Process, eventually, run};
+use std::fs;
+use std::process::Command;
+use tallyguard_adversary::disk::Snapshot;
+use tallyguard_ops::in_parallel;
+
+const JOURNALLED: [&str; 4] = ["--host-disk", "real", "--journal", "journal"];
+
+fn against(dev: &Mesh, bench: &Bench, flags: &[&str]) -> Command {
+    let mut command = bench.command(flags);
+    command.args(["--run", "trial", "--mesh"]).arg(&dev.dir);
+    command.arg("--platform-root").arg(dev.dir.join("throwaway/platform-root.key"));
+    command
+}
+
+#[test]
+fn the_parts_of_a_fleet_merge_into_the_whole() {
+    let crash = r#"at_s = 0.5, kind = "program-crash", programs = 9, for_s = 0.2"#;
+    let (dev, bench) = (Dev::start(&[]), Bench::new(&with_faults(&[crash])));
+    let mesh: &Mesh = &dev;
+    in_parallel(0..3, |part| {
+        let flags = format!("--part {part}/3 --results part-{part} --history history-{part}");
+        run(&mut against(mesh, &bench, &flags.split(' ').collect::<Vec<_>>())).ok();
+    });
+    let merge = |parts: &[&str]| run(bench.tallyguard(&["bench", "merge", "--json"]).args(parts));
+    let report = Report(merge(&["part-2", "part-0", "part-1"]).ok().json());
+    assert_eq!((report.arrivals(), report.boots()), (ARRIVALS, [9, 0, 0]));
+    bench.check(&["history-0", "history-1", "history-2"]);
+    merge(&["part-0", "part-2"]).fails(2, "parts [1] are missing");
+    merge(&["part-0", "part-1", "part-1"]).fails(2, "given twice");
+    assert!(Report(merge(&["part-0", "--partial"]).ok().json()).arrivals() < ARRIVALS);
+
+    run(&mut against(&dev, &bench, &[])).fails(1, "did not start");
+    run(&mut against(&dev, &bench, &["--start-at", "1"])).fails(2, "has passed");
+}
+
+#[test]
+fn nodes_that_the_benchmark_did_not_start_are_left_alone() {
+    let bench =
+        Bench::new(&with_faults(&[r#"at_s = 1, kind = "node-kill", target = 0, for_s = 1"#]));
+    let flags = ["--mesh", "mesh", "--platform-root", "key", "--run", "trial"];
+    run(&mut bench.command(&flags)).fails(2, "only nodes that it started");
+}
+
+#[test]
+fn a_fleet_that_lost_power_is_checked_against_the_acks_before() {
+    let (dev, bench) =
+        (Dev::start(&[]), Bench::new(&SMALL.replace("duration_s = 2", "duration_s = 600")));
+    let fleet = Process::spawn(&mut against(&dev, &bench, &JOURNALLED));
+    let length = || fs::metadata(bench.path("journal")).ok().map(|file| file.len());
+    eventually("the fleet is in full swing", || length().filter(|&bytes| bytes > 40_000));
+    drop(fleet);
+    let old_journal = fs::read(bench.path("journal")).unwrap();
+    let disk = bench.path("trial-part-0/5");
+    let old_disk = Snapshot::of_dir(&disk).unwrap();
+
+    fs::write(bench.path("workload.toml"), SMALL).unwrap();
+    let resume =
+        || run(against(&dev, &bench, &JOURNALLED).args(["--resume", "--history", "history"]));
+    let report = Report(resume().ok().json());
+    assert_eq!((report.arrivals(), report.boots()), (ARRIVALS, [24, 0, 0]));
+    assert!(bench.history("history").len() as u32 > ARRIVALS + 400, "it starts before the cut");
+    bench.check(&["history"]);
+
+    let findings = |outcome: Outcome| {
+        let report = Report(outcome.json());
+        assert_eq!(outcome.code, Some(1));
+        (report.get("violations"), report.get("unbootable"), report.0["failures"].to_string())
+    };
+    old_disk.restore(&disk).unwrap();
+    let (violations, unbootable, failures) = findings(resume());
+    assert_eq!((violations, unbootable), (1.0, 1.0));
+    assert!(failures.contains("program 5: its true disk was refused"), "{failures}");
+
+    // To a witness that missed some writes, they look made up.
+    fs::write(bench.path("journal"), old_journal).unwrap();
+    let (violations, _, failures) = findings(resume());
+    assert!(violations > 20.0 && failures.contains("a boot shows neither"), "{failures}");
+    assert_eq!(run(&mut bench.tallyguard(&["check", "history"])).code, Some(1));
+}
