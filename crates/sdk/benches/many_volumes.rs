@@ -15,7 +15,7 @@ use tallyguard_sdk::{Completion, Disk, DiskOp, DiskReply, Inbox, Link, Options, 
 
 const VOLUMES: usize = 40_000;
 const KEYS: u64 = 64;
-const CALLS: usize = 4_000_000;
+const CALLS: usize = 2_000_000;
 /// How many calls are made before the first of them is answered.
 const IN_FLIGHT: usize = 200;
 

@@ -20,6 +20,7 @@ mod store;
 pub mod testbed;
 mod transaction;
 mod volume;
+mod wiped;
 
 pub use attest::{Attestation, BadAttestation, Expected};
 pub use disk::{Disk, DiskOp, DiskReply, DiskResult, FileKind, FileName, Lane};

@@ -1,12 +1,12 @@
 //! What the closure of a read or a transaction works on.
 
 use crate::Error;
-use crate::format::entry::Entry;
+use crate::format::entry::{Entry, overlay};
 use crate::limits::{self, MAX_LIVE, MAX_TRANSACTION};
 use crate::store::Store;
+use crate::wiped::Wiped;
 use std::collections::BTreeMap;
 use std::ops::{Bound, Deref};
-use zeroize::Zeroizing;
 
 /// The volume at one point: after every earlier call, and before every later one.
 pub struct View<'a> {
@@ -19,7 +19,7 @@ pub struct Transaction<'a>(View<'a>);
 
 /// The writes of one transaction, the last for each key.
 #[derive(Default)]
-pub(crate) struct Changes(BTreeMap<Vec<u8>, Option<Zeroizing<Vec<u8>>>>);
+pub(crate) struct Changes(BTreeMap<Vec<u8>, Option<Wiped>>);
 
 /// What a transaction returned, and the counter of the state that it left.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -30,14 +30,13 @@ pub struct Committed<T> {
 }
 
 impl Changes {
-    fn starting_at<'a>(&'a self, key: &[u8]) -> impl Iterator<Item = Entry<'a>> + use<'a> {
+    fn starting_at<'a>(&'a self, key: &[u8]) -> impl Iterator<Item = Entry<'a>> + Clone + use<'a> {
         let range = self.0.range::<[u8], _>((Bound::Included(key), Bound::Unbounded));
         range.map(|(key, value)| Entry { key, value: value.as_ref().map(|value| &value[..]) })
     }
 
     pub fn entries(&self) -> impl Iterator<Item = Entry<'_>> + Clone {
-        let all = self.0.iter();
-        all.map(|(key, value)| Entry { key, value: value.as_ref().map(|value| &value[..]) })
+        self.starting_at(&[])
     }
 }
 
@@ -59,15 +58,10 @@ impl<'a> View<'a> {
         prefix: &P,
     ) -> impl Iterator<Item = (&'v [u8], &'v [u8])> {
         let prefix = prefix.as_ref();
-        let mut stored = self.store.scan(prefix).peekable();
-        let changed = self.changes.starting_at(prefix);
-        let mut changed = changed.take_while(move |entry| entry.key.starts_with(prefix)).peekable();
-        let merged = std::iter::from_fn(move || {
-            let Some(change) = changed.peek() else { return stored.next() };
-            stored.next_if(|entry| entry.key == change.key);
-            stored.next_if(|entry| entry.key < change.key).or_else(|| changed.next())
-        });
-        merged.filter_map(|entry| Some((entry.key, entry.value?)))
+        let changes = self.changes.starting_at(prefix);
+        let changes = changes.take_while(move |entry| entry.key.starts_with(prefix));
+        overlay(self.store.scan(prefix), changes)
+            .filter_map(|entry| Some((entry.key, entry.value?)))
     }
 }
 
@@ -87,7 +81,7 @@ impl<'a> Transaction<'a> {
 
     pub(crate) fn set(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), Error> {
         limits::check_entry(key, value)?;
-        self.0.changes.0.insert(key.to_vec(), value.map(|value| Zeroizing::new(value.to_vec())));
+        self.0.changes.0.insert(key.to_vec(), value.map(|value| Wiped(value.to_vec())));
         Ok(())
     }
 

@@ -1,6 +1,8 @@
 //! A key and its value, laid out the same in memory, in logs and in checkpoints:
 //! `key length: u16, value length: u32, key, value`, little-endian.
 
+use std::cmp::Ordering;
+
 const HEADER_LEN: usize = 6;
 /// In place of a value's length.
 const DELETED: u32 = u32::MAX;
@@ -68,4 +70,21 @@ impl<'a> Iterator for Entries<'a> {
         self.0 = rest;
         Some(entry)
     }
+}
+
+/// The entries of `stored` as they are after `changes`. Each must be in the order of its keys.
+pub(crate) fn overlay<'a>(
+    stored: impl Iterator<Item = Entry<'a>>,
+    changes: impl Iterator<Item = Entry<'a>>,
+) -> impl Iterator<Item = Entry<'a>> {
+    let (mut stored, mut changes) = (stored.peekable(), changes.peekable());
+    let merged = std::iter::from_fn(move || match (stored.peek(), changes.peek()) {
+        (Some(old), Some(new)) => match old.key.cmp(new.key) {
+            Ordering::Less => stored.next(),
+            Ordering::Equal => stored.next().and(changes.next()),
+            Ordering::Greater => changes.next(),
+        },
+        _ => stored.next().or_else(|| changes.next()),
+    });
+    merged.filter(|entry| entry.value.is_some())
 }

@@ -7,6 +7,7 @@
 use super::Keys;
 use crate::disk::{DiskOp, FileName};
 use crate::limits::MAX_TRANSACTION;
+use crate::wiped::Wiped;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use tallyguard_protocol::ids::Digest;
 
@@ -54,13 +55,13 @@ impl Cipher {
 }
 
 /// A block's plaintext, with room to be sealed in place.
-pub(crate) struct Block(Vec<u8>);
+pub(crate) struct Block(Wiped);
 
 impl Block {
     pub fn with_capacity(capacity: usize) -> Self {
         let mut bytes = Vec::with_capacity(FRAMING_LEN + capacity + TAG_LEN);
         bytes.resize(FRAMING_LEN, 0);
-        Self(bytes)
+        Self(Wiped(bytes))
     }
 
     /// For appending only.
@@ -70,12 +71,6 @@ impl Block {
 
     pub fn plaintext(&self) -> &[u8] {
         &self.0[FRAMING_LEN..]
-    }
-}
-
-impl Drop for Block {
-    fn drop(&mut self) {
-        zeroize::Zeroize::zeroize(&mut self.0);
     }
 }
 
@@ -101,7 +96,7 @@ impl Writer {
     }
 
     pub fn seal(&mut self, mut block: Block) {
-        let mut bytes = std::mem::take(&mut block.0);
+        let mut bytes = std::mem::take(block.buffer());
         let (framing, plaintext) = bytes.split_at_mut(FRAMING_LEN);
         let length = plaintext.len() as u32;
         framing.copy_from_slice([length, !length].map(u32::to_le_bytes).as_flattened());
@@ -130,7 +125,7 @@ impl Writer {
 /// Opens the blocks of one file, as its bytes come from the disk.
 pub(crate) struct Reader {
     cipher: Cipher,
-    buffer: Vec<u8>,
+    buffer: Wiped,
     /// How much of the buffer has been opened.
     opened: usize,
     reached_zeros: bool,
@@ -152,19 +147,19 @@ impl Reader {
             _ => return Err(Damage::Unsealed),
         }
         let cipher = Cipher::new(keys, file, preamble);
-        let mut reader = Self { cipher, buffer: header.to_vec(), opened: 0, reached_zeros: false };
+        let mut reader =
+            Self { cipher, buffer: Wiped(header.to_vec()), opened: 0, reached_zeros: false };
         let digest = reader.next_block()?.and_then(|digest| digest.try_into().ok());
         Ok(Some((reader, Digest(digest.ok_or(Damage::Unsealed)?))))
     }
 
     /// Takes the file's next bytes.
-    pub fn feed(&mut self, bytes: Vec<u8>) {
-        if self.opened == self.buffer.len() {
-            self.buffer = bytes;
-        } else {
-            self.buffer.drain(..self.opened);
-            self.buffer.extend_from_slice(&bytes);
-        }
+    pub fn feed(&mut self, bytes: &[u8]) {
+        let unopened = self.buffer.len() - self.opened;
+        self.buffer.copy_within(self.opened.., 0);
+        self.buffer[unopened..].fill(0);
+        self.buffer.truncate(unopened);
+        self.buffer.extend_from_slice(bytes);
         self.opened = 0;
     }
 

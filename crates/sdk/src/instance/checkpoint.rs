@@ -8,7 +8,6 @@ use crate::format::Keys;
 use crate::format::chain::counter_of;
 use crate::format::file::{Block, Writer};
 use crate::store::Page;
-use std::sync::Arc;
 use tallyguard_protocol::ids::Digest;
 
 /// Sealing a piece holds up the volume's calls, and syncing it holds up the log's syncs.
@@ -18,12 +17,12 @@ pub(super) struct Checkpoint {
     pub file: FileName,
     /// None once the last piece has gone to the disk.
     writer: Option<Writer>,
-    pages: std::vec::IntoIter<Arc<Page>>,
+    pages: std::vec::IntoIter<Page>,
 }
 
 impl Checkpoint {
     /// `pages` are the state at `digest`.
-    pub fn new(keys: &Keys, digest: Digest, pages: Vec<Arc<Page>>) -> Self {
+    pub fn new(keys: &Keys, digest: Digest, pages: Vec<Page>) -> Self {
         let file = FileName { counter: counter_of(digest), kind: FileKind::Checkpoint };
         Self { file, writer: Some(Writer::create(keys, file, digest)), pages: pages.into_iter() }
     }

@@ -9,11 +9,16 @@ use crate::format::Keys;
 use crate::format::chain::{counter_of, split_record};
 use crate::format::entry::Entries;
 use crate::format::file::{Damage, HEADER_LEN, Reader};
+use crate::limits::MAX_LIVE;
 use crate::store::Store;
+use crate::wiped::Wiped;
 use crate::{Error, Refusal};
 use tallyguard_protocol::ids::Digest;
 
-const READ_BYTES: usize = 256 << 10;
+const READ_BYTES: usize = 1 << 20;
+/// Records are merged into the store together, but no more than this many bytes or entries.
+const MERGE_BYTES: usize = MAX_LIVE;
+const MERGE_ENTRIES: usize = 1 << 21;
 
 /// A state that has been verified against the head.
 #[derive(Default)]
@@ -23,6 +28,29 @@ pub(super) struct Loaded {
     pub sources: Vec<FileName>,
     /// How much was replayed after the checkpoint.
     pub log_bytes: usize,
+}
+
+/// The entries of records that have been replayed, and that the store does not show yet.
+#[derive(Default)]
+struct Unmerged {
+    records: Vec<Wiped>,
+    bytes: usize,
+    entries: usize,
+}
+
+impl Unmerged {
+    fn push(&mut self, entries: &[u8], store: &mut Store) {
+        self.records.push(Wiped(entries.to_vec()));
+        self.bytes += entries.len();
+        self.entries += Entries(entries).count();
+        if self.bytes > MERGE_BYTES || self.entries > MERGE_ENTRIES {
+            self.merge_into(store);
+        }
+    }
+
+    fn merge_into(&mut self, store: &mut Store) {
+        store.apply_all(std::mem::take(self).records.iter().flat_map(|record| Entries(record)));
+    }
 }
 
 pub(super) enum Step {
@@ -55,7 +83,7 @@ impl Cursor {
     fn feed(&mut self, bytes: Vec<u8>) -> bool {
         let more = bytes.len() >= READ_BYTES;
         self.offset += bytes.len() as u64;
-        self.reader.feed(bytes);
+        self.reader.feed(&bytes);
         more
     }
 }
@@ -80,6 +108,7 @@ pub(super) struct Loader {
     /// The digest of the state loaded so far.
     reached: Digest,
     loaded: Loaded,
+    unmerged: Unmerged,
 }
 
 impl Loader {
@@ -95,6 +124,7 @@ impl Loader {
             reading: None,
             reached: Digest::EMPTY,
             loaded: Loaded::default(),
+            unmerged: Unmerged::default(),
         };
         let step = if files.is_empty() && head != Digest::EMPTY {
             Err(Refusal::Missing
@@ -234,7 +264,7 @@ impl Loader {
 
     fn apply(&mut self, keys: &Keys, record: &[u8]) -> Result<(), Damage> {
         let (entries, counter) = split_record(record).ok_or(Damage::Unsealed)?;
-        Entries(entries).for_each(|entry| self.loaded.store.apply(entry));
+        self.unmerged.push(entries, &mut self.loaded.store);
         self.reached = keys.extend(self.reached, counter, record);
         self.loaded.log_bytes += record.len();
         Ok(())
@@ -243,7 +273,10 @@ impl Loader {
     fn conclude(&mut self) -> Result<Step, Error> {
         let (reached, head) = (counter_of(self.reached), counter_of(self.head));
         match self.beyond {
-            _ if self.reached == self.head => Ok(Step::Done(std::mem::take(&mut self.loaded))),
+            _ if self.reached == self.head => {
+                self.unmerged.merge_into(&mut self.loaded.store);
+                Ok(Step::Done(std::mem::take(&mut self.loaded)))
+            }
             _ if reached >= head => Err(self.forked()),
             Some(file) => self.read(Reading::Beyond(file)),
             None => Err(Refusal::Stale.because(format_args!(

@@ -10,7 +10,6 @@ use crate::format::entry::Entry;
 use crate::format::file::{Block, Writer};
 use crate::store::{Page, Store};
 use std::collections::VecDeque;
-use std::sync::Arc;
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::record::WINDOW;
 
@@ -26,7 +25,7 @@ struct Batch {
     last: u64,
     block: Block,
     /// The state after `last`, if a checkpoint is to be made of it.
-    snapshot: Option<Vec<Arc<Page>>>,
+    snapshot: Option<Vec<Page>>,
 }
 
 impl Batch {

@@ -1,0 +1,126 @@
+//! A volume's keys and values in memory: sorted entries, packed into shared pages.
+//!
+//! A snapshot copies only pointers, a checkpoint is the pages end to end, and a volume
+//! takes little more memory than its data.
+
+mod page;
+
+pub(crate) use page::Page;
+
+use crate::format::entry::{Entries, Entry, overlay};
+use crate::wiped::Wiped;
+use page::{Lead, PAGE_BYTES, lead_of, paginate};
+
+/// A page below this size is joined with the next, if both fit in one.
+const SPARSE_BYTES: usize = PAGE_BYTES / 4;
+/// How much of a merge is gathered before it is cut into pages.
+const RUN_BYTES: usize = 16 * PAGE_BYTES;
+
+#[derive(Default)]
+pub(crate) struct Store {
+    /// None of them is empty.
+    pages: Vec<Page>,
+    keys: usize,
+    live_bytes: usize,
+}
+
+impl Store {
+    pub fn keys(&self) -> usize {
+        self.keys
+    }
+
+    /// The sum of its keys and values.
+    pub fn live_bytes(&self) -> usize {
+        self.live_bytes
+    }
+
+    /// The only page that can hold `key`.
+    fn page_for(&self, key: &[u8]) -> usize {
+        let (lead, later) = (lead_of(key), self.pages.get(1..).unwrap_or_default());
+        later.partition_point(|page| page.starts_by(lead, key))
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        self.pages.get(self.page_for(key))?.get(key)
+    }
+
+    /// The entries whose keys start with `prefix`, in order.
+    pub fn scan<'a>(&'a self, prefix: &[u8]) -> impl Iterator<Item = Entry<'a>> {
+        let entries = self.pages[self.page_for(prefix)..].iter().flat_map(Page::entries);
+        let from_prefix = entries.skip_while(move |entry| entry.key < prefix);
+        from_prefix.take_while(move |entry| entry.key.starts_with(prefix))
+    }
+
+    pub fn apply(&mut self, entry: Entry<'_>) {
+        if self.pages.is_empty() {
+            self.pages.push(Page::new(Vec::new()));
+        }
+        let at = self.page_for(entry.key);
+        let replaced = self.pages[at].apply(entry);
+        self.keys =
+            self.keys + usize::from(entry.value.is_some()) - usize::from(replaced.is_some());
+        self.live_bytes = self.live_bytes + entry.live_len() - replaced.unwrap_or(0);
+        self.rebalance(at);
+    }
+
+    fn rebalance(&mut self, at: usize) {
+        let page = self.pages[at].bytes();
+        let fits = |next: &&Page| page.len() + next.bytes().len() <= PAGE_BYTES;
+        if page.is_empty() {
+            self.pages.remove(at);
+        } else if page.len() > PAGE_BYTES && Entries(page).nth(1).is_some() {
+            let parts: Vec<_> = paginate(page, PAGE_BYTES * 2 / 3).collect();
+            self.pages.splice(at..=at, parts);
+        } else if page.len() < SPARSE_BYTES
+            && let Some(next) = self.pages.get(at + 1).filter(fits)
+        {
+            self.pages[at] = Page::new([page, next.bytes()].concat());
+            self.pages.remove(at + 1);
+        }
+    }
+
+    /// The pages as they are now. Later writes copy a page before they change it.
+    pub fn snapshot(&self) -> Vec<Page> {
+        self.pages.clone()
+    }
+
+    /// Adds a run of a snapshot's entries, all after those already here.
+    pub fn restore(&mut self, run: &[u8]) {
+        for entry in Entries(run) {
+            self.keys += 1;
+            self.live_bytes += entry.live_len();
+        }
+        self.pages.extend(paginate(run, PAGE_BYTES));
+    }
+
+    /// Applies many entries, oldest first, in one pass over the pages.
+    /// One at a time, each would wait on a dozen cache misses.
+    pub fn apply_all<'a>(&mut self, entries: impl Iterator<Item = Entry<'a>>) {
+        let mut changes: Vec<(Lead, Entry)> = entries.map(|it| (lead_of(it.key), it)).collect();
+        if changes.is_empty() {
+            return;
+        }
+        changes.reverse();
+        changes.sort_by(|a, b| (a.0, a.1.key).cmp(&(b.0, b.1.key)));
+        changes.dedup_by_key(|(lead, entry)| (*lead, entry.key));
+
+        let mut pages = std::mem::take(self).pages.into_iter().peekable();
+        let (mut rest, mut run) = (&changes[..], Wiped::default());
+        while !rest.is_empty() || pages.peek().is_some() {
+            let (page, next) = (pages.next(), pages.peek());
+            let is_later =
+                |(lead, it): &(Lead, Entry)| next.is_some_and(|next| next.starts_by(*lead, it.key));
+            let own;
+            (own, rest) = rest.split_at(rest.iter().position(is_later).unwrap_or(rest.len()));
+            for entry in overlay(page.iter().flat_map(Page::entries), own.iter().map(|it| it.1)) {
+                entry.append_to(&mut run);
+                if run.len() >= RUN_BYTES {
+                    self.restore(&run);
+                    run.fill(0);
+                    run.clear();
+                }
+            }
+        }
+        self.restore(&run);
+    }
+}

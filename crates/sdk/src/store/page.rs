@@ -1,0 +1,116 @@
+//! A run of sorted entries, small enough to search and shift on each write.
+
+use crate::format::entry::{Entries, Entry};
+use crate::wiped::Wiped;
+use std::cmp::Ordering;
+use std::ops::Range;
+use std::sync::Arc;
+
+/// A page is split past this size, unless it holds a single entry.
+pub(super) const PAGE_BYTES: usize = 4096;
+/// A page grows by this much more than it must, so that few writes move it.
+const SLACK_BYTES: usize = 256;
+
+/// Holds no deletions. Clones share the bytes until one is changed.
+#[derive(Clone)]
+pub(crate) struct Page {
+    /// Of the first key. It settles most comparisons without touching the bytes.
+    lead: Lead,
+    bytes: Arc<Wiped>,
+}
+
+/// The start of a key, as a number that never sorts against the key's order.
+pub(super) type Lead = u64;
+
+pub(super) fn lead_of(key: &[u8]) -> Lead {
+    let padded = || std::array::from_fn(|at| key.get(at).copied().unwrap_or(0));
+    Lead::from_be_bytes(key.first_chunk().copied().unwrap_or_else(padded))
+}
+
+fn first_key(bytes: &[u8]) -> &[u8] {
+    Entries(bytes).next().map_or(&[], |entry| entry.key)
+}
+
+impl Page {
+    pub(super) fn new(bytes: Vec<u8>) -> Self {
+        Self { lead: lead_of(first_key(&bytes)), bytes: Arc::new(Wiped(bytes)) }
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    pub(super) fn entries(&self) -> Entries<'_> {
+        Entries(&self.bytes)
+    }
+
+    /// Whether its first key is `key` or an earlier one.
+    pub(super) fn starts_by(&self, lead: Lead, key: &[u8]) -> bool {
+        self.lead.cmp(&lead).then_with(|| first_key(&self.bytes).cmp(key)).is_le()
+    }
+
+    /// Where `key`'s entry is, or the empty range where it would go.
+    fn find(&self, key: &[u8]) -> Range<usize> {
+        let mut at = 0;
+        for entry in self.entries() {
+            match entry.key.cmp(key) {
+                Ordering::Less => at += entry.encoded_len(),
+                Ordering::Equal => return at..at + entry.encoded_len(),
+                Ordering::Greater => break,
+            }
+        }
+        at..at
+    }
+
+    pub(super) fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        Entries(&self.bytes[self.find(key)]).next()?.value
+    }
+
+    /// Returns the live length of the entry that it replaced.
+    pub(super) fn apply(&mut self, entry: Entry<'_>) -> Option<usize> {
+        let place = self.find(entry.key);
+        let replaced = Entries(&self.bytes[place.clone()]).next().map(|old| old.live_len());
+        let (bytes, is_first) = (Arc::make_mut(&mut self.bytes), place.start == 0);
+        match entry.value {
+            Some(_) => entry.write_over(resize(bytes, place, entry.encoded_len())),
+            None => _ = resize(bytes, place, 0),
+        }
+        if is_first {
+            self.lead = lead_of(first_key(bytes));
+        }
+        replaced
+    }
+}
+
+/// Makes `place` `length` bytes long. It never lets the allocator move, and so leak, the data.
+fn resize(bytes: &mut Wiped, place: Range<usize>, length: usize) -> &mut [u8] {
+    let before = bytes.len();
+    let after = before - place.len() + length;
+    if after > bytes.capacity() || after + 2 * PAGE_BYTES < bytes.capacity() {
+        let mut moved = Vec::with_capacity(after + SLACK_BYTES);
+        moved.extend_from_slice(&bytes[..place.start]);
+        moved.resize(place.start + length, 0);
+        moved.extend_from_slice(&bytes[place.end..]);
+        *bytes = Wiped(moved);
+    } else if after != before {
+        bytes.resize(after.max(before), 0);
+        bytes.copy_within(place.end..before, place.start + length);
+        bytes[after..].fill(0);
+        bytes.truncate(after);
+    }
+    &mut bytes[place.start..place.start + length]
+}
+
+/// Cuts a run of entries into pages of at most `size` bytes, or of one larger entry.
+pub(super) fn paginate(mut run: &[u8], size: usize) -> impl Iterator<Item = Page> {
+    std::iter::from_fn(move || {
+        let mut lengths = Entries(run).map(|entry| entry.encoded_len());
+        let mut cut = lengths.next()?;
+        while let Some(length) = lengths.next().filter(|length| cut + length <= size) {
+            cut += length;
+        }
+        let page;
+        (page, run) = run.split_at(cut);
+        Some(Page::new(page.to_vec()))
+    })
+}
