@@ -8,7 +8,7 @@
 mod conductor;
 mod cores;
 mod fleet;
-mod floor;
+pub mod floor;
 mod mesh;
 mod options;
 pub mod picture;
