@@ -54,3 +54,19 @@ shields itself and tries that. The keys are sent only after the enclave reports 
 - **`run` relays nothing.** It hands its own streams to the enclave and waits.
 - **The image cache is keyed by the file's identity as well as its hash.** By hash alone, an altered
   image would quietly start the genuine one: safe, but the operator would never learn of it.
+
+## Launch time
+
+`run kv` took about 23 ms to print its first line, against 1 ms for a write. A system call
+trace showed half of it in `run` itself,
+measuring its own 11 MB binary for the `dev` manifest, and most of that was not hashing but page
+faults, from reading the file into one fresh buffer. It now hashes through a small buffer.
+
+Three alternate runs of 100 launches, on 20 cores of a busy shared machine, in ms:
+
+| | New volume, p50 | New volume, slowest | Relaunch, p50 | Relaunch, slowest |
+|---|---|---|---|---|
+| One buffer (8cf4c18) | 22.9, 25.3, 24.5 | 49, 53, 47 | 23.1, 21.1, 25.0 | 58, 45, 28 |
+| Streamed | 15.2, 15.1, 13.4 | 31, 32, 25 | 12.7, 13.1, 12.9 | 15, 17, 15 |
+
+A launch from a signed manifest measures nothing in `run`, and nothing in the platform after the first.

@@ -5,7 +5,7 @@ use rustix::fs::{MemfdFlags, Mode, SealFlags, memfd_create};
 use rustix::io::Errno;
 use std::collections::VecDeque;
 use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::{self, Read, Seek};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
@@ -19,28 +19,32 @@ const CACHED_IMAGES: usize = 4;
 
 /// The hash that a manifest must name to launch this file.
 pub fn measure(image: &Path) -> io::Result<Hash> {
-    Ok(Hash::of_image(&read(&File::open(image)?)?))
+    hash(contents(&File::open(image)?)?)
 }
 
-pub(crate) fn read(image: &File) -> io::Result<Vec<u8>> {
+/// [`Hash::of_image`], a piece at a time. Filling a buffer with the whole image takes far longer.
+fn hash(bytes: impl Read) -> io::Result<Hash> {
+    Ok(Hash(blake3::Hasher::new().update_reader(bytes)?.finalize().into()))
+}
+
+fn contents(image: &File) -> io::Result<impl Read> {
     let metadata = image.metadata()?;
     if !metadata.is_file() || metadata.len() > MAX_IMAGE {
         return Err(io::Error::other("an image must be a regular file of at most 1 GiB"));
     }
-    let mut bytes = Vec::with_capacity(metadata.len() as usize);
-    image.take(metadata.len()).read_to_end(&mut bytes)?;
-    Ok(bytes)
+    Ok(image.take(metadata.len()))
 }
 
-/// A file in memory that holds `bytes` and can never hold anything else.
-pub(crate) fn seal(bytes: &[u8], mode: u32) -> io::Result<File> {
+/// A copy of `image` in memory, which can never hold anything else.
+pub(crate) fn seal(image: &File, mode: u32) -> io::Result<File> {
     let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
     let mut file = File::from(match memfd_create("tallyguard", flags | MemfdFlags::EXEC) {
         // Kernels before 6.3 do not know the flag, and do not need it.
         Err(Errno::INVAL) => memfd_create("tallyguard", flags)?,
         created => created?,
     });
-    file.write_all(bytes)?;
+    io::copy(&mut contents(image)?, &mut file)?;
+    file.rewind()?;
     rustix::fs::fchmod(&file, Mode::from_raw_mode(mode))?;
     let seals = SealFlags::WRITE | SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL;
     rustix::fs::fcntl_add_seals(&file, seals)?;
@@ -70,14 +74,14 @@ impl Images {
         if let Some(hit) = cache.iter().find(|it| (it.hash, it.source) == (signed, source)) {
             return Ok(hit.sealed.clone());
         }
-        let bytes = read(offered)?;
-        let found = Hash::of_image(&bytes);
+        // The kernel closes a process to debuggers from its first instruction if its image cannot
+        // be read, which leaves no moment before the enclave shields itself.
+        let sealed = Arc::new(seal(offered, 0o111)?);
+        // The copy is measured, not the host's file, which can change at any time.
+        let found = hash(&*sealed)?;
         if found != signed {
             return Err(LaunchError::WrongImage { signed, found });
         }
-        // The kernel closes a process to debuggers from its first instruction if its image cannot
-        // be read, which leaves no moment before the enclave shields itself.
-        let sealed = Arc::new(seal(&bytes, 0o111)?);
         cache.push_front(Measured { hash: signed, source, sealed: sealed.clone() });
         cache.truncate(CACHED_IMAGES);
         Ok(sealed)
@@ -94,6 +98,7 @@ mod tests {
         let source = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&source, "genuine").unwrap();
         let (images, signed) = (Images::default(), measure(source.path()).unwrap());
+        assert_eq!(signed, Hash::of_image(b"genuine"));
         let admit = || images.admit(&source.reopen().unwrap(), signed);
         let sealed = admit().unwrap();
         assert!(Arc::ptr_eq(&sealed, &admit().unwrap()));

@@ -104,7 +104,7 @@ impl Isolation {
 /// files there by relative paths, since it may not be able to enter the directories above.
 pub fn host_command(program: &Path, home: Option<&Path>) -> io::Result<Command> {
     // A copy in memory runs even if the host's user may not read the binary or its directory.
-    let copy = image::seal(&image::read(&File::open(program)?)?, 0o555)?;
+    let copy = image::seal(&File::open(program)?, 0o555)?;
     let mut command = sys::command_for(Arc::new(copy));
     command.current_dir(home.unwrap_or(Path::new("/")));
     let confine = match Isolation::detect()? {
