@@ -137,7 +137,7 @@ impl Steward<'_> {
                 && !self.presence.is_healthy(learner.peer.member)
                 && waited < GATHER
         };
-        let choices: Vec<Choice> =
+        let mut choices: Vec<Choice> =
             roster.seats.values().filter_map(|seat| self.choice(seat)).collect();
         let stays =
             |choice: &&Choice| choice.cost < cost::SPARE && roster.voters.contains(&choice.member);
@@ -146,15 +146,21 @@ impl Steward<'_> {
         if is_whole || roster.learners().any(is_arriving) {
             return None;
         }
-        let voters = cheapest(&choices, roster.wanted_voters.into())
-            .or_else(|| cheapest(&choices, roster.voters.len()))?;
-        if voters == roster.voters {
-            None
-        } else if voters.contains(&self.me) {
-            Some(Step::Change(Change::BeginSwap(voters)))
-        } else {
-            self.hand_over(&voters)
+        let best = |choices: &[Choice], required| {
+            let sizes = [roster.wanted_voters.into(), roster.voters.len()];
+            sizes.into_iter().find_map(|size| cheapest(choices, size, required))
+        };
+        let mut voters = best(&choices, None)?;
+        if !voters.contains(&self.me) {
+            if let Some(handover) = self.hand_over(&voters) {
+                return Some(handover);
+            }
+            // No voter that stays can lead. So the others go first, and one of them then takes over.
+            let seat = roster.members[&self.me].seat;
+            choices.iter_mut().find(|choice| choice.seat.id == seat)?.member = self.me;
+            voters = best(&choices, Some(self.me))?;
         }
+        (voters != roster.voters).then_some(Step::Change(Change::BeginSwap(voters)))
     }
 
     fn choice<'a>(&self, seat: &'a Seat) -> Option<Choice<'a>> {
@@ -180,15 +186,20 @@ impl Steward<'_> {
 }
 
 /// The best `size` voters of which no zone holds half. Cells are small enough to try every set.
-fn cheapest(choices: &[Choice], size: usize) -> Option<BTreeSet<MemberId>> {
+fn cheapest(
+    choices: &[Choice],
+    size: usize,
+    required: Option<MemberId>,
+) -> Option<BTreeSet<MemberId>> {
     let chosen = |set: u32| {
         (0..).zip(choices).filter(move |(bit, _)| set >> bit & 1 == 1).map(|(_, choice)| choice)
     };
     let mut sets: Vec<u32> =
         (0..1u32 << choices.len()).filter(|set| set.count_ones() as usize == size).collect();
     sets.sort_by_cached_key(|&set| chosen(set).map(|choice| choice.cost).sum::<u32>());
-    let best = sets
-        .into_iter()
-        .find(|&set| survives_a_zone(&chosen(set).map(|choice| choice.seat).collect::<Vec<_>>()))?;
-    Some(chosen(best).map(|choice| choice.member).collect())
+    let is_allowed = |&set: &u32| {
+        required.is_none_or(|member| chosen(set).any(|choice| choice.member == member))
+            && survives_a_zone(&chosen(set).map(|choice| choice.seat).collect::<Vec<_>>())
+    };
+    Some(chosen(sets.into_iter().find(is_allowed)?).map(|choice| choice.member).collect())
 }

@@ -92,3 +92,15 @@ fn a_cell_grows_replaces_its_leaders_seat_and_shrinks() {
     assert_eq!((cell.view().voters, cell.view().healthy), (3, true));
     assert_eq!(cell.record(caller, Command::Head), record);
 }
+
+#[test]
+fn newcomers_replace_every_voter_at_once_when_all_are_below_the_floor() {
+    let mut cell = Cell::found(3, 0);
+    let (caller, record) = cell.written_volume("a");
+    cell.order(Action::NodeFloor(2)).unwrap();
+    let mut newcomers: Vec<_> = (0..3).map(|seat| cell.join(seat, 2)).collect();
+    cell.run(1000);
+    newcomers.sort();
+    assert_eq!(cell.members(), newcomers);
+    assert_eq!(cell.record(caller, Command::Head), record);
+}
