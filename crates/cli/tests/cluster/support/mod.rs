@@ -2,11 +2,14 @@
 // No one build of the tests uses every helper.
 #![allow(dead_code, unused_imports)]
 
+mod load;
 mod mesh;
 mod process;
 mod program;
+pub mod rehearsal;
 mod slots;
 
+pub use load::{Load, Written};
 pub use mesh::{Dev, Local, Mesh};
 pub use process::{Outcome, Process, descendants, is_alive, run, signal, tallyguard};
 pub use program::Program;

@@ -1,0 +1,85 @@
+//! Recovery from a lost majority, through the operator's commands.
+
+mod logs;
+mod power_cuts;
+mod signatures;
+
+use crate::support::{Load, Local, Mesh, Outcome, Signal, Written, run, signal};
+use serde_json::Value;
+use std::path::PathBuf;
+use tallyguard_ops::cell::Cell;
+use tallyguard_ops::supervisor::Purpose;
+
+const VOLUMES: [&str; 4] = ["a", "b", "c", "d"];
+
+fn load(mesh: &Mesh) -> Load {
+    let load = Load::start(VOLUMES.map(|name| mesh.run_command("kv", name, &mesh.scratch(name))));
+    load.progress(20);
+    load
+}
+
+#[track_caller]
+fn assert_kept(mesh: &Mesh, written: &[Written]) {
+    for (name, written) in VOLUMES.iter().zip(written) {
+        written.survives_in(mesh.kv(name, &mesh.scratch(name)));
+    }
+}
+
+/// The steps of a recovery, one at a time.
+impl Local {
+    fn cell(&self) -> Cell {
+        self.local.dir().cell(None).unwrap()
+    }
+
+    /// Freezes every node before it kills any, so that none reacts to another's death.
+    fn cut_power(&self) {
+        let nodes = self.local.nodes();
+        nodes.iter().filter_map(|node| node.pid()).for_each(|pid| signal(pid, Signal::STOP));
+        nodes.iter().for_each(|node| node.kill());
+    }
+
+    fn cut_power_under(&self, load: Load) -> Vec<Written> {
+        self.cut_power();
+        load.kill()
+    }
+
+    fn disk(&self, seat: usize) -> PathBuf {
+        self.local.nodes()[seat].data_dir.clone()
+    }
+
+    fn read_logs_on(&self, seats: std::ops::Range<usize>) {
+        let charter = Box::new(self.cell().charter().unwrap());
+        for node in &self.local.nodes()[seats] {
+            node.start_to(Purpose::Recover(charter.clone())).unwrap();
+        }
+    }
+
+    /// Starts every node to recover, and plans.
+    fn plan(&self) -> Outcome {
+        self.read_logs_on(0..self.local.nodes().len());
+        run(&mut self.command(&["recover", "plan", "--json"]))
+    }
+
+    fn sign_plan(&self, root: u8) -> Outcome {
+        let key = self.local.keys().dir.join(format!("root-{root}.key"));
+        let mut command = crate::support::tallyguard();
+        command.args(["root", "sign", "--yes", "--key"]).arg(key);
+        run(command.arg(self.cell().proposal_path()))
+    }
+
+    fn apply(&self) -> Outcome {
+        run(&mut self.command(&["recover", "apply"]))
+    }
+
+    #[track_caller]
+    fn sign_and_apply(&self) {
+        self.sign_plan(1).ok();
+        self.sign_plan(3).ok();
+        self.apply().ok();
+    }
+}
+
+fn missing_seats(planned: &Outcome) -> Vec<Value> {
+    let plan = planned.json();
+    plan["plan"]["missing"].as_array().unwrap().iter().map(|voter| voter["seat"].clone()).collect()
+}

@@ -1,0 +1,134 @@
+//! Every node dies at once, at the worst moments.
+
+use super::{assert_kept, load};
+use crate::support::{
+    BINARY, Dev, Local, Process, Program, Signal, descendants, eventually, is_alive, run, signal,
+};
+use std::time::Duration;
+use tallyguard_node::settings::Knob;
+use tallyguard_ops::local::{LocalMesh, Options};
+use tallyguard_protocol::record::generation_of;
+use tallyguard_protocol::status::SeatState;
+
+/// SIGKILL, and the wait until every process that it started is gone too.
+fn pull_the_plug(dev: &mut Process) {
+    let family = descendants(dev.pid());
+    signal(dev.pid(), Signal::KILL);
+    dev.finish();
+    eventually("all are gone", || (!family.iter().any(|&pid| is_alive(pid))).then_some(()));
+}
+
+#[test]
+fn each_recovery_keeps_every_acked_write_and_refuses_the_manifests_before_it() {
+    let mut dev = Dev::start(&[]);
+    let sign = ["manifest", "program", "--name=kv", "--security-version=1", "--image", BINARY];
+    for generation in 1..=2 {
+        let mut sign = dev.command(&sign);
+        run(sign.args(["--volume=a", "--out=pinned", "--", "enclave", "kv"])).ok();
+        let (load, before) = (load(&dev), dev.status());
+        pull_the_plug(&mut dev.process);
+        let written = load.stop();
+        dev.recover();
+        assert_ne!(dev.healthy()["mesh_id"], before["mesh_id"]);
+
+        let mut old = dev.run_command("kv", "a", &dev.scratch("a"));
+        Program::start(old.arg("--manifest=pinned/a.manifest")).refused("wrong_mesh", 5);
+        assert_kept(&dev, &written);
+        let counter = dev.kv("a", &dev.scratch("a")).booted().put("probe", "1");
+        assert_eq!(generation_of(counter), generation);
+    }
+}
+
+#[test]
+fn a_recovered_cell_still_refuses_an_old_disk() {
+    let mut dev = Dev::start(&["--nodes", "3"]);
+    let (disk, old) = (dev.scratch("disk"), dev.scratch("old"));
+    dev.kv("v", &disk).booted().put("key", "old");
+    super::logs::copy_files(&disk, &old);
+    dev.kv("v", &disk).booted().put("key", "new");
+    dev.stop();
+    dev.recover();
+    dev.kv("v", &old).refused("stale", 5);
+    assert_eq!(dev.kv("v", &disk).booted().get("key").as_deref(), Some("new"));
+}
+
+#[test]
+fn a_cut_at_each_step_of_a_swap_loses_nothing() {
+    let mesh = Local::start(|_| {});
+    let nodes = mesh.local.nodes();
+    let mut most_voters = 0;
+    for step in ["launched", "has the state", "votes", "is settled"] {
+        let load = load(&mesh);
+        let leader = mesh.leader();
+        let joiner = &nodes[(leader + 1) % nodes.len()];
+        // Slow disks hold each step open for long enough to cut the power in it.
+        nodes.iter().for_each(|node| node.turn(Knob { sync_delay_ms: 120 }).unwrap());
+        joiner.start().unwrap();
+        eventually(step, || {
+            let status = joiner.status(Duration::from_secs(5)).ok()?;
+            let votes = status.state == SeatState::Voter;
+            match step {
+                "launched" => true,
+                "has the state" => status.view.is_some(),
+                "votes" => votes,
+                _ => votes && status.view?.healthy,
+            }
+            .then_some(())
+        });
+        let written = mesh.cut_power_under(load);
+        let plan = mesh.plan().ok().json()["plan"].clone();
+        let count = |field: &str| plan[field].as_array().unwrap().len();
+        most_voters = most_voters.max(count("found") + count("missing"));
+        mesh.sign_and_apply();
+        mesh.healthy();
+        assert_kept(&mesh, &written);
+    }
+    assert_eq!(most_voters, 6, "no cut fell between the swap's two halves");
+}
+
+#[test]
+fn dev_can_be_killed_at_any_moment_of_its_own_recovery() {
+    let mut dev = Dev::start(&["--nodes", "3"]);
+    let load = load(&dev);
+    pull_the_plug(&mut dev.process);
+    let written = load.stop();
+
+    let proposal = dev.dir.join("cells/main/proposal.json");
+    let version = || std::fs::read(&proposal).ok();
+    for micros in [0, 0, 500, 1_000, 2_000, 4_000, 8_000, 16_000, 32_000, 64_000] {
+        let (charter, before) = (dev.dir.join("cells/main/charter.json"), version());
+        let old_charter = std::fs::read(&charter).unwrap();
+        let mut recovery = Process::spawn(&mut dev.dev_command(&["--recover"]));
+        // Until the plan is written, nothing on the disks has changed.
+        while version() == before && std::fs::read(&charter).unwrap() == old_charter {
+            assert!(is_alive(recovery.pid()), "the recovery gave up");
+            std::thread::sleep(Duration::from_micros(200));
+        }
+        std::thread::sleep(Duration::from_micros(micros));
+        pull_the_plug(&mut recovery);
+    }
+    dev.recover();
+    assert_kept(&dev, &written);
+}
+
+#[test]
+fn dev_goes_on_from_a_signed_plan_whether_or_not_it_opened() {
+    for opened in [false, true] {
+        let mesh = Local::start(|_| {});
+        let mut written = mesh.cut_power_under(load(&mesh));
+        mesh.plan().ok();
+        mesh.sign_plan(1).ok();
+        mesh.sign_plan(2).ok();
+        if opened {
+            let files = [mesh.cell().charter_path(), mesh.cell().proposal_path()];
+            let before = files.clone().map(|path| std::fs::read(path).unwrap());
+            mesh.apply().ok();
+            written = mesh.cut_power_under(load(&mesh));
+            files.iter().zip(before).for_each(|(path, old)| std::fs::write(path, old).unwrap());
+        }
+        let mesh = mesh.stop();
+        let recovered = LocalMesh::recover(Options::new(&mesh.dir, BINARY)).unwrap();
+        assert_eq!(recovered.charters()[0].card.unverified().generation, 2);
+        assert_kept(&mesh, &written);
+    }
+}

@@ -1,0 +1,104 @@
+//! Only the roots can open a closed cell, and each of their plans works once.
+
+use super::{assert_kept, load};
+use crate::support::{BINARY, Local, run};
+use std::fs;
+use std::time::Duration;
+use tallyguard_node::admin_client::ask;
+use tallyguard_ops::document::Document;
+use tallyguard_ops::founding::Proposal;
+use tallyguard_ops::local::{CellPlan, LocalMesh, Options};
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+
+fn three_nodes() -> Local {
+    Local::start(|options| options.cells = vec![CellPlan::new(3, 0)])
+}
+
+/// Goes round the command's own checks.
+#[track_caller]
+fn assert_nodes_refuse(mesh: &Local, proposal: &Proposal) {
+    let Proposal { charter, offers, .. } = proposal.clone();
+    let request = AdminRequest::Install { charter: Box::new(charter), offers };
+    for address in mesh.cell().client_addresses() {
+        let reply = ask(&address, &request, Duration::from_secs(60)).unwrap();
+        assert!(matches!(reply, AdminReply::Refused(_)), "{reply:?}");
+    }
+    assert_eq!(mesh.status()["cells"][0]["open"], false);
+}
+
+#[test]
+fn one_root_is_too_few_however_often_it_signs() {
+    let mesh = three_nodes();
+    let written = mesh.cut_power_under(load(&mesh));
+    mesh.plan().ok();
+    mesh.apply().fails(2, "0 of the 2 root signatures");
+    mesh.sign_plan(1).ok();
+    mesh.sign_plan(1).ok();
+    mesh.apply().fails(2, "1 of the 2 root signatures");
+    assert_nodes_refuse(&mesh, &Proposal::load(&mesh.cell().proposal_path()).unwrap());
+
+    mesh.sign_plan(2).ok();
+    mesh.apply().ok();
+    assert_kept(&mesh, &written);
+}
+
+#[test]
+fn a_replayed_plan_cannot_wind_the_cell_back() {
+    let mesh = three_nodes();
+    mesh.cut_power_under(load(&mesh));
+    let (cell, old_disks) = (mesh.cell(), mesh.scratch("old disks"));
+    (0..3).for_each(|seat| super::logs::copy_files(&mesh.disk(seat), &old_disks));
+    let old_charter = cell.charter().unwrap();
+    mesh.plan().ok();
+    mesh.sign_plan(1).ok();
+    mesh.sign_plan(2).ok();
+    let plan = Proposal::load(&cell.proposal_path()).unwrap();
+    mesh.apply().ok();
+    let written = mesh.cut_power_under(load(&mesh));
+
+    // The hosts put everything back as it was when the plan was signed.
+    (0..3).for_each(|seat| super::logs::copy_files(&old_disks, &mesh.disk(seat)));
+    old_charter.replace(&cell.charter_path()).unwrap();
+    plan.replace(&cell.proposal_path()).unwrap();
+    mesh.read_logs_on(0..3);
+    mesh.apply().fails(1, "It works once");
+    assert_nodes_refuse(&mesh, &plan);
+
+    plan.charter.replace(&cell.charter_path()).unwrap();
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    assert_kept(&mesh, &written);
+}
+
+#[test]
+fn a_root_is_not_shown_a_plan_that_hides_a_missing_log() {
+    let mesh = three_nodes();
+    mesh.cut_power();
+    fs::remove_dir_all(mesh.disk(0)).unwrap();
+    mesh.plan().ok();
+    let path = mesh.cell().proposal_path();
+    let mut plan = Proposal::load(&path).unwrap();
+    assert!(plan.charter.terms.recovery.as_mut().unwrap().missing.pop().is_some());
+    plan.replace(&path).unwrap();
+    mesh.sign_plan(1).fails(2, "terms are not the ones");
+}
+
+#[test]
+fn a_halt_needs_the_threshold_too() {
+    let mesh = three_nodes();
+    let load = load(&mesh);
+    run(&mut mesh.command(&["recover", "draft-halt", "halt.json"])).ok();
+    run(&mut mesh.command(&["recover", "halt", "halt.json"])).fails(2, "0 of the 2 root");
+    run(&mut mesh.command(&["recover", "plan", "--timeout=0.2"])).fails(1, "no safe plan");
+    load.stop_unharmed();
+}
+
+#[test]
+fn genesis_rules_can_forbid_recovery() {
+    let mesh = Local::start(|options| options.recovery_allowed = false);
+    mesh.cut_power();
+    mesh.plan().fails(1, "forbid recovery");
+    let mesh = mesh.stop();
+    let refusal = LocalMesh::recover(Options::new(&mesh.dir, BINARY)).err().unwrap();
+    assert!(refusal.to_string().contains("forbid recovery"), "{refusal}");
+}

@@ -1,0 +1,201 @@
+//! The operator's pages, run command for command. Programs write throughout, and no write may fail.
+
+use crate::support::rehearsal::{Rehearsal, sections};
+use serde_json::Value;
+
+const RUNBOOKS: &str = "runbooks.md";
+const RECOVERY: &str = "recovery.md";
+
+fn under_load(steps: impl FnOnce(&mut Rehearsal)) {
+    let (mut operator, _) = Rehearsal::set_up();
+    let load = operator.load();
+    steps(&mut operator);
+    operator.assert_kept(&load.stop_unharmed());
+}
+
+fn of_nodes(status: &Value, field: &str) -> Vec<Value> {
+    status["nodes"].as_array().unwrap().iter().map(|node| node[field].clone()).collect()
+}
+
+#[track_caller]
+fn assert_says(printed: &str, words: &[&str]) {
+    assert!(words.iter().all(|words| printed.contains(words)), "{words:?} in:\n{printed}");
+}
+
+#[test]
+fn every_heading_with_commands_is_rehearsed_here() {
+    for (heading, _) in [RUNBOOKS, RECOVERY].into_iter().flat_map(sections) {
+        assert!(include_str!("runbooks.rs").contains(&format!("{heading:?}")), "{heading}");
+    }
+}
+
+#[test]
+fn set_up_ends_with_a_program_that_keeps_its_state() {
+    let (mut operator, printed) = Rehearsal::set_up();
+    assert_says(&printed, &["signed 1000 manifests", r#""value":"100""#, "is live in cell main"]);
+    assert_eq!(of_nodes(&operator.status(), "state"), ["voter"; 3]);
+}
+
+#[test]
+fn a_node_stops_with_a_permit() {
+    under_load(|operator| {
+        let before = of_nodes(&operator.status(), "member");
+        operator.turn_to(RUNBOOKS, "Stop a node").rest();
+        let status = operator.status();
+        let after = of_nodes(&status, "member");
+        assert!(before[0] != after[0] && before[1..] == after[1..]);
+        assert_eq!(status["cells"][0]["view"]["permit"], Value::Null);
+    });
+}
+
+#[test]
+fn seats_are_added_taken_over_and_removed() {
+    under_load(|operator| {
+        operator.turn_to(RUNBOOKS, "Add a spare").next_block();
+        operator.next_block();
+        assert_eq!(operator.status()["nodes"][3]["state"], "voter");
+
+        operator.turn_to(RUNBOOKS, "Replace a seat").rest();
+        assert_eq!(
+            of_nodes(&operator.status(), "state"),
+            ["down", "voter", "spare", "voter", "voter"]
+        );
+
+        operator.turn_to(RUNBOOKS, "Change the number of voters").rest();
+        assert_eq!(operator.status()["failures_tolerated"], 2);
+    });
+}
+
+#[test]
+fn nodes_are_upgraded_and_the_old_release_is_shut_out() {
+    under_load(|operator| {
+        operator.shell("cp node.manifest old.manifest");
+        operator.turn_to(RUNBOOKS, "Upgrade the nodes").rest();
+        assert_eq!(of_nodes(&operator.status(), "security_version"), [2; 3]);
+
+        let downgrade = "tallyguard order permit 3; stop node-3 node
+            start node-3 node --manifest old.manifest --image host-1/tallyguard
+            until tallyguard status | grep -q joining; do sleep 0.1; done
+            tallyguard status --wait --timeout 2 || echo \"exit $?\"";
+        assert_says(&operator.shell(downgrade), &["exit 3"]);
+    });
+}
+
+#[test]
+fn a_program_is_upgraded_rolled_back_and_floored() {
+    let (mut operator, _) = Rehearsal::set_up();
+    let load = operator.load();
+    let printed = operator.turn_to(RUNBOOKS, "Upgrade a program, and roll it back").next_block();
+    assert_says(&printed, &[r#""value":"2""#]);
+    operator.next_block();
+    operator.assert_kept(&load.stop_unharmed());
+
+    let upgraded = operator.load();
+    assert_says(&operator.next_block(), &["version_too_low", "refused with exit code 5"]);
+    operator.assert_kept(&upgraded.stop_unharmed());
+}
+
+#[test]
+fn the_signing_key_is_replaced() {
+    let (mut operator, _) = Rehearsal::set_up();
+    let load = operator.load();
+    operator.shell("cp -r manifests old");
+    operator.turn_to(RUNBOOKS, "Replace the signing key").next_block();
+    operator.assert_kept(&load.stop_unharmed());
+
+    let restarted = operator.load();
+    assert_says(&operator.next_block(), &["refused with exit code 1"]);
+    operator.assert_kept(&restarted.stop_unharmed());
+    let old = operator.shell("cp old/* manifests; kv host-1 account-1 || echo \"exit $?\"");
+    assert_says(&old, &["not_attested", "exit 5"]);
+}
+
+#[test]
+fn an_order_signed_offline_works_once() {
+    under_load(|operator| {
+        operator.turn_to(RUNBOOKS, "Sign an order offline").rest();
+        assert_eq!(operator.status()["cells"][0]["view"]["permit"], 1);
+        let replay =
+            "tallyguard order cancel-permit; tallyguard order submit permit.order 2>&1 || true";
+        assert_says(&operator.shell(replay), &["out of sequence"]);
+        assert_eq!(operator.status()["cells"][0]["view"]["permit"], Value::Null);
+    });
+}
+
+#[test]
+fn a_program_changes_hosts() {
+    under_load(|operator| {
+        let printed = operator.turn_to(RUNBOOKS, "Move a program to another host").rest();
+        assert_says(&printed, &[r#""value":"100""#]);
+    });
+}
+
+#[test]
+fn a_disk_is_verified_and_a_volume_retired() {
+    under_load(|operator| {
+        let printed = operator.turn_to(RUNBOOKS, "Verify a disk").rest();
+        assert_eq!(printed.matches("holds the latest acked state").count(), 2, "{printed}");
+        assert_says(&printed, &["refused with exit code 5"]);
+
+        // This volume's owner is writing, and would be fenced by a claim.
+        let of_busy =
+            "tallyguard volume verify account-2 --machine host-1 --disk backup --json || true";
+        assert_says(&operator.shell(of_busy), &[r#""ok":false"#]);
+
+        let printed = operator.turn_to(RUNBOOKS, "Retire a volume whose disk is lost").rest();
+        assert_says(&printed, &["is destroyed", r#""error":"destroyed""#, "exit code 5"]);
+    });
+}
+
+#[test]
+fn a_cell_is_added_and_volumes_move_to_it() {
+    under_load(|operator| {
+        operator.turn_to(RUNBOOKS, "Add a cell").rest();
+        let printed = operator.turn_to(RUNBOOKS, "Move volumes between cells").rest();
+        assert_says(&printed, &["is live in cell second", r#""value":"100""#]);
+        let busy =
+            operator.shell("for it in 300 999; do tallyguard volume inspect account-$it; done");
+        assert_says(&busy, &["is live in cell second", "is live in cell main"]);
+        assert_eq!(operator.status()["cells"][1]["view"]["volumes"], 600);
+    });
+}
+
+#[test]
+fn a_lost_majority_is_recovered() {
+    let (mut operator, _) = Rehearsal::set_up();
+    let (load, before) = (operator.load(), operator.status());
+    load.progress(50);
+    operator.turn_to(RECOVERY, "Rehearse the loss").rest();
+    assert_says(&operator.turn_to(RECOVERY, "Halt the survivors").rest(), &["seat 3 has halted"]);
+
+    let dry_run = operator.turn_to(RECOVERY, "Read the logs").rest();
+    assert_says(&dry_run, &["LAST ENTRY", "from memory on a halt", "A signer vouches"]);
+    assert!(!operator.path("mesh/cells/main/proposal.json").exists());
+
+    operator.turn_to(RECOVERY, "Sign and apply the plan").rest();
+    assert_ne!(operator.status()["mesh_id"], before["mesh_id"]);
+    let printed = operator.turn_to(RECOVERY, "Pin the new identity").rest();
+    assert_says(&printed, &["wrong_mesh", "refused with exit code 5", r#""value":"100""#]);
+    operator.assert_kept(&load.stop());
+
+    // A supervisor that was started to recover now joins the successor.
+    operator.turn_to(RUNBOOKS, "Stop a node").rest();
+}
+
+#[test]
+fn a_recovery_that_was_cut_off_is_recovered_in_turn() {
+    let (mut operator, _) = Rehearsal::set_up();
+    let written = operator.load().stop_unharmed();
+    operator.turn_to(RECOVERY, "Read the logs").rest();
+    // The plan is applied from a copy, so the mesh directory is left as a cut would leave it.
+    operator.shell(
+        "tallyguard recover plan; roots_sign mesh/cells/main/proposal.json; cp -r mesh copy
+        tallyguard recover apply --mesh copy; tallyguard status --wait --mesh copy",
+    );
+    operator.turn_to(RECOVERY, "If apply is cut off").rest();
+    for heading in ["Read the logs", "Sign and apply the plan", "Pin the new identity"] {
+        operator.turn_to(RECOVERY, heading).rest();
+    }
+    assert_eq!(operator.status()["cells"][0]["view"]["generation"], 2);
+    operator.assert_kept(&written);
+}

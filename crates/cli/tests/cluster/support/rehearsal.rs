@@ -1,0 +1,138 @@
+//! Runs the `sh` blocks of the operator's pages in one `bash`, as a reader would paste them.
+
+use super::{BINARY, Load, Process, Slot, Written, tallyguard};
+use std::collections::VecDeque;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use tempfile::TempDir;
+
+const DONE: &str = "-- the block has ended --";
+const LOADED: [&str; 3] = ["account-2", "account-300", "account-999"];
+
+/// The headings of a page in `docs/` that have commands, each with its blocks.
+pub fn sections(page: &str) -> Vec<(String, VecDeque<String>)> {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs").join(page);
+    let section = |text: &str| {
+        let blocks = text.split("\n```sh\n").skip(1);
+        let blocks = blocks.map(|rest| rest.split_once("\n```").unwrap().0.to_owned());
+        (text.lines().next().unwrap().to_owned(), blocks.collect::<VecDeque<_>>())
+    };
+    let page = std::fs::read_to_string(path).unwrap();
+    page.split("\n## ").map(section).filter(|(_, blocks)| !blocks.is_empty()).collect()
+}
+
+pub struct Rehearsal {
+    shell: Process,
+    /// Takes the place of `127.0.0.`, so that rehearsals share no address.
+    network: String,
+    blocks: VecDeque<String>,
+    dir: TempDir,
+    _slot: Arc<Slot>,
+}
+
+impl Rehearsal {
+    /// Runs the whole set-up page, and returns what its last block printed too.
+    pub fn set_up() -> (Self, String) {
+        static STARTED: AtomicU32 = AtomicU32::new(0);
+        let (_slot, dir) = (Slot::take(), tempfile::tempdir().unwrap());
+        let unique = std::process::id() * 32 + STARTED.fetch_add(1, Ordering::Relaxed);
+        let network = format!("127.{}.{}.", 1 + unique / 256 % 254, unique % 256);
+
+        let path = std::env::var("PATH").unwrap();
+        let path = format!("{}:{path}", Path::new(BINARY).parent().unwrap().display());
+        let mut bash = Command::new("bash");
+        let mut shell = Process::spawn(bash.env("PATH", path).current_dir(&dir).process_group(0));
+        // Its input ends when this process does, however that ends, and it then kills its own group.
+        shell.write_line(
+            "set -eu -o pipefail; trap 'tail -n 5 */*.log >&2 || true; kill -KILL 0' EXIT",
+        );
+
+        let blocks = sections("operations.md").into_iter().flat_map(|(_, blocks)| blocks).collect();
+        let mut rehearsal = Self { shell, network, blocks, dir, _slot };
+        let mut printed = String::new();
+        while !rehearsal.blocks.is_empty() {
+            printed = rehearsal.next_block();
+        }
+        (rehearsal, printed)
+    }
+
+    /// Turns to a heading. Every block of the one before must have been run.
+    #[track_caller]
+    pub fn turn_to(&mut self, page: &str, heading: &str) -> &mut Self {
+        assert_eq!(self.blocks, [""; 0], "these were not run");
+        self.blocks = sections(page).into_iter().find(|(name, _)| name == heading).unwrap().1;
+        self
+    }
+
+    /// Runs the heading's next block, and returns what it printed.
+    #[track_caller]
+    pub fn next_block(&mut self) -> String {
+        let block = self.blocks.pop_front().expect("the heading has another block");
+        self.shell(&block)
+    }
+
+    /// Runs the heading's remaining blocks.
+    #[track_caller]
+    pub fn rest(&mut self) -> String {
+        let blocks = Vec::from(std::mem::take(&mut self.blocks));
+        self.shell(&blocks.join("\n"))
+    }
+
+    /// Every command must succeed.
+    #[track_caller]
+    pub fn shell(&mut self, commands: &str) -> String {
+        let commands = commands.replace("127.0.0.", &self.network);
+        std::fs::write(self.path("block.sh"), &commands).unwrap();
+        self.shell.write_line(&format!("source ./block.sh < /dev/null; echo '{DONE}'"));
+        let mut printed = String::new();
+        loop {
+            match self.shell.read_line() {
+                Some(line) if line == DONE => return printed,
+                Some(line) => printed += &(line + "\n"),
+                None => panic!("a command failed in:\n{commands}\nafter printing:\n{printed}"),
+            }
+        }
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    pub fn status(&mut self) -> serde_json::Value {
+        serde_json::from_str(&self.shell("tallyguard status --json")).unwrap()
+    }
+
+    fn kv(&self, volume: &str) -> Command {
+        let mut kv = tallyguard();
+        kv.current_dir(&self.dir).args(["run", "kv", "--mesh=host-1/mesh", "--machine=host-1"]);
+        kv.args([
+            format!("--manifest=manifests/{volume}.manifest"),
+            format!("--disk=host-1/{volume}"),
+        ]);
+        kv
+    }
+
+    /// Starts writing to a few volumes, with their current manifests and the default timeout.
+    pub fn load(&self) -> Load {
+        Load::start(LOADED.map(|volume| self.kv(volume)))
+    }
+
+    #[track_caller]
+    pub fn assert_kept(&self, written: &[Written]) {
+        for (volume, written) in LOADED.iter().zip(written) {
+            written.survives_in(super::Program::start(&mut self.kv(volume)));
+        }
+    }
+}
+
+impl Drop for Rehearsal {
+    fn drop(&mut self) {
+        // Its last act is this too, but it may be stuck in a command.
+        let group = rustix::process::Pid::from_raw(self.shell.pid() as i32).unwrap();
+        let _ = rustix::process::kill_process_group(group, rustix::process::Signal::KILL);
+        assert!(self.blocks.is_empty() || std::thread::panicking(), "not run: {:?}", self.blocks);
+    }
+}
