@@ -122,6 +122,7 @@ impl World {
         is_news: bool,
     ) {
         self.label(volume, record.counter, record.digest);
+        self.volumes[volume].is_written |= record.digest != Digest::EMPTY;
         if *self.audit.homes.entry((volume, record.moves)).or_insert(cell) != cell {
             self.violate(format!(
                 "two cells answered for volume {volume} after {} moves",

@@ -252,7 +252,10 @@ impl World {
         match self.dice.within(0..5) {
             0 => earlier,
             1 => self.dice.one_of(&self.volumes[volume].disks).snapshot(),
-            2 => self.snapshot((volume + 1) % self.volumes.len()),
+            // An empty volume boots on any disk, and would be left with the other's files for good.
+            2 if self.volumes[volume].is_written => {
+                self.snapshot((volume + 1) % self.volumes.len())
+            }
             _ => {
                 let damage = self.dice.one_of(&[Damage::Flip, Damage::Truncate, Damage::Splice]);
                 self.snapshot(volume).damaged(damage, &earlier, &mut self.dice.0)

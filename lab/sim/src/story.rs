@@ -89,6 +89,7 @@ impl World {
         if self.cells[cell].in_owners_hands {
             return Ok(());
         } else if self.plan.careful {
+            self.log_nodes(cell);
             return Err(format!(
                 "cell {cell} lost its majority, though only a minority was ever down"
             ));
@@ -184,7 +185,7 @@ impl World {
         if is_whole { Ok(()) } else { Err(self.explain_stall(cell)) }
     }
 
-    fn explain_stall(&self, cell: usize) -> String {
+    fn log_nodes(&self, cell: usize) {
         for (id, node) in self.live(cell) {
             log!(self, "node {id}: {:?}", node.status());
             log!(
@@ -193,6 +194,10 @@ impl World {
                 node.log.in_memory().map(|log| (log.summary().reach, log.summary().halves.clone()))
             );
         }
+    }
+
+    fn explain_stall(&self, cell: usize) -> String {
+        self.log_nodes(cell);
         let symptom = if self.leader(cell).is_some() { "is not whole" } else { "has no leader" };
         format!("cell {cell} {symptom} after {PATIENCE:?} of calm, though its majority is alive")
     }

@@ -24,6 +24,8 @@ pub struct Volume {
     pub snapshots: Vec<Snapshot>,
     pub stalled_until: Duration,
     pub full_until: Duration,
+    /// The mesh has acked a write.
+    pub is_written: bool,
     /// Somebody has asked to destroy it.
     pub is_condemned: bool,
 }
@@ -43,6 +45,7 @@ impl World {
             snapshots: vec![Snapshot::default()],
             stalled_until: Duration::ZERO,
             full_until: Duration::ZERO,
+            is_written: false,
             is_condemned: false,
         });
         self.volumes.len() - 1
