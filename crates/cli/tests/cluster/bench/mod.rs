@@ -1,5 +1,6 @@
 //! `tallyguard bench`, on small fleets. Each run's history also goes through `tallyguard check`.
 
+mod audit;
 mod node_faults;
 mod program_faults;
 mod running;
