@@ -57,10 +57,10 @@ shields itself and tries that. The keys are sent only after the enclave reports 
 
 ## Launch time
 
-`run kv` took about 23 ms to print its first line, against 1 ms for a write. A system call
-trace showed half of it in `run` itself,
-measuring its own 11 MB binary for the `dev` manifest, and most of that was not hashing but page
-faults, from reading the file into one fresh buffer. It now hashes through a small buffer.
+`run kv` took about 23 ms to print its first line, against 1 ms for a write. A system call trace
+showed half of it in `run` itself, measuring its own 11 MB binary for the `dev` manifest, and most
+of that was not hashing but page faults, from reading the file into one fresh buffer. It now hashes
+through a small buffer.
 
 Three alternate runs of 100 launches, on 20 cores of a busy shared machine, in ms:
 

@@ -25,13 +25,11 @@ const ENCLAVE_USER: u32 = 65_533;
 
 /// What a sandboxed host may read: enough to load libraries, resolve names and count cores.
 const READABLE: &[&str] = &[
-    "/bin",
     "/dev/urandom",
     "/etc/gai.conf",
     "/etc/host.conf",
     "/etc/hosts",
     "/etc/ld.so.cache",
-    "/etc/localtime",
     "/etc/nsswitch.conf",
     "/etc/resolv.conf",
     "/lib",
@@ -39,7 +37,9 @@ const READABLE: &[&str] = &[
     "/nix/store",
     "/proc",
     "/sys",
-    "/usr",
+    "/usr/lib",
+    "/usr/lib64",
+    "/usr/local/lib",
 ];
 /// Older kernels enforce what they know of it. The first version already covers reads and tracing.
 const LANDLOCK: ABI = ABI::V9;

@@ -3,12 +3,37 @@
 use crate::rig::{Rig, said};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, PidfdFlags, Signal, geteuid, pidfd_open};
+use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 use std::fs::DirBuilder;
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::os::unix::process::ExitStatusExt;
+use std::path::Path;
 use std::process::Stdio;
-use tallyguard_platform::OWN_IMAGE;
+use tallyguard_platform::{OWN_IMAGE, Server, host_command};
+
+pub fn nothing_starts_unprotected() {
+    let mut rig = Rig::new();
+    rig.platform.kill().unwrap();
+    rig.platform.wait().unwrap();
+    let starts = || {
+        let host = host_command(Path::new(OWN_IMAGE), None).map(drop);
+        [Server::open(&rig.path("secrets")).map(drop), host]
+    };
+    assert!(starts().iter().all(Result::is_ok), "control");
+
+    // From here on, this process sees a kernel without Landlock.
+    let calls = [(libc::SYS_landlock_create_ruleset, Vec::new())].into();
+    let (absent, arch) = (SeccompAction::Errno(libc::ENOSYS as u32), std::env::consts::ARCH);
+    let filter = SeccompFilter::new(calls, SeccompAction::Allow, absent, arch.try_into().unwrap());
+    seccompiler::apply_filter(&BpfProgram::try_from(filter.unwrap()).unwrap()).unwrap();
+    for start in starts() {
+        match start {
+            Ok(()) => assert!(geteuid().is_root()),
+            Err(refusal) => assert!(refusal.to_string().contains("run as root"), "{refusal}"),
+        }
+    }
+}
 
 pub fn the_disk_stays_the_callers() {
     let rig = Rig::new();

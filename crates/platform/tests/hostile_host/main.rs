@@ -22,6 +22,7 @@ const SCENARIOS: &[(&str, fn())] = &[
     ("only_the_owners_manifest_starts", trickery::only_the_owners_manifest_starts),
     ("asking_the_platform_yields_no_secret", trickery::asking_the_platform_yields_no_secret),
     ("no_library_is_preloaded", trickery::no_library_is_preloaded),
+    ("nothing_starts_unprotected", lifecycle::nothing_starts_unprotected),
     ("the_disk_stays_the_callers", lifecycle::the_disk_stays_the_callers),
     ("a_host_steers_its_enclave", lifecycle::a_host_steers_its_enclave),
     ("enclaves_die_with_host_and_platform", lifecycle::enclaves_die_with_host_and_platform),
