@@ -46,6 +46,23 @@ impl Cell {
         self.dir.join(CHARTER)
     }
 
+    /// Where the charter of each generation is kept, from before it is sent to any node.
+    pub fn generation_path(&self, generation: u16) -> PathBuf {
+        self.dir.join(format!("charter-{generation}.json"))
+    }
+
+    /// The generations that have been sent to nodes, whether they opened or not, the newest first.
+    pub fn generations(&self) -> Result<Vec<u16>> {
+        let number =
+            |name: &str| name.strip_prefix("charter-")?.strip_suffix(".json")?.parse::<u16>().ok();
+        let mut found = Vec::new();
+        for file in std::fs::read_dir(&self.dir)? {
+            found.extend(file?.file_name().to_str().and_then(number));
+        }
+        found.sort_by(|a: &u16, b| b.cmp(a));
+        Ok(found)
+    }
+
     pub fn proposal_path(&self) -> PathBuf {
         self.dir.join("proposal.json")
     }

@@ -13,6 +13,9 @@ use tallyguard_protocol::manifest::{Role, SignedManifest};
 /// One line on each cell, or else every problem found.
 pub fn check(mesh: &MeshDir) -> Result<Vec<String>> {
     let mut findings: Vec<Result<String>> = Vec::new();
+    if mesh.config.cells.is_empty() {
+        findings.push(Err(invalid!("the config has no [[cell]]")));
+    }
     findings.extend(mesh.cells().iter().map(|cell| check_cell(mesh, cell)));
     let machine = mesh.config.machine.as_ref().and_then(|name| mesh.machine(name).err());
     findings.extend(machine.into_iter().chain(Register::read(mesh).err()).map(Err));

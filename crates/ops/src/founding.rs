@@ -6,21 +6,23 @@
 use crate::cell::{Cell, complaint};
 use crate::config::SeatConfig;
 use crate::document::{Document, create_dir};
-use crate::waiting::{in_parallel, retry};
-use crate::{MeshDir, invalid, status, unavailable};
-use anyhow::{Result, anyhow};
+use crate::orders::Leader;
+use crate::waiting::retry;
+use crate::{MeshDir, invalid, unavailable};
+use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use tallyguard_node::admin_client::ask;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::{Charter, GenesisRules, Seat};
 use tallyguard_protocol::founding::{DraftError, Offer, draft_genesis, draft_recovery};
-use tallyguard_protocol::ids::{Hash, SeatId};
+use tallyguard_protocol::ids::{Hash, SeatId, VolumeId};
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::token::Quote;
 
 /// How long one node may take over an offer or a charter.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long the cell is given to open before the charter is sent round again.
+const OPENING_PAUSE: Duration = Duration::from_secs(1);
 
 /// A charter for the roots to sign, with all that an offline signer needs to check it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -48,16 +50,6 @@ impl Proposal {
             return Err(invalid!("the proposed charter is not the one that the nodes offered"));
         }
         Ok(())
-    }
-
-    /// The cell's proposal, if enough roots have signed it.
-    pub fn load_signed(cell: &Cell) -> Result<Self> {
-        let path = cell.proposal_path();
-        let proposal = Self::load(&path)?;
-        proposal.check()?;
-        let verified = proposal.charter.verify(&cell.rules()?.origin());
-        verified.map_err(|error| invalid!("{error}; run `tallyguard root sign` on {path:?}"))?;
-        Ok(proposal)
     }
 }
 
@@ -137,56 +129,53 @@ pub fn propose(cell: &Cell, timeout: Duration) -> Result<Proposal> {
     })
 }
 
-/// Hands the signed proposal to the nodes that offered, and adopts it once the cell has opened.
-/// Running it again does no harm.
+/// Hands the signed proposal to the nodes that offered, and makes it the cell's charter once the
+/// cell has opened. If it is cut off while those nodes stay up, it can be run again.
 pub fn install(cell: &Cell, timeout: Duration) -> Result<Charter> {
-    let proposal = Proposal::load_signed(cell)?;
-    ensure_next(cell, &proposal)?;
-    let request = AdminRequest::Install {
-        charter: Box::new(proposal.charter.clone()),
-        offers: proposal.offers.clone(),
-    };
+    let Proposal { charter, offers, .. } = load_next(cell)?;
+    // From here on this identity may replace its predecessor's logs, so it must not be forgotten.
+    charter.replace(&cell.generation_path(charter.card.unverified().generation))?;
+    let request = AdminRequest::Install { charter: Box::new(charter.clone()), offers };
+    let keeper = charter.terms.founders.iter().find(|it| it.member == charter.terms.keeper);
     retry(timeout, || {
-        let replies = in_parallel(&cell.seats, |seat| ask(&seat.client, &request, ANSWER_TIMEOUT));
-        if status::of_identity(cell, proposal.charter.id()).open {
-            return Ok(());
+        let mut answers = Vec::new();
+        for (seat, reply) in cell.ask_all(&request, ANSWER_TIMEOUT) {
+            let answer = format!("seat {}: {}", seat.id, complaint(&reply));
+            match reply {
+                Ok(AdminReply::Done) => {}
+                Ok(AdminReply::Refused(_)) if keeper.is_some_and(|it| it.seat == seat.id) => bail!(
+                    "the node that would start the cell refused the proposal. It works once, and \
+                     only on the launches that offered; start them again and draft anew ({answer})"
+                ),
+                _ => answers.push(answer),
+            }
         }
-        let refused = replies.iter().filter(|reply| matches!(reply, Ok(AdminReply::Refused(_))));
-        let answers = cell.seats.iter().zip(&replies).map(|(seat, reply)| match reply {
-            Ok(AdminReply::Done) => format!("seat {}: installed", seat.id),
-            other => format!("seat {}: {}", seat.id, complaint(other)),
-        });
-        let answers = answers.collect::<Vec<_>>().join("; ");
-        if refused.count() == replies.len() {
-            return Err(anyhow!(
-                "every node refused the proposal. It works once, and only on the launches that \
-                 offered; draft a new one ({answers})"
-            ));
-        }
-        Err(unavailable!("the cell has not opened; run this again ({answers})"))
+        // A signed answer shows a commit, and so a log of this identity on a majority's disks.
+        let mut leader = Leader::of_identity(cell.clone(), charter.id(), OPENING_PAUSE);
+        leader.inspect(VolumeId([0; 16])).map_err(|error| {
+            unavailable!(
+                "the cell has not opened; {}",
+                answers.into_iter().chain([error.to_string()]).collect::<Vec<_>>().join("; ")
+            )
+        })
     })?;
-    adopt(cell, proposal)
-}
-
-/// Makes a signed proposal the cell's charter. The one it succeeds is kept beside it.
-pub(crate) fn adopt(cell: &Cell, proposal: Proposal) -> Result<Charter> {
-    if let Some(old) = &proposal.succeeds {
-        old.replace(&cell.dir.join(format!("charter-{:.16}.json", old.id())))?;
-    }
-    proposal.charter.replace(&cell.charter_path())?;
+    charter.replace(&cell.charter_path())?;
     std::fs::remove_file(cell.proposal_path())?;
-    Ok(proposal.charter)
+    Ok(charter)
 }
 
-/// Refuses a proposal that would take the directory back to an earlier identity, or sideways.
-pub(crate) fn ensure_next(cell: &Cell, proposal: &Proposal) -> Result<()> {
+/// The cell's proposal, if enough roots have signed it and it follows from the current charter.
+fn load_next(cell: &Cell) -> Result<Proposal> {
+    let path = cell.proposal_path();
+    let proposal = Proposal::load(&path)?;
+    proposal.check()?;
+    let verified = proposal.charter.verify(&cell.rules()?.origin());
+    verified.map_err(|error| invalid!("{error}; run `tallyguard root sign` on {path:?}"))?;
+
     let current = if cell.is_founded() { Some(cell.charter()?.id()) } else { None };
     let follows = current == proposal.succeeds.as_ref().map(Charter::id);
-    if follows || current == Some(proposal.charter.id()) {
-        return Ok(());
+    if !follows && current != Some(proposal.charter.id()) {
+        return Err(invalid!("{path:?} does not follow from the cell's charter; draft a new one"));
     }
-    Err(invalid!(
-        "the proposal does not follow from the current charter of cell {}; draft a new one",
-        cell.name
-    ))
+    Ok(proposal)
 }

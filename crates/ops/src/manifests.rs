@@ -7,8 +7,8 @@ use crate::waiting::in_parallel;
 use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::collections::btree_map::{BTreeMap, Entry};
+use std::fs;
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::cell::{CellRef, Origin};
@@ -78,7 +78,7 @@ pub fn sign_programs(
     let homes = register(mesh, volumes, cell)?;
     let mut pins = BTreeMap::new();
     for &home in &homes {
-        if let std::collections::btree_map::Entry::Vacant(pin) = pins.entry(home) {
+        if let Entry::Vacant(pin) = pins.entry(home) {
             let born_in = mesh.cell_on(home.born_in.route())?.rules()?.origin();
             pin.insert((born_in, mesh.cell_on(home.kept_by.route())?.charter()?.reference()));
         }
@@ -121,13 +121,12 @@ pub fn write_all(dir: &Path, manifests: &[SignedManifest]) -> Result<()> {
     create_dir(dir)?;
     let write = |manifest: &SignedManifest| {
         let path = path_in(dir, &manifest.unverified().program()?.volume);
-        // The rename keeps a launch from reading half a file. One sync at the end covers them all.
+        // The rename keeps a launch from reading half a file. A lost file can be signed again, so none is synced.
         let staged = path.with_extension("part");
         let written = fs::write(&staged, manifest.to_text().as_bytes());
         written.and_then(|()| fs::rename(&staged, &path)).with_context(|| format!("{path:?}"))
     };
-    on_all_cores(manifests, write).into_iter().collect::<Result<()>>()?;
-    Ok(rustix::fs::syncfs(File::open(dir)?)?)
+    on_all_cores(manifests, write).into_iter().collect()
 }
 
 /// The file for `volume`'s manifest. No name can lead out of `dir`, or share a file.

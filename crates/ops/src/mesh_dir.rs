@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! tallyguard.toml   authority.json   volumes.json   machines/NAME.pub
-//! cells/NAME/       rules.json  node.manifest  proposal.json  charter.json
+//! cells/NAME/       rules.json  node.manifest  proposal.json  charter.json  charter-N.json
 //! ```
 
 use crate::cell::Cell;
@@ -12,8 +12,8 @@ use crate::register::Register;
 use crate::{Invalid, invalid, keys};
 use anyhow::{Context, Result};
 use std::path::{Path, PathBuf};
-use tallyguard_protocol::authority::{Authority, MAX_ROOTS, Signer};
-use tallyguard_protocol::cell::BadRules;
+use tallyguard_protocol::authority::{Authority, Signer};
+use tallyguard_protocol::cell::check_roots;
 use tallyguard_protocol::ids::{PublicKey, Route, SeatId};
 
 pub(crate) const CONFIG: &str = "tallyguard.toml";
@@ -31,12 +31,7 @@ pub struct MeshDir {
 impl MeshDir {
     /// Starts the directory of a new mesh. A config that is already there is kept.
     pub fn init(path: &Path, authority: &Authority) -> Result<Self> {
-        let Authority { roots, threshold, .. } = authority;
-        let distinct = roots.iter().enumerate().all(|(at, root)| !roots[..at].contains(root));
-        if !distinct || roots.len() > MAX_ROOTS || !(1..=roots.len()).contains(&(*threshold).into())
-        {
-            return Err(invalid!("{}", BadRules::Roots));
-        }
+        check_roots(authority).map_err(|error| invalid!("{error}"))?;
         ensure_absent(&path.join(AUTHORITY))?;
         create_dir(&path.join(MACHINES))?;
         if !path.join(CONFIG).exists() {

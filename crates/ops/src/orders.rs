@@ -66,7 +66,12 @@ pub struct Leader {
 
 impl Leader {
     pub fn of(cell: Cell, timeout: Duration) -> Result<Self> {
-        Ok(Self { id: cell.charter()?.id(), cell, timeout, likely: 0 })
+        let id = cell.charter()?.id();
+        Ok(Self::of_identity(cell, id, timeout))
+    }
+
+    pub(crate) fn of_identity(cell: Cell, id: CellId, timeout: Duration) -> Self {
+        Self { cell, id, timeout, likely: 0 }
     }
 
     /// Signs and submits the next order. A refusal is an [`OrderRefused`].
@@ -74,7 +79,9 @@ impl Leader {
     /// Refusals that pass by themselves, such as a permit while a swap is open, are waited out.
     fn order(&mut self, signer: &Signer, action: &Action) -> Result<SignedOrder> {
         retry(self.timeout, || {
-            let sequence = self.view_when(|status, _| may_succeed(action, status))?.next_order;
+            let view = self.view_when(|status, _| may_succeed(action, status))?;
+            check_floor(action, &view)?;
+            let sequence = view.next_order;
             let order = signer.sign(Order { cell: self.id, sequence, action: action.clone() });
             match self.decide(&order)? {
                 Ok(()) => Ok(order),
@@ -169,6 +176,19 @@ fn may_succeed(action: &Action, status: &CellStatus) -> Result<(), String> {
             Err(format!("a permit needs every voter healthy, and {}", status.trouble()))
         }
         _ => Ok(()),
+    }
+}
+
+/// The cell would accept such a floor, and then turn these seats away at their next restart.
+fn check_floor(action: &Action, view: &CellView) -> Result<()> {
+    let &Action::NodeFloor(floor) = action else { return Ok(()) };
+    let running = view.seats.iter().filter(|seen| seen.state != SeatState::Down && !seen.retired);
+    let below = running.filter(|seen| seen.security_version.is_some_and(|version| version < floor));
+    match below.map(|seen| seen.seat.id).collect::<Vec<_>>() {
+        seats if seats.is_empty() => Ok(()),
+        seats => {
+            Err(invalid!("seats {seats:?} run a version below {floor}; upgrade or stop them first"))
+        }
     }
 }
 

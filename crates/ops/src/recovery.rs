@@ -2,7 +2,7 @@
 
 use crate::cell::{Cell, complaint};
 use crate::document::Document;
-use crate::founding::{self, Offers, Proposal};
+use crate::founding::{Offers, Proposal};
 use crate::keys::ForRoots;
 use crate::waiting::retry;
 use crate::{invalid, unavailable};
@@ -70,7 +70,7 @@ pub struct FoundLog {
 
 /// Asks the nodes that were started to recover `old` what logs they hold. It changes nothing.
 /// A seat that has not answered within `timeout` counts as absent.
-pub fn survey(cell: &Cell, old: Charter, generation: Option<u16>, timeout: Duration) -> Survey {
+pub fn survey(cell: &Cell, old: Charter, timeout: Duration) -> Result<Survey> {
     let all_offers = retry(timeout, || {
         let offers = Offers::collect(cell);
         if offers.absent.is_empty() { Ok(offers) } else { Err(unavailable!("some are absent")) }
@@ -81,29 +81,12 @@ pub fn survey(cell: &Cell, old: Charter, generation: Option<u16>, timeout: Durat
         let held = quote.statement.unverified().logs.iter();
         logs.extend(held.map(|log| FoundLog { on_seat, reach: log.reach, volumes: log.volumes }));
     }
-    let plan = draft_recovery(&old, &quotes, generation);
+    // A recovery that was cut off may have used a generation that these logs know nothing of.
+    let tried = cell.generations()?.first().copied().unwrap_or(0);
+    let plan = draft_recovery(&old, &quotes, None).and_then(|lowest| {
+        let generation = lowest.card.unverified().generation.max(tried.saturating_add(1));
+        draft_recovery(&old, &quotes, Some(generation))
+    });
     let plan = plan.map(|charter| Proposal { charter, offers: quotes, succeeds: Some(old) });
-    Survey { logs, absent, plan }
-}
-
-/// Writes a plan for the roots to sign. An earlier signed plan is kept beside it, since it is the
-/// only record of an identity that may have opened.
-pub fn write_plan(cell: &Cell, plan: &Proposal) -> Result<()> {
-    match Proposal::load_signed(cell) {
-        Ok(earlier) if earlier.charter.id() == plan.charter.id() => return Ok(()),
-        Ok(earlier) => {
-            earlier
-                .replace(&cell.dir.join(format!("proposal-{:.16}.json", earlier.charter.id())))?;
-        }
-        Err(_) => {}
-    }
-    plan.replace(&cell.proposal_path())
-}
-
-/// Takes a signed plan as the cell's charter without installing it. This is for an installation
-/// that opened the cell but was cut off before it could record that.
-pub fn adopt(cell: &Cell) -> Result<Charter> {
-    let proposal = Proposal::load_signed(cell)?;
-    founding::ensure_next(cell, &proposal)?;
-    founding::adopt(cell, proposal)
+    Ok(Survey { logs, absent, plan })
 }

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::{CellId, MemberId, SeatId};
-use tallyguard_protocol::status::{CellView, Condition, NodeStatus, SeatState};
+use tallyguard_protocol::status::{CellView, Condition, NodeStatus, SeatState, SeatView};
 
 /// A node that takes longer to answer counts as down.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -158,6 +158,7 @@ fn report(
 ) -> NodeReport {
     let view = leader.and_then(|leader| leader.view.as_ref());
     let seen = view.and_then(|view| view.seats.iter().find(|seen| seen.seat.id == seat.id));
+    let is_below_floor = |seen: &SeatView| seen.security_version < view.map(|view| view.node_floor);
     let (state, note) = match (answer, seen) {
         (None, _) => (SeatState::Down, None),
         (Some(node), _) if node.cell.is_none() => (SeatState::Joining, Some("awaits a charter")),
@@ -165,6 +166,9 @@ fn report(
         (Some(_), None) if view.is_some() => (SeatState::Down, Some("is not a seat of the cell")),
         (Some(node), None) => (node.state, None),
         (Some(node), Some(seen)) if seen.member != Some(node.member) => (SeatState::Joining, None),
+        (Some(_), Some(seen)) if seen.state == SeatState::Joining && is_below_floor(seen) => {
+            (SeatState::Joining, Some("is below the node floor"))
+        }
         (Some(_), Some(seen)) if seen.state == SeatState::Down => {
             (SeatState::Down, Some("is not keeping up with the leader"))
         }

@@ -49,6 +49,12 @@ pub enum BadRules {
     Zones,
 }
 
+pub fn check_roots(Authority { roots, threshold, .. }: &Authority) -> Result<(), BadRules> {
+    let distinct = roots.iter().collect::<BTreeSet<_>>().len() == roots.len();
+    let attainable = (1..=roots.len()).contains(&(*threshold).into());
+    if distinct && attainable && roots.len() <= MAX_ROOTS { Ok(()) } else { Err(BadRules::Roots) }
+}
+
 /// Checks that `voters` of these seats can vote without any zone holding half.
 pub fn check_seats(seats: &[&Seat], voters: u8) -> Result<(), BadRules> {
     if !VOTER_COUNTS.contains(&voters) {
@@ -85,12 +91,7 @@ pub struct GenesisRules {
 
 impl GenesisRules {
     pub fn check(&self) -> Result<(), BadRules> {
-        let Authority { roots, threshold, .. } = &self.authority;
-        let distinct = roots.iter().collect::<BTreeSet<_>>().len() == roots.len();
-        if !distinct || roots.len() > MAX_ROOTS || !(1..=roots.len()).contains(&(*threshold).into())
-        {
-            return Err(BadRules::Roots);
-        }
+        check_roots(&self.authority)?;
         let seats: Vec<&Seat> = self.seats.iter().collect();
         check_seats(&seats, self.voters)?;
         check_seats(&seats[..self.voters.into()], self.voters)

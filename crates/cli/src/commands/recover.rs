@@ -40,14 +40,9 @@ enum Verb {
         /// Write nothing.
         #[arg(long)]
         dry_run: bool,
-        /// The new generation [default: the lowest that the logs allow].
-        #[arg(long, value_name = "NUMBER")]
-        generation: Option<u16>,
     },
     /// Hand the signed plan to the nodes that it names, and wait until the cell opens.
     Apply,
-    /// Record a signed plan as applied, after a power cut during `apply`, to recover from it.
-    Adopt,
 }
 
 pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
@@ -60,16 +55,14 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
             Ok(output.print(order.statement.unverified(), text)?)
         }
         Verb::Halt { file } => halt(&cell, &file, timeout, output),
-        Verb::Plan { dry_run, generation } => {
-            let survey =
-                recovery::survey(&cell, recovery::recoverable(&cell)?, generation, timeout);
+        Verb::Plan { dry_run } => {
+            let survey = recovery::survey(&cell, recovery::recoverable(&cell)?, timeout)?;
             if let (Ok(plan), false) = (&survey.plan, dry_run) {
-                recovery::write_plan(&cell, plan)?;
+                plan.replace(&cell.proposal_path())?;
             }
             print_survey(&cell, &survey, dry_run, output)
         }
         Verb::Apply => print_opened(&cell, &founding::install(&cell, timeout)?, output),
-        Verb::Adopt => print_opened(&cell, &recovery::adopt(&cell)?, output),
     }
 }
 

@@ -75,7 +75,7 @@ fn nodes_are_upgraded_and_the_old_release_is_shut_out() {
 
         let downgrade = "tallyguard order permit 3; stop node-3 node
             start node-3 node --manifest old.manifest --image host-1/tallyguard
-            until tallyguard status | grep -q joining; do sleep 0.1; done
+            until tallyguard status | grep 'is below the node floor'; do sleep 0.1; done
             tallyguard status --wait --timeout 2 || echo \"exit $?\"";
         assert_says(&operator.shell(downgrade), &["exit 3"]);
     });
@@ -190,7 +190,8 @@ fn a_recovery_that_was_cut_off_is_recovered_in_turn() {
     // The plan is applied from a copy, so the mesh directory is left as a cut would leave it.
     operator.shell(
         "tallyguard recover plan; roots_sign mesh/cells/main/proposal.json; cp -r mesh copy
-        tallyguard recover apply --mesh copy; tallyguard status --wait --mesh copy",
+        tallyguard recover apply --mesh copy; tallyguard status --wait --mesh copy
+        cp copy/cells/main/charter-1.json mesh/cells/main",
     );
     operator.turn_to(RECOVERY, "If apply is cut off").rest();
     for heading in ["Read the logs", "Sign and apply the plan", "Pin the new identity"] {

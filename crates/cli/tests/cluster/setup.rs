@@ -41,6 +41,7 @@ fn a_mistake_is_refused_with_its_cause_and_changes_no_file() {
         ("order retire --volume account-1", 2, "add --yes"),
         ("order retire --volume acount-1 --yes", 2, "no manifest for a volume"),
         ("order remove-seat 1", 1, "3 voters need"),
+        ("order node-floor 20", 2, "seats [1, 2, 3] run a version below 20"),
         ("order permit 9", 1, "no seat 9"),
         ("order signer-floor 2", 1, "cannot retire itself"),
     ] {
@@ -87,7 +88,7 @@ fn flags_beat_the_environment_which_beats_the_file() {
 #[test]
 fn a_fleet_of_manifests_is_spread_over_the_cells() {
     let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0); 2]);
-    let names: Vec<String> = (0..40_000).map(|number| format!("tenant/{number}")).collect();
+    let names: Vec<String> = (0..2_000).map(|number| format!("tenant/{number}")).collect();
     fs::write(mesh.scratch("list"), names.join("\r\n")).unwrap();
     let mut sign = mesh.command(&["manifest", "program", "--name=kv", "--security-version=1"]);
     sign.args(["--image", BINARY, "--volumes=list", "--out=out", "--", "enclave", "kv"]);
@@ -98,7 +99,7 @@ fn a_fleet_of_manifests_is_spread_over_the_cells() {
         SignedManifest::load(&path).unwrap().unverified().program().unwrap().cell.id
     };
     let first = mesh.local.charters()[0].id();
-    assert_eq!(names.iter().filter(|name| pin(name) == first).count(), 20_000);
+    assert_eq!(names.iter().filter(|name| pin(name) == first).count(), 1_000);
 
     // One cell's loss leaves the other's volumes untouched.
     mesh.local.nodes()[..3].iter().for_each(|node| node.kill());

@@ -55,22 +55,21 @@ fn start_all(nodes: &[&LocalNode], purpose: Purpose) -> Result<()> {
     in_parallel(nodes, |node| node.start_to(purpose.clone())).into_iter().collect()
 }
 
-/// A signed proposal that is still here is from a recovery that was interrupted. If its logs are
-/// on a majority, it may have replaced the older ones, so we go on from it. If not, it never opened.
+/// Generations past the current charter are from recoveries that were interrupted. If the logs of
+/// one are on a majority, it may have replaced the older ones, so we go on from it.
 fn plan_recovery(cell: &Cell, nodes: &[&LocalNode]) -> Result<Proposal> {
-    let mut generation = None;
+    let plan = |charter: &Charter| {
+        start_all(nodes, Purpose::Recover(Box::new(charter.clone())))?;
+        recovery::survey(cell, charter.clone(), STARTUP_TIMEOUT).map(|survey| survey.plan)
+    };
     let current = recovery::recoverable(cell)?;
-    if let Ok(pending) = Proposal::load_signed(cell)
-        && pending.succeeds.as_ref() == Some(&current)
-    {
-        generation = pending.charter.card.unverified().generation.checked_add(1);
-        start_all(nodes, Purpose::Recover(Box::new(pending.charter.clone())))?;
-        match recovery::survey(cell, pending.charter.clone(), None, STARTUP_TIMEOUT).plan {
+    let is_later = |generation: &u16| *generation > current.card.unverified().generation;
+    for generation in cell.generations()?.into_iter().filter(is_later) {
+        let interrupted = Charter::load(&cell.generation_path(generation))?;
+        match plan(&interrupted)? {
             Err(DraftError::NoLogs | DraftError::TooFewLogs(_)) => {}
-            plan => return founding::adopt(cell, pending).and(Ok(plan?)),
+            found => return interrupted.replace(&cell.charter_path()).and(Ok(found?)),
         }
     }
-    start_all(nodes, Purpose::Recover(Box::new(current.clone())))?;
-    let plan = recovery::survey(cell, current, generation, STARTUP_TIMEOUT).plan;
-    plan.with_context(|| format!("cell {} cannot be recovered", cell.name))
+    plan(&current)?.with_context(|| format!("cell {} cannot be recovered", cell.name))
 }

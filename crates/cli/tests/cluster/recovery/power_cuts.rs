@@ -6,6 +6,8 @@ use crate::support::{
 };
 use std::time::Duration;
 use tallyguard_node::settings::Knob;
+use tallyguard_ops::document::Document;
+use tallyguard_ops::founding::Proposal;
 use tallyguard_ops::local::{LocalMesh, Options};
 use tallyguard_protocol::record::generation_of;
 use tallyguard_protocol::status::SeatState;
@@ -111,20 +113,40 @@ fn dev_can_be_killed_at_any_moment_of_its_own_recovery() {
     assert_kept(&dev, &written);
 }
 
+/// Applies a plan while the one node that holds its state is dead.
+fn apply_without_the_keeper(mesh: &Local) {
+    mesh.plan().ok();
+    mesh.sign_plan(1).ok();
+    mesh.sign_plan(2).ok();
+    let terms = Proposal::load(&mesh.cell().proposal_path()).unwrap().charter.terms;
+    let keeper = terms.founders.iter().find(|founder| founder.member == terms.keeper).unwrap();
+    mesh.local.nodes()[usize::from(keeper.seat)].kill();
+    run(&mut mesh.command(&["recover", "apply", "--timeout=0.1"])).fails(3, "has not opened");
+}
+
+#[test]
+fn a_successor_that_never_opens_leaves_its_parent_to_recover_at_a_higher_generation() {
+    let mesh = Local::start(|_| {});
+    let written = mesh.cut_power_under(load(&mesh));
+    apply_without_the_keeper(&mesh);
+    assert_eq!(mesh.plan().ok().json()["generation"], 2);
+    mesh.sign_and_apply();
+    assert_kept(&mesh, &written);
+}
+
 #[test]
 fn dev_goes_on_from_a_signed_plan_whether_or_not_it_opened() {
     for opened in [false, true] {
         let mesh = Local::start(|_| {});
         let mut written = mesh.cut_power_under(load(&mesh));
-        mesh.plan().ok();
-        mesh.sign_plan(1).ok();
-        mesh.sign_plan(2).ok();
         if opened {
-            let files = [mesh.cell().charter_path(), mesh.cell().proposal_path()];
-            let before = files.clone().map(|path| std::fs::read(path).unwrap());
-            mesh.apply().ok();
+            let parent = mesh.cell().charter().unwrap();
+            mesh.plan().ok();
+            mesh.sign_and_apply();
             written = mesh.cut_power_under(load(&mesh));
-            files.iter().zip(before).for_each(|(path, old)| std::fs::write(path, old).unwrap());
+            parent.replace(&mesh.cell().charter_path()).unwrap();
+        } else {
+            apply_without_the_keeper(&mesh);
         }
         let mesh = mesh.stop();
         let recovered = LocalMesh::recover(Options::new(&mesh.dir, BINARY)).unwrap();
