@@ -20,8 +20,10 @@ pub(crate) enum Message {
         secret: CellSecret,
         index: u64,
     },
-    /// The receiver is no longer a member, and the swap that ended it is complete.
-    Dismiss,
+    /// The membership that began at this index is over, and the swap that ended it is complete.
+    Dismiss {
+        admitted: u64,
+    },
     Raft(RaftMessage),
     Snapshot {
         term: u64,

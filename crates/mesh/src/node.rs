@@ -155,8 +155,10 @@ impl<T> Node<T> {
             _ if !self.presence.is_insider(from) => {}
             Message::Raft(message) => me.consensus.receive(from, message),
             Message::Snapshot { term, state } => me.consensus.receive_snapshot(from, term, state),
-            Message::Dismiss => self.exit(ExitReason::Replaced),
-            Message::Admit { .. } => {}
+            Message::Dismiss { admitted } if admitted == me.admitted => {
+                self.exit(ExitReason::Replaced)
+            }
+            Message::Dismiss { .. } | Message::Admit { .. } => {}
         }
     }
 

@@ -92,9 +92,12 @@ impl Steward<'_> {
         self.state.roster.voter_of(seat).is_none_or(|voter| self.may_be_displaced(voter))
     }
 
+    /// It must know of this admission, or a dismissal from an earlier one could still end it.
     fn is_ready(&self, learner: &Holder) -> bool {
         let member = learner.peer.member;
-        self.presence.is_healthy(member) && self.consensus.matched(member) >= learner.admitted
+        self.presence.is_healthy(member)
+            && self.consensus.matched(member) >= learner.admitted
+            && self.presence.pulse(member).is_some_and(|pulse| pulse.admitted == learner.admitted)
     }
 
     fn eviction(&self) -> Option<Change> {

@@ -141,6 +141,21 @@ impl World {
         self.reached.extend(reached.into_iter().filter_map(|(state, is)| is.then_some(state)));
     }
 
+    /// A voter that left of its own accord would count against the majority like a dead one.
+    pub fn audit_dismissal(&mut self, id: NodeId) {
+        self.reach(Hard::Dismissed);
+        let leaver = &self.nodes[id];
+        let peers = self.nodes.iter().filter(|node| node.identity == leaver.identity);
+        let furthest = peers
+            .filter_map(|node| node.log.in_memory())
+            .max_by_key(|log| log.summary().reach.rank());
+        if furthest.is_some_and(|log| {
+            log.summary().halves[0].iter().any(|voter| voter.member == leaver.peer.member)
+        }) {
+            self.violate(format!("node {id} was dismissed, though it is a voter"));
+        }
+    }
+
     fn label(&mut self, volume: usize, counter: u64, digest: Digest) {
         if *self.audit.labels.entry((volume, counter)).or_insert(digest) != digest {
             self.violate(format!("counter {counter} labels two states of volume {volume}"));

@@ -24,7 +24,8 @@ use tallyguard_protocol::record::Command;
 pub(crate) struct Member<T> {
     me: MemberId,
     badge: Hash,
-    admitted: u64,
+    /// The index of its latest admission. An evicted learner may be admitted again.
+    pub admitted: u64,
     pub cell: Cell,
     pub consensus: Consensus,
     ledger: Ledger,
@@ -118,9 +119,9 @@ impl<T> Member<T> {
             Some(holder) if pulse.badge.is_none() && state.floors.admit(&contact.peer) => {
                 Some(Message::Admit { secret: self.cell.secret.clone(), index: holder.admitted })
             }
-            None if contact.is_insider && pulse.admitted <= state.index => {
-                presence.swap_is_complete(&state.roster).then_some(Message::Dismiss)
-            }
+            None if contact.is_insider && pulse.admitted <= state.index => presence
+                .swap_is_complete(&state.roster)
+                .then_some(Message::Dismiss { admitted: pulse.admitted }),
             _ => None,
         }
     }
@@ -175,6 +176,9 @@ impl<T> Member<T> {
             let outcome = self.ledger.apply(&entry, &body);
             self.proposals.applied(&entry, outcome, &self.ledger, &self.cell, out);
             self.consensus.flush(&mut self.ledger, now, out);
+        }
+        if let Some(mine) = self.state().roster.members.get(&self.me) {
+            self.admitted = self.admitted.max(mine.admitted);
         }
     }
 

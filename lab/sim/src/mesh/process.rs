@@ -153,10 +153,10 @@ impl World {
             Output::Ship { addresses, request } => self.ship(id, &addresses, request),
             Output::ForgetPredecessors => self.forget_predecessors(id),
             Output::Exit(reason) => {
-                self.reach(match reason {
-                    ExitReason::Replaced => Hard::Dismissed,
-                    ExitReason::Halted => Hard::Halted,
-                });
+                match reason {
+                    ExitReason::Replaced => self.audit_dismissal(id),
+                    ExitReason::Halted => self.reach(Hard::Halted),
+                }
                 self.end_node(id, Death::Exit);
             }
         }
