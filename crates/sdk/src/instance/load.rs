@@ -9,14 +9,15 @@ use crate::format::Keys;
 use crate::format::chain::{counter_of, split_record};
 use crate::format::entry::Entries;
 use crate::format::file::{Damage, HEADER_LEN, Reader};
+use crate::limits::MAX_LIVE;
 use crate::store::Store;
 use crate::wiped::Wiped;
 use crate::{Error, Refusal};
 use tallyguard_protocol::ids::Digest;
 
-const READ_BYTES: usize = 512 << 10;
+const READ_BYTES: usize = 1 << 20;
 /// Records are merged into the store together, but no more than this many bytes or entries.
-const MERGE_BYTES: usize = 256 << 20;
+const MERGE_BYTES: usize = MAX_LIVE;
 const MERGE_ENTRIES: usize = 1 << 21;
 
 /// A state that has been verified against the head.

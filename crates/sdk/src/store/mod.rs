@@ -7,11 +7,14 @@ mod page;
 
 pub(crate) use page::Page;
 
-use crate::format::entry::{Entries, Entry};
+use crate::format::entry::{Entries, Entry, overlay};
+use crate::wiped::Wiped;
 use page::{Lead, PAGE_BYTES, lead_of, paginate};
 
 /// A page below this size is joined with the next, if both fit in one.
 const SPARSE_BYTES: usize = PAGE_BYTES / 4;
+/// How much of a merge is gathered before it is cut into pages.
+const RUN_BYTES: usize = 16 * PAGE_BYTES;
 
 #[derive(Default)]
 pub(crate) struct Store {
@@ -94,15 +97,30 @@ impl Store {
     /// One at a time, each would wait on a dozen cache misses.
     pub fn apply_all<'a>(&mut self, entries: impl Iterator<Item = Entry<'a>>) {
         let mut changes: Vec<(Lead, Entry)> = entries.map(|it| (lead_of(it.key), it)).collect();
-        changes.sort_by(|a, b| (a.0, a.1.key).cmp(&(b.0, b.1.key)));
-        // Pages are put back as the keys reach them, so that a split has none to shift.
-        let mut later = std::mem::take(&mut self.pages).into_iter().peekable();
-        for (lead, entry) in changes {
-            while let Some(page) = later.next_if(|page| page.starts_by(lead, entry.key)) {
-                self.pages.push(page);
-            }
-            self.apply(entry);
+        if changes.is_empty() {
+            return;
         }
-        self.pages.extend(later);
+        changes.reverse();
+        changes.sort_by(|a, b| (a.0, a.1.key).cmp(&(b.0, b.1.key)));
+        changes.dedup_by_key(|(lead, entry)| (*lead, entry.key));
+
+        let mut pages = std::mem::take(self).pages.into_iter().peekable();
+        let (mut rest, mut run) = (&changes[..], Wiped::default());
+        while !rest.is_empty() || pages.peek().is_some() {
+            let (page, next) = (pages.next(), pages.peek());
+            let is_later =
+                |(lead, it): &(Lead, Entry)| next.is_some_and(|next| next.starts_by(*lead, it.key));
+            let own;
+            (own, rest) = rest.split_at(rest.iter().position(is_later).unwrap_or(rest.len()));
+            for entry in overlay(page.iter().flat_map(Page::entries), own.iter().map(|it| it.1)) {
+                entry.append_to(&mut run);
+                if run.len() >= RUN_BYTES {
+                    self.restore(&run);
+                    run.fill(0);
+                    run.clear();
+                }
+            }
+        }
+        self.restore(&run);
     }
 }
