@@ -29,6 +29,7 @@ hard_states! {
     PermittedStop: "A voter stopped under a permit",
     SeatsChanged: "An order changed the seats or the number of voters",
     FloorRaised: "An order raised a floor",
+    Crippled: "A cell had to serve with a minority of its voters out for good",
     MajorityLost: "A cell lost its majority for good",
     ClosedCellAsked: "A request reached such a cell",
     Halted: "A survivor halted on the roots' order",

@@ -11,10 +11,12 @@
 //! | `fleet` | Programs, their hosts' relays and their disks |
 //! | `owner` | Founding, orders and recovery |
 //! | `faults` | What goes wrong |
+//! | `calm` | What must work again afterwards |
 //! | `audit` | Checks on every answer, beside those that `tallyguard-check` makes on the history |
 #![forbid(unsafe_code)]
 
 mod audit;
+mod calm;
 mod dice;
 mod faults;
 mod fleet;

@@ -30,6 +30,8 @@ pub struct Plan {
     pub chores: Vec<Chore>,
     /// Nodes die only while their cell can bear it, so it must never lose its majority by that.
     pub careful: bool,
+    /// The last reboot of every volume must do without a minority of each cell.
+    pub ends_crippled: bool,
     /// This machine of each cell shows a recovery cut logs, or none.
     pub liar: Option<usize>,
 }
@@ -76,6 +78,7 @@ impl Plan {
             faults: dice.some_of(&Fault::ALL),
             chores: if dice.chance(0.6) { dice.some_of(&Chore::ALL) } else { Vec::new() },
             careful: dice.chance(0.5),
+            ends_crippled: dice.chance(0.5),
             liar: dice.chance(0.25).then(|| dice.within(0..voters.into())),
         }
     }

@@ -1,21 +1,13 @@
 //! One seed from start to end: founding, chaos, and a calm in which everything must heal.
 
 use crate::dice::{Dice, ms};
-use crate::fleet::ProgramId;
 use crate::hard::Hard;
-use crate::mesh::Death;
 use crate::plan::Plan;
 use crate::world::{Checked, World, log};
 use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
-use tallyguard_check::{Call, Checker, Ending};
-use tallyguard_protocol::order::Action;
-use tallyguard_protocol::status::SeatState;
-use tallyguard_sdk::Code;
-
-/// How long anything may take in the calm. The mesh's longest wait is ten seconds.
-pub const PATIENCE: Duration = ms(30_000);
+use tallyguard_check::Call;
 
 /// What came of a seed. The same seed and release always give the same.
 #[derive(Debug, PartialEq, Eq)]
@@ -85,7 +77,7 @@ impl World {
         }
     }
 
-    fn give_up_on(&mut self, cell: usize) -> Checked {
+    pub fn give_up_on(&mut self, cell: usize) -> Checked {
         if self.cells[cell].in_owners_hands {
             return Ok(());
         } else if self.plan.careful {
@@ -96,168 +88,5 @@ impl World {
         }
         self.reach(Hard::MajorityLost);
         self.shut_down(cell)
-    }
-
-    /// Everything must heal, every volume must boot, and the history must keep the promises.
-    pub fn finish(&mut self) -> Checked {
-        self.run_for(self.calm_at.saturating_sub(self.now) + ms(1))?;
-        log!(self, "the calm begins");
-        let mut healed = true;
-        for cell in 0..self.cells.len() {
-            healed &= self.heal(cell)?;
-        }
-        if healed {
-            self.await_moves()?;
-            (0..self.volumes.len()).try_for_each(|volume| self.prove_alive(volume))?;
-        }
-        // A recovery fences owners with no rival, and a destroyed volume stays down.
-        let excused = [Hard::MajorityLost, Hard::Recovered, Hard::Destroyed];
-        let is_plain = healed && excused.iter().all(|state| !self.reached.contains(state));
-        self.check_history(if is_plain { Ending::Healed } else { Ending::Any })
-    }
-
-    /// Returns false for a cell that a lying disk has left beyond recovery.
-    fn heal(&mut self, cell: usize) -> Checked<bool> {
-        // A recovery that was struck in the chaos may fail once more, and no other.
-        for _ in 0..3 {
-            if !self.cells[cell].in_owners_hands && self.heals_by_itself(cell)? {
-                return Ok(true);
-            }
-            self.give_up_on(cell)?;
-            match self.recover(cell)? {
-                Ok(()) => {}
-                Err(_) if self.plan.liar.is_some() => {
-                    self.reach(Hard::BeyondRecovery);
-                    return Ok(false);
-                }
-                Err(error) => {
-                    return Err(format!("cell {cell} cannot recover from honest disks: {error}"));
-                }
-            }
-        }
-        Err(format!("cell {cell} does not open after its recoveries"))
-    }
-
-    /// Returns false only if its majority is really gone.
-    fn heals_by_itself(&mut self, cell: usize) -> Checked<bool> {
-        let deadline = self.now + PATIENCE;
-        while self.now < deadline {
-            self.tidy(cell)?;
-            if self.run_until(ms(300), |world| world.is_settled(cell))? {
-                let view = self.view(cell).expect("it has a leader");
-                let mut spares =
-                    view.seats.iter().filter(|seat| seat.seat.id >= self.plan.voters.into());
-                self.reached.extend(
-                    spares.any(|seat| seat.state == SeatState::Voter).then_some(Hard::SpareVoted),
-                );
-                return Ok(true);
-            } else if self.has_lost_majority(cell) {
-                return Ok(false);
-            }
-        }
-        Err(self.explain_stall(cell))
-    }
-
-    /// What an operator does after an upgrade or a planned stop.
-    fn tidy(&mut self, cell: usize) -> Checked {
-        for id in self.live_ids(cell) {
-            let node = &self.nodes[id];
-            let is_old = node.peer.security_version < self.release;
-            if is_old && node.sessions.is_none() && self.leader(cell).is_some() {
-                self.end_node(id, Death::Exit);
-            }
-        }
-        if self.view(cell).is_some_and(|view| view.permit.is_some()) {
-            self.order(cell, Action::CancelPermit)?;
-        }
-        Ok(())
-    }
-
-    /// Whether it is whole, with no removed seat still held, and no majority about to be missed.
-    fn is_settled(&self, cell: usize) -> bool {
-        self.is_whole(cell)
-            && self.view(cell).is_some_and(|view| view.seats.iter().all(|seat| !seat.retired))
-            && !self.has_lost_majority(cell)
-    }
-
-    pub fn await_whole(&mut self, cell: usize) -> Checked {
-        let is_whole = self.run_until(PATIENCE, |world| world.is_whole(cell))?;
-        if is_whole { Ok(()) } else { Err(self.explain_stall(cell)) }
-    }
-
-    fn log_nodes(&self, cell: usize) {
-        for (id, node) in self.live(cell) {
-            log!(self, "node {id}: {:?}", node.status());
-            log!(
-                self,
-                "its log: {:?}",
-                node.log.in_memory().map(|log| (log.summary().reach, log.summary().halves.clone()))
-            );
-        }
-    }
-
-    fn explain_stall(&self, cell: usize) -> String {
-        self.log_nodes(cell);
-        let symptom = if self.leader(cell).is_some() { "is not whole" } else { "has no leader" };
-        format!("cell {cell} {symptom} after {PATIENCE:?} of calm, though its majority is alive")
-    }
-
-    fn await_moves(&mut self) -> Checked {
-        let is_still = |world: &Self, cell| world.view(cell).is_some_and(|view| view.moving == 0);
-        match self
-            .run_until(PATIENCE, |world| (0..world.cells.len()).all(|cell| is_still(world, cell)))?
-        {
-            true => Ok(()),
-            false => Err("a move never finished".into()),
-        }
-    }
-
-    /// A surviving owner must be served again. Then its host loses power, and the volume must boot.
-    fn prove_alive(&mut self, volume: usize) -> Checked {
-        let survivors = self.running(volume);
-        let owner = self.volumes[volume].owner.filter(|&id| self.programs[id].has_booted);
-        let is_stranded =
-            self.reached.contains(&Hard::Recovered) || self.volumes[volume].is_condemned;
-        if let Some(owner) = owner.filter(|_| !is_stranded) {
-            self.await_ack(owner)?;
-        }
-        survivors.into_iter().for_each(|id| self.cut_power(id));
-        let deadline = self.now + PATIENCE;
-        while self.now < deadline {
-            let id = self.launch_on_true_disk(volume);
-            self.run_until(PATIENCE, |world| world.programs[id].booting.is_none())?;
-            let acked = self.await_ack(id)?;
-            if acked
-                || self.programs[id].ended.as_ref().is_some_and(|end| end.code() == Code::Destroyed)
-            {
-                return Ok(());
-            }
-        }
-        Err(format!("volume {volume} does not boot in the calm"))
-    }
-
-    /// Returns false if the program ends instead, which needs a cause of its own.
-    pub fn await_ack(&mut self, id: ProgramId) -> Checked<bool> {
-        let (deadline, before) = (self.now + PATIENCE, self.programs[id].acks);
-        while self.programs[id].is_alive() && self.programs[id].acks == before {
-            if self.now >= deadline {
-                return Err(format!("program {id} is neither served nor fenced in the calm"));
-            }
-            self.write_a_key(id);
-            let is_idle = |world: &Self| {
-                !world.programs[id].is_alive() || world.programs[id].waiting.is_empty()
-            };
-            self.run_until(PATIENCE, is_idle)?;
-        }
-        Ok(self.programs[id].acks > before)
-    }
-
-    fn check_history(&self, ending: Ending) -> Checked {
-        let mut checker = Checker::default();
-        self.history.iter().for_each(|call| checker.add(call));
-        let report = checker.finish(ending);
-        // A run whose cell was lost at once may rightly have no boot.
-        let found = report.listed.iter().find(|violation| violation.volume.is_some());
-        found.map_or(Ok(()), |violation| Err(violation.to_string()))
     }
 }

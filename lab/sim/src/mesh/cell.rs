@@ -39,6 +39,8 @@ pub struct Cell {
     pub in_owners_hands: bool,
     /// The lowest number of voters that it has ever been told to have.
     pub fewest_voters: u8,
+    /// The number that it must come to have, unless an order that may yet land leaves that open.
+    pub wanted_voters: Option<u8>,
     /// Machines that have lost a node since the cell was last seen whole.
     pub wounded: BTreeSet<usize>,
     /// So many members are dead that this identity must never answer again.
@@ -58,6 +60,7 @@ impl Cell {
             cuts: BTreeMap::new(),
             in_owners_hands: true,
             fewest_voters: plan.voters,
+            wanted_voters: Some(plan.voters),
             wounded: BTreeSet::new(),
             doomed: false,
             has_served: false,

@@ -123,7 +123,10 @@ impl World {
         }
         let voters = self.dice.one_of(&VOTER_COUNTS);
         self.cells[cell].fewest_voters = self.cells[cell].fewest_voters.min(voters);
-        self.achieve(cell, Action::SetVoters(voters), Hard::SeatsChanged)
+        let obeyed = self.order(cell, Action::SetVoters(voters))?;
+        self.cells[cell].wanted_voters = obeyed.then_some(voters);
+        self.reached.extend(obeyed.then_some(Hard::SeatsChanged));
+        Ok(())
     }
 
     fn upgrade(&mut self, cell: usize) -> Checked {

@@ -1,14 +1,15 @@
 //! Races that are too narrow to leave to chance, played at every step.
 
+use crate::calm::PATIENCE;
 use crate::dice::{Dice, ms};
 use crate::hard::Hard;
 use crate::mesh::{Cut, Death, NodeId};
 use crate::plan::{Plan, Weather};
-use crate::story::PATIENCE;
 use crate::world::{Checked, World};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tallyguard_check::Outcome;
+use tallyguard_protocol::order::Action;
 use tallyguard_protocol::status::{Condition, SeatState};
 use tallyguard_sdk::instance::Output;
 
@@ -27,6 +28,7 @@ fn quiet_world(seed: u64, traffic: Duration) -> Checked<World> {
         host_weather: Weather::default(),
         faults: Vec::new(),
         careful: true,
+        ends_crippled: false,
         liar: None,
         ..Plan::draw(&mut dice)
     };
@@ -237,5 +239,17 @@ fn a_majority_restarts_on_its_true_disks_and_the_cell_stays_closed_and_says_why(
         world.finish()?;
         assert!(world.reached.contains(&Hard::Recovered));
     }
+    Ok(())
+}
+
+#[test]
+fn a_swap_that_would_keep_no_live_voter_still_happens() -> Checked {
+    let mut world = quiet_world(0, ms(2000))?;
+    world.release = 2;
+    world.places(0).for_each(|place| _ = world.launch_joiner(place));
+    world.run_for(ms(100))?;
+    assert!(world.order(0, Action::NodeFloor(2))?);
+    world.finish()?;
+    assert!(world.view(0).unwrap().seats.iter().all(|seat| seat.security_version == Some(2)));
     Ok(())
 }

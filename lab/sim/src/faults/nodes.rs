@@ -1,0 +1,136 @@
+//! What hosts and bad luck do to nodes.
+
+use crate::calm::PATIENCE;
+use crate::dice::ms;
+use crate::hard::Hard;
+use crate::mesh::{Cut, Death, NodeId};
+use crate::world::{World, log};
+use std::time::Duration;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum NodeFault {
+    Kill,
+    LosePower,
+    /// Every node of the cell loses power.
+    Blackout,
+    Pause,
+    Isolate,
+    /// Cuts some of the directions between all machines.
+    Partition,
+    ResetLink,
+    Clone,
+    StallDisk,
+    FillDisk,
+    WarpClock,
+}
+
+impl World {
+    pub(super) fn choose_victim(&mut self, cell: usize) -> Option<NodeId> {
+        let nodes = self.live_ids(cell);
+        let favourite = match self.dice.within(0..5) {
+            0 | 1 => self.leader(cell),
+            2 => nodes.last().copied(),
+            _ => None,
+        };
+        favourite.or_else(|| self.dice.any(nodes))
+    }
+
+    pub(super) fn strike_node(&mut self, id: NodeId, fault: NodeFault, until: Duration) {
+        let place = self.nodes[id].place;
+        log!(self, "{fault:?} strikes node {id} until {until:?}");
+        match fault {
+            NodeFault::Kill | NodeFault::LosePower => {
+                self.machine(place).down_until = until;
+                let death = if fault == NodeFault::Kill { Death::Kill } else { Death::PowerLoss };
+                self.try_kill(id, death);
+            }
+            NodeFault::Blackout if !self.plan.careful && self.dice.chance(0.3) => {
+                self.blackout(place.cell)
+            }
+            NodeFault::Blackout => {}
+            NodeFault::Pause => {
+                self.pause_node(id);
+                self.at(until, move |world| world.resume_node(id));
+            }
+            NodeFault::Isolate => {
+                let (hears, is_heard) =
+                    self.dice.one_of(&[(false, false), (true, false), (false, true)]);
+                let me = place.machine;
+                self.cut_where(place.cell, until, |from, to| {
+                    (to == me && !hears) || (from == me && !is_heard)
+                });
+            }
+            NodeFault::Partition => self.partition(place.cell, until),
+            NodeFault::ResetLink => {
+                if let Some(&(peer, _)) = self.dice.any(self.nodes[id].links.values()) {
+                    self.reset_link(id, peer);
+                }
+            }
+            NodeFault::Clone if self.cells[place.cell].in_owners_hands => {}
+            NodeFault::Clone => {
+                let clone = self.launch_joiner(place);
+                self.at(until, move |world| _ = world.try_kill(clone, Death::Kill));
+            }
+            NodeFault::StallDisk => self.machine(place).stalled_until = until,
+            NodeFault::FillDisk => self.machine(place).full_until = until,
+            NodeFault::WarpClock => self.warp_clock(id, until),
+        }
+    }
+
+    /// Takes as many voters as the cell can spare out of service, for the rest of the run.
+    pub fn cripple_a_minority(&mut self, cell: usize) {
+        use NodeFault::{Isolate, Kill, LosePower, Pause, StallDisk};
+        let Some(view) = self.view(cell) else { return };
+        self.reach(Hard::Crippled);
+        for _ in 0..view.voters / 2 {
+            let fault = self.dice.one_of(&[Isolate, Kill, LosePower, Pause, StallDisk]);
+            let victim = self.choose_victim(cell).expect("a majority is alive");
+            self.strike_node(victim, fault, self.now + 100 * PATIENCE);
+        }
+    }
+
+    /// Returns whether it died. A careful run spares a node that its cell cannot do without.
+    pub fn try_kill(&mut self, id: NodeId, death: Death) -> bool {
+        let place = self.nodes[id].place;
+        if self.is_whole(place.cell) {
+            self.cells[place.cell].wounded.clear();
+        }
+        let allowed = !self.plan.careful || self.cells[place.cell].can_bear(place.machine);
+        if allowed {
+            self.end_node(id, death);
+        }
+        allowed
+    }
+
+    pub fn blackout(&mut self, cell: usize) {
+        self.live_ids(cell).into_iter().for_each(|id| self.end_node(id, Death::PowerLoss));
+    }
+
+    fn partition(&mut self, cell: usize, until: Duration) {
+        let machines = self.cells[cell].machines.len();
+        let bits = self.dice.within(0..usize::MAX);
+        let bit = move |at: usize| bits.rotate_right(at as u32) & 1 == 1;
+        match self.dice.within(0..3) {
+            0 => self.cut_where(cell, until, |from, to| bit(from) != bit(to)),
+            1 => self.cut_where(cell, until, |from, to| bit(from) && !bit(to)),
+            _ => self.cut_where(cell, until, |from, to| bit(from * machines + to)),
+        }
+    }
+
+    fn cut_where(&mut self, cell: usize, until: Duration, is_cut: impl Fn(usize, usize) -> bool) {
+        let (cut, cell) = (Cut { until, holds: self.dice.chance(0.5) }, &mut self.cells[cell]);
+        let machines = 0..cell.machines.len();
+        let pairs = machines.clone().flat_map(|from| machines.clone().map(move |to| (from, to)));
+        cell.cuts.extend(
+            pairs.filter(|&(from, to)| from != to && is_cut(from, to)).map(|pair| (pair, cut)),
+        );
+    }
+
+    /// The clock jumps either way, and then stands, crawls or races.
+    fn warp_clock(&mut self, id: NodeId, until: Duration) {
+        let clock = &mut self.nodes[id].clock;
+        clock.reading = self.dice.up_to(2 * clock.read(self.now) + ms(1000));
+        clock.rate = self.dice.one_of(&[0.0, 0.2, 1.0, 3.0, 1000.0]);
+        self.at(until, move |world| world.nodes[id].clock.rate = 1.0);
+    }
+}
