@@ -1,5 +1,6 @@
 //! Nodes that wake after the cell has gone on without them.
 
+use super::wiretap::Wiretap;
 use super::{Scene, assert_unserved, boot, create, get, get_line, put, put_line, status_of};
 use crate::support::{PATIENCE, eventually};
 use std::time::Duration;
@@ -53,12 +54,14 @@ fn freeze_with_replies_waiting(scene: &Scene, leader: usize) -> (Affliction, Cut
 
 #[test]
 fn replaced_nodes_that_wake_together_serve_nothing() {
-    let scene = Scene::new();
+    let scene = Scene::with_spares(1);
+    scene.mesh.kill(VACANT);
     let guest = scene.guest("keys");
     let first = create(&guest);
     put(&first, "round", "none");
     let mut disks = vec![first.snapshot().unwrap()];
 
+    let wiretap = Wiretap::record(&scene);
     let mut successors = Successors::new(&scene);
     let (mut asleep, mut cuts) = (Vec::new(), Vec::new());
     for seat in 0..5 {
@@ -77,10 +80,12 @@ fn replaced_nodes_that_wake_together_serve_nothing() {
     let hopefuls: Vec<_> = disks.iter().map(|disk| guest.launch(disk).unwrap()).collect();
     let hopefuls: Vec<_> = hopefuls.iter().chain([&first, &newcomer]).collect();
     drop(asleep);
+    assert!(!wiretap.is_answered(&scene));
     assert_unserved(&hopefuls);
+    let old = scene.mesh.nodes();
+    assert!(old[4].pid().is_some(), "no old node knows of the last swap, so one must still run");
 
     drop(cuts);
-    let old = scene.mesh.nodes();
     eventually("the old nodes exit", || old.iter().all(|node| node.pid().is_none()).then_some(()));
     assert!(old.iter().all(|node| node.crashes() == 0));
     assert_unserved(&hopefuls);
@@ -88,6 +93,9 @@ fn replaced_nodes_that_wake_together_serve_nothing() {
     assert_eq!(get(&boot(&guest.via(agent.local_addr()), &disks[5]), "round"), "4");
 }
 
+/// A seat with no node. Each successor dials its predecessor in that seat's place, or the first old
+/// node would have no link over which to hear that it has been replaced.
+const VACANT: usize = 5;
 /// On the successors' switchboard, this number stands for all of them.
 const NEW: usize = usize::MAX;
 
@@ -111,14 +119,14 @@ impl<'a> Successors<'a> {
         let job = NodeJob {
             data_dir: self.scene.place.scratch(&format!("successor-{seat}")),
             ports: Ports::Free,
-            detours: (0..old.len()).map(|at| (old[at].seat, peer(at))).collect(),
+            detours: (0..).zip((0..VACANT).map(peer).chain([to_old(seat)])).collect(),
             ..old[seat].job()
         };
         let node = job.launch(|cell| Ok(StartMode::Join(Box::new(cell.charter()?)))).unwrap();
         eventually("it votes", || (status_of(&node).state == SeatState::Voter).then_some(()));
         self.nodes.push(node);
         eventually("the swap is complete", || {
-            let awake = old[seat + 1..].iter().map(|node| node.status(PATIENCE).unwrap());
+            let awake = old[seat + 1..VACANT].iter().map(|node| node.status(PATIENCE).unwrap());
             let mut statuses = self.nodes.iter().map(status_of).chain(awake);
             statuses.find(|it| it.leader == Some(it.member))?.view?.healthy.then_some(())
         });

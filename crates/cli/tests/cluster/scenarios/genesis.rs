@@ -1,5 +1,6 @@
 //! Ways to get a cell that has forgotten: restart its majority, or found it again.
 
+use super::wiretap::Wiretap;
 use super::{Scene, VIGIL, assert_unserved, create, get, get_line, put, refusal, status_of};
 use crate::support::{Program, run};
 use tallyguard_adversary::disk::Snapshot;
@@ -14,6 +15,7 @@ fn a_majority_that_restarts_on_its_true_disks_stays_closed_and_says_why() {
     let (guest, mesh) = (scene.guest("keys"), &scene.mesh);
     let owner = create(&guest);
     put(&owner, "key", "value");
+    let wiretap = Wiretap::record(&scene);
     let followers = scene.all_but(mesh.leader().unwrap());
 
     // First the leader and one follower survive, and then nobody does.
@@ -27,6 +29,7 @@ fn a_majority_that_restarts_on_its_true_disks_stays_closed_and_says_why() {
         let table = run(&mut scene.place.command(&["status"])).stdout;
         assert!(table.contains("a majority of the voters has restarted"), "{table}");
 
+        assert!(!wiretap.is_answered(&scene));
         owner.send(get_line("key"));
         assert_unserved(&[&owner, &guest.launch(&owner.snapshot().unwrap()).unwrap()]);
     }

@@ -4,6 +4,7 @@ mod deposed;
 mod genesis;
 mod owners;
 mod swaps;
+mod wiretap;
 
 use crate::support::{BINARY, Mesh, PATIENCE};
 use serde_json::{Value, json};
@@ -14,7 +15,7 @@ use tallyguard_adversary::disk::Snapshot;
 use tallyguard_adversary::guest::{Guest, Heard, Instance, Program};
 use tallyguard_adversary::mesh::{HostileMesh, Wiring};
 use tallyguard_node::admin_client::ask;
-use tallyguard_ops::local::Options;
+use tallyguard_ops::local::{CellPlan, Options};
 use tallyguard_ops::node::NodeProcess;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::status::NodeStatus;
@@ -31,9 +32,18 @@ struct Scene {
 
 impl Scene {
     fn new() -> Self {
+        Self::with_spares(0)
+    }
+
+    fn with_spares(spares: u8) -> Self {
+        let cells = vec![CellPlan::new(5, spares)];
         let place = Mesh::empty();
-        let options =
-            Options { restart: false, trace_syncs: true, ..Options::new(&place.dir, BINARY) };
+        let options = Options {
+            cells,
+            restart: false,
+            trace_syncs: true,
+            ..Options::new(&place.dir, BINARY)
+        };
         let mesh = HostileMesh::found(
             options,
             Wiring::Proxied { zone_rtt: Duration::ZERO, zones: Vec::new() },

@@ -12,7 +12,7 @@ fn an_owner_paused_for_30_seconds_with_writes_in_flight_wakes_fenced() {
     let scene = Scene::new();
     let (guest, tap) = (scene.guest("keys"), Tap::open(scene.mesh.agent(), 1).unwrap());
     let owner = create(&guest.via(tap.address()));
-    put(&owner, "key", "alive");
+    let last_numbered = put(&owner, "key", "alive") + 2;
     tap.hold(Toward::Program);
     owner.send(put_line("recorded", "its ack is held"));
     assert!(tap.catch(Toward::Program, PATIENCE));
@@ -24,6 +24,7 @@ fn an_owner_paused_for_30_seconds_with_writes_in_flight_wakes_fenced() {
 
     let clone = boot(&guest, &owner.snapshot().unwrap());
     let first_counter = put(&clone, "key", "dead");
+    assert!(first_counter - 1 > last_numbered, "the claim reused a counter");
     while paused.elapsed() < Duration::from_secs(30) {
         put(&clone, "clock", paused.elapsed().as_millis());
         std::thread::sleep(Duration::from_millis(100));
