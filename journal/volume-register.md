@@ -1,0 +1,23 @@
+# Where a volume's birthplace is kept
+
+## The problem
+
+A volume's id and sealing key come from its name and the lineage of the cell that it was born in. Manifests are signed again for every release, every new signing key and every recovery.
+If one of those signings picks another cell for a name, the owner has signed for a second, empty volume. A host then erases the disk and starts the
+program afresh: a rollback to nothing, with every check passing.
+
+## Options
+
+- **Hash the name over the cells.** It needs no state, and adding a cell changes the answer for a share of the old names. Rendezvous hashing only makes the share smaller.
+- **Read the old manifests and sign them again.** Then a directory that hosts can write decides what is signed, and after a leak the new key would launder whatever the old one had signed.
+- **Ask the cells.** Signing would need the network, a closed cell would block it, and a volume that was signed but never claimed is unknown everywhere.
+- **A register in the mesh directory.** Chosen. `volumes.json` is synced, under a lock, before any manifest for a new name exists. A missing register is an error and not an empty one.
+  It also lets `order retire` refuse a misspelt name, which would otherwise leave a tombstone for ever. The price is that the owner has one file to keep, and must sign from one copy of it.
+
+Only the register was built; the others fail on safety, which no timing would change.
+
+## Speed
+
+One file for each manifest, since each goes to a different host. The first version ended with `syncfs`, which also waits for every other writer on the disk. On a machine at load 56,
+40,000 took 3.7 s and, over existing files, 12.0 s (debug build). A manifest that is lost can be signed again, so the sync went. Release build, 20 cores of the shared machine at load 38, three runs:
+2.2, 2.6 and 2.3 s for new volumes, and 1.9, 1.8 and 1.8 s over existing files. The builds and loads differ, so that is no measure of the sync alone.
