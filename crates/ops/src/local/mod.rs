@@ -112,11 +112,6 @@ impl LocalMesh {
         self.relays.pids()[self.ports.gateways.len()]
     }
 
-    /// One for each node, then the one that programs run on.
-    pub fn platform_pids(&self) -> &[u32] {
-        self.platforms.pids()
-    }
-
     pub fn keys(&self) -> &Throwaway {
         &self.keys
     }

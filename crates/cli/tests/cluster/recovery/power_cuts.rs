@@ -6,6 +6,7 @@ use crate::support::{
 };
 use std::time::Duration;
 use tallyguard_node::settings::Knob;
+use tallyguard_ops::MeshDir;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::founding::Proposal;
 use tallyguard_ops::local::{LocalMesh, Options};
@@ -95,20 +96,23 @@ fn dev_can_be_killed_at_any_moment_of_its_own_recovery() {
     pull_the_plug(&mut dev.process);
     let written = load.stop();
 
-    let proposal = dev.dir.join("cells/main/proposal.json");
-    let version = || std::fs::read(&proposal).ok();
+    let cell = MeshDir::open(&dev.dir).unwrap().cell(None).unwrap();
+    let newest = || cell.generations().unwrap()[0];
+    let mut cut_in_time = false;
     for micros in [0, 0, 500, 1_000, 2_000, 4_000, 8_000, 16_000, 32_000, 64_000] {
-        let (charter, before) = (dev.dir.join("cells/main/charter.json"), version());
-        let old_charter = std::fs::read(&charter).unwrap();
+        let before = newest();
         let mut recovery = Process::spawn(&mut dev.dev_command(&["--recover"]));
-        // Until the plan is written, nothing on the disks has changed.
-        while version() == before && std::fs::read(&charter).unwrap() == old_charter {
+        // Until a generation is saved, nothing on the nodes' disks has changed.
+        while newest() == before {
             assert!(is_alive(recovery.pid()), "the recovery gave up");
             std::thread::sleep(Duration::from_micros(200));
         }
         std::thread::sleep(Duration::from_micros(micros));
+        signal(recovery.pid(), Signal::STOP);
         pull_the_plug(&mut recovery);
+        cut_in_time |= cell.charter().unwrap().card.unverified().generation < newest();
     }
+    assert!(cut_in_time, "every recovery finished before it was killed");
     dev.recover();
     assert_kept(&dev, &written);
 }

@@ -1,6 +1,4 @@
 //! Starting meshes and programs, and watching them. Whatever a helper starts dies when it is dropped.
-// No one build of the tests uses every helper.
-#![allow(dead_code, unused_imports)]
 
 mod load;
 mod mesh;
