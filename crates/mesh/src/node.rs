@@ -247,6 +247,11 @@ impl<T> Node<T> {
         }
     }
 
+    /// Whether more requests would only join a batch that is not yet due, and so need no poll.
+    pub fn is_gathering(&self) -> bool {
+        matches!(&self.stage, Stage::Member(me) if me.is_gathering())
+    }
+
     pub fn status(&self) -> NodeStatus {
         let mut status = NodeStatus {
             lineage: self.credentials.identity().manifest.origin.lineage(),

@@ -2,7 +2,8 @@
 
 use crate::admin_client::ask;
 use crate::driver::Input;
-use crate::threads::{Mailbox, spawn};
+use crate::mailbox::Mailbox;
+use crate::threads::spawn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;

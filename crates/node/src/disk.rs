@@ -2,9 +2,10 @@
 
 use crate::driver::Input;
 use crate::log::{self, CellLabel, FileName, Job, Log, LogKeys};
+use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
 use crate::settings::Knob;
-use crate::threads::{Mailbox, spawn};
+use crate::threads::spawn;
 use crate::trace::Trace;
 use std::io::{self, BufRead, Read};
 use std::sync::Arc;

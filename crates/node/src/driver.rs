@@ -5,12 +5,10 @@ use crate::clerk::{AdminCall, Clerk};
 use crate::courier::Courier;
 use crate::disk::Disk;
 use crate::door::{Doors, Outcome, Ticket};
+use crate::mailbox::{Inbox, Urgency};
 use crate::monitor::{Metrics, Reporter};
-use crate::net;
 use crate::peers::attest::Attestor;
 use crate::peers::{Connector, NewLink, Peers};
-use crate::threads::Mailbox;
-use mio::{Events, Poll};
 use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
@@ -30,6 +28,8 @@ pub enum Input {
     Admin(AdminCall),
     Synced(u64),
     Linked(Box<NewLink>),
+    /// Another thread has finished coding a peer's message.
+    Coded,
     Delivered(Box<FromCell<Receipt>>),
 }
 
@@ -43,8 +43,7 @@ pub struct Driver {
     pub node: Node<Ticket>,
     pub credentials: Arc<Credentials>,
     pub card: Option<CellCard>,
-    pub poll: Poll,
-    pub mailbox: Arc<Mailbox<Input>>,
+    pub inbox: Inbox<Input>,
     pub doors: Doors,
     pub peer_port: Option<PeerPort>,
     pub peers: Peers,
@@ -57,12 +56,12 @@ pub struct Driver {
 
 impl Driver {
     pub fn run(mut self) -> io::Result<ExitReason> {
-        let (mut events, started) = (Events::with_capacity(256), Instant::now());
+        let started = Instant::now();
         let (mut inputs, mut outputs) = (Vec::new(), Vec::new());
         loop {
             let now = Instant::now();
+            self.inbox.collect(&mut inputs);
             self.peers.receive(now, &mut self.node);
-            self.mailbox.collect(&mut inputs);
             inputs.drain(..).for_each(|input| self.take(input));
             self.clerk.serve(&mut self.node, &mut self.doors);
 
@@ -79,8 +78,9 @@ impl Driver {
             self.reporter.update(now, &self.node, self.doors.link_count(), self.peers.link_count());
 
             let sleep = if self.peers.has_work() { Duration::ZERO } else { self.node.wake_in() };
-            net::wait(&mut self.poll, &mut events, Some(sleep))?;
-            events.iter().for_each(|event| self.peers.note(event));
+            // While a batch is gathering, more requests can wait in the mailbox just as well.
+            let least = if self.node.is_gathering() { Urgency::Urgent } else { Urgency::Routine };
+            self.inbox.wait(Some(sleep), least)?.iter().for_each(|event| self.peers.note(event));
         }
     }
 
@@ -89,7 +89,8 @@ impl Driver {
             Input::Request(request, ticket) => self.node.request(request, ticket),
             Input::Admin(call) => self.clerk.enqueue(call),
             Input::Synced(mark) => self.node.synced(mark),
-            Input::Linked(link) => self.peers.add(*link, self.poll.registry(), &mut self.node),
+            Input::Linked(link) => self.peers.add(*link, self.inbox.registry(), &mut self.node),
+            Input::Coded => {}
             Input::Delivered(receipt) => self.node.delivered(*receipt),
         }
     }
@@ -118,10 +119,10 @@ impl Driver {
     /// Starts the log and the peer links, which are both bound to the cell's identity.
     fn enter_cell(&mut self, card: CellCard) -> io::Result<()> {
         let card = self.card.insert(card);
-        self.disk.open_log(&self.credentials, card, self.mailbox.clone(), self.metrics.clone())?;
+        let mailbox = self.inbox.mailbox.clone();
+        self.disk.open_log(&self.credentials, card, mailbox.clone(), self.metrics.clone())?;
         let PeerPort { listener, addresses } =
             self.peer_port.take().expect("a node has one charter");
-        let mailbox = self.mailbox.clone();
         Connector {
             attestor: Attestor { credentials: self.credentials.clone(), cell: card.id() },
             metrics: self.metrics.clone(),

@@ -3,12 +3,11 @@
 use crate::courier::Courier;
 use crate::disk::{self, Disk};
 use crate::door::{Doors, Sizes};
-use crate::driver::{Driver, Input, PeerPort};
+use crate::driver::{Driver, PeerPort};
+use crate::mailbox::Inbox;
 use crate::monitor::Reporter;
 use crate::peers::Peers;
 use crate::settings::{Addresses, EXIT_HALTED, EXIT_REPLACED, Listening, Settings, StartMode};
-use crate::threads::Mailbox;
-use mio::{Poll, Token, Waker};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::io::{self, Write};
 use std::net::{SocketAddr, TcpListener};
@@ -83,24 +82,22 @@ fn run(Enclave { credentials, settings, dir }: Enclave) -> Result<ExitReason, Fa
     let node = Node::new(credentials.clone(), start, Secret::random())?;
     let (sizes, [client, peer, monitoring]) = (sizes()?, open_ports(listen)?);
 
-    let poll = Poll::new()?;
-    let waker = Arc::new(Waker::new(poll.registry(), Token(usize::MAX))?);
-    let mailbox = Mailbox::<Input>::new(waker.clone());
+    let inbox = Inbox::new()?;
+    let mailbox = &inbox.mailbox;
     let (reporter, metrics) = Reporter::start(monitoring, node.status())?;
     let route = credentials.identity().manifest.origin.lineage().route();
     Driver {
         reporter,
-        doors: Doors::start(client, route, sizes, &mailbox, &metrics)?,
+        doors: Doors::start(client, route, sizes, mailbox, &metrics)?,
         disk: Disk::new(dir, trace_syncs)?,
-        peers: Peers::new(waker),
+        peers: Peers::new(mailbox.clone()),
         peer_port: Some(PeerPort { listener: peer, addresses: peers }),
         courier: Courier::new(mailbox.clone()),
         clerk: Default::default(),
         card: None,
         node,
         credentials,
-        poll,
-        mailbox,
+        inbox,
         metrics,
     }
     .run()

@@ -25,6 +25,7 @@ mod door;
 mod driver;
 mod launch;
 pub mod log;
+mod mailbox;
 mod monitor;
 mod net;
 pub mod peers;

@@ -165,6 +165,10 @@ impl<T> Member<T> {
         others.into_iter().flatten().fold(self.next_tick, Duration::min)
     }
 
+    pub fn is_gathering(&self) -> bool {
+        self.proposals.batch_due(&self.consensus).is_some()
+    }
+
     fn apply_committed(&mut self, now: Duration, out: &mut Vec<Output<T>>) {
         self.consensus.flush(&mut self.ledger, now, out);
         while let Some(entry) = self.consensus.next_committed() {

@@ -1,7 +1,8 @@
 //! Threads that answer hellos. A handshake costs as much as some hundreds of writes.
 
 use super::{Letter, Sender};
-use crate::threads::{Mailbox, lock, spawn};
+use crate::mailbox::Mailbox;
+use crate::threads::{lock, spawn};
 use std::sync::{Arc, Mutex, mpsc};
 use tallyguard_protocol::handshake::Greeter;
 

@@ -13,11 +13,11 @@ mod tests;
 mod worker;
 
 use crate::driver::Input;
+use crate::mailbox::{Inbox, Mailbox, Urgency};
 use crate::monitor::Metrics;
-use crate::threads::{Mailbox, spawn, spawn_vital};
+use crate::threads::{spawn, spawn_vital};
 use desk::Desk;
 use links::{LinkId, Links};
-use mio::{Poll, Token, Waker};
 use prometheus_client::metrics::counter::Counter;
 use std::io;
 use std::net::{TcpListener, TcpStream};
@@ -131,13 +131,12 @@ impl Doors {
         let capacity = sizes.links / sizes.doors;
         let mut handles = Vec::new();
         for door in 0..sizes.doors as u16 {
-            let poll = Poll::new()?;
-            let mailbox = Mailbox::new(Arc::new(Waker::new(poll.registry(), Token(usize::MAX))?));
-            let handle = Handle { mailbox: mailbox.clone(), load: Arc::default() };
+            let inbox = Inbox::new()?;
+            let handle = Handle { mailbox: inbox.mailbox.clone(), load: Arc::default() };
             let links = Links::new(capacity, handle.load.clone());
-            let desk = Desk::new(door, route, mailbox.clone(), metrics.clone());
+            let desk = Desk::new(door, route, inbox.mailbox.clone(), metrics.clone());
             let (core, metrics) = (core.clone(), metrics.clone());
-            let worker = Worker { poll, mailbox, core, metrics, links, desk };
+            let worker = Worker { inbox, core, metrics, links, desk };
             spawn_vital("door", move || worker.run());
             handles.push(handle);
         }
@@ -166,7 +165,7 @@ impl Doors {
 
     pub fn flush(&mut self) {
         for (handle, outbox) in self.handles.iter().zip(&mut self.outboxes) {
-            handle.mailbox.post_all(outbox);
+            handle.mailbox.post_all(outbox, Urgency::Urgent);
         }
     }
 

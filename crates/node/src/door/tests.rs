@@ -18,27 +18,25 @@ struct Rig {
     cell: PaperCell,
     address: SocketAddr,
     doors: Doors,
-    core: Arc<Mailbox<Input>>,
+    core: Inbox<Input>,
     metrics: Arc<Metrics>,
-    _poll: Poll,
 }
 
 impl Rig {
     fn leading() -> Self {
-        let (testbed, poll) = (Testbed::new(1), Poll::new().unwrap());
+        let (testbed, core) = (Testbed::new(1), Inbox::new().unwrap());
         let cell = testbed.paper_cell();
-        let core = Mailbox::new(Arc::new(Waker::new(poll.registry(), Token(0)).unwrap()));
         let metrics = Arc::new(Metrics::new(&mut Registry::default()));
         let listener = tallyguard_serve::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let (address, card) = (listener.local_addr().unwrap(), cell.charter.card.unverified());
         let sizes = Sizes { doors: 1, greeters: 1, links: LINKS };
         let mut doors =
-            Doors::start(listener, card.lineage.route(), sizes, &core, &metrics).unwrap();
+            Doors::start(listener, card.lineage.route(), sizes, &core.mailbox, &metrics).unwrap();
         let greeter = Greeter::new(&cell.nodes[0], card.clone(), &cell.secret);
         doors.admit(SessionRoot::new(&cell.secret), greeter);
         doors.announce(Notice { greets: true, leads: true, term: 1 });
         doors.drain();
-        Self { testbed, cell, address, doors, core, metrics, _poll: poll }
+        Self { testbed, cell, address, doors, core, metrics }
     }
 
     fn connect(&self) -> Client {

@@ -4,10 +4,8 @@ use super::desk::Desk;
 use super::links::{LinkId, Links};
 use super::{Letter, Sender};
 use crate::driver::Input;
+use crate::mailbox::{Inbox, Mailbox, Urgency};
 use crate::monitor::Metrics;
-use crate::net;
-use crate::threads::Mailbox;
-use mio::{Events, Poll};
 use std::io;
 use std::sync::Arc;
 use std::time::Instant;
@@ -20,8 +18,7 @@ const TURN_BYTES: usize = 16 << 10;
 const ROUND_BYTES: usize = 32 << 10;
 
 pub struct Worker {
-    pub poll: Poll,
-    pub mailbox: Arc<Mailbox<Letter>>,
+    pub inbox: Inbox<Letter>,
     pub core: Arc<Mailbox<Input>>,
     pub metrics: Arc<Metrics>,
     pub links: Links,
@@ -30,10 +27,9 @@ pub struct Worker {
 
 impl Worker {
     pub fn run(mut self) -> io::Result<()> {
-        let (mut events, mut letters) = (Events::with_capacity(1024), Vec::new());
-        let mut buffer = vec![0; TURN_BYTES];
+        let (mut letters, mut buffer) = (Vec::new(), vec![0; TURN_BYTES]);
         loop {
-            net::wait(&mut self.poll, &mut events, self.links.next_turn_in())?;
+            let events = self.inbox.wait(self.links.next_turn_in(), Urgency::Routine)?;
             let now = Instant::now();
             events.iter().for_each(|event| self.links.note(event));
 
@@ -43,9 +39,9 @@ impl Worker {
             {
                 read += length;
             }
-            self.core.post_all(&mut self.desk.admitted);
+            self.core.post_all(&mut self.desk.admitted, Urgency::Routine);
 
-            self.mailbox.collect(&mut letters);
+            self.inbox.collect(&mut letters);
             self.time_oldest(&letters, now);
             letters.drain(..).for_each(|letter| self.open(letter, now));
             self.flush();
@@ -113,7 +109,7 @@ impl Worker {
                 self.respond(to, Kind::AdminReply, &wire::encode(&reply));
             }
             Letter::Link(stream) => {
-                if let Some(link) = self.links.add(stream, self.poll.registry(), now) {
+                if let Some(link) = self.links.add(stream, self.inbox.registry(), now) {
                     self.announce(link);
                 }
             }

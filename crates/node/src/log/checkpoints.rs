@@ -1,5 +1,6 @@
 //! Writes checkpoints in the background, and then clears away what they replace.
 
+use super::blocks::bypass_page_cache;
 use super::format::{Frame, LogKeys, Position};
 use super::names::FileKind;
 use super::segments::{Recycler, Segment};
@@ -77,6 +78,7 @@ fn write(dir: &Dir, keys: &LogKeys, number: u64, contents: impl Serialize) -> io
     frame.fill(&contents);
     drop(contents);
     let mut file = dir.create(&name.to_string())?;
+    bypass_page_cache(&file);
     for step in frame.seal(&keys.cipher(name), 0).chunks(WRITE_STEP) {
         file.write_all(step)?;
         file.sync_data()?;

@@ -1,5 +1,6 @@
 //! Format 1 of the log: its files' keys, and the frames in them.
 
+use super::blocks::{BLOCK, Blocks};
 use super::names::{CellLabel, FileKind, FileName};
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use serde::de::DeserializeOwned;
@@ -13,8 +14,6 @@ use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::wire::{self, Malformed};
 
 const FORMAT: u8 = 1;
-/// Frames fill whole blocks, so a torn write cannot damage one that was synced before it.
-pub const BLOCK: usize = 4096;
 const TAG_LEN: usize = 16;
 /// The format, and the body's sealed length.
 const HEADER_LEN: usize = 1 + size_of::<u64>() + TAG_LEN;
@@ -83,34 +82,29 @@ fn nonce(frame: u64, part: Part) -> Nonce {
     Nonce::assume_unique_for_key(nonce)
 }
 
-/// The contents of a frame, laid out with room for their seals. Its buffer is used again and again.
+/// A frame on its way to the disk. Its buffers are used again and again.
 #[derive(Default)]
 pub struct Frame {
-    bytes: Vec<u8>,
-    body_len: usize,
+    contents: Vec<u8>,
+    blocks: Blocks,
 }
 
 impl Frame {
-    pub fn fill(&mut self, contents: &(impl Serialize + ?Sized)) {
-        self.bytes.clear();
-        self.bytes.resize(HEADER_LEN, 0);
-        wire::encode_into(contents, &mut self.bytes);
-        self.body_len = self.bytes.len() - HEADER_LEN + TAG_LEN;
-        self.bytes.resize(padded(self.body_len), 0);
+    /// Returns the frame's size on disk.
+    pub fn fill(&mut self, contents: &(impl Serialize + ?Sized)) -> u64 {
+        self.contents.clear();
+        wire::encode_into(contents, &mut self.contents);
+        padded(self.contents.len() + TAG_LEN) as u64
     }
 
-    pub fn size(&self) -> u64 {
-        self.bytes.len() as u64
-    }
-
-    /// Seals the contents in place, and returns the blocks to write.
     pub fn seal(&mut self, cipher: &FileCipher, frame: u64) -> &[u8] {
-        let (header, body) = self.bytes.split_at_mut(HEADER_LEN);
+        let body_len = self.contents.len() + TAG_LEN;
+        let blocks = self.blocks.zeroed(padded(body_len));
+        let (header, body) = blocks.split_at_mut(HEADER_LEN);
         header[0] = FORMAT;
-        header[1..HEADER_LEN - TAG_LEN].copy_from_slice(&(self.body_len as u64).to_le_bytes());
-        cipher.seal(nonce(frame, Part::Length), &mut header[1..]);
-        cipher.seal(nonce(frame, Part::Body), &mut body[..self.body_len]);
-        &self.bytes
+        cipher.seal(nonce(frame, Part::Length), &(body_len as u64).to_le_bytes(), &mut header[1..]);
+        cipher.seal(nonce(frame, Part::Body), &self.contents, body);
+        blocks
     }
 }
 
@@ -119,8 +113,9 @@ fn padded(body_len: usize) -> usize {
 }
 
 impl FileCipher {
-    fn seal(&self, nonce: Nonce, text_and_tag: &mut [u8]) {
-        let (text, tag) = text_and_tag.split_at_mut(text_and_tag.len() - TAG_LEN);
+    fn seal(&self, nonce: Nonce, plain: &[u8], out: &mut [u8]) {
+        let (text, tag) = out[..plain.len() + TAG_LEN].split_at_mut(plain.len());
+        text.copy_from_slice(plain);
         let sealed = self.0.seal_in_place_separate_tag(nonce, Aad::from([FORMAT]), text);
         tag.copy_from_slice(sealed.expect("a frame is far below the cipher's limit").as_ref());
     }

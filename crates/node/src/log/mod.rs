@@ -3,6 +3,7 @@
 //! One member's log is its newest checkpoint, and the segments from the place that it names.
 //! `docs/node-formats.md` gives the layout.
 
+mod blocks;
 mod checkpoints;
 mod format;
 mod names;

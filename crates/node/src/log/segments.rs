@@ -4,6 +4,7 @@
 //! So a new segment is filled with zeros, and a spent one is renamed and used again: its old frames
 //! do not open under its new name's key.
 
+use super::blocks::{Blocks, bypass_page_cache};
 use super::format::{FileCipher, LogKeys};
 use super::names::{FileKind, FileName};
 use crate::threads::spawn;
@@ -16,7 +17,7 @@ pub const SEGMENT_SIZE: u64 = 8 << 20;
 /// The most spent segments that wait to be used again.
 const MAX_SPENT: usize = 16;
 /// Zeros are synced in steps of this size, so that the log's own syncs never queue behind much.
-const FILL_STEP: usize = 1 << 20;
+const FILL_STEP: usize = 256 << 10;
 
 pub struct Segment {
     pub name: FileName,
@@ -67,9 +68,11 @@ pub fn start_stock(dir: Dir, keys: LogKeys) -> (Receiver<io::Result<Segment>>, R
 
 fn create(dir: &Dir, name: FileName) -> io::Result<File> {
     let mut file = dir.create(&name.to_string())?;
-    let zeros = vec![0; FILL_STEP];
+    bypass_page_cache(&file);
+    let mut blocks = Blocks::default();
+    let zeros = blocks.zeroed(FILL_STEP);
     for _ in 0..SEGMENT_SIZE / FILL_STEP as u64 {
-        file.write_all(&zeros)?;
+        file.write_all(zeros)?;
         file.sync_data()?;
     }
     Ok(file)

@@ -1,4 +1,4 @@
-use super::format::BLOCK;
+use super::blocks::BLOCK;
 use super::segments::SEGMENT_SIZE;
 use super::*;
 use proptest::prelude::*;

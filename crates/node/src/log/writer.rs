@@ -129,8 +129,7 @@ impl<R: Serialize + Send + 'static> Writer<R> {
         if records.is_empty() {
             return Ok(());
         }
-        self.frame.fill(records);
-        let size = self.frame.size();
+        let size = self.frame.fill(records);
         if self.segments.is_empty() || self.next.offset + size > SEGMENT_SIZE {
             let segment = self.stock.recv().map_err(io::Error::other)??;
             (self.next.segment, self.next.offset) = (segment.name.number, 0);

@@ -20,17 +20,3 @@ pub fn connect(address: &str, timeout: Duration) -> io::Result<TcpStream> {
     stream.set_nodelay(true)?;
     Ok(stream)
 }
-
-/// Polls again after a signal, so that a thread that was frozen reads before it looks at its timers.
-pub fn wait(
-    poll: &mut mio::Poll,
-    events: &mut mio::Events,
-    timeout: Option<Duration>,
-) -> io::Result<()> {
-    loop {
-        match poll.poll(events, timeout) {
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-            outcome => return outcome,
-        }
-    }
-}

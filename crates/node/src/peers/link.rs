@@ -2,8 +2,9 @@
 //! so a whole state in transit does not hold up the core.
 
 use super::channel::Channel;
-use crate::threads::{spawn, wake};
-use mio::Waker;
+use crate::driver::Input;
+use crate::mailbox::Mailbox;
+use crate::threads::spawn;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::collections::VecDeque;
@@ -30,7 +31,7 @@ enum Outgoing {
 
 pub struct Link<M> {
     pub channel: Channel,
-    waker: Arc<Waker>,
+    core: Arc<Mailbox<Input>>,
     outgoing: VecDeque<Outgoing>,
     /// How much of the first of `outgoing` has been encrypted.
     taken: usize,
@@ -39,10 +40,9 @@ pub struct Link<M> {
 }
 
 impl<M: Serialize + DeserializeOwned + Send + 'static> Link<M> {
-    /// `waker` is rung when another thread has finished with a message.
-    pub fn new(channel: Channel, waker: Arc<Waker>) -> Self {
+    pub fn new(channel: Channel, core: Arc<Mailbox<Input>>) -> Self {
         let (outgoing, incoming) = Default::default();
-        Self { channel, waker, outgoing, taken: 0, incoming, decoding: None }
+        Self { channel, core, outgoing, taken: 0, incoming, decoding: None }
     }
 
     pub fn send(&mut self, message: &M) {
@@ -146,10 +146,10 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Link<M> {
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Receiver<T> {
-        let ((finish, result), waker) = (channel(), self.waker.clone());
+        let ((finish, result), core) = (channel(), self.core.clone());
         spawn("peer coder", move || {
             finish.send(work()).ok();
-            wake(&waker);
+            core.post(Input::Coded);
         });
         result
     }

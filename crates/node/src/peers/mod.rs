@@ -11,11 +11,13 @@ mod tests;
 
 pub(crate) use connect::{Connector, NewLink};
 
+use crate::driver::Input;
+use crate::mailbox::Mailbox;
 use crate::net::Socket;
 use channel::Channel;
 use link::Link;
 use mio::event::Event;
-use mio::{Registry, Token, Waker};
+use mio::{Registry, Token};
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
@@ -39,14 +41,14 @@ pub(crate) struct Peers {
     /// The oldest first.
     links: Vec<PeerLink>,
     next_token: usize,
-    waker: Arc<Waker>,
+    core: Arc<Mailbox<Input>>,
     /// A link closed since the core was last polled.
     changed: bool,
 }
 
 impl Peers {
-    pub fn new(waker: Arc<Waker>) -> Self {
-        Self { links: Vec::new(), next_token: 0, waker, changed: false }
+    pub fn new(core: Arc<Mailbox<Input>>) -> Self {
+        Self { links: Vec::new(), next_token: 0, core, changed: false }
     }
 
     pub fn add<T>(&mut self, new: NewLink, registry: &Registry, node: &mut Node<T>) {
@@ -63,7 +65,7 @@ impl Peers {
             tracing::info!(peer = %peer.member, "linked to a peer");
             node.link_up(peer);
         }
-        let link = Link::new(channel, self.waker.clone());
+        let link = Link::new(channel, self.core.clone());
         self.links.push(PeerLink { token, peer, link, dialler });
     }
 

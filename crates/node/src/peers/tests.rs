@@ -1,8 +1,10 @@
 use super::attest::Attestor;
 use super::channel::Channel;
 use super::link::Link;
+use crate::driver::Input;
+use crate::mailbox::{Inbox, Urgency};
 use crate::net::Socket;
-use mio::{Events, Poll, Token, Waker};
+use mio::Token;
 use std::io;
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
@@ -11,7 +13,7 @@ use tallyguard_protocol::testbed::Testbed;
 
 /// The two ends of an attested link. Their clock moves only when a test moves it.
 struct Pair {
-    poll: Poll,
+    inbox: Inbox<Input>,
     ends: [Link<String>; 2],
     now: Instant,
 }
@@ -30,18 +32,16 @@ impl Pair {
             let responding = scope.spawn(|| second.respond(&far).unwrap());
             (first.initiate(&near).unwrap(), responding.join().unwrap())
         });
-        let (poll, now) = (Poll::new().unwrap(), Instant::now());
-        let waker = Arc::new(Waker::new(poll.registry(), Token(2)).unwrap());
+        let (inbox, now) = (Inbox::new().unwrap(), Instant::now());
         let ends = [(0, near, near_keys), (1, far, far_keys)].map(|(token, stream, keys)| {
-            let socket = Socket::new(stream, poll.registry(), Token(token)).unwrap();
-            Link::new(Channel::new(socket, keys.noise, now), waker.clone())
+            let socket = Socket::new(stream, inbox.registry(), Token(token)).unwrap();
+            Link::new(Channel::new(socket, keys.noise, now), inbox.mailbox.clone())
         });
-        Self { poll, ends, now }
+        Self { inbox, ends, now }
     }
 
     fn note_events(&mut self) {
-        let mut events = Events::with_capacity(8);
-        self.poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
+        let events = self.inbox.wait(Some(Duration::from_millis(1)), Urgency::Urgent).unwrap();
         for event in events.iter().filter(|event| event.token().0 < 2) {
             self.ends[event.token().0].channel.socket.note(event);
         }
