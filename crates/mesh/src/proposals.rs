@@ -20,7 +20,7 @@ const MAX_WAITING: usize = 1 << 17;
 const MAX_BATCH: usize = 2048;
 const MAX_ENTRIES_IN_FLIGHT: usize = 512;
 /// While an entry is in flight, the next waits this long and gathers a batch. An idle leader doesn't wait.
-const PACE: Duration = Duration::from_micros(250);
+const PACE: Duration = Duration::from_micros(700);
 
 /// Who waits for an entry.
 pub(crate) enum Waiting<T> {

@@ -72,9 +72,10 @@ impl Driver {
                     return Ok(reason);
                 }
             }
-            self.disk.flush();
+            // The followers' syncs start two hops later than our own, so their messages go first.
             self.doors.flush();
             self.peers.flush(now, &mut self.node);
+            self.disk.flush();
             self.reporter.update(now, &self.node, self.doors.link_count(), self.peers.link_count());
 
             let sleep = if self.peers.has_work() { Duration::ZERO } else { self.node.wake_in() };

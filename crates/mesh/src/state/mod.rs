@@ -121,6 +121,7 @@ impl Ledger {
         match body {
             Body::Batch(commands) => {
                 let generation = self.state.generation;
+                self.index.prefetch(&self.state.rows, commands.iter().map(|&(volume, ..)| volume));
                 for (volume, sender, command) in commands {
                     let apply =
                         |standing: &mut Standing| standing.apply(sender, command, generation);

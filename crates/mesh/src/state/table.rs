@@ -41,6 +41,15 @@ impl Index {
             .map_or(Standing::Unknown, |&(page, row)| rows.0[page as usize][row as usize].1)
     }
 
+    /// Pulls these volumes' rows into the cache. Each lookup misses it twice, and in loops this
+    /// short the processor overlaps the misses, which one update after another would not allow.
+    pub fn prefetch(&self, rows: &Rows, volumes: impl Iterator<Item = VolumeId>) {
+        let places: Vec<_> = volumes.filter_map(|volume| self.0.get(&volume)).collect();
+        for &(page, row) in places {
+            std::hint::black_box(rows.0[page as usize][row as usize]);
+        }
+    }
+
     /// A volume that stays unknown takes no row.
     pub fn update(
         &mut self,

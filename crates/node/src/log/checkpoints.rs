@@ -1,17 +1,17 @@
 //! Writes checkpoints in the background, and then clears away what they replace.
 
-use super::blocks::bypass_page_cache;
+use super::blocks::{GENTLE_PAUSE, create_file};
 use super::format::{Frame, LogKeys, Position};
 use super::names::FileKind;
 use super::segments::{Recycler, Segment};
 use crate::threads::spawn;
 use serde::Serialize;
-use std::io::{self, Write};
+use std::io;
 use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::Duration;
 use tallyguard_enclave::Dir;
 
-/// A checkpoint is synced in steps of this size, so that the log's own syncs never queue behind much.
-const WRITE_STEP: usize = 256 << 10;
+const WRITE_STEP: usize = 64 << 10;
 
 pub struct Checkpoint<R> {
     pub record: R,
@@ -19,6 +19,8 @@ pub struct Checkpoint<R> {
     pub resume: Position,
     /// The segments that end before that.
     pub replaces: Vec<Segment>,
+    /// The log stands still until it is written.
+    pub awaited: bool,
 }
 
 /// A failure comes back from the next call that asks how it is getting on.
@@ -32,13 +34,14 @@ impl<R: Serialize + Send + 'static> Checkpointer<R> {
     pub fn start(dir: Dir, keys: LogKeys, recycler: Recycler) -> Self {
         let (queue, checkpoints) = channel();
         let (finish, finished) = channel();
-        let carry_out = move |number: u64, Checkpoint::<R> { record, resume, replaces }| {
-            write(&dir, &keys, number, (resume, record))?;
-            if let Some(previous) = number.checked_sub(1) {
-                dir.remove(&keys.name(FileKind::Checkpoint, previous).to_string())?;
-            }
-            replaces.into_iter().try_for_each(|segment| recycler.recycle(segment))
-        };
+        let carry_out =
+            move |number: u64, Checkpoint::<R> { record, resume, replaces, awaited }| {
+                write(&dir, &keys, number, (resume, record), awaited)?;
+                if let Some(previous) = number.checked_sub(1) {
+                    dir.remove(&keys.name(FileKind::Checkpoint, previous).to_string())?;
+                }
+                replaces.into_iter().try_for_each(|segment| recycler.recycle(segment))
+            };
         spawn("log checkpoints", move || {
             for (number, checkpoint) in (0..).zip(checkpoints) {
                 let outcome = carry_out(number, checkpoint);
@@ -72,16 +75,20 @@ impl<R: Serialize + Send + 'static> Checkpointer<R> {
 }
 
 /// The file is one frame, so a reader can tell a whole one from a part without a temporary name.
-fn write(dir: &Dir, keys: &LogKeys, number: u64, contents: impl Serialize) -> io::Result<()> {
-    let name = keys.name(FileKind::Checkpoint, number);
-    let mut frame = Frame::default();
+fn write(
+    dir: &Dir,
+    keys: &LogKeys,
+    number: u64,
+    contents: impl Serialize,
+    awaited: bool,
+) -> io::Result<()> {
+    let (name, mut frame) = (keys.name(FileKind::Checkpoint, number), Frame::default());
     frame.fill(&contents);
     drop(contents);
-    let mut file = dir.create(&name.to_string())?;
-    bypass_page_cache(&file);
-    for step in frame.seal(&keys.cipher(name), 0).chunks(WRITE_STEP) {
-        file.write_all(step)?;
-        file.sync_data()?;
-    }
+    let blocks = frame.seal(&keys.cipher(name), 0);
+    match awaited {
+        true => create_file(dir, name, [blocks].into_iter(), Duration::ZERO)?,
+        false => create_file(dir, name, blocks.chunks(WRITE_STEP), GENTLE_PAUSE)?,
+    };
     dir.sync()
 }

@@ -4,19 +4,18 @@
 //! So a new segment is filled with zeros, and a spent one is renamed and used again: its old frames
 //! do not open under its new name's key.
 
-use super::blocks::{Blocks, bypass_page_cache};
+use super::blocks::{Blocks, GENTLE_PAUSE, create_file};
 use super::format::{FileCipher, LogKeys};
 use super::names::{FileKind, FileName};
 use crate::threads::spawn;
 use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::sync::mpsc::{Receiver, SyncSender, TrySendError, sync_channel};
 use tallyguard_enclave::Dir;
 
 pub const SEGMENT_SIZE: u64 = 8 << 20;
 /// The most spent segments that wait to be used again.
 const MAX_SPENT: usize = 16;
-/// Zeros are synced in steps of this size, so that the log's own syncs never queue behind much.
 const FILL_STEP: usize = 256 << 10;
 
 pub struct Segment {
@@ -67,15 +66,9 @@ pub fn start_stock(dir: Dir, keys: LogKeys) -> (Receiver<io::Result<Segment>>, R
 }
 
 fn create(dir: &Dir, name: FileName) -> io::Result<File> {
-    let mut file = dir.create(&name.to_string())?;
-    bypass_page_cache(&file);
     let mut blocks = Blocks::default();
-    let zeros = blocks.zeroed(FILL_STEP);
-    for _ in 0..SEGMENT_SIZE / FILL_STEP as u64 {
-        file.write_all(zeros)?;
-        file.sync_data()?;
-    }
-    Ok(file)
+    let zeros = std::iter::repeat_n(&*blocks.zeroed(FILL_STEP), SEGMENT_SIZE as usize / FILL_STEP);
+    create_file(dir, name, zeros, GENTLE_PAUSE)
 }
 
 fn reuse(dir: &Dir, spent: Segment, name: FileName) -> io::Result<File> {

@@ -116,7 +116,7 @@ impl<R: Serialize + Send + 'static> Writer<R> {
         if let Some((record, resume)) = checkpoint {
             let spent = self.segments.partition_point(|old| old.name.number < resume.segment);
             let replaces = self.segments.drain(..spent).collect();
-            self.checkpointer.submit(Checkpoint { record, resume, replaces });
+            self.checkpointer.submit(Checkpoint { record, resume, replaces, awaited });
         }
         if awaited {
             self.checkpointer.wait()?;
