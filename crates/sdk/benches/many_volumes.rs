@@ -15,7 +15,7 @@ use tallyguard_sdk::{Completion, Disk, DiskOp, DiskReply, Inbox, Link, Options, 
 
 const VOLUMES: usize = 40_000;
 const KEYS: u64 = 64;
-const CALLS: usize = 2_000_000;
+const CALLS: usize = 1_000_000;
 /// How many calls are made before the first of them is answered.
 const IN_FLIGHT: usize = 200;
 
@@ -135,21 +135,25 @@ fn main() {
     bench.time(VOLUMES, |at| volumes[at].put("k", "v"));
     println!("idle after one write: {:.1} KiB", each());
 
-    let mut draw = || {
-        let volume = &volumes[rng.random_range(0..VOLUMES)];
-        (volume, rng.random_range(0..KEYS).to_be_bytes(), rng.random_range(32..=256))
-    };
-    for round in ["filling", "full"] {
-        let micros = bench.time(CALLS, |_| {
-            let (volume, key, length) = draw();
-            volume.put(key, &[7; 256][..length])
+    let value = |rng: &mut StdRng| &[7; 256][..rng.random_range(32..=256)];
+    bench.time(VOLUMES, |at| {
+        volumes[at]
+            .transact(|tx| (0..KEYS).try_for_each(|key| tx.put(key.to_be_bytes(), value(&mut rng))))
+    });
+    // Few volumes stay in the processor's cache, and all of them do not.
+    for among in [IN_FLIGHT, VOLUMES] {
+        let draw = |rng: &mut StdRng| {
+            (&volumes[rng.random_range(0..among)], rng.random_range(0..KEYS).to_be_bytes())
+        };
+        let write = bench.time(CALLS, |_| {
+            let (volume, key) = draw(&mut rng);
+            volume.put(key, value(&mut rng))
         });
-        println!("a write to a random volume, {round}: {micros:.2} µs");
+        let read = bench.time(CALLS, |_| {
+            let (volume, key) = draw(&mut rng);
+            volume.get(key)
+        });
+        println!("spread evenly over {among} volumes: a write {write:.2} µs, a read {read:.2} µs");
     }
     println!("idle with {KEYS} values of 32 to 256 bytes (9.5 KiB): {:.1} KiB", each());
-    let micros = bench.time(CALLS, |_| {
-        let (volume, key, _) = draw();
-        volume.get(key)
-    });
-    println!("a confirmed read: {micros:.2} µs");
 }

@@ -17,6 +17,7 @@ pub struct Options {
     /// The time in which a boot reads its disk does not count.
     pub timeout: Duration,
     /// A checkpoint is made once the log outgrows both the live data and this many bytes.
+    /// A volume with large batches lets its log grow further, up to 256 times this.
     pub checkpoint_after: usize,
 }
 

@@ -16,6 +16,10 @@ use tallyguard_protocol::record::WINDOW;
 /// A batch takes no more writes once it has this many bytes, or this many writes.
 const BATCH_BYTES: usize = 1 << 20;
 const BATCH_WRITES: u64 = WINDOW / 4;
+/// A checkpoint costs a few syncs, so a busy volume waits for one record for each this many
+/// bytes of [`crate::Options::checkpoint_after`], unless its log is already far past that.
+const BYTES_A_RECORD: usize = 128;
+const FAR_PAST: usize = 256;
 /// Each launch that writes adds a log. Past this many files, a checkpoint sweeps them up.
 const MAX_LOOSE_FILES: usize = 8;
 
@@ -46,6 +50,7 @@ pub(super) struct Log {
     /// Those that were there before the claim and those made since: never a successor's.
     files: Vec<FileName>,
     bytes_since_snapshot: usize,
+    records_since_snapshot: usize,
     checkpoint_after: usize,
     /// From the snapshot until the files that it replaces are let go.
     checkpointing: bool,
@@ -66,6 +71,7 @@ impl Log {
             writer: None,
             files,
             bytes_since_snapshot: boot.loaded.log_bytes,
+            records_since_snapshot: 0,
             checkpoint_after,
             checkpointing: false,
             checkpoint: None,
@@ -95,6 +101,7 @@ impl Log {
     ) {
         let length: usize = entries.clone().map(|entry| entry.encoded_len()).sum();
         let mut batch = self.backlog.pop_back_if(|batch| batch.is_open()).unwrap_or_else(|| {
+            self.records_since_snapshot += 1;
             let block = Block::with_capacity(length + size_of::<u64>());
             Batch { first: counter, last: counter, block, snapshot: None }
         });
@@ -104,14 +111,18 @@ impl Log {
         self.bytes_since_snapshot += length;
         if self.checkpoint_is_due(store) {
             batch.snapshot = Some(store.snapshot());
-            (self.checkpointing, self.bytes_since_snapshot) = (true, 0);
+            self.checkpointing = true;
+            (self.bytes_since_snapshot, self.records_since_snapshot) = (0, 0);
         }
         self.backlog.push_back(batch);
     }
 
     fn checkpoint_is_due(&self, store: &Store) -> bool {
-        let outgrown = self.bytes_since_snapshot > store.live_bytes().max(self.checkpoint_after);
-        !self.checkpointing && (outgrown || self.files.len() > MAX_LOOSE_FILES)
+        let (bytes, floor) = (self.bytes_since_snapshot, self.checkpoint_after);
+        let outgrown = bytes > store.live_bytes().max(floor);
+        let worth_it =
+            self.records_since_snapshot >= floor / BYTES_A_RECORD || bytes / FAR_PAST > floor;
+        !self.checkpointing && (outgrown && worth_it || self.files.len() > MAX_LOOSE_FILES)
     }
 
     /// Starts what the disk is free for.

@@ -63,6 +63,22 @@ fn a_read_waits_for_the_ack_of_every_write_that_it_saw() {
 }
 
 #[test]
+fn a_late_answer_to_an_earlier_request_is_not_taken_for_a_lost_claim() {
+    let mut rig = Rig::new(0);
+    let program = rig.launch(0, Purpose::Serve);
+    while rig.programs[program].requests.len() < 2 {
+        if !rig.step_where(|event| !matches!(event, Event::Reply(_))) {
+            rig.instance(program).tick();
+        }
+    }
+    let late = rig.programs[program].events.pop().unwrap();
+    while rig.step_where(|event| !matches!(event, Event::Request(..))) {}
+    rig.programs[program].events.push(late);
+    assert!(rig.step_where(|event| matches!(event, Event::Reply(_))));
+    assert_eq!(rig.finish_boot(program).unwrap().counter, rig.head().epoch);
+}
+
+#[test]
 fn replayed_requests_change_nothing() {
     let mut rig = Rig::new(0);
     for value in ["1", "2", "3"] {

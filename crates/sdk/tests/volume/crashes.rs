@@ -2,11 +2,12 @@
 
 use crate::rig::{Content, Event, Life, Rig, content};
 use rand::Rng;
+use std::collections::BTreeSet;
 use std::panic::catch_unwind;
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::WINDOW;
 use tallyguard_sdk::instance::Purpose;
-use tallyguard_sdk::{Code, Error, FileKind, Lane, Stall, TICK};
+use tallyguard_sdk::{Code, Error, FileKind, Lane, Options, Stall, TICK};
 
 /// Creates a volume and cuts the power after `first` steps, then after `second` more.
 /// Returns whether the volume had a checkpoint by then.
@@ -89,6 +90,24 @@ fn files_stay_few_and_small_however_often_the_program_restarts() {
         let files = rig.files(0).0;
         assert!(files.len() <= 10, "{files:?}");
         assert!(files.values().map(Vec::len).sum::<usize>() < 2000);
+    }
+}
+
+#[test]
+fn a_busy_volume_checkpoints_seldom_and_its_files_stay_bounded() {
+    for (value_bytes, most_bytes) in [(100, 3 << 20), (10_000, 10 << 20)] {
+        let mut rig = Rig::new(0);
+        rig.options = Options::default();
+        let (program, value) = (rig.boot(0).unwrap(), "x".repeat(value_bytes));
+        let mut seen = BTreeSet::new();
+        for _ in 0..300 {
+            (0..50).for_each(|_| _ = rig.start_put(program, "k", &value));
+            rig.settle();
+            let files = &rig.disks[0].visible.0;
+            assert!(files.values().map(Vec::len).sum::<usize>() < most_bytes);
+            seen.extend(files.keys().copied().filter(|file| file.kind == FileKind::Checkpoint));
+        }
+        assert!((1..20).contains(&seen.len()), "{} checkpoints", seen.len());
     }
 }
 
