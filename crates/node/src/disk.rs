@@ -66,7 +66,7 @@ impl Disk {
         &mut self,
         credentials: &Credentials,
         cell: &CellCard,
-        _core: Arc<Mailbox<Input>>,
+        core: Arc<Mailbox<Input>>,
         metrics: Arc<Metrics>,
     ) -> io::Result<()> {
         // Another identity may yet need its logs for a recovery of its own.
@@ -81,6 +81,7 @@ impl Disk {
             if let Some(trace) = &mut trace {
                 trace.record(synced.appended)?;
             }
+            core.post(Input::Synced(synced.mark));
             metrics.sync_seconds.observe(synced.started.elapsed().as_secs_f64());
             Ok(())
         }));

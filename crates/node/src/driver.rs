@@ -106,11 +106,7 @@ impl Driver {
             Output::Notice(notice) => self.doors.announce(notice),
             Output::Admin { ticket, reply } => self.clerk.reply(ticket, reply, &mut self.doors),
             Output::Send { to, message } => self.peers.send(to, message),
-            Output::Write { mark, record } => {
-                self.disk.write(mark, record);
-                // Unsafe, and only for measuring: the core hears "synced" before the disk has it.
-                self.inbox.mailbox.post(Input::Synced(mark));
-            }
+            Output::Write { mark, record } => self.disk.write(mark, record),
             Output::Compact(checkpoint) => self.disk.compact(checkpoint),
             Output::ForgetPredecessors => self.disk.forget_predecessors(),
             Output::Ship { addresses, request } => self.courier.ship(addresses, request),
