@@ -55,6 +55,17 @@ pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result
     leader.await_effect(&order.action)
 }
 
+/// Waits until no volume is on its way out of any cell but `to`.
+///
+/// The register notes a move once it is accepted, so a repeat of one that timed out drafts no order.
+pub fn await_arrivals(mesh: &MeshDir, to: &str, timeout: Duration) -> Result<()> {
+    let mut sources = mesh.cells().into_iter().filter(|cell| &*cell.name != to);
+    sources.try_for_each(|cell| {
+        Leader::of(cell, timeout)?.view_when(|_, view| in_transit(view).map_or(Ok(()), Err))?;
+        Ok(())
+    })
+}
+
 /// A line to whichever node leads a cell.
 pub struct Leader {
     cell: Cell,
@@ -212,9 +223,11 @@ fn pending_effect(action: &Action, status: &CellStatus, view: &CellView) -> Opti
         Action::SetVoters(wanted) if view.voters != wanted => {
             Some(format!("{} seats vote; more can once their nodes are running", view.voters))
         }
-        Action::Move { .. } if view.moving > 0 => {
-            Some(format!("the new cell has not yet confirmed {} volumes", view.moving))
-        }
+        Action::Move { .. } => in_transit(view),
         _ => None,
     }
+}
+
+fn in_transit(view: &CellView) -> Option<String> {
+    (view.moving > 0).then(|| format!("the new cell has not yet confirmed {} volumes", view.moving))
 }

@@ -76,11 +76,15 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
         return submit(&mesh, file, timeout, output);
     }
     let signer = args.signer.load(&mesh)?;
+    let destination = if let Verb::Move { to, .. } = &args.verb { Some(to.clone()) } else { None };
     let drafts = draft(&mesh, args.cell.cell.as_deref(), args.verb)?;
     if let Some((path, sequence)) = args.out.zip(args.sequence) {
         sign_offline(&signer, drafts, sequence)?.create(&path)?;
         let text = format!("wrote {path:?}; send it with `tallyguard order submit`");
         return Ok(output.print(&json!({"ok": true, "sequence": sequence}), text)?);
+    }
+    if let Some(to) = destination.filter(|_| drafts.is_empty()) {
+        orders::await_arrivals(&mesh, &to, timeout)?;
     }
     print_done(&orders::give(&mesh, &signer, drafts, timeout)?, output)
 }

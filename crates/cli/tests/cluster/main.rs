@@ -2,6 +2,7 @@
 
 mod adversary;
 mod bench;
+mod cells;
 mod dev;
 mod disks;
 mod launches;

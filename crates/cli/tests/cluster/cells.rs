@@ -1,0 +1,153 @@
+//! Two cells behind one agent and its gateways: they fail alone, and volumes move between them.
+
+use crate::support::{BINARY, Load, Local, Program, Signal, Written, run, signal};
+use serde_json::Value;
+use std::process::Command;
+use tallyguard_ops::local::{CellPlan, LocalNode};
+
+struct TwoCells {
+    mesh: Local,
+    names: [String; 2],
+}
+
+impl TwoCells {
+    fn start() -> Self {
+        let mesh = Local::start(|options| {
+            (options.cells, options.gateways) = (vec![CellPlan::new(3, 0); 2], 2);
+        });
+        let names = [0, 1].map(|cell| mesh.local.dir().cells()[cell].name.to_string());
+        Self { mesh, names }
+    }
+
+    fn operator(&self, words: &str) -> Command {
+        self.mesh.command(&words.split(' ').collect::<Vec<_>>())
+    }
+
+    /// Signs `kv` for these volumes, and lists them for [`Self::move_all`].
+    fn sign(&self, volumes: &[&str], flags: &[&str]) {
+        std::fs::write(self.mesh.scratch("volumes.txt"), volumes.join("\n")).unwrap();
+        let mut sign = self.operator(
+            "manifest program --name kv --security-version 1 --volumes volumes.txt --out manifests",
+        );
+        run(sign.args(flags).args(["--image", BINARY, "--", "enclave", "kv"])).ok();
+    }
+
+    fn move_all(&self, to: usize) -> Command {
+        self.operator(&format!("order move --volumes volumes.txt --to {}", self.names[to]))
+    }
+
+    fn kv_on(&self, volume: &str, disk: &str, timeout_s: u32) -> Command {
+        self.operator(&format!(
+            "run kv --manifest manifests/{volume}.manifest --disk {disk} --timeout {timeout_s}"
+        ))
+    }
+
+    fn kv(&self, volume: &str) -> Command {
+        self.kv_on(volume, volume, 60)
+    }
+
+    fn load(&self, volumes: &[&str]) -> Load {
+        Load::start(volumes.iter().map(|volume| self.kv(volume)))
+    }
+
+    fn assert_kept(&self, volumes: &[&str], written: &[Written]) {
+        for (volume, written) in volumes.iter().zip(written) {
+            written.survives_in(Program::start(&mut self.kv(volume)));
+        }
+    }
+
+    #[track_caller]
+    fn assert_live(&self, volume: &str, cell: usize) {
+        let said = run(&mut self.operator(&format!("volume inspect {volume}"))).ok().stdout;
+        assert!(said.contains(&format!("is live in cell {}", self.names[cell])), "{said}");
+    }
+
+    fn nodes(&self, cell: usize) -> impl Iterator<Item = &LocalNode> {
+        self.mesh.local.nodes().iter().filter(move |node| node.cell == cell)
+    }
+
+    fn signal(&self, cell: usize, what: Signal) {
+        self.nodes(cell).for_each(|node| signal(node.pid().unwrap(), what));
+    }
+
+    fn of_cells(&self, field: &str) -> [Value; 2] {
+        let status = self.mesh.status();
+        [0, 1].map(|cell| status["cells"][cell].pointer(field).cloned().unwrap_or_default())
+    }
+}
+
+#[test]
+fn signing_spreads_new_volumes_over_the_cells() {
+    let (cells, volumes) = (TwoCells::start(), ["a", "b", "c", "d"]);
+    cells.sign(&volumes, &[]);
+    cells.load(&volumes).stop_unharmed();
+    assert_eq!(cells.of_cells("/view/volumes"), [2, 2]);
+}
+
+#[test]
+fn a_frozen_or_dead_cell_leaves_the_other_serving() {
+    let cells = TwoCells::start();
+    cells.sign(&["lucky", "late"], &["--cell", &cells.names[0]]);
+    cells.sign(&["unlucky", "too-late"], &["--cell", &cells.names[1]]);
+    let (lucky, unlucky) = (cells.load(&["lucky"]), cells.load(&["unlucky"]));
+
+    cells.signal(1, Signal::STOP);
+    lucky.progress(100);
+    assert_eq!(cells.of_cells("/open"), [true, false]);
+    cells.signal(1, Signal::CONT);
+    unlucky.progress(100);
+
+    cells.nodes(1).for_each(LocalNode::kill);
+    Program::start(&mut cells.kv_on("too-late", "too-late", 1)).refused("unavailable", 3);
+    Program::start(&mut cells.kv("late")).booted().put("key", "value");
+    cells.assert_kept(&["lucky"], &lucky.stop_unharmed());
+    let [unlucky] = &unlucky.kill()[..] else { unreachable!() };
+    assert_eq!(unlucky.failure, Some(Value::Null), "it waited, and saw no error");
+}
+
+#[test]
+fn running_programs_follow_their_volumes_singly_and_in_bulk() {
+    let (cells, busy) = (TwoCells::start(), ["0", "600", "1199"]);
+    let all: Vec<String> = (0..1200).map(|number| number.to_string()).collect();
+    cells.sign(&all.iter().map(String::as_str).collect::<Vec<_>>(), &["--cell", &cells.names[0]]);
+    let load = cells.load(&busy);
+
+    run(&mut cells.operator(&format!("order move --volume 600 --to {}", cells.names[1]))).ok();
+    cells.assert_live("600", 1);
+    cells.assert_live("0", 0);
+    for to in [1, 0, 1] {
+        load.progress(20);
+        run(&mut cells.move_all(to)).ok();
+        busy.iter().for_each(|volume| cells.assert_live(volume, to));
+    }
+
+    // Once they have followed, they need nothing more from the old cell.
+    load.progress(20);
+    cells.signal(0, Signal::STOP);
+    let written = load.stop_unharmed();
+    cells.signal(0, Signal::CONT);
+    cells.assert_kept(&busy, &written);
+}
+
+#[test]
+fn a_manifest_that_pins_the_old_cell_never_starts_the_volume_afresh() {
+    let cells = TwoCells::start();
+    cells.sign(&["mover"], &["--cell", &cells.names[0]]);
+    let load = cells.load(&["mover"]);
+    let on_an_empty_disk =
+        |timeout_s| Program::start(&mut cells.kv_on("mover", "empty", timeout_s));
+
+    // With the new cell frozen, the volume stays in transit, through a change of leader too.
+    cells.signal(1, Signal::STOP);
+    for _first_and_repeated in 0..2 {
+        run(cells.move_all(1).args(["--timeout", "3"])).fails(3, "not yet confirmed 1 volumes");
+    }
+    on_an_empty_disk(1).refused("unavailable", 3);
+    signal(cells.mesh.node_pid(cells.mesh.leader()), Signal::KILL);
+    cells.signal(1, Signal::CONT);
+
+    run(&mut cells.move_all(1)).ok();
+    cells.assert_live("mover", 1);
+    on_an_empty_disk(60).refused("missing", 5);
+    cells.assert_kept(&["mover"], &load.stop_unharmed());
+}
