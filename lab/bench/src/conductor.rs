@@ -116,8 +116,9 @@ impl Conductor<'_> {
     pub fn follow_leaders(&self) {
         let (setup, workload) = (self.setup, &self.setup.plan.workload);
         let Some(mesh) = self.mesh.filter(|_| !workload.zone_rtt().is_zero()) else { return };
-        while !setup.signals.calm.load(Relaxed) && self.sleep_until(setup.now() + SAMPLE) {
+        while !setup.signals.calm.load(Relaxed) && !setup.signals.abort.load(Relaxed) {
             mesh.find_leaders(workload, setup.site);
+            thread::sleep(SAMPLE);
         }
     }
 
@@ -150,7 +151,7 @@ impl Conductor<'_> {
         let hosts: Vec<usize> = hosts.iter().copied().filter(|&host| part.has_host(host)).collect();
         let mut floods = Vec::new();
         for group in hosts.chunks(hosts.len().div_ceil(FLOOD_THREADS).max(1)) {
-            let cell = site.cell_of(group[0]);
+            let cell = &site.cells[group[0] % site.cells.len()];
             let gateway = |host: usize| site.gateways.get(host % site.gateways.len().max(1));
             let doors = group.iter().flat_map(|&host| cell.nodes.iter().chain(gateway(host)));
             let doors = doors.map(|door| resolve(door)).collect::<Result<_>>()?;

@@ -2,7 +2,7 @@
 //!
 //! Every thread and machine works out the same plan, and carries out its own hosts' share.
 
-use crate::workload::{Fault, FaultKind, Pick, Workload};
+use crate::workload::{Fault, FaultKind, Fleet, Pick, Workload};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
@@ -41,6 +41,15 @@ impl Workload {
 
     pub(crate) fn programs_on(&self, host: usize) -> impl Iterator<Item = usize> + use<> {
         (host..self.fleet.programs).step_by(self.fleet.hosts)
+    }
+
+    /// Deals each host's programs over all the cells. Going by the program's number alone would,
+    /// with as many cells as zones, keep every cell's programs in one zone.
+    pub(crate) fn cell_of(&self, program: usize, cells: usize) -> usize {
+        let Fleet { programs, hosts, .. } = self.fleet;
+        let host = self.host_of(program);
+        let on_earlier_hosts = host * (programs / hosts) + host.min(programs % hosts);
+        (on_earlier_hosts + program / hosts) % cells
     }
 
     /// Nodes and hosts alike.
@@ -215,6 +224,17 @@ mod tests {
         let victims = &plan.faults[0].programs;
         let in_zone = victims.iter().filter(|&&program| program % 2000 % 3 == 0);
         assert_eq!((victims.len(), in_zone.count()), (15_000, 667 * 20));
+    }
+
+    #[test]
+    fn cells_share_the_programs_evenly_and_each_host_reaches_them_all() {
+        let text = include_str!("../../../workloads/smoke.toml").replace("= 400", "= 404");
+        let workload = plan(&text).workload;
+        for cell in 0..4 {
+            let programs = (0..404).filter(|&program| workload.cell_of(program, 4) == cell);
+            let hosts: Vec<_> = programs.map(|program| workload.host_of(program)).collect();
+            assert_eq!((hosts.len(), BTreeSet::from_iter(hosts).len()), (101, 20));
+        }
     }
 
     #[test]

@@ -64,14 +64,10 @@ impl Site {
         self.platform_root.enrol(&self.authority).into_machine()
     }
 
-    pub fn cell_of(&self, program: usize) -> &Cell {
-        &self.cells[program % self.cells.len()]
-    }
-
-    /// What `machine`'s platform would hand to a new launch of `program`.
-    pub fn credentials(&self, machine: &Machine, run: &str, program: usize) -> Credentials {
-        let (volume, cell) = (crate::volume_name(run, program), self.cell_of(program));
-        let manifest = self.release.manifest(&volume, cell.origin.clone(), cell.reference);
+    /// What `machine`'s platform would hand to a new launch for `volume`, in cell number `cell`.
+    pub fn credentials(&self, machine: &Machine, volume: &str, cell: usize) -> Credentials {
+        let cell = &self.cells[cell];
+        let manifest = self.release.manifest(volume, cell.origin.clone(), cell.reference);
         let issued = machine.issue(self.signer.sign(manifest), Secret::random());
         issued.expect("the signer and the platform root are the mesh's own")
     }

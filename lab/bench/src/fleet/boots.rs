@@ -1,5 +1,6 @@
 //! Launching instances, and what the end of each boot means.
 
+use super::Setup;
 use super::calls::{answer_of, key_of};
 use super::disks::{Disk, Opening};
 use super::port::{Address, Event, Port};
@@ -62,7 +63,9 @@ impl Program {
         let address = Address { slot: self.slot, instance: cx.witness.next_instance(self.number) };
         let port = Port { mailbox: cx.mailbox.clone(), address };
         let machine = &cx.network.hosts[self.host].machine;
-        let credentials = cx.setup.site.credentials(machine, cx.setup.run, self.number);
+        let Setup { plan, site, run, .. } = cx.setup;
+        let cell = plan.workload.cell_of(self.number, site.cells.len());
+        let credentials = site.credentials(machine, &crate::volume_name(run, self.number), cell);
         let options = Options { timeout: cx.timeout(), ..Options::default() };
         let opening = launch.disk.boot(credentials, port.clone(), options)?;
         port.post(Event::Woken);

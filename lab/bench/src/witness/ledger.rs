@@ -152,22 +152,29 @@ impl Era {
     pub fn retire(&mut self) -> Option<(Entry, Result<(), Broken>)> {
         let entry = self.open.pop_front_if(|entry| entry.end.is_some() || self.ended)?;
         self.retired += 1;
-        self.doubts.extend(entry.change());
         let verdict = match (&entry.end, entry.call) {
-            (&Some((_, Answer::Wrote { counter })), _) => self.judge_write(entry.seq, counter),
+            (&Some((_, Answer::Wrote { counter })), Call::Write { key, tag }) => {
+                self.judge_write(Change { seq: entry.seq, key, tag }, counter)
+            }
             (&Some((_, Answer::Read { tag })), Call::Read { key }) => {
                 self.judge_read(key, tag, entry.start)
             }
-            _ => Ok(()),
+            _ => {
+                self.doubts.extend(entry.change());
+                Ok(())
+            }
         };
         Some((entry, verdict))
     }
 
-    fn judge_write(&mut self, seq: u64, counter: u64) -> Result<(), Broken> {
+    fn judge_write(&mut self, change: Change, counter: u64) -> Result<(), Broken> {
         let in_order = counter > self.last_counter && self.next.is_none_or(|n| counter < n.counter);
         self.last_counter = self.last_counter.max(counter);
-        self.settle(seq)?;
-        in_order.then_some(()).ok_or(Broken::WriteCounter { seq, got: counter })
+        let settled = self.settle(change.seq);
+        change.apply(&mut self.acked);
+        settled.and(
+            in_order.then_some(()).ok_or(Broken::WriteCounter { seq: change.seq, got: counter }),
+        )
     }
 
     fn judge_read(&mut self, key: Key, tag: Option<Tag>, start: Duration) -> Result<(), Broken> {
