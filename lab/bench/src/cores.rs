@@ -18,11 +18,13 @@ impl Cores {
         self.0.len()
     }
 
-    /// The first `count` and the rest. Without a count, both get all.
-    pub fn split(&self, count: Option<usize>) -> Result<(Self, Self)> {
-        let Some(count) = count else { return Ok((self.clone(), self.clone())) };
+    /// The first `count` and the rest. With 0, both get all.
+    pub fn split(&self, count: usize) -> Result<(Self, Self)> {
+        if count == 0 {
+            return Ok((self.clone(), self.clone()));
+        }
         let problem = format!("the mesh and the fleet each need one of the {} cores", self.count());
-        ensure!((1..self.count()).contains(&count), Invalid(problem));
+        ensure!(count < self.count(), Invalid(problem));
         let (first, rest) = self.0.split_at(count);
         Ok((Self(first.to_vec()), Self(rest.to_vec())))
     }

@@ -2,10 +2,11 @@
 
 use crate::results::{HostDisk, Part};
 use crate::site::Site;
-use crate::witness::{Event, Journal};
+use crate::witness::{Event, Journal, SharedFile};
 use crate::workload::{FaultKind, Workload};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use std::fs::File;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -15,11 +16,14 @@ use tallyguard_ops::config::Name;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::{Invalid, MeshDir};
 use tallyguard_platform::PlatformRoot;
+use tallyguard_sdk::DiskThreads;
 use tempfile::TempDir;
 
 /// Below this many calls a second and this many links, hosts go straight to the nodes.
 const DIRECT_RATE: f64 = 20_000.0;
 const DIRECT_LINKS: usize = 2_000;
+const BUSY_RATE: f64 = 100_000.0;
+const CORES_TO_SPLIT: usize = 16;
 const RATE_OF_A_GATEWAY: f64 = 100_000.0;
 const RATE_OF_A_THREAD: f64 = 25_000.0;
 const PROGRAMS_OF_A_THREAD: usize = 2_500;
@@ -117,12 +121,23 @@ impl Options {
         Ok(folder)
     }
 
-    /// Real disks that a journal describes must outlive the run, in a place that can be found again.
-    pub(crate) fn volumes(&self, scratch: &Path) -> PathBuf {
-        match self.running.as_ref().filter(|running| running.journal.is_some()) {
+    pub(crate) fn open_history(&self) -> Result<Option<(SharedFile, usize)>> {
+        let Some(path) = &self.history else { return Ok(None) };
+        let file =
+            File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(Some((SharedFile::new(file), self.history_every.get())))
+    }
+
+    /// Those that a journal describes must outlive the run, in a place that can be found again.
+    pub(crate) fn real_disks(&self, scratch: &Path) -> Result<Option<(PathBuf, DiskThreads)>> {
+        if self.host_disk == HostDisk::Modelled {
+            return Ok(None);
+        }
+        let folder = match self.running.as_ref().filter(|running| running.journal.is_some()) {
             Some(running) => self.dir.join(format!("{}-part-{}", running.name, running.part.index)),
             None => scratch.join("volumes"),
-        }
+        };
+        Ok(Some((folder, DiskThreads::spawn(self.disk_threads.get())?)))
     }
 
     pub(crate) fn gateways(&self, workload: &Workload) -> usize {
@@ -132,14 +147,22 @@ impl Options {
         self.gateways.unwrap_or(if is_small { 0 } else { needed })
     }
 
+    /// A busy fleet and a busy mesh would preempt each other, as they never do on real machines.
+    pub(crate) fn mesh_cores(&self, workload: &Workload, cores: usize) -> usize {
+        let is_busy = self.running.is_none() && workload.peak_rate() >= BUSY_RATE;
+        self.mesh_cores.unwrap_or(if is_busy && cores >= CORES_TO_SPLIT {
+            cores * 3 / 8
+        } else {
+            0
+        })
+    }
+
     pub(crate) fn threads(&self, workload: &Workload, cores: usize) -> usize {
         let for_rate = (workload.peak_rate() / RATE_OF_A_THREAD).ceil() as usize;
         let needed = for_rate.max(workload.fleet.programs.div_ceil(PROGRAMS_OF_A_THREAD));
-        let shares_cores = self.mesh_cores.is_none() && self.running.is_none();
-        let most = if shares_cores { cores * 5 / 8 } else { cores };
         // Alone on a machine, the fleet loses nothing by spreading out.
-        let default = if self.running.is_some() { most } else { needed.min(most) };
-        self.threads.map_or(default.max(1), NonZero::get)
+        let default = if self.running.is_some() { cores } else { needed.min(cores) };
+        self.threads.map_or(default, NonZero::get)
     }
 
     /// Raises this process's limit on open files, and says so now if that will not be enough.

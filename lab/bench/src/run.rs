@@ -9,15 +9,12 @@ use crate::options::{Options, Running};
 use crate::plan::Plan;
 use crate::results::{FleetResults, HostDisk, Mark, MeshResults, Results};
 use crate::site::{self, Site};
-use crate::witness::SharedFile;
 use crate::workload::Workload;
 use anyhow::{Context, Result, ensure};
-use std::fs::File;
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use tallyguard_ops::Unavailable;
-use tallyguard_sdk::DiskThreads;
 
 /// Reading a large volume from a modelled disk recurses once for each piece.
 const SHARD_STACK: usize = 64 << 20;
@@ -35,67 +32,54 @@ pub fn run(workload: Workload, options: &Options) -> Result<Results> {
 }
 
 fn prepare_and_play(plan: &Plan, options: &Options) -> Result<Results> {
-    let workload = &plan.workload;
-    let (mesh_cores, fleet_cores) = Cores::allowed()?.split(options.mesh_cores)?;
-    let history = options.history.as_ref().map(|path| {
-        let file =
-            File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
-        anyhow::Ok((SharedFile::new(file), options.history_every.get()))
-    });
-    let history = history.transpose()?;
+    let (workload, running) = (&plan.workload, options.running.as_ref());
+    let cores = Cores::allowed()?;
+    let (mesh_cores, fleet_cores) = cores.split(options.mesh_cores(workload, cores.count()))?;
+    let history = options.open_history()?;
     let scratch = options.scratch()?;
-    let running = options.running.as_ref();
-    let (floor, mesh, site) = match running {
-        Some(running) => {
-            let site = running.site()?;
-            (running_floor(&site, scratch.path(), running)?, None, site)
-        }
-        None => {
-            tracing::info!("measuring the floor, then founding the mesh");
-            let floor = floor::measure(
-                scratch.path(),
-                workload.mesh.nodes,
-                Far::Echo(workload.zone_rtt()),
-            )?;
-            mesh_cores.enter()?;
-            let mesh = OwnMesh::found(workload, options, &scratch.path().join("mesh"), mesh_cores)?;
-            let site = mesh.site()?;
-            (floor, Some(mesh), site)
-        }
-    };
+    let (floor, mesh, site) = find_mesh(workload, options, scratch.path(), mesh_cores)?;
     fleet_cores.enter()?;
     options.make_room_for_files(workload, &site)?;
 
-    let real = match options.host_disk {
-        HostDisk::Real => {
-            Some((options.volumes(scratch.path()), DiskThreads::spawn(options.disk_threads.get())?))
-        }
-        HostDisk::Modelled => None,
-    };
     let (journal, past) = running.map(Running::open_journal).transpose()?.unwrap_or_default();
-    let last_event = past.iter().flatten().map(|event| event.at).max();
     let setup = Setup {
         plan,
         site: &site,
         part: options.part(),
         run: running.map_or("volume", |running| &running.name),
-        disks: Disks { syncs: floor.syncs, real },
+        disks: Disks { syncs: floor.syncs, real: options.real_disks(scratch.path())? },
         history,
         journal,
+        clock: Clock::after(past.iter().flatten().map(|event| event.at).max().unwrap_or_default()),
         past,
-        clock: Clock::after(last_event.unwrap_or_default()),
         signals: Signals { abort: options.stop.clone(), ..Signals::default() },
     };
     let hosts = (0..workload.fleet.hosts).filter(|&host| setup.part.has_host(host));
     let hands = plan.deal(hosts, options.threads(workload, fleet_cores.count()));
-    tracing::info!("{} gateways; the fleet boots on {} threads", site.gateways.len(), hands.len());
+    let (gateways, threads, cores) = (site.gateways.len(), hands.len(), fleet_cores.count());
+    tracing::info!("{gateways} gateways; the fleet boots on {threads} threads and {cores} cores");
     let start_at = running.and_then(|running| running.start_at);
-    let conductor = Conductor { setup: &setup, mesh: mesh.as_ref(), shards: hands.len(), start_at };
-    let (fleet, mut watched) = play(&conductor, &hands)?;
-    if let Some(usage) = mesh.as_ref().map(OwnMesh::read_usage) {
-        (watched.max_rss_mib, watched.crashes) = (usage.peak_rss_mib, usage.crashes);
+    let conductor = Conductor { setup: &setup, mesh: mesh.as_ref(), shards: threads, start_at };
+    let (fleet, mesh) = play(&conductor, &hands)?;
+    Ok(Results { floor: floor.waits, fleet, mesh, ..describe(&setup, options.host_disk) })
+}
+
+/// Measures the floor too, while the machine is still idle.
+fn find_mesh(
+    workload: &Workload,
+    options: &Options,
+    scratch: &Path,
+    cores: Cores,
+) -> Result<(Floor, Option<OwnMesh>, Site)> {
+    if let Some(running) = &options.running {
+        let site = running.site()?;
+        return Ok((running_floor(&site, scratch, running)?, None, site));
     }
-    Ok(Results { floor: floor.waits, fleet, mesh: watched, ..describe(&setup, options.host_disk) })
+    tracing::info!("measuring the floor, then founding the mesh");
+    let floor = floor::measure(scratch, workload.mesh.nodes, Far::Echo(workload.zone_rtt()))?;
+    let mesh = OwnMesh::found(workload, options, &scratch.join("mesh"), cores)?;
+    let site = mesh.site()?;
+    Ok((floor, Some(mesh), site))
 }
 
 /// Round trips go to a real node. After a power cut the programs must not wait for the floor.
@@ -129,7 +113,10 @@ fn play(conductor: &Conductor, hands: &[Vec<usize>]) -> Result<(FleetResults, Me
                 Err(error) => return Err(error),
             }
         }
-        let watched = watched?;
+        let mut watched = watched?;
+        if let Some(usage) = conductor.mesh.map(OwnMesh::read_usage) {
+            (watched.max_rss_mib, watched.crashes) = (usage.peak_rss_mib, usage.crashes);
+        }
         ensure!(!setup.signals.abort.load(Relaxed), Aborted);
         Ok((fleet, watched))
     })

@@ -98,7 +98,8 @@ struct MachineArgs {
     /// With 0, hosts go straight to the nodes. [default: by the load]
     #[arg(long, value_name = "N")]
     gateways: Option<u8>,
-    /// Pin the nodes and gateways to the first N cores, and the fleet to the rest.
+    /// Pin the nodes and gateways to the first N cores, and the fleet to the rest; 0 pins nothing.
+    /// [default: three eighths of a large machine, under a heavy load]
     #[arg(long, value_name = "N")]
     mesh_cores: Option<usize>,
     /// The fleet's threads. [default: by the load]

@@ -33,13 +33,14 @@ fn cells(mesh: &Mesh) -> Vec<Vec<usize>> {
 }
 
 impl OwnMesh {
-    /// Its processes inherit the cores of this thread, which should be `cores`.
+    /// Moves this thread to `cores`, which the mesh's processes inherit.
     pub fn found(
         workload: &Workload,
         how: &crate::Options,
         dir: &Path,
         cores: Cores,
     ) -> Result<Self> {
+        cores.enter()?;
         let cells = cells(&workload.mesh);
         // A cell refuses seats that a zone's loss would leave without a majority.
         let label = |&node: &usize| match workload.mesh.zones {
