@@ -1,4 +1,4 @@
-//! What a volume costs in memory, and a write in CPU, with 40,000 volumes on one thread.
+//! What a volume costs in memory, and a write in CPU, with 20,000 volumes on one thread.
 //!
 //! `cargo bench -p tallyguard-sdk`. The disks keep nothing, and the mesh's time is not counted.
 
@@ -13,7 +13,7 @@ use tallyguard_protocol::testbed::Testbed;
 use tallyguard_sdk::testbed::MemoryCell;
 use tallyguard_sdk::{Completion, Disk, DiskOp, DiskReply, Inbox, Link, Options, Pending, Volume};
 
-const VOLUMES: usize = 40_000;
+const VOLUMES: usize = 20_000;
 const KEYS: u64 = 64;
 const CALLS: usize = 1_000_000;
 /// How many calls are made before the first of them is answered.
