@@ -1,0 +1,68 @@
+# Checkpoints, and booting a full volume
+
+## The problem
+
+A log grows for ever, so the state must be written out and the old files removed. That must be safe at every crash point and when an old
+instance wakes in its successor's directory. It may delay no write by over 50 ms, even at 256 MiB, and a boot should take at most twice the time to
+read and decrypt the files.
+
+Figures are from `cargo bench -p tallyguard --bench one_volume`, on 20 cores of a machine that others kept busy.
+
+## A checkpoint is not a record of the chain
+
+The design began with the checkpoint as a record of the chain, whose advance licenses the removal of what it replaces. Then either writes wait behind
+256 MiB, or the record points at a side file and uses up a counter.
+
+Instead a checkpoint is a side file that says, under the volume's key, "this is the state at digest D". That is as strong:
+
+- **It cannot lie.** A digest fixes the whole history, and so the state. Only an instance that held that state seals such a file.
+- **It counts only on the head's chain.** A boot replays from D and must arrive at exactly the head. A checkpoint of a fork leads nowhere.
+- **Removal waits for the ack of D**, and for the file's sync. From then on every head descends from D, so whoever needs the older files
+  can use the checkpoint instead, whenever the removal happens.
+- **It cannot reach a successor's files.** The list holds what was there before this instance's claim and what it made itself, and only what sorts before the checkpoint.
+- **A boot removes nothing.** It is tempting to clear away a half-written checkpoint. But its paused writer could then wake, finish the unlinked file, and
+  remove the logs that the successor booted from.
+
+It also moves no head, so counters have no gaps. What it costs: files can vanish while the head stands still, so a failed boot looks again at the listing too.
+
+## The snapshot
+
+| Option | Verdict |
+|---|---|
+| Copy a `BTreeMap` under the lock | Not built: merely faulting in 256 MiB takes over 100 ms here |
+| A persistent tree, with an allocation for each entry | Not built: a million allocations at boot, and the memory of 120,000 volumes |
+| **Sorted entries packed in 4 KiB pages, copied on write** | Chosen. A snapshot clones 65,000 pointers, and a checkpoint is the pages end to end |
+
+With 50,000 writes a second to a full volume, the longest wait through a checkpoint was 43, 31 and 33 ms. The guess was the snapshot. But a volume of 4,000 large values
+shows the same 30 ms, and a bare sync loop stalls for 26 to 31 ms while two 256 MiB files are unlinked on this disk, which is mounted with `discard`. So the
+margin belongs to the file system. A slower one could pass 50 ms; smaller files would be the cure.
+
+## How often
+
+"When the log outgrows the live data and 32 KiB" made a small, hot volume checkpoint every few syncs, and each costs the log a new file and a sync of the
+directory. It now also waits for 256 records, or 8 MiB.
+
+| Rule | p50 at 200,000 writes/s | p99 at 50,000 writes/s |
+|---|---|---|
+| Bytes alone | 1.87, 1.90, 1.94 ms | 3.9, 6.8, 5.3 ms |
+| **Bytes and records** | 1.32, 1.35, 1.81 ms | 3.6, 3.9, 11.5 ms |
+
+The median gains. The tail is mostly the machine's noise; only some of these runs were alternated.
+
+## Replaying the log
+
+The first boot of a million 256-byte values with a nearly full log took 21 times as long as reading and decrypting it. Each entry cost 5 µs, waiting on one
+cache miss after another. Seconds for a boot from the page cache, where reading and decrypting takes about 0.2; the last three rows ran alternately:
+
+| Replay | 219 MiB of log | About 14 MiB of log | Commit |
+|---|---|---|---|
+| One entry at a time | 5.4 (one run) | 0.61 (27 MiB) | before b28bbff |
+| **Sort all, and rebuild the pages in one pass** | 0.67, 0.67, 0.76 | 0.33, 0.39, 0.33 | b28bbff, kept |
+| Sort all, and change the pages in place | 1.29, 1.04, 1.20 | 0.24, 0.33, 0.29 | d5c426a, removed |
+| The same, 64 MiB at a time | 1.03, 0.97, 1.30 | 0.29, 0.32, 0.26 | not kept |
+
+In place was the shorter code, and was expected to win because the profile was full of page faults. It lost on long logs, and dropping overwritten entries first did not help (1.26 s for 254 MiB).
+
+The target is met from a cold cache (0.5 to 1.6 times), and from a warm one with a short log (1.2 to 1.9). It is **missed from a warm cache with a long log**: 3.6 to 3.7 times with small values, and
+1.7 to 2.1 with 64 KiB values. Keeping the log to a quarter of the data should about meet it, but each byte would be written five times instead of twice, to save 0.3 s of a boot. That was not built.
+The benchmark's keys differ in their first eight bytes, which the sort uses; keys with a long common prefix will boot more slowly.
