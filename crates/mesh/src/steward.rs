@@ -149,9 +149,14 @@ impl Steward<'_> {
         if is_whole || roster.learners().any(is_arriving) {
             return None;
         }
+        // Zones can force the dead into a smaller set, where they might be its majority.
         let best = |choices: &[Choice], required| {
-            let sizes = [roster.wanted_voters.into(), roster.voters.len()];
-            sizes.into_iter().find_map(|size| cheapest(choices, size, required))
+            let is_healthy = |&voter: &MemberId| self.presence.is_healthy(voter);
+            cheapest(choices, roster.wanted_voters.into(), required)
+                .filter(|wanted| {
+                    wanted.len() >= roster.voters.len() || wanted.iter().all(is_healthy)
+                })
+                .or_else(|| cheapest(choices, roster.voters.len(), required))
         };
         let mut voters = best(&choices, None)?;
         if !voters.contains(&self.me) {

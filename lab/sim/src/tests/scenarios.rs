@@ -253,3 +253,19 @@ fn a_swap_that_would_keep_no_live_voter_still_happens() -> Checked {
     assert!(world.view(0).unwrap().seats.iter().all(|seat| seat.security_version == Some(2)));
     Ok(())
 }
+
+#[test]
+fn a_cell_does_not_shrink_onto_dead_voters() -> Checked {
+    let mut world = quiet_world(0, ms(2000))?;
+    // Three voters take one seat from each zone, and seat 2 is alone in its own.
+    let place = world.nodes[2].place;
+    world.machine(place).down_until = world.calm_at;
+    world.end_node(2, Death::Kill);
+    world.run_for(ms(200))?;
+    world.cells[0].fewest_voters = 3;
+    world.cells[0].wanted_voters = Some(3);
+    assert!(world.order(0, Action::SetVoters(3))?);
+    world.run_for(ms(1000))?;
+    assert_eq!(world.view(0).unwrap().voters, 5);
+    world.finish()
+}
