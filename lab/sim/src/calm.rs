@@ -84,7 +84,7 @@ impl World {
         for id in self.live_ids(cell) {
             let node = &self.nodes[id];
             let is_old = node.peer.security_version < self.release;
-            if is_old && node.sessions.is_none() && self.leader(cell).is_some() {
+            if is_old && node.sessions.is_none() {
                 self.end_node(id, Death::Exit);
             }
         }
@@ -101,7 +101,6 @@ impl World {
                 view.seats.iter().all(|seat| !seat.retired)
                     && self.cells[cell].wanted_voters.is_none_or(|wanted| wanted == view.voters)
             })
-            && !self.has_lost_majority(cell)
     }
 
     pub fn await_whole(&mut self, cell: usize) -> Checked {
@@ -161,6 +160,7 @@ impl World {
                 return Ok(());
             }
         }
+        self.log_nodes(self.volumes[volume].home);
         Err(format!("volume {volume} does not boot in the calm"))
     }
 

@@ -39,7 +39,7 @@ hard_states! {
     RecoveredWithoutAll: "A recovery did without some voter's log",
     RecoveredDespiteLie: "A recovery was shown cut or missing logs",
     RecoveredFromParent: "A recovery died before it served, and was made again from the old logs",
-    BeyondRecovery: "A lying disk left too few logs, so a cell stayed closed",
+    BeyondRecovery: "A lying disk left too few logs to vouch for, so a cell stayed closed",
     Moved: "A volume was served by a cell that it had moved to",
     MovedBack: "A volume moved more than once",
     KilledInMove: "A node died while a move was under way",

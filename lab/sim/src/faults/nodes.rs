@@ -80,9 +80,9 @@ impl World {
     /// Takes as many voters as the cell can spare out of service, for the rest of the run.
     pub fn cripple_a_minority(&mut self, cell: usize) {
         use NodeFault::{Isolate, Kill, LosePower, Pause, StallDisk};
-        let Some(view) = self.view(cell) else { return };
+        let voters = self.cells[cell].wanted_voters.unwrap_or(self.cells[cell].fewest_voters);
         self.reach(Hard::Crippled);
-        for _ in 0..view.voters / 2 {
+        for _ in 0..voters / 2 {
             let fault = self.dice.one_of(&[Isolate, Kill, LosePower, Pause, StallDisk]);
             let victim = self.choose_victim(cell).expect("a majority is alive");
             self.strike_node(victim, fault, self.now + 100 * PATIENCE);

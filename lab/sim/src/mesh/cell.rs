@@ -7,8 +7,9 @@ use crate::world::World;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallyguard_protocol::cell::{Charter, GenesisRules, Origin, Seated};
-use tallyguard_protocol::ids::Route;
-use tallyguard_protocol::status::{CellView, SeatState};
+use tallyguard_protocol::founding::LogSummary;
+use tallyguard_protocol::ids::{MemberId, Route};
+use tallyguard_protocol::status::{CellView, SeatState, SeatView};
 
 /// A machine of a cell. Its number is also its seat's.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -110,30 +111,39 @@ impl World {
         self.nodes[self.leader(cell)?].status()?.view
     }
 
-    /// Whether the leader finds every seat filled and well, and is right that they are alive.
+    /// Whether the leader finds every seat filled and well, and nothing is about to prove it wrong.
     pub fn is_whole(&self, cell: usize) -> bool {
-        let is_alive = |member| self.live(cell).any(|(_, node)| Some(node.peer.member) == member);
-        self.view(cell).is_some_and(|view| {
-            view.healthy
-                && view.seats.iter().all(|seat| {
-                    matches!(seat.state, SeatState::Voter | SeatState::Spare)
-                        && is_alive(seat.member)
-                })
-        })
+        let is_filled = |seat: &SeatView| {
+            matches!(seat.state, SeatState::Voter | SeatState::Spare)
+                && seat.member.is_some_and(|member| self.is_alive(cell, member))
+        };
+        self.live(cell).all(|(_, node)| node.untold == 0)
+            && self.view(cell).is_some_and(|view| view.healthy && view.seats.iter().all(is_filled))
+            && matches!(&self.halves(cell)[..], [voters] if voters.iter().all(|voter| self.is_alive(cell, voter.member)))
     }
 
-    /// Whether the furthest log in any live memory names voters of which half are dead.
-    /// Only then may a cell stay closed.
+    /// Whether half of some set of voters is dead. Only then may a cell stay closed.
     pub fn has_lost_majority(&self, cell: usize) -> bool {
-        let logs = self.live(cell).filter_map(|(_, node)| node.log.in_memory());
-        let furthest =
-            logs.max_by_key(|log| (log.summary().reach.rank(), log.summary().reach.committed));
-        let is_alive =
-            |voter: &&Seated| self.live(cell).any(|(_, node)| node.peer.member == voter.member);
-        furthest.is_none_or(|log| {
-            let mut halves = log.summary().halves.iter();
-            halves.any(|half| 2 * half.iter().filter(is_alive).count() <= half.len())
-        })
+        let is_alive = |voter: &&Seated| self.is_alive(cell, voter.member);
+        let halves = self.halves(cell);
+        halves.is_empty()
+            || halves.iter().any(|half| 2 * half.iter().filter(is_alive).count() <= half.len())
+    }
+
+    fn is_alive(&self, cell: usize, member: MemberId) -> bool {
+        self.live(cell).any(|(_, node)| node.peer.member == member)
+    }
+
+    /// The sets of voters that an election needs, by the furthest log of a live voter.
+    /// What a learner knows is no help, since it cannot tell anyone.
+    fn halves(&self, cell: usize) -> Vec<Vec<Seated>> {
+        let logs =
+            self.live(cell).filter_map(|(_, node)| Some(node.log.in_memory()?.summary().clone()));
+        let votes = |log: &LogSummary| {
+            log.halves.iter().flatten().any(|voter| voter.member == log.reach.member)
+        };
+        let furthest = logs.filter(votes).max_by_key(|log| (log.reach.rank(), log.reach.committed));
+        furthest.map(|log| log.halves).unwrap_or_default()
     }
 
     /// Whether too few machines hold a member for any set of voters to have a majority again.

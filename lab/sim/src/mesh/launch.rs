@@ -54,6 +54,7 @@ impl World {
             notice: Notice::default(),
             log: Log::new(peer.member, predecessors),
             links: BTreeMap::new(),
+            untold: 0,
             clock: Clock { reading: Duration::ZERO, read_at: self.now, rate: 1.0 },
             held: None,
             next_poll: Duration::MAX,

@@ -104,7 +104,11 @@ impl World {
         let (sender, member) = (self.nodes[from].peer.member, self.nodes[to].peer.member);
         let Some((_, last)) = self.nodes[from].links.remove(&member) else { return earliest };
         let time = last.max(earliest + self.hop());
-        self.at(time, move |world| world.feed(to, move |core| core.link_down(sender)));
+        self.nodes[to].untold += 1;
+        self.at(time, move |world| {
+            world.feed(to, move |core| core.link_down(sender));
+            world.on_node(to, move |world| world.nodes[to].untold -= 1);
+        });
         time
     }
 }

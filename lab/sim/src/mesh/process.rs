@@ -37,6 +37,8 @@ pub struct Process {
     pub log: Log,
     /// Each linked peer, and when the last thing sent to it arrives.
     pub links: BTreeMap<MemberId, (NodeId, Duration)>,
+    /// How many links have broken without its knowing yet.
+    pub untold: usize,
     pub clock: Clock,
     /// What has piled up since it was paused.
     pub held: Option<Vec<Event>>,

@@ -87,12 +87,11 @@ impl World {
         let nodes: Vec<NodeId> =
             present.map(|place| self.launch_recoverer(place, old, sources)).collect();
         let offers = self.collect_offers(&nodes)?;
-        // The roots vouch for what was read. One liar is safe only if every other disk is read.
-        let draft = match self.plan.liar.is_some() && offers.len() < nodes.len() {
-            true => Err(DraftError::Absent(Vec::new())),
-            false => self.draft_above_all(cell, old, &offers),
-        };
-        match draft {
+        let all_offered = offers.len() == nodes.len();
+        match self
+            .draft_above_all(cell, old, &offers)
+            .and_then(|draft| self.vouch(draft, all_offered))
+        {
             Ok(charter) => {
                 self.note_recovery(&charter, &offers);
                 self.install(cell, charter, offers).map(Ok)
@@ -102,6 +101,19 @@ impl World {
                 self.blackout(cell);
                 Ok(Err(error))
             }
+        }
+    }
+
+    /// The roots vouch that the logs read were intact or, with a liar about, that all others were read.
+    fn vouch(&self, draft: Charter, all_offered: bool) -> Result<Charter, DraftError> {
+        let Some(liar) = self.plan.liar else { return Ok(draft) };
+        let missing =
+            draft.terms.recovery.iter().flat_map(|plan| &plan.missing).map(|voter| voter.seat);
+        let unread: Vec<_> = missing.filter(|&seat| usize::from(seat) != liar).collect();
+        if all_offered && unread.is_empty() {
+            Ok(draft)
+        } else {
+            Err(DraftError::TooFewLogs(unread))
         }
     }
 
