@@ -129,7 +129,7 @@ fn sizes() -> Result<Sizes, Failure> {
     let cores = std::thread::available_parallelism()?.get();
     Ok(Sizes {
         doors: (cores / 4).clamp(1, 3),
-        greeters: (cores / 2).clamp(1, 4),
+        greeters: (cores / 2).clamp(1, 3),
         links: (files - RESERVED_FILES).min(MAX_CLIENT_LINKS) as usize,
     })
 }

@@ -1,6 +1,6 @@
 //! Decides what becomes of each parcel, and seals the replies. It touches no socket.
 
-use super::greeters::Hello;
+use super::greeters::Lanes;
 use super::links::LINK_NUMBERS;
 use super::repeats::Repeats;
 use super::shares::Shares;
@@ -19,7 +19,6 @@ use tallyguard_protocol::wire;
 
 /// What one door may have in hand. Half of each is open to anyone; see [`Shares`].
 const MAX_REQUESTS: usize = 32 << 10;
-const MAX_HELLOS: usize = 512;
 const MAX_ADMIN_REQUESTS: usize = 16;
 
 /// A request that the core has yet to answer.
@@ -33,7 +32,6 @@ struct Pending {
 pub struct Desk {
     door: u16,
     route: Route,
-    mailbox: Arc<Mailbox<Letter>>,
     metrics: Arc<Metrics>,
     pub notice: Notice,
     pub admission: Option<Admission>,
@@ -43,7 +41,7 @@ pub struct Desk {
     requests_by_link: Shares,
     requests_by_machine: Shares,
     repeats: Repeats,
-    hellos_by_link: Shares,
+    pub hellos: Lanes,
     admin_by_link: Shares,
 }
 
@@ -57,7 +55,6 @@ impl Desk {
         Self {
             door,
             route,
-            mailbox,
             metrics,
             notice: Notice::default(),
             admission: None,
@@ -66,7 +63,7 @@ impl Desk {
             requests_by_link: Shares::new(MAX_REQUESTS, LINK_NUMBERS),
             requests_by_machine: Shares::new(MAX_REQUESTS, MACHINE_NUMBERS),
             repeats: Repeats::new(Instant::now()),
-            hellos_by_link: Shares::new(MAX_HELLOS, LINK_NUMBERS),
+            hellos: Lanes::new(mailbox),
             admin_by_link: Shares::new(MAX_ADMIN_REQUESTS, LINK_NUMBERS),
         }
     }
@@ -140,14 +137,11 @@ impl Desk {
             from.respond(Kind::Redirect, &[], out);
             return false;
         };
-        if !self.hellos_by_link.has_room_for(from.link.number()) {
+        let taken = self.hellos.submit(body, from, &admission.greeters);
+        if !taken {
             from.shed(&self.metrics.shed_hellos, out);
-            return false;
         }
-        self.hellos_by_link.take(from.link.number());
-        let hello = Hello { body: body.to_vec(), from, door: self.mailbox.clone() };
-        admission.greeters.send(hello).expect("the greeters run for as long as the process");
-        true
+        taken
     }
 
     fn take_admin(&mut self, body: &[u8], from: Sender, out: &mut Vec<u8>) {
@@ -180,10 +174,6 @@ impl Desk {
             Outcome::Busy => from.shed(&self.metrics.shed_requests, out),
             Outcome::Redirect => from.respond(Kind::Redirect, &[], out),
         }
-    }
-
-    pub fn finish_hello(&mut self, to: Sender) {
-        self.hellos_by_link.give_back(to.link.number());
     }
 
     pub fn finish_admin(&mut self, to: Sender) {

@@ -1,37 +1,133 @@
-//! Threads that answer hellos. A handshake costs as much as some hundreds of writes.
+//! Handshakes. Each costs as much as some hundreds of writes, and anyone can ask for one.
+//!
+//! So there are two lanes. A link earns places in the fast lane by bringing launches that are
+//! attested and new. Other hellos take the slow lane: one thread, which rests after wasted work.
+//! A flood so gets a fraction of a core, and no link is ever shut out.
 
+use super::links::{LINK_NUMBERS, LinkId};
+use super::shares::Shares;
 use super::{Letter, Sender};
 use crate::mailbox::Mailbox;
+use crate::monitor::Metrics;
 use crate::threads::{lock, spawn};
 use std::sync::{Arc, Mutex, mpsc};
+use std::time::Duration;
 use tallyguard_protocol::handshake::Greeter;
+use tallyguard_protocol::ids::OwnerId;
 
-/// Anyone can make hellos, so they yield a busy core to the threads that serve writes.
+/// What one door may have waiting in each lane.
+const MAX_FAST: usize = 512;
+const MAX_SLOW: usize = 128;
+const CREDIT_FOR_A_LAUNCH: u8 = 4;
+const REST_AFTER_WASTE: Duration = Duration::from_millis(1);
+/// Launches that are remembered as greeted. Of two in one slot, the later is kept.
+const REMEMBERED: usize = 1 << 14;
+/// Greeters yield a busy core to the threads that serve writes.
 const NICENESS: i32 = 5;
 
-pub struct Hello {
-    pub body: Vec<u8>,
-    pub from: Sender,
-    pub door: Arc<Mailbox<Letter>>,
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Lane {
+    Fast,
+    Slow,
 }
 
-/// The doors' budgets bound the queue.
-pub fn start(greeter: Greeter, threads: usize) -> mpsc::Sender<Hello> {
-    let (queue, hellos) = mpsc::channel::<Hello>();
-    let shared = Arc::new((greeter, Mutex::new(hellos)));
-    for _ in 0..threads {
-        let shared = shared.clone();
-        spawn("greeter", move || {
-            // On Linux this lowers only the calling thread. Failing that, it runs as it is.
-            rustix::process::nice(NICENESS).ok();
-            let (greeter, hellos) = &*shared;
-            let next = || lock(hellos).recv().ok();
-            while let Some(Hello { body, from, door }) = next() {
-                let welcome = greeter.answer(&body).ok();
-                let welcome = welcome.map(|(welcome, caller)| (welcome, caller.is_ok()));
-                door.post(Letter::Greeted { to: from, welcome });
+struct Hello {
+    body: Vec<u8>,
+    from: Sender,
+    door: Arc<Mailbox<Letter>>,
+}
+
+pub struct Greeted {
+    pub to: Sender,
+    /// None if the hello was unreadable.
+    pub welcome: Option<Vec<u8>>,
+    lane: Lane,
+    new_launch: bool,
+}
+
+/// The queues to the threads that all doors share.
+#[derive(Clone)]
+pub struct Greeters([mpsc::Sender<Hello>; 2]);
+
+struct Staff {
+    greeter: Greeter,
+    greeted: Mutex<Vec<OwnerId>>,
+    metrics: Arc<Metrics>,
+}
+
+impl Greeters {
+    pub fn start(greeter: Greeter, fast_threads: usize, metrics: Arc<Metrics>) -> Self {
+        let greeted = Mutex::new(vec![OwnerId([0; 16]); REMEMBERED]);
+        let staff = Arc::new(Staff { greeter, greeted, metrics });
+        Self([(Lane::Fast, fast_threads), (Lane::Slow, 1)].map(|(lane, threads)| {
+            let (queue, hellos) = mpsc::channel();
+            let hellos = Arc::new(Mutex::new(hellos));
+            for _ in 0..threads {
+                let (staff, hellos) = (staff.clone(), hellos.clone());
+                spawn("greeter", move || staff.serve(lane, &hellos));
             }
-        });
+            queue
+        }))
     }
-    queue
+}
+
+impl Staff {
+    fn serve(&self, lane: Lane, hellos: &Mutex<mpsc::Receiver<Hello>>) {
+        // On Linux this lowers only the calling thread. Failing that, it runs as it is.
+        rustix::process::nice(NICENESS).ok();
+        let next = || lock(hellos).recv().ok();
+        while let Some(Hello { body, from, door }) = next() {
+            let (welcome, caller) = self.greeter.answer(&body).ok().unzip();
+            self.metrics.count_hello(caller.as_ref().map(Result::is_ok));
+            self.metrics.slow_hellos.inc_by((lane == Lane::Slow).into());
+            let new_launch = matches!(caller, Some(Ok(caller)) if self.is_new(caller.sender.owner));
+            door.post(Letter::Greeted(Greeted { to: from, welcome, lane, new_launch }));
+            if lane == Lane::Slow && !new_launch {
+                std::thread::sleep(REST_AFTER_WASTE);
+            }
+        }
+    }
+
+    fn is_new(&self, launch: OwnerId) -> bool {
+        let slot = u128::from_le_bytes(launch.0) as usize % REMEMBERED;
+        std::mem::replace(&mut lock(&self.greeted)[slot], launch) != launch
+    }
+}
+
+/// One door's budgets for hellos.
+pub struct Lanes {
+    door: Arc<Mailbox<Letter>>,
+    by_link: [Shares; 2],
+    credit: Vec<u8>,
+}
+
+impl Lanes {
+    pub fn new(door: Arc<Mailbox<Letter>>) -> Self {
+        let by_link = [MAX_FAST, MAX_SLOW].map(|places| Shares::new(places, LINK_NUMBERS));
+        Self { door, by_link, credit: vec![0; LINK_NUMBERS] }
+    }
+
+    /// False if there is no room for it.
+    pub fn submit(&mut self, body: &[u8], from: Sender, greeters: &Greeters) -> bool {
+        let Some(lane) = self.lane_for(from.link) else { return false };
+        let link = from.link.number();
+        self.by_link[lane as usize].take(link);
+        self.credit[link] -= u8::from(lane == Lane::Fast);
+        let hello = Hello { body: body.to_vec(), from, door: self.door.clone() };
+        greeters.0[lane as usize].send(hello).expect("the greeters run as long as the process");
+        true
+    }
+
+    fn lane_for(&self, link: LinkId) -> Option<Lane> {
+        let lane = if self.credit[link.number()] > 0 { Lane::Fast } else { Lane::Slow };
+        self.by_link[lane as usize].has_room_for(link.number()).then_some(lane)
+    }
+
+    pub fn finish(&mut self, greeted: &Greeted) {
+        let link = greeted.to.link.number();
+        self.by_link[greeted.lane as usize].give_back(link);
+        if greeted.new_launch {
+            self.credit[link] = self.credit[link].saturating_add(CREDIT_FOR_A_LAUNCH);
+        }
+    }
 }

@@ -17,6 +17,7 @@ use crate::mailbox::{Inbox, Mailbox, Urgency};
 use crate::monitor::Metrics;
 use crate::threads::{spawn, spawn_vital};
 use desk::Desk;
+use greeters::{Greeted, Greeters};
 use links::{LinkId, Links};
 use prometheus_client::metrics::counter::Counter;
 use std::io;
@@ -78,20 +79,13 @@ impl Sender {
 #[derive(Clone)]
 struct Admission {
     sessions: SessionRoot,
-    greeters: mpsc::Sender<greeters::Hello>,
+    greeters: Greeters,
 }
 
 enum Letter {
     Outcome(Ticket, Outcome),
-    /// The welcome, unless the hello was unreadable, and whether it admits the program.
-    Greeted {
-        to: Sender,
-        welcome: Option<(Vec<u8>, bool)>,
-    },
-    AdminReply {
-        to: Sender,
-        reply: AdminReply,
-    },
+    Greeted(Greeted),
+    AdminReply { to: Sender, reply: AdminReply },
     Link(TcpStream),
     Notice(Notice),
     Admitted(Admission),
@@ -117,6 +111,7 @@ struct Handle {
 pub struct Doors {
     handles: Vec<Handle>,
     outboxes: Vec<Vec<Letter>>,
+    metrics: Arc<Metrics>,
     greeters: usize,
 }
 
@@ -143,11 +138,14 @@ impl Doors {
         let doors = handles.clone();
         spawn("door listener", move || deal_links(&listener, &doors, capacity));
         let outboxes = handles.iter().map(|_| Vec::new()).collect();
-        Ok(Self { handles, outboxes, greeters: sizes.greeters })
+        Ok(Self { handles, outboxes, metrics: metrics.clone(), greeters: sizes.greeters })
     }
 
     pub fn admit(&mut self, sessions: SessionRoot, greeter: Greeter) {
-        let admission = Admission { sessions, greeters: greeters::start(greeter, self.greeters) };
+        let admission = Admission {
+            sessions,
+            greeters: Greeters::start(greeter, self.greeters, self.metrics.clone()),
+        };
         self.tell_all(|| Letter::Admitted(admission.clone()));
     }
 

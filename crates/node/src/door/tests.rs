@@ -240,3 +240,29 @@ fn idle_links_make_room_and_a_working_one_stays() {
     assert_eq!(first_idle.receive(), None);
     assert_eq!((rig.admitted().len(), rig.doors.link_count()), (2 * LINKS, LINKS));
 }
+
+#[test]
+fn only_new_attested_launches_earn_a_link_the_fast_lane() {
+    let rig = Rig::leading();
+    let hello = |testbed: &Testbed| {
+        let program = testbed.launch_program(&testbed.paper_cell().charter, "volume");
+        parcel(
+            Kind::Hello,
+            0,
+            Greeting::new(&program, rig.cell.charter.reference()).unwrap().hello(),
+        )
+    };
+    let (mut client, first) = (rig.connect(), hello(&rig.testbed));
+    let mut greet = |hellos: &[Vec<u8>]| {
+        for hello in hellos {
+            client.stream.write_all(hello).unwrap();
+            assert_eq!(client.receive().unwrap().0, Kind::Welcome);
+        }
+        rig.metrics.slow_hellos.get()
+    };
+    let launches: Vec<_> = (0..3).map(|_| hello(&rig.testbed)).collect();
+    assert_eq!(greet(&[hello(&Testbed::new(2)), first.clone()]), 2);
+    assert_eq!(greet(&launches), 2);
+    // Four launches earned 16 places, and three of those are spent.
+    assert_eq!(greet(&vec![first; 20]), 2 + 7);
+}

@@ -97,11 +97,10 @@ impl Worker {
                 let out = self.links.touch(to.link).map(|link| &mut link.socket.unsent);
                 self.desk.finish_request(ticket, outcome, out);
             }
-            Letter::Greeted { to, welcome } => {
-                self.desk.finish_hello(to);
-                self.metrics.count_hello(welcome.as_ref().map(|(_, attested)| *attested));
-                if let Some((welcome, _)) = welcome {
-                    self.respond(to, Kind::Welcome, &welcome);
+            Letter::Greeted(greeted) => {
+                self.desk.hellos.finish(&greeted);
+                if let Some(welcome) = greeted.welcome {
+                    self.respond(greeted.to, Kind::Welcome, &welcome);
                 }
             }
             Letter::AdminReply { to, reply } => {

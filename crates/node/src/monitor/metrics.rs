@@ -31,6 +31,7 @@ pub struct Metrics {
     pub forged: Counter,
     pub malformed: Counter,
 
+    pub slow_hellos: Counter,
     pub links_cut: Counter,
     pub peers_rejected: Counter,
     pub commit_seconds: Histogram,
@@ -71,6 +72,7 @@ impl Metrics {
         let shed = family(registry, "shed", "kind", "Parcels that were answered with busy");
         let dropped = family(registry, "dropped", "reason", "Parcels that no enclave sent");
         let mut counter = |name, help| series(registry, name, help, Counter::default());
+        let slow_hellos = counter("slow_hellos", "Hellos from links with no record of good ones");
         let links_cut = counter("links_cut", "Client links closed for holding too much memory");
         let peers_rejected = counter("peers_rejected", "Peer handshakes that failed attestation");
         let mut seconds = |name, help| {
@@ -96,6 +98,7 @@ impl Metrics {
             shed_admin: shed("admin"),
             forged: dropped("forged"),
             malformed: dropped("malformed"),
+            slow_hellos,
             links_cut,
             peers_rejected,
             commit_seconds: seconds("commit_seconds", "The longest wait in each batch of answers"),
