@@ -114,11 +114,8 @@ impl HostileMesh {
         let others = (0..self.nodes().len()).filter(|node| !group.contains(node));
         let outward = others.flat_map(|other| group.iter().map(move |&inside| (inside, other)));
         let inward = outward.clone().map(|(inside, other)| (other, inside)).filter(|_| !one_way);
-        Ok(self.switchboard()?.cut(outward.chain(inward)))
-    }
-
-    pub fn switchboard(&self) -> Result<&Switchboard> {
-        self.switchboard.as_deref().context("this mesh was wired directly, so nothing can be cut")
+        let switchboard = self.switchboard.as_ref().context("the mesh was wired directly")?;
+        Ok(switchboard.cut(outward.chain(inward)))
     }
 
     /// Starts `count` more copies of a node at once, each on its own copy of the node's disk.

@@ -37,7 +37,7 @@ struct File {
 #[derive(Debug)]
 #[must_use]
 pub struct Started {
-    reply: DiskResult,
+    pub(super) reply: DiskResult,
     owed: Owed,
     life: u64,
 }
@@ -52,11 +52,6 @@ enum Owed {
 impl Started {
     pub fn needs_sync(&self) -> bool {
         !matches!(self.owed, Owed::Nothing)
-    }
-
-    /// The reply of a disk that lies about its syncs.
-    pub fn skip_sync(self) -> DiskResult {
-        self.reply
     }
 }
 

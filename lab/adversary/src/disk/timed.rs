@@ -42,7 +42,7 @@ impl<S: Fn(PendingSync) + Send + Sync + 'static> Disk for Mounted<S> {
             Some(started) if started.needs_sync() => {
                 (self.schedule)(PendingSync { disk: self.disk.clone(), started, done });
             }
-            Some(started) => done.finish(started.skip_sync()),
+            Some(started) => done.finish(started.reply),
             None => {}
         }
     }

@@ -115,7 +115,7 @@ impl<To: Clone> Meddler<To> {
     }
 
     /// The parcels that have not been delivered yet.
-    pub fn waiting(&self) -> impl Iterator<Item = &Captured> {
+    pub(super) fn waiting(&self) -> impl Iterator<Item = &Captured> {
         self.waiting.values().map(|(_, parcel)| parcel)
     }
 
@@ -138,7 +138,7 @@ impl<To: Clone> Meddler<To> {
     }
 
     /// Queues a parcel that nobody sent.
-    pub fn inject(&mut self, now: Duration, to: To, parcel: Captured) {
+    pub(super) fn inject(&mut self, now: Duration, to: To, parcel: Captured) {
         let mut due = now + self.mischief.delay;
         if self.rng.random_bool(self.mischief.reorder) {
             due += REORDER_SPREAD.mul_f64(self.rng.random());
