@@ -22,6 +22,9 @@ use std::time::Duration;
 use tallyguard_sdk::Error;
 
 const BELL: Token = Token(0);
+/// A shard with something due sooner than this naps, and takes one turn in this time. It then need
+/// not be woken for each packet, which would cost the sender and itself more than the packet does.
+const GRAIN: Duration = Duration::from_micros(100);
 /// A shard that is behind still reads its sockets after this many arrivals.
 const ARRIVALS_PER_TURN: usize = 256;
 /// Boots that are not measured are paced, so that none of them times out in a queue.
@@ -36,6 +39,8 @@ pub struct Shard<'a> {
     pub start: Option<Duration>,
     pub cx: Context<'a>,
     poll: Poll,
+    /// When the last turn began.
+    woke: Duration,
     events: Events,
     mail: Vec<(Address, Event)>,
 }
@@ -104,6 +109,8 @@ impl<'a> Shard<'a> {
                 programs.push(Program::new(number, programs.len(), index, disk));
             }
         }
+        // By default the kernel may add 50 µs to each sleep, and so to each arrival and each sync.
+        rustix::thread::set_current_timer_slack(std::num::NonZero::new(1))?;
         let poll = Poll::new()?;
         let history =
             setup.history.clone().map(|(file, every)| History::new(file, setup.run, every));
@@ -131,6 +138,7 @@ impl<'a> Shard<'a> {
             start: None,
             cx,
             poll,
+            woke: Duration::ZERO,
             events: Events::with_capacity(1024),
             mail: Vec::new(),
         })
@@ -140,6 +148,7 @@ impl<'a> Shard<'a> {
     pub fn turn(&mut self, limit: Duration) -> io::Result<()> {
         self.sleep(limit)?;
         let now = self.cx.read_clock();
+        self.woke = now;
         self.cx.network.receive(self.cx.setup, &self.cx.mailbox, now);
         while let Some(alarm) = self.cx.timers.take_due(now) {
             match alarm {
@@ -171,13 +180,13 @@ impl<'a> Shard<'a> {
         let due =
             [arrival, self.cx.timers.next_due(), self.cx.network.next_due(self.cx.setup, now)];
         let wait = due.into_iter().flatten().fold(limit, Duration::min).saturating_sub(now);
-        // mio rounds a timeout up to a millisecond, so its descriptor is waited on from outside.
-        if !wait.is_zero() && !self.may_launch() && self.cx.mailbox.may_sleep() {
-            let wait = wait.try_into().expect("the wait is short");
-            match rustix::event::poll(
-                &mut [PollFd::new(self.poll.registry(), PollFlags::IN)],
-                Some(&wait),
-            ) {
+        let is_idle = !wait.is_zero() && !self.may_launch();
+        if is_idle && wait < GRAIN {
+            std::thread::sleep(wait.max((self.woke + GRAIN).saturating_sub(now)));
+        } else if is_idle && self.cx.mailbox.may_sleep() {
+            // mio rounds a timeout up to a millisecond, so its descriptor is waited on from outside.
+            let mut sockets = [PollFd::new(self.poll.registry(), PollFlags::IN)];
+            match rustix::event::poll(&mut sockets, Some(&wait.try_into().expect("it is short"))) {
                 Ok(0) | Err(rustix::io::Errno::INTR) => return Ok(()),
                 ready => ready?,
             };
