@@ -20,6 +20,8 @@ pub struct Plan {
 
     pub hop: Duration,
     pub sync: Duration,
+    /// The share of inputs after which a node is polled at once. The rest gather into bursts.
+    pub prompt: f64,
     pub between_calls: Duration,
     pub peer_weather: Weather,
     pub host_weather: Weather,
@@ -70,6 +72,7 @@ impl Plan {
             },
             hop: Duration::from_micros(dice.one_of(&[100, 500, 2000, 10_000])),
             sync: Duration::from_micros(dice.one_of(&[200, 1000, 8000])),
+            prompt: dice.one_of(&[1.0, 0.8, 0.3, 0.0]),
             between_calls: ms(dice.one_of(&[10, 30, 30, 100, 400])),
             peer_weather: Weather::draw(dice),
             host_weather: Weather::draw(dice),

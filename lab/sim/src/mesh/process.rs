@@ -84,7 +84,7 @@ impl World {
     pub fn feed(&mut self, id: NodeId, input: impl FnOnce(&mut Node<Ticket>) + 'static) {
         self.on_node(id, move |world| {
             input(world.nodes[id].core.as_mut().expect("it is alive"));
-            if world.dice.chance(0.8) {
+            if world.dice.chance(world.plan.prompt) {
                 world.poll(id);
             } else {
                 let delay = world.dice.up_to(world.plan.hop.min(ms(1)));

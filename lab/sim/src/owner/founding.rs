@@ -18,6 +18,8 @@ use tallyguard_protocol::token::Quote;
 enum Sources {
     /// This machine does not come back in time.
     AllBut(usize),
+    /// The machines with these bits come back with empty disks.
+    Withheld(usize),
     OwnDisk,
     /// The owner has copied every log to every machine.
     Pooled,
@@ -50,9 +52,13 @@ impl World {
     /// Tries what the runbook says, in its order. The cell is off, and stays off after an error.
     pub fn recover(&mut self, cell: usize) -> Checked<Result<(), DraftError>> {
         let latest = self.cells[cell].charter().clone();
-        if self.plan.liar.is_none() && self.dice.chance(0.3) {
-            let absent = self.dice.within(0..self.cells[cell].machines.len());
-            if self.recover_from(cell, &latest, Sources::AllBut(absent))?.is_ok() {
+        if self.plan.liar.is_none() && self.dice.chance(0.5) {
+            let machines = self.cells[cell].machines.len();
+            let partial = match self.dice.chance(0.4) {
+                true => Sources::AllBut(self.dice.within(0..machines)),
+                false => Sources::Withheld(self.dice.within(1..1 << machines)),
+            };
+            if self.recover_from(cell, &latest, partial)?.is_ok() {
                 return Ok(Ok(()));
             }
         }
@@ -118,8 +124,11 @@ impl World {
     }
 
     fn launch_recoverer(&mut self, place: Place, old: &Charter, sources: Sources) -> NodeId {
-        let disks =
-            self.places(place.cell).filter(|&disk| disk == place || sources == Sources::Pooled);
+        let disks = self.places(place.cell).filter(|&disk| match sources {
+            Sources::Pooled => true,
+            Sources::Withheld(machines) => disk == place && machines >> place.machine & 1 == 0,
+            Sources::AllBut(_) | Sources::OwnDisk => disk == place,
+        });
         let logs = disks.flat_map(|disk| self.read_logs(disk, old.id())).collect();
         self.launch_node(place, Start::Recover { old: old.clone(), logs })
     }
