@@ -8,22 +8,28 @@ read and decrypt the files.
 
 Figures are from `cargo bench -p tallyguard --bench one_volume`, on 20 cores of a machine that others kept busy.
 
-## A checkpoint is not a record of the chain
+## Tying a checkpoint to the chain
 
-The design began with the checkpoint as a record of the chain, whose advance licenses the removal of what it replaces. Then either writes wait behind
-256 MiB, or the record points at a side file and uses up a counter.
+If a checkpoint is itself a record of the chain, writes wait behind 256 MiB. So it is a side file, and the question is why a boot should believe it.
 
-Instead a checkpoint is a side file that says, under the volume's key, "this is the state at digest D". That is as strong:
+**The first answer was wrong.** In format 1 the file only said, under the volume's key, "this is the state at digest D". The argument was that only an instance
+that held that state seals such a file. It passed every test, since no test had the key. A review against the design found the hole: a release below the floor, or one
+signed by a retired key, still gets the sealing key from a platform. It could seal any old state under the head's digest, and the mended release would boot on it. Floors exist to end just that.
 
-- **It cannot lie.** A digest fixes the whole history, and so the state. Only an instance that held that state seals such a file.
-- **It counts only on the head's chain.** A boot replays from D and must arrive at exactly the head. A checkpoint of a fork leads nowhere.
-- **Removal waits for the ack of D**, and for the file's sync. From then on every head descends from D, so whoever needs the older files
+In format 2 a record carries the checkpoint's *fingerprint*, a hash of D and of every block, and a boot believes a checkpoint only if it meets that record on the way to
+the head. `tests/volume/forgery.rs` forges files with the true key. Format 1 is refused, because reading it would keep the hole open.
+
+- **The snapshot is of the state before a write, not after.** The record with the fingerprint is then always in the new log, which a boot replays anyway.
+- **A small state is fingerprinted in the very record that starts its checkpoint.** So its counters have no gaps, and the head never moves unless the program writes.
+- **A large one is hashed piece by piece**, and its fingerprint rides on a later write. If none is waiting, an empty one is made: waiting for the program would let
+  each short-lived launch leave 256 MiB behind.
+- **Removal waits for that record's ack**, and for the file's sync. From then on every head descends from it, so whoever needs the older files
   can use the checkpoint instead, whenever the removal happens.
 - **It cannot reach a successor's files.** The list holds what was there before this instance's claim and what it made itself, and only what sorts before the checkpoint.
 - **A boot removes nothing.** It is tempting to clear away a half-written checkpoint. But its paused writer could then wake, finish the unlinked file, and
   remove the logs that the successor booted from.
 
-It also moves no head, so counters have no gaps. What it costs: files can vanish while the head stands still, so a failed boot looks again at the listing too.
+Files can vanish while the head stands still, so a failed boot looks again at the listing too.
 
 ## The snapshot
 

@@ -6,7 +6,8 @@ use std::{fmt, io};
 
 /// Carries out a volume's disk operations.
 pub trait Disk: Send + Sync + 'static {
-    /// Starts `op`, and later calls [`Completion::finish`] from any thread. It must not block.
+    /// Starts `op`, and later calls [`crate::Completion::finish`] from any thread.
+    /// It must not block.
     ///
     /// Operations may finish in any order. No two that are outstanding write to one file.
     fn submit(&self, op: DiskOp, done: crate::Completion);
@@ -52,7 +53,7 @@ pub enum Lane {
 /// No two instances share a counter, so no two write to one file.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct FileName {
-    /// Of a log's first write, or of the last write that a checkpoint holds.
+    /// Of a log's first write. A checkpoint's is one less than that of the log that it starts.
     pub counter: u64,
     pub kind: FileKind,
 }
@@ -64,6 +65,11 @@ pub enum FileKind {
 }
 
 impl FileName {
+    /// The checkpoint that this log starts from, if it starts from one.
+    pub(crate) fn its_checkpoint(self) -> Self {
+        Self { counter: self.counter.wrapping_sub(1), kind: FileKind::Checkpoint }
+    }
+
     /// The inverse of `to_string`. Any other file in the directory is not the volume's.
     pub fn parse(name: &str) -> Option<Self> {
         let counter = u64::from_str_radix(name.split_once('.')?.0, 16).ok()?;

@@ -2,9 +2,12 @@
 //!
 //! A digest is its record's counter and then 24 bytes of hash. A claim moves the mesh's counter
 //! but not its digest, so the digest has to say by itself where on the disk to look.
+//!
+//! The chain covers checkpoints too, by their fingerprints. Sealing alone would not do: a release
+//! that has since been retired once held the sealing key, and could seal any state.
 
 use super::Keys;
-use tallyguard_protocol::ids::Digest;
+use tallyguard_protocol::ids::{Digest, Hash};
 
 const COUNTER_LEN: usize = size_of::<u64>();
 
@@ -13,15 +16,54 @@ pub(crate) fn counter_of(digest: Digest) -> u64 {
     u64::from_le_bytes(std::array::from_fn(|at| digest.0[at]))
 }
 
-/// A record's plaintext is its entries and then the counter of its last write.
-pub(crate) fn end_record(record: &mut Vec<u8>, counter: u64) {
-    record.extend_from_slice(&counter.to_le_bytes());
+/// What follows a record's entries.
+pub(crate) struct Trailer {
+    /// Of the checkpoint that this record's log starts from.
+    pub fingerprint: Option<Hash>,
+    /// Of the record's last write.
+    pub counter: u64,
 }
 
-/// A record's entries and counter.
-pub(crate) fn split_record(record: &[u8]) -> Option<(&[u8], u64)> {
-    let (entries, counter) = record.split_last_chunk::<COUNTER_LEN>()?;
-    Some((entries, u64::from_le_bytes(*counter)))
+impl Trailer {
+    /// Its length when there is no fingerprint.
+    pub const SHORT_LEN: usize = 1 + COUNTER_LEN;
+
+    pub fn append_to(&self, record: &mut Vec<u8>) {
+        record.extend(self.fingerprint.iter().flat_map(|hash| hash.0));
+        record.push(self.fingerprint.is_some().into());
+        record.extend_from_slice(&self.counter.to_le_bytes());
+    }
+
+    /// A record's entries and trailer.
+    pub fn split_off(record: &[u8]) -> Option<(&[u8], Self)> {
+        let (rest, counter) = record.split_last_chunk()?;
+        let (entries, fingerprint) = match rest.split_last()? {
+            (0, entries) => (entries, None),
+            (1, rest) => rest.split_last_chunk().map(|(it, hash)| (it, Some(Hash(*hash))))?,
+            _ => return None,
+        };
+        Some((entries, Self { fingerprint, counter: u64::from_le_bytes(*counter) }))
+    }
+}
+
+/// Hashes a checkpoint: the digest whose state it holds, and then its blocks.
+pub(crate) struct Fingerprint(blake3::Hasher);
+
+impl Fingerprint {
+    pub fn new(digest: Digest) -> Self {
+        let mut hasher = blake3::Hasher::new_derive_key("tallyguard checkpoint fingerprint");
+        hasher.update(&digest.0);
+        Self(hasher)
+    }
+
+    /// Each block is hashed apart, so that the cuts between them count too.
+    pub fn add(&mut self, block: &[u8]) {
+        self.0.update(blake3::hash(block).as_bytes());
+    }
+
+    pub fn finish(&self) -> Hash {
+        Hash(self.0.finalize().into())
+    }
 }
 
 impl Keys {

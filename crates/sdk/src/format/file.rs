@@ -12,7 +12,7 @@ use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use tallyguard_protocol::ids::Digest;
 
 const MAGIC: &[u8; 7] = b"TGUARD\n";
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const SALT_LEN: usize = 32;
 const PREAMBLE_LEN: usize = MAGIC.len() + 1 + SALT_LEN;
 /// A block's length and that length's complement, so that damage is not taken for a cut.
@@ -23,11 +23,14 @@ pub(crate) const HEADER_LEN: usize = PREAMBLE_LEN + FRAMING_LEN + size_of::<Dige
 /// A record holds one transaction of any size, after a few small ones.
 const MAX_BLOCK: usize = MAX_TRANSACTION + (4 << 20);
 
-/// Bytes that no instance of this volume wrote in this place.
+/// Bytes that no instance of this volume sealed in this place.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum Damage {
     #[error("is damaged, or belongs to another volume")]
     Unsealed,
+    /// The data has ended, in space that the disk wrote ahead.
+    #[error("has zeros in place of a block")]
+    Zeros,
     #[error("has format version {0}, but this release reads version {VERSION}")]
     Version(u8),
 }
@@ -128,7 +131,6 @@ pub(crate) struct Reader {
     buffer: Wiped,
     /// How much of the buffer has been opened.
     opened: usize,
-    reached_zeros: bool,
 }
 
 impl Reader {
@@ -147,8 +149,7 @@ impl Reader {
             _ => return Err(Damage::Unsealed),
         }
         let cipher = Cipher::new(keys, file, preamble);
-        let mut reader =
-            Self { cipher, buffer: Wiped(header.to_vec()), opened: 0, reached_zeros: false };
+        let mut reader = Self { cipher, buffer: Wiped(header.to_vec()), opened: 0 };
         let digest = reader.next_block()?.and_then(|digest| digest.try_into().ok());
         Ok(Some((reader, Digest(digest.ok_or(Damage::Unsealed)?))))
     }
@@ -163,11 +164,6 @@ impl Reader {
         self.opened = 0;
     }
 
-    /// Whether the data has ended, in space that the disk wrote ahead.
-    pub fn reached_zeros(&self) -> bool {
-        self.reached_zeros
-    }
-
     /// The next block's plaintext, if all of it has been fed.
     pub fn next_block(&mut self) -> Result<Option<&[u8]>, Damage> {
         let rest = &mut self.buffer[self.opened..];
@@ -177,8 +173,7 @@ impl Reader {
         let framing = u64::from_le_bytes(*framing);
         let (length, complement) = (framing as u32, (framing >> 32) as u32);
         if framing == 0 {
-            self.reached_zeros = true;
-            return Ok(None);
+            return Err(Damage::Zeros);
         }
         if length != !complement || length as usize > MAX_BLOCK {
             return Err(Damage::Unsealed);

@@ -4,7 +4,8 @@
 //! Nothing is written until the claim is acked.
 
 use super::channel::{Channel, Heard, too_low};
-use super::load::{Loaded, Loader, Step};
+use super::load::{Loader, Step};
+use super::replay::Loaded;
 use super::{Output, Outputs, Purpose};
 use crate::disk::{DiskOp, DiskReply, FileName, Lane};
 use crate::format::Keys;

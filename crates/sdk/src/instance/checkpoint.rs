@@ -1,50 +1,84 @@
-//! Writes a snapshot beside the live log, a piece at a time, and then removes what it replaces.
+//! Writes a snapshot beside the live log, a piece at a time.
 //!
-//! Files go only once the checkpoint is synced *and* its digest is acked. From then on every head
-//! descends from that digest, so no instance, even a successor in this directory, can need them.
+//! It becomes part of the chain when a record carries its fingerprint. What it replaces goes only
+//! once it is synced *and* that record is acked. From then on every head descends from the record,
+//! so no instance, even a successor in this directory, can need the older files.
 
-use crate::disk::{DiskOp, FileKind, FileName};
+use crate::disk::{DiskOp, FileName};
 use crate::format::Keys;
-use crate::format::chain::counter_of;
+use crate::format::chain::Fingerprint;
 use crate::format::file::{Block, Writer};
 use crate::store::Page;
-use tallyguard_protocol::ids::Digest;
+use tallyguard_protocol::ids::{Digest, Hash};
 
 /// Sealing a piece holds up the volume's calls, and syncing it holds up the log's syncs.
 const PIECE_BYTES: usize = 512 << 10;
 
 pub(super) struct Checkpoint {
     pub file: FileName,
-    /// None once the last piece has gone to the disk.
+    /// It holds the next piece, sealed. None once the last has gone to the disk.
     writer: Option<Writer>,
-    pages: std::vec::IntoIter<Page>,
+    unsealed: std::vec::IntoIter<Page>,
+    fingerprint: Fingerprint,
+    /// The counter of the record that carries the fingerprint.
+    recorded_at: Option<u64>,
 }
 
 impl Checkpoint {
-    /// `pages` are the state at `digest`.
-    pub fn new(keys: &Keys, digest: Digest, pages: Vec<Page>) -> Self {
-        let file = FileName { counter: counter_of(digest), kind: FileKind::Checkpoint };
-        Self { file, writer: Some(Writer::create(keys, file, digest)), pages: pages.into_iter() }
+    /// `pages` are the state at `digest`. A small state has its fingerprint at once.
+    pub fn new(keys: &Keys, file: FileName, digest: Digest, pages: Vec<Page>) -> Self {
+        let mut checkpoint = Self {
+            file,
+            writer: Some(Writer::create(keys, file, digest)),
+            unsealed: pages.into_iter(),
+            fingerprint: Fingerprint::new(digest),
+            recorded_at: None,
+        };
+        checkpoint.seal_piece();
+        checkpoint
     }
 
-    /// The next append, if any. An empty block ends the file.
-    pub fn next_piece(&mut self) -> Option<DiskOp> {
-        let writer = self.writer.as_mut()?;
-        let (mut count, mut length) = (0, 0);
-        while let Some(page) = self.pages.as_slice().get(count).filter(|_| length < PIECE_BYTES) {
+    /// An empty block ends the file.
+    fn seal_piece(&mut self) {
+        let Some(writer) = &mut self.writer else { return };
+        let (pages, mut count, mut length) = (self.unsealed.as_slice(), 0, 0);
+        while let Some(page) = pages.get(count).filter(|_| length < PIECE_BYTES) {
             (count, length) = (count + 1, length + page.bytes().len());
         }
         if count > 0 {
             let mut block = Block::with_capacity(length);
-            for page in self.pages.by_ref().take(count) {
+            for page in self.unsealed.by_ref().take(count) {
                 block.buffer().extend_from_slice(page.bytes());
             }
+            self.fingerprint.add(block.plaintext());
             writer.seal(block);
         }
-        if self.pages.len() > 0 {
-            return Some(writer.flush());
+        if self.unsealed.len() == 0 {
+            writer.seal(Block::with_capacity(0));
         }
-        writer.seal(Block::with_capacity(0));
-        self.writer.take().map(|mut writer| writer.flush())
+    }
+
+    /// The next append, if any.
+    pub fn next_piece(&mut self) -> Option<DiskOp> {
+        let append = self.writer.as_mut()?.flush();
+        self.writer.take_if(|_| self.unsealed.len() == 0);
+        self.seal_piece();
+        Some(append)
+    }
+
+    pub fn awaits_record(&self) -> bool {
+        self.unsealed.len() == 0 && self.recorded_at.is_none()
+    }
+
+    /// The fingerprint, if the record that ends at `counter` is the one to carry it.
+    pub fn record_at(&mut self, counter: u64) -> Option<Hash> {
+        self.awaits_record().then(|| {
+            self.recorded_at = Some(counter);
+            self.fingerprint.finish()
+        })
+    }
+
+    pub fn is_acked(&self, acked: u64) -> bool {
+        self.recorded_at.is_some_and(|counter| counter <= acked)
     }
 }

@@ -2,56 +2,19 @@
 //!
 //! It walks back from the head, through each log's header, to a whole checkpoint or the empty
 //! volume, and then replays those logs. Each is read only as far as the next one starts, so what
-//! an instance wrote after its last ack, torn or whole, is never looked at.
+//! an instance wrote after its last ack, torn or whole, is never looked at. A checkpoint is believed
+//! only if a record on the way to the head carries its fingerprint; else the walk goes on past it.
 
+use super::replay::{Loaded, Replay};
 use crate::disk::{DiskOp, FileKind, FileName};
 use crate::format::Keys;
-use crate::format::chain::{counter_of, split_record};
-use crate::format::entry::Entries;
+use crate::format::chain::{Fingerprint, counter_of};
 use crate::format::file::{Damage, HEADER_LEN, Reader};
 use crate::limits::MAX_LIVE;
-use crate::store::Store;
-use crate::wiped::Wiped;
 use crate::{Error, Refusal};
 use tallyguard_protocol::ids::Digest;
 
 const READ_BYTES: usize = 1 << 20;
-/// Records are merged into the store together, but no more than this many bytes or entries.
-const MERGE_BYTES: usize = MAX_LIVE;
-const MERGE_ENTRIES: usize = 1 << 21;
-
-/// A state that has been verified against the head.
-#[derive(Default)]
-pub(super) struct Loaded {
-    pub store: Store,
-    /// The files that it came from.
-    pub sources: Vec<FileName>,
-    /// How much was replayed after the checkpoint.
-    pub log_bytes: usize,
-}
-
-/// The entries of records that have been replayed, and that the store does not show yet.
-#[derive(Default)]
-struct Unmerged {
-    records: Vec<Wiped>,
-    bytes: usize,
-    entries: usize,
-}
-
-impl Unmerged {
-    fn push(&mut self, entries: &[u8], store: &mut Store) {
-        self.records.push(Wiped(entries.to_vec()));
-        self.bytes += entries.len();
-        self.entries += Entries(entries).count();
-        if self.bytes > MERGE_BYTES || self.entries > MERGE_ENTRIES {
-            self.merge_into(store);
-        }
-    }
-
-    fn merge_into(&mut self, store: &mut Store) {
-        store.apply_all(std::mem::take(self).records.iter().flat_map(|record| Entries(record)));
-    }
-}
 
 pub(super) enum Step {
     /// Give what this reads to [`Loader::resume`].
@@ -91,7 +54,7 @@ impl Cursor {
 /// What the outstanding read is for.
 enum Reading {
     Header(FileName),
-    Checkpoint(Box<Cursor>, Digest),
+    Checkpoint(Box<Cursor>, Box<Fingerprint>),
     Log(Box<Cursor>, Digest),
     /// The first file past a head that was not reached. It only names the refusal.
     Beyond(FileName),
@@ -102,13 +65,12 @@ pub(super) struct Loader {
     /// The files that the walk back has not yet passed, oldest first.
     earlier: Vec<FileName>,
     beyond: Option<FileName>,
-    /// The logs still to replay, newest first.
+    /// The logs that it has passed, newest first.
     stretches: Vec<Stretch>,
+    /// How many of those are still to replay.
+    unreplayed: usize,
     reading: Option<Reading>,
-    /// The digest of the state loaded so far.
-    reached: Digest,
-    loaded: Loaded,
-    unmerged: Unmerged,
+    replay: Replay,
 }
 
 impl Loader {
@@ -122,9 +84,8 @@ impl Loader {
             beyond: later.first().copied(),
             stretches: Vec::new(),
             reading: None,
-            reached: Digest::EMPTY,
-            loaded: Loaded::default(),
-            unmerged: Unmerged::default(),
+            unreplayed: 0,
+            replay: Replay::default(),
         };
         let step = if files.is_empty() && head != Digest::EMPTY {
             Err(Refusal::Missing
@@ -138,7 +99,7 @@ impl Loader {
     pub fn resume(&mut self, keys: &Keys, bytes: Vec<u8>) -> Result<Step, Error> {
         match self.reading.take().expect("a read is outstanding") {
             Reading::Header(file) => self.take_header(keys, file, bytes),
-            Reading::Checkpoint(cursor, digest) => self.restore(keys, cursor, digest, bytes),
+            Reading::Checkpoint(cursor, hash) => self.restore(keys, cursor, hash, bytes),
             Reading::Log(cursor, to) => self.replay(keys, cursor, to, bytes),
             Reading::Beyond(file) => Err(match Reader::open(keys, file, &bytes) {
                 Ok(Some((_, from)))
@@ -168,11 +129,17 @@ impl Loader {
     }
 
     fn walk_back(&mut self, keys: &Keys) -> Result<Step, Error> {
+        (self.replay, self.unreplayed) = (Replay::default(), self.stretches.len());
         let wanted = self.wanted();
         if wanted == Digest::EMPTY {
             return self.next_log(keys);
         }
-        self.earlier.truncate(self.earlier.partition_point(|it| it.counter <= counter_of(wanted)));
+        let checkpoint = self.stretches.last().map(|stretch| stretch.file.its_checkpoint());
+        let leads_on = |file: &FileName| match file.kind {
+            FileKind::Log => file.counter <= counter_of(wanted),
+            FileKind::Checkpoint => Some(*file) == checkpoint,
+        };
+        while self.earlier.pop_if(|file| !leads_on(file)).is_some() {}
         match (self.earlier.pop(), self.beyond) {
             (Some(file), _) => self.read(Reading::Header(file)),
             (None, Some(file)) if self.stretches.is_empty() => self.read(Reading::Beyond(file)),
@@ -189,8 +156,9 @@ impl Loader {
                 self.stretches.push(Stretch { file, header, from, to: self.wanted() });
                 self.walk_back(keys)
             }
-            (FileKind::Checkpoint, Ok(Some((reader, digest)))) => {
-                self.read(Reading::Checkpoint(Cursor::new(file, reader), digest))
+            (FileKind::Checkpoint, Ok(Some((reader, digest)))) if digest == self.wanted() => {
+                let fingerprint = Box::new(Fingerprint::new(digest));
+                self.read(Reading::Checkpoint(Cursor::new(file, reader), fingerprint))
             }
             (FileKind::Log, Err(damage)) => Err(corrupt(file, damage)),
             (_, Err(damage)) if self.earlier.is_empty() => Err(corrupt(file, damage)),
@@ -203,35 +171,38 @@ impl Loader {
         &mut self,
         keys: &Keys,
         mut cursor: Box<Cursor>,
-        digest: Digest,
+        mut fingerprint: Box<Fingerprint>,
         bytes: Vec<u8>,
     ) -> Result<Step, Error> {
         let more = cursor.feed(bytes);
-        let damaged = loop {
-            match cursor.reader.next_block() {
-                Ok(Some([])) => {
-                    self.reached = digest;
-                    self.loaded.sources.push(cursor.file);
+        while self.replay.loaded.store.live_bytes() <= MAX_LIVE
+            && let Ok(block) = cursor.reader.next_block()
+        {
+            match block {
+                Some([]) => {
+                    self.replay.reached = self.wanted();
+                    self.replay.unproven = Some(fingerprint.finish());
+                    self.replay.loaded.sources.push(cursor.file);
                     return self.next_log(keys);
                 }
-                Ok(Some(run)) => self.loaded.store.restore(run),
-                ended => break ended.is_err(),
+                Some(run) => {
+                    fingerprint.add(run);
+                    self.replay.loaded.store.restore(run);
+                }
+                None if more => return self.read(Reading::Checkpoint(cursor, fingerprint)),
+                None => break,
             }
-        };
-        if more && !damaged && !cursor.reader.reached_zeros() {
-            return self.read(Reading::Checkpoint(cursor, digest));
         }
-        self.loaded = Loaded::default();
         self.walk_back(keys)
     }
 
     fn next_log(&mut self, keys: &Keys) -> Result<Step, Error> {
-        let Some(Stretch { file, header, from, to }) = self.stretches.pop() else {
-            return self.conclude();
-        };
-        match Reader::open(keys, file, &header) {
-            Ok(Some((reader, _))) if from == self.reached => {
-                self.loaded.sources.push(file);
+        let Some(next) = self.unreplayed.checked_sub(1) else { return self.conclude(keys) };
+        self.unreplayed = next;
+        let Stretch { file, ref header, from, to } = self.stretches[next];
+        match Reader::open(keys, file, header) {
+            Ok(Some((reader, _))) if from == self.replay.reached => {
+                self.replay.loaded.sources.push(file);
                 self.read(Reading::Log(Cursor::new(file, reader), to))
             }
             _ => Err(corrupt(file, "does not continue the files before it")),
@@ -246,37 +217,24 @@ impl Loader {
         bytes: Vec<u8>,
     ) -> Result<Step, Error> {
         let (file, more) = (cursor.file, cursor.feed(bytes));
-        while counter_of(self.reached) < counter_of(to) {
-            match cursor.reader.next_block().map_err(|damage| corrupt(file, damage))? {
-                Some(record) => self.apply(keys, record).map_err(|damage| corrupt(file, damage))?,
-                None => {
-                    let unread = more && !cursor.reader.reached_zeros();
-                    return if unread {
-                        self.read(Reading::Log(cursor, to))
-                    } else {
-                        self.next_log(keys)
-                    };
-                }
+        while counter_of(self.replay.reached) < counter_of(to) {
+            match cursor.reader.next_block() {
+                Ok(Some(record)) => self.replay.apply(keys, record),
+                Ok(None) if more => return self.read(Reading::Log(cursor, to)),
+                Ok(None) | Err(Damage::Zeros) => break,
+                Err(damage) => Err(damage),
             }
+            .map_err(|damage| corrupt(file, damage))?;
         }
         self.next_log(keys)
     }
 
-    fn apply(&mut self, keys: &Keys, record: &[u8]) -> Result<(), Damage> {
-        let (entries, counter) = split_record(record).ok_or(Damage::Unsealed)?;
-        self.unmerged.push(entries, &mut self.loaded.store);
-        self.reached = keys.extend(self.reached, counter, record);
-        self.loaded.log_bytes += record.len();
-        Ok(())
-    }
-
-    fn conclude(&mut self) -> Result<Step, Error> {
-        let (reached, head) = (counter_of(self.reached), counter_of(self.head));
+    fn conclude(&mut self, keys: &Keys) -> Result<Step, Error> {
+        let at_head = self.replay.reached == self.head;
+        let (reached, head) = (counter_of(self.replay.reached), counter_of(self.head));
         match self.beyond {
-            _ if self.reached == self.head => {
-                self.unmerged.merge_into(&mut self.loaded.store);
-                Ok(Step::Done(std::mem::take(&mut self.loaded)))
-            }
+            _ if at_head && self.replay.unproven.is_some() => self.walk_back(keys),
+            _ if at_head => Ok(Step::Done(std::mem::take(&mut self.replay).finish())),
             _ if reached >= head => Err(self.forked()),
             Some(file) => self.read(Reading::Beyond(file)),
             None => Err(Refusal::Stale.because(format_args!(

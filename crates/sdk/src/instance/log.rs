@@ -5,7 +5,7 @@ use super::checkpoint::Checkpoint;
 use super::{Output, Outputs};
 use crate::disk::{DiskOp, FileKind, FileName, Lane};
 use crate::format::Keys;
-use crate::format::chain::end_record;
+use crate::format::chain::Trailer;
 use crate::format::entry::Entry;
 use crate::format::file::{Block, Writer};
 use crate::store::{Page, Store};
@@ -28,14 +28,14 @@ struct Batch {
     first: u64,
     last: u64,
     block: Block,
-    /// The state after `last`, if a checkpoint is to be made of it.
+    /// The state before `first`, if a checkpoint and a new log are to start there.
     snapshot: Option<Vec<Page>>,
 }
 
 impl Batch {
     fn is_open(&self) -> bool {
         let small = self.block.plaintext().len() < BATCH_BYTES;
-        small && self.last - self.first + 1 < BATCH_WRITES && self.snapshot.is_none()
+        small && self.last - self.first + 1 < BATCH_WRITES
     }
 }
 
@@ -45,7 +45,7 @@ pub(super) struct Log {
     backlog_bytes: usize,
     /// The digest of the last record that was sealed.
     tip: Digest,
-    /// None until the first write after a claim or a snapshot.
+    /// None until the first write after the claim.
     writer: Option<Writer>,
     /// Those that were there before the claim and those made since: never a successor's.
     files: Vec<FileName>,
@@ -92,7 +92,7 @@ impl Log {
         self.backlog.is_empty() && !(self.main_busy || self.background_busy || self.checkpointing)
     }
 
-    /// Queues write `counter`, which `store` already shows.
+    /// Queues write `counter`, which `store` does not show yet.
     pub fn push<'a>(
         &mut self,
         counter: u64,
@@ -100,20 +100,21 @@ impl Log {
         store: &Store,
     ) {
         let length: usize = entries.clone().map(|entry| entry.encoded_len()).sum();
-        let mut batch = self.backlog.pop_back_if(|batch| batch.is_open()).unwrap_or_else(|| {
+        let snapshot = self.checkpoint_is_due(store).then(|| {
+            self.checkpointing = true;
+            (self.bytes_since_snapshot, self.records_since_snapshot) = (0, 0);
+            store.snapshot()
+        });
+        let open = self.backlog.pop_back_if(|batch| batch.is_open() && snapshot.is_none());
+        let mut batch = open.unwrap_or_else(|| {
             self.records_since_snapshot += 1;
-            let block = Block::with_capacity(length + size_of::<u64>());
-            Batch { first: counter, last: counter, block, snapshot: None }
+            let block = Block::with_capacity(length + Trailer::SHORT_LEN);
+            Batch { first: counter, last: counter, block, snapshot }
         });
         batch.last = counter;
         entries.for_each(|entry| entry.append_to(batch.block.buffer()));
         self.backlog_bytes += length;
         self.bytes_since_snapshot += length;
-        if self.checkpoint_is_due(store) {
-            batch.snapshot = Some(store.snapshot());
-            self.checkpointing = true;
-            (self.bytes_since_snapshot, self.records_since_snapshot) = (0, 0);
-        }
         self.backlog.push_back(batch);
     }
 
@@ -144,31 +145,33 @@ impl Log {
 
     fn seal(&mut self, Batch { first, last, mut block, snapshot }: Batch) -> DiskOp {
         self.backlog_bytes -= block.plaintext().len();
-        let writer = self.writer.get_or_insert_with(|| {
-            let file = FileName { counter: first, kind: FileKind::Log };
-            self.files.push(file);
-            Writer::create(&self.keys, file, self.tip)
-        });
-        end_record(block.buffer(), last);
-        self.tip = self.keys.extend(self.tip, last, block.plaintext());
-        writer.seal(block);
-        let append = writer.flush();
+        let log = FileName { counter: first, kind: FileKind::Log };
         if let Some(pages) = snapshot {
-            let checkpoint = Checkpoint::new(&self.keys, self.tip, pages);
+            let checkpoint = Checkpoint::new(&self.keys, log.its_checkpoint(), self.tip, pages);
             self.files.push(checkpoint.file);
             (self.checkpoint, self.writer) = (Some(Box::new(checkpoint)), None);
         }
-        append
+        let writer = self.writer.get_or_insert_with(|| {
+            self.files.push(log);
+            Writer::create(&self.keys, log, self.tip)
+        });
+        let fingerprint = self.checkpoint.as_mut().and_then(|it| it.record_at(last));
+        Trailer { fingerprint, counter: last }.append_to(block.buffer());
+        self.tip = self.keys.extend(self.tip, last, block.plaintext());
+        writer.seal(block);
+        writer.flush()
+    }
+
+    /// Whether a checkpoint's fingerprint is ready, and no write is queued that could carry it.
+    pub fn wants_a_record(&self) -> bool {
+        self.backlog.is_empty() && self.checkpoint.as_ref().is_some_and(|it| it.awaits_record())
     }
 
     fn continue_checkpoint(&mut self, acked: u64) -> Option<DiskOp> {
-        let checkpoint = self.checkpoint.as_mut()?;
-        let file = checkpoint.file;
-        checkpoint.next_piece().or_else(|| {
-            (acked >= file.counter).then(|| {
-                (self.checkpoint, self.checkpointing) = (None, false);
-                DiskOp::Remove(self.files.extract_if(.., |old| *old < file).collect())
-            })
+        self.checkpoint.as_mut()?.next_piece().or_else(|| {
+            let file = self.checkpoint.take_if(|it| it.is_acked(acked))?.file;
+            self.checkpointing = false;
+            Some(DiskOp::Remove(self.files.extract_if(.., |old| *old < file).collect()))
         })
     }
 

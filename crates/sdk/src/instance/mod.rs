@@ -9,6 +9,7 @@ mod checkpoint;
 mod load;
 mod log;
 mod owner;
+mod replay;
 mod ticket;
 
 pub use ticket::Ticket;

@@ -58,13 +58,17 @@ impl Owner {
 
     /// Applies a transaction's writes. Returns whether there were any.
     pub fn commit(&mut self, changes: &Changes) -> bool {
-        if changes.entries().next().is_none() {
-            return false;
+        let writes = changes.entries().next().is_some();
+        if writes {
+            self.write(changes);
         }
+        writes
+    }
+
+    fn write(&mut self, changes: &Changes) {
         self.taken += 1;
-        changes.entries().for_each(|entry| self.store.apply(entry));
         self.log.push(self.taken, changes.entries(), &self.store);
-        true
+        changes.entries().for_each(|entry| self.store.apply(entry));
     }
 
     pub fn demand_confirmation(&mut self, serial: u64) {
@@ -78,6 +82,11 @@ impl Owner {
     /// Starts whatever can start. Returns whether the owner has run its course.
     pub fn drive(&mut self, marks: &mut Marks, channel: &mut Channel, out: &mut Outputs) -> bool {
         self.log.drive(marks.acked, out);
+        if self.log.wants_a_record() {
+            self.write(&Changes::default());
+            self.demand_confirmation(channel.next_serial());
+            self.log.drive(marks.acked, out);
+        }
         marks.sealed = counter_of(self.log.tip());
         if Bug::AdvanceBeforeLocalSync.is_planted() {
             self.note_synced(marks);

@@ -1,6 +1,6 @@
 //! An honest crash never loses an acked write, and never leaves a volume unbootable.
 
-use crate::rig::{Content, Event, Life, Rig, content};
+use crate::rig::{Content, Event, Life, OPTIONS, Rig, content};
 use rand::Rng;
 use std::collections::BTreeSet;
 use std::panic::catch_unwind;
@@ -33,6 +33,33 @@ fn power_is_cut_at_every_step_of_creating_writing_checkpointing_and_booting() {
         }
     }
     assert!(with_checkpoints > 10_000, "only {with_checkpoints} runs reached a checkpoint");
+}
+
+#[test]
+fn power_is_cut_at_every_step_of_a_checkpoint_of_many_pieces() {
+    let large = "x".repeat(300_000);
+    let keys = ["a", "b", "c", "d", "e"];
+    for (seed, steps) in (0..4).flat_map(|seed| (0..30).map(move |steps| (seed, steps))) {
+        let mut rig = Rig::new(seed);
+        rig.options.checkpoint_after = keys.len() * large.len();
+        let mut program = rig.boot(0).unwrap();
+        keys.iter().for_each(|key| assert!(rig.put(program, key, &large).is_ok()));
+        // The next instance's first write starts the checkpoint, and no other write follows.
+        rig.options = OPTIONS;
+        program = rig.boot(0).unwrap();
+        let write = rig.start_put(program, "last", "");
+        let finished = (0..steps).any(|_| !rig.step());
+        assert!(finished || steps < 29);
+        if finished {
+            assert_eq!(rig.files(0).0.keys().next().unwrap().kind, FileKind::Checkpoint);
+        }
+        let acked = rig.instance(program).outcome(&write).is_some();
+        rig.cut_power(0);
+        program = rig.boot(0).unwrap();
+        let mut found = rig.content(program).unwrap();
+        assert!(found.remove(&b"last"[..]).is_some() || !acked);
+        assert!(found == content(&keys.map(|key| (key, &large[..]))));
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod clones;
 mod crashes;
+mod forgery;
 mod handles;
 mod moves;
 mod real_io;

@@ -77,7 +77,7 @@ fn a_closed_log_has_no_padding_and_a_link_in_its_place_is_not_followed() {
     let [log] = &files(dir.path())[..] else { panic!("one write makes one file") };
     assert!(log.metadata().unwrap().len() > 32 << 10);
     volume.close().unwrap();
-    assert_eq!(log.metadata().unwrap().len(), 136);
+    assert_eq!(log.metadata().unwrap().len(), 137);
 
     std::fs::rename(log, dir.path().join("elsewhere")).unwrap();
     std::os::unix::fs::symlink("elsewhere", log).unwrap();

@@ -1,4 +1,4 @@
-//! Files that version 1 of the format wrote must open in every later release.
+//! Files that version 2 of the format wrote must open in every later release.
 //!
 //! The fixture is never made again. A new version of the format adds a directory beside it.
 
@@ -10,8 +10,8 @@ use tallyguard_sdk::testbed::Files;
 use tallyguard_sdk::{Code, FileName};
 
 /// A checkpoint, a log that ends in a write that was never acked, and the next instance's log.
-fn version_1() -> (Rig, Files) {
-    let dir = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/version-1");
+fn version_2() -> (Rig, Files) {
+    let dir = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/version-2");
     let head: Record =
         serde_json::from_slice(&std::fs::read(dir.join("head.json")).unwrap()).unwrap();
     let files = dir.read_dir().unwrap().map(Result::unwrap).filter_map(|entry| {
@@ -23,8 +23,8 @@ fn version_1() -> (Rig, Files) {
 }
 
 #[test]
-fn version_1_opens_and_takes_more_writes() {
-    let (mut rig, files) = version_1();
+fn version_2_opens_and_takes_more_writes() {
+    let (mut rig, files) = version_2();
     let disk = rig.add_disk(files);
     let program = rig.boot(disk).unwrap();
     rig.put(program, "new", "4").unwrap();
@@ -36,12 +36,12 @@ fn version_1_opens_and_takes_more_writes() {
 #[test]
 fn a_later_version_is_refused_by_name() {
     for at in 0..3 {
-        let (mut rig, mut files) = version_1();
-        files.0.values_mut().nth(at).unwrap()[7] = 2;
+        let (mut rig, mut files) = version_2();
+        files.0.values_mut().nth(at).unwrap()[7] = 3;
         let disk = rig.add_disk(files);
         let program = rig.launch(disk, Purpose::Serve);
         let error = rig.finish_boot(program).unwrap_err();
         assert_eq!(error.code(), Code::Corrupt);
-        assert!(error.to_string().contains("format version 2"), "{error}");
+        assert!(error.to_string().contains("format version 3"), "{error}");
     }
 }

@@ -1,0 +1,75 @@
+//! A state being rebuilt from a checkpoint's blocks and the records after it.
+
+use crate::disk::FileName;
+use crate::format::Keys;
+use crate::format::chain::Trailer;
+use crate::format::entry::Entries;
+use crate::format::file::Damage;
+use crate::limits::MAX_LIVE;
+use crate::store::Store;
+use crate::wiped::Wiped;
+use tallyguard_protocol::ids::{Digest, Hash};
+
+/// Records are merged into the store together, but no more than this many bytes or entries.
+const MERGE_BYTES: usize = MAX_LIVE;
+const MERGE_ENTRIES: usize = 1 << 21;
+
+/// A state that has been verified against the head.
+#[derive(Default)]
+pub(super) struct Loaded {
+    pub store: Store,
+    /// The files that it came from.
+    pub sources: Vec<FileName>,
+    /// How much was replayed after the checkpoint.
+    pub log_bytes: usize,
+}
+
+pub(super) struct Replay {
+    pub loaded: Loaded,
+    /// The digest of the state so far.
+    pub reached: Digest,
+    /// The checkpoint's fingerprint, until a record is met that carries it.
+    pub unproven: Option<Hash>,
+    unmerged: Unmerged,
+}
+
+/// The entries of records that the store does not show yet.
+#[derive(Default)]
+struct Unmerged {
+    records: Vec<Wiped>,
+    bytes: usize,
+    entries: usize,
+}
+
+impl Default for Replay {
+    fn default() -> Self {
+        let (loaded, unmerged) = Default::default();
+        Self { loaded, reached: Digest::EMPTY, unproven: None, unmerged }
+    }
+}
+
+impl Replay {
+    pub fn apply(&mut self, keys: &Keys, record: &[u8]) -> Result<(), Damage> {
+        let (entries, trailer) = Trailer::split_off(record).ok_or(Damage::Unsealed)?;
+        self.reached = keys.extend(self.reached, trailer.counter, record);
+        self.unproven.take_if(|hash| Some(*hash) == trailer.fingerprint);
+        self.loaded.log_bytes += record.len();
+        self.unmerged.records.push(Wiped(entries.to_vec()));
+        self.unmerged.bytes += entries.len();
+        self.unmerged.entries += 1 + Entries(entries).count();
+        if self.unmerged.bytes > MERGE_BYTES || self.unmerged.entries > MERGE_ENTRIES {
+            self.merge();
+        }
+        Ok(())
+    }
+
+    fn merge(&mut self) {
+        let records = std::mem::take(&mut self.unmerged).records;
+        self.loaded.store.apply_all(records.iter().flat_map(|record| Entries(record)));
+    }
+
+    pub fn finish(mut self) -> Loaded {
+        self.merge();
+        self.loaded
+    }
+}
