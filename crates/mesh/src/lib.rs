@@ -32,6 +32,7 @@ mod node;
 mod output;
 mod presence;
 mod proposals;
+mod rounds;
 mod state;
 mod steward;
 mod view;
