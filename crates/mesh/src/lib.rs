@@ -32,7 +32,6 @@ mod node;
 mod output;
 mod presence;
 mod proposals;
-mod rounds;
 mod state;
 mod steward;
 mod view;

@@ -44,8 +44,6 @@ pub(crate) struct Consensus {
     /// The last leader that this member knew, and its term.
     last_leader: Option<(MemberId, u64)>,
     elections: u64,
-    /// Confirmed rounds, with the commit index at the start of each.
-    confirmed: Vec<(u64, u64)>,
 }
 
 impl Consensus {
@@ -75,7 +73,6 @@ impl Consensus {
             logged: 0,
             last_leader: None,
             elections: 0,
-            confirmed: Vec::new(),
         }
     }
 
@@ -183,19 +180,6 @@ impl Consensus {
 
     pub fn hand_over(&mut self, to: MemberId) {
         self.node.transfer_leader(raft_id(to));
-    }
-
-    /// Before its first commit, the library silently drops a leader's rounds.
-    pub fn can_confirm(&self) -> bool {
-        self.leads() && self.node.raft.commit_to_current_term()
-    }
-
-    pub fn confirm(&mut self, round: u64) {
-        self.node.read_index(round.to_le_bytes().to_vec());
-    }
-
-    pub fn take_confirmed(&mut self) -> Vec<(u64, u64)> {
-        std::mem::take(&mut self.confirmed)
     }
 
     pub fn can_propose(&self) -> bool {

@@ -81,10 +81,6 @@ impl Consensus {
             self.write_checkpoint(ledger.state(), false, now, out);
         }
         // Only a leader has messages that need not wait. They go first, to overlap its own sync.
-        for read in ready.take_read_states() {
-            let round = read.request_ctx.try_into().expect("we numbered the round");
-            self.confirmed.push((u64::from_le_bytes(round), read.index));
-        }
         let immediate = ready.take_messages();
         let entries: Vec<Entry> = ready.take_entries().into_iter().map(entry_from_raft).collect();
         let (heartbeats, held): (Vec<_>, Vec<_>) = ready

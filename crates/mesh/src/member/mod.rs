@@ -30,7 +30,6 @@ pub(crate) struct Member<T> {
     pub consensus: Consensus,
     ledger: Ledger,
     proposals: Proposals<T>,
-    rounds: crate::rounds::Rounds<T>,
     courier: Courier,
     next_tick: Duration,
     announced: bool,
@@ -61,7 +60,6 @@ impl<T> Member<T> {
             consensus,
             ledger: Ledger::new(state),
             proposals: Proposals::new(),
-            rounds: crate::rounds::Rounds::new(),
             courier: Courier::default(),
             next_tick: now,
             announced: false,
@@ -97,8 +95,6 @@ impl<T> Member<T> {
                 ticket,
                 answer: Answer::Standing(self.ledger.standing(request.caller.volume)),
             });
-        } else if self.consensus.leads() && !self.halted && request.command == Command::Head {
-            self.rounds.enqueue(request, ticket, out);
         } else if self.consensus.leads() && !self.halted {
             self.proposals.enqueue(request, ticket, out);
         } else {
@@ -139,7 +135,6 @@ impl<T> Member<T> {
     ) {
         self.apply_committed(now, out);
         self.proposals.abandon_unless(self.consensus.leads().then(|| self.consensus.term()), out);
-        self.rounds.poll(&mut self.consensus, &self.ledger, now, out);
         if !self.announced && !self.state().is_blank() {
             self.announced = true;
             out.push(Output::Admitted(self.cell.secret.clone()));
@@ -166,11 +161,7 @@ impl<T> Member<T> {
 
     /// When [`Self::poll`] next has something to do without new input.
     pub fn next_wake(&self) -> Duration {
-        let others = [
-            self.proposals.batch_due(&self.consensus),
-            self.consensus.next_campaign(),
-            self.rounds.due(&self.consensus),
-        ];
+        let others = [self.proposals.batch_due(&self.consensus), self.consensus.next_campaign()];
         others.into_iter().flatten().fold(self.next_tick, Duration::min)
     }
 
@@ -226,7 +217,6 @@ impl<T> Member<T> {
     pub fn halt(&mut self, now: Duration, out: &mut Vec<Output<T>>) {
         self.apply_committed(now, out);
         self.proposals.abandon_unless(None, out);
-        self.rounds.abandon(out);
         if !std::mem::replace(&mut self.halted, true) && !self.state().is_blank() {
             self.consensus.write_checkpoint(self.ledger.state(), true, now, out);
         }

@@ -24,7 +24,7 @@ fn a_stalled_minority_of_disks_delays_nothing_and_a_stalled_majority_stops_every
     let (caller, _) = cell.written_volume("a");
 
     cell.node(followers[1]).disk_stalled = true;
-    assert_eq!(cell.ask(leader, caller, Command::Destroy), None);
+    assert_eq!(cell.ask(leader, caller, Command::Head), None);
 }
 
 #[test]
