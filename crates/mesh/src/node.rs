@@ -185,6 +185,7 @@ impl<T> Node<T> {
             AdminRequest::Inspect { volume, nonce } => {
                 self.petition(Petition::Inspect { volume, nonce }, ticket)
             }
+            AdminRequest::Review { nonce } => self.petition(Petition::Review { nonce }, ticket),
             AdminRequest::Order(order) => self.petition(Petition::Order(order), ticket),
             AdminRequest::Import(consignment) => {
                 self.petition(Petition::Import(consignment), ticket)
@@ -335,7 +336,7 @@ impl<T> Node<T> {
         }
         self.halt_tickets.push(ticket);
         match &mut self.stage {
-            Stage::Member(me) => me.halt(self.now, &mut self.out),
+            Stage::Member(me) => me.halt(self.now, &self.presence, &mut self.out),
             _ => self.exit(ExitReason::Halted),
         }
         None

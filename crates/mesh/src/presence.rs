@@ -56,6 +56,10 @@ impl Presence {
         }
     }
 
+    pub fn me(&self) -> MemberId {
+        self.me
+    }
+
     pub fn link_up(&mut self, peer: Peer) {
         self.contacts.insert(peer.member, Contact { peer, is_insider: false, pulse: None });
     }

@@ -4,10 +4,12 @@
 
 use crate::consensus::Consensus;
 use crate::output::Output;
+use crate::presence::Presence;
 use crate::state::{Body, Entry, Ledger, Outcome};
+use crate::view::cell_view;
 use std::collections::VecDeque;
 use std::time::Duration;
-use tallyguard_protocol::admin::{AdminReply, Inspection};
+use tallyguard_protocol::admin::{AdminReply, Inspection, Review};
 use tallyguard_protocol::frame::{Answer, Request};
 use tallyguard_protocol::ids::{Hash, VolumeId};
 use tallyguard_protocol::order::Receipt;
@@ -26,6 +28,7 @@ const PACE: Duration = Duration::from_micros(700);
 pub(crate) enum Waiting<T> {
     Requests(Vec<(Request, T)>),
     Inspection { ticket: u64, volume: VolumeId, nonce: Hash },
+    Review { ticket: u64, nonce: Hash },
     Receipt { ticket: u64, subject: Hash },
 }
 
@@ -103,6 +106,7 @@ impl<T> Proposals<T> {
         outcome: Outcome,
         ledger: &Ledger,
         cell: &Cell,
+        presence: &Presence,
         out: &mut Vec<Output<T>>,
     ) {
         // Another leader's entry at the same index has another term.
@@ -124,6 +128,11 @@ impl<T> Proposals<T> {
                     cell.sign(Inspection { volume, nonce, standing: ledger.standing(volume) });
                 out.push(Output::Admin { ticket, reply: AdminReply::Inspection(inspection) });
             }
+            Waiting::Review { ticket, nonce } => {
+                let view = cell_view(ledger.state(), presence);
+                let review = cell.sign(Review { nonce, leader: presence.me(), view });
+                out.push(Output::Admin { ticket, reply: AdminReply::Review(review) });
+            }
             Waiting::Receipt { ticket, subject } => {
                 out.push(Output::Admin {
                     ticket,
@@ -144,7 +153,9 @@ impl<T> Proposals<T> {
         for flight in self.in_flight.drain(..) {
             match flight.waiting {
                 Waiting::Requests(requests) => out.extend(requests.into_iter().map(redirect)),
-                Waiting::Inspection { ticket, .. } | Waiting::Receipt { ticket, .. } => {
+                Waiting::Inspection { ticket, .. }
+                | Waiting::Review { ticket, .. }
+                | Waiting::Receipt { ticket, .. } => {
                     out.push(Output::Admin { ticket, reply: AdminReply::NotLeader });
                 }
             }

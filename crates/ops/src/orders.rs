@@ -2,20 +2,20 @@
 
 use crate::cell::{Cell, complaint};
 use crate::document::Document;
-use crate::status::{self, CellStatus};
+use crate::status;
 use crate::waiting::retry;
 use crate::{MeshDir, invalid, unavailable, volumes};
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use std::time::Duration;
 use tallyguard_node::admin_client::ask;
-use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::admin::{AdminReply, AdminRequest, Review};
 use tallyguard_protocol::authority::Signer;
-use tallyguard_protocol::ids::{CellId, Hash, VolumeId};
+use tallyguard_protocol::ids::{CellId, Hash, SeatId, VolumeId};
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::order::{Action, Order, OrderRefused, SignedOrder};
 use tallyguard_protocol::record::Standing;
 use tallyguard_protocol::signed::Statement;
-use tallyguard_protocol::status::{CellView, SeatState};
+use tallyguard_protocol::status::{CellView, SeatState, SeatView};
 use tallyguard_protocol::transfer::FromCell;
 
 /// How long one node is given before the next is asked.
@@ -50,6 +50,12 @@ pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result
         invalid!("the order is for {:.16}, which is no cell's current identity", order.cell)
     })?;
     let mut leader = Leader::of(cell, timeout)?;
+    let view = leader.review()?.view;
+    check_floor(&order.action, &view)?;
+    // Once it is sent, a host could keep it until its number came up.
+    if order.sequence > view.next_order {
+        return Err(OrderRefused::Sequence { next: view.next_order }.into());
+    }
     leader.decide(signed)??;
     volumes::record_moves(mesh, [&order.action].into_iter())?;
     leader.await_effect(&order.action)
@@ -59,11 +65,10 @@ pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result
 ///
 /// The register notes a move once it is accepted, so a repeat of one that timed out drafts no order.
 pub fn await_arrivals(mesh: &MeshDir, to: &str, timeout: Duration) -> Result<()> {
-    let mut sources = mesh.cells().into_iter().filter(|cell| &*cell.name != to);
-    sources.try_for_each(|cell| {
-        Leader::of(cell, timeout)?.view_when(|_, view| in_transit(view).map_or(Ok(()), Err))?;
-        Ok(())
-    })
+    for cell in mesh.cells().into_iter().filter(|cell| &*cell.name != to) {
+        Leader::of(cell, timeout)?.view_when(|review| in_transit(&review.view))?;
+    }
+    Ok(())
 }
 
 /// A line to whichever node leads a cell.
@@ -90,7 +95,7 @@ impl Leader {
     /// Refusals that pass by themselves, such as a permit while a swap is open, are waited out.
     fn order(&mut self, signer: &Signer, action: &Action) -> Result<SignedOrder> {
         retry(self.timeout, || {
-            let view = self.view_when(|status, _| may_succeed(action, status))?;
+            let view = self.view_when(|review| certain_refusal(action, &review.view))?;
             check_floor(action, &view)?;
             let sequence = view.next_order;
             let order = signer.sign(Order { cell: self.id, sequence, action: action.clone() });
@@ -103,12 +108,32 @@ impl Leader {
     }
 
     /// Waits until an accepted order has had its effect on the seats, or its volumes have arrived.
-    fn await_effect(&self, action: &Action) -> Result<()> {
-        self.view_when(|status, view| pending_effect(action, status, view).map_or(Ok(()), Err))
-            .map(drop)
-            .map_err(|error| {
-                error.context("the cell accepted the order, and is still working on it")
-            })
+    fn await_effect(&mut self, action: &Action) -> Result<()> {
+        let view = self
+            .view_when(|review| pending_effect(action, review))
+            .context("the cell accepted the order, and is still working on it")?;
+        match *action {
+            // A receipt stays true for ever, but a permit does not.
+            Action::Permit(seat) if view.permit != Some(seat) => Err(anyhow!(
+                "that permit has already ended, so seat {seat} must not stop; get another"
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    /// The cell as its leader saw it at some moment after this call began.
+    pub fn review(&mut self) -> Result<Review> {
+        let nonce = Hash(*Secret::random().expose());
+        let review = self.ask(&AdminRequest::Review { nonce }, |this, reply| match reply {
+            AdminReply::Review(signed) => {
+                this.believe(signed).filter(|review| review.nonce == nonce).cloned()
+            }
+            _ => None,
+        });
+        review.map_err(|error| match status::of_identity(&self.cell, self.id) {
+            status if status.open => error,
+            status => unavailable!("cell {} is closed: {}", status.name, status.reason),
+        })
     }
 
     /// The volume's standing at some moment after this call began.
@@ -164,38 +189,38 @@ impl Leader {
         })
     }
 
-    /// The leader's view, once the cell is open and `ready` has no objection.
-    fn view_when(
-        &self,
-        ready: impl Fn(&CellStatus, &CellView) -> Result<(), String>,
-    ) -> Result<CellView> {
+    /// The leader's view, once there is no `objection` to it.
+    fn view_when(&mut self, objection: impl Fn(&Review) -> Option<String>) -> Result<CellView> {
         retry(self.timeout, || {
-            let status = status::of_identity(&self.cell, self.id);
-            let Some(view) = status.view.as_ref().filter(|_| status.open) else {
-                return Err(unavailable!("cell {} is closed: {}", status.name, status.reason));
-            };
-            ready(&status, view).map_err(|objection| unavailable!("{objection}"))?;
-            Ok(view.clone())
+            let review = self.review()?;
+            objection(&review).map_or(Ok(review.view), |why| Err(unavailable!("{why}")))
         })
     }
 }
 
-/// Saves a sequence number, and the leader's time, where a refusal is certain.
-fn may_succeed(action: &Action, status: &CellStatus) -> Result<(), String> {
-    match action {
-        Action::Permit(_) if !status.healthy => {
-            Err(format!("a permit needs every voter healthy, and {}", status.trouble()))
-        }
-        _ => Ok(()),
-    }
+fn seats_that(view: &CellView, wanted: impl Fn(&SeatView) -> bool) -> Vec<SeatId> {
+    view.seats.iter().filter(|seen| wanted(seen)).map(|seen| seen.seat.id).collect()
+}
+
+/// Saves a sequence number where the cell would refuse.
+fn certain_refusal(action: &Action, view: &CellView) -> Option<String> {
+    (matches!(action, Action::Permit(_)) && !view.healthy).then(|| {
+        let trouble = match seats_that(view, |seen| seen.state == SeatState::Down) {
+            down if down.is_empty() => "one is joining or falling behind".into(),
+            down => format!("seats {down:?} are down"),
+        };
+        format!("a permit needs every voter healthy, and {trouble}")
+    })
 }
 
 /// The cell would accept such a floor, and then turn these seats away at their next restart.
 fn check_floor(action: &Action, view: &CellView) -> Result<()> {
     let &Action::NodeFloor(floor) = action else { return Ok(()) };
-    let running = view.seats.iter().filter(|seen| seen.state != SeatState::Down && !seen.retired);
-    let below = running.filter(|seen| seen.security_version.is_some_and(|version| version < floor));
-    match below.map(|seen| seen.seat.id).collect::<Vec<_>>() {
+    let runs_below = |seen: &SeatView| {
+        let runs = seen.state != SeatState::Down && !seen.retired;
+        runs && seen.security_version.is_some_and(|version| version < floor)
+    };
+    match seats_that(view, runs_below) {
         seats if seats.is_empty() => Ok(()),
         seats => {
             Err(invalid!("seats {seats:?} run a version below {floor}; upgrade or stop them first"))
@@ -209,8 +234,8 @@ fn passes(refusal: &OrderRefused) -> bool {
 }
 
 /// What an accepted order has yet to bring about.
-fn pending_effect(action: &Action, status: &CellStatus, view: &CellView) -> Option<String> {
-    let leads = |seat| status.nodes.iter().any(|node| node.seat == seat && node.leader);
+fn pending_effect(action: &Action, Review { leader, view, .. }: &Review) -> Option<String> {
+    let leads = |seat| seats_that(view, |seen| seen.member == Some(*leader)) == [seat];
     let votes = |id| {
         let seen = view.seats.iter().find(|seen| seen.seat.id == id);
         seen.is_some_and(|seen| seen.member.is_some() && seen.state != SeatState::Spare)

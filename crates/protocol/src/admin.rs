@@ -2,11 +2,11 @@
 
 use crate::cell::Charter;
 use crate::founding::Offer;
-use crate::ids::{Hash, VolumeId};
+use crate::ids::{Hash, MemberId, VolumeId};
 use crate::order::{Halt, Receipt, SignedOrder};
 use crate::record::Standing;
 use crate::signed::{Signed, Statement};
-use crate::status::NodeStatus;
+use crate::status::{CellView, NodeStatus};
 use crate::token::Quote;
 use crate::transfer::{Consignment, FromCell};
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,8 @@ pub enum AdminRequest {
     Order(Box<SignedOrder>),
     /// The leader answers with [`AdminReply::Receipt`].
     Import(Box<FromCell<Consignment>>),
+    /// The leader answers with [`AdminReply::Review`].
+    Review { nonce: Hash },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +41,7 @@ pub enum AdminReply {
     /// Ask another node, or this one later.
     NotLeader,
     Refused(String),
+    Review(Box<FromCell<Review>>),
 }
 
 /// A volume's standing at some moment after the nonce arrived.
@@ -51,4 +54,16 @@ pub struct Inspection {
 
 impl Statement for Inspection {
     const KIND: &'static str = "inspection";
+}
+
+/// The leader's view at some moment after the nonce arrived. Unlike a status, it is safe to act on.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Review {
+    pub nonce: Hash,
+    pub leader: MemberId,
+    pub view: CellView,
+}
+
+impl Statement for Review {
+    const KIND: &'static str = "review";
 }

@@ -152,7 +152,10 @@ fn admin_requests() -> Vec<AdminRequest> {
 fn is_believed(request: &AdminRequest) -> bool {
     let (authority, genuine) = (FIXTURE.authority(), &FIXTURE.cell.charter);
     let is_genuine = match request {
-        AdminRequest::Status | AdminRequest::Offer | AdminRequest::Inspect { .. } => Some(true),
+        AdminRequest::Status
+        | AdminRequest::Offer
+        | AdminRequest::Inspect { .. }
+        | AdminRequest::Review { .. } => Some(true),
         AdminRequest::Install { charter, offers } => {
             let _ = draft_genesis(&charter.terms.rules, offers);
             let _ = draft_recovery(charter, offers, None);

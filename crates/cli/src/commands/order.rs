@@ -23,7 +23,7 @@ pub struct Args {
     /// Only sign the order, offline, and write it here for `order submit`.
     #[arg(long, value_name = "FILE", global = true, requires = "sequence")]
     out: Option<PathBuf>,
-    /// With --out: the cell's next order number, which `status` shows.
+    /// With --out: the cell's next order number, which `order next` shows.
     #[arg(long, value_name = "NUMBER", global = true, requires = "out")]
     sequence: Option<u64>,
     #[command(subcommand)]
@@ -63,6 +63,8 @@ enum Verb {
         #[arg(long, value_name = "CELL")]
         to: String,
     },
+    /// Show the cell's next order number, as the cell signs for it, for --sequence.
+    Next,
     /// Submit an order that was written with --out.
     Submit { file: PathBuf },
 }
@@ -74,6 +76,11 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
             return Err(Failure::usage("`submit` sends an order, so it takes no --out").into());
         }
         return submit(&mesh, file, timeout, output);
+    }
+    if let Verb::Next = args.verb {
+        let mut leader = orders::Leader::of(mesh.cell(args.cell.cell.as_deref())?, timeout)?;
+        let next = leader.review()?.view.next_order;
+        return Ok(output.print(&json!({"sequence": next}), next)?);
     }
     let signer = args.signer.load(&mesh)?;
     let destination = if let Verb::Move { to, .. } = &args.verb { Some(to.clone()) } else { None };
@@ -111,7 +118,7 @@ fn draft(mesh: &MeshDir, cell: Option<&str>, verb: Verb) -> anyhow::Result<Vec<(
         Verb::Move { volumes, to } => {
             return volumes::moves(mesh, &volumes.read()?, &mesh.cell(Some(&to))?);
         }
-        Verb::Submit { .. } => unreachable!("an order that is submitted is not drafted"),
+        Verb::Next | Verb::Submit { .. } => unreachable!("these sign no order"),
     };
     Ok(vec![(mesh.cell(cell)?, action)])
 }

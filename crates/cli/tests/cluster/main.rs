@@ -6,6 +6,7 @@ mod cells;
 mod dev;
 mod disks;
 mod launches;
+mod middleman;
 mod node;
 mod recovery;
 mod relays;

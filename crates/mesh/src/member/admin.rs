@@ -1,4 +1,4 @@
-//! A member's handling of orders, imports and inspections. Each goes through the log.
+//! A member's handling of orders, imports, inspections and reviews. Each goes through the log.
 
 use super::Member;
 use crate::courier::signed_for;
@@ -14,6 +14,7 @@ use tallyguard_protocol::transfer::{Consignment, FromCell};
 /// A request for the leader's log.
 pub(crate) enum Petition {
     Inspect { volume: VolumeId, nonce: Hash },
+    Review { nonce: Hash },
     Order(Box<SignedOrder>),
     Import(Box<FromCell<Consignment>>),
 }
@@ -33,6 +34,9 @@ impl<T> Member<T> {
         let vetted = match petition {
             Petition::Inspect { volume, nonce } => {
                 Ok((Body::Batch(Vec::new()), Waiting::Inspection { ticket, volume, nonce }))
+            }
+            Petition::Review { nonce } => {
+                Ok((Body::Batch(Vec::new()), Waiting::Review { ticket, nonce }))
             }
             Petition::Order(order) => self.vet_order(&order, presence).map(receipt),
             Petition::Import(consignment) => self.vet_import(&consignment).map(receipt),

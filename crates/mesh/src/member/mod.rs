@@ -133,7 +133,7 @@ impl<T> Member<T> {
         retention: Retention,
         out: &mut Vec<Output<T>>,
     ) {
-        self.apply_committed(now, out);
+        self.apply_committed(now, presence, out);
         self.proposals.abandon_unless(self.consensus.leads().then(|| self.consensus.term()), out);
         if !self.announced && !self.state().is_blank() {
             self.announced = true;
@@ -156,7 +156,7 @@ impl<T> Member<T> {
             self.courier.ship(self.ledger.state(), &self.cell, now, out);
             self.proposals.propose_batches(&mut self.consensus, &self.ledger, now);
         }
-        self.apply_committed(now, out);
+        self.apply_committed(now, presence, out);
     }
 
     /// When [`Self::poll`] next has something to do without new input.
@@ -169,7 +169,7 @@ impl<T> Member<T> {
         self.proposals.batch_due(&self.consensus).is_some()
     }
 
-    fn apply_committed(&mut self, now: Duration, out: &mut Vec<Output<T>>) {
+    fn apply_committed(&mut self, now: Duration, presence: &Presence, out: &mut Vec<Output<T>>) {
         self.consensus.flush(&mut self.ledger, now, out);
         while let Some(entry) = self.consensus.next_committed() {
             let body = entry.body();
@@ -178,7 +178,7 @@ impl<T> Member<T> {
                 self.consensus.write_settlement(entry.index, now, out);
             }
             let outcome = self.ledger.apply(&entry, &body);
-            self.proposals.applied(&entry, outcome, &self.ledger, &self.cell, out);
+            self.proposals.applied(&entry, outcome, &self.ledger, &self.cell, presence, out);
             self.consensus.flush(&mut self.ledger, now, out);
         }
         if let Some(mine) = self.state().roster.members.get(&self.me) {
@@ -214,8 +214,8 @@ impl<T> Member<T> {
     }
 
     /// Stops taking part, and writes out memory for a recovery to read.
-    pub fn halt(&mut self, now: Duration, out: &mut Vec<Output<T>>) {
-        self.apply_committed(now, out);
+    pub fn halt(&mut self, now: Duration, presence: &Presence, out: &mut Vec<Output<T>>) {
+        self.apply_committed(now, presence, out);
         self.proposals.abandon_unless(None, out);
         if !std::mem::replace(&mut self.halted, true) && !self.state().is_blank() {
             self.consensus.write_checkpoint(self.ledger.state(), true, now, out);

@@ -1,0 +1,124 @@
+//! Operator commands, with a hostile network between them and the nodes.
+
+use crate::support::{Local, Outcome, PATIENCE, run};
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+use tallyguard_node::admin_client::ask;
+use tallyguard_ops::local::CellPlan;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::parcel::{Kind, Parcel};
+use tallyguard_protocol::wire;
+
+/// Turns a seat's index, a request and the node's true reply into what the operator hears.
+type Lie = dyn Fn(usize, &AdminRequest, AdminReply) -> AdminReply + Send + Sync;
+
+/// Points the config's client addresses at relays that tell `lie`, until it is dropped.
+struct Middleman<'a> {
+    mesh: &'a Local,
+    true_config: String,
+}
+
+impl<'a> Middleman<'a> {
+    fn new(
+        mesh: &'a Local,
+        lie: impl Fn(usize, &AdminRequest, AdminReply) -> AdminReply + Send + Sync + 'static,
+    ) -> Self {
+        let path = mesh.dir.join("tallyguard.toml");
+        let (true_config, lie) = (std::fs::read_to_string(&path).unwrap(), Arc::new(lie));
+        let mut config = true_config.clone();
+        for (seat, node) in mesh.local.nodes().iter().enumerate() {
+            let (listener, lie) = (TcpListener::bind("127.0.0.1:0").unwrap(), lie.clone());
+            let (node, relay) = (node.addresses.client.to_string(), listener.local_addr().unwrap());
+            config = config.replace(&format!("\"{node}\""), &format!("\"{relay}\""));
+            std::thread::spawn(move || {
+                listener.incoming().flatten().for_each(|link| _ = pass(link, &node, seat, &*lie));
+            });
+        }
+        std::fs::write(path, config).unwrap();
+        Self { mesh, true_config }
+    }
+}
+
+impl Drop for Middleman<'_> {
+    fn drop(&mut self) {
+        std::fs::write(self.mesh.dir.join("tallyguard.toml"), &self.true_config).unwrap();
+    }
+}
+
+fn pass(mut link: TcpStream, node: &str, seat: usize, lie: &Lie) -> Option<()> {
+    let (mut received, mut chunk) = (Vec::new(), [0; 4096]);
+    while Parcel::read(&mut &received[..]).ok()?.is_none() {
+        let length = link.read(&mut chunk).ok().filter(|&length| length > 0)?;
+        received.extend_from_slice(&chunk[..length]);
+    }
+    let parcel = Parcel::read(&mut &received[..]).ok()??;
+    let request = wire::decode(parcel.body).ok()?;
+    let reply = wire::encode(&lie(seat, &request, ask(node, &request, PATIENCE).ok()?));
+    let mut bytes = Vec::new();
+    Parcel { kind: Kind::AdminReply, body: &reply, ..parcel }.write(&mut bytes);
+    link.write_all(&bytes).ok()
+}
+
+fn three_nodes() -> Local {
+    Local::start(|options| options.cells = vec![CellPlan::new(3, 0)])
+}
+
+fn command(mesh: &Local, words: &str) -> Outcome {
+    run(&mut mesh.command(&words.split(' ').collect::<Vec<_>>()))
+}
+
+/// Returns the numbers of the orders that it gets to see.
+fn misstate_next_order(mesh: &Local, next_order: u64) -> (Middleman<'_>, Arc<Mutex<Vec<u64>>>) {
+    let seen = Arc::<Mutex<Vec<u64>>>::default();
+    let noted = seen.clone();
+    let middleman = Middleman::new(mesh, move |_, request, mut reply| {
+        if let AdminRequest::Order(order) = request {
+            noted.lock().unwrap().push(order.unverified().sequence);
+        }
+        if let AdminReply::Status(status) = &mut reply {
+            status.view.iter_mut().for_each(|view| view.next_order = next_order);
+        }
+        reply
+    });
+    (middleman, seen)
+}
+
+#[test]
+fn a_false_status_gets_no_order_signed_for_a_past_or_a_future_number() {
+    let mesh = three_nodes();
+    command(&mesh, "order cancel-permit").ok();
+    for (stated, next) in [(1, 2), (50, 3)] {
+        let (_middleman, seen) = misstate_next_order(&mesh, stated);
+        assert_eq!(command(&mesh, "order next --json").ok().json()["sequence"], next);
+        command(&mesh, "order cancel-permit").ok();
+        let seen = seen.lock().unwrap();
+        assert!(!seen.is_empty() && seen.iter().all(|&number| number == next), "{seen:?}");
+    }
+}
+
+#[test]
+fn an_order_that_was_signed_offline_gets_the_same_checks() {
+    let mesh = three_nodes();
+    let (_middleman, seen) = misstate_next_order(&mesh, 9);
+    command(&mesh, "order cancel-permit --sequence 9 --out early").ok();
+    command(&mesh, "order submit early").fails(1, "next is number 1");
+    command(&mesh, "order node-floor 20 --sequence 1 --out floor").ok();
+    command(&mesh, "order submit floor").fails(2, "run a version below 20");
+    assert!(seen.lock().unwrap().is_empty());
+}
+
+#[test]
+fn the_receipt_for_a_permit_that_has_ended_lets_no_node_stop() {
+    let mesh = three_nodes();
+    mesh.healthy();
+    command(&mesh, "order permit 0 --sequence 1 --out permit").ok();
+    command(&mesh, "order submit permit").ok();
+    let node = &mesh.local.nodes()[0];
+    node.kill();
+    node.start().unwrap();
+    mesh.status_when("the permit ends", |status| {
+        status["healthy"] == true && status["cells"][0]["view"]["permit"].is_null()
+    });
+    command(&mesh, "order submit permit").fails(1, "has already ended");
+}
