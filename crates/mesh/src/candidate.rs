@@ -2,34 +2,30 @@
 
 use crate::log::SealedLog;
 use crate::state::{Peer, State};
+use std::sync::Arc;
 use tallyguard_protocol::cell::{Charter, Seated};
 use tallyguard_protocol::founding::{Offer, draft_genesis, draft_recovery};
-use tallyguard_protocol::ids::PublicKey;
+use tallyguard_protocol::ids::{Hash, PublicKey};
 use tallyguard_protocol::keys::CellSecret;
 use tallyguard_protocol::token::{Credentials, Quote};
 
 pub(crate) struct Candidate {
+    pub credentials: Arc<Credentials>,
     /// Becomes the cell's if this node is the keeper.
     pub secret: CellSecret,
-    pub offer: Quote<Offer>,
     /// The identity to recover, and its logs on this machine.
-    old: Option<Charter>,
-    logs: Vec<SealedLog>,
+    pub old: Option<Charter>,
+    pub logs: Vec<SealedLog>,
 }
 
 impl Candidate {
-    pub fn new(
-        credentials: &Credentials,
-        secret: CellSecret,
-        old: Option<Charter>,
-        logs: Vec<SealedLog>,
-    ) -> Self {
-        let offer = credentials.quote(Offer {
-            cell_key: secret.signing().public(),
-            recovering: old.as_ref().map(Charter::id),
-            logs: logs.iter().map(|log| log.summary.clone()).collect(),
-        });
-        Self { secret, offer, old, logs }
+    pub fn offer(&self, nonce: Hash) -> Quote<Offer> {
+        self.credentials.quote(Offer {
+            nonce,
+            cell_key: self.secret.signing().public(),
+            recovering: self.old.as_ref().map(Charter::id),
+            logs: self.logs.iter().map(|log| log.summary.clone()).collect(),
+        })
     }
 
     /// Checks a charter against the offers that it was drafted from.
@@ -39,13 +35,14 @@ impl Candidate {
         charter: &Charter,
         offers: &[Quote<Offer>],
     ) -> Result<Option<State>, Box<dyn std::error::Error>> {
-        let me = self.offer.token.unverified();
+        let me = self.credentials.identity();
         let card = charter.verify(&me.manifest.origin)?;
         let draft = match &self.old {
             None => draft_genesis(&charter.terms.rules, offers)?,
             Some(old) => draft_recovery(old, offers, Some(card.generation))?,
         };
-        if draft.id() != charter.id() || !offers.contains(&self.offer) {
+        let has_ours = offers.iter().any(|offer| offer.token.unverified().key == me.key);
+        if draft.id() != charter.id() || !has_ours {
             return Err(
                 "the charter was not drafted from this launch's offer; make a new plan".into()
             );
@@ -60,11 +57,6 @@ impl Candidate {
                 log.ok_or("this node does not hold the chosen log")?.ledger.state().clone()
             }
         };
-        if !inherited.floors.admit(&Peer::new(&me)) {
-            return Err(
-                "this node's manifest is below the floors of the cell that it would recover".into(),
-            );
-        }
         let founders = charter
             .terms
             .founders

@@ -127,6 +127,8 @@ impl Replay {
             seats: state.roster.seats.values().cloned().collect(),
             generation: state.generation,
             volumes: state.volumes(),
+            node_floor: state.floors.node,
+            signer_floor: state.floors.signer,
         };
         SealedLog { summary, ledger: self.ledger }
     }

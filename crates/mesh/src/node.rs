@@ -77,8 +77,9 @@ impl<T> Node<T> {
             charter.verify(&identity.manifest.origin)?;
         }
         let (me, mut out) = (Peer::new(&identity), Vec::new());
+        let secret = CellSecret::new(entropy);
         let candidate =
-            |old, logs| Box::new(Candidate::new(&credentials, CellSecret::new(entropy), old, logs));
+            |old, logs| Box::new(Candidate { credentials: credentials.clone(), secret, old, logs });
         let stage = match start {
             Start::Found => Stage::Candidate(candidate(None, Vec::new())),
             Start::Recover { old, logs } => Stage::Candidate(candidate(Some(old), logs)),
@@ -174,8 +175,8 @@ impl<T> Node<T> {
     pub fn admin(&mut self, request: AdminRequest, ticket: u64) {
         let reply = match request {
             AdminRequest::Status => Some(AdminReply::Status(Box::new(self.status()))),
-            AdminRequest::Offer => Some(match &self.stage {
-                Stage::Candidate(candidate) => AdminReply::Offer(Box::new(candidate.offer.clone())),
+            AdminRequest::Offer { nonce } => Some(match &self.stage {
+                Stage::Candidate(candidate) => AdminReply::Offer(Box::new(candidate.offer(nonce))),
                 _ => AdminReply::Refused(
                     "the node belongs to a cell; it was not started to found or recover one".into(),
                 ),

@@ -16,7 +16,6 @@ use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::{Charter, GenesisRules, Seat};
 use tallyguard_protocol::founding::{DraftError, Offer, draft_genesis, draft_recovery};
 use tallyguard_protocol::ids::{Hash, SeatId, VolumeId};
-use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::token::Quote;
 
 /// How long one node may take over an offer or a charter.
@@ -68,7 +67,7 @@ pub fn define(
         seats: cell.seats.iter().map(|seat| enrolled_seat(mesh, seat)).collect::<Result<_>>()?,
         voters,
         recovery_allowed,
-        nonce: Hash(*Secret::random().expose()),
+        nonce: Hash::random(),
     };
     rules.check().map_err(|error| invalid!("cell {}: {error}", cell.name))?;
     create_dir(&cell.dir)?;
@@ -93,8 +92,13 @@ pub(crate) struct Offers {
 impl Offers {
     pub fn collect(cell: &Cell) -> Self {
         let mut offers = Self::default();
-        for (seat, reply) in cell.ask_all(&AdminRequest::Offer, ANSWER_TIMEOUT) {
+        let nonce = Hash::random();
+        for (seat, reply) in cell.ask_all(&AdminRequest::Offer { nonce }, ANSWER_TIMEOUT) {
             match reply {
+                // Drafting checks the signature over it.
+                Ok(AdminReply::Offer(quote)) if quote.statement.unverified().nonce != nonce => {
+                    offers.absent.push(format!("seat {}: an old offer was replayed", seat.id));
+                }
                 Ok(AdminReply::Offer(quote)) => {
                     offers.quotes.push(*quote);
                     offers.seats.push(seat.id);

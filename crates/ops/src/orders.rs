@@ -11,7 +11,6 @@ use tallyguard_node::admin_client::ask;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest, Review};
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::ids::{CellId, Hash, SeatId, VolumeId};
-use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::order::{Action, Order, OrderRefused, SignedOrder};
 use tallyguard_protocol::record::Standing;
 use tallyguard_protocol::signed::Statement;
@@ -123,7 +122,7 @@ impl Leader {
 
     /// The cell as its leader saw it at some moment after this call began.
     pub fn review(&mut self) -> Result<Review> {
-        let nonce = Hash(*Secret::random().expose());
+        let nonce = Hash::random();
         let review = self.ask(&AdminRequest::Review { nonce }, |this, reply| match reply {
             AdminReply::Review(signed) => {
                 this.believe(signed).filter(|review| review.nonce == nonce).cloned()
@@ -138,7 +137,7 @@ impl Leader {
 
     /// The volume's standing at some moment after this call began.
     pub fn inspect(&mut self, volume: VolumeId) -> Result<Standing> {
-        let nonce = Hash(*Secret::random().expose());
+        let nonce = Hash::random();
         self.ask(&AdminRequest::Inspect { volume, nonce }, |this, reply| match reply {
             AdminReply::Inspection(signed) => this
                 .believe(signed)

@@ -5,6 +5,7 @@ use crate::founding::Proposal;
 use crate::invalid;
 use crate::keys::ForRoots;
 use anyhow::Result;
+use std::collections::BTreeSet;
 use std::path::Path;
 use tallyguard_protocol::authority::{Authority, Delegation};
 use tallyguard_protocol::founding::Recovery;
@@ -133,11 +134,12 @@ fn describe_recovery(plan: &Recovery) -> Vec<String> {
     let mut lines = vec![format!("It succeeds {}, whose voters' logs are:", plan.from)];
     lines.extend(plan.found.iter().map(|(seat, log)| {
         format!(
-            "  seat {seat}, member {}: to entry {} of term {}{}{}",
+            "  seat {seat}, member {}: to entry {} of term {}{}{}{}",
             log.member,
             log.last_index,
             log.last_term,
             if log.halted { ", from memory on a halt" } else { "" },
+            if plan.copied.contains(seat) { ", a COPY from another machine" } else { "" },
             if *log == plan.chosen { " (chosen)" } else { "" },
         )
     }));
@@ -147,12 +149,28 @@ fn describe_recovery(plan: &Recovery) -> Vec<String> {
     );
     lines
         .push(format!("The new cell starts with {} volumes. A signer vouches that:", plan.volumes));
-    lines.push("  - that identity is the cell's latest, and none of its nodes still runs;".into());
-    lines.push(if plan.missing.is_empty() {
-        "  - of the majority that held each write, at least one host kept its log intact.".into()
-    } else {
-        "  - no log above is an old or cut copy. With logs missing, one such copy can lose acked writes."
-            .to_owned()
-    });
+    lines.extend(assumptions(plan).iter().map(|assumption| format!("  - {assumption}")));
     lines
+}
+
+/// What no enclave could check, and the plan rests on.
+fn assumptions(plan: &Recovery) -> Vec<String> {
+    let unhalted = plan.found.iter().filter(|(_, log)| !log.halted).map(|&(seat, _)| seat);
+    let unproven: BTreeSet<_> = unhalted.chain(plan.missing.iter().map(|it| it.seat)).collect();
+    let mut assumptions = vec!["that identity is the cell's latest;".to_owned()];
+    if !unproven.is_empty() {
+        let seats = Vec::from_iter(unproven);
+        assumptions.push(format!(
+            "no node of it still runs on seats {seats:?}, where no log proves a halt;"
+        ));
+    }
+    // An honest host helps only if its own disk was read.
+    assumptions.push(if plan.missing.is_empty() && plan.copied.is_empty() {
+        "of the majority that held each write, at least one host kept its log intact.".into()
+    } else {
+        "no log above is an old or cut copy. Not every voter's own disk was read, so one such copy \
+         can lose acked writes."
+            .into()
+    });
+    assumptions
 }

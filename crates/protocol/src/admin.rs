@@ -16,7 +16,7 @@ pub enum AdminRequest {
     /// Any node answers with [`AdminReply::Status`].
     Status,
     /// A node started to found or recover answers with [`AdminReply::Offer`].
-    Offer,
+    Offer { nonce: Hash },
     /// Gives such a node the signed charter, and the offers that it was drafted from.
     Install { charter: Box<Charter>, offers: Vec<Quote<Offer>> },
     /// Any member answers once its memory is on its disk, and then exits.

@@ -14,6 +14,8 @@ use std::collections::BTreeSet;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Offer {
+    /// From whoever asked, so that no host can pass off an earlier offer as today's.
+    pub nonce: Hash,
     /// Becomes the cell's key if this node is chosen as the keeper.
     pub cell_key: PublicKey,
     /// The identity whose logs it read.
@@ -53,6 +55,8 @@ pub struct LogSummary {
     pub seats: Vec<Seat>,
     pub generation: u16,
     pub volumes: u64,
+    pub node_floor: u32,
+    pub signer_floor: u32,
 }
 
 /// The plan that the roots sign in a recovery.
@@ -65,6 +69,8 @@ pub struct Recovery {
     pub volumes: u64,
     pub found: Vec<(SeatId, Reach)>,
     pub missing: Vec<Seated>,
+    /// Seats whose log was found, but only as a copy that another machine's host supplied.
+    pub copied: Vec<SeatId>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -89,6 +95,8 @@ pub enum DraftError {
         "the log of member {0} reaches further than any on a voter's machine; copy it to one and plan again"
     )]
     BetterLogElsewhere(MemberId),
+    #[error("node {0} is below the cell's floors; start it again with a current manifest")]
+    BelowFloor(MemberId),
     #[error("the generation must be above {0}")]
     Generation(u16),
 }
@@ -96,7 +104,15 @@ pub enum DraftError {
 struct Candidate<'a> {
     member: MemberId,
     machine: PublicKey,
+    security_version: u32,
+    signer_serial: u32,
     offer: &'a Offer,
+}
+
+impl Candidate<'_> {
+    fn is_below_floors_of(&self, log: &LogSummary) -> bool {
+        self.security_version < log.node_floor || self.signer_serial < log.signer_floor
+    }
 }
 
 /// Drafts the charter of a new cell. Every voting seat must offer.
@@ -133,11 +149,16 @@ pub fn draft_recovery(
     let logs = || {
         candidates.iter().flat_map(|holder| holder.offer.logs.iter().map(move |log| (holder, log)))
     };
+    // A retired release could misreport its logs, or hand out the new cell's secret.
+    let is_retired = |node: &&Candidate| logs().any(|(_, log)| node.is_below_floors_of(log));
+    if let Some(retired) = candidates.iter().find(is_retired) {
+        return Err(DraftError::BelowFloor(retired.member));
+    }
     let (keeper, chosen, voters) = logs()
         .filter_map(|(holder, log)| Some((holder, log, half_seating(log, holder.machine)?)))
         .max_by_key(|(_, log, _)| (log.reach.rank(), log.reach.committed))
         .ok_or(DraftError::NoLogs)?;
-    let reaches: Vec<Reach> = logs().map(|(_, log)| log.reach).collect();
+    let reaches: Vec<_> = logs().map(|(holder, log)| (holder.machine, log.reach)).collect();
     let recovery = count_logs(card.id(), chosen, &reaches)?;
 
     let used = logs().map(|(_, log)| log.generation).fold(card.generation, u16::max);
@@ -165,9 +186,15 @@ fn verify_offers<'a>(
         if offer.recovering != recovering {
             return Err(DraftError::OtherPurpose(member));
         }
-        Ok(Candidate { member, machine: node.machine, offer })
+        let (security_version, signer_serial) =
+            (node.manifest.security_version, node.signer_serial);
+        Ok(Candidate { member, machine: node.machine, security_version, signer_serial, offer })
     };
     offers.iter().map(verify).collect()
+}
+
+fn machine_of(log: &LogSummary, seat: SeatId) -> Option<PublicKey> {
+    log.seats.iter().find(|known| known.id == seat).map(|known| known.machine)
 }
 
 /// The newest set of voters in `log` that has a seat on `machine`.
@@ -180,7 +207,7 @@ fn half_seating(log: &LogSummary, machine: PublicKey) -> Option<&[Seated]> {
 fn count_logs(
     from: CellId,
     chosen: &LogSummary,
-    reaches: &[Reach],
+    reaches: &[(PublicKey, Reach)],
 ) -> Result<Recovery, DraftError> {
     let voters: BTreeSet<Seated> = chosen.halves.iter().flatten().copied().collect();
     let votes = |member| voters.iter().any(|voter| voter.member == member);
@@ -188,18 +215,20 @@ fn count_logs(
         log.committed > chosen.reach.last_index
             || (votes(log.member) && log.rank() > chosen.reach.rank())
     };
-    if let Some(log) = reaches.iter().find(outreaches) {
+    if let Some(log) = reaches.iter().map(|(_, log)| log).find(outreaches) {
         return Err(DraftError::BetterLogElsewhere(log.member));
     }
-    let (mut found, mut missing) = (Vec::new(), Vec::new());
+    let (mut found, mut missing, mut copied) = (Vec::new(), Vec::new(), Vec::new());
     for &voter in &voters {
-        match reaches
-            .iter()
-            .filter(|log| log.member == voter.member)
-            .max_by_key(|log| (log.rank(), log.halted))
-        {
-            Some(&log) => found.push((voter.seat, log)),
-            None => missing.push(voter),
+        let copies = || reaches.iter().filter(|(_, log)| log.member == voter.member);
+        let Some(&(_, best)) = copies().max_by_key(|(_, log)| (log.rank(), log.halted)) else {
+            missing.push(voter);
+            continue;
+        };
+        found.push((voter.seat, best));
+        let home = machine_of(chosen, voter.seat);
+        if !best.halted && copies().all(|&(machine, _)| Some(machine) != home) {
+            copied.push(voter.seat);
         }
     }
     let lacks_majority = |half: &Vec<Seated>| {
@@ -208,7 +237,7 @@ fn count_logs(
     if chosen.halves.iter().any(lacks_majority) {
         return Err(DraftError::TooFewLogs(missing.iter().map(|voter| voter.seat).collect()));
     }
-    Ok(Recovery { from, chosen: chosen.reach, volumes: chosen.volumes, found, missing })
+    Ok(Recovery { from, chosen: chosen.reach, volumes: chosen.volumes, found, missing, copied })
 }
 
 /// Seats the new voters. An absent seat gets a member that never runs, for a joiner to replace.
@@ -220,7 +249,7 @@ fn seat_founders(
 ) -> Result<Vec<Seated>, DraftError> {
     let (mut founders, mut absent) = (Vec::new(), Vec::new());
     for &Seated { seat, .. } in voters {
-        let machine = log.seats.iter().find(|known| known.id == seat).map(|known| known.machine);
+        let machine = machine_of(log, seat);
         let present =
             std::iter::once(keeper).chain(candidates).find(|node| Some(node.machine) == machine);
         let member = present.map(|node| node.member).unwrap_or_else(|| {

@@ -121,8 +121,12 @@ impl Testbed {
         let secret = CellSecret::new(self.secret());
         let nodes: Vec<Credentials> =
             (0..3).map(|seat| self.launch(seat, Self::node_manifest(rules.origin()))).collect();
-        let offer =
-            Offer { cell_key: secret.signing().public(), recovering: None, logs: Vec::new() };
+        let offer = Offer {
+            nonce: Hash([0; 32]),
+            cell_key: secret.signing().public(),
+            recovering: None,
+            logs: Vec::new(),
+        };
         let offers: Vec<_> = nodes.iter().map(|node| node.quote(offer.clone())).collect();
         let mut charter = draft_genesis(&rules, &offers).expect("every seat offered");
         self.sign_as_roots(&mut charter.card);

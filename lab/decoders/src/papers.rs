@@ -134,7 +134,12 @@ fn consignment() -> Consignment {
 
 fn admin_requests() -> Vec<AdminRequest> {
     let (bed, cell) = (&FIXTURE.bed, &FIXTURE.cell);
-    let offer = Offer { cell_key: FIXTURE.card().key, recovering: None, logs: Vec::new() };
+    let offer = Offer {
+        nonce: Hash([1; 32]),
+        cell_key: FIXTURE.card().key,
+        recovering: None,
+        logs: Vec::new(),
+    };
     let offers = cell.nodes.iter().map(|node| node.quote(offer.clone())).collect();
     let mut halt = Signed::draft(Halt { cell: cell.charter.id() });
     bed.sign_as_roots(&mut halt);
@@ -153,7 +158,7 @@ fn is_believed(request: &AdminRequest) -> bool {
     let (authority, genuine) = (FIXTURE.authority(), &FIXTURE.cell.charter);
     let is_genuine = match request {
         AdminRequest::Status
-        | AdminRequest::Offer
+        | AdminRequest::Offer { .. }
         | AdminRequest::Inspect { .. }
         | AdminRequest::Review { .. } => Some(true),
         AdminRequest::Install { charter, offers } => {

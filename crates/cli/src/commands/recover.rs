@@ -69,7 +69,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
 fn halt(cell: &Cell, file: &Path, timeout: Duration, output: Output) -> anyhow::Result<()> {
     let seats = recovery::halt(cell, ForRoots::load(file)?.statement, timeout)?;
     let lines = seats.iter().map(|(seat, problem)| match problem {
-        None => format!("seat {seat} has halted"),
+        None => format!("seat {seat} says that it has halted; its log in the plan is the proof"),
         Some(problem) => format!("seat {seat} did not confirm, so make sure it is off: {problem}"),
     });
     let report = |(seat, problem): &(_, Option<String>)| json!({"seat": seat, "halted": problem.is_none(), "problem": problem});

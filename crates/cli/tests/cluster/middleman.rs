@@ -6,7 +6,9 @@ use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 use tallyguard_node::admin_client::ask;
 use tallyguard_ops::local::CellPlan;
+use tallyguard_ops::supervisor::Purpose;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::parcel::{Kind, Parcel};
 use tallyguard_protocol::wire;
 
@@ -121,4 +123,24 @@ fn the_receipt_for_a_permit_that_has_ended_lets_no_node_stop() {
         status["healthy"] == true && status["cells"][0]["view"]["permit"].is_null()
     });
     command(&mesh, "order submit permit").fails(1, "has already ended");
+}
+
+#[test]
+fn a_replayed_offer_counts_as_absent_and_the_plan_says_what_is_unproven() {
+    let mesh = three_nodes();
+    let (nodes, cell) = (mesh.local.nodes(), mesh.local.dir().cell(None).unwrap());
+    nodes.iter().for_each(|node| node.kill());
+    let recover = Purpose::Recover(Box::new(cell.charter().unwrap()));
+    nodes.iter().for_each(|node| node.start_to(recover.clone()).unwrap());
+    let request = AdminRequest::Offer { nonce: Hash::random() };
+    let recorded = ask(&cell.client_addresses()[2], &request, PATIENCE).unwrap();
+
+    let _middleman = Middleman::new(
+        &mesh,
+        move |seat, _, reply| if seat == 2 { recorded.clone() } else { reply },
+    );
+    let plan = command(&mesh, "recover plan --dry-run --timeout 0.1").ok().stdout;
+    for expected in ["an old offer was replayed", "MISSING", "still runs on seats [0, 1, 2]"] {
+        assert!(plan.contains(expected), "{plan}");
+    }
 }

@@ -166,7 +166,10 @@ fn a_lost_majority_is_recovered() {
     let (load, before) = (operator.load(), operator.status());
     load.progress(50);
     operator.turn_to(RECOVERY, "Rehearse the loss").rest();
-    assert_says(&operator.turn_to(RECOVERY, "Halt the survivors").rest(), &["seat 3 has halted"]);
+    assert_says(
+        &operator.turn_to(RECOVERY, "Halt the survivors").rest(),
+        &["seat 3 says that it has halted"],
+    );
 
     let dry_run = operator.turn_to(RECOVERY, "Read the logs").rest();
     assert_says(&dry_run, &["LAST ENTRY", "from memory on a halt", "A signer vouches"]);

@@ -8,7 +8,7 @@ use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::{Charter, GenesisRules};
 use tallyguard_protocol::founding::{DraftError, Offer, draft_genesis, draft_recovery};
 use tallyguard_protocol::frame::{Answer, Caller, Request};
-use tallyguard_protocol::ids::{Digest, MemberId};
+use tallyguard_protocol::ids::{Digest, Hash, MemberId};
 use tallyguard_protocol::order::{Action, Order, OrderRefused};
 use tallyguard_protocol::record::{Command, Record, Standing};
 use tallyguard_protocol::status::CellView;
@@ -79,7 +79,8 @@ impl Cell {
 
     fn offers(&mut self) -> Vec<Quote<Offer>> {
         let members = self.members();
-        let offer = |member| match self.admin(member, AdminRequest::Offer) {
+        let offer = |member| match self.admin(member, AdminRequest::Offer { nonce: Hash([0; 32]) })
+        {
             AdminReply::Offer(offer) => *offer,
             other => panic!("{other:?}"),
         };

@@ -1,6 +1,6 @@
 use tallyguard_protocol::cell::{BadRules, Charter, GenesisRules};
 use tallyguard_protocol::founding::{DraftError, Offer, draft_genesis};
-use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::ids::{Hash, MemberId};
 use tallyguard_protocol::keys::SigningKey;
 use tallyguard_protocol::signed::Untrusted;
 use tallyguard_protocol::testbed::Testbed;
@@ -11,7 +11,12 @@ pub fn fresh_node(bed: &Testbed, rules: &GenesisRules, machine: u64) -> Credenti
 }
 
 pub fn genesis_offer(bed: &Testbed) -> Offer {
-    Offer { cell_key: SigningKey::new(&bed.secret()).public(), recovering: None, logs: Vec::new() }
+    Offer {
+        nonce: Hash([0; 32]),
+        cell_key: SigningKey::new(&bed.secret()).public(),
+        recovering: None,
+        logs: Vec::new(),
+    }
 }
 
 fn offers(bed: &Testbed, rules: &GenesisRules) -> Vec<Quote<Offer>> {

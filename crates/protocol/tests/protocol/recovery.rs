@@ -26,6 +26,8 @@ impl Ruin {
             seats: terms.rules.seats.clone(),
             generation: 0,
             volumes: 0,
+            node_floor: 0,
+            signer_floor: 0,
         }
     }
 
@@ -77,6 +79,32 @@ fn a_better_log_off_the_voters_machines_stops_the_plan() {
     let mut offers = ruin.offers(ruin.majority());
     offers.push(ruin.offer(9, vec![better.clone()]));
     assert_eq!(ruin.draft(&offers), Err(DraftError::BetterLogElsewhere(better.reach.member)));
+}
+
+#[test]
+fn a_log_that_was_not_read_on_its_own_machine_is_listed_as_a_copy() {
+    let ruin = Ruin::new();
+    let copied = |offers: &[_]| ruin.draft(offers).unwrap().terms.recovery.unwrap().copied;
+    let mut offers = ruin.offers(ruin.majority());
+    let mut halted = ruin.log(4, 1, 10);
+    halted.reach.halted = true;
+    offers.push(ruin.offer(0, vec![ruin.log(3, 1, 5), halted]));
+    assert_eq!(copied(&offers), [3]);
+    offers.push(ruin.offer(3, Vec::new()));
+    assert_eq!(copied(&offers), [3]);
+    offers.push(ruin.offer(3, vec![ruin.log(3, 1, 4)]));
+    assert!(copied(&offers).is_empty());
+}
+
+#[test]
+fn a_node_below_the_floors_in_any_log_has_no_part_in_a_plan() {
+    let ruin = Ruin::new();
+    for floors in [(2, 0), (0, 2)] {
+        let mut logs = ruin.majority();
+        logs[2].reach.last_index += 1;
+        (logs[0].node_floor, logs[0].signer_floor) = floors;
+        assert!(matches!(ruin.draft(&ruin.offers(logs)), Err(DraftError::BelowFloor(_))));
+    }
 }
 
 #[test]

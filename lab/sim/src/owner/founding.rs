@@ -9,6 +9,7 @@ use tallyguard_mesh::Start;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::Charter;
 use tallyguard_protocol::founding::{DraftError, Offer, draft_genesis, draft_recovery};
+use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::order::Halt;
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::token::Quote;
@@ -170,7 +171,8 @@ impl World {
     fn collect_offers(&mut self, nodes: &[NodeId]) -> Checked<Vec<Quote<Offer>>> {
         let offer =
             |reply| if let Some(AdminReply::Offer(offer)) = reply { Some(*offer) } else { None };
-        Ok(self.ask(nodes, &AdminRequest::Offer)?.into_iter().filter_map(offer).collect())
+        let request = AdminRequest::Offer { nonce: Hash([0; 32]) };
+        Ok(self.ask(nodes, &request)?.into_iter().filter_map(offer).collect())
     }
 
     fn install(&mut self, cell: usize, mut charter: Charter, offers: Vec<Quote<Offer>>) -> Checked {

@@ -69,6 +69,18 @@ fn missing_logs_are_listed_and_a_copy_is_not_a_second_vote() {
 }
 
 #[test]
+fn a_copy_that_stands_in_for_a_silenced_machine_is_shown_to_the_signers() {
+    let mesh = Local::start(|_| {});
+    mesh.cut_power();
+    copy_files(&mesh.disk(4), &mesh.disk(0));
+    mesh.read_logs_on(0..4);
+    let planned = run(&mut mesh.command(&["recover", "plan", "--json", "--timeout=0.2"])).ok();
+    assert!(missing_seats(&planned).is_empty());
+    let shown = mesh.sign_plan(1).ok().stderr;
+    assert!(shown.contains("a COPY") && shown.contains("can lose acked writes"), "{shown}");
+}
+
+#[test]
 fn the_logs_of_a_second_founding_count_for_nothing() {
     let mesh = Local::start(|_| {});
     let twin = mesh.local.found_twin(&mesh.scratch("twin")).unwrap();
