@@ -70,7 +70,9 @@ impl<T> Proposals<T> {
     /// When the backlog may next become an entry, if it may.
     pub fn batch_due(&self, consensus: &Consensus) -> Option<Duration> {
         let at_once = self.in_flight.is_empty() || self.backlog.len() >= MAX_BATCH;
-        (!self.backlog.is_empty() && self.has_room(consensus)).then_some(if at_once {
+        // A batch is checked against the floors as it is made, and an earlier leader may have raised one.
+        let may_propose = self.has_room(consensus) && consensus.has_applied_own_term();
+        (!self.backlog.is_empty() && may_propose).then_some(if at_once {
             Duration::ZERO
         } else {
             self.next_batch

@@ -186,6 +186,11 @@ impl Consensus {
         self.leads() && self.node.raft.lead_transferee.is_none() && !self.unsynced.is_full()
     }
 
+    /// Whether all that earlier leaders committed has been applied here.
+    pub fn has_applied_own_term(&self) -> bool {
+        self.node.raft.raft_log.match_term(self.node.store().applied, self.term())
+    }
+
     /// Otherwise the library would silently turn the change into an empty entry.
     pub fn can_change_members(&self) -> bool {
         self.can_propose() && !self.node.raft.has_pending_conf()

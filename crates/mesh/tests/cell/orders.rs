@@ -1,4 +1,5 @@
 use crate::harness::Cell;
+use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_protocol::frame::Answer;
 use tallyguard_protocol::order::{Action, Order, OrderRefused};
 use tallyguard_protocol::record::{Command, Standing};
@@ -103,4 +104,29 @@ fn newcomers_replace_every_voter_at_once_when_all_are_below_the_floor() {
     newcomers.sort();
     assert_eq!(cell.members(), newcomers);
     assert_eq!(cell.record(caller, Command::Head), record);
+}
+
+#[test]
+fn a_floor_binds_from_the_first_moment_of_the_next_leader() {
+    let mut cell = Cell::found(3, 0);
+    let (outdated, record) = cell.written_volume("a");
+    let action = Action::ProgramFloor { program: "test".into(), version: 2 };
+    let order = cell.keys.signer.sign(Order { cell: cell.charter().id(), sequence: 1, action });
+    let leader = cell.leader().unwrap();
+    cell.node(leader).node.admin(AdminRequest::Order(Box::new(order)), 0);
+    // The owner has a receipt, but no follower has heard of the commit.
+    while cell.view().program_floors.is_empty() {
+        cell.run(1);
+    }
+    cell.kill(leader);
+    while cell.leader().is_none() {
+        cell.run(1);
+    }
+    assert!(cell.view().program_floors.is_empty());
+
+    let answer = cell.ask(cell.leader().unwrap(), outdated, Command::Destroy);
+    assert_eq!(answer, Some(Answer::VersionTooLow { floor: 2 }));
+    let mut current = cell.caller("a");
+    current.sender.security_version = 2;
+    assert_eq!(cell.record(current, Command::Head), record);
 }
