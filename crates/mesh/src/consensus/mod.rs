@@ -108,6 +108,7 @@ impl Consensus {
     pub fn receive(&mut self, from: MemberId, message: RaftMessage) {
         let Some(message) = message.into_raft() else { return };
         match message.msg_type {
+            _ if self.unsynced.is_choked() => {}
             MessageType::MsgAppend if self.unsynced.is_full() => {}
             MessageType::MsgTimeoutNow if !self.may_campaign() => {}
             _ => self.step(from, message),
@@ -115,7 +116,7 @@ impl Consensus {
     }
 
     pub fn receive_snapshot(&mut self, from: MemberId, term: u64, state: Box<State>) {
-        if !self.unsynced.is_full() {
+        if !self.unsynced.is_full() && !self.unsynced.is_choked() {
             self.step(from, snapshot_message(term, &state));
             if self.node.snap().is_some_and(|accepted| accepted.get_metadata().index == state.index)
             {
@@ -174,6 +175,7 @@ impl Consensus {
     fn may_campaign(&self) -> bool {
         let log = &self.node.raft.raft_log;
         self.node.raft.promotable()
+            && !self.unsynced.is_choked()
             && self.node.snap().is_none()
             && log.applied + 1 >= log.first_index()
     }

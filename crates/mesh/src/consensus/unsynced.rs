@@ -8,6 +8,8 @@ use std::time::Duration;
 
 /// Past this backlog the member takes no more entries, so a stuck disk cannot fill its memory.
 const MAX_WEIGHT: usize = 32 << 20;
+/// Over twenty minutes of heartbeats.
+const MAX_WAITING: usize = 1 << 16;
 /// A disk that takes longer than this makes its member unhealthy.
 const STALLED: Duration = Duration::from_secs(1);
 
@@ -77,6 +79,11 @@ impl Unsynced {
 
     pub fn is_full(&self) -> bool {
         self.weight >= MAX_WEIGHT
+    }
+
+    /// Even a heartbeat leaves a trace until the next sync, so a dead disk must end those too.
+    pub fn is_choked(&self) -> bool {
+        self.writes.len() >= MAX_WAITING
     }
 
     pub fn is_stalled(&self, now: Duration) -> bool {

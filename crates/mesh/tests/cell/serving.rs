@@ -82,3 +82,17 @@ fn a_halt_needs_the_root_threshold_and_leaves_a_marked_log() {
     let found = &cell.charter().terms.recovery.as_ref().unwrap().found;
     assert_eq!(found.iter().map(|(_, log)| log.halted).collect::<Vec<_>>(), [true, false, false]);
 }
+
+#[test]
+fn a_member_with_a_dead_disk_stops_queueing_and_comes_back_with_it() {
+    let mut cell = Cell::found(3, 0);
+    let (leader, follower) = (cell.leader().unwrap(), cell.followers()[0]);
+    cell.node(follower).disk_stalled = true;
+    cell.written_volume("a");
+    cell.run(25 * 60 * 1000);
+    assert_eq!(cell.node(follower).node.status().leader, None);
+
+    cell.node(follower).disk_stalled = false;
+    cell.run(1000);
+    assert_eq!((cell.leader(), cell.view().healthy), (Some(leader), true));
+}
