@@ -1,6 +1,6 @@
 //! The owner's key files: roots, signing keys, and the platform root that enrols machines.
 
-use crate::document::{Document, ensure_absent};
+use crate::document::{Document, ensure_absent, sync_parent};
 use crate::{MeshDir, invalid};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
@@ -128,6 +128,7 @@ pub fn enrol(mesh: &MeshDir, root: &PlatformRoot, name: &str, secrets: &Path) ->
     ensure_absent(secrets)?;
     let enrolled = root.enrol(&mesh.authority);
     enrolled.save(secrets)?;
+    sync_parent(secrets)?;
     enrolled.machine().create(&record)?;
     Ok(enrolled.machine())
 }
