@@ -13,6 +13,7 @@ program afresh: a rollback to nothing, with every check passing.
 - **Ask the cells.** Signing would need the network, a closed cell would block it, and a volume that was signed but never claimed is unknown everywhere.
 - **A register in the mesh directory.** Chosen. `volumes.json` is synced, under a lock, before any manifest for a new name exists. A missing register is an error and not an empty one.
   It also lets `order retire` refuse a misspelt name, which would otherwise leave a tombstone for ever. The price is that the owner has one file to keep, and must sign from one copy of it.
+  An old copy makes an old name look new, so in a mesh of several cells a name is placed only on `--new`. Signing for a release, a key or a recovery never needs that.
 
 Only the register was built; the others fail on safety, which no timing would change.
 

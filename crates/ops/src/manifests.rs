@@ -2,6 +2,7 @@
 
 use crate::cell::Cell;
 use crate::document::{Document, create_dir};
+use crate::mesh_dir::REGISTER;
 use crate::register::{Home, Register};
 use crate::waiting::in_parallel;
 use crate::{MeshDir, invalid};
@@ -50,6 +51,15 @@ impl Release {
     }
 }
 
+/// What becomes of names that the register does not list.
+#[derive(Debug, Clone, Copy)]
+pub struct Newcomers<'a> {
+    /// The owner says that they are new. An old copy of the register would look just the same.
+    pub expected: bool,
+    /// They are born here, or else spread over every founded cell.
+    pub cell: Option<&'a str>,
+}
+
 pub fn measure(image: &Path) -> Result<Hash> {
     tallyguard_platform::measure(image).map_err(|error| invalid!("cannot read {image:?}: {error}"))
 }
@@ -66,16 +76,15 @@ pub fn sign_node(
 }
 
 /// Signs `release` for each volume, pinning the current identity of the cell that keeps it.
-/// Volumes that are new to the register are spread over `cell`, or else over every founded cell.
 pub fn sign_programs(
     mesh: &MeshDir,
     signer: &Signer,
     release: &Release,
     volumes: &[String],
-    cell: Option<&str>,
+    newcomers: Newcomers,
 ) -> Result<Vec<SignedManifest>> {
     volumes.iter().chain([&release.program]).try_for_each(|name| check_name(name))?;
-    let homes = register(mesh, volumes, cell)?;
+    let homes = register(mesh, volumes, newcomers)?;
     let mut pins = BTreeMap::new();
     for &home in &homes {
         if let Entry::Vacant(pin) = pins.entry(home) {
@@ -90,14 +99,25 @@ pub fn sign_programs(
     }))
 }
 
-fn register(mesh: &MeshDir, volumes: &[String], cell: Option<&str>) -> Result<Vec<Home>> {
+fn register(mesh: &MeshDir, volumes: &[String], newcomers: Newcomers) -> Result<Vec<Home>> {
+    let Newcomers { expected, cell } = newcomers;
     let mut cells: Vec<Cell> = mesh.cells().into_iter().filter(Cell::is_founded).collect();
     if cell.is_some() || cells.is_empty() {
         cells = vec![mesh.cell(cell)?];
     }
     let lineage = |cell: &Cell| Ok(cell.charter()?.terms.rules.lineage());
     let lineages = cells.iter().map(lineage).collect::<Result<Vec<_>>>()?;
-    Register::update(mesh, |register| Ok(register.place(volumes, &lineages)))
+    Register::update(mesh, |register| {
+        // With one cell, a name has one possible birthplace, whatever the register has lost.
+        let may_be_placed = expected || mesh.config.cells.len() == 1;
+        match volumes.iter().find(|name| !may_be_placed && register.home(name).is_none()) {
+            Some(name) => Err(invalid!(
+                "{REGISTER} does not list the volume {name:?}. If it has never had a manifest, add \
+                 --new. If it has, this copy is out of date, and would make it a second, empty volume"
+            )),
+            None => Ok(register.place(volumes, &lineages)),
+        }
+    })
 }
 
 fn check_name(name: &str) -> Result<()> {

@@ -2,7 +2,7 @@ use crate::args::{CellArg, SignerArg, VolumesArg};
 use crate::output::Output;
 use serde_json::json;
 use std::path::PathBuf;
-use tallyguard_ops::manifests::{self, Release};
+use tallyguard_ops::manifests::{self, Newcomers, Release};
 
 /// Sign what platforms may launch. This needs no network.
 #[derive(clap::Args)]
@@ -37,6 +37,9 @@ enum Verb {
         name: String,
         #[command(flatten)]
         volumes: VolumesArg,
+        /// Some of the volumes have never had a manifest. A mesh of several cells needs to be told.
+        #[arg(long)]
+        new: bool,
         /// The directory for the VOLUME.manifest files. Earlier ones are replaced.
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
@@ -67,12 +70,13 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
             manifests::write_node(&out, &manifest)?;
             (1, hash, out)
         }
-        Verb::Program { image, name, volumes, out, args } => {
+        Verb::Program { image, name, volumes, new, out, args } => {
             let (hash, security_version) =
                 (manifests::measure(&image.path)?, image.security_version);
             let release = Release { program: name, image: hash, args, security_version };
+            let newcomers = Newcomers { expected: new, cell };
             let signed =
-                manifests::sign_programs(&mesh, &signer, &release, &volumes.read()?, cell)?;
+                manifests::sign_programs(&mesh, &signer, &release, &volumes.read()?, newcomers)?;
             manifests::write_all(&out, &signed)?;
             (signed.len(), hash, out)
         }

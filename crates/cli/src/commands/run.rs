@@ -128,7 +128,9 @@ fn sign(mesh: &MeshDir, program: &Program, volume: String) -> Result<SignedManif
         return Err(Failure::usage(why).into());
     }
     let release = program.release()?;
-    Ok(manifests::sign_programs(mesh, &mesh.signer(None)?, &release, &[volume], None)?.remove(0))
+    let newcomers = manifests::Newcomers { expected: true, cell: None };
+    Ok(manifests::sign_programs(mesh, &mesh.signer(None)?, &release, &[volume], newcomers)?
+        .remove(0))
 }
 
 fn explain(error: LaunchError) -> Failure {

@@ -29,7 +29,7 @@ impl TwoCells {
         let mut sign = self.operator(
             "manifest program --name kv --security-version 1 --volumes volumes.txt --out manifests",
         );
-        run(sign.args(flags).args(["--image", BINARY, "--", "enclave", "kv"])).ok();
+        run(sign.args(flags).args(["--new", "--image", BINARY, "--", "enclave", "kv"])).ok();
     }
 
     fn move_all(&self, to: usize) -> Command {
@@ -82,6 +82,18 @@ fn signing_spreads_new_volumes_over_the_cells() {
     cells.sign(&volumes, &[]);
     cells.load(&volumes).stop_unharmed();
     assert_eq!(cells.of_cells("/view/volumes"), [2, 2]);
+}
+
+#[test]
+fn an_old_copy_of_the_register_does_not_give_a_name_a_second_volume() {
+    let cells = TwoCells::start();
+    let register = cells.mesh.dir.join("volumes.json");
+    let old_copy = std::fs::read(&register).unwrap();
+    cells.sign(&["a"], &["--cell", &cells.names[1]]);
+    let release = "manifest program --name kv --security-version 2 --volume a --out next";
+    run(cells.operator(release).args(["--image", BINARY])).ok();
+    std::fs::write(&register, old_copy).unwrap();
+    run(cells.operator(release).args(["--image", BINARY])).fails(2, "does not list the volume");
 }
 
 #[test]

@@ -91,7 +91,7 @@ fn a_fleet_of_manifests_is_spread_over_the_cells() {
     let names: Vec<String> = (0..2_000).map(|number| format!("tenant/{number}")).collect();
     fs::write(mesh.scratch("list"), names.join("\r\n")).unwrap();
     let mut sign = mesh.command(&["manifest", "program", "--name=kv", "--security-version=1"]);
-    sign.args(["--image", BINARY, "--volumes=list", "--out=out", "--", "enclave", "kv"]);
+    sign.args(["--image", BINARY, "--volumes=list", "--new", "--out=out", "--", "enclave", "kv"]);
     run(&mut sign).ok();
 
     let pin = |name: &String| {
