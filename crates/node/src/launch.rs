@@ -49,6 +49,8 @@ pub fn main() -> ExitCode {
         tracing::error!(%panic, "the node stops, because it has a bug");
         std::process::exit(101);
     }));
+    // Or `top` would show the number of the descriptor that the platform ran.
+    rustix::thread::set_name(c"tallyguard-node").ok();
     match StandIn.enter().map_err(Failure::from).and_then(run) {
         Ok(ExitReason::Replaced) => {
             tracing::warn!("a newer member holds this seat; start the node again to rejoin");

@@ -15,7 +15,11 @@ pub const LINK_NUMBERS: usize = 1 << 16;
 const MAX_UNSENT: usize = 256 << 10;
 /// For all links' buffers together. Past it, the links that hold most are closed.
 const MAX_BUFFERED: usize = 16 << 20;
-/// How long a link is left unread after a whole turn of it brought nothing of use.
+/// A link earns one for each useful parcel, and pays this for each full turn. A gateway's savings
+/// carry it through a stretch that is all shed, where a pause would hold up the writes behind it.
+const TURN_PRICE: u32 = 8;
+const MAX_SAVINGS: u32 = 1 << 14;
+/// How long a link is left unread when it cannot pay.
 const REST: Duration = Duration::from_millis(5);
 
 /// Names a link for as long as it is open, though its slot is used again.
@@ -37,7 +41,8 @@ pub struct Link {
     pub socket: Socket,
     /// The start of a parcel that has not all arrived.
     pub partial: Vec<u8>,
-    pub last_useful: Instant,
+    last_useful: Instant,
+    savings: u32,
     /// It is in `turns` or `resting`.
     queued: bool,
     /// It is in `touched`.
@@ -47,6 +52,16 @@ pub struct Link {
 }
 
 impl Link {
+    /// False if the link should rest.
+    pub fn settle_turn(&mut self, useful: u32, was_full: bool, now: Instant) -> bool {
+        if useful > 0 {
+            self.last_useful = now;
+        }
+        let (savings, price) = (self.savings + useful, if was_full { TURN_PRICE } else { 0 });
+        self.savings = savings.saturating_sub(price).min(MAX_SAVINGS);
+        savings >= price
+    }
+
     fn wants_a_turn(&self) -> bool {
         self.socket.is_readable() && self.socket.unsent.len() < MAX_UNSENT
     }
@@ -87,9 +102,16 @@ impl Links {
             self.load.fetch_sub(1, Ordering::Relaxed);
             return None;
         };
-        let (partial, last_useful) = (Vec::new(), now);
-        let (queued, touched, charged) = (false, false, 0);
-        self.open.insert(Link { id, socket, partial, last_useful, queued, touched, charged });
+        self.open.insert(Link {
+            id,
+            socket,
+            partial: Vec::new(),
+            last_useful: now,
+            savings: 0,
+            queued: false,
+            touched: false,
+            charged: 0,
+        });
         Some(id)
     }
 

@@ -57,12 +57,12 @@ impl Worker {
             return Some(0);
         };
         link.partial.extend_from_slice(&buffer[..length]);
-        let (mut unread, mut useful) = (link.partial.as_slice(), false);
+        let (mut unread, mut useful) = (link.partial.as_slice(), 0);
         loop {
             match Parcel::read(&mut unread) {
                 Ok(Some(parcel)) => {
                     let from = Sender { link: id, route: parcel.route, tag: parcel.tag };
-                    useful |= self.desk.take(parcel, from, now, &mut link.socket.unsent);
+                    useful += u32::from(self.desk.take(parcel, from, now, &mut link.socket.unsent));
                 }
                 Ok(None) => break,
                 Err(_) => {
@@ -74,9 +74,7 @@ impl Worker {
             }
         }
         link.partial.drain(..link.partial.len() - unread.len());
-        if useful {
-            link.last_useful = now;
-        } else if length == buffer.len() {
+        if !link.settle_turn(useful, length == buffer.len(), now) {
             self.links.rest(id, now);
         }
         Some(length)
