@@ -2,10 +2,9 @@
 //! the same process. An idle agent costs no time between its probes.
 
 use crate::Upstreams;
-use crate::net::TOKENS;
 use crate::net::{Downlinks, Scratch, Uplinked};
 use crate::relay::{ClientId, Relay, Violation};
-
+use crate::settings::MAX_UPSTREAMS;
 use mio::Registry;
 use mio::event::Event;
 use std::cmp::Reverse;
@@ -74,7 +73,7 @@ impl Agents {
     /// `seed` picks the agent's gateways, so give each agent its own.
     pub fn add(&mut self, upstreams: &Upstreams, seed: u64) -> AgentId {
         let id = self.agents.len();
-        let uplinked = Uplinked::new(upstreams, seed, self.first_token + id * TOKENS);
+        let uplinked = Uplinked::new(upstreams, seed, self.first_token + id * MAX_UPSTREAMS);
         self.agents.push(Agent { uplinked, alarm: None, awake: false, touched: false });
         self.wake(id);
         id
@@ -108,7 +107,7 @@ impl Agents {
 
     /// Takes an event whose token is `first_token` or higher.
     pub fn ready(&mut self, event: &Event) {
-        let agent = (event.token().0 - self.first_token) / TOKENS;
+        let agent = (event.token().0 - self.first_token) / MAX_UPSTREAMS;
         self.agents[agent].uplinked.ready(event);
         self.wake(agent);
     }

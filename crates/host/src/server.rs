@@ -1,10 +1,9 @@
 //! One relay on one thread, for clients that connect over TCP.
 
 use crate::monitor::Monitor;
-use crate::net::TOKENS;
-use crate::net::{self, Broken, Clients, Inbox, Port, Scratch, Uplinked};
+use crate::net::{self, Broken, Clients, Scratch, Uplinked};
 use crate::relay::ClientId;
-
+use crate::settings::MAX_UPSTREAMS;
 use crate::{RelayError, RelaySettings, Upstreams};
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token, Waker};
@@ -13,10 +12,9 @@ use std::net::SocketAddr;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-const LISTENER: Token = Token(TOKENS);
-const STOP: Token = Token(TOKENS + 1);
-const DATAGRAMS: Token = Token(TOKENS + 2);
-const FIRST_CLIENT: usize = TOKENS + 3;
+const LISTENER: Token = Token(MAX_UPSTREAMS);
+const STOP: Token = Token(MAX_UPSTREAMS + 1);
+const FIRST_CLIENT: usize = MAX_UPSTREAMS + 2;
 
 const UPSTREAM_READ: usize = 256 << 10;
 /// Each client gets one small read in a turn, however much it has sent.
@@ -38,8 +36,6 @@ pub struct Server {
     uplinked: Uplinked,
     upstream_scratch: Scratch,
     client_scratch: Scratch,
-    inbox: Inbox,
-    datagrams_waiting: bool,
 }
 
 impl Server {
@@ -51,18 +47,14 @@ impl Server {
         let monitoring = settings.metrics.as_deref().map(net::listen).transpose()?;
         let poll = Poll::new()?;
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
-        let bind = || Port::bind(listener.local_addr()?, poll.registry(), DATAGRAMS);
-        let port = Some(bind()?);
         Ok(Self {
-            inbox: Inbox::new(),
-            datagrams_waiting: false,
             poll,
             address: listener.local_addr()?,
             listener,
             metrics_address: monitoring.as_ref().map(|it| it.local_addr()).transpose()?,
             monitor: monitoring.map(Monitor::start).transpose()?,
             accept_at: None,
-            clients: Clients::new(FIRST_CLIENT, port),
+            clients: Clients::new(FIRST_CLIENT),
             uplinked: Uplinked::new(&upstreams, rand::random(), 0),
             upstream_scratch: Scratch::new(UPSTREAM_READ),
             client_scratch: Scratch::new(CLIENT_READ),
@@ -98,7 +90,6 @@ impl Server {
                 match event.token() {
                     STOP => return Ok(()),
                     LISTENER => self.accept_at = self.accept_at.or(Some(now)),
-                    DATAGRAMS => self.datagrams_waiting = true,
                     Token(FIRST_CLIENT..) => self.clients.ready(event),
                     _ => self.uplinked.ready(event),
                 }
@@ -109,9 +100,7 @@ impl Server {
 
     fn idle_time(&self) -> Duration {
         let now = Instant::now();
-        let datagrams = self.datagrams_waiting.then_some(now);
-        let deadlines =
-            [self.clients.wake_at(now), self.accept_at, datagrams].into_iter().flatten();
+        let deadlines = [self.clients.wake_at(now), self.accept_at].into_iter().flatten();
         deadlines.fold(self.uplinked.wake_at(now), Instant::min) - now
     }
 
@@ -120,9 +109,6 @@ impl Server {
         self.uplinked.turn(now, &mut self.upstream_scratch, registry, &mut self.clients);
         for _ in 0..self.clients.start_round(now) {
             self.read_next_client(now);
-        }
-        if self.datagrams_waiting {
-            self.read_datagrams(now);
         }
         self.uplinked.flush(now);
         if self.accept_at.is_some_and(|at| at <= now) {
@@ -133,16 +119,6 @@ impl Server {
         }
         if let Some(monitor) = &self.monitor {
             monitor.report(&self.uplinked.relay, self.clients.counts(), now);
-        }
-    }
-
-    fn read_datagrams(&mut self, now: Instant) {
-        let (datagrams, more) = self.clients.read_datagrams(&mut self.inbox, now);
-        self.datagrams_waiting = more;
-        let (relay, mut wiring) = self.uplinked.wired(self.poll.registry(), &mut self.clients);
-        for (id, mut parcels) in datagrams {
-            // The rest of a bad datagram is dropped, but its link is not.
-            let _ = parcels.try_for_each(|parcel| relay.client_sent(id, parcel, now, &mut wiring));
         }
     }
 

@@ -1,7 +1,6 @@
 //! The TCP links that clients have opened to a relay.
 
 use super::allowance::Allowance;
-use super::datagram::{Inbox, Port};
 use super::stream::Parcels;
 use super::{Broken, Downlinks, Scratch, Stream};
 use crate::RelayError;
@@ -10,7 +9,6 @@ use crate::relay::ClientId;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Registry, Token};
-use nix::sys::socket::SockaddrStorage;
 use rustix::net::sockopt;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use slab::Slab;
@@ -24,7 +22,6 @@ use tallyguard_protocol::wire;
 
 /// A client that leaves this much unread, on top of the kernel's buffers, is dropped.
 const MOST_BACKLOG: usize = 256 << 10;
-const ID_BITS: u64 = (1 << 20) - 1;
 /// Frees the links of hosts that lost power.
 const KEEPALIVE_AFTER: Duration = Duration::from_secs(60);
 /// How often a muted client's allowance is looked at again.
@@ -47,11 +44,6 @@ struct Client {
     allowance: Allowance,
     /// It has more to read, and so is among the readable or the muted.
     queued: bool,
-    /// Its number, and a secret.
-    ticket: u64,
-    /// Where its last request came from, if that was a datagram.
-    lane: Option<SockaddrStorage>,
-    place: usize,
 }
 
 pub(crate) struct Clients {
@@ -61,11 +53,10 @@ pub(crate) struct Clients {
     muted: VecDeque<(Instant, ClientId)>,
     unflushed: Vec<ClientId>,
     cut: u64,
-    port: Option<Port>,
 }
 
 impl Clients {
-    pub fn new(first_token: usize, port: Option<Port>) -> Self {
+    pub fn new(first_token: usize) -> Self {
         Self {
             clients: Slab::new(),
             first_token,
@@ -73,7 +64,6 @@ impl Clients {
             muted: VecDeque::new(),
             unflushed: Vec::new(),
             cut: 0,
-            port,
         }
     }
 
@@ -88,18 +78,7 @@ impl Clients {
         let token = Token(self.first_token + self.clients.vacant_key());
         let stream = Stream::new(socket, registry, token)?;
         let allowance = Allowance::new(Instant::now());
-        let ticket =
-            (rand::random::<u64>() | 1 << 63) & !ID_BITS | self.clients.vacant_key() as u64;
-        let (lane, place) = (None, 0);
-        Ok(self.clients.insert(Client {
-            stream,
-            peer,
-            allowance,
-            queued: false,
-            ticket,
-            lane,
-            place,
-        }))
+        Ok(self.clients.insert(Client { stream, peer, allowance, queued: false }))
     }
 
     pub fn remove(&mut self, id: ClientId, why: &Broken) {
@@ -155,7 +134,6 @@ impl Clients {
         }
         let read = client.stream.read(scratch).map(|(parcels, more)| {
             parcels.clone().for_each(|parcel| client.allowance.charge(parcel, now));
-            client.lane.take_if(|_| parcels.clone().any(|parcel| parcel.kind == Kind::Request));
             client.queued = more;
             self.readable.extend(more.then_some(id));
             parcels
@@ -163,32 +141,8 @@ impl Clients {
         Some((id, read))
     }
 
-    /// One batch of datagrams from known clients, and whether more may be waiting.
-    pub fn read_datagrams<'a>(
-        &mut self,
-        inbox: &'a mut Inbox,
-        now: Instant,
-    ) -> (Vec<(ClientId, Parcels<'a>)>, bool) {
-        let Some(port) = &self.port else { return (Vec::new(), false) };
-        let (datagrams, more) = port.read(inbox);
-        let known = datagrams.into_iter().filter_map(|(source, ticket, parcels)| {
-            let id = (ticket & ID_BITS) as usize;
-            let client = self.clients.get_mut(id).filter(|client| client.ticket == ticket)?;
-            let ip = source.as_sockaddr_in().map(|it| it.ip().into());
-            let ip = ip.or(source.as_sockaddr_in6().map(|it| it.ip().into()));
-            if ip != Some(client.peer.ip()) || client.allowance.is_spent(now) {
-                return None;
-            }
-            parcels.clone().for_each(|parcel| client.allowance.charge(parcel, now));
-            client.lane = Some(source);
-            Some((id, parcels))
-        });
-        (known.collect(), more)
-    }
-
     /// Writes to every client that has parcels waiting. Returns those whose links have broken.
     pub fn flush(&mut self) -> Vec<(ClientId, Broken)> {
-        self.port.iter_mut().for_each(Port::flush);
         let flush = |id| Some((id, self.clients.get_mut(id)?.stream.flush(MOST_BACKLOG).err()?));
         self.unflushed.sort_unstable();
         self.unflushed.dedup();
@@ -197,14 +151,9 @@ impl Clients {
 }
 
 impl Downlinks for Clients {
-    fn send(&mut self, id: ClientId, mut parcel: Parcel) {
-        let Client { stream, allowance, ticket, lane, place, .. } = &mut self.clients[id];
+    fn send(&mut self, id: ClientId, parcel: Parcel) {
+        let Client { stream, allowance, .. } = &mut self.clients[id];
         allowance.refund(parcel);
-        match (parcel.kind, &mut self.port, lane) {
-            (Kind::Reply, Some(port), Some(to)) => return port.push(*to, *ticket, place, parcel),
-            (Kind::Notice, Some(_), _) => parcel.tag = *ticket,
-            _ => {}
-        }
         if stream.push(parcel) || stream.backlog() > MOST_BACKLOG {
             self.unflushed.push(id);
         }

@@ -34,10 +34,6 @@ impl Scratch {
     pub fn new(read_size: usize) -> Self {
         Self(vec![0; MAX_PARCEL + read_size].into())
     }
-
-    pub fn room(&mut self) -> &mut [u8] {
-        &mut self.0
-    }
 }
 
 pub(crate) struct Stream {
@@ -90,10 +86,6 @@ impl Stream {
         first
     }
 
-    pub fn peer(&self) -> io::Result<std::net::SocketAddr> {
-        self.socket.peer_addr()
-    }
-
     pub fn backlog(&self) -> usize {
         self.unsent.len()
     }
@@ -126,7 +118,7 @@ fn unfinished(mut bytes: &[u8]) -> Result<&[u8], Malformed> {
 
 /// Parcels that are known to be whole.
 #[derive(Clone)]
-pub(crate) struct Parcels<'a>(pub &'a [u8]);
+pub(crate) struct Parcels<'a>(&'a [u8]);
 
 impl<'a> Iterator for Parcels<'a> {
     type Item = Parcel<'a>;

@@ -1,6 +1,5 @@
 //! A relay together with its sockets to nodes and gateways. The caller supplies the other side.
 
-use super::datagram::{LOST_AFTER, Lane};
 use super::{Address, Broken, Scratch, Stream};
 use crate::Upstreams;
 use crate::relay::{ClientId, LinkId, Links, Relay};
@@ -10,7 +9,7 @@ use mio::{Registry, Token};
 use std::io;
 use std::time::Instant;
 use tallyguard_protocol::ids::Route;
-use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
+use tallyguard_protocol::parcel::{Notice, Parcel};
 
 /// More than a cell's whole share of the table.
 const MOST_BACKLOG: usize = 32 << 20;
@@ -24,10 +23,6 @@ pub(crate) trait Downlinks {
 struct Uplink {
     address: Address,
     stream: Option<Box<Stream>>,
-    ticket: u64,
-    lane: Option<Box<Lane>>,
-    /// When to look for what the lane has lost, and the last time that it was used.
-    lane_check: Option<(Instant, Instant)>,
     attempts: usize,
     /// Its last failure has been logged, and it has not spoken since.
     reported: bool,
@@ -38,7 +33,6 @@ struct Sockets {
     links: Vec<Uplink>,
     first_token: usize,
     readable: Vec<LinkId>,
-    lanes_readable: Vec<LinkId>,
     unflushed: Vec<LinkId>,
     broken: Vec<(LinkId, Broken)>,
 }
@@ -46,28 +40,10 @@ struct Sockets {
 impl Sockets {
     fn connect(&mut self, id: LinkId, registry: &Registry) -> io::Result<()> {
         let link = &mut self.links[id];
-        (link.ticket, link.lane) = (0, None);
         link.attempts = link.attempts.wrapping_add(1);
         let socket = TcpStream::connect(link.address.resolve(link.attempts)?)?;
-        link.stream =
-            Some(Box::new(Stream::new(socket, registry, Token(self.first_token + 2 * id))?));
+        link.stream = Some(Box::new(Stream::new(socket, registry, Token(self.first_token + id))?));
         Ok(())
-    }
-
-    /// Returns whether the request has gone by the lane.
-    fn try_lane(&mut self, id: LinkId, request: Parcel, registry: &Registry) -> bool {
-        let (link, now) = (&mut self.links[id], Instant::now());
-        if let (1.., None, Some(stream)) = (link.ticket, &link.lane, &link.stream) {
-            let token = Token(self.first_token + 2 * id + 1);
-            let lane = stream.peer().and_then(|to| Lane::new(to, link.ticket, registry, token));
-            link.lane = lane.ok().map(Box::new);
-        }
-        let Some(lane) = link.lane.as_mut().filter(|lane| lane.is_open(now)) else { return false };
-        if lane.push(request) {
-            self.unflushed.push(id);
-        }
-        link.lane_check = Some((link.lane_check.map_or(now + LOST_AFTER, |it| it.0), now));
-        true
     }
 }
 
@@ -85,13 +61,10 @@ impl<D: Downlinks> Links for Wiring<'_, D> {
     }
 
     fn hang_up(&mut self, link: LinkId) {
-        (self.sockets.links[link].stream, self.sockets.links[link].lane) = (None, None);
+        self.sockets.links[link].stream = None;
     }
 
     fn send_up(&mut self, link: LinkId, parcel: Parcel) {
-        if parcel.kind == Kind::Request && self.sockets.try_lane(link, parcel, self.registry) {
-            return;
-        }
         if let Some(stream) = &mut self.sockets.links[link].stream
             && (stream.push(parcel) || stream.backlog() > MOST_BACKLOG)
         {
@@ -117,20 +90,11 @@ impl Uplinked {
     /// Its links take one token each, from `first_token` on.
     pub fn new(upstreams: &Upstreams, seed: u64, first_token: usize) -> Self {
         let (roles, addresses) = upstreams.ranked(seed);
-        let link = |address| Uplink {
-            address,
-            stream: None,
-            ticket: 0,
-            lane: None,
-            lane_check: None,
-            attempts: 0,
-            reported: false,
-        };
+        let link = |address| Uplink { address, stream: None, attempts: 0, reported: false };
         let sockets = Sockets {
             links: addresses.into_iter().map(link).collect(),
             first_token,
             readable: Vec::new(),
-            lanes_readable: Vec::new(),
             unflushed: Vec::new(),
             broken: Vec::new(),
         };
@@ -147,11 +111,7 @@ impl Uplinked {
     }
 
     pub fn ready(&mut self, event: &Event) {
-        let token = event.token().0 - self.sockets.first_token;
-        let id = token / 2;
-        if token % 2 == 1 {
-            return self.sockets.lanes_readable.push(id);
-        }
+        let id = event.token().0 - self.sockets.first_token;
         let Some(stream) = &mut self.sockets.links[id].stream else { return };
         if stream.notice(event) && !self.sockets.readable.contains(&id) {
             self.sockets.readable.push(id);
@@ -163,9 +123,7 @@ impl Uplinked {
 
     /// When the next turn is due. That is now if a link has more to read than the last one took.
     pub fn wake_at(&self, now: Instant) -> Instant {
-        let checks = self.sockets.links.iter().filter_map(|link| Some(link.lane_check?.0));
-        let due = checks.fold(self.relay.wake_at(), Instant::min);
-        if self.sockets.readable.is_empty() { due } else { now }
+        if self.sockets.readable.is_empty() { self.relay.wake_at() } else { now }
     }
 
     /// Reads each ready link once, and then lets the relay do what is due.
@@ -184,37 +142,12 @@ impl Uplinked {
             })
         });
         self.sockets.readable = readable;
-        while let Some(id) = self.sockets.lanes_readable.pop() {
-            while let Some(parcels) =
-                self.sockets.links[id].lane.as_ref().and_then(|it| it.read(scratch.room()))
-            {
-                let (relay, mut wiring) = self.wired(registry, down);
-                for reply in parcels.filter(|parcel| parcel.kind == Kind::Reply) {
-                    let _ = relay.upstream_sent(id, reply, now, &mut wiring);
-                }
-            }
-        }
-        for id in 0..self.sockets.links.len() {
-            let link = &mut self.sockets.links[id];
-            let Some((_, used)) = link.lane_check.take_if(|check| check.0 <= now) else { continue };
-            let sent_by = now - LOST_AFTER;
-            if let Some(lane) = &mut link.lane
-                && self.relay.holds_since(id, sent_by)
-            {
-                lane.detour(now);
-                let (relay, mut wiring) = self.wired(registry, down);
-                relay.repeat(id, now, now, &mut wiring);
-            } else if used > sent_by {
-                link.lane_check = Some((now + LOST_AFTER, used));
-            }
-        }
         let (relay, mut wiring) = self.wired(registry, down);
         relay.tick(now, &mut wiring);
     }
 
     pub fn flush(&mut self, now: Instant) {
         while let Some(id) = self.sockets.unflushed.pop() {
-            self.sockets.links[id].lane.iter_mut().for_each(|lane| lane.flush());
             let stream = self.sockets.links[id].stream.as_mut();
             if let Some(Err(why)) = stream.map(|stream| stream.flush(MOST_BACKLOG)) {
                 self.close(id, &why, now);
@@ -239,8 +172,6 @@ impl Uplinked {
         if std::mem::take(&mut link.reported) {
             tracing::info!(upstream = %link.address, "link is up");
         }
-        let tickets = parcels.clone().filter(|parcel| parcel.kind == Kind::Notice);
-        link.ticket = tickets.fold(link.ticket, |ticket, notice| ticket.max(notice.tag));
         let (relay, mut wiring) = self.wired(registry, down);
         for parcel in parcels {
             relay.upstream_sent(id, parcel, now, &mut wiring)?;
@@ -250,7 +181,7 @@ impl Uplinked {
 
     fn close(&mut self, id: LinkId, why: &Broken, now: Instant) {
         let link = &mut self.sockets.links[id];
-        (link.stream, link.lane) = (None, None);
+        link.stream = None;
         if !std::mem::replace(&mut link.reported, true) {
             tracing::info!(upstream = %link.address, %why, "link is down");
         }

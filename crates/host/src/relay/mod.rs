@@ -93,13 +93,6 @@ impl Relay {
         self.counts
     }
 
-    pub fn holds_since(&self, link: LinkId, sent_by: Instant) -> bool {
-        !self
-            .table
-            .select(|entry| entry.link == Some(link) && entry.sent <= Some(sent_by))
-            .is_empty()
-    }
-
     pub fn unanswered(&self) -> usize {
         self.table.len()
     }
@@ -173,13 +166,6 @@ impl Relay {
         let deadline = self.routes.links[link].deadline().filter(|_| !self.routes.has_changed());
         self.wake_at = self.wake_at.min(deadline.unwrap_or(now));
         Ok(())
-    }
-
-    /// Sends again what `link` has held since `sent_by`.
-    pub fn repeat(&mut self, link: LinkId, sent_by: Instant, now: Instant, out: &mut impl Links) {
-        let slots =
-            self.table.select(|entry| entry.link == Some(link) && entry.sent <= Some(sent_by));
-        slots.iter().for_each(|&slot| self.dispatch(slot, None, now, out));
     }
 
     /// The link closed, or could not be opened.
