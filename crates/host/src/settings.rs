@@ -30,7 +30,7 @@ pub enum RelayError {
     EmptyCell,
     #[error("a relay takes at most {MAX_UPSTREAMS} nodes and gateways, not {0}")]
     TooManyUpstreams(usize),
-    #[error("{0:?} is not an address; write host:port, such as node1.example:7400 or [::1]:7400")]
+    #[error("{0:?} is not an address; write host:port, such as node-1.example:7400 or [::1]:7400")]
     BadAddress(String),
     #[error("cannot listen on {address}: {cause}")]
     Listen { address: String, cause: io::Error },

@@ -55,6 +55,6 @@ fn a_program_whose_agent_serves_another_mesh_is_told_so() {
 
 #[test]
 fn a_bad_address_is_named() {
-    let args = ["gateway", "--listen", "127.0.0.1:0", "--cell", "127.0.0.1:7400,node2"];
-    run(tallyguard().args(args)).fails(2, "\"node2\" is not an address");
+    let args = ["gateway", "--listen", "127.0.0.1:0", "--cell", "127.0.0.1:7400,node-2"];
+    run(tallyguard().args(args)).fails(2, "\"node-2\" is not an address");
 }

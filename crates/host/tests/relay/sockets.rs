@@ -262,7 +262,7 @@ fn bad_settings_are_named() {
     let error = |cells: &[Vec<String>]| Upstreams::new(cells, &[]).unwrap_err().to_string();
     assert!(error(&[]).contains("nowhere to send"));
     assert!(error(&[vec![]]).contains("no node"));
-    for bad in ["node1", "node1:", ":7400", "node1:74000", "http://node1:7400", "::1:7400"] {
+    for bad in ["node-1", "node-1:", ":7400", "node-1:74000", "http://node-1:7400", "::1:7400"] {
         assert!(error(&[vec![bad.into()]]).contains(bad));
     }
 }
