@@ -6,7 +6,7 @@ use crate::hard::Hard;
 use crate::mesh::Death;
 use crate::world::{Checked, World, log};
 use std::time::Duration;
-use tallyguard_check::{Checker, Ending};
+use tallyguard_check::{Checker, Ending, Kind};
 use tallyguard_protocol::order::Action;
 use tallyguard_protocol::status::SeatState;
 use tallyguard_sdk::Code;
@@ -31,10 +31,7 @@ impl World {
             }
             (0..self.volumes.len()).try_for_each(|volume| self.reboot(volume))?;
         }
-        // A recovery fences owners with no rival, and a destroyed volume stays down.
-        let excused = [Hard::MajorityLost, Hard::Recovered, Hard::Destroyed];
-        let is_plain = healed && excused.iter().all(|state| !self.reached.contains(state));
-        self.check_history(if is_plain { Ending::Healed } else { Ending::Any })
+        self.check_history(healed)
     }
 
     /// Returns false for a cell that a lying disk has left beyond recovery.
@@ -181,12 +178,21 @@ impl World {
         Ok(self.programs[id].acks > before)
     }
 
-    fn check_history(&self, ending: Ending) -> Checked {
+    fn check_history(&self, healed: bool) -> Checked {
         let mut checker = Checker::default();
         self.history.iter().for_each(|call| checker.add(call));
-        let report = checker.finish(ending);
+        let report = checker.finish(Ending::Healed);
+        let reached = |states: &[Hard]| states.iter().any(|state| self.reached.contains(state));
+        let is_excused = |kind| match kind {
+            // A recovery leaves volumes with no owner.
+            Kind::FencedByNobody => reached(&[Hard::Recovered]),
+            Kind::Unbootable => {
+                !healed || reached(&[Hard::MajorityLost, Hard::Recovered, Hard::Destroyed])
+            }
+            _ => false,
+        };
         // A run whose cell was lost at once may rightly have no boot.
-        let found = report.listed.iter().find(|violation| violation.volume.is_some());
+        let found = report.listed.iter().find(|it| it.volume.is_some() && !is_excused(it.kind));
         found.map_or(Ok(()), |violation| Err(violation.to_string()))
     }
 }
