@@ -245,3 +245,27 @@ proptest! {
         prop_assert_eq!(FileName::parse(&name).map(|file| file.to_string()), expected);
     }
 }
+
+#[test]
+fn a_volume_that_starts_among_foreign_files_never_boots_on_a_wrong_state() {
+    let mut other = Rig::new(0);
+    other.sealing_key = Secret::from_bytes([2; 32]);
+    let strays = [other, Rig::new(1)].map(|rig| written(rig, "stray").0.files(0));
+    for (files, writes) in strays.iter().flat_map(|files| (1..20).map(move |n| (files, n))) {
+        let mut rig = Rig::new(writes);
+        rig.boot(0).unwrap();
+        let disk = rig.add_disk(files.clone());
+        let program = rig.boot(disk).unwrap();
+        let mut acked = content(&[]);
+        for value in (0..writes).map(|number| number.to_string().repeat(40)) {
+            // A stray file may hold the name that the write needs. Nothing is acked then.
+            if rig.put(program, "key", &value).is_ok() {
+                acked = content(&[("key", &value)]);
+            }
+        }
+        match rig.boot(disk) {
+            Ok(rebooted) => assert_eq!(rig.content(rebooted).unwrap(), acked),
+            Err(code) => assert_eq!(code.exit_code(), 5),
+        }
+    }
+}

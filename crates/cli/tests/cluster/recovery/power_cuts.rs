@@ -139,6 +139,18 @@ fn a_successor_that_never_opens_leaves_its_parent_to_recover_at_a_higher_generat
 }
 
 #[test]
+fn dev_passes_over_a_signed_plan_that_was_never_sent() {
+    let mesh = Local::start(|_| {});
+    let written = mesh.cut_power_under(load(&mesh));
+    mesh.plan().ok();
+    mesh.sign_plan(1).ok();
+    mesh.sign_plan(2).ok();
+    let mesh = mesh.stop();
+    let _recovered = LocalMesh::recover(Options::new(&mesh.dir, BINARY)).unwrap();
+    assert_kept(&mesh, &written);
+}
+
+#[test]
 fn dev_goes_on_from_a_signed_plan_whether_or_not_it_opened() {
     for opened in [false, true] {
         let mesh = Local::start(|_| {});
