@@ -3,6 +3,7 @@
 mod address;
 mod allowance;
 mod clients;
+mod pace;
 mod stream;
 mod uplinks;
 

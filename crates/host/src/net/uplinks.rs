@@ -1,5 +1,6 @@
 //! A relay together with its sockets to nodes and gateways. The caller supplies the other side.
 
+use super::pace::Pace;
 use super::{Address, Broken, Scratch, Stream};
 use crate::Upstreams;
 use crate::relay::{ClientId, LinkId, Links, Relay};
@@ -23,6 +24,7 @@ pub(crate) trait Downlinks {
 struct Uplink {
     address: Address,
     stream: Option<Box<Stream>>,
+    pace: Pace,
     attempts: usize,
     /// Its last failure has been logged, and it has not spoken since.
     reported: bool,
@@ -65,9 +67,11 @@ impl<D: Downlinks> Links for Wiring<'_, D> {
     }
 
     fn send_up(&mut self, link: LinkId, parcel: Parcel) {
-        if let Some(stream) = &mut self.sockets.links[link].stream
-            && (stream.push(parcel) || stream.backlog() > MOST_BACKLOG)
-        {
+        let Uplink { stream: Some(stream), pace, .. } = &mut self.sockets.links[link] else {
+            return;
+        };
+        pace.gather();
+        if stream.push(parcel) || stream.backlog() > MOST_BACKLOG {
             self.sockets.unflushed.push(link);
         }
     }
@@ -90,7 +94,13 @@ impl Uplinked {
     /// Its links take one token each, from `first_token` on.
     pub fn new(upstreams: &Upstreams, seed: u64, first_token: usize) -> Self {
         let (roles, addresses) = upstreams.ranked(seed);
-        let link = |address| Uplink { address, stream: None, attempts: 0, reported: false };
+        let link = |address| Uplink {
+            address,
+            stream: None,
+            pace: Pace::default(),
+            attempts: 0,
+            reported: false,
+        };
         let sockets = Sockets {
             links: addresses.into_iter().map(link).collect(),
             first_token,
@@ -123,7 +133,9 @@ impl Uplinked {
 
     /// When the next turn is due. That is now if a link has more to read than the last one took.
     pub fn wake_at(&self, now: Instant) -> Instant {
-        if self.sockets.readable.is_empty() { self.relay.wake_at() } else { now }
+        let Sockets { links, readable, unflushed, .. } = &self.sockets;
+        let held = unflushed.iter().filter_map(|&id| links[id].pace.held_until());
+        if readable.is_empty() { held.fold(self.relay.wake_at(), Instant::min) } else { now }
     }
 
     /// Reads each ready link once, and then lets the relay do what is due.
@@ -147,12 +159,18 @@ impl Uplinked {
     }
 
     pub fn flush(&mut self, now: Instant) {
-        while let Some(id) = self.sockets.unflushed.pop() {
-            let stream = self.sockets.links[id].stream.as_mut();
-            if let Some(Err(why)) = stream.map(|stream| stream.flush(MOST_BACKLOG)) {
+        let mut unflushed = std::mem::take(&mut self.sockets.unflushed);
+        unflushed.retain(|&id| {
+            let Uplink { stream: Some(stream), pace, .. } = &mut self.sockets.links[id] else {
+                return false;
+            };
+            let released = pace.release(self.relay.owed(id), now);
+            if released && let Err(why) = stream.flush(MOST_BACKLOG) {
                 self.close(id, &why, now);
             }
-        }
+            !released
+        });
+        self.sockets.unflushed = unflushed;
         while let Some((id, why)) = self.sockets.broken.pop() {
             self.close(id, &why, now);
         }

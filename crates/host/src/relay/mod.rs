@@ -93,6 +93,11 @@ impl Relay {
         self.counts
     }
 
+    /// How many unanswered parcels were last sent on this link.
+    pub fn owed(&self, link: LinkId) -> u32 {
+        self.routes.links[link].owed
+    }
+
     pub fn unanswered(&self) -> usize {
         self.table.len()
     }
