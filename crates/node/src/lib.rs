@@ -33,4 +33,5 @@ pub mod settings;
 mod threads;
 pub mod trace;
 
+pub use disk::read_logs;
 pub use launch::main;
