@@ -39,7 +39,7 @@ Files can vanish while the head stands still, so a failed boot looks again at th
 | A persistent tree, with an allocation for each entry | Not built: a million allocations at boot, and the memory of 120,000 volumes |
 | **Sorted entries packed in 4 KiB pages, copied on write** | Chosen. A snapshot clones 65,000 pointers, and a checkpoint is the pages end to end |
 
-With 50,000 writes a second to a full volume, the longest wait through a checkpoint was 43, 31 and 33 ms. The guess was the snapshot. But a volume of 4,000 large values
+With 50,000 writes a second to a full volume, the longest wait through a checkpoint was 43, 31 and 33 ms in format 1, and 33, 48 and 45 ms in format 2. The guess was the snapshot. But a volume of 4,000 large values
 shows the same 30 ms, and a bare sync loop stalls for 26 to 31 ms while two 256 MiB files are unlinked on this disk, which is mounted with `discard`. So the
 margin belongs to the file system. A slower one could pass 50 ms; smaller files would be the cure.
 
@@ -69,6 +69,6 @@ cache miss after another. Seconds for a boot from the page cache, where reading 
 
 In place was the shorter code, and was expected to win because the profile was full of page faults. It lost on long logs, and dropping overwritten entries first did not help (1.26 s for 254 MiB).
 
-The target is met from a cold cache (0.5 to 1.6 times), and from a warm one with a short log (1.2 to 1.9). It is **missed from a warm cache with a long log**: 3.6 to 3.7 times with small values, and
-1.7 to 2.1 with 64 KiB values. Keeping the log to a quarter of the data should about meet it, but each byte would be written five times instead of twice, to save 0.3 s of a boot. That was not built.
+In three runs of format 2, which also hashes the checkpoint, the target is met from a cold cache (0.6 to 1.4 times). From a warm one it is borderline with a short log (1.2 to 2.3), and
+**missed with a long log**: 2.8, 3.7 and 5.3 times with small values, and 0.8 to 2.5 with 64 KiB values. Keeping the log to a quarter of the data should come near it, but each byte would be written five times instead of twice, to save 0.3 s of a boot. That was not built.
 The benchmark's keys differ in their first eight bytes, which the sort uses; keys with a long common prefix will boot more slowly.

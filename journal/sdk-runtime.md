@@ -16,15 +16,15 @@ replays a million seeds. A custody program should also not have to put an async 
 
 ## What it costs
 
-`cargo bench -p tallyguard-sdk`: 20,000 volumes on one thread of a shared machine, with the mesh's time left out. Two runs.
+`cargo bench -p tallyguard-sdk`: 20,000 volumes on one thread of a shared machine, with the mesh's time left out. Three runs.
 
 | What | Cost |
 |---|---|
 | An open, empty volume | 3.8 KiB |
 | Idle after one write | 5.0 KiB |
 | Idle with 9.5 KiB of data, after many writes | 18.1 KiB |
-| A write, and a confirmed read, spread over 200 volumes | 2.4 µs and 1.1 µs |
-| The same, spread evenly over all 20,000 | 5.3 to 5.7 µs, and 3.7 to 3.8 µs |
+| A write, and a confirmed read, spread over 200 volumes | 2.4 to 2.9 µs, and 1.1 to 1.3 µs |
+| The same, spread evenly over all 20,000 | 5.2 to 6.9 µs, and 3.8 to 5.8 µs |
 
 The aim was 2 µs a write. The work is near that, and a third of it is by estimate BLAKE3, for the chain and two MACs. The rest, on a cold volume, is cache misses: the
 profile is flat, with the page search on top. Pages of 2 KiB were no faster on warm volumes (2.5 against 2.2 µs).
