@@ -41,6 +41,7 @@ pub(crate) struct Steward<'a> {
 }
 
 /// Who would vote for a seat, and how little we want that.
+#[derive(Clone, Copy)]
 struct Choice<'a> {
     seat: &'a Seat,
     member: MemberId,
@@ -149,13 +150,12 @@ impl Steward<'_> {
         if is_whole || roster.learners().any(is_arriving) {
             return None;
         }
-        // Zones can force the dead into a smaller set, where they might be its majority.
+        // Zones could force the dead into a smaller set, where they might be its majority.
+        let shrinks = usize::from(roster.wanted_voters) < roster.voters.len();
+        let fits = |choice: &Choice| !shrinks || self.presence.is_healthy(choice.member);
         let best = |choices: &[Choice], required| {
-            let is_healthy = |&voter: &MemberId| self.presence.is_healthy(voter);
-            cheapest(choices, roster.wanted_voters.into(), required)
-                .filter(|wanted| {
-                    wanted.len() >= roster.voters.len() || wanted.iter().all(is_healthy)
-                })
+            let fitting: Vec<Choice> = choices.iter().copied().filter(fits).collect();
+            cheapest(&fitting, roster.wanted_voters.into(), required)
                 .or_else(|| cheapest(choices, roster.voters.len(), required))
         };
         let mut voters = best(&choices, None)?;

@@ -269,3 +269,20 @@ fn a_cell_does_not_shrink_onto_dead_voters() -> Checked {
     assert_eq!(world.view(0).unwrap().voters, 5);
     world.finish()
 }
+
+#[test]
+fn a_cell_shrinks_past_a_dead_voter_when_none_is_above_the_floor() -> Checked {
+    for seat in [0, 1, 3, 4] {
+        let mut world = quiet_world(0, ms(2000))?;
+        world.release = 2;
+        assert!(world.order(0, Action::NodeFloor(2))?);
+        let place = world.nodes[seat].place;
+        world.machine(place).down_until = world.calm_at;
+        world.end_node(seat, Death::Kill);
+        world.run_for(ms(500))?;
+        assert!(world.order(0, Action::SetVoters(3))?);
+        world.run_for(ms(500))?;
+        assert_eq!(world.view(0).unwrap().voters, 3, "without seat {seat}");
+    }
+    Ok(())
+}
