@@ -119,30 +119,31 @@ impl World {
         };
         self.live(cell).all(|(_, node)| node.untold == 0)
             && self.view(cell).is_some_and(|view| view.healthy && view.seats.iter().all(is_filled))
-            && matches!(&self.halves(cell)[..], [voters] if voters.iter().all(|voter| self.is_alive(cell, voter.member)))
+            && matches!(&self.halves(cell, |_| true)[..], [voters] if voters.iter().all(|voter| self.is_alive(cell, voter.member)))
     }
 
     /// Whether half of some set of voters is dead. Only then may a cell stay closed.
+    /// A learner may know that a set no longer counts, but it cannot tell the voters so.
     pub fn has_lost_majority(&self, cell: usize) -> bool {
         let is_alive = |voter: &&Seated| self.is_alive(cell, voter.member);
-        let halves = self.halves(cell);
-        halves.is_empty()
-            || halves.iter().any(|half| 2 * half.iter().filter(is_alive).count() <= half.len())
+        let votes = |log: &LogSummary| {
+            log.halves.iter().flatten().any(|voter| voter.member == log.reach.member)
+        };
+        [self.halves(cell, |_| true), self.halves(cell, votes)].iter().any(|halves| {
+            halves.is_empty()
+                || halves.iter().any(|half| 2 * half.iter().filter(is_alive).count() <= half.len())
+        })
     }
 
     fn is_alive(&self, cell: usize, member: MemberId) -> bool {
         self.live(cell).any(|(_, node)| node.peer.member == member)
     }
 
-    /// The sets of voters that an election needs, by the furthest log of a live voter.
-    /// What a learner knows is no help, since it cannot tell anyone.
-    fn halves(&self, cell: usize) -> Vec<Vec<Seated>> {
+    /// The sets of voters that an election needs, by the furthest live log of those that `count`.
+    fn halves(&self, cell: usize, count: impl Fn(&LogSummary) -> bool) -> Vec<Vec<Seated>> {
         let logs =
             self.live(cell).filter_map(|(_, node)| Some(node.log.in_memory()?.summary().clone()));
-        let votes = |log: &LogSummary| {
-            log.halves.iter().flatten().any(|voter| voter.member == log.reach.member)
-        };
-        let furthest = logs.filter(votes).max_by_key(|log| (log.reach.rank(), log.reach.committed));
+        let furthest = logs.filter(count).max_by_key(|log| (log.reach.rank(), log.reach.committed));
         furthest.map(|log| log.halves).unwrap_or_default()
     }
 
