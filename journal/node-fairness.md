@@ -1,0 +1,45 @@
+# Sharing a node between honest hosts and floods
+
+## The problem
+
+A node's client port is open to 2,000 hostile hosts, some directly and most mixed together on a gateway's link. A replayed request has a true
+MAC, and a hello costs 0.4 ms before anyone knows who sent it.
+
+## Requests
+
+| Option | Why |
+|---|---|
+| A fixed cap for each machine | Rejected: one that stops a flood also stops a busy host in a small fleet. |
+| A queue for each machine, served in turn | Rejected: it costs every write, and requests wait in Raft's pipeline, not at the door. |
+| **Half of the places for anyone, half for those below an even share** | Two counters, by link and by attested machine. Nobody is refused until the node is really short. |
+
+That bounds memory, but replays within a share would still fill the log. A repeat cannot be dropped, since its first reply may have been lost. So
+a door remembers each launch's highest serial in a lossy table, and rations what is not newer. The table costs 0.2 µs a write.
+
+The door's own tests found a fault here. Budgets were kept by a link's slot, so a new link inherited the debts of a flooder that had just hung up.
+
+## Hellos: two wrong guesses
+
+Twenty hosts flooding every node and a gateway, beside 200,000 writes a second, on 19 cores of a shared machine. One run each.
+
+| Defence | Greeters' CPU, all nodes | Other hosts' p99 |
+|---|---|---|
+| No flood | | 5.9 to 7.1 ms |
+| A bounded queue, shared fairly by link, on threads of low priority | 11 cores | 963 ms |
+| **Two lanes** (f9aecea) | 0.85 cores | 11.7 ms |
+
+The first guess was that a bounded queue is enough. It bounds the memory and not the work, and a low priority did not save the other threads.
+The second, dropped on paper, was to refuse hellos from a link that had sent bad ones. One host behind a gateway could then stop every boot
+through it. So nothing is refused for its record: a link earns the fast lane with launches that are attested and new, and all else goes through one
+thread that rests after waste. A zone's 15,000 boots still took 2.4 to 2.7 s.
+
+## Resting a link
+
+Junk costs a read and a MAC, so a link that sends nothing else is left unread for 5 ms after each full turn. Judging each turn alone was
+wrong twice. One true request would excuse a turn of junk, and a gateway whose hellos were being shed would be rested with
+the writes behind them. A link now saves up its useful parcels and pays for its turns.
+
+## What is left
+
+A flooder that reconnects gets a fresh link's share, though no fresh machine's. Many links full of bad hellos can fill the slow lane, and a host that
+has just started and goes straight to the nodes must then retry until it gets a place. A gateway with a good record is not affected.
