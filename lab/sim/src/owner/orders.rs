@@ -48,7 +48,10 @@ impl World {
             Some(Chore::RemoveSeat) => {
                 self.achieve(cell, Action::RemoveSeat(seat), Hard::SeatsChanged)
             }
-            Some(Chore::SetVoters) => self.set_voters(cell),
+            Some(Chore::SetVoters) if !self.plan.careful || self.is_whole(cell) => {
+                let voters = self.dice.one_of(&VOTER_COUNTS);
+                self.set_voters(cell, voters)
+            }
             Some(Chore::Upgrade) => self.upgrade(cell),
             Some(Chore::Destroy) if self.dice.chance(0.2) => self.destroy(cell),
             Some(Chore::Drill) if !self.plan.careful && self.dice.chance(0.2) => {
@@ -117,11 +120,7 @@ impl World {
         self.achieve(cell, Action::AddSeat(TESTBED.seat(machine as SeatId)), Hard::SeatsChanged)
     }
 
-    fn set_voters(&mut self, cell: usize) -> Checked {
-        if self.plan.careful && !self.is_whole(cell) {
-            return Ok(());
-        }
-        let voters = self.dice.one_of(&VOTER_COUNTS);
+    pub fn set_voters(&mut self, cell: usize, voters: u8) -> Checked {
         self.cells[cell].fewest_voters = self.cells[cell].fewest_voters.min(voters);
         let obeyed = self.order(cell, Action::SetVoters(voters))?;
         self.cells[cell].wanted_voters = obeyed.then_some(voters);

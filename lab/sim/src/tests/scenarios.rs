@@ -262,9 +262,8 @@ fn a_cell_does_not_shrink_onto_dead_voters() -> Checked {
     world.machine(place).down_until = world.calm_at;
     world.end_node(2, Death::Kill);
     world.run_for(ms(200))?;
-    world.cells[0].fewest_voters = 3;
-    world.cells[0].wanted_voters = Some(3);
-    assert!(world.order(0, Action::SetVoters(3))?);
+    world.set_voters(0, 3)?;
+    assert_eq!(world.cells[0].wanted_voters, Some(3));
     world.run_for(ms(1000))?;
     assert_eq!(world.view(0).unwrap().voters, 5);
     world.finish()
@@ -280,7 +279,7 @@ fn a_cell_shrinks_past_a_dead_voter_when_none_is_above_the_floor() -> Checked {
         world.machine(place).down_until = world.calm_at;
         world.end_node(seat, Death::Kill);
         world.run_for(ms(500))?;
-        assert!(world.order(0, Action::SetVoters(3))?);
+        world.set_voters(0, 3)?;
         world.run_for(ms(500))?;
         assert_eq!(world.view(0).unwrap().voters, 3, "without seat {seat}");
     }
