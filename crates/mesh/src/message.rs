@@ -1,13 +1,12 @@
 //! What nodes send each other over their attested links.
 
 use crate::consensus::RaftMessage;
+use crate::output::Output;
 use crate::presence::Pulse;
 use crate::state::State;
 use serde::{Deserialize, Serialize};
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::keys::CellSecret;
-
-use crate::output::Output;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct PeerMessage(pub(crate) Message);

@@ -3,6 +3,7 @@
 //! Every answer leaves through [`Proposals::applied`], and so behind a majority's sync.
 
 use crate::consensus::Consensus;
+use crate::member::Cell;
 use crate::output::Output;
 use crate::presence::Presence;
 use crate::state::{Body, Entry, Ledger, Outcome};
@@ -14,8 +15,6 @@ use tallyguard_protocol::frame::{Answer, Request};
 use tallyguard_protocol::ids::{Hash, VolumeId};
 use tallyguard_protocol::order::Receipt;
 use tallyguard_protocol::record::Command;
-
-use crate::member::Cell;
 
 /// More unanswered requests than this are shed.
 const MAX_WAITING: usize = 1 << 17;

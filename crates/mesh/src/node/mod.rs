@@ -1,28 +1,29 @@
 //! One launch of a node, from its start to its exit.
 
+mod admin;
+mod stage;
+
 use crate::candidate::Candidate;
 use crate::consensus::Retention;
 use crate::log::SealedLog;
-use crate::member::{Cell, Member, Petition};
+use crate::member::{Cell, Member};
 use crate::message::{Message, PeerMessage};
 use crate::output::{ExitReason, Output};
 use crate::presence::{PULSE, Presence, Pulse};
-use crate::state::{FIRST_INDEX, Peer, Roster, State};
-use crate::view;
+use crate::state::{Peer, Roster, State};
+use stage::Stage;
 use std::sync::Arc;
 use std::time::Duration;
-use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::cell::Charter;
-use tallyguard_protocol::founding::Offer;
 use tallyguard_protocol::frame::Request;
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::keys::{CellSecret, Secret};
 use tallyguard_protocol::manifest::Role;
-use tallyguard_protocol::order::{Halt, Receipt};
+use tallyguard_protocol::order::Receipt;
 use tallyguard_protocol::parcel::Notice;
-use tallyguard_protocol::signed::{Signed, Untrusted};
-use tallyguard_protocol::status::{Condition, NodeStatus, SeatState};
-use tallyguard_protocol::token::{Credentials, Quote};
+use tallyguard_protocol::signed::Untrusted;
+use tallyguard_protocol::token::Credentials;
 use tallyguard_protocol::transfer::FromCell;
 
 /// A longer gap between polls means that this node was not running. It is no sign that others weren't.
@@ -35,13 +36,6 @@ pub enum Start {
     Found,
     Join(Charter),
     Recover { old: Charter, logs: Vec<SealedLog> },
-}
-
-enum Stage<T> {
-    Candidate(Box<Candidate>),
-    /// It knows its cell, and waits for the cell to know it. The state has only the genesis seats.
-    Stranger(Box<(Charter, State)>),
-    Member(Box<Member<T>>),
 }
 
 /// A mesh node. `T` is the caller's ticket for one request.
@@ -116,7 +110,7 @@ impl<T> Node<T> {
     ) -> Self {
         let mut node = Self::new(old, Start::Join(charter), Secret::from_bytes([0; 32]))
             .expect("it ran before");
-        node.enter(secret, FIRST_INDEX, Some(log.ledger.state().clone()));
+        node.enter(secret, crate::state::FIRST_INDEX, Some(log.ledger.state().clone()));
         node
     }
 
@@ -169,30 +163,6 @@ impl<T> Node<T> {
             Stage::Member(me) => me.request(request, ticket, &mut self.out),
             _ => self.out.push(Output::Redirect(ticket)),
         }
-    }
-
-    /// This checks signatures, so the caller must limit its rate.
-    pub fn admin(&mut self, request: AdminRequest, ticket: u64) {
-        let reply = match request {
-            AdminRequest::Status => Some(AdminReply::Status(Box::new(self.status()))),
-            AdminRequest::Offer { nonce } => Some(match &self.stage {
-                Stage::Candidate(candidate) => AdminReply::Offer(Box::new(candidate.offer(nonce))),
-                _ => AdminReply::Refused(
-                    "the node belongs to a cell; it was not started to found or recover one".into(),
-                ),
-            }),
-            AdminRequest::Install { charter, offers } => Some(self.install(*charter, &offers)),
-            AdminRequest::Halt(order) => self.halt(&order, ticket),
-            AdminRequest::Inspect { volume, nonce } => {
-                self.petition(Petition::Inspect { volume, nonce }, ticket)
-            }
-            AdminRequest::Review { nonce } => self.petition(Petition::Review { nonce }, ticket),
-            AdminRequest::Order(order) => self.petition(Petition::Order(order), ticket),
-            AdminRequest::Import(consignment) => {
-                self.petition(Petition::Import(consignment), ticket)
-            }
-        };
-        self.out.extend(reply.map(|reply| Output::Admin { ticket, reply }));
     }
 
     /// The answer to an [`Output::Ship`].
@@ -254,37 +224,6 @@ impl<T> Node<T> {
         matches!(&self.stage, Stage::Member(me) if me.is_gathering())
     }
 
-    pub fn status(&self) -> NodeStatus {
-        let mut status = NodeStatus {
-            lineage: self.credentials.identity().manifest.origin.lineage(),
-            cell: None,
-            member: self.me.member,
-            seat: None,
-            state: SeatState::Joining,
-            condition: Condition::AwaitingCharter,
-            leader: None,
-            term: 0,
-            elections: 0,
-            applied: 0,
-            view: None,
-        };
-        let Some((charter, state)) = self.stage.cell() else { return status };
-        status.cell = Some(charter.id());
-        status.seat = state.roster.seat_on(self.me.machine);
-        status.state = view::role(self.me.member, &state.roster);
-        status.condition = view::condition(self.me, &state.roster, &self.presence);
-        status.applied = state.index;
-        status.view = (!state.is_blank()).then(|| view::cell_view(state, &self.presence));
-        if let Stage::Member(me) = &self.stage {
-            (status.leader, status.term) = (me.consensus.leader(), me.consensus.term());
-            status.elections = me.consensus.elections();
-            if me.halted {
-                (status.condition, status.leader) = (Condition::Halted, None);
-            }
-        }
-        status
-    }
-
     fn pulse(&self) -> Pulse {
         match &self.stage {
             Stage::Member(me) => me.pulse(self.now),
@@ -295,58 +234,13 @@ impl<T> Node<T> {
     /// Turns a stranger into a member, if `secret` is its cell's.
     fn enter(&mut self, secret: CellSecret, admitted: u64, first_state: Option<State>) {
         if let Stage::Stranger(stranger) = &self.stage
-            && let Some(cell) = Cell::new(&stranger.0, secret)
+            && let Some(cell) = Cell::new(&stranger.charter, secret)
         {
-            let state = first_state.unwrap_or_else(|| stranger.1.clone());
+            let state = first_state.unwrap_or_else(|| stranger.state.clone());
             let member =
                 Member::new(self.me.member, cell, admitted, state, self.now, &mut self.out);
             self.stage = Stage::Member(Box::new(member));
             self.next_pulse = self.now;
-        }
-    }
-
-    fn install(&mut self, charter: Charter, offers: &[Quote<Offer>]) -> AdminReply {
-        let Stage::Candidate(candidate) = &self.stage else {
-            let is_repeat = self.stage.cell().is_some_and(|(ours, _)| ours.id() == charter.id());
-            return if is_repeat {
-                AdminReply::Done
-            } else {
-                AdminReply::Refused("the node has another charter".into())
-            };
-        };
-        let (first_state, secret) = match candidate.accept(&charter, offers) {
-            Ok(first_state) => (first_state, candidate.secret.clone()),
-            Err(reason) => return AdminReply::Refused(reason.to_string()),
-        };
-        self.stage = Stage::stranger(charter, &mut self.out);
-        if first_state.is_some() {
-            self.enter(secret, FIRST_INDEX, first_state);
-        }
-        AdminReply::Done
-    }
-
-    fn halt(&mut self, order: &Signed<Halt>, ticket: u64) -> Option<AdminReply> {
-        let authority = &self.credentials.identity().manifest.origin.authority;
-        let ours =
-            |halt: &Halt| self.stage.cell().is_some_and(|(charter, _)| charter.id() == halt.cell);
-        let verified = authority
-            .verify(order)
-            .and_then(|halt| ours(halt).then_some(()).ok_or(Untrusted::OtherCell("halt order")));
-        if let Err(untrusted) = verified {
-            return Some(AdminReply::Refused(untrusted.to_string()));
-        }
-        self.halt_tickets.push(ticket);
-        match &mut self.stage {
-            Stage::Member(me) => me.halt(self.now, &self.presence, &mut self.out),
-            _ => self.exit(ExitReason::Halted),
-        }
-        None
-    }
-
-    fn petition(&mut self, petition: Petition, ticket: u64) -> Option<AdminReply> {
-        match &mut self.stage {
-            Stage::Member(me) => me.petition(petition, ticket, &self.presence),
-            _ => Some(AdminReply::NotLeader),
         }
     }
 
@@ -358,22 +252,6 @@ impl<T> Node<T> {
         );
         if !std::mem::replace(&mut self.exited, true) {
             self.out.push(Output::Exit(reason));
-        }
-    }
-}
-
-impl<T> Stage<T> {
-    fn stranger(charter: Charter, out: &mut Vec<Output<T>>) -> Self {
-        out.push(Output::Chartered(charter.card.unverified().clone()));
-        let blank = State::blank(&charter.terms.rules);
-        Self::Stranger(Box::new((charter, blank)))
-    }
-
-    fn cell(&self) -> Option<(&Charter, &State)> {
-        match self {
-            Self::Candidate(_) => None,
-            Self::Stranger(stranger) => Some((&stranger.0, &stranger.1)),
-            Self::Member(me) => Some((&me.cell.charter, me.state())),
         }
     }
 }

@@ -1,0 +1,116 @@
+//! What operators and other cells may ask of a node, at any stage of its launch.
+
+use super::{Node, Stage};
+use crate::member::Petition;
+use crate::output::{ExitReason, Output};
+use crate::state::FIRST_INDEX;
+use crate::view;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::cell::Charter;
+use tallyguard_protocol::founding::Offer;
+use tallyguard_protocol::order::Halt;
+use tallyguard_protocol::signed::{Signed, Untrusted};
+use tallyguard_protocol::status::{Condition, NodeStatus, SeatState};
+use tallyguard_protocol::token::Quote;
+
+impl<T> Node<T> {
+    /// This checks signatures, so the caller must limit its rate.
+    pub fn admin(&mut self, request: AdminRequest, ticket: u64) {
+        let reply = match request {
+            AdminRequest::Status => Some(AdminReply::Status(Box::new(self.status()))),
+            AdminRequest::Offer { nonce } => Some(match &self.stage {
+                Stage::Candidate(candidate) => AdminReply::Offer(Box::new(candidate.offer(nonce))),
+                _ => AdminReply::Refused(
+                    "the node belongs to a cell; it was not started to found or recover one".into(),
+                ),
+            }),
+            AdminRequest::Install { charter, offers } => Some(self.install(*charter, &offers)),
+            AdminRequest::Halt(order) => self.halt(&order, ticket),
+            AdminRequest::Inspect { volume, nonce } => {
+                self.petition(Petition::Inspect { volume, nonce }, ticket)
+            }
+            AdminRequest::Review { nonce } => self.petition(Petition::Review { nonce }, ticket),
+            AdminRequest::Order(order) => self.petition(Petition::Order(order), ticket),
+            AdminRequest::Import(consignment) => {
+                self.petition(Petition::Import(consignment), ticket)
+            }
+        };
+        self.out.extend(reply.map(|reply| Output::Admin { ticket, reply }));
+    }
+
+    pub fn status(&self) -> NodeStatus {
+        let mut status = NodeStatus {
+            lineage: self.credentials.identity().manifest.origin.lineage(),
+            cell: None,
+            member: self.me.member,
+            seat: None,
+            state: SeatState::Joining,
+            condition: Condition::AwaitingCharter,
+            leader: None,
+            term: 0,
+            elections: 0,
+            applied: 0,
+            view: None,
+        };
+        let Some((charter, state)) = self.stage.cell() else { return status };
+        status.cell = Some(charter.id());
+        status.seat = state.roster.seat_on(self.me.machine);
+        status.state = view::role(self.me.member, &state.roster);
+        status.condition = view::condition(self.me, &state.roster, &self.presence);
+        status.applied = state.index;
+        status.view = (!state.is_blank()).then(|| view::cell_view(state, &self.presence));
+        if let Stage::Member(me) = &self.stage {
+            (status.leader, status.term) = (me.consensus.leader(), me.consensus.term());
+            status.elections = me.consensus.elections();
+            if me.halted {
+                (status.condition, status.leader) = (Condition::Halted, None);
+            }
+        }
+        status
+    }
+
+    fn install(&mut self, charter: Charter, offers: &[Quote<Offer>]) -> AdminReply {
+        let Stage::Candidate(candidate) = &self.stage else {
+            let is_repeat = self.stage.cell().is_some_and(|(ours, _)| ours.id() == charter.id());
+            return if is_repeat {
+                AdminReply::Done
+            } else {
+                AdminReply::Refused("the node has another charter".into())
+            };
+        };
+        let (first_state, secret) = match candidate.accept(&charter, offers) {
+            Ok(first_state) => (first_state, candidate.secret.clone()),
+            Err(reason) => return AdminReply::Refused(reason.to_string()),
+        };
+        self.stage = Stage::stranger(charter, &mut self.out);
+        if first_state.is_some() {
+            self.enter(secret, FIRST_INDEX, first_state);
+        }
+        AdminReply::Done
+    }
+
+    fn halt(&mut self, order: &Signed<Halt>, ticket: u64) -> Option<AdminReply> {
+        let authority = &self.credentials.identity().manifest.origin.authority;
+        let ours =
+            |halt: &Halt| self.stage.cell().is_some_and(|(charter, _)| charter.id() == halt.cell);
+        let verified = authority
+            .verify(order)
+            .and_then(|halt| ours(halt).then_some(()).ok_or(Untrusted::OtherCell("halt order")));
+        if let Err(untrusted) = verified {
+            return Some(AdminReply::Refused(untrusted.to_string()));
+        }
+        self.halt_tickets.push(ticket);
+        match &mut self.stage {
+            Stage::Member(me) => me.halt(self.now, &self.presence, &mut self.out),
+            _ => self.exit(ExitReason::Halted),
+        }
+        None
+    }
+
+    fn petition(&mut self, petition: Petition, ticket: u64) -> Option<AdminReply> {
+        match &mut self.stage {
+            Stage::Member(me) => me.petition(petition, ticket, &self.presence),
+            _ => Some(AdminReply::NotLeader),
+        }
+    }
+}

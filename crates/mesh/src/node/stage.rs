@@ -1,0 +1,36 @@
+//! How far a launch has come. It only moves on: candidate, stranger, member.
+
+use crate::candidate::Candidate;
+use crate::member::Member;
+use crate::output::Output;
+use crate::state::State;
+use tallyguard_protocol::cell::Charter;
+
+pub(super) enum Stage<T> {
+    Candidate(Box<Candidate>),
+    Stranger(Box<Stranger>),
+    Member(Box<Member<T>>),
+}
+
+/// A node that knows its cell, and waits for the cell to know it.
+pub(super) struct Stranger {
+    pub charter: Charter,
+    /// It has only the genesis seats.
+    pub state: State,
+}
+
+impl<T> Stage<T> {
+    pub fn stranger(charter: Charter, out: &mut Vec<Output<T>>) -> Self {
+        out.push(Output::Chartered(charter.card.unverified().clone()));
+        let state = State::blank(&charter.terms.rules);
+        Self::Stranger(Box::new(Stranger { charter, state }))
+    }
+
+    pub fn cell(&self) -> Option<(&Charter, &State)> {
+        match self {
+            Self::Candidate(_) => None,
+            Self::Stranger(stranger) => Some((&stranger.charter, &stranger.state)),
+            Self::Member(me) => Some((&me.cell.charter, me.state())),
+        }
+    }
+}
