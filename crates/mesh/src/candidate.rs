@@ -4,7 +4,7 @@ use crate::log::SealedLog;
 use crate::state::{Peer, State};
 use std::sync::Arc;
 use tallyguard_protocol::cell::{Charter, Seated};
-use tallyguard_protocol::founding::{Offer, draft_genesis, draft_recovery};
+use tallyguard_protocol::founding::{Offer, redraft};
 use tallyguard_protocol::ids::{Hash, PublicKey};
 use tallyguard_protocol::keys::CellSecret;
 use tallyguard_protocol::token::{Credentials, Quote};
@@ -37,10 +37,7 @@ impl Candidate {
     ) -> Result<Option<State>, Box<dyn std::error::Error>> {
         let me = self.credentials.identity();
         let card = charter.verify(&me.manifest.origin)?;
-        let draft = match &self.old {
-            None => draft_genesis(&charter.terms.rules, offers)?,
-            Some(old) => draft_recovery(old, offers, Some(card.generation))?,
-        };
+        let draft = redraft(charter, self.old.as_ref(), offers)?;
         let has_ours = offers.iter().any(|offer| offer.token.unverified().key == me.key);
         if draft.id() != charter.id() || !has_ours {
             return Err(

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::{Charter, GenesisRules, Seat};
-use tallyguard_protocol::founding::{DraftError, Offer, draft_genesis, draft_recovery};
+use tallyguard_protocol::founding::{DraftError, Offer, draft_genesis, redraft};
 use tallyguard_protocol::ids::{Hash, SeatId, VolumeId};
 use tallyguard_protocol::token::Quote;
 
@@ -41,10 +41,7 @@ impl Proposal {
     /// Checks that the charter is the one that the attested offers lead to.
     pub fn check(&self) -> Result<()> {
         let card = self.charter.matching_card().map_err(|error| invalid!("{error}"))?;
-        let redrafted = match &self.succeeds {
-            None => draft_genesis(&self.charter.terms.rules, &self.offers),
-            Some(old) => draft_recovery(old, &self.offers, Some(card.generation)),
-        };
+        let redrafted = redraft(&self.charter, self.succeeds.as_ref(), &self.offers);
         if redrafted.map_err(|error| invalid!("{error}"))?.id() != card.id() {
             return Err(invalid!("the proposed charter is not the one that the nodes offered"));
         }

@@ -88,11 +88,13 @@ pub enum DraftError {
     #[error("no voter's machine holds a readable log of this cell")]
     NoLogs,
     #[error(
-        "too few logs: a majority of the voters is needed, and those of seats {0:?} are missing or unreadable"
+        "too few logs: a majority of the voters is needed, and those of seats {0:?} are missing \
+         or unreadable"
     )]
     TooFewLogs(Vec<SeatId>),
     #[error(
-        "the log of member {0} reaches further than any on a voter's machine; copy it to one and plan again"
+        "the log of member {0} reaches further than any on a voter's machine; copy it to one and \
+         plan again"
     )]
     BetterLogElsewhere(MemberId),
     #[error("node {0} is below the cell's floors; start it again with a current manifest")]
@@ -171,6 +173,18 @@ pub fn draft_recovery(
         generation.ok_or(DraftError::Generation(used))?,
         Some(recovery),
     ))
+}
+
+/// Drafts `claimed` again from its offers. It is genuine only if the result has the same identity.
+pub fn redraft(
+    claimed: &Charter,
+    succeeds: Option<&Charter>,
+    offers: &[Quote<Offer>],
+) -> Result<Charter, DraftError> {
+    match succeeds {
+        None => draft_genesis(&claimed.terms.rules, offers),
+        Some(old) => draft_recovery(old, offers, Some(claimed.card.unverified().generation)),
+    }
 }
 
 fn verify_offers<'a>(
