@@ -8,7 +8,6 @@ use crate::mailbox::Inbox;
 use crate::monitor::Reporter;
 use crate::peers::Peers;
 use crate::settings::{Addresses, EXIT_HALTED, EXIT_REPLACED, Listening, Settings, StartMode};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::io::{self, Write};
 use std::net::{SocketAddr, TcpListener};
 use std::process::ExitCode;
@@ -122,9 +121,7 @@ fn open_ports(wanted: Addresses) -> Result<[TcpListener; 3], Failure> {
 }
 
 fn sizes() -> Result<Sizes, Failure> {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).map_err(io::Error::from)?;
-    let files = maximum.unwrap_or(u64::MAX);
+    let files = tallyguard_serve::raise_file_limit()?;
     if files < 2 * RESERVED_FILES {
         return Err(Failure::FileLimit(files));
     }

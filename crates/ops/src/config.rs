@@ -92,15 +92,7 @@ impl TryFrom<String> for Address {
     type Error = String;
 
     fn try_from(text: String) -> Result<Self, String> {
-        let is_host = |host: &str| {
-            !host.is_empty() && host.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c))
-        };
-        let port = match (text.parse::<SocketAddr>(), text.rsplit_once(':')) {
-            (Ok(numeric), _) => Some(numeric.port()),
-            (_, Some((host, port))) if is_host(host) => port.parse().ok(),
-            _ => None,
-        };
-        match port {
+        match tallyguard_serve::port_of(&text) {
             Some(1..) => Ok(Self(text)),
             _ => Err(format!("{text:?} is not HOST:PORT, such as \"10.0.0.1:7401\"")),
         }

@@ -1,5 +1,6 @@
 //! Listeners that stay bounded whatever their callers do.
 
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::collections::VecDeque;
 use std::io;
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
@@ -16,6 +17,13 @@ const RETRY_PAUSE: Duration = Duration::from_millis(10);
 const MAX_GUESTS: usize = 32;
 /// Keeps a flood of connections to a share of one core.
 const GUEST_GAP: Duration = Duration::from_millis(1);
+
+/// Lifts the soft limit on open files, whose usual 1,024 is too few, and returns the new one.
+pub fn raise_file_limit() -> io::Result<u64> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    Ok(maximum.unwrap_or(u64::MAX))
+}
 
 pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     let started = Instant::now();

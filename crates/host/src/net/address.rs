@@ -33,16 +33,9 @@ impl Address {
         if let Ok(address) = text.parse() {
             return Ok(Self::Literal(address));
         }
-        let in_name = |letter: char| letter.is_ascii_alphanumeric() || "-._".contains(letter);
-        match text.rsplit_once(':') {
-            Some((host, port))
-                if !host.is_empty() && host.chars().all(in_name) && port.parse::<u16>().is_ok() =>
-            {
-                let lookup = Mutex::new(Lookup { found: Vec::new(), next: Some(Instant::now()) });
-                Ok(Self::Named(Arc::new(Name { text: text.to_owned(), lookup })))
-            }
-            _ => Err(RelayError::BadAddress(text.to_owned())),
-        }
+        tallyguard_serve::port_of(text).ok_or_else(|| RelayError::BadAddress(text.to_owned()))?;
+        let lookup = Mutex::new(Lookup { found: Vec::new(), next: Some(Instant::now()) });
+        Ok(Self::Named(Arc::new(Name { text: text.to_owned(), lookup })))
     }
 
     /// Where to dial. Successive attempts try each of a name's addresses, as last looked up.

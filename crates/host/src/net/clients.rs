@@ -10,7 +10,6 @@ use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Registry, Token};
 use rustix::net::sockopt;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use slab::Slab;
 use std::collections::VecDeque;
 use std::io;
@@ -27,11 +26,9 @@ const KEEPALIVE_AFTER: Duration = Duration::from_secs(60);
 /// How often a muted client's allowance is looked at again.
 const MUTE_FOR: Duration = Duration::from_millis(10);
 
-/// Also lifts the process's soft limit on open files, whose usual 1,024 is too few for a gateway.
 pub(crate) fn listen(address: &str) -> Result<std::net::TcpListener, RelayError> {
     let listen = || {
-        let files = getrlimit(Resource::Nofile);
-        setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
+        tallyguard_serve::raise_file_limit()?;
         let found = address.trim().to_socket_addrs()?.next();
         tallyguard_serve::bind(found.ok_or(io::ErrorKind::AddrNotAvailable)?)
     };
