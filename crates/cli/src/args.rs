@@ -58,15 +58,9 @@ impl CellArg {
 
 #[derive(clap::Args)]
 pub struct MachineArg {
-    /// The name that this machine was enrolled under.
+    /// The name that this machine was enrolled under, if the config does not say.
     #[arg(long, value_name = "NAME", env = "TALLYGUARD_MACHINE")]
-    machine: Option<Name>,
-}
-
-impl MachineArg {
-    pub fn name(&self, mesh: &MeshDir) -> anyhow::Result<Name> {
-        mesh.this_machine(self.machine.clone())
-    }
+    pub machine: Option<Name>,
 }
 
 #[derive(clap::Args)]

@@ -5,6 +5,7 @@ mod args;
 mod commands;
 mod enclave;
 mod failure;
+mod launcher;
 mod output;
 mod table;
 

@@ -31,6 +31,17 @@ pub enum SeatState {
     Down,
 }
 
+impl SeatState {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Voter => "voter",
+            Self::Joining => "joining",
+            Self::Spare => "spare",
+            Self::Down => "down",
+        }
+    }
+}
+
 /// Whether the cell serves, as far as this node can tell.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -17,7 +17,8 @@ pub struct Args {
     #[arg(long)]
     dir: PathBuf,
     /// How many nodes a new mesh has. Of these 3, 5 or 7 vote, and any others are spares.
-    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(3..=MAX_SEATS as i64))]
+    #[arg(long, default_value_t = 5)]
+    #[arg(value_parser = clap::value_parser!(u8).range(3..=MAX_SEATS as i64))]
     nodes: u8,
     /// Leave a node that dies dead.
     #[arg(long)]

@@ -72,7 +72,10 @@ fn halt(cell: &Cell, file: &Path, timeout: Duration, output: Output) -> anyhow::
         None => format!("seat {seat} says that it has halted; its log in the plan is the proof"),
         Some(problem) => format!("seat {seat} did not confirm, so make sure it is off: {problem}"),
     });
-    let report = |(seat, problem): &(_, Option<String>)| json!({"seat": seat, "halted": problem.is_none(), "problem": problem});
+    let report = |(seat, problem): &(_, Option<String>)| {
+        let halted = problem.is_none();
+        json!({"seat": seat, "halted": halted, "problem": problem})
+    };
     let seats_json: Vec<_> = seats.iter().map(report).collect();
     Ok(output.print(&json!({"seats": seats_json}), lines.collect::<Vec<_>>().join("\n"))?)
 }

@@ -1,21 +1,18 @@
-use crate::args::{MeshArg, seconds};
+use crate::args::{MachineArg, MeshArg, seconds};
 use crate::failure::{self, Exit, Failure};
+use crate::launcher::Launcher;
 use crate::output::Output;
 use anyhow::{Context, Result, anyhow};
 use std::io;
-use std::net::ToSocketAddrs;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tallyguard_ops::MeshDir;
-use tallyguard_ops::config::Name;
 use tallyguard_ops::document::Document;
-use tallyguard_ops::local::{ProgramHost, Throwaway, sample_release};
+use tallyguard_ops::local::{Throwaway, sample_release};
 use tallyguard_ops::manifests::{self, Release};
-use tallyguard_platform::{Launch, LaunchError, OWN_IMAGE, Running};
-use tallyguard_protocol::ids::PublicKey;
+use tallyguard_platform::{OWN_IMAGE, Running};
 use tallyguard_protocol::manifest::SignedManifest;
-use tallyguard_sdk::{Code, HostSettings};
 
 /// Launch a program as an enclave, joined to this command's input and output.
 ///
@@ -37,9 +34,8 @@ pub struct Args {
     /// Where this host keeps the volume's sealed files. It is made if it is missing.
     #[arg(long, value_name = "DIR")]
     disk: PathBuf,
-    /// The enrolled machine that this is, if the config does not say.
-    #[arg(long, value_name = "NAME", env = "TALLYGUARD_MACHINE")]
-    machine: Option<Name>,
+    #[command(flatten)]
+    machine: MachineArg,
     /// How long the boot and each request wait for a majority of the mesh.
     #[arg(long, value_name = "SECONDS", env = "TALLYGUARD_TIMEOUT")]
     #[arg(default_value = "10", value_parser = seconds)]
@@ -66,7 +62,7 @@ pub fn run(args: Args, _: Output) -> Result<()> {
 
 fn launch(args: &Args) -> Result<Running> {
     let mesh = args.mesh.open()?;
-    let host = Host::new(&mesh, args.machine.clone(), args.timeout)?;
+    let launcher = Launcher::new(&mesh, &args.machine, args.timeout)?;
     let manifest = match (&args.manifest, &args.volume) {
         (Some(path), volume) => load(path, &args.program, volume.as_deref())?,
         (None, volume) => sign(&mesh, &args.program, volume.clone().unwrap_or_default())?,
@@ -75,33 +71,7 @@ fn launch(args: &Args) -> Result<Running> {
         .with_context(|| format!("cannot use {:?} as a disk", args.disk))?;
     let (stdin, stdout, stderr) = (io::stdin(), io::stdout(), io::stderr());
     let stdio = [stdin.as_fd(), stdout.as_fd(), stderr.as_fd()];
-    host.launch(&manifest, args.program.image(), &args.disk, stdio)
-}
-
-/// The machine that a program is launched on, and what it tells the program.
-pub struct Host {
-    machine: PublicKey,
-    settings: Vec<u8>,
-}
-
-impl Host {
-    pub fn new(mesh: &MeshDir, machine: Option<Name>, timeout: Duration) -> Result<Self> {
-        let ProgramHost { machine, agent } = ProgramHost::on(mesh, machine)?;
-        let agent = agent.to_socket_addrs()?.next().context("the agent has no address")?;
-        let settings = HostSettings { agent, timeout_s: Some(timeout.as_secs_f64()) };
-        Ok(Self { machine, settings: serde_json::to_vec(&settings)? })
-    }
-
-    pub fn launch(
-        &self,
-        manifest: &SignedManifest,
-        image: &Path,
-        dir: &Path,
-        stdio: [BorrowedFd; 3],
-    ) -> Result<Running> {
-        let launch = Launch { manifest, image, dir, settings: &self.settings, stdio };
-        Ok(tallyguard_platform::launch(self.machine, launch).map_err(explain)?)
-    }
+    launcher.launch(&manifest, args.program.image(), &args.disk, stdio)
 }
 
 /// Reads a manifest, which must agree with the command line.
@@ -131,17 +101,6 @@ fn sign(mesh: &MeshDir, program: &Program, volume: String) -> Result<SignedManif
     let newcomers = manifests::Newcomers { expected: true, cell: None };
     Ok(manifests::sign_programs(mesh, &mesh.signer(None)?, &release, &[volume], newcomers)?
         .remove(0))
-}
-
-fn explain(error: LaunchError) -> Failure {
-    let (code, advice) = match error {
-        LaunchError::NoPlatform(_) => {
-            (Code::Unavailable, "; is `tallyguard dev` or `tallyguard platform` running?")
-        }
-        LaunchError::Untrusted(_) | LaunchError::WrongImage { .. } => (Code::NotAttested, ""),
-        LaunchError::Io(_) => (Code::Io, ""),
-    };
-    Failure::new(code.exit_code(), code.as_str(), format_args!("{error}{advice}"))
 }
 
 impl Program {

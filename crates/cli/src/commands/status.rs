@@ -63,10 +63,7 @@ fn facts(view: &CellView) -> String {
 fn row(node: &NodeReport, view: Option<&CellView>) -> [String; 8] {
     let state = match node.state {
         SeatState::Voter if node.leader => "leader",
-        SeatState::Voter => "voter",
-        SeatState::Joining => "joining",
-        SeatState::Spare => "spare",
-        SeatState::Down => "down",
+        state => state.as_str(),
     };
     let permitted = view.is_some_and(|view| view.permit == Some(node.seat));
     [

@@ -1,6 +1,6 @@
-use super::run::Host;
-use crate::args::{MeshArg, SignerArg, TimeoutArg};
+use crate::args::{MachineArg, MeshArg, SignerArg, TimeoutArg};
 use crate::failure::Failure;
+use crate::launcher::Launcher;
 use crate::output::Output;
 use anyhow::Context;
 use serde_json::{Value, json};
@@ -9,7 +9,6 @@ use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tallyguard_ops::MeshDir;
-use tallyguard_ops::config::Name;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::local::sample_release;
 use tallyguard_ops::manifests::Release;
@@ -46,9 +45,8 @@ struct Verify {
     /// For a host with no signing key: a manifest of this binary, with arguments `enclave verify`.
     #[arg(long, value_name = "FILE")]
     manifest: Option<PathBuf>,
-    /// The enrolled machine that this is, if the config does not say.
-    #[arg(long, value_name = "NAME", env = "TALLYGUARD_MACHINE")]
-    machine: Option<Name>,
+    #[command(flatten)]
+    machine: MachineArg,
     #[command(flatten)]
     signer: SignerArg,
 }
@@ -84,18 +82,18 @@ fn verify(mesh: &MeshDir, args: &Verify, timeout: Duration, output: Output) -> a
     if !args.disk.is_dir() {
         return Err(Failure::usage(format!("{:?} is not a directory", args.disk)).into());
     }
-    let host = Host::new(mesh, args.machine.clone(), timeout)?;
+    let launcher = Launcher::new(mesh, &args.machine, timeout)?;
     let manifest = verifier(mesh, args, timeout)?;
     let ((no_input, _), (answer, its_stdout), stderr) = (io::pipe()?, io::pipe()?, io::stderr());
     let stdio = [no_input.as_fd(), its_stdout.as_fd(), stderr.as_fd()];
-    let enclave = host.launch(&manifest, Path::new(OWN_IMAGE), &args.disk, stdio)?;
+    let enclave = launcher.launch(&manifest, Path::new(OWN_IMAGE), &args.disk, stdio)?;
     drop(its_stdout);
     let answer: Value = serde_json::from_reader(answer).context("the verifier gave no answer")?;
     enclave.wait()?;
     if answer["ok"] != true {
         let code: tallyguard_sdk::Code = serde_json::from_value(answer["error"].clone())?;
         let message = answer["message"].as_str().unwrap_or_default();
-        return Err(Failure::new(code.exit_code(), code.as_str(), message).into());
+        return Err(Failure::new(code, message).into());
     }
     let (counter, keys) = (&answer["counter"], &answer["keys"]);
     let text = format!("the disk holds the latest acked state: counter {counter}, {keys} keys");

@@ -36,15 +36,6 @@ const OF_THE_CELL: [Reading<CellView>; 6] = [
     ("volumes_moving", "Volumes that their new cell has not yet confirmed", |cell| cell.moving),
 ];
 
-pub fn state_label(state: SeatState) -> &'static str {
-    match state {
-        SeatState::Voter => "voter",
-        SeatState::Joining => "joining",
-        SeatState::Spare => "spare",
-        SeatState::Down => "down",
-    }
-}
-
 pub struct Gauges {
     states: [Gauge; STATES.len()],
     conditions: [Gauge; CONDITIONS.len()],
@@ -68,7 +59,7 @@ impl Gauges {
         let links = family(registry, "links", "kind", "Open links");
         let mut gauge = |name, help| series(registry, name, help, Gauge::default());
         Self {
-            states: STATES.map(state_label).map(state),
+            states: STATES.map(SeatState::as_str).map(state),
             conditions: CONDITIONS.map(|(_, label)| condition(label)),
             of_the_node: OF_THE_NODE.map(|(name, help, _)| gauge(name, help)),
             of_the_cell: OF_THE_CELL.map(|(name, help, _)| gauge(name, help)),

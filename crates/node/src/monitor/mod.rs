@@ -91,7 +91,7 @@ impl Reporter {
 
 fn log_state(status: &NodeStatus) {
     let NodeStatus { member, seat, state, condition, leader, term, .. } = *status;
-    let (state, leader) = (gauges::state_label(state), leader.map(tracing::field::display));
+    let (state, leader) = (state.as_str(), leader.map(tracing::field::display));
     match condition {
         Condition::Open | Condition::AwaitingCharter => {
             tracing::info!(%member, seat, state, leader, term, "{condition}")

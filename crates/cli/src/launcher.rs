@@ -1,0 +1,52 @@
+//! Launching a program on this machine, for `run` and `volume verify`.
+
+use crate::args::MachineArg;
+use crate::failure::Failure;
+use anyhow::{Context, Result};
+use std::net::ToSocketAddrs;
+use std::os::fd::BorrowedFd;
+use std::path::Path;
+use std::time::Duration;
+use tallyguard_ops::MeshDir;
+use tallyguard_ops::local::ProgramHost;
+use tallyguard_platform::{Launch, LaunchError, Running};
+use tallyguard_protocol::ids::PublicKey;
+use tallyguard_protocol::manifest::SignedManifest;
+use tallyguard_sdk::{Code, HostSettings};
+
+/// The machine that a program is launched on, and what it tells the program.
+pub struct Launcher {
+    machine: PublicKey,
+    settings: Vec<u8>,
+}
+
+impl Launcher {
+    pub fn new(mesh: &MeshDir, on: &MachineArg, timeout: Duration) -> Result<Self> {
+        let ProgramHost { machine, agent } = ProgramHost::on(mesh, on.machine.clone())?;
+        let agent = agent.to_socket_addrs()?.next().context("the agent has no address")?;
+        let settings = HostSettings { agent, timeout_s: Some(timeout.as_secs_f64()) };
+        Ok(Self { machine, settings: serde_json::to_vec(&settings)? })
+    }
+
+    pub fn launch(
+        &self,
+        manifest: &SignedManifest,
+        image: &Path,
+        dir: &Path,
+        stdio: [BorrowedFd; 3],
+    ) -> Result<Running> {
+        let launch = Launch { manifest, image, dir, settings: &self.settings, stdio };
+        Ok(tallyguard_platform::launch(self.machine, launch).map_err(explain)?)
+    }
+}
+
+fn explain(error: LaunchError) -> Failure {
+    let (code, advice) = match error {
+        LaunchError::NoPlatform(_) => {
+            (Code::Unavailable, "; is `tallyguard dev` or `tallyguard platform` running?")
+        }
+        LaunchError::Untrusted(_) | LaunchError::WrongImage { .. } => (Code::NotAttested, ""),
+        LaunchError::Io(_) => (Code::Io, ""),
+    };
+    Failure::new(code, format_args!("{error}{advice}"))
+}
