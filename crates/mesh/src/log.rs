@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use tallyguard_protocol::cell::Seated;
 use tallyguard_protocol::founding::{LogSummary, Reach};
 use tallyguard_protocol::ids::{MemberId, VolumeId};
-use tallyguard_protocol::record::{Command, Sender};
+use tallyguard_protocol::record::{Command, Sender, Standing};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct LogRecord(pub(crate) Content);
@@ -24,11 +24,6 @@ pub(crate) enum Content {
 impl LogRecord {
     pub fn is_checkpoint(&self) -> bool {
         matches!(self.0, Content::Checkpoint { .. })
-    }
-
-    /// It holds the cell's whole state, so encoding it takes a while.
-    pub fn is_bulky(&self) -> bool {
-        self.is_checkpoint()
     }
 
     /// The commands in its entries, for audits of what a sync covered.
@@ -74,7 +69,7 @@ impl SealedLog {
     }
 
     /// What a recovery from this log would find for `volume`.
-    pub fn standing(&self, volume: VolumeId) -> tallyguard_protocol::record::Standing {
+    pub fn standing(&self, volume: VolumeId) -> Standing {
         self.ledger.standing(volume)
     }
 }
