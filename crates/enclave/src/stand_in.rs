@@ -1,8 +1,8 @@
 //! The stand-in for enclave hardware, seen from inside.
 //!
 //! The platform process starts an enclave with a private socket as its standard input. The enclave
-//! shields itself and says [`Shielded`]. Only then does the platform send the [`Handover`], with the
-//! directory and the real standard input attached.
+//! shields itself and says [`Shielded`]. Only then does the platform send the [`Handover`], with
+//! the directory and the real standard input attached.
 
 use crate::{Dir, Enclave, NotAttested, Platform, channel};
 use rustix::process::{

@@ -20,7 +20,7 @@ use tallyguard_protocol::record::Command;
 const MAX_WAITING: usize = 1 << 17;
 const MAX_BATCH: usize = 2048;
 const MAX_ENTRIES_IN_FLIGHT: usize = 512;
-/// While an entry is in flight, the next waits this long and gathers a batch. An idle leader doesn't wait.
+/// While an entry is in flight, the next gathers for this long. An idle leader doesn't wait.
 const PACE: Duration = Duration::from_micros(700);
 
 /// Who waits for an entry.
@@ -69,7 +69,7 @@ impl<T> Proposals<T> {
     /// When the backlog may next become an entry, if it may.
     pub fn batch_due(&self, consensus: &Consensus) -> Option<Duration> {
         let at_once = self.in_flight.is_empty() || self.backlog.len() >= MAX_BATCH;
-        // A batch is checked against the floors as it is made, and an earlier leader may have raised one.
+        // A batch is checked against the floors, and an earlier leader may have raised one.
         let may_propose = self.has_room(consensus) && consensus.has_applied_own_term();
         (!self.backlog.is_empty() && may_propose).then_some(if at_once {
             Duration::ZERO

@@ -163,7 +163,7 @@ impl Steward<'_> {
             if let Some(handover) = self.hand_over(&voters) {
                 return Some(handover);
             }
-            // No voter that stays can lead. So the others go first, and one of them then takes over.
+            // No voter that stays can lead. So the others go first, and one of them takes over.
             let seat = roster.members[&self.me].seat;
             choices.iter_mut().find(|choice| choice.seat.id == seat)?.member = self.me;
             voters = best(&choices, Some(self.me))?;

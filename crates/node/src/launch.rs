@@ -22,6 +22,7 @@ const MAX_PEER_ADDRESSES: usize = 64;
 const MAX_CLIENT_LINKS: u64 = 16 << 10;
 /// Client links never take the files that the log and the peers need.
 const RESERVED_FILES: u64 = 512;
+const MIN_FILES: u64 = 2 * RESERVED_FILES;
 
 #[derive(Debug, thiserror::Error)]
 enum Failure {
@@ -35,7 +36,7 @@ enum Failure {
     Untrusted(#[from] Untrusted),
     #[error("cannot listen on {0}: {1}")]
     Listen(SocketAddr, io::Error),
-    #[error("the process may open {0} files; raise that limit to {least} or more", least = 2 * RESERVED_FILES)]
+    #[error("the process may open {0} files; raise that limit to {MIN_FILES} or more")]
     FileLimit(u64),
     #[error(transparent)]
     Io(#[from] io::Error),
@@ -115,14 +116,19 @@ fn open_ports(wanted: Addresses) -> Result<[TcpListener; 3], Failure> {
         peer: peer.local_addr()?,
         metrics: metrics.local_addr()?,
     };
-    tracing::info!(client = %listening.client, peer = %listening.peer, metrics = %listening.metrics, "listening");
+    tracing::info!(
+        client = %listening.client,
+        peer = %listening.peer,
+        metrics = %listening.metrics,
+        "listening"
+    );
     writeln!(io::stdout(), "{}", serde_json::to_string(&Listening { listening })?)?;
     Ok([client, peer, metrics])
 }
 
 fn sizes() -> Result<Sizes, Failure> {
     let files = tallyguard_serve::raise_file_limit()?;
-    if files < 2 * RESERVED_FILES {
+    if files < MIN_FILES {
         return Err(Failure::FileLimit(files));
     }
     let cores = std::thread::available_parallelism()?.get();

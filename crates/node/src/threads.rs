@@ -8,7 +8,7 @@ pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) {
     thread.expect("the system lets the node start a thread");
 }
 
-/// Starts a thread whose failure ends the process: a node must not limp on without one of its parts.
+/// Starts a thread whose failure ends the process: a node must not limp on without a part.
 pub fn spawn_vital(name: &'static str, work: impl FnOnce() -> io::Result<()> + Send + 'static) {
     spawn(name, move || {
         if let Err(error) = work() {

@@ -1,6 +1,6 @@
 //! An audit trail of the log's syncs: one JSON line each, in `MEMBER.syncs`.
 //!
-//! It shows only what a host can already read in frames. It grows without limit, so it is for tests.
+//! It shows only what a host can read in frames. It grows without limit, so it is for tests.
 
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};

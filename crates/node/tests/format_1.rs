@@ -1,7 +1,8 @@
 //! Every later release must be able to recover from a log of format 1. Never remake these files.
 //!
 //! A node wrote them after it had joined a throwaway cell of three, in which one volume was
-//! written before its join, after it, and after the next seat's swap. The segment's zeros are cut off.
+//! written before its join, after it, and after the next seat's swap. The segment's zeros are cut
+//! off.
 
 use serde::Deserialize;
 use tallyguard_enclave::Dir;

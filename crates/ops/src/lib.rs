@@ -3,7 +3,7 @@
 //! Everything starts from a [`MeshDir`]: one config file and the public documents beside it.
 //! [`local::LocalMesh`] goes through the same steps on one machine, with throwaway keys.
 //!
-//! Errors are for people. Two kinds can be told apart by downcasting: [`Invalid`] and [`Unavailable`].
+//! Errors are for people, but a caller can downcast to [`Invalid`] and [`Unavailable`].
 #![forbid(unsafe_code)]
 
 pub mod cell;

@@ -141,7 +141,7 @@ pub fn write_all(dir: &Path, manifests: &[SignedManifest]) -> Result<()> {
     create_dir(dir)?;
     let write = |manifest: &SignedManifest| {
         let path = path_in(dir, &manifest.unverified().program()?.volume);
-        // The rename keeps a launch from reading half a file. A lost file can be signed again, so none is synced.
+        // The rename hides half a file from a launch. A lost one can be signed again, so no sync.
         let staged = path.with_extension("part");
         let written = fs::write(&staged, manifest.to_text().as_bytes());
         written.and_then(|()| fs::rename(&staged, &path)).with_context(|| format!("{path:?}"))

@@ -62,7 +62,7 @@ pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result
 
 /// Waits until no volume is on its way out of any cell but `to`.
 ///
-/// The register notes a move once it is accepted, so a repeat of one that timed out drafts no order.
+/// The register notes a move once it is accepted, so repeating one that timed out drafts no order.
 pub fn await_arrivals(mesh: &MeshDir, to: &str, timeout: Duration) -> Result<()> {
     for cell in mesh.cells().into_iter().filter(|cell| &*cell.name != to) {
         Leader::of(cell, timeout)?.view_when(|review| in_transit(&review.view))?;

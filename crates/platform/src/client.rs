@@ -21,7 +21,7 @@ use tallyguard_protocol::manifest::SignedManifest;
 pub struct Launch<'a> {
     pub manifest: &'a SignedManifest,
     pub image: &'a Path,
-    /// Must exist. The enclave writes there with the caller's rights, so the files are the caller's.
+    /// Must exist. The enclave writes there with the caller's rights, so the caller owns the files.
     pub dir: &'a Path,
     /// Passed to the enclave unread.
     pub settings: &'a [u8],

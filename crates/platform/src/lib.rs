@@ -1,7 +1,7 @@
 //! The stand-in for enclave hardware: one trusted process on each machine.
 //!
-//! A host calls [`launch`]. The machine's [`Server`] checks the manifest, measures the image, starts
-//! exactly those bytes and hands the new process its credentials over a private socket. The
+//! A host calls [`launch`]. The machine's [`Server`] checks the manifest, measures the image,
+//! starts exactly those bytes and hands the new process its credentials over a private socket. The
 //! operating system keeps the host from both of them; see [`Isolation`].
 
 mod client;

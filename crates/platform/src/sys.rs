@@ -1,4 +1,4 @@
-//! The only unsafe code in Tallyguard: steps between fork and exec, and two calls that `rustix` lacks.
+//! Tallyguard's only unsafe code: steps between fork and exec, and two calls that `rustix` lacks.
 //!
 //! The child of a fork may not allocate or lock. Each step here makes raw system calls on values
 //! that were built before the fork, and nothing else.

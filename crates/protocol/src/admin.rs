@@ -23,7 +23,7 @@ pub enum AdminRequest {
     Halt(Signed<Halt>),
     /// The leader answers with [`AdminReply::Inspection`].
     Inspect { volume: VolumeId, nonce: Hash },
-    /// The leader answers with [`AdminReply::Receipt`]. Repeating the last order repeats its receipt.
+    /// The leader answers with [`AdminReply::Receipt`]. Repeating the last order repeats that.
     Order(Box<SignedOrder>),
     /// The leader answers with [`AdminReply::Receipt`].
     Import(Box<FromCell<Consignment>>),

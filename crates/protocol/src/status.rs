@@ -1,4 +1,4 @@
-//! A node's view of itself and its cell, for people and monitors. No decision on safety rests on it.
+//! A node's view of itself and its cell, for people and monitors. Safety never rests on it.
 
 use crate::cell::Seat;
 use crate::ids::{CellId, Lineage, MemberId, SeatId};

@@ -96,7 +96,7 @@ impl Identity<'_> {
 pub struct Credentials {
     pub token: Token,
     pub launch_key: LaunchKey,
-    /// The same on every machine and for every release: one for each volume, one for a lineage's nodes.
+    /// The same on every machine and release: one for each volume, one for a lineage's nodes.
     pub sealing_key: Secret,
 }
 

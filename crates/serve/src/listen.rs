@@ -42,7 +42,7 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     Ok(listener)
 }
 
-/// The next connection. A failure concerns one caller or a passing shortage, so it only costs a pause.
+/// The next connection. A failure concerns one caller or a passing shortage, so it costs a pause.
 pub fn accept(listener: &TcpListener) -> TcpStream {
     loop {
         match listener.accept().and_then(|(stream, _)| stream.set_nodelay(true).map(|()| stream)) {

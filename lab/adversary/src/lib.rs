@@ -1,7 +1,7 @@
 //! A hostile host, for showing that the promises hold.
 //!
-//! It has a host's powers and no more: [`disk`], [`net`], launching and pausing a [`guest`], and the
-//! same over the nodes of a [`mesh`]. It uses them only on processes, files and ports that it
+//! It has a host's powers and no more: [`disk`], [`net`], launching and pausing a [`guest`], and
+//! the same over the nodes of a [`mesh`]. It uses them only on processes, files and ports that it
 //! started or made. [`demo`] tells a story with them, and [`attack`] aims them at your program.
 #![forbid(unsafe_code)]
 

@@ -1,8 +1,9 @@
 //! Runs workload files on real node processes, checks every answer and reports.
 //!
-//! A [`workload`] and its seed give a `plan`. [`run`] measures the `floor`, founds a `mesh` or finds
-//! a running one, and plays the `traffic` through a `fleet` of real SDK volumes while the `conductor`
-//! times the faults. The `witness` checks each answer. [`results`] add up to a [`report`].
+//! A [`workload`] and its seed give a `plan`. [`run`] measures the `floor`, founds a `mesh` or
+//! finds a running one, and plays the `traffic` through a `fleet` of real SDK volumes while the
+//! `conductor` times the faults. The `witness` checks each answer. [`results`] add up to a
+//! [`report`].
 #![forbid(unsafe_code)]
 
 mod conductor;

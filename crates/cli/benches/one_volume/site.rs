@@ -69,7 +69,7 @@ impl Site {
         })
     }
 
-    /// How long one thread takes to read the volume's files into memory and run the cipher over them.
+    /// How long one thread takes to read the volume's files and run the cipher over them.
     pub fn read_and_decrypt(&self, volume: &str, evict: bool) -> Result<Duration> {
         if evict {
             self.evict(volume)?;

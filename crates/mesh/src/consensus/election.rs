@@ -1,6 +1,6 @@
 //! When to campaign. The library's own timer is random and slow, so it is switched off.
 //!
-//! Voters take turns by rank, so the first one usually wins unopposed. Only progress depends on this.
+//! Voters take turns by rank, so the first usually wins unopposed. Only progress depends on this.
 
 use std::time::Duration;
 use tallyguard_protocol::ids::MemberId;

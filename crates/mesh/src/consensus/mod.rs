@@ -24,7 +24,7 @@ pub(crate) const TICK: Duration = Duration::from_millis(10);
 const HEARTBEAT_TICKS: usize = 2;
 /// A follower gives up on a leader that has been silent this long.
 const SILENCE_TICKS: usize = 10;
-/// A leader steps down after this long without a majority. Clients leave it sooner, for a later term.
+/// A leader steps down after this long without a majority. Clients leave sooner, for a later term.
 const QUORUM_TICKS: usize = 100;
 /// A leader proposes nothing during a handover, so it gives up on a slow one.
 const HANDOVER_TICKS: usize = 15;

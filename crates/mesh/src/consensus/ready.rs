@@ -91,7 +91,7 @@ impl Consensus {
         let number = ready.number();
         self.node.advance_append_async(ready);
 
-        // A heartbeat's reply promises nothing about the disk, and a late one would cost an election.
+        // A heartbeat's reply promises nothing about the disk, and a late one costs an election.
         immediate
             .into_iter()
             .chain(heartbeats)

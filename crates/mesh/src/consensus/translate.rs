@@ -78,7 +78,7 @@ impl RaftMessage {
     }
 }
 
-/// Our payload rides in an entry's `context`, since the library fills `data` for a change of members.
+/// Our payload rides in an entry's `context`, as the library fills `data` for a change of members.
 pub(super) fn entry_from_raft(entry: eraftpb::Entry) -> Entry {
     let changes_members = entry.entry_type == EntryType::EntryConfChangeV2;
     Entry { term: entry.term, index: entry.index, changes_members, payload: entry.context }
@@ -129,7 +129,7 @@ pub(super) fn conf_change(change: &Change, before: &Roster) -> ConfChangeV2 {
         }
         Change::Evict(member) => conf.changes.push(step(ConfChangeType::RemoveNode, member)),
         Change::BeginSwap(voters) => {
-            // The library's automatic leave can be lost with a leader, so we end each swap ourselves.
+            // The library's automatic leave can be lost with a leader, so we end swaps ourselves.
             conf.transition = ConfChangeTransition::Explicit;
             let added = voters
                 .difference(&before.voters)

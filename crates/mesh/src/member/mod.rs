@@ -203,7 +203,7 @@ impl<T> Member<T> {
         }
     }
 
-    /// Whether this identity has committed something, and our own log has taken our seat's place in it.
+    /// Whether this identity has committed something, and our log now stands for our seat.
     fn has_succeeded_them(&self, presence: &Presence) -> bool {
         let State { index, roster, .. } = self.state();
         let Some(mine) = roster.members.get(&self.me) else { return false };

@@ -26,7 +26,7 @@ use tallyguard_protocol::signed::Untrusted;
 use tallyguard_protocol::token::Credentials;
 use tallyguard_protocol::transfer::FromCell;
 
-/// A longer gap between polls means that this node was not running. It is no sign that others weren't.
+/// A longer gap between polls means that this node was not running, not that others weren't.
 const LONGEST_STEP: Duration = Duration::from_millis(20);
 const LONGEST_SLEEP: Duration = Duration::from_millis(5);
 

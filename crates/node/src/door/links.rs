@@ -155,7 +155,7 @@ impl Links {
         }
     }
 
-    /// The next link to read once. If it has more, [`Self::flush`] puts it at the back of the queue.
+    /// The next link to read once. If it has more, [`Self::flush`] queues it again.
     pub fn next_turn(&mut self, now: Instant) -> Option<&mut Link> {
         while let Some((_, rested)) = self.resting.pop_front_if(|(until, _)| *until <= now) {
             self.turns.push_back(rested);

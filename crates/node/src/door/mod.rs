@@ -1,7 +1,8 @@
 //! The front door: links from gateways, agents and operators' tools, none of them trusted.
 //!
-//! Each door is a thread with its own links and budgets. It checks MACs, sheds what does not fit and
-//! seals replies, so however hard the port is hit, the core sees a bounded stream of true requests.
+//! Each door is a thread with its own links and budgets. It checks MACs, sheds what does not fit
+//! and seals replies, so however hard the port is hit, the core sees a bounded stream of true
+//! requests.
 
 mod desk;
 mod greeters;

@@ -1,7 +1,7 @@
 //! Keeps replayed requests from crowding out new ones.
 //!
 //! A repeat has a true MAC and must be answerable, since its first reply may have been lost. But
-//! honest hosts send few, so they get a small ration. Only speed depends on what is remembered here.
+//! honest hosts send few, so they get a small ration. Only speed depends on what is kept here.
 
 use super::machine_number;
 use std::time::{Duration, Instant};

@@ -66,7 +66,7 @@ pub enum NoFrame {
     Io(#[from] io::Error),
 }
 
-/// The key of one file. A member is one launch and seals each frame number once, so no nonce repeats.
+/// One file's key. A member is one launch and seals each frame number once, so no nonce repeats.
 pub struct FileCipher(LessSafeKey);
 
 #[derive(Clone, Copy)]

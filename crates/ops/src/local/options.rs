@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 /// Given two indexes into [`super::LocalMesh::nodes`], from and to, and the second node's peer
-/// port, returns where the first should dial it. It is called once for each pair, before any launch.
+/// port, returns where the first should dial it. It is called once a pair, before any launch.
 pub type Detour = Arc<dyn Fn(usize, usize, SocketAddr) -> SocketAddr + Send + Sync>;
 
 #[derive(Clone)]

@@ -156,7 +156,7 @@ impl Boot {
             Ok(Step::Done(loaded)) if self.purpose == Purpose::Verify => {
                 Ok(Some(Verified { record: self.head, loaded, files: Vec::new() }))
             }
-            // The files may be a copy that has not reached the platter, and new writes will rest on it.
+            // The files may be a copy that was never synced, and new writes will rest on it.
             Ok(Step::Done(loaded)) => {
                 let sync = DiskOp::Sync(loaded.sources.clone());
                 self.ask_disk(Stage::Syncing(loaded), sync, out)

@@ -2,8 +2,9 @@
 //!
 //! It walks back from the head, through each log's header, to a whole checkpoint or the empty
 //! volume, and then replays those logs. Each is read only as far as the next one starts, so what
-//! an instance wrote after its last ack, torn or whole, is never looked at. A checkpoint is believed
-//! only if a record on the way to the head carries its fingerprint; else the walk goes on past it.
+//! an instance wrote after its last ack, torn or whole, is never looked at. A checkpoint is
+//! believed only if a record on the way to the head carries its fingerprint; else the walk goes on
+//! past it.
 
 use super::replay::{Loaded, Replay};
 use crate::disk::{DiskOp, FileKind, FileName};
@@ -162,7 +163,7 @@ impl Loader {
             }
             (FileKind::Log, Err(damage)) => Err(corrupt(file, damage)),
             (_, Err(damage)) if self.earlier.is_empty() => Err(corrupt(file, damage)),
-            // A crash can leave a checkpoint in any state, but then what it replaces is still there.
+            // A crash can leave a checkpoint in any state, but then what it replaces remains.
             (FileKind::Checkpoint, _) | (FileKind::Log, Ok(None)) => self.walk_back(keys),
         }
     }

@@ -1,4 +1,4 @@
-//! An instance that has won its claim. A write is sealed, synced, advanced and acked, in that order.
+//! An instance that has won its claim. It seals, syncs, advances and acks a write, in that order.
 
 use super::Outputs;
 use super::boot::Verified;

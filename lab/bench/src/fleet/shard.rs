@@ -184,7 +184,7 @@ impl<'a> Shard<'a> {
         if is_idle && wait < GRAIN {
             std::thread::sleep(wait.max((self.woke + GRAIN).saturating_sub(now)));
         } else if is_idle && self.cx.mailbox.may_sleep() {
-            // mio rounds a timeout up to a millisecond, so its descriptor is waited on from outside.
+            // mio rounds a timeout up to a millisecond, so we wait on its descriptor instead.
             let mut sockets = [PollFd::new(self.poll.registry(), PollFlags::IN)];
             match rustix::event::poll(&mut sockets, Some(&wait.try_into().expect("it is short"))) {
                 Ok(0) | Err(rustix::io::Errno::INTR) => return Ok(()),

@@ -111,7 +111,7 @@ impl World {
         }
     }
 
-    /// The roots vouch that the logs read were intact or, with a liar about, that all others were read.
+    /// The roots vouch that the logs were intact or, with a liar about, that all others were read.
     fn vouch(&self, draft: Charter, all_offered: bool) -> Result<Charter, DraftError> {
         let Some(liar) = self.plan.liar else { return Ok(draft) };
         let missing =

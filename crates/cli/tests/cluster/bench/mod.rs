@@ -11,7 +11,7 @@ use serde_json::Value;
 use std::path::PathBuf;
 use std::process::Command;
 
-/// The timeout is no claim about speed. The warm-up is 0, so that `at_s` counts from the first call.
+/// The timeout is no claim about speed. The warm-up is 0, so `at_s` counts from the first call.
 const SMALL: &str = r#"name = "small"
 seed = 7
 warmup_s = 0

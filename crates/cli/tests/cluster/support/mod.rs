@@ -1,4 +1,4 @@
-//! Starting meshes and programs, and watching them. Whatever a helper starts dies when it is dropped.
+//! Starting meshes and programs, and watching them. Each dies when its handle is dropped.
 
 mod load;
 mod mesh;

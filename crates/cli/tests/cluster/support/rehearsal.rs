@@ -45,7 +45,7 @@ impl Rehearsal {
         let path = format!("{}:{path}", Path::new(BINARY).parent().unwrap().display());
         let mut bash = Command::new("bash");
         let mut shell = Process::spawn(bash.env("PATH", path).current_dir(&dir).process_group(0));
-        // Its input ends when this process does, however that ends, and it then kills its own group.
+        // Its input ends when this process does, in any way, and it then kills its own group.
         shell.write_line(
             "set -eu -o pipefail; trap 'tail -n 5 */*.log >&2 || true; kill -KILL 0' EXIT",
         );
