@@ -91,7 +91,9 @@ fn running_floor(site: &Site, folder: &Path, running: &Running) -> Result<Floor>
     let leader = site::leader_among(&site::statuses(&cell.nodes));
     let leader = leader.ok_or_else(|| Unavailable("the mesh's first cell has no leader".into()))?;
     let far = Far::Node(resolve(&cell.nodes[leader])?, cell.reference.route);
-    floor::measure(folder, cell.nodes.len(), far).context("cannot measure the floor")
+    // Every part measures at once, and hundreds of lanes would be a load on the leader, not a floor.
+    let lanes = cell.nodes.len().div_ceil(running.part.of);
+    floor::measure(folder, lanes, far).context("cannot measure the floor")
 }
 
 fn play(conductor: &Conductor, hands: &[Vec<usize>]) -> Result<(FleetResults, MeshResults)> {
