@@ -24,7 +24,7 @@ pub struct Placement {
     /// A directory on the disk to measure.
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     dir: PathBuf,
-    /// Go's GOGC. Its default of 100 spends much of etcd's time on collecting garbage.
+    /// Go's GOGC. More than its default of 100 trades memory for less garbage collection.
     #[arg(long, default_value_t = 400)]
     gogc: u32,
 }
