@@ -15,7 +15,7 @@ use tallyguard_protocol::wire::{self, Malformed};
 use zeroize::Zeroizing;
 
 /// The longest encoded message.
-pub const MAX_MESSAGE: usize = 1 << 20;
+const MAX_MESSAGE: usize = 1 << 20;
 const MAX_FILES: usize = 8;
 const CONTROL_SPACE: usize = rustix::cmsg_space!(ScmRights(MAX_FILES));
 

@@ -3,7 +3,7 @@
 
 use crate::Upstreams;
 use crate::net::{Downlinks, Scratch, Uplinked};
-use crate::relay::{ClientId, Relay, Violation};
+use crate::relay::{ClientId, Violation};
 use crate::settings::MAX_UPSTREAMS;
 use mio::Registry;
 use mio::event::Event;
@@ -77,10 +77,6 @@ impl Agents {
         self.agents.push(Agent { uplinked, alarm: None, awake: false, touched: false });
         self.wake(id);
         id
-    }
-
-    pub fn relay(&self, agent: AgentId) -> &Relay {
-        &self.agents[agent].uplinked.relay
     }
 
     /// Takes a request or hello from one of the agent's programs, which are numbered from zero.

@@ -8,9 +8,8 @@
 //! from its peers and then takes a seat by joint consensus. So Raft sees only members that stop for
 //! good, the model that it is proven in, whatever the hosts do with their disks.
 //!
-//! Every answer, a read's too, waits for a log entry that this node proposed after the request
-//! came. That entry commits only on a majority's synced logs, and only in the term it was proposed
-//! in.
+//! Every answer, a read's too, waits for an entry that this node proposed after the request came.
+//! That entry commits only on a majority's synced logs, and only in the term it was proposed in.
 //!
 //! | Module | Job |
 //! |---|---|

@@ -26,7 +26,7 @@ pub fn monotonic_ns() -> u64 {
     now.tv_sec as u64 * 1_000_000_000 + now.tv_nsec as u64
 }
 
-pub fn file_name(member: MemberId) -> String {
+fn file_name(member: MemberId) -> String {
     format!("{member}.syncs")
 }
 

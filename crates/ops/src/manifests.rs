@@ -17,7 +17,7 @@ use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::manifest::{Manifest, Program, Role, SignedManifest};
 
 /// The longest name of a volume or a program, in bytes.
-pub const MAX_NAME: usize = 255;
+const MAX_NAME: usize = 255;
 const MAX_FILE_STEM: usize = 200;
 const ESCAPED_IN_FILE_NAMES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
 

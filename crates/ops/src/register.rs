@@ -58,10 +58,6 @@ impl Register {
         self.0.get(volume).copied()
     }
 
-    pub fn volumes(&self) -> impl Iterator<Item = (&str, Home)> {
-        self.0.iter().map(|(volume, &home)| (volume.as_str(), home))
-    }
-
     /// Each volume's home. A new one goes to whichever of `cells` keeps the fewest.
     pub fn place(&mut self, volumes: &[String], cells: &[Lineage]) -> Vec<Home> {
         let kept = |cell| self.0.values().filter(|home| home.kept_by == cell).count();

@@ -91,7 +91,7 @@ pub fn when_healthy(mesh: &MeshDir, timeout: Duration) -> Result<MeshStatus> {
     })
 }
 
-pub fn of_cell(cell: &Cell) -> Result<CellStatus> {
+fn of_cell(cell: &Cell) -> Result<CellStatus> {
     let id = if cell.is_founded() { Some(cell.charter()?.id()) } else { None };
     Ok(summarise(cell, id, &probe(cell)))
 }

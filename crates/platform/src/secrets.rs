@@ -22,10 +22,6 @@ impl PlatformRoot {
         Self(Secret::random())
     }
 
-    pub fn new(seed: Secret) -> Self {
-        Self(seed)
-    }
-
     /// What an [`Authority`] names as its `platform_root`.
     pub fn public(&self) -> PublicKey {
         self.key().public()

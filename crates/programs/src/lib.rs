@@ -16,7 +16,7 @@ use std::process::ExitCode;
 /// A program's `main`, for an enclave to run.
 pub type Entry = fn() -> ExitCode;
 
-pub const SAMPLES: [(&str, Entry); 3] = [
+const SAMPLES: [(&str, Entry); 3] = [
     ("kv", || serve::main(kv::answer)),
     ("limiter", || serve::main(limiter::answer)),
     ("vault", || serve::main(vault::answer)),

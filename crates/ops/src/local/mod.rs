@@ -100,10 +100,6 @@ impl LocalMesh {
         self.ports.agent
     }
 
-    pub fn gateways(&self) -> &[SocketAddr] {
-        &self.ports.gateways
-    }
-
     pub fn gateway_pids(&self) -> &[u32] {
         &self.relays.pids()[..self.ports.gateways.len()]
     }
