@@ -1,18 +1,10 @@
 //! What a program makes of the disks and clones that a host can give it.
 
-use crate::support::{Dev, Local, Program, Signal, signal, tallyguard};
+use crate::support::{Dev, Local, Program, Signal, copy_files, signal, tallyguard};
 use serde_json::json;
 use std::fs;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
-
-pub fn copy(from: &Path, to: PathBuf) -> PathBuf {
-    fs::create_dir(&to).unwrap();
-    for file in files(from) {
-        fs::copy(&file, to.join(file.file_name().unwrap())).unwrap();
-    }
-    to
-}
 
 fn files(dir: &Path) -> Vec<PathBuf> {
     let mut files: Vec<_> = fs::read_dir(dir).unwrap().map(|file| file.unwrap().path()).collect();
@@ -50,7 +42,7 @@ fn a_restart_reads_back_every_acked_write_however_the_last_launch_ended() {
             _ => drop(kv),
         }
     }
-    let mut kv = mesh.kv("notes", &copy(&disk, mesh.scratch("moved"))).booted();
+    let mut kv = mesh.kv("notes", &copy_files(&disk, &mesh.scratch("moved"))).booted();
     let found = ["0", "1", "2"].map(|key| kv.get(key).unwrap());
     assert_eq!(found, ["end of input", "enclave killed", "host killed"]);
     for file in files(&disk) {
@@ -66,10 +58,10 @@ fn a_wrong_disk_is_refused_with_its_reason_and_the_owner_goes_on() {
     other.put("a", "theirs");
     let mut owner = mesh.kv("notes", &disk).booted();
     owner.put("a", "old");
-    let old = copy(&disk, mesh.scratch("old"));
+    let old = copy_files(&disk, &mesh.scratch("old"));
     owner.put("a", "new");
     let damaged = |name: &str, damage: &dyn Fn(&Path)| {
-        let copy = copy(&disk, mesh.scratch(name));
+        let copy = copy_files(&disk, &mesh.scratch(name));
         damage(files(&copy).last().unwrap());
         copy
     };
@@ -138,7 +130,8 @@ fn a_clone_takes_over_and_the_old_instance_is_fenced() {
             let first = mesh.scratch(&volume);
             let mut old = mesh.kv(&volume, &first).booted();
             old.put("a", "first");
-            let disk = if shared { first } else { copy(&first, first.with_extension("clone")) };
+            let disk =
+                if shared { first } else { copy_files(&first, &first.with_extension("clone")) };
             let mut clone = mesh.kv(&volume, &disk).booted();
             assert_eq!(clone.get("a").unwrap(), "first");
             clone.put("b", "second");
@@ -159,7 +152,7 @@ fn the_disk_of_a_fenced_instance_never_boots_once_its_successor_has_written() {
     let disk = mesh.scratch("disk");
     let mut old = mesh.kv("notes", &disk).booted();
     old.put("a", "shared");
-    let mut clone = mesh.kv("notes", &copy(&disk, mesh.scratch("clone"))).booted();
+    let mut clone = mesh.kv("notes", &copy_files(&disk, &mesh.scratch("clone"))).booted();
     clone.put("a", "true");
     fenced(old, json!({"op": "put", "key": "a", "value": "branch"}));
 

@@ -1,7 +1,7 @@
 //! The sample programs, through `run`.
 
-use crate::disks::{copy, fenced};
-use crate::support::{Dev, Mesh, Program, Signal, signal};
+use crate::disks::fenced;
+use crate::support::{Dev, Mesh, Program, Signal, copy_files, signal};
 use ed25519_dalek::{Signature, VerifyingKey};
 use serde_json::{Value, json};
 use std::path::Path;
@@ -116,7 +116,7 @@ fn no_restart_old_disk_or_clone_wins_the_limiter_a_guess() {
     assert_eq!(limiter.call(guess("0000")), verdict("wrong", 2));
     let right = json!({"ok": true, "verdict": "right", "remaining": 3, "secret": "s"});
     assert_eq!(limiter.call(guess("1234")), right);
-    let full = copy(&disk, mesh.scratch("full"));
+    let full = copy_files(&disk, &mesh.scratch("full"));
     assert_eq!(limiter.call(guess("0001")), verdict("wrong", 2));
 
     start(&mesh, "limiter", &full).refused("stale", 5);
@@ -143,7 +143,7 @@ fn a_deleted_key_never_signs_again_even_in_a_paused_instance() {
     let signature: ids::Signature = field(paused.call(sign()), "signature");
     let verifier = VerifyingKey::from_bytes(&public.0).unwrap();
     verifier.verify_strict(b"pay 5", &Signature::from_bytes(&signature.0)).unwrap();
-    let with_key = copy(&disk, mesh.scratch("with-key"));
+    let with_key = copy_files(&disk, &mesh.scratch("with-key"));
     signal(paused.pid(), Signal::STOP);
 
     let mut vault = start(&mesh, "vault", &disk).booted();

@@ -1,16 +1,9 @@
 //! What hosts can do to the logs before they are read.
 
 use super::{assert_kept, load, missing_seats};
-use crate::support::{Local, Signal, run, signal};
+use crate::support::{Local, Signal, copy_files, run, signal};
 use std::fs::{self, File};
 use std::path::Path;
-
-pub fn copy_files(from: &Path, to: &Path) {
-    fs::create_dir_all(to).unwrap();
-    for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
-        fs::copy(file.path(), to.join(file.file_name())).unwrap();
-    }
-}
 
 fn replace_files(from: &Path, to: &Path) {
     fs::remove_dir_all(to).unwrap();

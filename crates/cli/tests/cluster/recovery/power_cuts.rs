@@ -2,7 +2,8 @@
 
 use super::{assert_kept, load};
 use crate::support::{
-    BINARY, Dev, Local, Process, Program, Signal, descendants, eventually, is_alive, run, signal,
+    BINARY, Dev, Local, Process, Program, Signal, copy_files, descendants, eventually, is_alive,
+    run, signal,
 };
 use std::time::Duration;
 use tallyguard_node::settings::Knob;
@@ -47,7 +48,7 @@ fn a_recovered_cell_still_refuses_an_old_disk() {
     let mut dev = Dev::start(&["--nodes", "3"]);
     let (disk, old) = (dev.scratch("disk"), dev.scratch("old"));
     dev.kv("v", &disk).booted().put("key", "old");
-    super::logs::copy_files(&disk, &old);
+    copy_files(&disk, &old);
     dev.kv("v", &disk).booted().put("key", "new");
     dev.stop();
     dev.recover();

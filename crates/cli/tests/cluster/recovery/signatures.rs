@@ -1,7 +1,7 @@
 //! Only the roots can open a closed cell, and each of their plans works once.
 
 use super::{assert_kept, load};
-use crate::support::{BINARY, Local, run};
+use crate::support::{BINARY, Local, copy_files, run};
 use std::fs;
 use std::time::Duration;
 use tallyguard_node::admin_client::ask;
@@ -47,7 +47,9 @@ fn a_replayed_plan_cannot_wind_the_cell_back() {
     let mesh = three_nodes();
     mesh.cut_power_under(load(&mesh));
     let (cell, old_disks) = (mesh.cell(), mesh.scratch("old disks"));
-    (0..3).for_each(|seat| super::logs::copy_files(&mesh.disk(seat), &old_disks));
+    for seat in 0..3 {
+        copy_files(&mesh.disk(seat), &old_disks);
+    }
     let old_charter = cell.charter().unwrap();
     mesh.plan().ok();
     mesh.sign_plan(1).ok();
@@ -57,7 +59,9 @@ fn a_replayed_plan_cannot_wind_the_cell_back() {
     let written = mesh.cut_power_under(load(&mesh));
 
     // The hosts put everything back as it was when the plan was signed.
-    (0..3).for_each(|seat| super::logs::copy_files(&old_disks, &mesh.disk(seat)));
+    for seat in 0..3 {
+        copy_files(&old_disks, &mesh.disk(seat));
+    }
     old_charter.replace(&cell.charter_path()).unwrap();
     plan.replace(&cell.proposal_path()).unwrap();
     mesh.read_logs_on(0..3);

@@ -14,11 +14,22 @@ pub use program::Program;
 pub use rustix::process::Signal;
 pub use slots::Slot;
 
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_tallyguard");
 /// Only a hang should reach this, so it is no claim about speed.
 pub const PATIENCE: Duration = Duration::from_secs(120);
+
+/// Adds the files of `from` to `to`, which is made if it is missing, and returns `to`.
+pub fn copy_files(from: &Path, to: &Path) -> PathBuf {
+    fs::create_dir_all(to).unwrap();
+    for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), to.join(file.file_name())).unwrap();
+    }
+    to.to_owned()
+}
 
 /// Polls until `check` gives something.
 #[track_caller]
