@@ -3,3 +3,30 @@
 One file for each key design decision: the problem, the options and their numbers, what failed, and
 why one was chosen. Figures here belong to the commit and the day that they name. The current ones are in
 [docs/performance.md](../docs/performance.md).
+
+*Keyhold* is the example fleet that the design is sized for: 40,000 programs on 2,000 hosts, writing 400,000 times a second.
+
+| Topic | Entry | Question |
+|---|---|---|
+| Volumes | [The order of a write](write-order.md) | Why sync before the advance, and how does a boot find the head? |
+| | [Checkpoints](checkpoints.md) | Why may a boot believe one, and how does a full volume boot quickly? |
+| | [The SDK without a runtime](sdk-runtime.md) | How does one process hold 120,000 volumes? |
+| Protocol | [Sessions](sessions.md) | How is an answer authenticated with no handshake at a failover? |
+| | [Confirmed reads](confirmed-reads.md) | Through the log, or by quorum rounds? |
+| | [Moves](moves.md) | How does a volume change cells with never two answering? |
+| Mesh | [The consensus library](consensus-library.md) | Which one, and which of its faults must be avoided? |
+| | [Rejoin](rejoin.md) | How does a node come back when its disk may be old? |
+| | [Recovery](recovery.md) | What opens a cell whose majority has restarted? |
+| | [An interrupted recovery](interrupted-recovery.md) | What if that is itself cut off? |
+| Node | [Acks behind a sync](acks-behind-sync.md) | What does durability cost? |
+| | [The log](node-log.md) | How is it laid out, to sync quickly and resist its host? |
+| | [Threads](node-threads.md) | Where does a write's CPU time go? |
+| | [Fairness](node-fairness.md) | How are honest hosts served beside a flood? |
+| Machines | [The stand-in enclave](stand-in-enclave.md) | How are keys kept from the host with no hardware? |
+| | [The volume register](volume-register.md) | Where is a volume's birthplace kept? |
+| | [A local mesh](local-mesh.md) | How do `dev`, `demo`, `bench` and the tests start one? |
+| Checks | [The simulator](simulator.md) | What did a million seeds find? |
+| | [The adversarial host](adversarial-host.md) | How do we know that an attack bites? |
+| | [The benchmark's checks](benchmark-checks.md) | How is every answer checked at full load? |
+| | [The code against its design](rule-audit.md) | What did a model that did not write it find? |
+| Speed | [The baseline](baseline.md) | How fast was it before any tuning? |

@@ -6,14 +6,14 @@ A log grows for ever, so the state must be written out and the old files removed
 instance wakes in its successor's directory. It may delay no write by over 50 ms, even at 256 MiB, and a boot should take at most twice the time to
 read and decrypt the files.
 
-Figures are from `cargo bench -p tallyguard --bench one_volume`, on 20 cores of a machine that others kept busy.
+Figures are from `cargo bench -p tallyguard --bench one_volume`, on 20 cores of a busy shared machine.
 
 ## Tying a checkpoint to the chain
 
 If a checkpoint is itself a record of the chain, writes wait behind 256 MiB. So it is a side file, and the question is why a boot should believe it.
 
 **The first answer was wrong.** In format 1 the file only said, under the volume's key, "this is the state at digest D". The argument was that only an instance
-that held that state seals such a file. It passed every test, since no test had the key. A review against the design found the hole: a release below the floor, or one
+that held that state seals such a file. It passed every test, since no test had the key. A [reading against the design](rule-audit.md), by a model that did not write the code, found the hole: a release below the floor, or one
 signed by a retired key, still gets the sealing key from a platform. It could seal any old state under the head's digest, and the mended release would boot on it. Floors exist to end just that.
 
 In format 2 a record carries the checkpoint's *fingerprint*, a hash of D and of every block, and a boot believes a checkpoint only if it meets that record on the way to

@@ -19,5 +19,5 @@
 
 ## What an order's receipt does not show
 
-The next sequence number comes from `status`, which a host can forge. It can so get an order signed under a later number and deliver it late, or replay the receipt of an identical earlier order.
-Every action but a permit stays true once done. A forged permit can make the operator stop a voter at a bad time, which denies service, as the host of a second voter could anyway.
+The next sequence number first came from `status`, which a host can forge. It could so get an order signed under a later number and deliver it late, or replay the receipt of an identical earlier order.
+We judged that harmless, as every action but a permit stays true once done. That was [wrong](rule-audit.md#faults-found), and the number now comes from a view that the cell signs for a nonce.

@@ -2,8 +2,8 @@
 
 ## The problem
 
-The simulator and the adversarial host find the faults that their authors thought of. So the trusted crates and the operator's library
-were read once more, rule by rule, asking what a hostile host would try. Paths are under `crates/`.
+The simulator and the adversarial host find the faults that they were written to look for. So the trusted crates and the operator's library
+were read once more by a model that did not write them, rule by rule, asking what a hostile host would try. Paths are under `crates/`.
 
 Every fault below had passed the whole suite. Most were outside the write path, where the tests had taken the operator's network for honest.
 
