@@ -1,0 +1,63 @@
+//! Dependencies run one way, so that no trusted crate comes to rest on an untrusted one.
+
+use crate::{entries, read, root};
+use std::path::Path;
+use toml::Table;
+
+/// A crate may use only those before it. The trusted ones end with `node`.
+const PRODUCT: [&str; 10] =
+    ["protocol", "enclave", "platform", "sdk", "programs", "mesh", "serve", "node", "host", "ops"];
+
+/// What a crate is built with, which leaves out what only its tests use.
+fn dependencies(dir: &Path) -> Table {
+    let manifest: Table = read(&dir.join("Cargo.toml")).parse().unwrap();
+    assert!(!manifest.contains_key("target"), "{dir:?} has dependencies that are not checked");
+    let tables = ["dependencies", "build-dependencies"].map(|kind| manifest.get(kind));
+    tables.into_iter().flatten().flat_map(|table| table.as_table().unwrap().clone()).collect()
+}
+
+fn siblings(dir: &Path) -> Vec<String> {
+    let ours = |name: &String| name.strip_prefix("tallyguard-").map(String::from);
+    dependencies(dir).keys().filter_map(ours).collect()
+}
+
+#[test]
+fn each_crate_of_the_product_uses_only_those_below_it() {
+    for dir in entries(&root().join("crates")).iter().filter(|dir| !dir.ends_with("cli")) {
+        let place = PRODUCT.iter().position(|name| dir.ends_with(name));
+        let below = &PRODUCT[..place.unwrap_or_else(|| panic!("{dir:?} has no place yet"))];
+        for used in siblings(dir) {
+            assert!(below.contains(&used.as_str()), "{dir:?} must not depend on {used}");
+        }
+    }
+}
+
+#[test]
+fn the_samples_use_only_the_sdk_and_the_checker_none_of_the_product() {
+    assert_eq!(siblings(&root().join("crates/programs")), ["sdk"]);
+    assert_eq!(siblings(&root().join("lab/check")), [""; 0]);
+}
+
+#[test]
+fn only_tests_turn_on_the_planted_bugs() {
+    let workspace: Table = read(&root().join("Cargo.toml")).parse().unwrap();
+    assert!(!workspace.to_string().contains("planted-bugs"));
+    for dir in ["crates", "lab"].iter().flat_map(|group| entries(&root().join(group))) {
+        assert!(!dependencies(&dir).to_string().contains("planted-bugs"), "{dir:?}");
+    }
+}
+
+#[test]
+fn unsafe_code_is_forbidden_outside_one_module_of_the_platform() {
+    for name in PRODUCT {
+        let library = read(&root().join("crates").join(name).join("src/lib.rs"));
+        let rule = match name {
+            "platform" => "#[allow(unsafe_code)]\nmod sys;",
+            _ => "#![forbid(unsafe_code)]",
+        };
+        assert!(library.contains(rule), "{name} lacks {rule}");
+    }
+    let sources = entries(&root().join("crates/platform/src"));
+    let mentions = sources.iter().map(|file| read(file).matches("unsafe_code").count());
+    assert_eq!(mentions.sum::<usize>(), 1, "the workspace denies it to every other module");
+}
