@@ -37,6 +37,8 @@ pub(super) struct Channel {
     silent_ticks: u32,
     patience: u32,
     resend_due: bool,
+    /// The last request that may have been shed.
+    shed: Option<u64>,
 }
 
 impl Channel {
@@ -52,6 +54,7 @@ impl Channel {
             silent_ticks: 0,
             patience: FIRST_PATIENCE,
             resend_due: true,
+            shed: None,
         }
     }
 
@@ -143,6 +146,10 @@ impl Channel {
                 .because("the key that signed this program's manifest is retired; sign it anew")),
         };
         (self.first_unanswered, self.silent_ticks, self.patience) = (serial + 1, 0, FIRST_PATIENCE);
+        // "Busy" comes at once, so the answer to an earlier request may follow it.
+        if self.shed.is_some_and(|shed| shed > serial) {
+            self.silent_ticks = FIRST_PATIENCE;
+        }
         Some(Heard { serial, record })
     }
 
@@ -154,6 +161,7 @@ impl Channel {
 
     /// Resends at the next tick.
     pub fn resend_soon(&mut self) {
+        self.shed = self.next_serial.checked_sub(1);
         (self.silent_ticks, self.patience) = (FIRST_PATIENCE, FIRST_PATIENCE);
     }
 
@@ -177,4 +185,34 @@ pub(super) fn too_low(floor: u32) -> Error {
     Refusal::VersionTooLow.because(format_args!(
         "this program's security version is retired; launch a release of version {floor} or later"
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tallyguard_protocol::frame::{Caller, SessionRoot};
+    use tallyguard_protocol::testbed::Testbed;
+
+    #[test]
+    fn a_shed_request_goes_again_at_the_next_tick_though_an_earlier_one_is_answered_first() {
+        let testbed = Testbed::new(1);
+        let paper = testbed.paper_cell();
+        let (cell, node) = (paper.charter.reference(), SessionRoot::new(&paper.secret));
+        let program = testbed.launch_program(&paper.charter, "volume");
+        let caller = Caller::new(&program.identity(), paper.charter.terms.rules.lineage()).unwrap();
+        let (mut channel, mut out) = (Channel::new(cell, &testbed.secret()), Outputs::new());
+        channel.greeted(cell, Ok(node.session(caller))).unwrap();
+        assert!(
+            channel.ask(Command::Head, true, &mut out)
+                && channel.ask(Command::Head, true, &mut out)
+        );
+
+        channel.resend_soon();
+        let Some(Output::Request { frame, .. }) = out.pop_front() else { panic!("no request") };
+        let mut reply = Vec::new();
+        node.open_request(&frame).unwrap().1.seal(Answer::Standing(Standing::Unknown), &mut reply);
+        assert!(channel.hear(&reply).is_some());
+        channel.tick();
+        assert!(channel.ask(Command::Head, false, &mut out));
+    }
 }
