@@ -20,7 +20,7 @@ The door's own tests found a fault here. Budgets were kept by a link's slot, so 
 
 ## Hellos: two wrong guesses
 
-Twenty hosts flooding every node and a gateway, beside 200,000 writes a second, on 19 cores of a shared machine. One run each.
+Twenty hosts flooding every node and a gateway, beside 200,000 writes a second, on 19 cores of a shared machine. One run each; for the last row the mesh had 9 of those cores to itself.
 
 | Defence | Greeters' CPU, all nodes | Other hosts' p99 |
 |---|---|---|
@@ -31,7 +31,8 @@ Twenty hosts flooding every node and a gateway, beside 200,000 writes a second, 
 The first guess was that a bounded queue is enough. It bounds the memory and not the work, and a low priority did not save the other threads.
 The second, dropped on paper, was to refuse hellos from a link that had sent bad ones. One host behind a gateway could then stop every boot
 through it. So nothing is refused for its record: a link earns the fast lane with launches that are attested and new, and all else goes through one
-thread that rests after waste. A zone's 15,000 boots still took 2.4 to 2.7 s.
+thread that rests after waste. At the full 400,000 writes a second on a quiet machine, the flood took the p99 from 17, 13, 16 ms
+to 31, 40, 25 ms, and a zone's 15,000 boots took 5.0, 2.6 and 2.2 s.
 
 ## Resting a link
 
