@@ -39,7 +39,7 @@ a software tunnel, which was probably the limit. Each figure is the worst of the
 | 75,000 | 352 | 11.5 |
 | 100,000 | 1,060, 693, 666 | 3.4, 7.0, 3.5 |
 | 130,000 | | 5.7 |
-| 200,000: share never answered | 0%, 4% | 29%, 26% |
+| 200,000: share busy or unanswered 1 s after the end, all machines | 0%, 4% | 29%, 26% |
 
 At 100,000 a second the gateways' machine spent 36 to 38 µs a write with TCP, and 25 to 28 with datagrams.
 
@@ -51,7 +51,7 @@ a machine that is short of packets. They lose on what matters more here.
 - **Floods.** All hosts share one socket, so a flooder fills its buffer and others' requests are
   dropped. With TCP the gateway simply stops reading that link. This was reasoned, not measured.
 - **Overload.** TCP packs more into each packet as it falls behind. Datagrams have no congestion
-  control, and lost a quarter of the requests.
+  control, and left a quarter of the requests unserved.
 - **The slowest 1%** was no better on one machine, and it is the figure that counts.
 - A fleet that is sized for datagrams cannot survive falling back to TCP, and gateways are easy to add.
 
