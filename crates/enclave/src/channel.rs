@@ -39,6 +39,12 @@ pub fn receive<T: DeserializeOwned, const FILES: usize>(
     Ok((wire::decode(&body).map_err(invalid)?, files))
 }
 
+/// Whether a send or a receive failed because the other end has gone.
+pub fn is_hang_up(error: &io::Error) -> bool {
+    use ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+    matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof)
+}
+
 fn send_all(socket: BorrowedFd, mut bytes: &[u8], mut files: &[BorrowedFd]) -> io::Result<()> {
     while !bytes.is_empty() {
         let mut space = [MaybeUninit::uninit(); CONTROL_SPACE];

@@ -4,7 +4,7 @@
 //! shields itself and says [`Shielded`]. Only then does the platform send the [`Handover`], with
 //! the directory and the real standard input attached.
 
-use crate::{Dir, Enclave, NotAttested, Platform, channel};
+use crate::{Dir, Enclave, EntryError, Platform, channel};
 use rustix::process::{
     DumpableBehavior, Resource, Rlimit, Signal, set_dumpable_behavior,
     set_parent_process_death_signal, setrlimit,
@@ -28,8 +28,11 @@ pub struct Handover {
 }
 
 impl Platform for StandIn {
-    fn enter(self) -> Result<Enclave, NotAttested> {
-        Ok(receive_handover()?)
+    fn enter(self) -> Result<Enclave, EntryError> {
+        receive_handover().map_err(|error| match channel::is_hang_up(&error) {
+            true => EntryError::CutOff,
+            false => EntryError::NotAttested(error),
+        })
     }
 }
 

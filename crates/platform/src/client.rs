@@ -37,10 +37,15 @@ pub fn launch(machine: PublicKey, launch: Launch) -> Result<Running, LaunchError
     let platform = connect(machine)?;
     let request = Request { manifest: launch.manifest.clone(), settings: launch.settings.to_vec() };
     let [stdin, stdout, stderr] = launch.stdio;
-    channel::send(&platform, &request, &[image.as_fd(), dir.as_fd(), stdin, stdout, stderr])?;
-    let (reply, []): (Reply, _) = channel::receive(&platform)?;
+    let files = [image.as_fd(), dir.as_fd(), stdin, stdout, stderr];
+    let explain = |error| match channel::is_hang_up(&error) {
+        true => LaunchError::NoPlatform(machine),
+        false => error.into(),
+    };
+    channel::send(&platform, &request, &files).map_err(explain)?;
+    let (reply, []): (Reply, _) = channel::receive(&platform).map_err(explain)?;
     let pid = reply?;
-    let (Handle, [handle]) = channel::receive(&platform)?;
+    let (Handle, [handle]) = channel::receive(&platform).map_err(explain)?;
     Ok(Running { pid, handle, platform, status: OnceLock::new() })
 }
 

@@ -2,10 +2,13 @@
 
 use crate::support::{BINARY, Local, Mesh, Process, Program, Slot, eventually, run, tallyguard};
 use std::fs;
+use std::io::Read;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::{PermissionsExt, chown};
+use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use tallyguard_node::settings::StartMode;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::local::{LocalMesh, sample_release};
@@ -101,6 +104,22 @@ fn an_upgrade_keeps_the_volume_and_shuts_out_the_older_security_version() {
     let mut upgraded = start(&mesh, binary.to_str().unwrap(), signer, second).booted();
     start(&mesh, "kv", signer, first).refused("version_too_low", 5);
     assert_eq!(upgraded.get("a").unwrap(), "1");
+}
+
+#[test]
+fn a_launch_that_is_cut_off_raises_no_alarm() {
+    for hears_first in [false, true] {
+        let (mut platform, enclave_end) = UnixStream::pair().unwrap();
+        let mut command = tallyguard();
+        command.args(["enclave", "kv"]).stdin(OwnedFd::from(enclave_end)).stdout(Stdio::piped());
+        let enclave = command.spawn().unwrap();
+        if hears_first {
+            platform.read_exact(&mut [0]).unwrap();
+        }
+        drop(platform);
+        let output = enclave.wait_with_output().unwrap();
+        assert_eq!(output.status.code(), Some(3), "{output:?}");
+    }
 }
 
 #[test]
