@@ -4,7 +4,7 @@ use crate::disks::Image;
 use crate::instance::Instance;
 use crate::model::{Program, Request};
 use crate::process::{Target, tallyguard, until};
-use crate::record::{Call, Disk, Volume};
+use crate::record::{Answer, Call, DISK_REFUSALS, Disk, Volume};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -195,7 +195,12 @@ impl Host {
     fn boot(&mut self, dir: &Path, disk: Disk) -> Option<Instance> {
         let mut instance = self.start(dir, disk);
         if !instance.boots() {
-            return self.close(instance);
+            let launch = instance.close();
+            let outcome = launch.boot.as_ref().map_or("", Answer::outcome);
+            let is_stranded = disk == Disk::True && DISK_REFUSALS.contains(&outcome);
+            assert!(!is_stranded, "{dir:?} holds every acked write, and is refused as {outcome}");
+            self.volume.launches.push(launch);
+            return None;
         }
         instance.send(self.volume.program.survey(self.serial));
         instance.send(self.read_backs());

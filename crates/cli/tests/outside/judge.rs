@@ -1,7 +1,7 @@
 //! Holds a record against each promise.
 
 use crate::model::{Request, State};
-use crate::record::{Answer, Call, Disk, Launch, Record, Volume};
+use crate::record::{Answer, Call, DISK_REFUSALS, Disk, Launch, Record, Volume};
 use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -157,7 +157,7 @@ fn exit_code_fits(launch: &Launch) -> Verdict {
     let fits = match last {
         Some("fenced") => code == 4,
         Some("unavailable") if launch.epoch().is_none() => code == 3,
-        Some("missing" | "stale" | "forked" | "corrupt" | "wrong_mesh") => code == 5,
+        Some(error) if DISK_REFUSALS.contains(&error) || error == "wrong_mesh" => code == 5,
         _ => is_complete == (code == 0),
     };
     require(fits, || format!("exit code {code} after {last:?}"))

@@ -22,12 +22,14 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use record::Record;
 use std::path::Path;
+use std::sync::Arc;
 use std::thread;
 
 #[test]
 fn what_clients_see_keeps_every_promise_while_nodes_and_hosts_fail() {
     let seed = setting("OUTSIDE_SEED", 1);
     let (volumes, rounds) = (setting("OUTSIDE_VOLUMES", 6), setting("OUTSIDE_ROUNDS", 1));
+    assert!(volumes >= 4, "the forgeries need a volume of each program");
     let site = tempfile::tempdir().unwrap();
     let record = play(site.path(), StdRng::seed_from_u64(seed), volumes, rounds);
     println!("seed {seed}: {:#?}", record.tally());
@@ -54,9 +56,10 @@ fn play(site: &Path, mut dice: StdRng, volumes: u64, rounds: u64) -> Record {
         .map(|(number, program)| Host::new(site, number, program, dice.random()))
         .collect();
     thread::scope(|scope| {
-        let chaos = std::sync::Arc::new(());
+        // Dropped by a panic too, which an ordinary flag would outlast.
+        let chaos = Arc::new(());
         let drive = |host: Host| {
-            let chaos = std::sync::Arc::downgrade(&chaos);
+            let chaos = Arc::downgrade(&chaos);
             scope.spawn(move || host.run(|| chaos.strong_count() > 0))
         };
         let hosts: Vec<_> = hosts.into_iter().map(drive).collect();

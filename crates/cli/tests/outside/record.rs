@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Instant;
 
+pub const DISK_REFUSALS: [&str; 4] = ["missing", "stale", "forked", "corrupt"];
+
 #[derive(Clone)]
 pub struct Record {
     pub volumes: Vec<Volume>,
