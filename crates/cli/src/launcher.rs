@@ -2,8 +2,7 @@
 
 use crate::args::MachineArg;
 use crate::failure::Failure;
-use anyhow::{Context, Result};
-use std::net::ToSocketAddrs;
+use anyhow::Result;
 use std::os::fd::BorrowedFd;
 use std::path::Path;
 use std::time::Duration;
@@ -23,7 +22,7 @@ pub struct Launcher {
 impl Launcher {
     pub fn new(mesh: &MeshDir, on: &MachineArg, timeout: Duration) -> Result<Self> {
         let ProgramHost { machine, agent } = ProgramHost::on(mesh, on.machine.clone())?;
-        let agent = agent.to_socket_addrs()?.next().context("the agent has no address")?;
+        let agent = tallyguard_serve::resolve(&agent)?;
         let settings = HostSettings { agent, timeout_s: Some(timeout.as_secs_f64()) };
         Ok(Self { machine, settings: serde_json::to_vec(&settings)? })
     }

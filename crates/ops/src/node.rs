@@ -9,7 +9,7 @@ use anyhow::{Context, Result, anyhow};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, ErrorKind, PipeWriter, Write};
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -125,8 +125,7 @@ impl NodeJob {
 }
 
 fn listen_address(dialled: &str, bind: Option<IpAddr>) -> Result<SocketAddr> {
-    let resolved = dialled.to_socket_addrs().map(|mut found| found.next());
-    let address = resolved.ok().flatten().with_context(|| format!("cannot resolve {dialled}"))?;
+    let address = tallyguard_serve::resolve(dialled)?;
     Ok(SocketAddr::new(bind.unwrap_or(address.ip()), address.port()))
 }
 

@@ -1,6 +1,7 @@
 //! The one spelling of `host:port`, so that a config and a relay accept the same addresses.
 
-use std::net::SocketAddr;
+use std::io::{self, ErrorKind};
+use std::net::{SocketAddr, ToSocketAddrs};
 
 /// The port, if `text` is `ip:port` or `name:port`. No name is looked up.
 pub fn port_of(text: &str) -> Option<u16> {
@@ -10,4 +11,11 @@ pub fn port_of(text: &str) -> Option<u16> {
     let in_name = |letter: char| letter.is_ascii_alphanumeric() || "-._".contains(letter);
     let (host, port) = text.rsplit_once(':')?;
     port.parse().ok().filter(|_| !host.is_empty() && host.chars().all(in_name))
+}
+
+/// The first address of `host:port`. Looking up a name blocks.
+pub fn resolve(text: &str) -> io::Result<SocketAddr> {
+    let first =
+        text.to_socket_addrs().and_then(|mut all| all.next().ok_or(ErrorKind::NotFound.into()));
+    first.map_err(|why| io::Error::new(why.kind(), format!("cannot resolve {text}: {why}")))
 }

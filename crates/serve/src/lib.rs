@@ -5,6 +5,6 @@ mod address;
 mod listen;
 mod monitor;
 
-pub use address::port_of;
+pub use address::{port_of, resolve};
 pub use listen::{accept, bind, raise_file_limit, serve_each};
 pub use monitor::{Monitored, serve_monitoring};

@@ -8,11 +8,11 @@ use crate::results::MeshResults;
 use crate::run::Aborted;
 use crate::workload::FaultKind;
 use anyhow::{Context, Result, ensure};
-use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, SystemTime};
 use tallyguard_adversary::net::Flood;
+use tallyguard_serve::resolve;
 
 const NAP: Duration = Duration::from_millis(20);
 const SAMPLE: Duration = Duration::from_millis(100);
@@ -154,7 +154,7 @@ impl Conductor<'_> {
             let cell = &site.cells[group[0] % site.cells.len()];
             let gateway = |host: usize| site.gateways.get(host % site.gateways.len().max(1));
             let doors = group.iter().flat_map(|&host| cell.nodes.iter().chain(gateway(host)));
-            let doors = doors.map(|door| resolve(door)).collect::<Result<_>>()?;
+            let doors = doors.map(|door| resolve(door)).collect::<Result<_, _>>()?;
             floods.push(Flood::start(doors, cell.reference.route, &recorded, group[0] as u64));
         }
         last();
@@ -162,9 +162,4 @@ impl Conductor<'_> {
         tracing::info!("the flood sent {} MiB", sent >> 20);
         Ok(())
     }
-}
-
-pub fn resolve(address: &str) -> Result<SocketAddr> {
-    let found = address.to_socket_addrs().ok().and_then(|mut all| all.next());
-    found.with_context(|| format!("cannot resolve {address}"))
 }

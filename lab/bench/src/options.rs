@@ -5,7 +5,6 @@ use crate::site::Site;
 use crate::witness::{Event, Journal, SharedFile};
 use crate::workload::{FaultKind, Workload};
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::fs::File;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
@@ -167,13 +166,12 @@ impl Options {
 
     /// Raises this process's limit on open files, and says so now if that will not be enough.
     pub(crate) fn make_room_for_files(&self, workload: &Workload, site: &Site) -> Result<()> {
-        let limit = getrlimit(Resource::Nofile).maximum;
-        setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit })?;
+        let limit = tallyguard_serve::raise_file_limit()?;
         let nodes = site.cells.iter().map(|cell| cell.nodes.len()).sum();
         let links = if site.gateways.is_empty() { nodes } else { site.gateways.len().min(2) };
         let files = if self.host_disk == HostDisk::Real { 2 } else { 0 };
         let fleet = workload.fleet.hosts * links + workload.fleet.programs * files;
-        let (needed, limit) = (fleet / self.part().of + SPARE_FILES, limit.unwrap_or(u64::MAX));
+        let needed = fleet / self.part().of + SPARE_FILES;
         let problem = format!(
             "the fleet needs about {needed} open files, and a process may have {limit}; \
              lower --scale, or split the fleet with --part"

@@ -1,6 +1,6 @@
 //! One run of one workload, on a mesh of its own or on one that is running already.
 
-use crate::conductor::{Conductor, resolve};
+use crate::conductor::Conductor;
 use crate::cores::Cores;
 use crate::fleet::{Clock, Disks, Setup, Signals};
 use crate::floor::{self, Far, Floor};
@@ -90,8 +90,8 @@ fn running_floor(site: &Site, folder: &Path, running: &Running) -> Result<Floor>
     let cell = &site.cells[0];
     let leader = site::leader_among(&site::statuses(&cell.nodes));
     let leader = leader.ok_or_else(|| Unavailable("the mesh's first cell has no leader".into()))?;
-    let far = Far::Node(resolve(&cell.nodes[leader])?, cell.reference.route);
-    // Every part measures at once, and hundreds of lanes would be a load on the leader, not a floor.
+    let far = Far::Node(tallyguard_serve::resolve(&cell.nodes[leader])?, cell.reference.route);
+    // Every part measures at once, and hundreds of lanes would load the leader.
     let lanes = cell.nodes.len().div_ceil(running.part.of);
     floor::measure(folder, lanes, far).context("cannot measure the floor")
 }

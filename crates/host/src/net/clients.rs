@@ -13,7 +13,7 @@ use rustix::net::sockopt;
 use slab::Slab;
 use std::collections::VecDeque;
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
@@ -29,8 +29,7 @@ const MUTE_FOR: Duration = Duration::from_millis(10);
 pub(crate) fn listen(address: &str) -> Result<std::net::TcpListener, RelayError> {
     let listen = || {
         tallyguard_serve::raise_file_limit()?;
-        let found = address.trim().to_socket_addrs()?.next();
-        tallyguard_serve::bind(found.ok_or(io::ErrorKind::AddrNotAvailable)?)
+        tallyguard_serve::bind(tallyguard_serve::resolve(address.trim())?)
     };
     listen().map_err(|cause| RelayError::Listen { address: address.to_owned(), cause })
 }
