@@ -5,7 +5,7 @@
 //!
 //! let enclave = StandIn.enter()?;
 //! println!("release {}", enclave.credentials.identity().manifest.security_version);
-//! # Ok::<(), tallyguard_enclave::EntryError>(())
+//! # Ok::<(), tallyguard_enclave::NotAttested>(())
 //! ```
 #![forbid(unsafe_code)]
 
@@ -25,7 +25,7 @@ use tallyguard_protocol::token::Credentials;
 pub trait Platform {
     /// Collects this launch's credentials. Call it once, from the main thread, before anything
     /// reads standard input.
-    fn enter(self) -> Result<Enclave, EntryError>;
+    fn enter(self) -> Result<Enclave, NotAttested>;
 }
 
 /// One launch of a signed manifest.
@@ -39,14 +39,7 @@ pub struct Enclave {
     pub dir: Dir,
 }
 
-/// Why a process did not become an enclave.
+/// No platform vouches for this process.
 #[derive(Debug, thiserror::Error)]
-pub enum EntryError {
-    #[error(
-        "no platform launched this process as an enclave ({0}); start it with `tallyguard run`"
-    )]
-    NotAttested(std::io::Error),
-    /// The platform or the host stopped just then, which is no sign of an attack.
-    #[error("the launch was cut off")]
-    CutOff,
-}
+#[error("no platform launched this process as an enclave ({0}); start it with `tallyguard run`")]
+pub struct NotAttested(#[from] std::io::Error);

@@ -4,9 +4,9 @@
 //! shields itself and says [`Shielded`]. Only then does the platform send the [`Handover`], with
 //! the directory and the real standard input attached.
 
-use crate::{Dir, Enclave, EntryError, Platform, channel};
+use crate::{Dir, Enclave, NotAttested, Platform, channel};
 use rustix::process::{
-    DumpableBehavior, Resource, Rlimit, Signal, set_dumpable_behavior,
+    DumpableBehavior, Resource, Rlimit, Signal, getpid, kill_process, set_dumpable_behavior,
     set_parent_process_death_signal, setrlimit,
 };
 use serde::{Deserialize, Serialize};
@@ -28,11 +28,14 @@ pub struct Handover {
 }
 
 impl Platform for StandIn {
-    fn enter(self) -> Result<Enclave, EntryError> {
-        receive_handover().map_err(|error| match channel::is_hang_up(&error) {
-            true => EntryError::CutOff,
-            false => EntryError::NotAttested(error),
-        })
+    fn enter(self) -> Result<Enclave, NotAttested> {
+        let entered = receive_handover();
+        if entered.as_ref().is_err_and(channel::is_hang_up) {
+            // The platform or the host has died, which would have killed this process a moment
+            // later. An error here would raise an alarm over an honest crash.
+            kill_process(getpid(), Signal::KILL).map_err(io::Error::from)?;
+        }
+        Ok(entered?)
     }
 }
 

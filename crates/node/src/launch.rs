@@ -12,7 +12,7 @@ use std::io::{self, Write};
 use std::net::{SocketAddr, TcpListener};
 use std::process::ExitCode;
 use std::sync::Arc;
-use tallyguard_enclave::{Enclave, EntryError, Platform, StandIn};
+use tallyguard_enclave::{Enclave, NotAttested, Platform, StandIn};
 use tallyguard_mesh::{ExitReason, Node, Start};
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::signed::Untrusted;
@@ -27,7 +27,7 @@ const MIN_FILES: u64 = 2 * RESERVED_FILES;
 #[derive(Debug, thiserror::Error)]
 enum Failure {
     #[error(transparent)]
-    Entry(#[from] EntryError),
+    NotAttested(#[from] NotAttested),
     #[error("the node's settings are not valid: {0}")]
     Settings(#[from] serde_json::Error),
     #[error("the settings name {0} peer addresses, and the limit is {MAX_PEER_ADDRESSES}")]

@@ -2,7 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 use std::{fmt, io};
-use tallyguard_enclave::EntryError;
 
 /// Why a call failed. Unless it is [`Error::InDoubt`], the call changed nothing and never will.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -41,17 +40,6 @@ pub enum Stall {
     Contested,
     #[error("too many earlier writes still wait for the disk or the mesh")]
     Backlog,
-    #[error("the platform or the host stopped during the launch")]
-    LaunchCutOff,
-}
-
-impl From<EntryError> for Error {
-    fn from(error: EntryError) -> Self {
-        match error {
-            EntryError::NotAttested(_) => Refusal::NotAttested.because(error),
-            EntryError::CutOff => Self::Unavailable(Stall::LaunchCutOff),
-        }
-    }
 }
 
 /// Why an instance may not have its volume.

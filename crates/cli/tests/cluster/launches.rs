@@ -6,7 +6,7 @@ use std::io::Read;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::{PermissionsExt, chown};
 use std::os::unix::net::UnixStream;
-use std::os::unix::process::CommandExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use tallyguard_node::settings::StartMode;
@@ -107,7 +107,7 @@ fn an_upgrade_keeps_the_volume_and_shuts_out_the_older_security_version() {
 }
 
 #[test]
-fn a_launch_that_is_cut_off_raises_no_alarm() {
+fn a_launch_that_is_cut_off_dies_with_no_alarm() {
     for hears_first in [false, true] {
         let (mut platform, enclave_end) = UnixStream::pair().unwrap();
         let mut command = tallyguard();
@@ -118,7 +118,7 @@ fn a_launch_that_is_cut_off_raises_no_alarm() {
         }
         drop(platform);
         let output = enclave.wait_with_output().unwrap();
-        assert_eq!(output.status.code(), Some(3), "{output:?}");
+        assert_eq!((output.status.signal(), &output.stdout[..]), (Some(9), &b""[..]));
     }
 }
 

@@ -8,7 +8,7 @@ pub use tcp_link::TcpLink;
 
 use crate::driver::Driver;
 use crate::instance::Purpose;
-use crate::{Booted, Error, Options, Volume};
+use crate::{Booted, Error, Options, Refusal, Volume};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -41,7 +41,7 @@ impl HostSettings {
 /// Opens the volume that this program's manifest names. Call it first thing in `main`,
 /// before anything reads standard input.
 pub async fn open_in_enclave() -> Result<Volume, Error> {
-    open_in(StandIn.enter()?).await
+    open_in(StandIn.enter().map_err(|why| Refusal::NotAttested.because(why))?).await
 }
 
 /// Like [`open_in_enclave`], for a program that has entered its enclave by itself.
