@@ -182,6 +182,9 @@ impl World {
         let mut checker = Checker::default();
         self.history.iter().for_each(|call| checker.add(call));
         let report = checker.finish(Ending::Healed);
+        if report.violations > report.listed.len() as u64 {
+            return Err(format!("too many violations to tell which are excused: {report}"));
+        }
         let reached = |states: &[Hard]| states.iter().any(|state| self.reached.contains(state));
         let is_excused = |kind| match kind {
             // A recovery leaves volumes with no owner.
