@@ -16,6 +16,10 @@ impl Image {
         Self(entries(dir).filter_map(read).collect())
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn write_over(&self, dir: &Path) {
         fs::create_dir_all(dir).unwrap();
         entries(dir).for_each(|path| fs::remove_file(path).unwrap());

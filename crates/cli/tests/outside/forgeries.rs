@@ -3,7 +3,7 @@
 use crate::judge::{Promise, judge};
 use crate::model::Request;
 use crate::record::{Answer, Call, Disk, Launch, Record};
-use serde_json::json;
+use serde_json::{Value, json};
 
 type Forgery = fn(&mut Record);
 
@@ -19,13 +19,18 @@ const FORGERIES: [(Promise, Forgery); 11] = [
         guess.json["remaining"] = json!(guess.json["remaining"].as_u64().unwrap() + 1);
     }),
     (Promise::LatestState, |record| {
-        let refusal = |call: &Call, it: &serde_json::Value| {
+        let refusal = |call: &Call, it: &Value| {
             matches!(call.request, Request::Sign(_)) && it["error"] == "bad_request"
         };
         answer(record, refusal).json = json!({"ok": true});
     }),
-    // The first owner's acked writes never happened, so its successor boots on a forged state.
-    (Promise::LatestState, |record| launch(record, |it| it.epoch().is_some()).calls.clear()),
+    // An owner's acked writes never happened, so its successor boots on a forged state.
+    (Promise::LatestState, |record| {
+        let ends_in_an_ack = |it: &Launch| {
+            it.calls.last().and_then(Call::served).and_then(Answer::counter).is_some()
+        };
+        launch(record, ends_in_an_ack).calls.clear();
+    }),
     (Promise::WrongDisksAreRefused, |record| {
         launch(record, |it| it.epoch().is_some()).disk = Disk::Wrong("stale");
     }),
@@ -66,7 +71,7 @@ fn launch(record: &mut Record, fits: fn(&Launch) -> bool) -> &mut Launch {
     launches.find(|launch| fits(launch)).expect("the run reached such a launch")
 }
 
-fn answer(record: &mut Record, fits: fn(&Call, &serde_json::Value) -> bool) -> &mut Answer {
+fn answer(record: &mut Record, fits: fn(&Call, &Value) -> bool) -> &mut Answer {
     let launches = record.volumes.iter_mut().flat_map(|volume| &mut volume.launches);
     let mut calls = launches.flat_map(|launch| &mut launch.calls);
     let found = calls.find(|call| call.answer.as_ref().is_some_and(|it| fits(call, &it.json)));

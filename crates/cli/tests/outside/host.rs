@@ -92,7 +92,7 @@ impl Host {
         if owner.settle().is_none_or(|last| last.outcome() != "ok") {
             return self.close(owner);
         }
-        if was_settled {
+        if was_settled && !before.is_empty() {
             self.old.truncate(3);
             self.old.push(before);
         }

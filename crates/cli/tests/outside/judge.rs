@@ -32,7 +32,7 @@ pub fn judge(record: &Record) -> Vec<(Promise, String)> {
             (Promise::NothingWithoutAMajority, each(&|it| nothing_in_outages(it, record))),
             (Promise::TrueDisksBoot, each(&|it| true_disk_is_not_refused(it, record))),
             (Promise::OnlyARivalFences, each(&|it| fence_has_a_cause(it, volume))),
-            (Promise::ExitCodes, each(&exit_code_fits)),
+            (Promise::ExitCodes, each(&|it| exit_code_fits(it, record))),
         ];
         broken.extend(verdicts.into_iter().filter_map(|(promise, verdict)| {
             Some((promise, format!("{}: {:.600}", volume.name, verdict.err()?)))
@@ -104,11 +104,14 @@ fn true_disk_is_not_refused(launch: &Launch, record: &Record) -> Verdict {
 
 /// A program that was launched before a recovery ended is pinned to the old identity.
 fn is_the_meshs_doing(failure: &Answer, launch: &Launch, record: &Record) -> bool {
-    let mut recoveries = record.recoveries.iter();
     match failure.outcome() {
-        "wrong_mesh" => recoveries.any(|it| launch.started < it.end && it.start < failure.at),
+        "wrong_mesh" => meets_a_recovery(launch, record),
         other => other == "unavailable",
     }
+}
+
+fn meets_a_recovery(launch: &Launch, record: &Record) -> bool {
+    record.recoveries.iter().any(|span| launch.started < span.end && span.start < launch.ended)
 }
 
 /// Nothing asked of an instance after a newer one has booted is served, and that includes its boot.
@@ -149,8 +152,8 @@ fn fence_has_a_cause(launch: &Launch, volume: &Volume) -> Verdict {
     require(others.any(|it| it.started < fence.at && is_rival(it)), || format!("{fence:?}"))
 }
 
-/// A program that dies with its platform may end with any code but success.
-fn exit_code_fits(launch: &Launch) -> Verdict {
+/// A stop of the mesh kills the platform and its programs, and `run` then exits 1.
+fn exit_code_fits(launch: &Launch, record: &Record) -> Verdict {
     let Some(code) = launch.exit_code else { return Ok(()) };
     let last = launch.answers().last().map(|(_, answer)| answer.outcome());
     let is_complete = last.is_some() && launch.calls.iter().all(|call| call.answer.is_some());
@@ -158,7 +161,8 @@ fn exit_code_fits(launch: &Launch) -> Verdict {
         Some("fenced") => code == 4,
         Some("unavailable") if launch.epoch().is_none() => code == 3,
         Some(error) if DISK_REFUSALS.contains(&error) || error == "wrong_mesh" => code == 5,
-        _ => is_complete == (code == 0),
+        _ => is_complete && code == 0,
     };
-    require(fits, || format!("exit code {code} after {last:?}"))
+    let was_killed = code == 1 && meets_a_recovery(launch, record);
+    require(fits || was_killed, || format!("exit code {code} after {last:?}"))
 }
