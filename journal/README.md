@@ -22,6 +22,8 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [The log](node-log.md) | How is it laid out, to sync quickly and resist its host? |
 | | [Threads](node-threads.md) | Where does a write's CPU time go? |
 | | [Fairness](node-fairness.md) | How are honest hosts served beside a flood? |
+| Relays | [Gateways](gateways.md) | Should hosts go straight to the leader? |
+| | [Transport](transport.md) | TCP or batched datagrams? |
 | Machines | [The stand-in enclave](stand-in-enclave.md) | How are keys kept from the host with no hardware? |
 | | [The volume register](volume-register.md) | Where is a volume's birthplace kept? |
 | | [A local mesh](local-mesh.md) | How do `dev`, `demo`, `bench` and the tests start one? |
@@ -30,3 +32,5 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [The benchmark's checks](benchmark-checks.md) | How is every answer checked at full load? |
 | | [The code against its design](rule-audit.md) | What did a model that did not write it find? |
 | Speed | [The baseline](baseline.md) | How fast was it before any tuning? |
+| | [The benchmark's fleet](benchmark-fleet.md) | How do 40,000 volumes on one machine stay out of the figures? |
+| | [etcd as a peer](etcd-peer.md) | How is the comparison made fair? |

@@ -46,10 +46,10 @@ write, and five gave 10.5 and 10.6 ms at 20.
 
 ## Wrong guesses
 
-- Some runs were hundreds of milliseconds late while the fleet's cores were a quarter idle. I blamed the allocator's locks and page
+- Some runs were hundreds of milliseconds late while the fleet's cores were a quarter idle. We blamed the allocator's locks and page
   faults, and one noisy run with mimalloc seemed to agree. It was one core, which took every disk interrupt: the thread on it had only
   about 80% of a core, and needed more. Leave the fleet slack, or leave that core out.
-- I expected one hot spot. The profile of a saturated fleet is flat: 41% is the kernel, nearly all of it one packet out and one in for
+- We expected one hot spot. The profile of a saturated fleet is flat: 41% is the kernel, nearly all of it one packet out and one in for
   each write, 16% the SDK, 16% the benchmark itself, 8% the C library and 4% cryptography. No function of ours passes 5%.
 
 ## What it found

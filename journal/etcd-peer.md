@@ -29,7 +29,7 @@ differences mean anything.
 | **1,024** | 6.0 | 42,000 |
 | 4,096 | 4.5 | 34,000 |
 
-I expected the garbage collector's setting to matter more than it did. Noise matters far more: with
+We expected the garbage collector's setting to matter more than it did. Noise matters far more: with
 builds running beside it, the same search found only 2,000 plain and 18,600 packed writes a second
 under 10 ms. So the search does not stop at the first bad rate, and only a quiet machine's result
 should be quoted.

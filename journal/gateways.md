@@ -18,10 +18,10 @@ each. `bench --gateways N` chooses.
 | 4 gateways | 10.4, 8.4, 8.2 | 69, 19, 17 | 17.2, 17.2, 17.3 | 4.0 + 2.9 |
 | 7 gateways, with 150 µs between turns | 4.8, 5.0, 5.0 | 10.5, 10.0, 10.7 | 23.0, 23.3, 23.8 | 6.1 + 3.3 |
 
-I expected gateways to save CPU. They do not: a host's packets cost the same wherever they end, and
+We expected gateways to save CPU. They do not: a host's packets cost the same wherever they end, and
 the extra hop adds about 3 µs. What they buy is that the cost can be spread. The leader is one
 machine, and on separate machines one 8-core VM took only 50,000 to 75,000 unpacked writes a second
-(`transport.md`). So small fleets go straight to the nodes, and large ones use gateways.
+(see [transport](transport.md)). So small fleets go straight to the nodes, and large ones use gateways.
 
 A saturated gateway does not collapse, since more requests then share each packet, but waits grow.
 Four are too few for this load on this machine. Neither way reached 12 µs a write there.

@@ -1,7 +1,7 @@
 # TCP or batched datagrams between agents and gateways
 
 Nearly nine tenths of a gateway's time is in the kernel, on one small packet for each write in each
-direction (`gateways.md`). `recvmmsg` and `sendmmsg` promised to cut that.
+direction (see [gateways](gateways.md)). `recvmmsg` and `sendmmsg` promised to cut that.
 
 ## What was built
 
@@ -15,7 +15,7 @@ the agent then stays on TCP for 200 ms.
 
 `keyhold.toml` cut to 5 s, on a 32-core machine that ran nothing else, in turn, three runs each.
 
-The first version gained nothing (16.1 to 20.0 µs against 16.7 to 18.7). I had taken lateness for
+The first version gained nothing (16.1 to 20.0 µs against 16.7 to 18.7). We had taken lateness for
 loss: any hiccup sent the whole fleet back to TCP, which made it later still. These rows repeat
 after 400 ms instead, which shows the datagrams at their best. The last two pause 150 µs between turns.
 
