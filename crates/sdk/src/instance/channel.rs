@@ -37,6 +37,8 @@ pub(super) struct Channel {
     silent_ticks: u32,
     patience: u32,
     resend_due: bool,
+    /// A request has come to nothing, and none has been sent since.
+    turned_away: bool,
     /// The last request that may have been shed.
     shed: Option<u64>,
 }
@@ -54,6 +56,7 @@ impl Channel {
             silent_ticks: 0,
             patience: FIRST_PATIENCE,
             resend_due: true,
+            turned_away: false,
             shed: None,
         }
     }
@@ -87,6 +90,7 @@ impl Channel {
         session.seal_request(serial, command, &mut frame);
         out.push_back(Output::Request { route: self.cell.route, serial, frame });
         self.next_serial += 1;
+        self.turned_away = false;
         true
     }
 
@@ -150,6 +154,8 @@ impl Channel {
         if self.shed.is_some_and(|shed| shed > serial) {
             self.silent_ticks = FIRST_PATIENCE;
         }
+        // The timer has just been reset, but no answer will come for what was turned away.
+        self.resend_due |= self.turned_away && serial < latest;
         Some(Heard { serial, record })
     }
 
@@ -159,8 +165,9 @@ impl Channel {
         (self.silent_ticks, self.patience, self.resend_due) = (0, FIRST_PATIENCE, true);
     }
 
-    /// Resends at the next tick.
+    /// Resends at the next tick, or when an earlier request is answered.
     pub fn resend_soon(&mut self) {
+        self.turned_away = true;
         self.shed = self.next_serial.checked_sub(1);
         (self.silent_ticks, self.patience) = (FIRST_PATIENCE, FIRST_PATIENCE);
     }

@@ -7,5 +7,6 @@ mod handles;
 mod moves;
 mod real_io;
 mod rig;
+mod shedding;
 mod stored_format;
 mod tampering;
