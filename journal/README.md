@@ -31,6 +31,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [The adversarial host](adversarial-host.md) | How do we know that an attack bites? |
 | | [The benchmark's checks](benchmark-checks.md) | How is every answer checked at full load? |
 | | [The code against its design](rule-audit.md) | What did a model that did not write it find? |
+| | [The independent check](independent-check.md) | Do the promises hold, seen from outside? |
 | Speed | [The baseline](baseline.md) | How fast was it before any tuning? |
 | | [The benchmark's fleet](benchmark-fleet.md) | How do 40,000 volumes on one machine stay out of the figures? |
 | | [etcd as a peer](etcd-peer.md) | How is the comparison made fair? |

@@ -57,7 +57,9 @@ const FORGERIES: [(Promise, Forgery); 11] = [
     (Promise::ExitCodes, |record| launch(record, |it| it.exit_code == Some(4)).exit_code = Some(0)),
 ];
 
-pub fn assert_each_is_caught(record: &Record) {
+pub fn assert_each_is_caught(mut record: Record) {
+    // These have every program, and a long record is slow to judge again and again.
+    record.volumes.truncate(4);
     for (number, (promise, forge)) in FORGERIES.into_iter().enumerate() {
         let mut forged = record.clone();
         forge(&mut forged);

@@ -40,7 +40,7 @@ fn what_clients_see_keeps_every_promise_while_nodes_and_hosts_fail() {
         let first = &broken[..broken.len().min(20)];
         panic!("in {:?}: {first:#?}; plain text in {leaks:?}", site.keep());
     }
-    forgeries::assert_each_is_caught(&record);
+    forgeries::assert_each_is_caught(record);
 }
 
 fn setting(name: &str, default: u64) -> u64 {
