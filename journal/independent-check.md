@@ -55,6 +55,8 @@ No lost write and no wrong answer.
    and two result lines had been seen. So the enclave now dies, as it would have a moment later. `run` reports a platform that hangs up as `unavailable`, not `io`.
 2. **A zone spelled in two ways counted as two.** With `East` and `east` in the config, one zone could hold a majority unnoticed. That is now refused.
 
+After those fixes, runs of 32 volumes through 45 and 54 faults of the mesh (11,824 boots and 1.2 million calls answered `ok`) passed, as did nine default runs on two cores.
+
 The check had mistakes of its own. It did not expect `wrong_mesh` from a launch that a recovery overtakes, and it took a copy from before the first write for a stale one.
 
 ## Fault tests that their authors changed
