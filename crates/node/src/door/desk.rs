@@ -18,7 +18,8 @@ use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
 use tallyguard_protocol::wire;
 
 /// What one door may have in hand. Half of each is open to anyone; see [`Shares`].
-const MAX_REQUESTS: usize = 32 << 10;
+/// That half takes all that relays resend after an election, since a shed write waits 100 ms more.
+const MAX_REQUESTS: usize = 128 << 10;
 const MAX_ADMIN_REQUESTS: usize = 16;
 
 /// A request that the core has yet to answer.
