@@ -66,3 +66,20 @@ parcels does not help against replays, which are answered, and a flat rate would
 So a gateway charges each parcel to its link and refunds it when the mesh replies; the node rations
 replays. With 10 flooding hosts at half load, the others' p99 was 10 ms (one run, shared machine),
 where it was 7 to 10 ms in the better runs without them. A host that opens many links gets an allowance for each.
+
+## How many gateways, and more doors instead
+
+Keyhold's load for 5 s on a quiet 32-core machine, three runs each, at `59bed4c`. The last two rows raised the leader's door threads from three to eight (six on nine cores), a one-line change that we did not keep.
+
+| Set-up | Mesh cores | p50 ms | p99 ms | Mesh CPU a write |
+|---|---|---|---|---|
+| 6 gateways | 12 | 3.0, 4.1, 5.2 | 5.4, 7.9, 21.9 | 21.5 to 22.8 µs |
+| 8 gateways | 15 | 3.4, 3.6, 4.7 | 8.4, 12.7, 39.7 | 27.3 to 27.7 µs |
+| Straight to the leader | 12 | 2.9, 3.4, 3.7 | 6.8, 9.6, 11.0 | 19.4 to 21.1 µs |
+| Straight to the leader | 9 | 3.5, 5.0, 5.5 | 8.8, 16.0, 22.7 | 17.5 to 19.0 µs |
+
+On one machine a door thread and a gateway are much the same thing: a core that handles packets. Either way, CPU and waits trade against each other, since a thread with room to spare wakes for each
+packet and a full one takes many at a time. Between machines only gateways help, because the leader's own network stack fills first. The benchmark now starts a gateway for each 70,000 calls a second,
+six for Keyhold, since the wait matters more than the CPU.
+
+Two guesses that changed nothing beyond noise, in two runs each: `reno` in place of the machine's `bbr` congestion control (13.4 to 13.7 µs against 13.6 to 13.8), and huge pages for the fleet's heap.

@@ -23,7 +23,7 @@ const DIRECT_RATE: f64 = 20_000.0;
 const DIRECT_LINKS: usize = 2_000;
 const BUSY_RATE: f64 = 100_000.0;
 const CORES_TO_SPLIT: usize = 16;
-const RATE_OF_A_GATEWAY: f64 = 100_000.0;
+const RATE_OF_A_GATEWAY: f64 = 70_000.0;
 const RATE_OF_A_THREAD: f64 = 25_000.0;
 const PROGRAMS_OF_A_THREAD: usize = 2_500;
 /// Files that the process needs besides those of its hosts and programs.
