@@ -69,7 +69,7 @@ where it was 7 to 10 ms in the better runs without them. A host that opens many 
 
 ## How many gateways, and more doors instead
 
-Keyhold's load for 5 s on a quiet 32-core machine, three runs each, at `59bed4c`. The last two rows raised the leader's door threads from three to eight (six on nine cores), a one-line change that we did not keep.
+Keyhold's load for 5 s on a quiet 32-core machine, three runs each, at `1fd834f`. The last two rows raised the leader's door threads from three to eight (six on nine cores), a one-line change that we did not keep.
 
 | Set-up | Mesh cores | p50 ms | p99 ms | Mesh CPU a write |
 |---|---|---|---|---|

@@ -40,9 +40,9 @@ Each run forges its own record in eleven ways, and each forgery must be caught. 
 
 | What | Result |
 |---|---|
-| 26 workloads written by hand: every fault kind and key, faults that overlap on one node, cells, spares, 1 to 8 zones, empty and 1 MiB values. Most ran again scaled, on real disks | No violation, from `bench` or `check`. Two that restart a majority rightly end unbootable, and two with 1 and 4 replicas are refused |
+| 26 workloads that the model wrote: every fault kind and key, faults that overlap on one node, cells, spares, 1 to 8 zones, empty and 1 MiB values. Most ran again scaled, on real disks | No violation, from `bench` or `check`. Two that restart a majority rightly end unbootable, and two with 1 and 4 replicas are refused |
 | 60 workloads drawn at random, a third on real disks | No violation, and no failed call |
-| 49 histories written by hand, good and doctored | Each judged rightly. One with numbers for names was refused |
+| 49 histories that the model wrote, good and doctored | Each judged rightly. One with numbers for names was refused |
 | 16 mistakes in workloads; workloads, configs, requests, histories and lists of volumes as editors save them | The same result, or an error that names the cause, but for the zones below |
 | On two cores: `demo` and the first program, from a clean clone. As an ordinary user too: `demo`, the set-up and the recovery | Each worked as written |
 
@@ -59,7 +59,7 @@ After those fixes, runs of 32 volumes through 45 and 54 faults of the mesh (11,8
 
 The check had mistakes of its own. It did not expect `wrong_mesh` from a launch that a recovery overtakes, and it took a copy from before the first write for a stale one.
 
-## Fault tests that their authors changed
+## Fault tests that were changed
 
 | Commit | Was the test wrong? | Is it as strict? |
 |---|---|---|

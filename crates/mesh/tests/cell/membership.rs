@@ -66,7 +66,7 @@ fn a_spare_takes_over_unless_its_zone_would_hold_half() {
 #[test]
 fn a_machine_with_no_seat_gets_no_state() {
     let mut cell = Cell::found(3, 0);
-    let outsider = cell.join(9, 1);
+    let unseated = cell.join(9, 1);
     cell.run(1000);
-    assert_eq!(cell.node(outsider).node.status().applied, 0);
+    assert_eq!(cell.node(unseated).node.status().applied, 0);
 }

@@ -84,7 +84,7 @@ fn a_true_node_on_a_machine_with_no_seat_links_but_is_never_admitted() {
         peers: nodes.iter().map(|node| node.addresses.peer.to_string()).collect(),
         trace_syncs: false,
     };
-    let (dir, null) = (mesh.scratch("outsider"), File::open("/dev/null").unwrap());
+    let (dir, null) = (mesh.scratch("stranger"), File::open("/dev/null").unwrap());
     std::fs::create_dir(&dir).unwrap();
     let ((output, its_output), log) = (std::io::pipe().unwrap(), tempfile::tempfile().unwrap());
     let launch = Launch {
@@ -95,7 +95,7 @@ fn a_true_node_on_a_machine_with_no_seat_links_but_is_never_admitted() {
         stdio: [null.as_fd(), its_output.as_fd(), log.as_fd()],
     };
     let machine = ProgramHost::of(mesh.local.dir()).unwrap().machine;
-    let _outsider = tallyguard_platform::launch(machine, launch).unwrap();
+    let _stranger = tallyguard_platform::launch(machine, launch).unwrap();
     drop(its_output);
     let line = BufReader::new(output).lines().next().unwrap().unwrap();
     let Listening { listening } = serde_json::from_str(&line).unwrap();
