@@ -1,6 +1,7 @@
 //! What must hold of the repository itself.
 
 mod layers;
+mod links;
 
 use std::fs;
 use std::path::{Path, PathBuf};
