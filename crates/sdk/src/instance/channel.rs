@@ -39,8 +39,6 @@ pub(super) struct Channel {
     resend_due: bool,
     /// A request has come to nothing, and none has been sent since.
     turned_away: bool,
-    /// The last request that may have been shed.
-    shed: Option<u64>,
 }
 
 impl Channel {
@@ -57,7 +55,6 @@ impl Channel {
             patience: FIRST_PATIENCE,
             resend_due: true,
             turned_away: false,
-            shed: None,
         }
     }
 
@@ -150,10 +147,6 @@ impl Channel {
                 .because("the key that signed this program's manifest is retired; sign it anew")),
         };
         (self.first_unanswered, self.silent_ticks, self.patience) = (serial + 1, 0, FIRST_PATIENCE);
-        // "Busy" comes at once, so the answer to an earlier request may follow it.
-        if self.shed.is_some_and(|shed| shed > serial) {
-            self.silent_ticks = FIRST_PATIENCE;
-        }
         // The timer has just been reset, but no answer will come for what was turned away.
         self.resend_due |= self.turned_away && serial < latest;
         Some(Heard { serial, record })
@@ -168,7 +161,6 @@ impl Channel {
     /// Resends at the next tick, or when an earlier request is answered.
     pub fn resend_soon(&mut self) {
         self.turned_away = true;
-        self.shed = self.next_serial.checked_sub(1);
         (self.silent_ticks, self.patience) = (FIRST_PATIENCE, FIRST_PATIENCE);
     }
 
