@@ -14,7 +14,6 @@ use tallyguard_protocol::admin::{AdminReply, Inspection, Review};
 use tallyguard_protocol::frame::{Answer, Request};
 use tallyguard_protocol::ids::{Hash, VolumeId};
 use tallyguard_protocol::order::Receipt;
-use tallyguard_protocol::record::Command;
 
 /// More unanswered requests than this are shed.
 const MAX_WAITING: usize = 1 << 17;
@@ -85,7 +84,7 @@ impl<T> Proposals<T> {
             let floors = &ledger.state().floors;
             let mut commands = Vec::with_capacity(requests.len());
             for (Request { caller, command, .. }, _) in &requests {
-                if *command != Command::Head && floors.refusal(caller).is_none() {
+                if command.may_change_record() && floors.refusal(caller).is_none() {
                     commands.push((caller.volume, caller.sender, *command));
                 }
             }

@@ -73,6 +73,24 @@ pub enum Command {
         digest: Digest,
     },
     Destroy,
+    /// Changes nothing. The sender refused to boot, and says why so that nodes can count it.
+    Alarm(BadDisk),
+}
+
+/// Why a disk could not show the head.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum BadDisk {
+    Missing,
+    Stale,
+    Forked,
+    Corrupt,
+}
+
+impl Command {
+    /// Whether it belongs in the log.
+    pub fn may_change_record(&self) -> bool {
+        !matches!(self, Self::Head | Self::Alarm(_))
+    }
 }
 
 /// What a command's outcome depends on in its sender.

@@ -5,7 +5,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 use tallyguard_protocol::frame::{Answer, Request};
-use tallyguard_protocol::record::{Command, Standing};
+use tallyguard_protocol::record::{BadDisk, Command, Standing};
 
 pub struct Metrics {
     reads: Counter,
@@ -22,6 +22,8 @@ pub struct Metrics {
     moved: Counter,
     unknown_volume: Counter,
     not_attested: Counter,
+    /// In the order of [`BadDisk`].
+    bad_disks: [Counter; 4],
 
     pub shed_requests: Counter,
     pub shed_repeats: Counter,
@@ -92,6 +94,7 @@ impl Metrics {
             moved: refused("moved"),
             unknown_volume: refused("unknown_volume"),
             not_attested: refused("not_attested"),
+            bad_disks: ["missing", "stale", "forked", "corrupt"].map(&refused),
             shed_requests: shed("request"),
             shed_repeats: shed("repeat"),
             shed_hellos: shed("handshake"),
@@ -113,6 +116,7 @@ impl Metrics {
     pub fn count_answer(&self, request: &Request, answer: &Answer) {
         let sender = &request.caller.sender;
         let counter = match (answer, request.command) {
+            (_, Command::Alarm(_)) => return,
             (Answer::VersionTooLow { .. }, _) => &self.version_too_low,
             (Answer::SignerRetired, _) => &self.signer_retired,
             (Answer::Standing(Standing::Moved { .. }), _) => &self.moved,
@@ -136,6 +140,11 @@ impl Metrics {
             }
         };
         counter.inc();
+    }
+
+    /// Counted on arrival, since the program does not stay for the answer.
+    pub fn count_alarm(&self, why: BadDisk) {
+        self.bad_disks[why as usize].inc();
     }
 
     /// `attested` is none if the hello was unreadable.

@@ -9,7 +9,7 @@ use tallyguard_protocol::frame::{Answer, MAX_FRAME, Session};
 use tallyguard_protocol::handshake::HandshakeError;
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::planted::Bug;
-use tallyguard_protocol::record::{Command, Record, Sender, Standing};
+use tallyguard_protocol::record::{BadDisk, Command, Record, Sender, Standing};
 
 /// More requests than this are not sent ahead of an answer. A later one says all they would have.
 const MAX_UNANSWERED: u64 = 16;
@@ -89,6 +89,18 @@ impl Channel {
         self.next_serial += 1;
         self.turned_away = false;
         true
+    }
+
+    /// Tells the cell, once, if `error` blames the disk. It is a sign of an attack.
+    pub fn raise_alarm(&mut self, error: &Error, out: &mut Outputs) {
+        let why = match error {
+            Error::Alarm { reason: Refusal::Missing, .. } => BadDisk::Missing,
+            Error::Alarm { reason: Refusal::Stale, .. } => BadDisk::Stale,
+            Error::Alarm { reason: Refusal::Forked, .. } => BadDisk::Forked,
+            Error::Alarm { reason: Refusal::Corrupt, .. } => BadDisk::Corrupt,
+            _ => return,
+        };
+        self.ask(Command::Alarm(why), true, out);
     }
 
     /// Takes the end of a handshake. After a failure it greets again, when a resend is due.

@@ -300,9 +300,12 @@ impl Instance {
             Phase::Ended(_) => None,
         });
         if let Some(error) = end {
+            outputs.clear();
+            if let (Phase::Booting(..), Purpose::Serve) = (&*phase, self.purpose) {
+                channel.raise_alarm(&error, outputs);
+            }
             *phase = Phase::Ended(error);
             channel.wipe();
-            outputs.clear();
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Metrics, probes, logs, and the documents that name them.
 
 use super::{http_get, metric, total};
-use crate::support::{Local, eventually};
+use crate::support::{Local, copy_files, eventually};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use tallyguard_ops::local::CellPlan;
@@ -35,6 +35,23 @@ fn fencings_are_counted_and_the_alerts_and_guide_name_real_metrics() {
     let of_nodes = |text| metric_names(text).into_iter().filter(|name| !name.starts_with("relay_"));
     assert_eq!(of_nodes(GUIDE).collect::<BTreeSet<_>>(), exposed);
     of_nodes(ALERTS).for_each(|name| assert!(exposed.contains(name), "no metric {name}"));
+}
+
+#[test]
+fn boots_refused_for_their_disk_are_counted_by_reason() {
+    let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0)]);
+    let disk = mesh.scratch("disk");
+    let mut owner = mesh.kv("ledger", &disk).booted();
+    owner.put("key", "old");
+    let old = copy_files(&disk, &mesh.scratch("old"));
+    owner.put("key", "new");
+    let count = |why| total(mesh.local.nodes(), &format!("refused_total{{reason=\"{why}\"}}"));
+    for (disk, why) in [(old, "stale"), (mesh.scratch("empty"), "missing")] {
+        assert_eq!(count(why), 0);
+        mesh.kv("ledger", &disk).refused(why, 5);
+        eventually("the refusal is counted", || (count(why) == 1).then_some(()));
+    }
+    assert_eq!((count("forked"), count("corrupt")), (0, 0));
 }
 
 #[test]
