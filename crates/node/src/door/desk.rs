@@ -21,6 +21,8 @@ use tallyguard_protocol::wire;
 /// What one door may have in hand. Half of each is open to anyone; see [`Shares`].
 /// That half takes all that relays resend after an election, since a shed write waits 100 ms more.
 const MAX_REQUESTS: usize = 128 << 10;
+/// That room is for a gateway's many machines. One alone has no use for it.
+const MAX_OF_A_MACHINE: usize = 16 << 10;
 const MAX_ADMIN_REQUESTS: usize = 16;
 
 /// A request that the core has yet to answer.
@@ -118,7 +120,8 @@ impl Desk {
             }
         };
         let machine = machine_number(request.caller.machine);
-        if !self.requests_by_machine.has_room_for(machine) {
+        let machines = &self.requests_by_machine;
+        if !machines.has_room_for(machine) || machines.held_by(machine) >= MAX_OF_A_MACHINE {
             from.shed(&self.metrics.shed_requests, out);
             return false;
         }

@@ -22,6 +22,10 @@ impl Shares {
         self.total < half || (self.total < self.capacity && modest())
     }
 
+    pub fn held_by(&self, holder: usize) -> usize {
+        self.held[holder] as usize
+    }
+
     pub fn take(&mut self, holder: usize) {
         self.holders += usize::from(self.held[holder] == 0);
         self.held[holder] += 1;
