@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 const BUSY: u32 = 16;
 /// So a parcel waits for at most about this fraction of a round trip.
 const PACKETS_IN_FLIGHT: u32 = 5;
-const LONGEST_WAIT: Duration = Duration::from_millis(2);
+/// Also the least gap between packets to a leader that has fallen behind.
+const LONGEST_WAIT: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(super) struct Pace {
