@@ -9,6 +9,8 @@ use tallyguard_protocol::ids::{Hash, MemberId};
 /// Every node sends each linked peer a [`Pulse`] this often.
 pub(crate) const PULSE: Duration = Duration::from_millis(20);
 const SILENT: Duration = Duration::from_millis(300);
+/// A leader that has heard no majority for this long makes way.
+const DEAF: Duration = Duration::from_millis(100);
 /// A healthy member has applied what we had applied at least this long ago.
 const BEHIND: Duration = Duration::from_millis(500);
 
@@ -113,6 +115,14 @@ impl Presence {
         }
         let (pulse, heard) = self.contacts.get(&member)?.pulse?;
         (self.now - heard < SILENT).then_some(pulse)
+    }
+
+    pub fn hears_majority(&self, roster: &Roster) -> bool {
+        let is_heard = |voter: &&MemberId| {
+            let pulse = self.contacts.get(voter).and_then(|contact| contact.pulse);
+            **voter == self.me || pulse.is_some_and(|(_, heard)| self.now - heard < DEAF)
+        };
+        2 * roster.voters.iter().filter(is_heard).count() > roster.voters.len()
     }
 
     /// The linked nodes that have been heard lately.

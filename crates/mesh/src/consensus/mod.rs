@@ -24,7 +24,7 @@ pub(crate) const TICK: Duration = Duration::from_millis(10);
 const HEARTBEAT_TICKS: usize = 2;
 /// A follower gives up on a leader that has been silent this long.
 const SILENCE_TICKS: usize = 10;
-/// A leader steps down after this long without a majority. Clients leave sooner, for a later term.
+/// A leader steps down after this long without a majority's answers, even if it hears their pulses.
 const QUORUM_TICKS: usize = 100;
 /// A leader proposes nothing during a handover, so it gives up on a slow one.
 const HANDOVER_TICKS: usize = 15;
@@ -137,6 +137,11 @@ impl Consensus {
 
     pub fn lost_link(&mut self, member: MemberId) {
         self.node.report_unreachable(raft_id(member));
+        self.forget_leader(member);
+    }
+
+    /// If `member` is our leader, starts an election without waiting for its silence.
+    pub fn forget_leader(&mut self, member: MemberId) {
         if self.leader() == Some(member) {
             self.node.raft.leader_id = INVALID_ID;
             self.election.leader_link_reset();
@@ -182,6 +187,11 @@ impl Consensus {
 
     pub fn hand_over(&mut self, to: MemberId) {
         self.node.transfer_leader(raft_id(to));
+    }
+
+    pub fn step_down(&mut self) {
+        let term = self.term();
+        self.node.raft.become_follower(term, INVALID_ID);
     }
 
     pub fn can_propose(&self) -> bool {
@@ -233,8 +243,7 @@ impl Consensus {
             self.node.raft.bcast_append();
             // Elected in mid-swap, we may have just committed our own removal.
             if !self.node.raft.promotable() {
-                let term = self.term();
-                self.node.raft.become_follower(term, INVALID_ID);
+                self.step_down();
             }
         }
     }

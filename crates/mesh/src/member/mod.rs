@@ -114,6 +114,9 @@ impl<T> Member<T> {
             contact.is_insider = true;
             self.consensus.met_member();
         }
+        if pulse.leader.is_none() {
+            self.consensus.forget_leader(from);
+        }
         let state = self.ledger.state();
         match state.roster.members.get(&from) {
             Some(holder) if pulse.badge.is_none() && state.floors.admit(&contact.peer) => {
@@ -192,6 +195,10 @@ impl<T> Member<T> {
         if !self.forgot_predecessors && self.has_succeeded_them(presence) {
             self.forgot_predecessors = true;
             out.push(Output::ForgetPredecessors);
+        }
+        if self.consensus.leads() && !presence.hears_majority(&state.roster) {
+            // Our heartbeats may still get out, and would keep the others from electing anyone.
+            self.consensus.step_down();
         }
         if self.consensus.leads() {
             match (Steward { me: self.me, state, presence, consensus: &self.consensus }).next_step()

@@ -20,6 +20,8 @@ pub struct Running {
     pub peer: Peer,
     pub seat: u16,
     pub paused: bool,
+    /// It runs and sends, but nothing reaches it.
+    pub deaf: bool,
     pub disk_stalled: bool,
     linked: bool,
     written: u64,
@@ -119,6 +121,7 @@ impl Cell {
             peer,
             seat,
             paused: false,
+            deaf: false,
             disk_stalled: false,
             linked: false,
             written: 0,
@@ -201,7 +204,7 @@ impl Cell {
                 }
             }
             Output::Send { to, message } => {
-                if let Some(receiver) = self.nodes.get_mut(&to).filter(|receiver| !receiver.paused)
+                if let Some(receiver) = self.nodes.get_mut(&to).filter(|it| !it.paused && !it.deaf)
                 {
                     receiver.node.receive(from, message);
                 }

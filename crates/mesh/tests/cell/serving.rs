@@ -39,6 +39,16 @@ fn a_leader_with_a_stalled_disk_hands_over() {
 }
 
 #[test]
+fn a_leader_that_is_heard_but_hears_nobody_makes_way_as_fast_as_a_silent_one() {
+    let mut cell = Cell::found(5, 0);
+    let (leader, (caller, record)) = (cell.leader().unwrap(), cell.written_volume("a"));
+    cell.node(leader).deaf = true;
+    cell.run(160);
+    assert_ne!(cell.leader().unwrap(), leader);
+    assert_eq!(cell.record(caller, Command::Head), record);
+}
+
+#[test]
 fn a_restarted_majority_stays_closed_until_a_recovery() {
     let mut cell = Cell::found(5, 0);
     let (caller, before) = cell.written_volume("a");
