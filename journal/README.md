@@ -35,4 +35,6 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [The independent check](independent-check.md) | Do the promises hold, seen from outside? |
 | Speed | [The baseline](baseline.md) | How fast was it before any tuning? |
 | | [The benchmark's fleet](benchmark-fleet.md) | How do 40,000 volumes on one machine stay out of the figures? |
+| | [Real machines](real-machines.md) | What did a real network and real power cuts show? |
+| | [A journal for a host](host-journal.md) | Should a host's programs share their syncs? |
 | | [etcd as a peer](etcd-peer.md) | How is the comparison made fair? |
