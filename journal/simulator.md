@@ -50,55 +50,57 @@ Each of these was a check that was wrong, and was corrected rather than dropped.
 | A live majority elected nobody | One of it was a founder below the floor, which is never given the secret. Or only a spare had heard that a swap was over. Or the live voter was behind a swap whose new voters had died |
 | A cell failed with a minority out | An order for fewer voters was still pending, so it was no minority |
 
-## The two runs of a million seeds
+## The runs of a million seeds
 
 | Commit | Failed | Of those |
 |---|---|---|
 | 59b2f86 | 28 | Six unrecoverable cells and at least one closed cell from fault 3; the rest were put down to the false alarms above, from reading most of their logs |
 | 7fa96c6 | 11 | Five from fault 4, and six false alarms |
+| dfd06a0 | 0 | |
+| 7568367 | 0 | After the last change to elections |
 
 Before the first, 30,000 seeds had run clean. Each run took about 10 core-hours, or 40 ms a seed.
 
-The second played 30 billion events and 181 million calls, in 37 simulated days. No seed broke a promise, and its eleven failures pass since their mends. It reached:
+The last played 28 billion events and 181 million calls, in 36 simulated days. It reached:
 
 | Hard state | Seeds |
 |---|---:|
-| A new leader took over | 685,670 |
-| A request reached a deposed leader that still thought it led | 87,856 |
-| A member fell so far behind that it was sent a snapshot | 318,205 |
-| A node died with unsynced records | 231,579 |
-| The leader died in the joint phase of a swap | 22,875 |
-| Another member died in the joint phase of a swap | 36,333 |
-| A replaced member woke and was dismissed | 311,460 |
-| A node's clone was admitted | 65,195 |
-| A spare seat took a vote | 144,710 |
-| A voter stopped under a permit | 108,601 |
-| An order changed the seats or the number of voters | 327,067 |
-| An order raised a floor | 117,929 |
-| A cell had to serve with a minority of its voters out for good | 496,605 |
-| A cell lost its majority for good | 216,708 |
-| A request reached such a cell | 73,736 |
-| A survivor halted on the roots' order | 187,470 |
-| A cell was recovered | 244,095 |
-| A recovered cell was recovered again | 100,436 |
-| A recovery started from the joint phase of a swap | 16,608 |
-| A recovery did without some voter's log | 120,716 |
-| A recovery was shown cut or missing logs | 61,009 |
-| A recovery died before it served, and was made again from the old logs | 77,170 |
-| A lying disk left too few logs to vouch for, so a cell stayed closed | 7,056 |
-| A volume was served by a cell that it had moved to | 143,222 |
-| A volume moved more than once | 66,612 |
-| A node died while a move was under way | 41,060 |
-| A running owner was acked in two cells | 121,195 |
-| A volume was destroyed | 70,586 |
-| An instance was fenced | 433,946 |
-| A claim lost a race | 402,386 |
-| Two instances ran in one directory | 571,896 |
-| A boot refused an old or damaged disk | 341,764 |
-| A program's host lost power during a write | 90,856 |
-| A volume made a checkpoint | 692,660 |
-| A write was reported as in doubt | 619,285 |
-| A host answered a request with an old reply | 208,817 |
+| A new leader took over | 729,583 |
+| A request reached a deposed leader that still thought it led | 58,315 |
+| A member fell so far behind that it was sent a snapshot | 315,572 |
+| A node died with unsynced records | 224,830 |
+| The leader died in the joint phase of a swap | 18,503 |
+| Another member died in the joint phase of a swap | 34,676 |
+| A replaced member woke and was dismissed | 274,128 |
+| A node's clone was admitted | 59,013 |
+| A spare seat took a vote | 139,195 |
+| A voter stopped under a permit | 107,873 |
+| An order changed the seats or the number of voters | 324,502 |
+| An order raised a floor | 116,863 |
+| A cell had to serve with a minority of its voters out for good | 496,662 |
+| A cell lost its majority for good | 214,312 |
+| A request reached such a cell | 70,900 |
+| A survivor halted on the roots' order | 186,252 |
+| A cell was recovered | 242,454 |
+| A recovered cell was recovered again | 99,169 |
+| A recovery started from the joint phase of a swap | 14,493 |
+| A recovery did without some voter's log | 120,324 |
+| A recovery was shown cut or missing logs | 60,533 |
+| A recovery died before it served, and was made again from the old logs | 76,353 |
+| A lying disk left too few logs to vouch for, so a cell stayed closed | 6,973 |
+| A volume was served by a cell that it had moved to | 141,460 |
+| A volume moved more than once | 65,049 |
+| A node died while a move was under way | 40,336 |
+| A running owner was acked in two cells | 119,931 |
+| A volume was destroyed | 68,775 |
+| An instance was fenced | 424,492 |
+| A claim lost a race | 384,594 |
+| Two instances ran in one directory | 571,143 |
+| A boot refused an old or damaged disk | 331,856 |
+| A program's host lost power during a write | 89,675 |
+| A volume made a checkpoint | 652,944 |
+| A write was reported as in doubt | 617,026 |
+| A host answered a request with an old reply | 206,228 |
 
 The model of one volume has 3,094,081 states. The history checker reads fifteen million lines in about 35 s and 1.2 GiB.
 
