@@ -68,3 +68,16 @@ The check had mistakes of its own. It did not expect `wrong_mesh` from a launch 
 | `64197e8` and `a189765`, when a cell may stay closed | Yes. It counted on what only a learner knew, and on recoveries that the threat model excludes | The excuse is wider, so it was measured. In 6,000 seeds it was used 567 times. Given five more seconds, none of those cells healed. Runs with only a minority down still have no excuse |
 | `36c59b7`, fences with no rival | It was too lenient | Stricter, but excused violations could have filled the checker's list and hidden a real one. A full list now fails the seed |
 | `44df158`, `7fa96c6`, `dc02a30` | A scenario had not told the audit of its order; the others were too lenient | As strict, or stricter |
+
+## The repeat, after the last fixes
+
+Another model that had written none of the code repeated the check on `6097f76`, once, and found no broken promise.
+
+- The outside check with a new seed: 32 volumes, 36 faults of the mesh, 5,677 boots and 566,276 calls answered `ok`.
+- A new workload of 18 faults over 6,000 programs: 1,186,656 writes and 395,119 reads, none failed, and its history passed `check --healed`.
+
+It also read `bd7503d`, where the check's author had corrected three of its expectations. All three had been wrong, but the change was looser in two places. It excused a `wrong_mesh` that came just before a recovery began;
+that is strict again. And it allows exit code 1 after any last line when a stop of the mesh overlaps the launch. That stays, since a kill can fall between the line and the exit.
+
+One flood test failed late, after a door's room was made four times larger for the burst that follows an election: a single machine could then hold that much too. The test stayed as it was, and the door got a limit for
+each machine (`7de8f50`). The reader's doubt, not measured: a lone flooding link's frames now cost a MAC check each before they are shed.

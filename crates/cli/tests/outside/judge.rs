@@ -105,13 +105,15 @@ fn true_disk_is_not_refused(launch: &Launch, record: &Record) -> Verdict {
 /// A program that was launched before a recovery ended is pinned to the old identity.
 fn is_the_meshs_doing(failure: &Answer, launch: &Launch, record: &Record) -> bool {
     match failure.outcome() {
-        "wrong_mesh" => meets_a_recovery(launch, record),
+        "wrong_mesh" => meets_a_recovery(launch, Some(failure), record),
         other => other == "unavailable",
     }
 }
 
-fn meets_a_recovery(launch: &Launch, record: &Record) -> bool {
-    record.recoveries.iter().any(|span| launch.started < span.end && span.start < launch.ended)
+/// Whether a recovery overlaps the launch, up to `answer` or else to its end.
+fn meets_a_recovery(launch: &Launch, answer: Option<&Answer>, record: &Record) -> bool {
+    let until = answer.map_or(launch.ended, |answer| answer.at);
+    record.recoveries.iter().any(|span| launch.started < span.end && span.start < until)
 }
 
 /// Nothing asked of an instance after a newer one has booted is served, and that includes its boot.
@@ -153,6 +155,7 @@ fn fence_has_a_cause(launch: &Launch, volume: &Volume) -> Verdict {
 }
 
 /// A stop of the mesh kills the platform and its programs, and `run` then exits 1.
+/// That can strike between a program's last line and its exit.
 fn exit_code_fits(launch: &Launch, record: &Record) -> Verdict {
     let Some(code) = launch.exit_code else { return Ok(()) };
     let last = launch.answers().last().map(|(_, answer)| answer.outcome());
@@ -163,6 +166,6 @@ fn exit_code_fits(launch: &Launch, record: &Record) -> Verdict {
         Some(error) if DISK_REFUSALS.contains(&error) || error == "wrong_mesh" => code == 5,
         _ => is_complete && code == 0,
     };
-    let was_killed = code == 1 && meets_a_recovery(launch, record);
+    let was_killed = code == 1 && meets_a_recovery(launch, None, record);
     require(fits || was_killed, || format!("exit code {code} after {last:?}"))
 }
