@@ -44,3 +44,9 @@ the writes behind them. A link now saves up its useful parcels and pays for its 
 
 A flooder that reconnects gets a fresh link's share, though no fresh machine's. Many links full of bad hellos can fill the slow lane, and a host that
 has just started and goes straight to the nodes must then retry until it gets a place. A gateway with a good record is not affected.
+
+## A larger door for the burst after an election
+
+A door held 32,768 requests, and we guessed that shedding the relays' resends was why a killed leader cost over 100 ms. With four times the room, one run each way at 0.8 of Keyhold's load on a busy machine gave
+longest waits of 123 and 104 ms for two kills, against 124 and 136 ms before. That is within the noise, and on a quiet machine kills still cost 54 to 111 ms. So the guess is unproven. The larger door stayed, and
+needed a limit for each machine to keep a flooder to its old share.

@@ -15,3 +15,6 @@ hosts ([gateways](gateways.md)). More groups would not remove one of those packe
 One group, and we did not build the other side: the leader is not the limit at Keyhold's load, or at twice that. Several groups would also cost something for certain. Most of the nodes' CPU goes on
 work done once a batch (messages, wake-ups and a sync on each of five nodes), and each group would have batches of its own. Each restart would need one swap for each group, and recovery one plan.
 Past one leader's reach, a mesh adds a cell.
+
+That reach is nearer between [separate machines](real-machines.md): from about 1,000,000 writes a second, the leader's network is what limits a cell. Several groups would spread those
+packets over five machines, so at that load the question is open.
