@@ -20,7 +20,7 @@ const MAX_FILES: usize = 8;
 const CONTROL_SPACE: usize = rustix::cmsg_space!(ScmRights(MAX_FILES));
 
 pub fn send<T: Serialize>(socket: impl AsFd, message: &T, files: &[BorrowedFd]) -> io::Result<()> {
-    let body = Zeroizing::new(wire::encode(message));
+    let body = Zeroizing::new(wire::LAUNCH.encode(message));
     let length = within_limit(body.len())? as u32;
     send_all(socket.as_fd(), &length.to_le_bytes(), files)?;
     send_all(socket.as_fd(), &body, &[])
@@ -36,7 +36,7 @@ pub fn receive<T: DeserializeOwned, const FILES: usize>(
     let mut body = Zeroizing::new(vec![0; within_limit(u32::from_le_bytes(length) as usize)?]);
     fill(socket.as_fd(), &mut body, &mut files)?;
     let files = files.try_into().map_err(|_| invalid(format!("expected {FILES} open files")))?;
-    Ok((wire::decode(&body).map_err(invalid)?, files))
+    Ok((wire::LAUNCH.decode(&body).map_err(invalid)?, files))
 }
 
 /// Whether a send or a receive failed because the other end has gone.
@@ -131,7 +131,7 @@ mod tests {
         #[test]
         fn noise_is_never_a_handover(noise: Vec<u8>, length in 0_u32..128) {
             let (mut near, far) = UnixStream::pair().unwrap();
-            near.write_all(&[&length.to_le_bytes()[..], &[wire::VERSION], &noise].concat()).unwrap();
+            near.write_all(&[&length.to_le_bytes()[..], &[wire::LAUNCH.version], &noise].concat()).unwrap();
             drop(near);
             prop_assert!(receive::<Handover, 0>(&far).is_err());
         }

@@ -41,4 +41,4 @@ pub use log::{LogRecord, SealedLog};
 pub use message::PeerMessage;
 pub use node::{Node, Start};
 pub use output::{ExitReason, Output};
-pub use state::Peer;
+pub use state::{LogRecordV1, Peer};

@@ -2,13 +2,14 @@
 //!
 //! It holds no terms or votes: no member outlives its process, so none can forget one.
 
-use crate::state::{Body, Entry, Ledger, State};
+use crate::state::{Body, Entry, Ledger, Roster, State};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use tallyguard_protocol::cell::Seated;
 use tallyguard_protocol::founding::{LogSummary, Reach};
 use tallyguard_protocol::ids::{MemberId, VolumeId};
 use tallyguard_protocol::record::{Command, Sender, Standing};
+use tallyguard_protocol::wire::Malformed;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct LogRecord(pub(crate) Content);
@@ -30,7 +31,7 @@ impl LogRecord {
     pub fn commands(&self) -> impl Iterator<Item = (VolumeId, Sender, Command)> {
         let (Content::Checkpoint { tail: entries, .. } | Content::Append { entries, .. }) = &self.0;
         entries.iter().flat_map(|entry| match entry.body() {
-            Body::Batch(commands) => commands,
+            Ok(Body::Batch(commands)) => commands,
             _ => Vec::new(),
         })
     }
@@ -46,22 +47,53 @@ pub struct SealedLog {
 impl SealedLog {
     /// Replays a checkpoint and the records after it, as far as they follow on.
     /// Without a checkpoint the member held nothing, and there is no log.
-    pub fn replay(member: MemberId, records: impl IntoIterator<Item = LogRecord>) -> Option<Self> {
-        let mut replay: Option<Replay> = None;
+    pub fn replay(
+        member: MemberId,
+        records: impl IntoIterator<Item = LogRecord>,
+    ) -> Result<Option<Self>, Malformed> {
+        let mut replay = None;
         for LogRecord(content) in records {
-            match content {
-                Content::Checkpoint { state, tail, halted } => {
+            match (content, &mut replay) {
+                (Content::Checkpoint { state, tail, halted }, _) => {
                     replay =
                         Some(Replay { ledger: Ledger::new(*state), tail: tail.into(), halted });
                 }
-                Content::Append { entries, committed } => {
-                    if !replay.as_mut()?.append(entries, committed) {
+                (Content::Append { .. }, None) => break,
+                (Content::Append { entries, committed }, Some(replay)) => {
+                    if !replay.append(entries, committed)? {
                         break;
                     }
                 }
             }
         }
-        Some(replay?.finish(member))
+        replay.map(|replay| Ok(Self::new(member, replay.finish()?))).transpose()
+    }
+
+    pub(crate) fn new(member: MemberId, replayed: Replayed) -> Self {
+        let Replayed { ledger, committed, rosters, halted } = replayed;
+        let mut halves: Vec<Vec<Seated>> = Vec::new();
+        for roster in &rosters {
+            let newer: Vec<_> = roster.halves().collect();
+            halves.retain(|half| !newer.contains(half));
+            halves.splice(..0, newer);
+        }
+        let state = ledger.state();
+        let summary = LogSummary {
+            reach: Reach {
+                member,
+                last_term: state.term,
+                last_index: state.index,
+                committed,
+                halted,
+            },
+            halves,
+            seats: state.roster.seats.values().cloned().collect(),
+            generation: state.generation,
+            volumes: state.volumes(),
+            node_floor: state.floors.node,
+            signer_floor: state.floors.signer,
+        };
+        Self { summary, ledger }
     }
 
     pub fn summary(&self) -> &LogSummary {
@@ -74,6 +106,16 @@ impl SealedLog {
     }
 }
 
+/// What the replay of a log ends with, whatever its format.
+pub(crate) struct Replayed {
+    /// Has every entry, committed or not.
+    pub ledger: Ledger,
+    pub committed: u64,
+    /// The last committed roster, and then each later one.
+    pub rosters: Vec<Roster>,
+    pub halted: bool,
+}
+
 struct Replay {
     /// Has the entries known to be committed.
     ledger: Ledger,
@@ -83,48 +125,30 @@ struct Replay {
 
 impl Replay {
     /// False if the entries leave a gap or rewrite what is committed.
-    fn append(&mut self, entries: Vec<Entry>, committed: u64) -> bool {
+    fn append(&mut self, entries: Vec<Entry>, committed: u64) -> Result<bool, Malformed> {
         if let Some(first) = entries.first() {
             match first.index.checked_sub(self.ledger.state().index + 1) {
                 Some(kept) if kept <= self.tail.len() as u64 => self.tail.truncate(kept as usize),
-                _ => return false,
+                _ => return Ok(false),
             }
         }
         self.tail.extend(entries);
         while let Some(entry) = self.tail.pop_front_if(|entry| entry.index <= committed) {
-            let _refused = self.ledger.apply(&entry, &entry.body());
+            let _refused = self.ledger.apply(&entry, &entry.body()?);
         }
-        true
+        Ok(true)
     }
 
     /// Applies the uncommitted tail too: any of it may have been acked without this member knowing.
-    fn finish(mut self, member: MemberId) -> SealedLog {
+    fn finish(mut self) -> Result<Replayed, Malformed> {
         let committed = self.ledger.state().index;
-        let mut halves: Vec<Vec<Seated>> = self.ledger.state().roster.halves().collect();
+        let mut rosters = vec![self.ledger.state().roster.clone()];
         for entry in &self.tail {
-            let _refused = self.ledger.apply(entry, &entry.body());
+            let _refused = self.ledger.apply(entry, &entry.body()?);
             if entry.changes_members {
-                let newer: Vec<_> = self.ledger.state().roster.halves().collect();
-                halves.retain(|half| !newer.contains(half));
-                halves.splice(..0, newer);
+                rosters.push(self.ledger.state().roster.clone());
             }
         }
-        let state = self.ledger.state();
-        let summary = LogSummary {
-            reach: Reach {
-                member,
-                last_term: state.term,
-                last_index: state.index,
-                committed,
-                halted: self.halted,
-            },
-            halves,
-            seats: state.roster.seats.values().cloned().collect(),
-            generation: state.generation,
-            volumes: state.volumes(),
-            node_floor: state.floors.node,
-            signer_floor: state.floors.signer,
-        };
-        SealedLog { summary, ledger: self.ledger }
+        Ok(Replayed { ledger: self.ledger, committed, rosters, halted: self.halted })
     }
 }

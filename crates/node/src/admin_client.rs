@@ -43,7 +43,7 @@ pub fn ask(
     request: &AdminRequest,
     timeout: Duration,
 ) -> Result<AdminReply, AdminError> {
-    let body = wire::encode(request);
+    let body = wire::ADMIN.encode(request);
     if body.len() > MAX_ADMIN {
         return Err(Malformed::TooLarge { found: body.len(), limit: MAX_ADMIN }.into());
     }
@@ -76,7 +76,7 @@ fn await_reply(
         if let Some(parcel) = Parcel::read(&mut unread)? {
             let kind = parcel.kind;
             if kind == Kind::AdminReply {
-                return Ok(Some(wire::decode(parcel.body)?));
+                return Ok(Some(wire::ADMIN.decode(parcel.body)?));
             }
             received.drain(..received.len() - unread.len());
             if kind == Kind::Busy {

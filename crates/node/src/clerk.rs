@@ -43,7 +43,7 @@ impl Clerk {
             let rested = self.rest_until.map_or(started, |until| until.max(started));
             let Some(call) = self.queue.pop_front_if(|_| rested - started < CREDIT) else { return };
             let ticket = self.awaiting_reply.insert((call.door, call.from)) as u64;
-            match wire::decode(&call.body) {
+            match wire::ADMIN.decode(&call.body) {
                 Ok(request) => node.admin(request, ticket),
                 Err(why) => self.reply(ticket, AdminReply::Refused(why.to_string()), doors),
             }

@@ -1,7 +1,7 @@
 //! The node's directory: its own log, its predecessors', and the host's say in the disk's speed.
 
 use crate::driver::Input;
-use crate::log::{self, CellLabel, FileName, Job, Log, LogKeys};
+use crate::log::{CellLabel, FileName, Job, Log, LogKeys};
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
 use crate::settings::Knob;
@@ -12,35 +12,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use tallyguard_enclave::Dir;
-use tallyguard_mesh::{LogRecord, SealedLog};
+use tallyguard_mesh::LogRecord;
 use tallyguard_protocol::cell::CellCard;
-use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::token::Credentials;
 
-/// Each is a whole state in memory.
-const MAX_LOGS: usize = 64;
 const MAX_KNOB_LINE: u64 = 256;
-
-/// Every log of `cell` in `dir`, for a recovery.
-pub fn read_logs(dir: &Dir, sealing_key: &Secret, cell: &CellCard) -> io::Result<Vec<SealedLog>> {
-    let mut logs = Vec::new();
-    for (member, checkpoints) in log::members(dir, cell)? {
-        let keys = LogKeys::new(sealing_key, cell, member);
-        let records = log::read(dir, &keys, &checkpoints);
-        let Some(log) = records.and_then(|records| SealedLog::replay(member, records)) else {
-            tracing::warn!(%member, "this member's files hold no readable log of the cell");
-            continue;
-        };
-        let reach = log.summary().reach;
-        tracing::info!(%member, term = reach.last_term, index = reach.last_index, "read a log");
-        logs.push(log);
-        if logs.len() > MAX_LOGS {
-            let why = format!("the directory holds over {MAX_LOGS} logs; move the oldest away");
-            return Err(io::Error::other(why));
-        }
-    }
-    Ok(logs)
-}
 
 pub struct Disk {
     dir: Dir,

@@ -1,7 +1,7 @@
 //! From the host's settings to a running node.
 
 use crate::courier::Courier;
-use crate::disk::{self, Disk};
+use crate::disk::Disk;
 use crate::door::{Doors, Sizes};
 use crate::driver::{Driver, PeerPort};
 use crate::mailbox::Inbox;
@@ -77,7 +77,7 @@ fn run(Enclave { credentials, settings, dir }: Enclave) -> Result<ExitReason, Fa
         StartMode::Found => Start::Found,
         StartMode::Join(charter) => Start::Join(*charter),
         StartMode::Recover(old) => {
-            let logs = disk::read_logs(&dir, &credentials.sealing_key, old.card.unverified())?;
+            let logs = crate::read_logs(&dir, &credentials.sealing_key, old.card.unverified())?;
             Start::Recover { old: *old, logs }
         }
     };

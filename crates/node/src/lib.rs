@@ -30,8 +30,9 @@ mod monitor;
 mod net;
 pub mod peers;
 pub mod settings;
+mod stored_logs;
 mod threads;
 pub mod trace;
 
-pub use disk::read_logs;
 pub use launch::main;
+pub use stored_logs::read_logs;

@@ -76,7 +76,7 @@ impl MachineSecrets {
     pub fn save(&self, path: &Path) -> io::Result<()> {
         let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
         file.write_all(MAGIC)?;
-        file.write_all(&Zeroizing::new(wire::encode(self)))?;
+        file.write_all(&Zeroizing::new(wire::MACHINE_SECRETS.encode(self)))?;
         file.sync_all()
     }
 
@@ -97,7 +97,8 @@ impl MachineSecrets {
         let invalid = |why: String| io::Error::new(ErrorKind::InvalidData, why);
         let body = bytes.strip_prefix(MAGIC);
         let body = body.ok_or_else(|| invalid("this is not a machine's secrets file".into()))?;
-        let secrets: Self = wire::decode(body).map_err(|why| invalid(why.to_string()))?;
+        let secrets: Self =
+            wire::MACHINE_SECRETS.decode(body).map_err(|why| invalid(why.to_string()))?;
         let enrolled = secrets.enrolment.verify(secrets.authority.platform_root);
         if !enrolled.is_ok_and(|it| it.machine == SigningKey::new(&secrets.seed).public()) {
             return Err(invalid("the machine's key is not the one that was enrolled".into()));
@@ -135,7 +136,7 @@ mod tests {
 
         #[test]
         fn a_cut_file_is_refused_whatever_follows(cut in 0_usize..160, noise: Vec<u8>) {
-            let body = wire::encode(&enrolled());
+            let body = wire::MACHINE_SECRETS.encode(&enrolled());
             prop_assert!(MachineSecrets::decode(&[MAGIC, &body[..cut], &noise].concat()).is_err());
         }
     }

@@ -101,7 +101,7 @@ impl Session {
     pub fn open_reply(&self, frame: &[u8]) -> Result<Reply, BadFrame> {
         let (body, mac) = split(frame)?;
         check(&self.reply_key, body, mac)?;
-        Ok(wire::decode(body)?)
+        Ok(wire::FRAME.decode(body)?)
     }
 }
 
@@ -134,7 +134,7 @@ impl SessionRoot {
 
     pub fn open_request(&self, frame: &[u8]) -> Result<(Request, ReplyTo), BadFrame> {
         let (body, mac) = split(frame)?;
-        let request: Request = wire::decode(body)?;
+        let request: Request = wire::FRAME.decode(body)?;
         let Session { request_key, reply_key, .. } = self.session(request.caller);
         check(&request_key, body, mac)?;
         Ok((request, ReplyTo { key: reply_key, serial: request.serial, request: mac }))
@@ -150,7 +150,7 @@ impl ReplyTo {
 
 fn seal(key: &Secret, message: &impl Serialize, out: &mut Vec<u8>) -> Mac {
     let start = out.len();
-    wire::encode_into(message, out);
+    wire::FRAME.encode_into(message, out);
     let mac = authenticate(key, &out[start..]);
     out.extend_from_slice(&mac.0);
     mac

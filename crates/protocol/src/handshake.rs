@@ -62,7 +62,8 @@ fn write(
     payload: &impl Serialize,
 ) -> Result<Vec<u8>, HandshakeError> {
     let mut message = [0; MAX_HANDSHAKE];
-    let written = noise.write_message(&Zeroizing::new(wire::encode(payload)), &mut message);
+    let written =
+        noise.write_message(&Zeroizing::new(wire::HANDSHAKE.encode(payload)), &mut message);
     Ok(message[..written.map_err(|_| HandshakeError::Unreadable)?].to_vec())
 }
 
@@ -73,7 +74,7 @@ fn read<T: for<'a> Deserialize<'a>>(
     let mut payload = Zeroizing::new(vec![0; message.len().min(MAX_HANDSHAKE)]);
     let length =
         noise.read_message(message, &mut payload).map_err(|_| HandshakeError::Unreadable)?;
-    wire::decode(&payload[..length]).map_err(|_| HandshakeError::Unreadable)
+    wire::HANDSHAKE.decode(&payload[..length]).map_err(|_| HandshakeError::Unreadable)
 }
 
 /// A program's side of the handshake.

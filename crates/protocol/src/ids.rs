@@ -95,7 +95,7 @@ pub(crate) fn prefix<const N: usize>(bytes: &[u8]) -> [u8; N] {
 impl Hash {
     /// Hashes a value's encoding. `purpose` keeps hashes of different things apart.
     pub fn of<T: Serialize + ?Sized>(purpose: &str, value: &T) -> Self {
-        Self(blake3::derive_key(purpose, &crate::wire::encode(value)))
+        Self(blake3::derive_key(purpose, &crate::wire::canonical(value)))
     }
 
     /// A fresh nonce.

@@ -6,7 +6,7 @@
 use crate::frame::MAX_FRAME;
 use crate::handshake::MAX_HANDSHAKE;
 use crate::ids::{Route, prefix};
-use crate::wire::{Malformed, VERSION};
+use crate::wire::{Malformed, PARCEL};
 use serde::{Deserialize, Serialize};
 
 pub const HEADER_LEN: usize = 22;
@@ -99,7 +99,7 @@ impl<'a> Parcel<'a> {
         fill: impl FnOnce(&mut Vec<u8>),
     ) {
         let start = out.len();
-        out.extend_from_slice(&[VERSION, kind as u8, 0, 0, 0, 0]);
+        out.extend_from_slice(&[PARCEL.version, kind as u8, 0, 0, 0, 0]);
         out.extend_from_slice(&route.0);
         out.extend_from_slice(&tag.to_le_bytes());
         fill(out);
@@ -110,9 +110,7 @@ impl<'a> Parcel<'a> {
     /// Takes one parcel off the front of `input`, or none if it has not all arrived.
     pub fn read(input: &mut &'a [u8]) -> Result<Option<Self>, Malformed> {
         let Some((header, rest)) = input.split_first_chunk::<HEADER_LEN>() else { return Ok(None) };
-        if header[0] != VERSION {
-            return Err(Malformed::Version(header[0]));
-        }
+        PARCEL.check_version(header[0])?;
         let kind = *Kind::ALL.get(usize::from(header[1])).ok_or(Malformed::Encoding)?;
         let length = u32::from_le_bytes(prefix(&header[2..])) as usize;
         if length > kind.max_body() {

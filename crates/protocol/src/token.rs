@@ -145,7 +145,7 @@ impl Machine {
         // A stranger may name their own roots here, but those hash to another lineage and key.
         let manifest = signed.verify(authority)?;
         let volume = manifest.program().ok().map(|program| &program.volume);
-        let sealed_to = crate::wire::encode(&(manifest.origin.lineage(), volume));
+        let sealed_to = crate::wire::canonical(&(manifest.origin.lineage(), volume));
         let sealing_key = self.sealing_root.derive("tallyguard sealing key", &sealed_to);
         let launch_key = LaunchKey::new(seed);
         let launch = Signed::by(Launch { manifest: signed, key: launch_key.public() }, &self.key);

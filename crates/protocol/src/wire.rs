@@ -1,41 +1,93 @@
-//! The one binary encoding: a version byte, then postcard.
+//! The binary formats. Each is a version byte, then postcard, and each has a version of its own.
+//!
+//! Hashes, signatures and keys take [`canonical`] bytes, so no change of version renames anything.
 
 use serde::{Deserialize, Serialize};
 
-/// Leads every encoded message.
-pub const VERSION: u8 = 1;
+/// A program's requests and their replies.
+pub const FRAME: Format = Format::new("frame", 1);
+/// The payloads of a program's handshake.
+pub const HANDSHAKE: Format = Format::new("handshake", 1);
+/// The envelope that relays read, and the notices in it.
+pub const PARCEL: Format = Format::new("parcel", 1);
+/// What operators and other cells ask of a node, and its replies.
+pub const ADMIN: Format = Format::new("admin message", 2);
+/// What the nodes of a cell send each other.
+pub const PEER_LINK: Format = Format::new("peer link", 2);
+/// The records in a node's sealed log.
+pub const NODE_LOG: Format = Format::new("node log", 2);
+/// What a Raft entry holds, on a link and in the log.
+pub const LOG_ENTRY: Format = Format::new("log entry", 2);
+/// Launch requests, and the handover to an enclave.
+pub const LAUNCH: Format = Format::new("launch message", 1);
+pub const MACHINE_SECRETS: Format = Format::new("machine secrets", 1);
+
+/// The bytes of `value` that are hashed, signed or turned into a key. They must never change:
+/// every id, signature and sealing key would change with them.
+pub fn canonical<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    Format::new("canonical", 1).encode(value)
+}
 
 /// Why some bytes are not a message.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Malformed {
-    #[error("format version {0} is not supported; this release reads version {VERSION}")]
-    Version(u8),
+    #[error(
+        "{} format {found} is from {} release; this one reads format {}",
+        .expected.name,
+        if *.found > .expected.version { "a newer" } else { "an older" },
+        .expected.version
+    )]
+    Version { found: u8, expected: Format },
     #[error("the message is cut short or malformed")]
     Encoding,
     #[error("{found} bytes is over the limit of {limit}")]
     TooLarge { found: usize, limit: usize },
 }
 
-pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    encode_into(value, &mut bytes);
-    bytes
+/// One version of one format.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Format {
+    name: &'static str,
+    pub version: u8,
 }
 
-/// Appends the encoding of `value` to `out`.
-pub fn encode_into<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) {
-    out.push(VERSION);
-    postcard::to_io(value, out).expect("our types encode, and a Vec accepts every write");
-}
+impl Format {
+    pub const fn new(name: &'static str, version: u8) -> Self {
+        Self { name, version }
+    }
 
-/// Decodes exactly one message. Memory grows with the input's length, not with what it claims.
-pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
-    match bytes.split_first() {
-        Some((&VERSION, body)) => match postcard::take_from_bytes(body) {
+    /// The same format at another version.
+    pub const fn at(self, version: u8) -> Self {
+        Self { version, ..self }
+    }
+
+    pub fn encode<T: Serialize + ?Sized>(self, value: &T) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        self.encode_into(value, &mut bytes);
+        bytes
+    }
+
+    /// Appends the encoding of `value` to `out`.
+    pub fn encode_into<T: Serialize + ?Sized>(self, value: &T, out: &mut Vec<u8>) {
+        out.push(self.version);
+        postcard::to_io(value, out).expect("our types encode, and a Vec accepts every write");
+    }
+
+    /// Decodes exactly one message. Memory grows with the input's length, not with what it claims.
+    pub fn decode<'a, T: Deserialize<'a>>(self, bytes: &'a [u8]) -> Result<T, Malformed> {
+        let (&version, body) = bytes.split_first().ok_or(Malformed::Encoding)?;
+        self.check_version(version)?;
+        match postcard::take_from_bytes(body) {
             Ok((value, [])) => Ok(value),
             _ => Err(Malformed::Encoding),
-        },
-        Some((&version, _)) => Err(Malformed::Version(version)),
-        None => Err(Malformed::Encoding),
+        }
+    }
+
+    pub fn check_version(self, found: u8) -> Result<(), Malformed> {
+        if found == self.version {
+            Ok(())
+        } else {
+            Err(Malformed::Version { found, expected: self })
+        }
     }
 }

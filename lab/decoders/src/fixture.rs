@@ -36,6 +36,6 @@ impl Fixture {
 
     /// A copy of a founder's credentials, which only a test may make.
     pub fn node(&self, seat: usize) -> Credentials {
-        wire::decode(&wire::encode(&self.cell.nodes[seat])).unwrap()
+        wire::LAUNCH.decode(&wire::LAUNCH.encode(&self.cell.nodes[seat])).unwrap()
     }
 }

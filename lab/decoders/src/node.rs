@@ -11,6 +11,7 @@ use tallyguard_enclave::Dir;
 use tallyguard_node::log::{self, FileName, Job, Log, LogKeys};
 use tallyguard_node::peers::attest::Attestor;
 use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::wire;
 
 const RECORDS: u64 = 3;
 /// Longer than all that one side sends in a handshake.
@@ -104,7 +105,7 @@ pub const NODE_LOG: Target = Target {
         for (member, checkpoints) in log::members(&dir, FIXTURE.card()).unwrap() {
             let keys = log_keys(member);
             let records: Vec<u64> =
-                log::read(&dir, &keys, &checkpoints).into_iter().flatten().collect();
+                log::read(&dir, &keys, &checkpoints, wire::NODE_LOG).map(Result::unwrap).collect();
             assert!(
                 Vec::from_iter(0..=RECORDS).starts_with(&records),
                 "{records:?} was never held"

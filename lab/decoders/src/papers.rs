@@ -26,9 +26,9 @@ const VOLUME: VolumeId = VolumeId([1; 16]);
 
 pub const TOKEN: Target = Target {
     name: "token",
-    samples: || vec![wire::encode(&FIXTURE.program.token)],
+    samples: || vec![wire::HANDSHAKE.encode(&FIXTURE.program.token)],
     feed: |bytes| {
-        let Ok(token) = wire::decode::<Token>(bytes) else { return false };
+        let Ok(token) = wire::HANDSHAKE.decode::<Token>(bytes) else { return false };
         let Ok(found) = token.verify(FIXTURE.authority()) else { return false };
         let genuine = FIXTURE.program.identity();
         assert_eq!(
@@ -43,19 +43,19 @@ pub const MANIFEST: Target = Target {
     name: "manifest",
     samples: || {
         let signed = signed_manifest();
-        vec![wire::encode(&signed), serde_json::to_vec(&signed).unwrap()]
+        vec![wire::LAUNCH.encode(&signed), serde_json::to_vec(&signed).unwrap()]
     },
     feed: |bytes| {
-        let signed = wire::decode::<SignedManifest>(bytes).ok();
+        let signed = wire::LAUNCH.decode::<SignedManifest>(bytes).ok();
         signed.or_else(|| serde_json::from_slice(bytes).ok()).is_some_and(launches)
     },
 };
 
 pub const ADMIN: Target = Target {
     name: "admin",
-    samples: || admin_requests().iter().map(wire::encode).collect(),
+    samples: || admin_requests().iter().map(|request| wire::ADMIN.encode(request)).collect(),
     feed: |bytes| {
-        let Ok(request) = wire::decode::<AdminRequest>(bytes) else { return false };
+        let Ok(request) = wire::ADMIN.decode::<AdminRequest>(bytes) else { return false };
         let charter = || FIXTURE.cell.charter.clone();
         let recover = Start::Recover { old: charter(), logs: Vec::new() };
         for start in [Start::Found, Start::Join(charter()), recover] {

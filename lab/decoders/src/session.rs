@@ -18,7 +18,7 @@ pub const PARCELS: Target = Target {
     name: "parcels",
     samples: || {
         let (route, mut stream) = (FIXTURE.card().lineage.route(), Vec::new());
-        let notice = wire::encode(&Notice { greets: true, leads: true, term: 3 });
+        let notice = wire::PARCEL.encode(&Notice { greets: true, leads: true, term: 3 });
         for (kind, body) in [(Kind::Notice, &notice), (Kind::Request, &requests()[0])] {
             Parcel { kind, route, tag: 1, body }.write(&mut stream);
         }
@@ -28,7 +28,7 @@ pub const PARCELS: Target = Target {
         let (mut unread, mut rewritten) = (bytes, Vec::new());
         while let Ok(Some(parcel)) = Parcel::read(&mut unread) {
             assert!(parcel.body.len() <= parcel.kind.max_body());
-            let _ = wire::decode::<Notice>(parcel.body);
+            let _ = wire::PARCEL.decode::<Notice>(parcel.body);
             parcel.write(&mut rewritten);
         }
         assert_eq!([&rewritten, unread].concat(), bytes);

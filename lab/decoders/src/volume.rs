@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use tallyguard_protocol::frame::Caller;
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::testbed::Testbed;
-use tallyguard_protocol::wire;
+use tallyguard_protocol::wire::Format;
 use tallyguard_sdk::instance::{Instance, Launch, Output, Purpose};
 use tallyguard_sdk::testbed::{Files, MemoryCell};
 use tallyguard_sdk::{FileKind, FileName, Options};
@@ -14,6 +14,7 @@ use tallyguard_sdk::{FileKind, FileName, Options};
 /// Each file's counter, whether it is a log, and its bytes.
 type Directory = Vec<(u64, bool, Vec<u8>)>;
 
+const DIRECTORY: Format = Format::new("directory", 1);
 const WRITES: [(&str, &[u8]); 3] = [("a", &[1; 200]), ("b", b"logged"), ("c", b"")];
 
 /// A cell that has acked [`WRITES`], and the checkpoint and log that hold them.
@@ -32,10 +33,10 @@ pub const VOLUME_FILES: Target = Target {
     name: "volume_files",
     samples: || {
         let file = |(name, bytes): (FileName, _)| (name.counter, name.kind == FileKind::Log, bytes);
-        vec![wire::encode(&WRITTEN.1.0.clone().into_iter().map(file).collect::<Directory>())]
+        vec![DIRECTORY.encode(&WRITTEN.1.0.clone().into_iter().map(file).collect::<Directory>())]
     },
     feed: |bytes| {
-        let Ok(directory) = wire::decode::<Directory>(bytes) else { return false };
+        let Ok(directory) = DIRECTORY.decode::<Directory>(bytes) else { return false };
         let kind = |log| if log { FileKind::Log } else { FileKind::Checkpoint };
         let file = |(counter, log, bytes)| (FileName { counter, kind: kind(log) }, bytes);
         let mut files = Files(directory.into_iter().map(file).collect());

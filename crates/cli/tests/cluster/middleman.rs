@@ -55,8 +55,8 @@ fn pass(mut link: TcpStream, node: &str, seat: usize, lie: &Lie) -> Option<()> {
         received.extend_from_slice(&chunk[..length]);
     }
     let parcel = Parcel::read(&mut &received[..]).ok()??;
-    let request = wire::decode(parcel.body).ok()?;
-    let reply = wire::encode(&lie(seat, &request, ask(node, &request, PATIENCE).ok()?));
+    let request = wire::ADMIN.decode(parcel.body).ok()?;
+    let reply = wire::ADMIN.encode(&lie(seat, &request, ask(node, &request, PATIENCE).ok()?));
     let mut bytes = Vec::new();
     Parcel { kind: Kind::AdminReply, body: &reply, ..parcel }.write(&mut bytes);
     link.write_all(&bytes).ok()

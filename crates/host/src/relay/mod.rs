@@ -116,7 +116,7 @@ impl Relay {
     pub fn greet(&self, client: ClientId, out: &mut impl Links) {
         let nothing = self.notices().next().is_none().then_some((NO_CELL, Notice::default()));
         for (route, notice) in self.notices().chain(nothing) {
-            let body = &wire::encode(&notice);
+            let body = &wire::PARCEL.encode(&notice);
             out.send_down(client, Parcel { kind: Kind::Notice, route, tag: 0, body });
         }
     }
@@ -152,7 +152,9 @@ impl Relay {
     ) -> Result<(), Violation> {
         self.routes.heard(link, now);
         match (parcel.kind, self.table.find(parcel.tag)) {
-            (Kind::Notice, _) => self.note(link, parcel.route, wire::decode(parcel.body)?, now),
+            (Kind::Notice, _) => {
+                self.note(link, parcel.route, wire::PARCEL.decode(parcel.body)?, now)
+            }
             (Kind::Reply | Kind::Welcome, Some(slot)) => {
                 self.routes.links[link].served();
                 self.counts.answered += 1;

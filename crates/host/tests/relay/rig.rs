@@ -151,7 +151,7 @@ impl Rig {
 
     fn send_notices(&mut self, link: LinkId) {
         for (route, notice) in self.far(link).notices.clone() {
-            let body = &wire::encode(&notice);
+            let body = &wire::PARCEL.encode(&notice);
             self.upstream_sends(link, Parcel { kind: Kind::Notice, route, tag: 0, body });
         }
     }

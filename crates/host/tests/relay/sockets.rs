@@ -88,7 +88,7 @@ fn node(notice: Notice) -> String {
     listen(move |mut link| {
         while let Some(Owned { kind, tag, body, .. }) = link.receive() {
             match kind {
-                Kind::Probe => link.send(Kind::Notice, 0, &wire::encode(&notice)),
+                Kind::Probe => link.send(Kind::Notice, 0, &wire::PARCEL.encode(&notice)),
                 Kind::Hello => link.send(Kind::Welcome, tag, &body),
                 _ if body == FORGED => {}
                 _ if notice.leads => link.send(Kind::Reply, tag, &body),
@@ -140,7 +140,7 @@ fn a_node_may_have_a_name_and_a_parcel_may_come_in_pieces() {
 #[test]
 fn a_node_that_talks_nonsense_is_dropped() {
     let babbler = listen(|mut link| {
-        link.send(Kind::Notice, 0, &wire::encode(&leads(9)));
+        link.send(Kind::Notice, 0, &wire::PARCEL.encode(&leads(9)));
         link.receive();
         link.send(Kind::Notice, 0, b"nonsense");
         while link.receive().is_some() {}

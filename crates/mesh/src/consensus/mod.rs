@@ -210,7 +210,9 @@ impl Consensus {
 
     /// Appends an entry and returns its index. The caller has checked [`Self::can_propose`].
     pub fn propose(&mut self, body: &Body) -> u64 {
-        self.node.propose(wire::encode(body), Vec::new()).expect("a leader takes proposals");
+        self.node
+            .propose(wire::LOG_ENTRY.encode(body), Vec::new())
+            .expect("a leader takes proposals");
         self.node.raft.raft_log.last_index()
     }
 
@@ -218,7 +220,7 @@ impl Consensus {
     pub fn propose_change(&mut self, change: Change, roster: &Roster) {
         let conf = conf_change(&change, roster);
         self.node
-            .propose_conf_change(wire::encode(&Body::Change(change)), conf)
+            .propose_conf_change(wire::LOG_ENTRY.encode(&Body::Change(change)), conf)
             .expect("a leader takes proposals");
     }
 

@@ -175,7 +175,7 @@ impl<T> Member<T> {
     fn apply_committed(&mut self, now: Duration, presence: &Presence, out: &mut Vec<Output<T>>) {
         self.consensus.flush(&mut self.ledger, now, out);
         while let Some(entry) = self.consensus.next_committed() {
-            let body = entry.body();
+            let body = entry.body().expect("the log holds an entry that this release cannot read");
             if let Body::Change(change) = &body {
                 self.consensus.change_members(change, &self.ledger.state().roster);
                 self.consensus.write_settlement(entry.index, now, out);

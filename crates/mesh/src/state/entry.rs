@@ -5,7 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyguard_protocol::ids::VolumeId;
 use tallyguard_protocol::record::{Command, Record, Sender};
-use tallyguard_protocol::wire;
+use tallyguard_protocol::wire::{self, Malformed};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Entry {
@@ -30,12 +30,12 @@ pub(crate) enum Body {
 }
 
 impl Entry {
-    pub fn body(&self) -> Body {
+    /// Skipping an entry would fork the cell, so whoever cannot read one must go no further.
+    pub fn body(&self) -> Result<Body, Malformed> {
         if self.payload.is_empty() {
-            return Body::Batch(Vec::new());
+            return Ok(Body::Batch(Vec::new()));
         }
-        // Skipping an entry would fork the cell, and only attested members write them.
-        wire::decode(&self.payload).expect("the log holds an entry that this release cannot read")
+        wire::LOG_ENTRY.decode(&self.payload)
     }
 
     /// Roughly the memory that it takes.

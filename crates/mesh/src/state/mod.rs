@@ -1,6 +1,7 @@
 //! What the log's entries build. Every member that has applied the same entries has the same state.
 
 mod entry;
+mod format_1;
 mod moves;
 mod orders;
 mod policy;
@@ -8,6 +9,7 @@ mod roster;
 mod table;
 
 pub(crate) use entry::{Body, Entry};
+pub use format_1::LogRecordV1;
 pub(crate) use orders::{Outcome, Vetted};
 pub use roster::Peer;
 pub(crate) use roster::{Change, Holder, Roster};

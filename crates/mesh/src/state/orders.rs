@@ -23,8 +23,8 @@ pub(crate) struct Vetted {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct LastOrder {
     pub sequence: u64,
-    hash: Hash,
-    outcome: Outcome,
+    pub hash: Hash,
+    pub outcome: Outcome,
 }
 
 impl Ledger {

@@ -68,7 +68,7 @@ impl Cell {
         for &seat in seats {
             let here = self.disks.iter().filter(|((holder, _), _)| *holder == seat);
             let logs = here
-                .filter_map(|(&(_, member), log)| SealedLog::replay(member, log.clone()))
+                .filter_map(|(&(_, member), log)| SealedLog::replay(member, log.clone()).unwrap())
                 .collect();
             self.launch(seat, Start::Recover { old: old.clone(), logs }, 1);
         }

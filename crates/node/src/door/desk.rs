@@ -89,7 +89,7 @@ impl Desk {
 
     pub fn announce(&self, tag: u64, out: &mut Vec<u8>) {
         Parcel::write_with(Kind::Notice, self.route, tag, out, |out| {
-            wire::encode_into(&self.notice, out)
+            wire::PARCEL.encode_into(&self.notice, out)
         });
     }
 

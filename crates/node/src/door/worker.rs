@@ -103,7 +103,7 @@ impl Worker {
             }
             Letter::AdminReply { to, reply } => {
                 self.desk.finish_admin(to);
-                self.respond(to, Kind::AdminReply, &wire::encode(&reply));
+                self.respond(to, Kind::AdminReply, &wire::ADMIN.encode(&reply));
             }
             Letter::Link(stream) => {
                 if let Some(link) = self.links.add(stream, self.inbox.registry(), now) {

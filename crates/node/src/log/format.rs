@@ -1,4 +1,7 @@
-//! Format 1 of the log: its files' keys, and the frames in them.
+//! The log's keys, and the frames in its files.
+//!
+//! The frame's layout and keys never change. What is sealed inside starts with its own version, so
+//! every release can tell a newer release's record from the end of a log.
 
 use super::blocks::{BLOCK, Blocks};
 use super::names::{CellLabel, FileKind, FileName};
@@ -11,11 +14,11 @@ use std::os::unix::fs::FileExt;
 use tallyguard_protocol::cell::CellCard;
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::keys::Secret;
-use tallyguard_protocol::wire::{self, Malformed};
+use tallyguard_protocol::wire::{self, Format, Malformed};
 
-const FORMAT: u8 = 1;
+const LAYOUT: u8 = 1;
 const TAG_LEN: usize = 16;
-/// The format, and the body's sealed length.
+/// The layout, and the body's sealed length.
 const HEADER_LEN: usize = 1 + size_of::<u64>() + TAG_LEN;
 
 /// Where the next frame goes: here, or else at the start of the next segment.
@@ -46,7 +49,7 @@ impl LogKeys {
     }
 
     pub(super) fn cipher(&self, file: FileName) -> FileCipher {
-        let key = self.root.derive("tallyguard node log file", &wire::encode(&file));
+        let key = self.root.derive("tallyguard node log file", &wire::canonical(&file));
         let key = UnboundKey::new(&AES_256_GCM, key.expose()).expect("a secret has 256 bits");
         FileCipher(LessSafeKey::new(key))
     }
@@ -58,7 +61,7 @@ pub enum NoFrame {
     /// The log's end looks like this too.
     #[error("it is cut short, damaged, or sealed for another cell, member or place")]
     NotSealedHere,
-    #[error("it is not in log format {FORMAT}, but starts with the byte {0}")]
+    #[error("it is no frame of a log, but starts with the byte {0}")]
     Format(u8),
     #[error("it is sealed, but {0}")]
     Content(#[from] Malformed),
@@ -93,7 +96,7 @@ impl Frame {
     /// Returns the frame's size on disk.
     pub fn fill(&mut self, contents: &(impl Serialize + ?Sized)) -> u64 {
         self.contents.clear();
-        wire::encode_into(contents, &mut self.contents);
+        wire::NODE_LOG.encode_into(contents, &mut self.contents);
         padded(self.contents.len() + TAG_LEN) as u64
     }
 
@@ -101,7 +104,7 @@ impl Frame {
         let body_len = self.contents.len() + TAG_LEN;
         let blocks = self.blocks.zeroed(padded(body_len));
         let (header, body) = blocks.split_at_mut(HEADER_LEN);
-        header[0] = FORMAT;
+        header[0] = LAYOUT;
         cipher.seal(nonce(frame, Part::Length), &(body_len as u64).to_le_bytes(), &mut header[1..]);
         cipher.seal(nonce(frame, Part::Body), &self.contents, body);
         blocks
@@ -116,12 +119,12 @@ impl FileCipher {
     fn seal(&self, nonce: Nonce, plain: &[u8], out: &mut [u8]) {
         let (text, tag) = out[..plain.len() + TAG_LEN].split_at_mut(plain.len());
         text.copy_from_slice(plain);
-        let sealed = self.0.seal_in_place_separate_tag(nonce, Aad::from([FORMAT]), text);
+        let sealed = self.0.seal_in_place_separate_tag(nonce, Aad::from([LAYOUT]), text);
         tag.copy_from_slice(sealed.expect("a frame is far below the cipher's limit").as_ref());
     }
 
     fn open<'a>(&self, nonce: Nonce, sealed: &'a mut [u8]) -> Result<&'a [u8], NoFrame> {
-        let opened = self.0.open_in_place(nonce, Aad::from([FORMAT]), sealed);
+        let opened = self.0.open_in_place(nonce, Aad::from([LAYOUT]), sealed);
         opened.map(|text| &*text).map_err(|_| NoFrame::NotSealedHere)
     }
 
@@ -133,17 +136,18 @@ impl FileCipher {
         file: &File,
         offset: u64,
         frame: u64,
+        format: Format,
     ) -> Result<(T, u64), NoFrame> {
         let mut header = [0; HEADER_LEN];
         read_at(file, &mut header, offset)?;
-        if header[0] != FORMAT {
+        if header[0] != LAYOUT {
             return Err(NoFrame::Format(header[0]));
         }
         let length = self.open(nonce(frame, Part::Length), &mut header[1..])?;
         let length = u64::from_le_bytes(length.try_into().expect("the header has room for a u64"));
         let mut body = vec![0; length as usize];
         read_at(file, &mut body, offset + HEADER_LEN as u64)?;
-        let contents = wire::decode(self.open(nonce(frame, Part::Body), &mut body)?)?;
+        let contents = format.decode(self.open(nonce(frame, Part::Body), &mut body)?)?;
         Ok((contents, padded(body.len()) as u64))
     }
 }

@@ -9,6 +9,7 @@ use std::io;
 use tallyguard_enclave::Dir;
 use tallyguard_protocol::cell::CellCard;
 use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::wire::{Format, Malformed};
 
 /// The members that seem to have a log of `cell` in `dir`, each with its checkpoints' numbers.
 pub fn members(dir: &Dir, cell: &CellCard) -> io::Result<BTreeMap<MemberId, BTreeSet<u64>>> {
@@ -22,55 +23,80 @@ pub fn members(dir: &Dir, cell: &CellCard) -> io::Result<BTreeMap<MemberId, BTre
 }
 
 /// The newest of `checkpoints` that is whole, then each later record up to the first gap.
+/// It ends with an error at a frame that the member did seal, but that is not in `format`.
 pub fn read<'a, R: DeserializeOwned + 'a>(
     dir: &'a Dir,
     keys: &'a LogKeys,
     checkpoints: &BTreeSet<u64>,
-) -> Option<impl Iterator<Item = R> + use<'a, R>> {
-    let (mut next, checkpoint) = checkpoints.iter().rev().find_map(|&number| {
-        let name = keys.name(FileKind::Checkpoint, number);
-        let read = read_frame::<(Position, R)>(dir, keys, name, 0, 0);
-        read.inspect_err(|why| tracing::warn!(file = %name, %why, "passed over a checkpoint"))
-            .map(|(contents, _)| contents)
-            .ok()
-    })?;
+    format: Format,
+) -> impl Iterator<Item = Result<R, Malformed>> + use<'a, R> {
+    let files = Files { dir, keys, format };
+    let checkpoint = checkpoints.iter().rev().find_map(|&number| files.checkpoint::<R>(number));
+    let mut next = checkpoint.iter().flatten().map(|&(resume, _)| resume).next();
     let frames = std::iter::from_fn(move || {
-        let in_next_segment = Position { segment: next.segment + 1, offset: 0, ..next };
-        let (records, after) = [next, in_next_segment]
-            .into_iter()
-            .find_map(|position| read_records::<R>(dir, keys, position))?;
-        next = after;
-        Some(records)
+        let at = next.take()?;
+        let in_next_segment = Position { segment: at.segment + 1, offset: 0, ..at };
+        match [at, in_next_segment].into_iter().find_map(|at| files.records::<R>(at))? {
+            Ok((records, after)) => {
+                next = Some(after);
+                Some(records.into_iter().map(Ok).collect())
+            }
+            Err(why) => Some(vec![Err(why)]),
+        }
     });
-    Some(std::iter::once(checkpoint).chain(frames.flatten()))
+    checkpoint.map(|read| read.map(|(_, record)| record)).into_iter().chain(frames.flatten())
 }
 
-fn read_records<R: DeserializeOwned>(
-    dir: &Dir,
-    keys: &LogKeys,
-    at: Position,
-) -> Option<(Vec<R>, Position)> {
-    let name = keys.name(FileKind::Segment, at.segment);
-    match read_frame(dir, keys, name, at.offset, at.frame) {
-        Ok((records, size)) => {
-            Some((records, Position { offset: at.offset + size, frame: at.frame + 1, ..at }))
-        }
-        // After the last frame come zeros, or the remains of the file's earlier use.
-        Err(NoFrame::NotSealedHere | NoFrame::Format(_)) => None,
-        Err(NoFrame::Io(error)) if error.kind() == io::ErrorKind::NotFound => None,
-        Err(why) => {
-            tracing::warn!(file = %name, offset = at.offset, %why, "a log may end early");
-            None
+/// Its methods give none where the member sealed no frame.
+struct Files<'a> {
+    dir: &'a Dir,
+    keys: &'a LogKeys,
+    format: Format,
+}
+
+impl Files<'_> {
+    fn checkpoint<R: DeserializeOwned>(
+        &self,
+        number: u64,
+    ) -> Option<Result<(Position, R), Malformed>> {
+        let name = self.keys.name(FileKind::Checkpoint, number);
+        match self.frame(name, 0, 0) {
+            Ok((contents, _)) => Some(Ok(contents)),
+            Err(NoFrame::Content(why)) => Some(Err(why)),
+            Err(why) => {
+                tracing::warn!(file = %name, %why, "passed over a checkpoint");
+                None
+            }
         }
     }
-}
 
-fn read_frame<T: DeserializeOwned>(
-    dir: &Dir,
-    keys: &LogKeys,
-    name: FileName,
-    offset: u64,
-    frame: u64,
-) -> Result<(T, u64), NoFrame> {
-    keys.cipher(name).read(&dir.open(&name.to_string())?, offset, frame)
+    fn records<R: DeserializeOwned>(
+        &self,
+        at: Position,
+    ) -> Option<Result<(Vec<R>, Position), Malformed>> {
+        let name = self.keys.name(FileKind::Segment, at.segment);
+        match self.frame(name, at.offset, at.frame) {
+            Ok((records, size)) => Some(Ok((
+                records,
+                Position { offset: at.offset + size, frame: at.frame + 1, ..at },
+            ))),
+            Err(NoFrame::Content(why)) => Some(Err(why)),
+            // After the last frame come zeros, or the remains of the file's earlier use.
+            Err(NoFrame::NotSealedHere | NoFrame::Format(_)) => None,
+            Err(NoFrame::Io(error)) if error.kind() == io::ErrorKind::NotFound => None,
+            Err(why) => {
+                tracing::warn!(file = %name, offset = at.offset, %why, "a log may end early");
+                None
+            }
+        }
+    }
+
+    fn frame<T: DeserializeOwned>(
+        &self,
+        name: FileName,
+        offset: u64,
+        frame: u64,
+    ) -> Result<(T, u64), NoFrame> {
+        self.keys.cipher(name).read(&self.dir.open(&name.to_string())?, offset, frame, self.format)
+    }
 }

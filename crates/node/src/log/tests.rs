@@ -11,6 +11,7 @@ use tallyguard_enclave::Dir;
 use tallyguard_protocol::cell::CellCard;
 use tallyguard_protocol::ids::{Hash, Lineage, MemberId, PublicKey};
 use tallyguard_protocol::keys::Secret;
+use tallyguard_protocol::wire::NODE_LOG;
 
 /// A number, and padding. A checkpoint has the number of the last record that it sums up.
 type Record = (u64, String);
@@ -79,8 +80,8 @@ impl Written {
 
     fn read_with(&self, keys: &LogKeys) -> Vec<u64> {
         let checkpoints = (0..100).collect();
-        let records = read::<Record>(&self.dir, keys, &checkpoints).into_iter().flatten();
-        records.map(|(number, _)| number).collect()
+        let records = read::<Record>(&self.dir, keys, &checkpoints, NODE_LOG);
+        records.map(|record| record.unwrap().0).collect()
     }
 
     fn read(&self) -> Vec<u64> {

@@ -13,7 +13,7 @@ use tallyguard_protocol::token::{Credentials, Token};
 use tallyguard_protocol::wire::{self, Malformed};
 
 const PATTERN: &str = "Noise_XX_25519_AESGCM_SHA256";
-const PROLOGUE: &[u8] = b"tallyguard peer link 1";
+const PROLOGUE: &[u8] = b"tallyguard peer link 2";
 
 #[derive(Debug, thiserror::Error)]
 pub enum Rejection {
@@ -54,14 +54,14 @@ impl Attestor {
         let mut noise = self.start(|builder| builder.build_initiator());
         send(&mut noise, &mut stream, &[])?;
         let peer = self.receive_token(&mut noise, &mut stream)?;
-        send(&mut noise, &mut stream, &wire::encode(&self.credentials.token))?;
+        send(&mut noise, &mut stream, &wire::PEER_LINK.encode(&self.credentials.token))?;
         Ok(Attested { peer, noise: noise.into_transport_mode()? })
     }
 
     pub fn respond(&self, mut stream: impl Read + Write) -> Result<Attested, Rejection> {
         let mut noise = self.start(|builder| builder.build_responder());
         receive(&mut noise, &mut stream)?;
-        send(&mut noise, &mut stream, &wire::encode(&self.credentials.token))?;
+        send(&mut noise, &mut stream, &wire::PEER_LINK.encode(&self.credentials.token))?;
         let peer = self.receive_token(&mut noise, &mut stream)?;
         Ok(Attested { peer, noise: noise.into_transport_mode()? })
     }
@@ -84,7 +84,7 @@ impl Attestor {
         noise: &mut HandshakeState,
         stream: &mut impl Read,
     ) -> Result<Peer, Rejection> {
-        let token: Token = wire::decode(&receive(noise, stream)?)?;
+        let token: Token = wire::PEER_LINK.decode(&receive(noise, stream)?)?;
         let origin = &self.credentials.identity().manifest.origin;
         Ok(Peer::new(&token.verify_node(origin)?.holds(noise.get_remote_static())?))
     }

@@ -124,10 +124,11 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Link<M> {
             if length > SLICE {
                 let rest = self.incoming.split_off(start + length);
                 let bytes = std::mem::replace(&mut self.incoming, rest);
-                self.decoding = Some(self.in_background(move || wire::decode(&bytes[start..])));
+                self.decoding =
+                    Some(self.in_background(move || wire::PEER_LINK.decode(&bytes[start..])));
                 return Ok(());
             }
-            deliver(wire::decode(body).map_err(io::Error::other)?);
+            deliver(wire::PEER_LINK.decode(body).map_err(io::Error::other)?);
             consumed = start + length;
         }
         self.incoming.drain(..consumed);
@@ -158,7 +159,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Link<M> {
 fn encode(message: &impl Serialize, out: &mut Vec<u8>) {
     let start = out.len();
     out.extend_from_slice(&[0; LENGTH_LEN]);
-    wire::encode_into(message, out);
+    wire::PEER_LINK.encode_into(message, out);
     let length = u32::try_from(out.len() - start - LENGTH_LEN).unwrap_or(u32::MAX);
     out[start..start + LENGTH_LEN].copy_from_slice(&length.to_le_bytes());
 }

@@ -73,7 +73,7 @@ impl Rig {
 
     /// This binary in the host's role, with `manifest` in its home.
     pub fn host(&self, manifest: &SignedManifest) -> Command {
-        std::fs::write(self.path("host/manifest"), wire::encode(manifest)).unwrap();
+        std::fs::write(self.path("host/manifest"), wire::LAUNCH.encode(manifest)).unwrap();
         let mut host = host_command(Path::new(OWN_IMAGE), Some(&self.path("host"))).unwrap();
         host.arg("play").env("MACHINE", self.secrets.machine().to_string());
         host

@@ -47,7 +47,7 @@ pub fn machine() -> PublicKey {
 }
 
 pub fn manifest_at_home() -> SignedManifest {
-    wire::decode(&std::fs::read("manifest").unwrap()).unwrap()
+    wire::LAUNCH.decode(&std::fs::read("manifest").unwrap()).unwrap()
 }
 
 fn launch_at_home(image: &Path) -> Result<Guest, LaunchError> {

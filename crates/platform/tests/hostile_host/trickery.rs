@@ -39,7 +39,7 @@ pub fn only_the_owners_manifest_starts() {
     own_roots.origin.authority.roots = stranger.authority.roots.clone();
     let mut undelegated = rig.owner.signer.clone();
     undelegated.key = stranger.signer.key.clone();
-    let mut edited = wire::encode(&rig.signed());
+    let mut edited = wire::LAUNCH.encode(&rig.signed());
     let args = edited.windows(7).position(|bytes| bytes == b"enclave").unwrap();
     edited[args..][..7].copy_from_slice(b"newborn");
 
@@ -48,7 +48,7 @@ pub fn only_the_owners_manifest_starts() {
         (stranger.signer.sign(rig.manifest.clone()), "0 of the 2 root signatures"),
         (stranger.signer.sign(own_roots), "other root keys"),
         (undelegated.sign(rig.manifest.clone()), "not signed by the expected key"),
-        (wire::decode(&edited).unwrap(), "not signed by the expected key"),
+        (wire::LAUNCH.decode(&edited).unwrap(), "not signed by the expected key"),
     ] {
         let answer = key_from(&rig, &manifest, OWN_IMAGE);
         assert!(answer.contains(reason), "{answer}");
@@ -60,7 +60,7 @@ pub fn asking_the_platform_yields_no_secret() {
     let heard = hex::decode(said(rig.host(&rig.signed()).arg("eavesdrop"))).unwrap();
     // Control: the request was understood, for the first message is `Ok(pid)`.
     let first = &heard[4..][..usize::from(heard[0])];
-    assert!(matches!(wire::decode::<Result<u32, ()>>(first), Ok(Ok(_))));
+    assert!(matches!(wire::LAUNCH.decode::<Result<u32, ()>>(first), Ok(Ok(_))));
     assert!(heard.len() < 32, "room for a key in {heard:?}");
 }
 

@@ -48,8 +48,8 @@ fn a_signature_does_not_pass_for_another_kind_of_statement() {
         const KIND: &'static str = "lookalike";
     }
     let key = &Testbed::new(1).roots[0];
-    let bytes = wire::encode(&Signed::by(Lookalike(HALT.cell), key));
-    let disguised: Signed<Halt> = wire::decode(&bytes).unwrap();
+    let bytes = wire::HANDSHAKE.encode(&Signed::by(Lookalike(HALT.cell), key));
+    let disguised: Signed<Halt> = wire::HANDSHAKE.decode(&bytes).unwrap();
     assert_eq!(disguised.unverified(), &HALT);
     assert_eq!(disguised.verify(key.public()), Err(Untrusted::Signature(Halt::KIND)));
 }
@@ -72,11 +72,11 @@ fn no_altered_token_verifies() {
     let token = bed.launch(0, Testbed::node_manifest(bed.rules(3, 0).origin())).token;
     assert!(token.verify(&bed.authority).is_ok());
     assert_eq!(token.verify(&Testbed::new(2).authority).err(), Some(Untrusted::ForeignAuthority));
-    let bytes = wire::encode(&token);
+    let bytes = wire::HANDSHAKE.encode(&token);
     for at in 0..bytes.len() {
         let mut altered = bytes.clone();
         altered[at] ^= 1;
-        if let Ok(altered) = wire::decode::<tallyguard_protocol::token::Token>(&altered) {
+        if let Ok(altered) = wire::HANDSHAKE.decode::<tallyguard_protocol::token::Token>(&altered) {
             assert!(altered.verify(&bed.authority).is_err(), "byte {at} is not covered");
         }
     }

@@ -161,8 +161,8 @@ fn the_wrong_cell_the_wrong_owner_and_a_reused_launch_are_refused() {
     let manifest = Testbed::program_manifest(stranger.rules(3, 0).origin(), cell, "v");
     assert_eq!(open(stranger.launch(0, manifest)).unwrap_err(), Code::NotAttested);
 
-    let credentials = tallyguard_protocol::wire::encode(&mesh.launch("v"));
-    let again = || open(tallyguard_protocol::wire::decode(&credentials).unwrap());
+    let credentials = tallyguard_protocol::wire::LAUNCH.encode(&mesh.launch("v"));
+    let again = || open(tallyguard_protocol::wire::LAUNCH.decode(&credentials).unwrap());
     let first = again().unwrap();
     assert_eq!(again().unwrap_err(), Code::BadRequest);
     first.put("a", "1").unwrap();

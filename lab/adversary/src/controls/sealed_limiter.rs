@@ -7,8 +7,9 @@ use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::io::{ErrorKind, Read, Write};
 use tallyguard_enclave::{Dir, Platform, StandIn};
-use tallyguard_protocol::wire;
+use tallyguard_protocol::wire::Format;
 
+const FORMAT: Format = Format::new("accounts", 1);
 const FILE: &str = "accounts";
 const STAGED: &str = "accounts.new";
 
@@ -65,7 +66,7 @@ impl Limiter {
     }
 
     fn seal(&self) -> Result<()> {
-        let (nonce, mut sealed) = (rand::random(), wire::encode(&self.accounts));
+        let (nonce, mut sealed) = (rand::random(), FORMAT.encode(&self.accounts));
         self.key
             .seal_in_place_append_tag(
                 Nonce::assume_unique_for_key(nonce),
@@ -83,7 +84,7 @@ fn unseal(key: &LessSafeKey, mut file: impl Read) -> Result<BTreeMap<String, Acc
     file.read_exact(&mut nonce)?;
     file.read_to_end(&mut sealed)?;
     let opened = key.open_in_place(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut sealed);
-    Ok(wire::decode(opened.ok().context("the file is damaged")?)?)
+    Ok(FORMAT.decode(opened.ok().context("the file is damaged")?)?)
 }
 
 impl Account {

@@ -36,7 +36,7 @@ impl Log {
 
     /// What the first `records` that were synced hold.
     pub fn cut_to(&self, records: usize) -> Option<SealedLog> {
-        SealedLog::replay(self.member, self.synced[..records].iter().cloned())
+        SealedLog::replay(self.member, self.synced[..records].iter().cloned()).unwrap()
     }
 
     pub fn on_disk(&self) -> Option<SealedLog> {
@@ -45,7 +45,7 @@ impl Log {
 
     pub fn in_memory(&self) -> Option<SealedLog> {
         let unsynced = self.unsynced.iter().map(|(_, record)| record);
-        SealedLog::replay(self.member, self.synced.iter().chain(unsynced).cloned())
+        SealedLog::replay(self.member, self.synced.iter().chain(unsynced).cloned()).unwrap()
     }
 }
 

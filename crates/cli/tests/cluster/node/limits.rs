@@ -151,7 +151,7 @@ fn floods_on_every_port_are_shed_in_bounded_memory_while_a_program_writes() {
     let floods = [
         ("repeat", pump.round(Command::Head)),
         ("handshake", parcel(Kind::Hello, hello.hello()).repeat(100)),
-        ("admin", parcel(Kind::Admin, &wire::encode(&inspect)).repeat(1000)),
+        ("admin", parcel(Kind::Admin, &wire::ADMIN.encode(&inspect)).repeat(1000)),
     ];
     let _junk =
         Flood::start(vec![client, client, peer, metrics], charter.reference().route, &[], 1);

@@ -1,0 +1,82 @@
+//! Reads node logs of format 1, which release 0.1 wrote.
+//!
+//! An entry means what it meant to the release that wrote it. So `stored` and `apply` are frozen
+//! copies of that release's types and rules, and must never change. They replay a whole log, and
+//! `convert` turns the final state into today's. Only `convert` follows changes to the state.
+
+mod apply;
+mod convert;
+mod stored;
+
+use crate::log::{Replayed, SealedLog};
+use serde::Deserialize;
+use std::collections::VecDeque;
+use stored::{Content, Entry, State};
+use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::wire::Malformed;
+
+/// A record in a node log of format 1.
+#[derive(Deserialize)]
+pub struct LogRecordV1(Content);
+
+impl SealedLog {
+    /// As [`Self::replay`], for a log of format 1.
+    pub fn replay_v1(
+        member: MemberId,
+        records: impl IntoIterator<Item = LogRecordV1>,
+    ) -> Result<Option<Self>, Malformed> {
+        let mut replay = None;
+        for LogRecordV1(content) in records {
+            match (content, &mut replay) {
+                (Content::Checkpoint { state, tail, halted }, _) => {
+                    replay = Some(Replay { state: *state, tail: tail.into(), halted });
+                }
+                (Content::Append { .. }, None) => break,
+                (Content::Append { entries, committed }, Some(replay)) => {
+                    if !replay.append(entries, committed)? {
+                        break;
+                    }
+                }
+            }
+        }
+        replay.map(|replay| Ok(Self::new(member, replay.finish()?))).transpose()
+    }
+}
+
+struct Replay {
+    /// Has the entries known to be committed.
+    state: State,
+    tail: VecDeque<Entry>,
+    halted: bool,
+}
+
+impl Replay {
+    /// False if the entries leave a gap or rewrite what is committed.
+    fn append(&mut self, entries: Vec<Entry>, committed: u64) -> Result<bool, Malformed> {
+        if let Some(first) = entries.first() {
+            match first.index.checked_sub(self.state.index + 1) {
+                Some(kept) if kept <= self.tail.len() as u64 => self.tail.truncate(kept as usize),
+                _ => return Ok(false),
+            }
+        }
+        self.tail.extend(entries);
+        while let Some(entry) = self.tail.pop_front_if(|entry| entry.index <= committed) {
+            self.state.apply(&entry)?;
+        }
+        Ok(true)
+    }
+
+    /// Applies the uncommitted tail too: any of it may have been acked without this member knowing.
+    fn finish(mut self) -> Result<Replayed, Malformed> {
+        let committed = self.state.index;
+        let mut rosters = vec![convert::roster(&self.state.roster)];
+        for entry in &self.tail {
+            self.state.apply(entry)?;
+            if entry.changes_members {
+                rosters.push(convert::roster(&self.state.roster));
+            }
+        }
+        let ledger = convert::ledger(self.state);
+        Ok(Replayed { ledger, committed, rosters, halted: self.halted })
+    }
+}
