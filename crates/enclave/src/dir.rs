@@ -1,18 +1,47 @@
 //! An enclave's one directory. The host owns it, and may fill it with traps.
 
-use rustix::fs::{AtFlags, Mode, OFlags};
+use rustix::fs::{AtFlags, CWD, FlockOperation, Mode, OFlags, StatxFlags};
 use rustix::io::Errno;
 use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::path::Path;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 /// Reaches only the regular files directly inside one open directory, and follows no links.
 ///
 /// Clones share the open directory.
 #[derive(Debug, Clone)]
-pub struct Dir(Arc<OwnedFd>);
+pub struct Dir(Arc<Opened>);
+
+#[derive(Debug)]
+struct Opened {
+    fd: OwnedFd,
+    id: FileId,
+    /// The kernel's name for the directory when it was opened.
+    path: PathBuf,
+    /// Whether this process could follow that path. An enclave may lack the right to.
+    reachable: bool,
+}
+
+/// Tells a file from any other that is later given its name.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct FileId {
+    device: (u32, u32),
+    inode: u64,
+}
+
+impl FileId {
+    pub fn of(file: impl AsFd) -> io::Result<Self> {
+        Ok(look_up(file, Path::new(""))?.0)
+    }
+}
+
+/// Holds a directory for one process, until it is dropped or the process ends.
+#[derive(Debug)]
+pub struct DirLock {
+    _held: OwnedFd,
+}
 
 const DIRECTORY: OFlags = OFlags::RDONLY.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
 /// Without `NONBLOCK`, opening a FIFO would wait for a writer. Regular files ignore it.
@@ -25,12 +54,78 @@ impl Dir {
 
     /// For hosts, tests and tools. An enclave gets its directory from its platform.
     pub fn at(path: impl AsRef<Path>) -> io::Result<Self> {
-        Ok(Self(Arc::new(rustix::fs::open(path.as_ref(), DIRECTORY, Mode::empty())?)))
+        Self::new(rustix::fs::open(path.as_ref(), DIRECTORY, Mode::empty())?)
+    }
+
+    /// Like [`Self::at`], but first makes the directory and any missing ones above it. Their names
+    /// are durable when this returns, or a power cut could take away files that were synced.
+    pub fn create_at(path: impl AsRef<Path>) -> io::Result<Self> {
+        std::fs::create_dir_all(&path)?;
+        let dir = Self::at(path)?;
+        // A launch that died, or the operator, may have made them and not synced them.
+        for parent in dir.0.path.ancestors().skip(1) {
+            match File::open(parent) {
+                Ok(parent) if FileId::of(&parent)?.device == dir.0.id.device => {
+                    parent.sync_all()?
+                }
+                Err(error) if error.kind() != ErrorKind::PermissionDenied => return Err(error),
+                // Another file system, or a directory that belongs to somebody else.
+                _ => break,
+            }
+        }
+        Ok(dir)
     }
 
     /// Opens the directory afresh, so that it shares no flags or offset with the host's copy.
     pub(crate) fn from_fd(handed: OwnedFd) -> io::Result<Self> {
-        Ok(Self(Arc::new(rustix::fs::openat(handed, ".", DIRECTORY, Mode::empty())?)))
+        Self::new(rustix::fs::openat(handed, ".", DIRECTORY, Mode::empty())?)
+    }
+
+    fn new(fd: OwnedFd) -> io::Result<Self> {
+        let (id, path) = (FileId::of(&fd)?, path_of(&fd)?);
+        let reachable = look_up(CWD, &path).is_ok_and(|(found, _)| found == id);
+        Ok(Self(Arc::new(Opened { fd, id, path, reachable })))
+    }
+
+    /// Takes the directory for this process alone. Fails with `ResourceBusy` if another has it.
+    pub fn lock(&self) -> io::Result<DirLock> {
+        let held = rustix::fs::openat(self, ".", DIRECTORY, Mode::empty())?;
+        match rustix::fs::flock(&held, FlockOperation::NonBlockingLockExclusive) {
+            Err(Errno::WOULDBLOCK) => {
+                let why = format!("another process is using the directory {:?}", self.0.path);
+                Err(io::Error::new(ErrorKind::ResourceBusy, why))
+            }
+            locked => Ok(locked.map(|()| DirLock { _held: held })?),
+        }
+    }
+
+    /// Fails with `NotFound` if the directory has been deleted, moved or replaced since it was
+    /// opened. Writes and syncs still succeed then, but the next launch will not find them.
+    ///
+    /// It takes one system call, and a second if this process may not follow the directory's path.
+    pub fn check_in_place(&self) -> io::Result<()> {
+        let Opened { fd, id, path, reachable } = &*self.0;
+        let in_place = match look_up(CWD, path) {
+            Ok((found, _)) if *reachable => found == *id,
+            Err(Errno::NOENT) if *reachable => false,
+            _ => path_of(fd)? == *path,
+        };
+        let why = || format!("the directory {path:?} has been deleted, moved or replaced");
+        if in_place { Ok(()) } else { Err(io::Error::new(ErrorKind::NotFound, why())) }
+    }
+
+    /// Fails with `NotFound` unless `name` is still the file `id`, with at least `length` bytes.
+    /// Call it after a sync, and before anything counts on that sync. It takes one system call.
+    pub fn check_holds(&self, name: &str, id: FileId, length: u64) -> io::Result<()> {
+        let fate = match look_up(self, Path::new(plain(name)?)) {
+            Err(Errno::NOENT) => "deleted or moved",
+            Err(error) => return Err(error.into()),
+            Ok((found, _)) if found != id => "replaced",
+            Ok((_, found)) if found < length => "cut short",
+            Ok(_) => return Ok(()),
+        };
+        let why = format!("the file {:?} has been {fate}", self.0.path.join(name));
+        Err(io::Error::new(ErrorKind::NotFound, why))
     }
 
     /// Makes a new, empty file for reading and writing. Fails with `AlreadyExists` rather than
@@ -86,8 +181,21 @@ impl Dir {
 
 impl AsFd for Dir {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.0.as_fd()
+        self.0.fd.as_fd()
     }
+}
+
+/// A file's identity and length. Asking for its times too would make its next write record them.
+fn look_up(start: impl AsFd, path: &Path) -> Result<(FileId, u64), Errno> {
+    let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::EMPTY_PATH;
+    let found = rustix::fs::statx(start, path, flags, StatxFlags::INO | StatxFlags::SIZE)?;
+    let device = (found.stx_dev_major, found.stx_dev_minor);
+    Ok((FileId { device, inode: found.stx_ino }, found.stx_size))
+}
+
+/// The kernel follows a directory through renames, and marks the path once it is deleted.
+fn path_of(dir: &OwnedFd) -> io::Result<PathBuf> {
+    std::fs::read_link(format!("/proc/self/fd/{}", dir.as_raw_fd()))
 }
 
 /// A name of one component cannot lead out of the directory.
@@ -117,6 +225,52 @@ mod tests {
         dir.remove("c").unwrap();
         assert_eq!(dir.list().unwrap(), ["a"]);
         assert_eq!(io::read_to_string(dir.open("a").unwrap()).unwrap(), "sealed");
+    }
+
+    #[test]
+    fn a_directory_is_locked_by_one_holder_at_a_time() {
+        let scratch = tempfile::tempdir().unwrap();
+        let [first, second] = [(); 2].map(|()| Dir::at(scratch.path()).unwrap());
+        let held = first.lock().unwrap();
+        assert_eq!(second.lock().unwrap_err().kind(), ErrorKind::ResourceBusy);
+        drop(held);
+        second.lock().unwrap();
+    }
+
+    #[test]
+    fn a_directory_that_is_deleted_moved_or_replaced_is_noticed() {
+        let mishaps: [fn(&Path); 4] = [
+            |path| std::fs::remove_dir(path).unwrap(),
+            |path| std::fs::rename(path, path.with_extension("old")).unwrap(),
+            |path| std::fs::rename(path.parent().unwrap(), path.join("../../other")).unwrap(),
+            |path| std::fs::remove_dir(path).and_then(|()| std::fs::create_dir(path)).unwrap(),
+        ];
+        for (mishap, reachable) in mishaps.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+            let scratch = tempfile::tempdir().unwrap();
+            let path = scratch.path().join("parent/data");
+            let mut dir = Dir::create_at(&path).unwrap();
+            Arc::get_mut(&mut dir.0).unwrap().reachable &= reachable;
+            dir.check_in_place().unwrap();
+            mishap(&path);
+            assert_eq!(dir.check_in_place().unwrap_err().kind(), ErrorKind::NotFound);
+        }
+    }
+
+    #[test]
+    fn a_file_that_is_cut_replaced_or_deleted_is_noticed() {
+        let scratch = tempfile::tempdir().unwrap();
+        let dir = Dir::at(scratch.path()).unwrap();
+        let mut file = dir.create("a").unwrap();
+        file.write_all(b"sealed").unwrap();
+        let check = || dir.check_holds("a", FileId::of(&file).unwrap(), 6);
+        check().unwrap();
+        file.set_len(5).unwrap();
+        assert!(check().unwrap_err().to_string().contains("cut short"));
+        dir.create("b").unwrap().write_all(b"sealed").unwrap();
+        dir.rename("b", "a").unwrap();
+        assert!(check().unwrap_err().to_string().contains("replaced"));
+        dir.remove("a").unwrap();
+        assert!(check().unwrap_err().to_string().contains("deleted"));
     }
 
     #[test]

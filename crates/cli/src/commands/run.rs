@@ -13,6 +13,7 @@ use tallyguard_ops::local::{Throwaway, sample_release};
 use tallyguard_ops::manifests::{self, Release};
 use tallyguard_platform::{OWN_IMAGE, Running};
 use tallyguard_protocol::manifest::SignedManifest;
+use tallyguard_sdk::enclave::Dir;
 
 /// Launch a program as an enclave, joined to this command's input and output.
 ///
@@ -67,8 +68,7 @@ fn launch(args: &Args) -> Result<Running> {
         (Some(path), volume) => load(path, &args.program, volume.as_deref())?,
         (None, volume) => sign(&mesh, &args.program, volume.clone().unwrap_or_default())?,
     };
-    std::fs::create_dir_all(&args.disk)
-        .with_context(|| format!("cannot use {:?} as a disk", args.disk))?;
+    Dir::create_at(&args.disk).with_context(|| format!("cannot use {:?} as a disk", args.disk))?;
     let (stdin, stdout, stderr) = (io::stdin(), io::stdout(), io::stderr());
     let stdio = [stdin.as_fd(), stdout.as_fd(), stderr.as_fd()];
     launcher.launch(&manifest, args.program.image(), &args.disk, stdio)
