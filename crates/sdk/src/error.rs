@@ -61,6 +61,10 @@ pub enum Refusal {
     VersionTooLow,
     /// The volume has moved to a cell that no longer has the identity that the move named.
     Moved,
+    /// The disk proves a later ack or claim than the mesh has, so the mesh has lost writes.
+    MeshBehind,
+    /// The volume belongs to another program.
+    WrongProgram,
 }
 
 /// The stable name of a failure, as the `error` field of JSON output shows it.
@@ -81,6 +85,8 @@ pub enum Code {
     NotAttested,
     VersionTooLow,
     Moved,
+    MeshBehind,
+    WrongProgram,
 }
 
 impl Error {
@@ -133,6 +139,8 @@ impl From<Refusal> for Code {
             Refusal::NotAttested => Self::NotAttested,
             Refusal::VersionTooLow => Self::VersionTooLow,
             Refusal::Moved => Self::Moved,
+            Refusal::MeshBehind => Self::MeshBehind,
+            Refusal::WrongProgram => Self::WrongProgram,
         }
     }
 }
@@ -154,6 +162,8 @@ impl Code {
             Self::NotAttested => "not_attested",
             Self::VersionTooLow => "version_too_low",
             Self::Moved => "moved",
+            Self::MeshBehind => "mesh_behind",
+            Self::WrongProgram => "wrong_program",
         }
     }
 

@@ -128,7 +128,7 @@ impl World {
         let Program { volume, release, has_true_disk, has_booted, .. } = self.programs[id];
         let has_cause = match error.code() {
             Code::Unavailable | Code::Io | Code::BadRequest => true,
-            Code::TooLarge => false,
+            Code::TooLarge | Code::MeshBehind | Code::WrongProgram => false,
             Code::Fenced => {
                 self.reach(Hard::Fenced);
                 true
