@@ -50,6 +50,10 @@ pub enum Output<T> {
     },
     /// No recovery of this cell can need the logs that earlier launches left here.
     ForgetPredecessors,
+    /// No recovery can need the logs of this identity that earlier launches left here, but these.
+    ForgetLaunches {
+        except: Vec<MemberId>,
+    },
     Exit(ExitReason),
 }
 

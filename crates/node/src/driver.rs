@@ -109,6 +109,7 @@ impl Driver {
             Output::Write { mark, record } => self.disk.write(mark, record),
             Output::Compact(checkpoint) => self.disk.compact(checkpoint),
             Output::ForgetPredecessors => self.disk.forget_predecessors(),
+            Output::ForgetLaunches { .. } => {}
             Output::Ship { addresses, request } => self.courier.ship(addresses, request),
             Output::Chartered(card) => self.enter_cell(card)?,
             Output::Admitted(secret) => self.serve_programs(&secret),

@@ -1,6 +1,7 @@
 //! A node's view of itself and its cell, for people and monitors. Safety never rests on it.
 
 use crate::cell::Seat;
+use crate::disk::DiskFault;
 use crate::ids::{CellId, Lineage, MemberId, SeatId};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +19,8 @@ pub struct NodeStatus {
     /// How many changes of leader this member has seen, after its first leader.
     pub elections: u64,
     pub applied: u64,
+    /// Why this node's disk does not count as durable, if it does not.
+    pub disk: Option<DiskFault>,
     /// None until the node has the cell's state. The leader's is the one to show.
     pub view: Option<CellView>,
 }

@@ -36,6 +36,7 @@ pub(crate) struct Member<T> {
     forgot_predecessors: bool,
     /// It takes no further part, and exits once its disk has everything.
     pub halted: bool,
+    pub disk_has_failed: bool,
 }
 
 impl<T> Member<T> {
@@ -65,6 +66,7 @@ impl<T> Member<T> {
             announced: false,
             forgot_predecessors: false,
             halted: false,
+            disk_has_failed: false,
         }
     }
 
@@ -85,7 +87,7 @@ impl<T> Member<T> {
             leader: self.consensus.leader(),
             applied: self.state().index,
             settled: self.consensus.settled(),
-            syncing: !self.consensus.disk_is_stalled(now) && !self.halted,
+            syncing: !self.disk_has_failed && !self.consensus.disk_is_stalled(now) && !self.halted,
         }
     }
 
@@ -224,8 +226,15 @@ impl<T> Member<T> {
     pub fn halt(&mut self, now: Duration, presence: &Presence, out: &mut Vec<Output<T>>) {
         self.apply_committed(now, presence, out);
         self.proposals.abandon_unless(None, out);
-        if !std::mem::replace(&mut self.halted, true) && !self.state().is_blank() {
-            self.consensus.write_checkpoint(self.ledger.state(), true, now, out);
+        if !std::mem::replace(&mut self.halted, true) {
+            self.write_checkpoint(now, out);
+        }
+    }
+
+    /// Writes all that this member holds, in a record that stands for every earlier one.
+    pub fn write_checkpoint(&mut self, now: Duration, out: &mut Vec<Output<T>>) {
+        if !self.state().is_blank() {
+            self.consensus.write_checkpoint(self.ledger.state(), self.halted, now, out);
         }
     }
 }

@@ -50,6 +50,7 @@ impl<T> Node<T> {
             term: 0,
             elections: 0,
             applied: 0,
+            disk: self.disk_fault.map(|(fault, _)| fault),
             view: None,
         };
         let Some((charter, state)) = self.stage.cell() else { return status };

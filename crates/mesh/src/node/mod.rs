@@ -1,6 +1,7 @@
 //! One launch of a node, from its start to its exit.
 
 mod admin;
+mod disk;
 mod stage;
 
 use crate::candidate::Candidate;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::cell::Charter;
+use tallyguard_protocol::disk::DiskFault;
 use tallyguard_protocol::frame::Request;
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::keys::{CellSecret, Secret};
@@ -52,6 +54,9 @@ pub struct Node<T> {
     notice: Notice,
     /// Who is waiting to hear that the halt is complete.
     halt_tickets: Vec<u64>,
+    /// What is wrong with the disk, and since when.
+    disk_fault: Option<(DiskFault, Duration)>,
+    forgot_dropped_launches: bool,
     exited: bool,
     out: Vec<Output<T>>,
 }
@@ -90,6 +95,8 @@ impl<T> Node<T> {
             next_pulse: Duration::ZERO,
             notice: Notice::default(),
             halt_tickets: Vec::new(),
+            disk_fault: None,
+            forgot_dropped_launches: false,
             exited: false,
             out,
         })
@@ -192,10 +199,12 @@ impl<T> Node<T> {
                 self.presence.review(self.now, Pulse::default(), &Roster::default())
             }
             Stage::Member(me) if !me.halted => {
-                me.poll(self.now, &mut self.presence, self.retention, out)
+                me.disk_has_failed = self.disk_fault.is_some();
+                me.poll(self.now, &mut self.presence, self.retention, out);
+                self.forget_dropped_launches();
             }
             Stage::Member(me) if me.consensus.is_synced() => self.exit(ExitReason::Halted),
-            Stage::Member(_) => {}
+            Stage::Member(_) => self.explain_unfinished_halt(),
         }
         if let Stage::Member(me) = &self.stage
             && std::mem::replace(&mut self.notice, me.notice()) != self.notice

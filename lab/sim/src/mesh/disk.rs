@@ -108,6 +108,17 @@ impl World {
         }
     }
 
+    pub fn forget_launches(&mut self, id: NodeId, except: &[MemberId]) {
+        let identity = self.nodes[id].identity;
+        for predecessor in self.nodes[id].log.predecessors.clone() {
+            let old = &mut self.nodes[predecessor];
+            if old.identity == identity && !except.contains(&old.log.member) {
+                old.log.is_deleted = true;
+                log!(self, "node {id} deletes the log of node {predecessor}, which was dropped");
+            }
+        }
+    }
+
     pub fn logs_on(&self, place: Place) -> impl Iterator<Item = NodeId> {
         (0..self.nodes.len()).filter(move |&id| {
             let node = &self.nodes[id];

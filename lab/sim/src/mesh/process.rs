@@ -154,6 +154,7 @@ impl World {
             Output::Admin { ticket, reply } => self.admin_replied(id, ticket, reply),
             Output::Ship { addresses, request } => self.ship(id, &addresses, request),
             Output::ForgetPredecessors => self.forget_predecessors(id),
+            Output::ForgetLaunches { except } => self.forget_launches(id, &except),
             Output::Exit(reason) => {
                 match reason {
                     ExitReason::Replaced => self.audit_dismissal(id),

@@ -1,0 +1,55 @@
+//! What a node does when its disk fails it. It loses its acks, and keeps its memory.
+
+use super::{Node, Stage};
+use crate::output::Output;
+use std::time::Duration;
+use tallyguard_protocol::admin::AdminReply;
+use tallyguard_protocol::disk::DiskFault;
+
+/// A halt's checkpoint may be large, so a disk that is only slow gets this long to finish it.
+const HALT_PATIENCE: Duration = Duration::from_secs(3);
+
+impl<T> Node<T> {
+    /// While there is a fault, the node tells its peers that it is not healthy.
+    pub fn set_disk_fault(&mut self, fault: Option<DiskFault>) {
+        self.disk_fault = fault.map(|fault| (fault, self.now));
+    }
+
+    /// Issues a checkpoint as the next [`Output::Write`], for a log that has lost earlier writes.
+    /// Its mark stands for all of them.
+    pub fn rewrite_log(&mut self) {
+        if let Stage::Member(me) = &mut self.stage {
+            me.write_checkpoint(self.now, &mut self.out);
+        }
+    }
+
+    /// Tells those who wait for a halt why this node's memory is not on its disk.
+    pub(super) fn explain_unfinished_halt(&mut self) {
+        let Some((fault, since)) = self.disk_fault else { return };
+        if fault == DiskFault::Hung && self.now - since < HALT_PATIENCE {
+            return;
+        }
+        self.out.extend(self.halt_tickets.drain(..).map(|ticket| {
+            let why = format!(
+                "the node has halted, but its memory has NOT reached its disk: {fault}. Leave it \
+                 running and mend the disk; it exits by itself once the write is done"
+            );
+            Output::Admin { ticket, reply: AdminReply::Refused(why) }
+        }));
+    }
+
+    /// Lets go of the logs of earlier launches that the cell has dropped. This does not wait for
+    /// our own swap, or a node that keeps dying before its swap would pile them up.
+    pub(super) fn forget_dropped_launches(&mut self) {
+        let Stage::Member(me) = &self.stage else { return };
+        let roster = &me.state().roster;
+        if !self.forgot_dropped_launches
+            && roster.members.contains_key(&self.me.member)
+            && self.presence.swap_is_complete(roster)
+        {
+            self.forgot_dropped_launches = true;
+            self.out
+                .push(Output::ForgetLaunches { except: roster.members.keys().copied().collect() });
+        }
+    }
+}
