@@ -39,6 +39,6 @@ mod view;
 pub use consensus::Retention;
 pub use log::{LogRecord, SealedLog};
 pub use message::PeerMessage;
-pub use node::{Node, Start};
+pub use node::{Node, RollCall, Start};
 pub use output::{ExitReason, Output};
 pub use state::{LogRecordV1, Peer};

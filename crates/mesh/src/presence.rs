@@ -2,7 +2,7 @@
 
 use crate::state::{Peer, Roster};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallyguard_protocol::ids::{Hash, MemberId};
 
@@ -26,8 +26,23 @@ pub(crate) struct Pulse {
     /// Its disk shows every change of members up to this index as committed.
     pub settled: u64,
     pub syncing: bool,
+    pub report: Report,
 }
 
+/// The part of a pulse that only status reports use.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Report {
+    /// Equal at two nodes that have applied the same sets of voters.
+    configuration: u64,
+    /// The swap that made it a voter is complete.
+    is_established: bool,
+    /// The sender's latest roll call.
+    asks: u64,
+    /// The recipient's latest roll call that the sender had heard.
+    answers: u64,
+}
+
+#[derive(Clone)]
 pub(crate) struct Contact {
     pub peer: Peer,
     /// It has shown its badge on this link. Raft hears nobody else.
@@ -35,6 +50,7 @@ pub(crate) struct Contact {
     pulse: Option<(Pulse, Duration)>,
 }
 
+#[derive(Clone)]
 pub(crate) struct Presence {
     me: MemberId,
     own: Pulse,
@@ -92,9 +108,47 @@ impl Presence {
         self.own
     }
 
+    /// Completes our pulse for one recipient.
+    pub fn pulse_for(&self, member: MemberId, pulse: Pulse) -> Pulse {
+        let answers = self.last_report(member).asks;
+        Pulse { report: Report { answers, ..self.own.report }, ..pulse }
+    }
+
+    fn last_report(&self, member: MemberId) -> Report {
+        let heard = self.contacts.get(&member).and_then(|contact| contact.pulse);
+        heard.map(|(pulse, _)| pulse.report).unwrap_or_default()
+    }
+
+    /// Starts a roll call, and returns its number. A peer that answers it was alive after now.
+    pub fn call_roll(&mut self) -> u64 {
+        self.own.report.asks += 1;
+        self.own.report.asks
+    }
+
+    /// Whether `pulse` starts a roll call that we have not yet heard of.
+    pub fn is_roll_call(&self, from: MemberId, pulse: &Pulse) -> bool {
+        pulse.report.asks > self.last_report(from).asks
+    }
+
+    /// Whether each peer has answered the roll call, or has gone silent.
+    pub fn all_answered(&self, roll_call: u64) -> bool {
+        self.heard().all(|(_, pulse)| pulse.report.answers >= roll_call)
+    }
+
+    /// What we know without the peers that have not answered the roll call.
+    pub fn confirmed_by(&self, roll_call: u64) -> Self {
+        let mut confirmed = self.clone();
+        confirmed.contacts.retain(|&member, _| self.last_report(member).answers >= roll_call);
+        confirmed
+    }
+
     /// Brings every judgement up to `now`.
     pub fn review(&mut self, now: Duration, own: Pulse, roster: &Roster) {
-        (self.now, self.own) = (now, own);
+        self.now = now;
+        self.own = Pulse { report: self.own.report, ..own };
+        self.own.report.configuration = configuration(roster);
+        self.own.report.is_established |=
+            roster.voters.contains(&self.me) && self.swap_is_complete(roster);
         if now >= self.bar.2 {
             self.bar = (self.bar.1, own.applied, now + BEHIND);
         }
@@ -160,4 +214,33 @@ impl Presence {
     pub fn cell_is_healthy(&self, roster: &Roster) -> bool {
         self.swap_is_complete(roster) && roster.voters.iter().all(|&voter| self.is_healthy(voter))
     }
+
+    pub fn is_established(&self, member: MemberId) -> bool {
+        self.pulse(member).is_some_and(|pulse| pulse.report.is_established)
+    }
+
+    /// How many voters may stop, whichever they are, with the rest still able to elect a leader.
+    ///
+    /// During a swap that takes a majority of the old voters and of the new. A voter that has
+    /// applied other sets than we have may need other votes, so it does not count.
+    pub fn failures_tolerated(&self, roster: &Roster) -> usize {
+        let ours = configuration(roster);
+        let counts = |&&voter: &&MemberId| {
+            self.is_healthy(voter)
+                && self.is_established(voter)
+                && self.pulse(voter).is_some_and(|pulse| pulse.report.configuration == ours)
+        };
+        let margin = |voters: &BTreeSet<MemberId>| {
+            voters.iter().filter(counts).count().saturating_sub(voters.len() / 2 + 1)
+        };
+        roster.voter_sets().map(margin).min().unwrap_or(0)
+    }
+}
+
+/// Member ids are random, so their sum tells sets apart.
+fn configuration(roster: &Roster) -> u64 {
+    let sum = |voters: &BTreeSet<MemberId>| {
+        voters.iter().map(|voter| u64::from_le_bytes(voter.0)).fold(0, u64::wrapping_add)
+    };
+    sum(&roster.voters) ^ sum(&roster.outgoing).rotate_left(1)
 }

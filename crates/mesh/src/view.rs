@@ -1,54 +1,85 @@
 //! Putting what a node knows into words for its operator.
 
-use crate::presence::Presence;
+use crate::presence::{Presence, Pulse};
 use crate::state::{Holder, Peer, Roster, State};
+use std::collections::BTreeSet;
 use tallyguard_protocol::cell::Seat;
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::status::{CellView, Condition, SeatState, SeatView};
 
-/// What a live member is to its seat.
-pub(crate) fn role(member: MemberId, roster: &Roster) -> SeatState {
+/// What a live member is to its seat. A new voter is still joining until its swap is complete,
+/// since the cell may need the old voters' majority until then.
+pub(crate) fn role(member: MemberId, roster: &Roster, presence: &Presence) -> SeatState {
     match roster.members.get(&member) {
-        Some(_) if roster.voters.contains(&member) => SeatState::Voter,
+        Some(_) if roster.voters.contains(&member) && presence.is_established(member) => {
+            SeatState::Voter
+        }
         Some(holder) if roster.voter_of(holder.seat).is_none() => SeatState::Spare,
         _ => SeatState::Joining,
     }
 }
 
-/// Why there is no leader, or that there is one.
-pub(crate) fn condition(me: Peer, roster: &Roster, presence: &Presence) -> Condition {
-    let nodes = || presence.heard().chain([(&me, presence.own_pulse())]);
+/// Why there is no leader, or that there is one. The host's config lists `configured_seats`.
+pub(crate) fn condition(
+    me: Peer,
+    roster: &Roster,
+    presence: &Presence,
+    configured_seats: usize,
+) -> Condition {
     let own = presence.own_pulse();
+    let nodes: Vec<(&Peer, Pulse)> = presence.heard().chain([(&me, own)]).collect();
     if own.leader.is_some()
-        || (own.applied == 0 && nodes().any(|(_, pulse)| pulse.leader.is_some()))
+        || (own.applied == 0 && nodes.iter().any(|(_, pulse)| pulse.leader.is_some()))
     {
         return Condition::Open;
     }
-    // A seat has restarted if its machine runs a node, and none that the cell knew.
-    let has_restarted = |seat: &&Seat| {
-        let mut on_machine = nodes().filter(|(peer, _)| peer.machine == seat.machine).peekable();
-        on_machine.peek().is_some() && on_machine.all(|(_, pulse)| pulse.badge.is_none())
-    };
-    let may_vote = |seat: &&Seat| roster.voters.is_empty() || roster.voter_of(seat.id).is_some();
-    let seats = || roster.seats.values().filter(may_vote);
-    if 2 * seats().filter(has_restarted).count() > seats().count() {
-        Condition::MajorityRestarted
+    let is_closed = if roster.voters.is_empty() {
+        too_few_seats_remain(&nodes, roster, configured_seats)
     } else {
-        Condition::NoMajority
-    }
+        roster.voter_sets().any(|voters| has_lost_majority(voters, &nodes, roster))
+    };
+    if is_closed { Condition::MajorityRestarted } else { Condition::NoMajority }
+}
+
+/// A voter has restarted if it is silent and its machine runs another node.
+fn has_lost_majority(
+    voters: &BTreeSet<MemberId>,
+    nodes: &[(&Peer, Pulse)],
+    roster: &Roster,
+) -> bool {
+    let has_restarted = |voter: &&MemberId| {
+        let machine = roster.members[voter].peer.machine;
+        nodes.iter().any(|(peer, _)| peer.machine == machine)
+            && nodes.iter().all(|(peer, _)| peer.member != **voter)
+    };
+    2 * voters.iter().filter(has_restarted).count() >= voters.len()
+}
+
+/// A node with no state knows neither who votes nor how the seats have changed since the charter.
+/// So it counts the machines that run only nodes like itself.
+fn too_few_seats_remain(nodes: &[(&Peer, Pulse)], roster: &Roster, configured: usize) -> bool {
+    let machines = |has_state: bool| -> BTreeSet<_> {
+        let nodes = nodes.iter().filter(|(_, pulse)| (pulse.applied > 0) == has_state);
+        nodes.map(|(peer, _)| peer.machine).collect()
+    };
+    let restarted = machines(false).difference(&machines(true)).count();
+    let remaining = configured.saturating_sub(restarted);
+    remaining <= usize::from(roster.wanted_voters / 2)
 }
 
 pub(crate) fn cell_view(state: &State, presence: &Presence) -> CellView {
     let roster = &state.roster;
-    let working = roster.voters.iter().filter(|&&voter| presence.is_healthy(voter)).count();
+    let failures_tolerated = presence.failures_tolerated(roster);
     let shown = roster
         .seats
         .values()
         .filter(|seat| !roster.retired.contains(&seat.id) || roster.is_held(seat.id));
     CellView {
-        healthy: presence.cell_is_healthy(roster),
-        failures_tolerated: working.saturating_sub(roster.voters.len() / 2 + 1) as u8,
+        healthy: presence.cell_is_healthy(roster)
+            && failures_tolerated == roster.voters.len().saturating_sub(1) / 2,
+        failures_tolerated: failures_tolerated as u8,
         voters: roster.voters.len() as u8,
+        swap_is_open: roster.is_swapping(),
         seats: shown.map(|seat| seat_view(seat, roster, presence)).collect(),
         permit: roster.permit.map(|member| roster.members[&member].seat),
         generation: state.generation,
@@ -71,7 +102,7 @@ fn seat_view(seat: &Seat, roster: &Roster, presence: &Presence) -> SeatView {
     let stranger =
         || presence.heard().map(|(peer, _)| peer).find(|peer| peer.machine == seat.machine);
     let (state, peer) = match (holders().find(is_alive), stranger()) {
-        (Some(holder), _) => (role(holder.peer.member, roster), Some(&holder.peer)),
+        (Some(holder), _) => (role(holder.peer.member, roster, presence), Some(&holder.peer)),
         (None, Some(stranger)) => (SeatState::Joining, Some(stranger)),
         (None, None) => (SeatState::Down, holders().next().map(|holder| &holder.peer)),
     };

@@ -76,7 +76,8 @@ impl Driver {
             self.doors.flush();
             self.peers.flush(now, &mut self.node);
             self.disk.flush();
-            self.reporter.update(now, &self.node, self.doors.link_count(), self.peers.link_count());
+            self.reporter.show_links(self.doors.link_count(), self.peers.link_count());
+            self.reporter.update(now, &mut self.node);
 
             let sleep = if self.peers.has_work() { Duration::ZERO } else { self.node.wake_in() };
             // While a batch is gathering, more requests can wait in the mailbox just as well.

@@ -81,7 +81,8 @@ fn run(Enclave { credentials, settings, dir }: Enclave) -> Result<ExitReason, Fa
             Start::Recover { old: *old, logs }
         }
     };
-    let node = Node::new(credentials.clone(), start, Secret::random())?;
+    let node = Node::new(credentials.clone(), start, Secret::random())?
+        .with_configured_seats(peers.len() + 1);
     let (sizes, [client, peer, monitoring]) = (sizes()?, open_ports(listen)?);
 
     let inbox = Inbox::new()?;

@@ -25,6 +25,24 @@ pub struct NodeStatus {
     pub view: Option<CellView>,
 }
 
+impl NodeStatus {
+    /// Whether a rollout may go on: this node has its place, and the cell can spare a voter.
+    pub fn readiness(&self) -> Result<(), String> {
+        if let Some(fault) = self.disk {
+            return Err(fault.to_string());
+        }
+        let can_spare_one = self.view.as_ref().is_some_and(|view| view.failures_tolerated > 0);
+        match (self.condition, self.state) {
+            (Condition::Open, SeatState::Voter | SeatState::Spare) if can_spare_one => Ok(()),
+            (Condition::Open, SeatState::Voter | SeatState::Spare) => {
+                Err("the cell serves, but it cannot lose another voter".into())
+            }
+            (Condition::Open, _) => Err("the node is still joining".into()),
+            (closed, _) => Err(closed.to_string()),
+        }
+    }
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum SeatState {
@@ -61,7 +79,10 @@ impl std::fmt::Display for Condition {
         f.write_str(match self {
             Self::Open => "the cell has a leader",
             Self::AwaitingCharter => "the node is waiting for a charter signed by the root keys",
-            Self::NoMajority => "no majority is in reach; the cell resumes by itself when one is",
+            Self::NoMajority => {
+                "no majority is in reach; voters that are paused or cut off can still resume the \
+                 cell, but if a majority has stopped, only a recovery opens it"
+            }
             Self::MajorityRestarted => {
                 "a majority of the voters has restarted and their disks may be old, so the cell \
                  stays closed; only a recovery signed by the root keys opens it"
@@ -75,8 +96,11 @@ impl std::fmt::Display for Condition {
 pub struct CellView {
     /// Every voter is healthy and no swap is open.
     pub healthy: bool,
+    /// How many voters may stop at once, whichever they are.
     pub failures_tolerated: u8,
     pub voters: u8,
+    /// Decisions need a majority of the old voters and of the new.
+    pub swap_is_open: bool,
     pub seats: Vec<SeatView>,
     pub permit: Option<SeatId>,
     pub generation: u16,

@@ -88,6 +88,7 @@ impl<T> Member<T> {
             applied: self.state().index,
             settled: self.consensus.settled(),
             syncing: !self.disk_has_failed && !self.consensus.disk_is_stalled(now) && !self.halted,
+            ..Pulse::default()
         }
     }
 

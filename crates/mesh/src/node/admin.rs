@@ -4,20 +4,22 @@ use super::{Node, Stage};
 use crate::member::Petition;
 use crate::output::{ExitReason, Output};
 use crate::state::FIRST_INDEX;
-use crate::view;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::Charter;
 use tallyguard_protocol::founding::Offer;
 use tallyguard_protocol::order::Halt;
 use tallyguard_protocol::signed::{Signed, Untrusted};
-use tallyguard_protocol::status::{Condition, NodeStatus, SeatState};
 use tallyguard_protocol::token::Quote;
 
 impl<T> Node<T> {
     /// This checks signatures, so the caller must limit its rate.
     pub fn admin(&mut self, request: AdminRequest, ticket: u64) {
         let reply = match request {
-            AdminRequest::Status => Some(AdminReply::Status(Box::new(self.status()))),
+            AdminRequest::Status => {
+                let roll_call = self.call_roll();
+                self.status_tickets.push_back((ticket, roll_call));
+                None
+            }
             AdminRequest::Offer { nonce } => Some(match &self.stage {
                 Stage::Candidate(candidate) => AdminReply::Offer(Box::new(candidate.offer(nonce))),
                 _ => AdminReply::Refused(
@@ -36,38 +38,6 @@ impl<T> Node<T> {
             }
         };
         self.out.extend(reply.map(|reply| Output::Admin { ticket, reply }));
-    }
-
-    pub fn status(&self) -> NodeStatus {
-        let mut status = NodeStatus {
-            lineage: self.credentials.identity().manifest.origin.lineage(),
-            cell: None,
-            member: self.me.member,
-            seat: None,
-            state: SeatState::Joining,
-            condition: Condition::AwaitingCharter,
-            leader: None,
-            term: 0,
-            elections: 0,
-            applied: 0,
-            disk: self.disk_fault.map(|(fault, _)| fault),
-            view: None,
-        };
-        let Some((charter, state)) = self.stage.cell() else { return status };
-        status.cell = Some(charter.id());
-        status.seat = state.roster.seat_on(self.me.machine);
-        status.state = view::role(self.me.member, &state.roster);
-        status.condition = view::condition(self.me, &state.roster, &self.presence);
-        status.applied = state.index;
-        status.view = (!state.is_blank()).then(|| view::cell_view(state, &self.presence));
-        if let Stage::Member(me) = &self.stage {
-            (status.leader, status.term) = (me.consensus.leader(), me.consensus.term());
-            status.elections = me.consensus.elections();
-            if me.halted {
-                (status.condition, status.leader) = (Condition::Halted, None);
-            }
-        }
-        status
     }
 
     fn install(&mut self, charter: Charter, offers: &[Quote<Offer>]) -> AdminReply {

@@ -3,6 +3,9 @@
 mod admin;
 mod disk;
 mod stage;
+mod status;
+
+pub use status::RollCall;
 
 use crate::candidate::Candidate;
 use crate::consensus::Retention;
@@ -10,9 +13,10 @@ use crate::log::SealedLog;
 use crate::member::{Cell, Member};
 use crate::message::{Message, PeerMessage};
 use crate::output::{ExitReason, Output};
-use crate::presence::{PULSE, Presence, Pulse};
+use crate::presence::{Presence, Pulse};
 use crate::state::{Peer, Roster, State};
 use stage::Stage;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_protocol::admin::AdminReply;
@@ -50,6 +54,7 @@ pub struct Node<T> {
     /// The host's last reading, and our own time, which only creeps forward whatever that says.
     host_time: Duration,
     now: Duration,
+    last_pulse: Duration,
     next_pulse: Duration,
     notice: Notice,
     /// Who is waiting to hear that the halt is complete.
@@ -57,6 +62,9 @@ pub struct Node<T> {
     /// What is wrong with the disk, and since when.
     disk_fault: Option<(DiskFault, Duration)>,
     forgot_dropped_launches: bool,
+    /// Who is waiting for a status, and the roll call that will confirm it.
+    status_tickets: VecDeque<(u64, RollCall)>,
+    configured_seats: Option<usize>,
     exited: bool,
     out: Vec<Output<T>>,
 }
@@ -92,11 +100,14 @@ impl<T> Node<T> {
             retention: Retention::default(),
             host_time: Duration::ZERO,
             now: Duration::ZERO,
+            last_pulse: Duration::ZERO,
             next_pulse: Duration::ZERO,
             notice: Notice::default(),
             halt_tickets: Vec::new(),
             disk_fault: None,
             forgot_dropped_launches: false,
+            status_tickets: VecDeque::new(),
+            configured_seats: None,
             exited: false,
             out,
         })
@@ -125,7 +136,7 @@ impl<T> Node<T> {
     pub fn link_up(&mut self, peer: Peer) {
         if peer.member != self.me.member {
             self.presence.link_up(peer);
-            self.out.push(Message::Pulse(self.pulse()).to(peer.member));
+            self.out.push(self.pulse_to(peer.member));
         }
     }
 
@@ -138,6 +149,9 @@ impl<T> Node<T> {
     }
 
     pub fn receive(&mut self, from: MemberId, PeerMessage(message): PeerMessage) {
+        if matches!(&message, Message::Pulse(pulse) if self.presence.is_roll_call(from, pulse)) {
+            self.pulse_soon();
+        }
         let me = match &mut self.stage {
             Stage::Member(me) if !me.halted => me,
             _ => {
@@ -192,6 +206,7 @@ impl<T> Node<T> {
             .saturating_sub(std::mem::replace(&mut self.host_time, host_time))
             .min(LONGEST_STEP);
         out.append(&mut self.out);
+        self.answer_status_requests(out);
         match &mut self.stage {
             _ if self.exited => return,
             Stage::Candidate(_) => return,
@@ -211,11 +226,7 @@ impl<T> Node<T> {
         {
             out.push(Output::Notice(self.notice));
         }
-        if self.now >= self.next_pulse {
-            self.next_pulse = self.now + PULSE;
-            let pulse = self.pulse();
-            out.extend(self.presence.linked().map(|peer| Message::Pulse(pulse).to(peer)));
-        }
+        self.send_pulses(out);
         out.append(&mut self.out);
     }
 
@@ -233,11 +244,12 @@ impl<T> Node<T> {
         matches!(&self.stage, Stage::Member(me) if me.is_gathering())
     }
 
-    fn pulse(&self) -> Pulse {
-        match &self.stage {
+    fn pulse_to(&self, peer: MemberId) -> Output<T> {
+        let pulse = match &self.stage {
             Stage::Member(me) => me.pulse(self.now),
             _ => Pulse::default(),
-        }
+        };
+        Message::Pulse(self.presence.pulse_for(peer, pulse)).to(peer)
     }
 
     /// Turns a stranger into a member, if `secret` is its cell's.

@@ -114,10 +114,14 @@ impl Roster {
     }
 
     /// Each set of voters that a decision needs a majority of.
+    pub fn voter_sets(&self) -> impl Iterator<Item = &BTreeSet<MemberId>> {
+        [&self.voters, &self.outgoing].into_iter().filter(|voters| !voters.is_empty())
+    }
+
+    /// The same sets, with each voter's seat.
     pub fn halves(&self) -> impl Iterator<Item = Vec<Seated>> {
         let seated = |&member: &MemberId| Seated { seat: self.members[&member].seat, member };
-        let halves = [&self.voters, &self.outgoing].into_iter().filter(|half| !half.is_empty());
-        halves.map(move |half| half.iter().map(seated).collect())
+        self.voter_sets().map(move |half| half.iter().map(seated).collect())
     }
 
     fn open_seats(&self) -> impl Iterator<Item = &Seat> {

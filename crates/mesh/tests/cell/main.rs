@@ -3,4 +3,5 @@
 mod harness;
 mod membership;
 mod orders;
+mod reports;
 mod serving;

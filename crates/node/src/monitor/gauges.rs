@@ -41,6 +41,7 @@ pub struct Gauges {
     conditions: [Gauge; CONDITIONS.len()],
     of_the_node: [Gauge; OF_THE_NODE.len()],
     of_the_cell: [Gauge; OF_THE_CELL.len()],
+    core_stuck: Gauge,
     elections: Counter,
     client_links: Gauge,
     peer_links: Gauge,
@@ -63,6 +64,7 @@ impl Gauges {
             conditions: CONDITIONS.map(|(_, label)| condition(label)),
             of_the_node: OF_THE_NODE.map(|(name, help, _)| gauge(name, help)),
             of_the_cell: OF_THE_CELL.map(|(name, help, _)| gauge(name, help)),
+            core_stuck: gauge("core_stuck", "1 if the core did not answer this scrape"),
             elections: series(registry, "elections", "Changes of leader", Counter::default()),
             client_links: links("client"),
             peer_links: links("peer"),
@@ -83,6 +85,13 @@ impl Gauges {
             gauge.set(status.view.as_ref().map_or(0, read) as i64);
         }
         self.elections.inc_by(status.elections.saturating_sub(self.elections.get()));
+        self.core_stuck.set(0);
+    }
+
+    /// Nothing is known of the cell now, so it must not look healthy.
+    pub fn show_stuck(&self) {
+        self.core_stuck.set(1);
+        self.of_the_cell.iter().for_each(|gauge| _ = gauge.set(0));
     }
 
     pub fn show_links(&self, clients: usize, peers: usize) {

@@ -2,63 +2,35 @@
 
 mod gauges;
 mod metrics;
+mod probes;
 
 pub use metrics::Metrics;
 
-use crate::threads::lock;
 use gauges::Gauges;
+use probes::{Board, Endpoints};
 use prometheus_client::registry::Registry;
 use std::io;
 use std::net::TcpListener;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tallyguard_mesh::Node;
+use tallyguard_mesh::{Node, RollCall};
+use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::status::{Condition, NodeStatus, SeatState};
-use tallyguard_serve::{Monitored, serve_monitoring};
+use tallyguard_serve::serve_monitoring;
 
-const REPORT_PERIOD: Duration = Duration::from_millis(50);
-/// A restart costs the cell a voter, so only a core that has been stuck for this long is not live.
-const MAX_STALL: Duration = Duration::from_secs(30);
+const REVIEW_PERIOD: Duration = Duration::from_millis(50);
 
-struct Report {
-    made: Instant,
-    status: NodeStatus,
-}
+/// The part of a status whose every change is logged.
+type Outline = (SeatState, Condition, Option<MemberId>);
 
-struct Endpoints {
-    registry: Registry,
-    latest: Arc<Mutex<Report>>,
-}
-
-impl Monitored for Endpoints {
-    fn metrics(&self) -> &Registry {
-        &self.registry
-    }
-
-    /// Quorum stays out of this, or probes would restart a majority and close the cell for good.
-    fn live(&self) -> Result<(), String> {
-        match lock(&self.latest).made.elapsed() {
-            stall if stall > MAX_STALL => Err(format!("the core has not run for {stall:.0?}")),
-            _ => Ok(()),
-        }
-    }
-
-    fn ready(&self) -> Result<(), String> {
-        self.live()?;
-        let status = &lock(&self.latest).status;
-        match (status.condition, status.state) {
-            (Condition::Open, SeatState::Voter | SeatState::Spare) => Ok(()),
-            (Condition::Open, _) => Err("the node is still joining".into()),
-            (closed, _) => Err(closed.to_string()),
-        }
-    }
-}
-
-/// The core's side of the monitoring. A scrape reads its last report, and never waits for the core.
+/// The core's side of the monitoring. Probes wait for the core, and it never waits for them.
 pub struct Reporter {
-    latest: Arc<Mutex<Report>>,
-    gauges: Gauges,
-    next_report: Instant,
+    board: Arc<Board>,
+    /// The latest question that the open roll call will answer.
+    roll_call: Option<(u64, RollCall)>,
+    answered: u64,
+    outline: Outline,
+    next_review: Instant,
 }
 
 impl Reporter {
@@ -67,26 +39,51 @@ impl Reporter {
         let gauges = Gauges::new(&mut registry, &status);
         let metrics = Arc::new(Metrics::new(&mut registry));
         log_state(&status);
-        let latest = Arc::new(Mutex::new(Report { made: Instant::now(), status }));
-        serve_monitoring(listener, Endpoints { registry, latest: latest.clone() })?;
-        Ok((Self { latest, gauges, next_report: Instant::now() }, metrics))
+        let outline = outline(&status);
+        let board = Arc::new(Board::new(gauges, status));
+        serve_monitoring(listener, Endpoints { registry, board: board.clone() })?;
+        let next_review = Instant::now();
+        Ok((Self { board, roll_call: None, answered: 0, outline, next_review }, metrics))
     }
 
-    pub fn update<T>(&mut self, now: Instant, node: &Node<T>, clients: usize, peers: usize) {
-        if now < self.next_report {
-            return;
-        }
-        self.next_report = now + REPORT_PERIOD;
-        let status = node.status();
-        self.gauges.show(&status);
-        self.gauges.show_links(clients, peers);
-        let outline = |status: &NodeStatus| (status.state, status.condition, status.leader);
-        let changed = outline(&lock(&self.latest).status) != outline(&status);
-        if changed {
-            log_state(&status);
-        }
-        *lock(&self.latest) = Report { made: now, status };
+    pub fn show_links(&self, clients: usize, peers: usize) {
+        self.board.gauges.show_links(clients, peers);
     }
+
+    pub fn update<T>(&mut self, now: Instant, node: &mut Node<T>) {
+        self.answer_probes(node);
+        if now >= self.next_review {
+            self.next_review = now + REVIEW_PERIOD;
+            let status = node.status();
+            self.log_change(&status);
+            self.board.note_progress(now, status.state);
+        }
+    }
+
+    fn log_change(&mut self, status: &NodeStatus) {
+        if std::mem::replace(&mut self.outline, outline(status)) != self.outline {
+            log_state(status);
+        }
+    }
+
+    fn answer_probes<T>(&mut self, node: &mut Node<T>) {
+        if let Some((question, roll_call)) = self.roll_call
+            && let Some(status) = node.confirmed_status(roll_call)
+        {
+            self.log_change(&status);
+            self.board.answer(question, status);
+            self.answered = question;
+            self.roll_call = None;
+        }
+        let question = self.board.latest_question();
+        if self.roll_call.is_none() && question > self.answered {
+            self.roll_call = Some((question, node.call_roll()));
+        }
+    }
+}
+
+fn outline(status: &NodeStatus) -> Outline {
+    (status.state, status.condition, status.leader)
 }
 
 fn log_state(status: &NodeStatus) {

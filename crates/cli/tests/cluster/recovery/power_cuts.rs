@@ -74,7 +74,7 @@ fn a_cut_at_each_step_of_a_swap_loses_nothing() {
             match step {
                 "launched" => true,
                 "has the state" => status.view.is_some(),
-                "votes" => votes,
+                "votes" => votes || status.view?.swap_is_open,
                 _ => votes && status.view?.healthy,
             }
             .then_some(())

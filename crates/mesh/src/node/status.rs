@@ -1,0 +1,104 @@
+//! A node's report on itself and its cell.
+//!
+//! An operator may stop one node and ask at once whether another can go. What we last heard would
+//! still count the first, so a report for operators counts only the peers that answer a roll call
+//! begun after the question.
+
+use super::{Node, Stage};
+use crate::output::Output;
+use crate::presence::{PULSE, Presence};
+use crate::view;
+use std::time::Duration;
+use tallyguard_protocol::admin::AdminReply;
+use tallyguard_protocol::status::{Condition, NodeStatus, SeatState};
+
+/// A peer that we hear, but that has not answered in this long, counts as down.
+const ROLL_CALL_TIMEOUT: Duration = Duration::from_millis(500);
+/// Anyone can cause a roll call, so pulses keep this far apart.
+const LEAST_PULSE_GAP: Duration = Duration::from_millis(4);
+
+/// A request to every peer to show that it is still there.
+#[derive(Debug, Clone, Copy)]
+pub struct RollCall {
+    number: u64,
+    deadline: Duration,
+}
+
+impl<T> Node<T> {
+    /// How many seats the host's config lists, if that has changed since the charter was signed.
+    /// It only affects the words that a node with no state has for its cell.
+    pub fn with_configured_seats(self, seats: usize) -> Self {
+        Self { configured_seats: Some(seats), ..self }
+    }
+
+    /// What the node last heard, which may count a peer that has just stopped.
+    pub fn status(&self) -> NodeStatus {
+        self.status_given(&self.presence)
+    }
+
+    pub fn call_roll(&mut self) -> RollCall {
+        self.pulse_soon();
+        RollCall { number: self.presence.call_roll(), deadline: self.now + ROLL_CALL_TIMEOUT }
+    }
+
+    /// The status that `roll_call` confirms, once it is over.
+    pub fn confirmed_status(&self, roll_call: RollCall) -> Option<NodeStatus> {
+        (self.now >= roll_call.deadline || self.presence.all_answered(roll_call.number))
+            .then(|| self.status_given(&self.presence.confirmed_by(roll_call.number)))
+    }
+
+    pub(super) fn pulse_soon(&mut self) {
+        self.next_pulse = self.next_pulse.min(self.last_pulse + LEAST_PULSE_GAP);
+    }
+
+    pub(super) fn send_pulses(&mut self, out: &mut Vec<Output<T>>) {
+        if self.now >= self.next_pulse {
+            self.last_pulse = self.now;
+            self.next_pulse = self.now + PULSE;
+            out.extend(self.presence.linked().map(|peer| self.pulse_to(peer)));
+        }
+    }
+
+    /// Roll calls end in the order in which they began.
+    pub(super) fn answer_status_requests(&mut self, out: &mut Vec<Output<T>>) {
+        while let Some(&(ticket, roll_call)) = self.status_tickets.front()
+            && let Some(status) = self.confirmed_status(roll_call)
+        {
+            self.status_tickets.pop_front();
+            out.push(Output::Admin { ticket, reply: AdminReply::Status(Box::new(status)) });
+        }
+    }
+
+    fn status_given(&self, presence: &Presence) -> NodeStatus {
+        let mut status = NodeStatus {
+            lineage: self.credentials.identity().manifest.origin.lineage(),
+            cell: None,
+            member: self.me.member,
+            seat: None,
+            state: SeatState::Joining,
+            condition: Condition::AwaitingCharter,
+            leader: None,
+            term: 0,
+            elections: 0,
+            applied: 0,
+            disk: self.disk_fault.map(|(fault, _)| fault),
+            view: None,
+        };
+        let Some((charter, state)) = self.stage.cell() else { return status };
+        let seats = self.configured_seats.unwrap_or(state.roster.seats.len());
+        status.cell = Some(charter.id());
+        status.seat = state.roster.seat_on(self.me.machine);
+        status.state = view::role(self.me.member, &state.roster, presence);
+        status.condition = view::condition(self.me, &state.roster, presence, seats);
+        status.applied = state.index;
+        status.view = (!state.is_blank()).then(|| view::cell_view(state, presence));
+        if let Stage::Member(me) = &self.stage {
+            (status.leader, status.term) = (me.consensus.leader(), me.consensus.term());
+            status.elections = me.consensus.elections();
+            if me.halted {
+                (status.condition, status.leader) = (Condition::Halted, None);
+            }
+        }
+        status
+    }
+}
