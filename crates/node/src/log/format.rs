@@ -16,6 +16,9 @@ use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::wire::{self, Format, Malformed};
 
+#[cfg(test)]
+mod tests;
+
 const LAYOUT: u8 = 1;
 const TAG_LEN: usize = 16;
 /// The layout, and the body's sealed length.
@@ -48,8 +51,12 @@ impl LogKeys {
         FileName { cell: self.cell, member: self.member, kind, number }
     }
 
+    fn key(&self, file: FileName) -> Secret {
+        self.root.derive("tallyguard node log file", &wire::canonical(&file))
+    }
+
     pub(super) fn cipher(&self, file: FileName) -> FileCipher {
-        let key = self.root.derive("tallyguard node log file", &wire::canonical(&file));
+        let key = self.key(file);
         let key = UnboundKey::new(&AES_256_GCM, key.expose()).expect("a secret has 256 bits");
         FileCipher(LessSafeKey::new(key))
     }
