@@ -3,11 +3,11 @@
 use crate::fleet::ProgramId;
 use crate::hard::Hard;
 use crate::mesh::{NodeId, Place};
-use crate::world::{World, log};
+use crate::world::{Checked, World, log};
 use std::collections::{BTreeMap, BTreeSet};
-use tallyguard_mesh::LogRecord;
+use tallyguard_mesh::{LogRecord, SealedLog};
 use tallyguard_protocol::frame::{Answer, Request};
-use tallyguard_protocol::ids::Digest;
+use tallyguard_protocol::ids::{CellId, Digest};
 use tallyguard_protocol::record::{Command, Record, Standing};
 
 /// Orders all that cells can say of one volume: its number of moves, then its counter.
@@ -43,6 +43,8 @@ pub struct Audit {
     homes: BTreeMap<(usize, u32), usize>,
     /// By cell and digest: the machines that have synced that advance.
     synced: BTreeMap<(usize, Digest), BTreeSet<usize>>,
+    /// The furthest term and index that an identity had applied when it told anyone anything.
+    promised: BTreeMap<CellId, (u64, u64)>,
 }
 
 impl Audit {
@@ -79,6 +81,7 @@ impl World {
             asked.program
         );
         self.cells[cell].has_served = true;
+        self.note_promise(id);
         if asked.doomed {
             self.violate(format!("node {id} answered, though its cell's majority was dead"));
         }
@@ -139,6 +142,48 @@ impl World {
             (Hard::ClaimLost, lost && matches!(asked.request.command, Command::Claim { .. })),
         ];
         self.reached.extend(reached.into_iter().filter_map(|(state, is)| is.then_some(state)));
+    }
+
+    /// The node has given an answer, a receipt or an export, which rests on all that it applied.
+    pub fn note_promise(&mut self, id: NodeId) {
+        if let (Some(identity), Some(status)) = (self.nodes[id].identity, self.nodes[id].status()) {
+            let promised = self.audit.promised.entry(identity).or_default();
+            *promised = (status.term, status.applied).max(*promised);
+        }
+    }
+
+    /// Whether `log` has everything that `identity`, of `cell`, has told anyone.
+    pub fn holds_every_promise(&self, cell: usize, identity: CellId, log: &SealedLog) -> bool {
+        let holds = |(&volume, &known): (&usize, &Rank)| {
+            let is_here = self.audit.homes.get(&(volume, known.0)) == Some(&cell);
+            !is_here || Rank::of(log.standing(self.volumes[volume].id)) >= known
+        };
+        self.audit.promised.get(&identity).is_none_or(|&rank| log.summary().reach.rank() >= rank)
+            && self.audit.known.iter().all(holds)
+    }
+
+    /// Once every move has ended, exactly one cell must be ready to serve each volume.
+    pub fn audit_homes(&self) -> Checked {
+        let logs: Vec<_> = (0..self.cells.len()).map(|cell| self.furthest_log(cell)).collect();
+        for (number, volume) in self.volumes.iter().enumerate() {
+            let serves = |&cell: &usize| match logs[cell].as_ref().map(|it| it.standing(volume.id))
+            {
+                Some(Standing::Live(_)) => true,
+                Some(Standing::Unknown) => volume.born_in == cell,
+                _ => false,
+            };
+            match (0..logs.len()).filter(serves).count() {
+                0 if !volume.is_condemned => return Err(format!("volume {number} is in no cell")),
+                0 | 1 => {}
+                _ => return Err(format!("volume {number} is live in two cells")),
+            }
+        }
+        Ok(())
+    }
+
+    fn furthest_log(&self, cell: usize) -> Option<SealedLog> {
+        let logs = self.live(cell).filter_map(|(_, node)| node.log.in_memory());
+        logs.max_by_key(|log| log.summary().reach.rank())
     }
 
     /// A voter that left of its own accord would count against the majority like a dead one.

@@ -25,6 +25,7 @@ impl World {
         }
         if healed {
             self.await_moves()?;
+            self.audit_homes()?;
             (0..self.volumes.len()).try_for_each(|volume| self.serve_survivor(volume))?;
             if self.plan.ends_crippled {
                 (0..self.cells.len()).for_each(|cell| self.cripple_a_minority(cell));

@@ -2,7 +2,7 @@
 
 use crate::dice::{Dice, ms};
 use crate::faults::Fault;
-use crate::owner::Chore;
+use crate::owner::{Chore, Mishap};
 use std::time::Duration;
 use tallyguard_mesh::Retention;
 use tallyguard_sdk::Options;
@@ -36,6 +36,8 @@ pub struct Plan {
     pub ends_crippled: bool,
     /// This machine of each cell shows a recovery cut logs, or none.
     pub liar: Option<usize>,
+    /// What goes wrong in the owner's own work. In most runs nothing does.
+    pub mishaps: Vec<Mishap>,
 }
 
 /// The shares of messages that suffer each fate during the chaos.
@@ -83,6 +85,24 @@ impl Plan {
             careful: dice.chance(0.5),
             ends_crippled: dice.chance(0.5),
             liar: dice.chance(0.25).then(|| dice.within(0..voters.into())),
+            mishaps: Vec::new(),
+        }
+    }
+
+    /// A run that spends its time on foundings, recoveries and moves that go badly.
+    pub fn draw_harsh(dice: &mut Dice) -> Self {
+        let ordinary = Self::draw(dice);
+        Self {
+            cells: dice.one_of(&[1, 2, 2]),
+            voters: dice.one_of(&[3, 3, 3, 5]),
+            spares: dice.one_of(&[0, 1, 1, 2]),
+            between_calls: ordinary.between_calls.max(ms(30)),
+            chaos: ms(dice.one_of(&[600, 1500, 3000])),
+            between_faults: ms(dice.one_of(&[200, 500, 2000])),
+            careful: false,
+            liar: None,
+            mishaps: Mishap::ALL.into_iter().filter(|_| dice.chance(0.65)).collect(),
+            ..ordinary
         }
     }
 }

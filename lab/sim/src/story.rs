@@ -20,8 +20,17 @@ pub struct Run {
 }
 
 pub fn run(seed: u64) -> Run {
+    run_with(seed, Plan::draw)
+}
+
+/// The same seed with an owner whose foundings, recoveries and moves go badly.
+pub fn run_harsh(seed: u64) -> Run {
+    run_with(seed, Plan::draw_harsh)
+}
+
+fn run_with(seed: u64, draw: fn(&mut Dice) -> Plan) -> Run {
     let mut dice = Dice::new(seed);
-    let mut world = World::new(Plan::draw(&mut dice), dice);
+    let mut world = World::new(draw(&mut dice), dice);
     log!(world, "seed {seed}: {:?}", world.plan);
     let played = catch_unwind(AssertUnwindSafe(|| world.play())).unwrap_or_else(|panic| {
         let text =
@@ -71,6 +80,8 @@ impl World {
                 // It may be struck again meanwhile. The calm leaves no such excuse.
                 self.give_up_on(cell)?;
                 let _may_fail = self.recover(cell)?;
+            } else if !self.plan.mishaps.is_empty() && self.dice.chance(0.6) {
+                self.have_a_mishap(cell)?;
             } else {
                 self.do_a_chore(cell)?;
             }

@@ -5,7 +5,7 @@ mod programs;
 
 use crate::dice::ms;
 use crate::world::World;
-use nodes::NodeFault;
+pub use nodes::NodeFault;
 use programs::ProgramFault;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -35,7 +35,7 @@ impl World {
         favourite.or_else(|| self.dice.any(nodes))
     }
 
-    pub(super) fn strike_node(&mut self, id: NodeId, fault: NodeFault, until: Duration) {
+    pub fn strike_node(&mut self, id: NodeId, fault: NodeFault, until: Duration) {
         let place = self.nodes[id].place;
         log!(self, "{fault:?} strikes node {id} until {until:?}");
         match fault {
@@ -117,7 +117,12 @@ impl World {
         }
     }
 
-    fn cut_where(&mut self, cell: usize, until: Duration, is_cut: impl Fn(usize, usize) -> bool) {
+    pub fn cut_where(
+        &mut self,
+        cell: usize,
+        until: Duration,
+        is_cut: impl Fn(usize, usize) -> bool,
+    ) {
         let (cut, cell) = (Cut { until, holds: self.dice.chance(0.5) }, &mut self.cells[cell]);
         let machines = 0..cell.machines.len();
         let pairs = machines.clone().flat_map(|from| machines.clone().map(move |to| (from, to)));

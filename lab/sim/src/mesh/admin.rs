@@ -50,12 +50,16 @@ impl World {
     pub fn ship(&mut self, from: NodeId, addresses: &[String], request: AdminRequest) {
         let cell = addresses[0].parse().expect("the owner wrote the address");
         let ticket = self.errands.len() as u64;
+        self.note_promise(from);
         self.errands.push(Errand::Courier(from));
         self.send(self.plan.host_weather, move |world| world.tell_leader(cell, request, ticket));
     }
 
     pub fn admin_replied(&mut self, id: NodeId, ticket: u64, reply: AdminReply) {
-        self.cells[self.nodes[id].place.cell].has_served |= matches!(reply, AdminReply::Receipt(_));
+        if matches!(reply, AdminReply::Receipt(_)) {
+            self.cells[self.nodes[id].place.cell].has_served = true;
+            self.note_promise(id);
+        }
         match (&mut self.errands[ticket as usize], reply) {
             (Errand::Owner(slot), reply) => *slot = Some(reply),
             (&mut Errand::Courier(sender), AdminReply::Receipt(receipt)) => {

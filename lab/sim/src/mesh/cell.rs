@@ -21,6 +21,8 @@ pub struct Place {
 #[derive(Debug, Clone, Default)]
 pub struct Machine {
     pub launches: usize,
+    /// The owner has switched it off and struck it from the config. Somebody still has its disk.
+    pub is_retired: bool,
     /// Its supervisor starts nothing before this.
     pub down_until: Duration,
     pub stalled_until: Duration,
@@ -33,6 +35,9 @@ pub struct Cell {
     pub route: Route,
     /// Each identity that it has had, the present one last.
     pub charters: Vec<Charter>,
+    pub current_since: Duration,
+    /// Identities that the roots signed, and that the owner gave up before they were current.
+    pub abandoned: Vec<Charter>,
     pub machines: Vec<Machine>,
     /// From one machine to another.
     pub cuts: BTreeMap<(usize, usize), Cut>,
@@ -57,6 +62,8 @@ impl Cell {
             origin: rules.origin(),
             route: rules.lineage().route(),
             charters: Vec::new(),
+            current_since: Duration::ZERO,
+            abandoned: Vec::new(),
             machines: vec![Machine::default(); rules.seats.len()],
             cuts: BTreeMap::new(),
             in_owners_hands: true,
@@ -88,8 +95,14 @@ impl World {
         &mut self.cells[place.cell].machines[place.machine]
     }
 
+    /// The machines that the owner's config lists.
     pub fn places(&self, cell: usize) -> impl Iterator<Item = Place> + use<> {
-        (0..self.cells[cell].machines.len()).map(move |machine| Place { cell, machine })
+        self.machines_where(cell, |machine| !machine.is_retired).into_iter()
+    }
+
+    pub fn machines_where(&self, cell: usize, test: impl Fn(&Machine) -> bool) -> Vec<Place> {
+        let machines = self.cells[cell].machines.iter().enumerate();
+        machines.filter(|(_, it)| test(it)).map(|(machine, _)| Place { cell, machine }).collect()
     }
 
     pub fn live(&self, cell: usize) -> impl Iterator<Item = (NodeId, &Process)> {

@@ -4,24 +4,25 @@ use super::{Death, NodeId, Place};
 use crate::hard::Hard;
 use crate::world::{World, log};
 use std::collections::VecDeque;
+use std::time::Duration;
 use tallyguard_mesh::{LogRecord, SealedLog};
-use tallyguard_protocol::ids::{CellId, MemberId};
+use tallyguard_protocol::ids::MemberId;
 
 pub struct Log {
     member: MemberId,
-    /// From the last checkpoint on.
-    synced: Vec<LogRecord>,
+    /// Each with the time of its sync. What a checkpoint replaced is kept, as a backup would.
+    synced: Vec<(Duration, LogRecord)>,
     unsynced: VecDeque<(Option<u64>, LogRecord)>,
     is_syncing: bool,
     /// The launches whose logs were on the machine when this one started.
     predecessors: Vec<NodeId>,
-    is_deleted: bool,
+    deleted_at: Option<Duration>,
 }
 
 impl Log {
     pub fn new(member: MemberId, predecessors: Vec<NodeId>) -> Self {
         let (synced, unsynced) = Default::default();
-        Self { member, synced, unsynced, is_syncing: false, predecessors, is_deleted: false }
+        Self { member, synced, unsynced, is_syncing: false, predecessors, deleted_at: None }
     }
 
     pub fn records(&self) -> usize {
@@ -31,12 +32,31 @@ impl Log {
     /// Changes with every write and every sync.
     #[cfg(test)]
     pub fn progress(&self) -> (usize, usize, bool) {
-        (self.synced.len(), self.unsynced.len(), self.is_deleted)
+        (self.synced.len(), self.unsynced.len(), self.is_deleted())
+    }
+
+    pub fn is_deleted(&self) -> bool {
+        self.deleted_at.is_some()
+    }
+
+    /// How many records a backup that was taken at `time` has.
+    pub fn records_at(&self, time: Duration) -> usize {
+        match self.deleted_at {
+            Some(deleted_at) if deleted_at <= time => 0,
+            _ => self.synced.partition_point(|&(synced_at, _)| synced_at <= time),
+        }
+    }
+
+    /// The first `records` that were synced, from the last checkpoint among them.
+    fn file(&self, records: usize) -> impl Iterator<Item = &LogRecord> {
+        let synced = &self.synced[..records];
+        let start = synced.iter().rposition(|(_, record)| record.is_checkpoint());
+        synced[start.unwrap_or(0)..].iter().map(|(_, record)| record)
     }
 
     /// What the first `records` that were synced hold.
     pub fn cut_to(&self, records: usize) -> Option<SealedLog> {
-        SealedLog::replay(self.member, self.synced[..records].iter().cloned()).unwrap()
+        SealedLog::replay(self.member, self.file(records).cloned()).unwrap()
     }
 
     pub fn on_disk(&self) -> Option<SealedLog> {
@@ -45,7 +65,7 @@ impl Log {
 
     pub fn in_memory(&self) -> Option<SealedLog> {
         let unsynced = self.unsynced.iter().map(|(_, record)| record);
-        SealedLog::replay(self.member, self.synced.iter().chain(unsynced).cloned()).unwrap()
+        SealedLog::replay(self.member, self.file(self.records()).chain(unsynced).cloned()).unwrap()
     }
 }
 
@@ -82,10 +102,7 @@ impl World {
         let (node, mut last_mark) = (&mut self.nodes[id], None);
         for (mark, record) in node.log.unsynced.drain(..records) {
             self.audit.synced(node.place, &record);
-            if record.is_checkpoint() {
-                node.log.synced.clear();
-            }
-            node.log.synced.push(record);
+            node.log.synced.push((self.now, record));
             last_mark = mark.or(last_mark);
         }
         last_mark
@@ -104,7 +121,7 @@ impl World {
     pub fn forget_predecessors(&mut self, id: NodeId) {
         for predecessor in std::mem::take(&mut self.nodes[id].log.predecessors) {
             log!(self, "node {id} deletes the log of node {predecessor}");
-            self.nodes[predecessor].log.is_deleted = true;
+            self.nodes[predecessor].log.deleted_at.get_or_insert(self.now);
         }
     }
 
@@ -113,7 +130,7 @@ impl World {
         for predecessor in self.nodes[id].log.predecessors.clone() {
             let old = &mut self.nodes[predecessor];
             if old.identity == identity && !except.contains(&old.log.member) {
-                old.log.is_deleted = true;
+                old.log.deleted_at.get_or_insert(self.now);
                 log!(self, "node {id} deletes the log of node {predecessor}, which was dropped");
             }
         }
@@ -122,20 +139,7 @@ impl World {
     pub fn logs_on(&self, place: Place) -> impl Iterator<Item = NodeId> {
         (0..self.nodes.len()).filter(move |&id| {
             let node = &self.nodes[id];
-            node.place == place && !node.log.is_deleted && node.log.records() > 0
+            node.place == place && !node.log.is_deleted() && node.log.records() > 0
         })
-    }
-
-    /// The logs of `identity` that the machine's host shows to a recovery.
-    pub fn read_logs(&mut self, place: Place, identity: CellId) -> Vec<SealedLog> {
-        let lies = self.plan.liar == Some(place.machine);
-        let ids: Vec<NodeId> = self.logs_on(place).collect();
-        let nodes =
-            ids.iter().map(|&id| &self.nodes[id]).filter(|node| node.identity == Some(identity));
-        let read = |log: &Log, dice: &mut crate::dice::Dice| match lies {
-            true => log.cut_to(dice.within(0..log.records())),
-            false => log.on_disk(),
-        };
-        nodes.filter_map(|node| read(&node.log, &mut self.dice)).collect()
     }
 }

@@ -92,7 +92,8 @@ impl World {
         let time =
             machine.down_until.max(machine.full_until).max(self.now) + self.dice.about(ms(10));
         self.at(time, move |world| {
-            if world.cells[place.cell].in_owners_hands || world.is_running(place) {
+            let is_off = world.cells[place.cell].in_owners_hands || world.machine(place).is_retired;
+            if is_off || world.is_running(place) {
                 return;
             }
             #[cfg(test)]

@@ -1,6 +1,11 @@
 //! The fleet's owner, who founds cells, gives orders and runs recoveries while the world goes on.
 
+mod attempt;
 mod founding;
+mod mishaps;
 mod orders;
+mod recovery;
+mod signers;
 
+pub use mishaps::Mishap;
 pub use orders::Chore;

@@ -117,6 +117,9 @@ impl World {
             machines.push(Default::default());
             self.supervise(Place { cell, machine });
         }
+        if std::mem::take(&mut self.cells[cell].machines[machine].is_retired) {
+            self.supervise(Place { cell, machine });
+        }
         self.achieve(cell, Action::AddSeat(TESTBED.seat(machine as SeatId)), Hard::SeatsChanged)
     }
 
@@ -154,7 +157,7 @@ impl World {
         Ok(())
     }
 
-    fn move_volumes(&mut self, from: usize) -> Checked {
+    pub fn move_volumes(&mut self, from: usize) -> Checked {
         let to = (from + 1) % self.cells.len();
         let chosen = self.volumes.iter().filter(|_| self.dice.chance(0.5));
         let volumes = chosen

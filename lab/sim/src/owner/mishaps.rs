@@ -1,0 +1,145 @@
+//! What goes wrong in the owner's own work, and the history that makes a recovery hard.
+
+use crate::dice::ms;
+use crate::faults::NodeFault;
+use crate::hard::Hard;
+use crate::keys::TESTBED;
+use crate::mesh::{Death, Place};
+use crate::world::{Checked, World, log};
+use std::time::Duration;
+use tallyguard_protocol::ids::SeatId;
+use tallyguard_protocol::order::Action;
+
+/// Longer than a cell waits before it gives a dead voter's vote to a spare.
+const LONG_OUTAGE: Duration = ms(3600);
+/// Slow mishaps put the calm off, but only until this.
+const LAST_SLOW_START: Duration = ms(2500);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Mishap {
+    /// Gives up a founding or a recovery that the roots have signed.
+    Abandon,
+    /// Puts deleted logs back before a recovery.
+    RestoreLogs,
+    /// Recovers without some seats' machines.
+    LeaveSeatsOut,
+    /// Hosts show a recovery old, cut or empty disks.
+    ShowOldDisks,
+    /// Replaces machines. The old ones may answer a later recovery at the new seats' addresses.
+    ReplaceMachines,
+    /// A voter's machine is down for so long that a spare takes its vote.
+    LoseMachine,
+    /// A cell loses power as it takes an order, or as another cell moves volumes to it.
+    CutPowerAtOrder,
+}
+
+impl Mishap {
+    pub const ALL: [Self; 7] = [
+        Self::Abandon,
+        Self::RestoreLogs,
+        Self::LeaveSeatsOut,
+        Self::ShowOldDisks,
+        Self::ReplaceMachines,
+        Self::LoseMachine,
+        Self::CutPowerAtOrder,
+    ];
+}
+
+impl World {
+    /// Whether `mishap` happens now. It does with this chance, in the runs that have it.
+    pub(super) fn suffers(&mut self, mishap: Mishap, chance: f64) -> bool {
+        self.plan.mishaps.contains(&mishap) && self.dice.chance(chance)
+    }
+
+    pub fn have_a_mishap(&mut self, cell: usize) -> Checked {
+        let has_time = self.now < LAST_SLOW_START;
+        if has_time && self.suffers(Mishap::ReplaceMachines, 0.25) {
+            self.replace_machines(cell)?;
+        } else if has_time && self.plan.spares > 0 && self.suffers(Mishap::LoseMachine, 0.2) {
+            self.lose_a_machine(cell)?;
+        } else if self.suffers(Mishap::CutPowerAtOrder, 0.7) {
+            return self.cut_power_at_order(cell);
+        } else if self.dice.chance(0.7) {
+            return Ok(());
+        }
+        // The programs write on for a while, so that the recovery has something to lose.
+        let time = self.dice.up_to(ms(300));
+        self.prolong_chaos(time);
+        self.run_for(time)?;
+        self.shut_down(cell)
+    }
+
+    fn prolong_chaos(&mut self, time: Duration) {
+        if !self.is_calm() {
+            self.calm_at = self.calm_at.max(self.now + time + ms(1));
+        }
+    }
+
+    /// Replaces the oldest machines one at a time, as the runbook says, until a step fails.
+    fn replace_machines(&mut self, cell: usize) -> Checked {
+        let old: Vec<Place> = self.places(cell).collect();
+        let count = self.dice.one_of(&[1, 2, old.len(), old.len()]);
+        for &place in old.iter().take(count) {
+            if !self.replace_machine(place)? {
+                return Ok(());
+            }
+        }
+        self.reached.extend((count == old.len()).then_some(Hard::MachinesReplaced));
+        Ok(())
+    }
+
+    fn replace_machine(&mut self, old: Place) -> Checked<bool> {
+        let (cell, seat) = (old.cell, old.machine as SeatId);
+        let new = Place { cell, machine: self.cells[cell].machines.len() };
+        log!(self, "the owner replaces {old:?} with {new:?}");
+        self.prolong_chaos(ms(1000));
+        self.cells[cell].machines.push(Default::default());
+        self.supervise(new);
+        let mut added = TESTBED.seat(new.machine as SeatId);
+        added.zone = TESTBED.seat(seat).zone;
+        let has_left = |world: &Self| {
+            let view = world.view(cell);
+            view.is_some_and(|view| view.healthy && view.seats.iter().all(|it| it.seat.id != seat))
+        };
+        let is_done = self.order(cell, Action::AddSeat(added))?
+            && self.order(cell, Action::RemoveSeat(seat))?
+            && self.run_until(ms(600), has_left)?;
+        if is_done {
+            self.machine(old).is_retired = true;
+            for id in self.live_ids(cell) {
+                if self.nodes[id].place == old {
+                    self.end_node(id, Death::Exit);
+                }
+            }
+        }
+        Ok(is_done)
+    }
+
+    fn lose_a_machine(&mut self, cell: usize) -> Checked {
+        let voters = self.live_ids(cell).into_iter().take(self.plan.voters.into());
+        let Some(victim) = self.dice.any(voters) else { return Ok(()) };
+        self.prolong_chaos(LONG_OUTAGE);
+        self.strike_node(victim, NodeFault::Kill, self.now + LONG_OUTAGE);
+        self.run_for(LONG_OUTAGE - ms(300))
+    }
+
+    fn cut_power_at_order(&mut self, cell: usize) -> Checked {
+        let Some(leader) = self.leader(cell) else { return Ok(()) };
+        self.reach(Hard::PowerCutAfterOrder);
+        let moves = self.cells.len() > 1 && self.dice.chance(0.8);
+        let victim = if moves && self.dice.chance(0.4) { (cell + 1) % 2 } else { cell };
+        let delay = self.dice.up_to(4 * (self.plan.hop + self.plan.sync));
+        self.prolong_chaos(ms(300));
+        if victim == cell && self.dice.chance(0.6) {
+            let from = self.nodes[leader].place.machine;
+            self.cut_where(cell, self.now + delay, |sender, _| sender == from);
+        }
+        self.after(delay, move |world| world.blackout(victim));
+        if moves {
+            self.move_volumes(cell)?
+        } else {
+            self.do_a_chore(cell)?
+        }
+        self.run_for(delay)
+    }
+}
