@@ -59,6 +59,11 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: The log of {{ $labels.instance }} takes over 20 ms to sync.
+      - alert: TallyguardLogLinesLost
+        expr: increase(tallyguard_log_lines_lost_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is losing log lines."
       - alert: TallyguardOverloaded
         expr: sum by (cell) (rate(tallyguard_shed_total{kind="request"}[5m])) > 100
         for: 10m

@@ -109,6 +109,7 @@ pub struct Confirm {
 impl Confirm {
     /// Shows what is about to happen, and goes on only with --yes or once `word` is typed.
     pub fn ask(&self, meaning: &str, word: &str) -> anyhow::Result<()> {
+        tallyguard_serve::logging::flush();
         eprintln!("{meaning}");
         if self.yes {
             return Ok(());

@@ -41,7 +41,7 @@ pub fn report(error: &anyhow::Error, output: Output) -> u8 {
         return exit;
     }
     let (exit, code) = classify(error);
-    eprintln!("error: {error:#}");
+    tallyguard_serve::logging::say(format_args!("error: {error:#}"));
     if output.json {
         print_json(code, format!("{error:#}"));
     }

@@ -35,9 +35,11 @@ fn main() -> ExitCode {
     }
     let cli = Cli::try_parse().unwrap_or_else(|error| failure::exit_on_bad_arguments(error));
     let output = Output::new(cli.json);
-    output.log_to_stderr(cli.log);
-    match cli.command.run(output) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => failure::report(&error, output).into(),
+    if let Err(error) = output.log_to_stderr(cli.log) {
+        eprintln!("error: cannot start a thread for the log: {error}");
+        return ExitCode::FAILURE;
     }
+    let exit = cli.command.run(output).map_or_else(|error| failure::report(&error, output), |()| 0);
+    tallyguard_serve::logging::flush();
+    exit.into()
 }

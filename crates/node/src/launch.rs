@@ -16,6 +16,8 @@ use tallyguard_enclave::{Enclave, NotAttested, Platform, StandIn};
 use tallyguard_mesh::{ExitReason, Node, Start};
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::signed::Untrusted;
+use tallyguard_serve::logging::{self, Style};
+use tracing::level_filters::LevelFilter;
 
 /// Each has a thread that dials it.
 const MAX_PEER_ADDRESSES: usize = 64;
@@ -44,14 +46,17 @@ enum Failure {
 
 /// The enclave's entry point. It logs JSON lines to standard error.
 pub fn main() -> ExitCode {
-    tracing_subscriber::fmt().json().flatten_event(true).with_writer(io::stderr).init();
+    if logging::start(Style::Json, LevelFilter::INFO).is_err() {
+        return ExitCode::FAILURE;
+    }
     std::panic::set_hook(Box::new(|panic| {
         tracing::error!(%panic, "the node stops, because it has a bug");
+        logging::flush();
         std::process::exit(101);
     }));
     // Or `top` would show the number of the descriptor that the platform ran.
     rustix::thread::set_name(c"tallyguard-node").ok();
-    match StandIn.enter().map_err(Failure::from).and_then(run) {
+    let exit = match StandIn.enter().map_err(Failure::from).and_then(run) {
         Ok(ExitReason::Replaced) => {
             tracing::warn!("a newer member holds this seat; start the node again to rejoin");
             ExitCode::from(EXIT_REPLACED)
@@ -64,7 +69,9 @@ pub fn main() -> ExitCode {
             tracing::error!(%error, "the node cannot run");
             ExitCode::FAILURE
         }
-    }
+    };
+    logging::flush();
+    exit
 }
 
 fn run(Enclave { credentials, settings, dir }: Enclave) -> Result<ExitReason, Failure> {

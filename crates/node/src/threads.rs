@@ -13,6 +13,7 @@ pub fn spawn_vital(name: &'static str, work: impl FnOnce() -> io::Result<()> + S
     spawn(name, move || {
         if let Err(error) = work() {
             tracing::error!(part = name, %error, "the node stops, because a part of it failed");
+            tallyguard_serve::logging::flush();
             std::process::exit(1);
         }
     });

@@ -1,8 +1,11 @@
-//! Ports that anyone may connect to. Nodes and relays share this, so it is trusted code.
+//! What every server needs: ports that anyone may connect to, and logging.
+//!
+//! Nodes and relays share this, so it is trusted code.
 #![forbid(unsafe_code)]
 
 mod address;
 mod listen;
+pub mod logging;
 mod monitor;
 
 pub use address::{port_of, resolve};

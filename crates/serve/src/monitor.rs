@@ -1,7 +1,8 @@
 //! `/metrics`, `/livez` and `/readyz` over HTTP. They only read, and take no credentials.
 
+use crate::logging::lost_lines;
 use crate::serve_each;
-use prometheus_client::encoding::text::encode;
+use prometheus_client::encoding::text::{encode, encode_registry};
 use prometheus_client::registry::Registry;
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -88,11 +89,20 @@ fn get(target: &str, process: &impl Monitored) -> Response {
         "/readyz" => verdict(process.ready()),
         "/metrics" => {
             let mut body = String::new();
-            encode(&mut body, process.metrics()).expect("a String accepts every write");
+            encode_registry(&mut body, process.metrics())
+                .and_then(|()| encode(&mut body, &shared_metrics()))
+                .expect("a String accepts every write");
             Response { status: "200 OK", content_type: OPEN_METRICS, body }
         }
         _ => text("404 Not Found", "try /metrics, /livez or /readyz"),
     }
+}
+
+/// What nodes and relays show alike.
+fn shared_metrics() -> Registry {
+    let mut registry = Registry::with_prefix("tallyguard");
+    registry.register("log_lines_lost", "Log lines that could not be written", lost_lines());
+    registry
 }
 
 #[cfg(test)]
@@ -140,7 +150,7 @@ mod tests {
             ("GET /livez HTTP/1.1", 200, "ok\n"),
             ("HEAD /livez HTTP/1.1", 200, "\r\n\r\n"),
             ("GET /readyz?verbose HTTP/1.0", 503, "still joining\n"),
-            ("GET /metrics HTTP/1.1", 200, "things_total 7\n# EOF\n"),
+            ("GET /metrics HTTP/1.1", 200, "log_lines_lost_total 0\n# EOF\n"),
             ("GET / HTTP/1.1", 404, "/readyz\n"),
             ("DELETE /metrics HTTP/1.1", 405, "use GET\n"),
             ("\u{1}junk", 400, "too long\n"),
@@ -149,6 +159,7 @@ mod tests {
             assert!(response.starts_with(&format!("HTTP/1.1 {status} ")), "{response}");
             assert!(response.ends_with(ending), "{response}");
         }
+        assert!(ask(address, "GET /metrics HTTP/1.1").contains("\nthings_total 7\n"));
     }
 
     #[test]

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use tallyguard_ops::local::{CellPlan, LocalMesh, Options};
 use tallyguard_protocol::cell::{MAX_SEATS, VOTER_COUNTS};
+use tallyguard_serve::logging::say;
 
 /// Run a whole mesh on this machine, with throwaway keys, until it is interrupted.
 ///
@@ -45,14 +46,14 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     starting.store(false, Ordering::SeqCst);
 
     let (id, nodes) = (mesh.charters()[0].id(), mesh.nodes().len());
-    output.print(
+    output.announce(
         &json!({"ready": true, "mesh_id": id, "nodes": nodes, "agent": mesh.agent()}),
         format_args!("ready: mesh {id:.16} has {nodes} nodes, and an agent on {}", mesh.agent()),
     )?;
     if !output.json {
         let dir = shlex::try_quote(&args.dir.to_string_lossy())?.into_owned();
-        eprintln!("next: tallyguard status --mesh {dir}");
-        eprintln!("      tallyguard run kv --mesh {dir} --volume notes --disk {dir}/notes");
+        say(format_args!("next: tallyguard status --mesh {dir}"));
+        say(format_args!("      tallyguard run kv --mesh {dir} --volume notes --disk {dir}/notes"));
     }
     signals.forever().next();
     Ok(())

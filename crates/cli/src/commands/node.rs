@@ -61,7 +61,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     };
     let (cell, seat, mut signals) = (job.cell.clone(), job.seat, Signals::new([SIGINT, SIGTERM])?);
     let supervisor = Supervisor::start(job, purpose, Policy { restart: true, pid_file: None })?;
-    output.print(
+    output.announce(
         &json!({"ready": true, "cell": cell, "seat": seat}),
         format_args!("ready: seat {seat} of cell {cell}"),
     )?;

@@ -23,7 +23,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
         Isolation::Landlock => ("landlock", "root and this user's processes outside the sandbox"),
     };
     let machine = server.machine();
-    output.print(
+    output.announce(
         &json!({"ready": true, "machine": machine, "isolation": isolation}),
         format_args!("ready: machine {machine}, which trusts {trusted}"),
     )?;

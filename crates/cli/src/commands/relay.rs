@@ -35,7 +35,8 @@ pub fn run(role: Role, args: Args, output: Output) -> anyhow::Result<()> {
         bound => bound.map_err(Failure::usage)?,
     };
     let address = server.local_addr();
-    output.print(&json!({"ready": true, "address": address}), format_args!("ready {address}"))?;
+    output
+        .announce(&json!({"ready": true, "address": address}), format_args!("ready {address}"))?;
     Ok(server.run()?)
 }
 

@@ -2,6 +2,7 @@
 
 mod impostors;
 mod limits;
+mod logging;
 mod monitoring;
 mod restarts;
 
