@@ -74,6 +74,10 @@ impl SignerArg {
     pub fn load(&self, mesh: &MeshDir) -> anyhow::Result<Signer> {
         mesh.signer(self.signing_key.clone())
     }
+
+    pub fn path(&self, mesh: &MeshDir) -> anyhow::Result<PathBuf> {
+        mesh.signer_path(self.signing_key.clone())
+    }
 }
 
 #[derive(clap::Args)]

@@ -37,6 +37,9 @@ impl Candidate {
     ) -> Result<Option<State>, Box<dyn std::error::Error>> {
         let me = self.credentials.identity();
         let card = charter.verify(&me.manifest.origin)?;
+        if charter.terms.recovery.as_ref().is_some_and(|plan| plan.detail.is_none()) {
+            return Err("the plan was not checked against the owner's records; plan again".into());
+        }
         let draft = redraft(charter, self.old.as_ref(), offers)?;
         let has_ours = offers.iter().any(|offer| offer.token.unverified().key == me.key);
         if draft.id() != charter.id() || !has_ours {

@@ -6,7 +6,7 @@ use crate::state::{Body, Entry, Ledger, Roster, State};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use tallyguard_protocol::cell::Seated;
-use tallyguard_protocol::founding::{LogSummary, Reach};
+use tallyguard_protocol::founding::{LogDetail, LogSummary, Reach};
 use tallyguard_protocol::ids::{MemberId, VolumeId};
 use tallyguard_protocol::record::{Command, Sender, Standing};
 use tallyguard_protocol::wire::Malformed;
@@ -92,6 +92,11 @@ impl SealedLog {
             volumes: state.volumes(),
             node_floor: state.floors.node,
             signer_floor: state.floors.signer,
+            detail: Some(LogDetail {
+                activated: state.is_active(),
+                last_order: state.last_order(),
+                retired: state.roster.retired.iter().copied().collect(),
+            }),
         };
         Self { summary, ledger }
     }

@@ -14,6 +14,8 @@ use tallyguard_protocol::cell::{Charter, GenesisRules};
 use tallyguard_protocol::ids::SeatId;
 
 const CHARTER: &str = "charter.json";
+/// How long one node may take over an offer or a charter.
+pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Document for GenesisRules {
     const FORMAT: &'static str = "genesis rules";
@@ -61,6 +63,13 @@ impl Cell {
         }
         found.sort_by(|a: &u16, b| b.cmp(a));
         Ok(found)
+    }
+
+    /// The charters of later generations than `current` that were sent to nodes, the newest first.
+    pub(crate) fn charters_after(&self, current: &Charter) -> Result<Vec<Charter>> {
+        let is_later = |generation: &u16| *generation > current.card.unverified().generation;
+        let later = self.generations()?.into_iter().filter(is_later);
+        later.map(|generation| Charter::load(&self.generation_path(generation))).collect()
     }
 
     pub fn proposal_path(&self) -> PathBuf {

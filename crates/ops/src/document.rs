@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use std::fs::{self, File, Permissions};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use tempfile::NamedTempFile;
 use zeroize::Zeroizing;
 
@@ -75,6 +75,17 @@ fn parse<T: DeserializeOwned>(path: &Path, text: &str) -> Result<Envelope<T>> {
 pub fn read_text(path: &Path) -> Result<Zeroizing<String>> {
     let text = fs::read_to_string(path).map_err(|error| invalid!("cannot read {path:?}: {error}"));
     Ok(Zeroizing::new(Zeroizing::new(text?).trim_start_matches('\u{feff}').to_owned()))
+}
+
+/// The `.json` files in `dir`. A directory that does not exist has none.
+pub(crate) fn list_documents(dir: &Path) -> Result<Vec<PathBuf>> {
+    let listed = match fs::read_dir(dir) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        files => files.and_then(|files| files.map(|file| Ok(file?.path())).collect()),
+    };
+    let mut paths: Vec<PathBuf> = listed.with_context(|| format!("cannot list {dir:?}"))?;
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == "json"));
+    Ok(paths)
 }
 
 /// Refuses early, so that a command which writes several files writes all or none.

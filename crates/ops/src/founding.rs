@@ -1,27 +1,23 @@
 //! Giving a cell an identity, at genesis or in a recovery.
 //!
-//! Fresh nodes make offers, a [`Proposal`] is drafted from them, the roots sign it, and it is
-//! installed on those same nodes. It becomes the cell's charter only once the cell has opened.
+//! Fresh nodes make offers, a [`Proposal`] is drafted from them, and the roots sign it.
+//! Then [`crate::install`] starts it on those same nodes.
 
-use crate::cell::{Cell, complaint};
+use crate::cell::{ANSWER_TIMEOUT, Cell, complaint};
 use crate::config::SeatConfig;
 use crate::document::{Document, create_dir};
-use crate::orders::Leader;
+use crate::receipts::Receipts;
+use crate::succession::Succession;
 use crate::waiting::retry;
 use crate::{MeshDir, invalid, unavailable};
-use anyhow::{Result, bail};
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::{Charter, GenesisRules, Seat};
-use tallyguard_protocol::founding::{DraftError, Offer, draft_genesis, redraft};
-use tallyguard_protocol::ids::{Hash, SeatId, VolumeId};
+use tallyguard_protocol::founding::{DraftError, Offer, check_offer, draft_genesis, redraft};
+use tallyguard_protocol::ids::{CellId, Hash, SeatId};
 use tallyguard_protocol::token::Quote;
-
-/// How long one node may take over an offer or a charter.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long the cell is given to open before the charter is sent round again.
-const OPENING_PAUSE: Duration = Duration::from_secs(1);
 
 /// A charter for the roots to sign, with all that an offline signer needs to check it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -46,6 +42,27 @@ impl Proposal {
             return Err(invalid!("the proposed charter is not the one that the nodes offered"));
         }
         Ok(())
+    }
+
+    /// Refuses a recovery that release 0.1 drafted, which was checked against nothing but the logs.
+    pub fn check_release(&self) -> Result<()> {
+        if self.charter.terms.recovery.as_ref().is_some_and(|plan| plan.detail.is_none()) {
+            return Err(invalid!(
+                "the plan was drafted by release 0.1, which could not tell if a seat or an order \
+                 was left out; plan again with this release"
+            ));
+        }
+        Ok(())
+    }
+
+    /// Refuses a plan that was drafted without a receipt that this mesh directory holds.
+    pub(crate) fn check_is_current(&self, cell: &Cell) -> Result<()> {
+        self.check_release()?;
+        let plan = self.charter.terms.recovery.as_ref().and_then(|plan| plan.detail.as_ref());
+        let (Some(plan), Some(known)) = (plan, Receipts::of(cell).last_order()?) else {
+            return Ok(());
+        };
+        Ok(known.check_reached_by(plan.last_order)?)
     }
 }
 
@@ -87,20 +104,28 @@ pub(crate) struct Offers {
 }
 
 impl Offers {
-    pub fn collect(cell: &Cell) -> Self {
+    /// Takes each seat's offer to recover `old`, or else to found the cell. An offer counts only if
+    /// it is fresh and was made on the machine that `seats` names for that seat.
+    pub fn collect(cell: &Cell, rules: &GenesisRules, seats: &[Seat], old: Option<CellId>) -> Self {
         let mut offers = Self::default();
         let nonce = Hash::random();
-        for (seat, reply) in cell.ask_all(&AdminRequest::Offer { nonce }, ANSWER_TIMEOUT) {
-            match reply {
-                // Drafting checks the signature over it.
+        for (config, reply) in cell.ask_all(&AdminRequest::Offer { nonce }, ANSWER_TIMEOUT) {
+            let Some(seat) = seats.iter().find(|seat| seat.id == config.id) else { continue };
+            let offer = match reply {
                 Ok(AdminReply::Offer(quote)) if quote.statement.unverified().nonce != nonce => {
-                    offers.absent.push(format!("seat {}: an old offer was replayed", seat.id));
+                    Err("an old offer was replayed".to_owned())
                 }
-                Ok(AdminReply::Offer(quote)) => {
-                    offers.quotes.push(*quote);
+                Ok(AdminReply::Offer(quote)) => check_offer(rules, old, seat, &quote)
+                    .map(|()| *quote)
+                    .map_err(|why| why.to_string()),
+                other => Err(complaint(&other)),
+            };
+            match offer {
+                Ok(quote) => {
+                    offers.quotes.push(quote);
                     offers.seats.push(seat.id);
                 }
-                other => offers.absent.push(format!("seat {}: {}", seat.id, complaint(&other))),
+                Err(why) => offers.absent.push(format!("seat {}: {why}", seat.id)),
             }
         }
         offers
@@ -109,7 +134,7 @@ impl Offers {
 
 /// Drafts a new cell's charter, once each voting seat runs a node that was started to found it.
 pub fn propose(cell: &Cell, timeout: Duration) -> Result<Proposal> {
-    if cell.is_founded() {
+    if cell.is_founded() || !Succession::of_cell(cell).entries()?.is_empty() {
         return Err(invalid!(
             "cell {} is already founded, and a second founding would know none of its volumes; if \
              it has lost its majority, see `tallyguard recover --help`",
@@ -118,7 +143,7 @@ pub fn propose(cell: &Cell, timeout: Duration) -> Result<Proposal> {
     }
     let rules = cell.rules()?;
     retry(timeout, || {
-        let Offers { quotes, absent, .. } = Offers::collect(cell);
+        let Offers { quotes, absent, .. } = Offers::collect(cell, &rules, &rules.seats, None);
         match draft_genesis(&rules, &quotes) {
             Ok(charter) => Ok(Proposal { charter, offers: quotes, succeeds: None }),
             Err(error @ DraftError::Absent(_)) => Err(unavailable!(
@@ -128,55 +153,4 @@ pub fn propose(cell: &Cell, timeout: Duration) -> Result<Proposal> {
             Err(error) => Err(error.into()),
         }
     })
-}
-
-/// Hands the signed proposal to the nodes that offered, and makes it the cell's charter once the
-/// cell has opened. If it is cut off while those nodes stay up, it can be run again.
-pub fn install(cell: &Cell, timeout: Duration) -> Result<Charter> {
-    let Proposal { charter, offers, .. } = load_next(cell)?;
-    // From here on this identity may replace its predecessor's logs, so it must not be forgotten.
-    charter.replace(&cell.generation_path(charter.card.unverified().generation))?;
-    let request = AdminRequest::Install { charter: Box::new(charter.clone()), offers };
-    let keeper = charter.terms.founders.iter().find(|it| it.member == charter.terms.keeper);
-    retry(timeout, || {
-        let mut answers = Vec::new();
-        for (seat, reply) in cell.ask_all(&request, ANSWER_TIMEOUT) {
-            let answer = format!("seat {}: {}", seat.id, complaint(&reply));
-            match reply {
-                Ok(AdminReply::Done) => {}
-                Ok(AdminReply::Refused(_)) if keeper.is_some_and(|it| it.seat == seat.id) => bail!(
-                    "the node that would start the cell refused the proposal. It works once, and \
-                     only on the launches that offered; start them again and draft anew ({answer})"
-                ),
-                _ => answers.push(answer),
-            }
-        }
-        // A signed answer shows a commit, and so a log of this identity on a majority's disks.
-        let mut leader = Leader::of_identity(cell.clone(), charter.id(), OPENING_PAUSE);
-        leader.inspect(VolumeId([0; 16])).map_err(|error| {
-            unavailable!(
-                "the cell has not opened; {}",
-                answers.into_iter().chain([error.to_string()]).collect::<Vec<_>>().join("; ")
-            )
-        })
-    })?;
-    charter.replace(&cell.charter_path())?;
-    std::fs::remove_file(cell.proposal_path())?;
-    Ok(charter)
-}
-
-/// The cell's proposal, if enough roots have signed it and it follows from the current charter.
-fn load_next(cell: &Cell) -> Result<Proposal> {
-    let path = cell.proposal_path();
-    let proposal = Proposal::load(&path)?;
-    proposal.check()?;
-    let verified = proposal.charter.verify(&cell.rules()?.origin());
-    verified.map_err(|error| invalid!("{error}; run `tallyguard root sign` on {path:?}"))?;
-
-    let current = if cell.is_founded() { Some(cell.charter()?.id()) } else { None };
-    let follows = current == proposal.succeeds.as_ref().map(Charter::id);
-    if !follows && current != Some(proposal.charter.id()) {
-        return Err(invalid!("{path:?} does not follow from the cell's charter; draft a new one"));
-    }
-    Ok(proposal)
 }

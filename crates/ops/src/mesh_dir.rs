@@ -3,6 +3,7 @@
 //! ```text
 //! tallyguard.toml   authority.json   volumes.json   machines/NAME.pub
 //! cells/NAME/       rules.json  node.manifest  proposal.json  charter.json  charter-N.json
+//!                   receipts/  succession/
 //! ```
 
 use crate::cell::Cell;
@@ -120,10 +121,14 @@ impl MeshDir {
 
     /// The signing key at `path`, or else the config's.
     pub fn signer(&self, path: Option<PathBuf>) -> Result<Signer> {
-        let path = self.choose_path(path, &self.config.signing_key).ok_or_else(|| {
+        keys::load_signer(&self.authority, &self.signer_path(path)?)
+    }
+
+    /// `flag`, or else where the config says that the signing key is.
+    pub fn signer_path(&self, flag: Option<PathBuf>) -> Result<PathBuf> {
+        self.choose_path(flag, &self.config.signing_key).ok_or_else(|| {
             invalid!("name the signing key, with --signing-key, TALLYGUARD_SIGNING_KEY or {CONFIG}")
-        })?;
-        keys::load_signer(&self.authority, &path)
+        })
     }
 
     /// A path from a flag, or else from the config, where it counts from this directory.

@@ -2,16 +2,18 @@
 
 use crate::cell::{Cell, complaint};
 use crate::document::Document;
+use crate::receipts::Receipts;
 use crate::status;
 use crate::waiting::retry;
 use crate::{MeshDir, invalid, unavailable, volumes};
 use anyhow::{Context, Result, anyhow};
 use std::time::Duration;
 use tallyguard_node::admin_client::ask;
+use tallyguard_protocol::activation::SignedActivation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest, Review};
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::ids::{CellId, Hash, SeatId, VolumeId};
-use tallyguard_protocol::order::{Action, Order, OrderRefused, SignedOrder};
+use tallyguard_protocol::order::{Action, Order, OrderRefused, Receipt, SignedOrder};
 use tallyguard_protocol::record::Standing;
 use tallyguard_protocol::signed::Statement;
 use tallyguard_protocol::status::{CellView, SeatState, SeatView};
@@ -148,13 +150,26 @@ impl Leader {
     }
 
     fn decide(&mut self, order: &SignedOrder) -> Result<Result<(), OrderRefused>> {
-        let subject = order.unverified().hash();
+        Receipts::of(&self.cell).prepare()?;
         let request = AdminRequest::Order(Box::new(order.clone()));
-        let decided = self.ask(&request, |this, reply| match reply {
+        let receipt = self.receipt(&request, order.unverified().hash())?;
+        let kept = Receipts::of(&self.cell).keep_order(order.unverified(), &receipt);
+        kept.context("the cell has decided the order, but its receipt could not be kept")?;
+        Ok(receipt.statement.unverified().outcome.clone())
+    }
+
+    pub(crate) fn activate(&mut self, order: SignedActivation) -> Result<FromCell<Receipt>> {
+        let subject = order.unverified().hash();
+        self.receipt(&AdminRequest::Activate(Box::new(order)), subject)
+    }
+
+    /// The cell's verified receipt for `subject`.
+    fn receipt(&mut self, request: &AdminRequest, subject: Hash) -> Result<FromCell<Receipt>> {
+        let decided = self.ask(request, |this, reply| match reply {
             AdminReply::Receipt(signed) => this
                 .believe(signed)
                 .filter(|receipt| receipt.subject == subject)
-                .map(|receipt| receipt.outcome.clone()),
+                .map(|_| (**signed).clone()),
             _ => None,
         });
         decided.map_err(|error| error.context("no receipt came, so the order may yet take effect"))

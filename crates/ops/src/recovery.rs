@@ -2,16 +2,18 @@
 
 use crate::cell::{Cell, complaint};
 use crate::document::Document;
-use crate::founding::{Offers, Proposal};
+use crate::founding::{Offers, Proposal, enrolled_seat};
 use crate::keys::ForRoots;
+use crate::receipts::Receipts;
+use crate::succession::Succession;
 use crate::waiting::retry;
-use crate::{invalid, unavailable};
+use crate::{MeshDir, invalid, unavailable};
 use anyhow::Result;
 use serde::Serialize;
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::Charter;
-use tallyguard_protocol::founding::{DraftError, Reach, draft_recovery};
+use tallyguard_protocol::founding::{DraftError, OwnerRecords, Reach, draft_recovery};
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_protocol::order::Halt;
 use tallyguard_protocol::signed::Signed;
@@ -42,12 +44,13 @@ pub fn halt(
     Ok(replies.into_iter().map(|(seat, reply)| (seat.id, problem(reply))).collect())
 }
 
-/// The cell's charter, unless its rules forbid recovery.
+/// The cell's charter, unless its rules forbid recovery or another identity has replaced it.
 pub fn recoverable(cell: &Cell) -> Result<Charter> {
     let charter = cell.charter()?;
     if !charter.terms.rules.recovery_allowed {
         return Err(DraftError::RecoveryForbidden.into());
     }
+    Succession::of_cell(cell).check(&charter)?;
     Ok(charter)
 }
 
@@ -69,13 +72,31 @@ pub struct FoundLog {
 }
 
 /// Asks the nodes that were started to recover `old` what logs they hold. It changes nothing.
-/// A seat that has not answered within `timeout` counts as absent.
-pub fn survey(cell: &Cell, old: Charter, timeout: Duration) -> Result<Survey> {
+/// It waits up to `timeout` for each seat that is not named in `without`.
+pub fn survey(
+    mesh: &MeshDir,
+    cell: &Cell,
+    old: Charter,
+    without: &[SeatId],
+    timeout: Duration,
+) -> Result<Survey> {
+    let receipts = Receipts::of(cell);
+    let owner = OwnerRecords {
+        seats: cell.seats.iter().map(|seat| enrolled_seat(mesh, seat)).collect::<Result<_>>()?,
+        without: without.iter().copied().collect(),
+        last_order: receipts.last_order()?,
+        activated: receipts.has_activation(&old)?,
+    };
+    let collect = || Offers::collect(cell, &old.terms.rules, &owner.seats, Some(old.id()));
     let all_offers = retry(timeout, || {
-        let offers = Offers::collect(cell);
-        if offers.absent.is_empty() { Ok(offers) } else { Err(unavailable!("some are absent")) }
+        let offers = collect();
+        let is_awaited = |seat: &SeatId| !offers.seats.contains(seat) && !without.contains(seat);
+        match owner.seats.iter().any(|seat| is_awaited(&seat.id)) {
+            true => Err(unavailable!("some are absent")),
+            false => Ok(offers),
+        }
     });
-    let Offers { quotes, seats, absent } = all_offers.unwrap_or_else(|_| Offers::collect(cell));
+    let Offers { quotes, seats, absent } = all_offers.unwrap_or_else(|_| collect());
     let mut logs = Vec::new();
     for (quote, &on_seat) in quotes.iter().zip(&seats) {
         let held = quote.statement.unverified().logs.iter();
@@ -83,10 +104,7 @@ pub fn survey(cell: &Cell, old: Charter, timeout: Duration) -> Result<Survey> {
     }
     // A recovery that was cut off may have used a generation that these logs know nothing of.
     let tried = cell.generations()?.first().copied().unwrap_or(0);
-    let plan = draft_recovery(&old, &quotes, None).and_then(|lowest| {
-        let generation = lowest.card.unverified().generation.max(tried.saturating_add(1));
-        draft_recovery(&old, &quotes, Some(generation))
-    });
+    let plan = draft_recovery(&old, &owner, &quotes, tried.saturating_add(1));
     let plan = plan.map(|charter| Proposal { charter, offers: quotes, succeeds: Some(old) });
     Ok(Survey { logs, absent, plan })
 }

@@ -8,7 +8,7 @@ use anyhow::Result;
 use std::collections::BTreeSet;
 use std::path::Path;
 use tallyguard_protocol::authority::{Authority, Delegation};
-use tallyguard_protocol::founding::Recovery;
+use tallyguard_protocol::founding::{LastOrder, PlanDetail, Recovery};
 use tallyguard_protocol::keys::SigningKey;
 use tallyguard_protocol::order::Halt;
 
@@ -58,7 +58,10 @@ impl RootDocument {
         match self {
             Self::Delegation(document) => document.statement.sign(key),
             Self::Halt(document) => document.statement.sign(key),
-            Self::Proposal(proposal) => proposal.charter.card.sign(key),
+            Self::Proposal(proposal) => {
+                proposal.check_release()?;
+                proposal.charter.card.sign(key);
+            }
         }
         Ok(())
     }
@@ -147,30 +150,74 @@ fn describe_recovery(plan: &Recovery) -> Vec<String> {
     lines.extend(
         missing.map(|voter| format!("  seat {}, member {}: MISSING", voter.seat, voter.member)),
     );
+    lines.extend(plan.detail.iter().flat_map(describe_records));
     lines
         .push(format!("The new cell starts with {} volumes. A signer vouches that:", plan.volumes));
     lines.extend(assumptions(plan).iter().map(|assumption| format!("  - {assumption}")));
     lines
 }
 
+fn describe_records(PlanDetail { owner, last_order }: &PlanDetail) -> Vec<String> {
+    let mut lines =
+        vec!["It was checked against the owner's list of seats, spares too:".to_owned()];
+    lines.extend(owner.seats.iter().map(|seat| {
+        let part = match owner.without.contains(&seat.id) {
+            true => "LEFT OUT; it may have voted, and may hold later writes",
+            false => "made an offer",
+        };
+        format!("  seat {}, on machine {:.16}: {part}", seat.id, seat.machine)
+    }));
+    let unlisted = owner.without.iter().filter(|&&id| owner.seats.iter().all(|it| it.id != id));
+    lines.extend(unlisted.map(|id| {
+        format!("  seat {id}, which only the logs list: LEFT OUT; it may hold later writes")
+    }));
+    let number = |order: &Option<LastOrder>| {
+        order.map_or("none".to_owned(), |order| format!("number {}", order.sequence))
+    };
+    lines.push(format!(
+        "The last order in the chosen log is {}. The last that the owner has a receipt for is {}.",
+        number(last_order),
+        number(&owner.last_order),
+    ));
+    lines
+}
+
 /// What no enclave could check, and the plan rests on.
 fn assumptions(plan: &Recovery) -> Vec<String> {
+    let owner = plan.detail.iter().map(|detail| &detail.owner);
+    let listed = owner.clone().flat_map(|owner| &owner.seats).map(|seat| seat.id);
+    let left_out: Vec<_> = owner.flat_map(|owner| owner.without.iter().copied()).collect();
+    let is_halted = |seat: &_| plan.found.iter().any(|(at, log)| at == seat && log.halted);
     let unhalted = plan.found.iter().filter(|(_, log)| !log.halted).map(|&(seat, _)| seat);
-    let unproven: BTreeSet<_> = unhalted.chain(plan.missing.iter().map(|it| it.seat)).collect();
-    let mut assumptions = vec!["that identity is the cell's latest;".to_owned()];
-    if !unproven.is_empty() {
-        let seats = Vec::from_iter(unproven);
-        assumptions.push(format!(
-            "no node of it still runs on seats {seats:?}, where no log proves a halt;"
-        ));
-    }
+    let unproven: BTreeSet<_> = unhalted
+        .chain(plan.missing.iter().map(|voter| voter.seat))
+        .chain(listed.filter(|seat| !is_halted(seat)))
+        .chain(left_out.iter().copied())
+        .collect();
+
+    let mut assumptions = vec![
+        "that identity is the cell's latest, and the seats above are all that it has;".to_owned(),
+    ];
+    // A halted log shows that one member stopped. A later member on that seat may still run.
+    assumptions.push(match Vec::from_iter(unproven) {
+        seats if seats.is_empty() => "no node of it still runs, beside those that halted;".into(),
+        seats => format!(
+            "no node of it still runs, above all on seats {seats:?}, where no log proves a halt;"
+        ),
+    });
     // An honest host helps only if its own disk was read.
-    assumptions.push(if plan.missing.is_empty() && plan.copied.is_empty() {
-        "of the majority that held each write, at least one host kept its log intact.".into()
-    } else {
-        "no log above is an old or cut copy. Not every voter's own disk was read, so one such copy \
-         can lose acked writes."
-            .into()
+    let unread = match left_out.is_empty() {
+        true => "Not every voter's own disk was read".into(),
+        false => format!("Seats {left_out:?} were left out"),
+    };
+    assumptions.push(match plan.is_complete() {
+        true => {
+            "each write was on a majority of the nodes, and one of those hosts kept its log intact."
+                .into()
+        }
+        false => format!(
+            "no log above is an old or cut copy. {unread}, so one such copy can lose acked writes."
+        ),
     });
     assumptions
 }

@@ -121,7 +121,13 @@ fn summarise(cell: &Cell, id: Option<CellId>, answers: &[Option<NodeStatus>]) ->
     let margin = view.as_ref().and_then(|view| {
         Some(alive.checked_sub(view.voters / 2 + 1)?.min(view.failures_tolerated))
     });
-    let condition = if margin.is_some() { Condition::Open } else { why_closed(id, answers) };
+    let is_inactive = leader.is_some_and(|it| it.condition == Condition::AwaitingActivation);
+    let condition = match margin {
+        Some(_) if is_inactive => Condition::AwaitingActivation,
+        Some(_) => Condition::Open,
+        None => why_closed(id, answers),
+    };
+    let margin = margin.filter(|_| !is_inactive);
     let reason = if answers.iter().all(Option::is_none) {
         "no node answers".to_owned()
     } else {
@@ -131,7 +137,8 @@ fn summarise(cell: &Cell, id: Option<CellId>, answers: &[Option<NodeStatus>]) ->
         name: cell.name.clone(),
         id,
         open: margin.is_some(),
-        healthy: view.as_ref().is_some_and(|view| view.healthy && alive >= view.voters),
+        healthy: !is_inactive
+            && view.as_ref().is_some_and(|view| view.healthy && alive >= view.voters),
         failures_tolerated: margin.unwrap_or(0),
         condition,
         reason,

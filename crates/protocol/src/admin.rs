@@ -1,5 +1,6 @@
 //! What operators and other cells ask of a node. Each request only reads, or is signed.
 
+use crate::activation::SignedActivation;
 use crate::cell::Charter;
 use crate::founding::Offer;
 use crate::ids::{Hash, MemberId, VolumeId};
@@ -29,6 +30,8 @@ pub enum AdminRequest {
     Import(Box<FromCell<Consignment>>),
     /// The leader answers with [`AdminReply::Review`].
     Review { nonce: Hash },
+    /// The leader answers with [`AdminReply::Receipt`]. It may be repeated at any time.
+    Activate(Box<SignedActivation>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

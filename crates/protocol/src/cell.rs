@@ -176,12 +176,6 @@ pub struct Terms {
     pub recovery: Option<Recovery>,
 }
 
-impl Terms {
-    pub(crate) fn hash(&self) -> Hash {
-        Hash::of("tallyguard charter terms", self)
-    }
-}
-
 /// The founding document of one cell identity.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

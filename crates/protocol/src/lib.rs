@@ -5,9 +5,10 @@
 //! 1. [`record`]: what the mesh keeps for a volume, and the commands that change it.
 //! 2. [`frame`] and [`handshake`]: how a program asks, and why it can believe the answer.
 //! 3. [`authority`], [`manifest`] and [`token`]: the chain from the root keys to one launch.
-//! 4. [`cell`], [`founding`] and [`order`]: how a cell starts, recovers and is steered.
+//! 4. [`cell`], [`founding`], [`activation`] and [`order`]: how a cell starts, recovers and is steered.
 #![forbid(unsafe_code)]
 
+pub mod activation;
 pub mod admin;
 pub mod authority;
 pub mod cell;

@@ -72,6 +72,7 @@ pub enum Condition {
     NoMajority,
     MajorityRestarted,
     Halted,
+    AwaitingActivation,
 }
 
 impl std::fmt::Display for Condition {
@@ -88,6 +89,10 @@ impl std::fmt::Display for Condition {
                  stays closed; only a recovery signed by the root keys opens it"
             }
             Self::Halted => "the node was halted by the root keys, for a recovery",
+            Self::AwaitingActivation => {
+                "the cell serves nobody until it is activated; run `tallyguard cell install` or \
+                 `tallyguard recover apply` again"
+            }
         })
     }
 }

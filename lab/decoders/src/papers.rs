@@ -10,8 +10,9 @@ use tallyguard_enclave::channel;
 use tallyguard_mesh::{Node, Start};
 use tallyguard_node::settings::{Addresses, Knob, Settings, StartMode};
 use tallyguard_platform::LaunchRequest;
+use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::admin::AdminRequest;
-use tallyguard_protocol::founding::{Offer, draft_genesis, draft_recovery};
+use tallyguard_protocol::founding::{Offer, OwnerRecords, draft_genesis, draft_recovery};
 use tallyguard_protocol::ids::{Hash, VolumeId};
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::manifest::SignedManifest;
@@ -148,6 +149,7 @@ fn admin_requests() -> Vec<AdminRequest> {
         AdminRequest::Inspect { volume: VOLUME, nonce: Hash([2; 32]) },
         AdminRequest::Install { charter: Box::new(cell.charter.clone()), offers },
         AdminRequest::Halt(halt),
+        AdminRequest::Activate(Box::new(bed.signer.sign(Activation::of(&cell.charter)))),
         AdminRequest::Order(Box::new(bed.signer.sign(order()))),
         AdminRequest::Import(Box::new(FromCell { card: cell.charter.card.clone(), statement })),
     ]
@@ -163,11 +165,14 @@ fn is_believed(request: &AdminRequest) -> bool {
         | AdminRequest::Review { .. } => Some(true),
         AdminRequest::Install { charter, offers } => {
             let _ = draft_genesis(&charter.terms.rules, offers);
-            let _ = draft_recovery(charter, offers, None);
+            let _ = draft_recovery(charter, &OwnerRecords::default(), offers, 0);
             let verified = charter.verify(&genuine.terms.rules.origin());
             verified.ok().map(|_| charter.terms == genuine.terms)
         }
         AdminRequest::Halt(halt) => authority.verify(halt).ok().map(|it| it.cell == genuine.id()),
+        AdminRequest::Activate(signed) => {
+            signed.verify(authority).ok().map(|it| *it == Activation::of(genuine))
+        }
         AdminRequest::Order(signed) => signed.verify(authority).ok().map(|it| *it == order()),
         AdminRequest::Import(signed) => {
             signed.verify(authority).ok().map(|(_, it)| *it == consignment())

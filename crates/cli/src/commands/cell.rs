@@ -1,9 +1,9 @@
-use crate::args::{CellArg, TimeoutArg};
+use crate::args::{CellArg, SignerArg, TimeoutArg};
 use crate::output::Output;
 use serde_json::json;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::document::Document;
-use tallyguard_ops::{founding, signing};
+use tallyguard_ops::{founding, install, signing};
 use tallyguard_protocol::cell::Charter;
 
 /// Found a cell: define it, start its nodes, propose a charter, have it signed, and install it.
@@ -30,8 +30,13 @@ enum Verb {
     },
     /// Draft a charter for the roots to sign, from nodes started with `node --start found`.
     Propose,
-    /// Hand the signed charter to those nodes, and wait until the cell opens.
-    Install,
+    /// Hand the signed charter to those nodes, make it current, and activate the cell.
+    ///
+    /// If it is cut off, run it again.
+    Install {
+        #[command(flatten)]
+        signer: SignerArg,
+    },
 }
 
 pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
@@ -54,8 +59,9 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
                 text,
             )?)
         }
-        Verb::Install => {
-            print_opened(&cell, &founding::install(&cell, args.timeout.timeout)?, output)
+        Verb::Install { signer } => {
+            let charter = install::install(&cell, &signer.path(&mesh)?, args.timeout.timeout)?;
+            print_opened(&cell, &charter, output)
         }
     }
 }

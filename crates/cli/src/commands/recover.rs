@@ -1,5 +1,5 @@
 use super::cell::print_opened;
-use crate::args::{CellArg, TimeoutArg};
+use crate::args::{CellArg, SignerArg, TimeoutArg};
 use crate::failure::Exit;
 use crate::output::Output;
 use crate::table::table;
@@ -10,7 +10,8 @@ use tallyguard_ops::cell::Cell;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::keys::ForRoots;
 use tallyguard_ops::recovery::{self, FoundLog, Survey};
-use tallyguard_ops::{founding, signing};
+use tallyguard_ops::{install, signing};
+use tallyguard_protocol::ids::SeatId;
 
 /// Reopen a cell whose majority has restarted, under a new identity.
 ///
@@ -35,18 +36,27 @@ enum Verb {
     Halt { file: PathBuf },
     /// Show whose logs were found and how far each reaches, and write the plan for the roots.
     ///
-    /// It waits up to --timeout for every seat, and then plans without those that are absent.
+    /// It waits up to --timeout for every seat in the config, spares too. It refuses unless each
+    /// has made an offer from its own machine, or is named with --without.
     Plan {
+        /// Plan without this seat if it makes no offer. The roots are told. Repeat it for more.
+        #[arg(long, value_name = "SEAT")]
+        without: Vec<SeatId>,
         /// Write nothing.
         #[arg(long)]
         dry_run: bool,
     },
-    /// Hand the signed plan to the nodes that it names, and wait until the cell opens.
-    Apply,
+    /// Hand the signed plan to the nodes that it names, make it current, and activate the cell.
+    ///
+    /// If it is cut off, run it again.
+    Apply {
+        #[command(flatten)]
+        signer: SignerArg,
+    },
 }
 
 pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
-    let ((_, cell), timeout) = (args.cell.open()?, args.timeout.timeout);
+    let ((mesh, cell), timeout) = (args.cell.open()?, args.timeout.timeout);
     match args.verb {
         Verb::DraftHalt { file } => {
             let order = recovery::draft_halt(&cell)?;
@@ -55,14 +65,17 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
             Ok(output.print(order.statement.unverified(), text)?)
         }
         Verb::Halt { file } => halt(&cell, &file, timeout, output),
-        Verb::Plan { dry_run } => {
-            let survey = recovery::survey(&cell, recovery::recoverable(&cell)?, timeout)?;
+        Verb::Plan { without, dry_run } => {
+            let old = recovery::recoverable(&cell)?;
+            let survey = recovery::survey(&mesh, &cell, old, &without, timeout)?;
             if let (Ok(plan), false) = (&survey.plan, dry_run) {
                 plan.replace(&cell.proposal_path())?;
             }
             print_survey(&cell, &survey, dry_run, output)
         }
-        Verb::Apply => print_opened(&cell, &founding::install(&cell, timeout)?, output),
+        Verb::Apply { signer } => {
+            print_opened(&cell, &install::install(&cell, &signer.path(&mesh)?, timeout)?, output)
+        }
     }
 }
 

@@ -5,16 +5,19 @@ use crate::courier::signed_for;
 use crate::presence::Presence;
 use crate::proposals::Waiting;
 use crate::state::{Body, Vetted};
+use tallyguard_protocol::activation::{Activation, SignedActivation};
 use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::ids::{Hash, VolumeId};
 use tallyguard_protocol::order::{Action, Receipt, SignedOrder};
 use tallyguard_protocol::signed::{Statement, Untrusted};
+use tallyguard_protocol::status::Condition;
 use tallyguard_protocol::transfer::{Consignment, FromCell};
 
 /// A request for the leader's log.
 pub(crate) enum Petition {
     Inspect { volume: VolumeId, nonce: Hash },
     Review { nonce: Hash },
+    Activate(Box<SignedActivation>),
     Order(Box<SignedOrder>),
     Import(Box<FromCell<Consignment>>),
 }
@@ -30,6 +33,14 @@ impl<T> Member<T> {
         if !self.proposals.has_room(&self.consensus) || self.halted {
             return Some(AdminReply::NotLeader);
         }
+        let needs_activation = !matches!(petition, Petition::Activate(_) | Petition::Review { .. });
+        if needs_activation && !self.state().is_active() {
+            // A new leader may hold an activation that it has yet to apply.
+            return Some(match self.consensus.has_applied_own_term() {
+                true => AdminReply::Refused(Condition::AwaitingActivation.to_string()),
+                false => AdminReply::NotLeader,
+            });
+        }
         let receipt = |(body, subject)| (body, Waiting::Receipt { ticket, subject });
         let vetted = match petition {
             Petition::Inspect { volume, nonce } => {
@@ -38,6 +49,7 @@ impl<T> Member<T> {
             Petition::Review { nonce } => {
                 Ok((Body::Batch(Vec::new()), Waiting::Review { ticket, nonce }))
             }
+            Petition::Activate(order) => self.vet_activation(order).map(receipt),
             Petition::Order(order) => self.vet_order(&order, presence).map(receipt),
             Petition::Import(consignment) => self.vet_import(&consignment).map(receipt),
         };
@@ -46,6 +58,14 @@ impl<T> Member<T> {
             Err(untrusted) => return Some(AdminReply::Refused(untrusted.to_string())),
         }
         None
+    }
+
+    fn vet_activation(&self, signed: Box<SignedActivation>) -> Result<(Body, Hash), Untrusted> {
+        let activation = *signed.verify(self.cell.authority())?;
+        if activation != Activation::of(&self.cell.charter) {
+            return Err(Untrusted::OtherCell("activation"));
+        }
+        Ok((Body::Activate(signed), activation.hash()))
     }
 
     fn vet_order(

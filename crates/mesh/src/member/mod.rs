@@ -12,7 +12,7 @@ use crate::message::Message;
 use crate::output::Output;
 use crate::presence::{Presence, Pulse};
 use crate::proposals::Proposals;
-use crate::state::{Body, FIRST_INDEX, Ledger, State};
+use crate::state::{Body, Ledger, State};
 use crate::steward::{Step, Steward};
 use std::time::Duration;
 use tallyguard_protocol::frame::{Answer, Request};
@@ -98,10 +98,12 @@ impl<T> Member<T> {
                 ticket,
                 answer: Answer::Standing(self.ledger.standing(request.caller.volume)),
             });
-        } else if self.consensus.leads() && !self.halted {
+        } else if !self.consensus.leads() || self.halted {
+            out.push(Output::Redirect(ticket));
+        } else if self.state().is_active() {
             self.proposals.enqueue(request, ticket, out);
         } else {
-            out.push(Output::Redirect(ticket));
+            out.push(Output::Busy(ticket));
         }
     }
 
@@ -158,7 +160,7 @@ impl<T> Member<T> {
             };
             roster.voters.range(..self.me).filter(could_win).count() as u32
         });
-        if self.consensus.leads() {
+        if self.consensus.leads() && self.state().is_active() {
             self.courier.ship(self.ledger.state(), &self.cell, now, out);
             self.proposals.propose_batches(&mut self.consensus, &self.ledger, now);
         }
@@ -213,11 +215,11 @@ impl<T> Member<T> {
         }
     }
 
-    /// Whether this identity has committed something, and our log now stands for our seat.
+    /// Whether this identity has been activated, and our log now stands for our seat.
     fn has_succeeded_them(&self, presence: &Presence) -> bool {
-        let State { index, roster, .. } = self.state();
+        let roster = &self.state().roster;
         let Some(mine) = roster.members.get(&self.me) else { return false };
-        *index > FIRST_INDEX
+        self.state().is_active()
             && self.consensus.settled() >= roster.changed
             && roster.members.values().all(|other| other.seat != mine.seat || other == mine)
             && presence.swap_is_complete(roster)

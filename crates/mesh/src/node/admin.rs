@@ -32,6 +32,7 @@ impl<T> Node<T> {
                 self.petition(Petition::Inspect { volume, nonce }, ticket)
             }
             AdminRequest::Review { nonce } => self.petition(Petition::Review { nonce }, ticket),
+            AdminRequest::Activate(order) => self.petition(Petition::Activate(order), ticket),
             AdminRequest::Order(order) => self.petition(Petition::Order(order), ticket),
             AdminRequest::Import(consignment) => {
                 self.petition(Petition::Import(consignment), ticket)

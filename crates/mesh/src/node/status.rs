@@ -90,6 +90,9 @@ impl<T> Node<T> {
         status.seat = state.roster.seat_on(self.me.machine);
         status.state = view::role(self.me.member, &state.roster, presence);
         status.condition = view::condition(self.me, &state.roster, presence, seats);
+        if status.condition == Condition::Open && !state.is_blank() && !state.is_active() {
+            status.condition = Condition::AwaitingActivation;
+        }
         status.applied = state.index;
         status.view = (!state.is_blank()).then(|| view::cell_view(state, presence));
         if let Stage::Member(me) = &self.stage {

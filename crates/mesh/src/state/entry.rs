@@ -3,6 +3,7 @@
 use super::{Change, Vetted};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tallyguard_protocol::activation::SignedActivation;
 use tallyguard_protocol::ids::VolumeId;
 use tallyguard_protocol::record::{Command, Record, Sender};
 use tallyguard_protocol::wire::{self, Malformed};
@@ -27,6 +28,7 @@ pub(crate) enum Body {
     Import(Vec<(VolumeId, Record)>),
     /// The destination has imported what the order with this sequence number moved.
     Delivered(u64),
+    Activate(Box<SignedActivation>),
 }
 
 impl Entry {

@@ -1,5 +1,6 @@
 //! What the log's entries build. Every member that has applied the same entries has the same state.
 
+mod activation;
 mod entry;
 mod format_1;
 mod moves;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tallyguard_protocol::cell::GenesisRules;
+use tallyguard_protocol::founding::LastOrder;
 use tallyguard_protocol::ids::{Lineage, SeatId, VolumeId};
 use tallyguard_protocol::record::Standing;
 
@@ -36,6 +38,7 @@ pub(crate) struct State {
     pub floors: policy::Floors,
     pub shipments: BTreeMap<u64, Arc<moves::Shipment>>,
     last_order: Option<orders::LastOrder>,
+    activations: activation::Activations,
     rows: table::Rows,
 }
 
@@ -52,6 +55,7 @@ impl State {
             floors: policy::Floors::default(),
             shipments: BTreeMap::new(),
             last_order: None,
+            activations: activation::Activations::default(),
             rows: table::Rows::default(),
         }
     }
@@ -67,6 +71,7 @@ impl State {
                 record.owner = None;
             }
         }
+        self.activations.active = false;
         let holder = |(seat, peer): (SeatId, Peer)| {
             (peer.member, Holder { peer, seat, admitted: FIRST_INDEX })
         };
@@ -87,6 +92,10 @@ impl State {
 
     pub fn next_order(&self) -> u64 {
         self.last_order.as_ref().map_or(1, |last| last.sequence + 1)
+    }
+
+    pub fn last_order(&self) -> Option<LastOrder> {
+        self.last_order.as_ref().map(|last| LastOrder { sequence: last.sequence, hash: last.hash })
     }
 
     /// The seat that `node` may take, if it may take one.
@@ -132,6 +141,7 @@ impl Ledger {
             }
             Body::Change(change) => self.state.roster.apply(change, entry.index),
             Body::Order(vetted) => return self.obey(vetted),
+            Body::Activate(order) => return self.activate(order),
             Body::Import(records) => self.import(records),
             Body::Delivered(sequence) => drop(self.state.shipments.remove(sequence)),
         }

@@ -4,9 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_mesh::{LogRecord, Node, Output, Peer, SealedLog, Start};
+use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::{Charter, GenesisRules};
-use tallyguard_protocol::founding::{DraftError, Offer, draft_genesis, draft_recovery};
+use tallyguard_protocol::founding::{
+    DraftError, Offer, OwnerRecords, draft_genesis, draft_recovery,
+};
 use tallyguard_protocol::frame::{Answer, Caller, Request};
 use tallyguard_protocol::ids::{Digest, Hash, MemberId};
 use tallyguard_protocol::order::{Action, Order, OrderRefused};
@@ -58,11 +61,23 @@ impl Cell {
         }
         let offers = cell.offers();
         cell.install(draft_genesis(&cell.rules, &offers).unwrap(), offers);
+        cell.activate().unwrap();
         cell
     }
 
     /// Cuts every node's power, and recovers from the disks of `seats`.
     pub fn recover(&mut self, seats: &[u16]) -> Result<(), DraftError> {
+        self.recover_inactive(seats)?;
+        self.activate().unwrap();
+        Ok(())
+    }
+
+    pub fn activate(&mut self) -> Result<(), OrderRefused> {
+        let order = self.keys.signer.sign(Activation::of(self.charter()));
+        self.decide(AdminRequest::Activate(Box::new(order)))
+    }
+
+    pub fn recover_inactive(&mut self, seats: &[u16]) -> Result<(), DraftError> {
         self.nodes.clear();
         let old = self.charter().clone();
         for &seat in seats {
@@ -73,7 +88,10 @@ impl Cell {
             self.launch(seat, Start::Recover { old: old.clone(), logs }, 1);
         }
         let offers = self.offers();
-        let charter = draft_recovery(&old, &offers, None)?;
+        let all = self.rules.seats.clone();
+        let without = all.iter().map(|seat| seat.id).filter(|id| !seats.contains(id)).collect();
+        let owner = OwnerRecords { seats: all, without, ..OwnerRecords::default() };
+        let charter = draft_recovery(&old, &owner, &offers, 0)?;
         self.disks.clear();
         self.install(charter, offers);
         Ok(())
@@ -230,7 +248,10 @@ impl Cell {
     }
 
     pub fn send_order(&mut self, order: Order) -> Result<(), OrderRefused> {
-        let request = AdminRequest::Order(Box::new(self.keys.signer.sign(order)));
+        self.decide(AdminRequest::Order(Box::new(self.keys.signer.sign(order))))
+    }
+
+    pub fn decide(&mut self, request: AdminRequest) -> Result<(), OrderRefused> {
         match self.admin(self.leader().unwrap(), request) {
             AdminReply::Receipt(receipt) => {
                 receipt.verify(&self.keys.authority).unwrap().1.outcome.clone()

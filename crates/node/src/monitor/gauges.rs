@@ -8,12 +8,13 @@ use prometheus_client::registry::Registry;
 use tallyguard_protocol::status::{CellView, Condition, NodeStatus, SeatState};
 
 const STATES: [SeatState; 3] = [SeatState::Voter, SeatState::Joining, SeatState::Spare];
-const CONDITIONS: [(Condition, &str); 5] = [
+const CONDITIONS: [(Condition, &str); 6] = [
     (Condition::Open, "open"),
     (Condition::AwaitingCharter, "awaiting_charter"),
     (Condition::NoMajority, "no_majority"),
     (Condition::MajorityRestarted, "majority_restarted"),
     (Condition::Halted, "halted"),
+    (Condition::AwaitingActivation, "awaiting_activation"),
 ];
 
 /// The name and help of a gauge, and how to read it.

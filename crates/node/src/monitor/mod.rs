@@ -90,7 +90,7 @@ fn log_state(status: &NodeStatus) {
     let NodeStatus { member, seat, state, condition, leader, term, .. } = *status;
     let (state, leader) = (state.as_str(), leader.map(tracing::field::display));
     match condition {
-        Condition::Open | Condition::AwaitingCharter => {
+        Condition::Open | Condition::AwaitingCharter | Condition::AwaitingActivation => {
             tracing::info!(%member, seat, state, leader, term, "{condition}")
         }
         Condition::NoMajority | Condition::Halted => {

@@ -9,7 +9,7 @@ use crate::document::Document;
 use crate::founding::{self, Proposal};
 use crate::supervisor::Purpose;
 use crate::waiting::in_parallel;
-use crate::{MeshDir, manifests, recovery};
+use crate::{MeshDir, install, manifests, recovery};
 use anyhow::{Context, Result};
 use tallyguard_protocol::cell::Charter;
 use tallyguard_protocol::founding::DraftError;
@@ -31,14 +31,14 @@ pub fn open_cells(
         sign_nodes(&cell, keys, image)?;
         let nodes: Vec<&LocalNode> = nodes.iter().filter(|node| node.cell == number).collect();
         let mut proposal = if cell.is_founded() {
-            plan_recovery(&cell, &nodes)?
+            plan_recovery(dir, &cell, &nodes)?
         } else {
             start_all(&nodes, Purpose::Found)?;
             founding::propose(&cell, STARTUP_TIMEOUT)?
         };
         keys.sign_as_roots(&mut proposal.charter.card);
         proposal.replace(&cell.proposal_path())?;
-        founding::install(&cell, STARTUP_TIMEOUT)
+        install::install(&cell, &keys.signer_file(), STARTUP_TIMEOUT)
     };
     in_parallel(dir.cells().into_iter().enumerate(), open).into_iter().collect()
 }
@@ -55,18 +55,18 @@ fn start_all(nodes: &[&LocalNode], purpose: Purpose) -> Result<()> {
     in_parallel(nodes, |node| node.start_to(purpose.clone())).into_iter().collect()
 }
 
-/// Generations past the current charter are from recoveries that were interrupted. If the logs of
-/// one are on a majority, it may have replaced the older ones, so we go on from it.
-fn plan_recovery(cell: &Cell, nodes: &[&LocalNode]) -> Result<Proposal> {
+/// Recovers the current charter, unless release 0.1 was interrupted in a recovery whose logs are on
+/// a majority. That successor needed no activation, so it may have acted, and we go on from it.
+fn plan_recovery(mesh: &MeshDir, cell: &Cell, nodes: &[&LocalNode]) -> Result<Proposal> {
     let plan = |charter: &Charter| {
         start_all(nodes, Purpose::Recover(Box::new(charter.clone())))?;
-        recovery::survey(cell, charter.clone(), STARTUP_TIMEOUT).map(|survey| survey.plan)
+        recovery::survey(mesh, cell, charter.clone(), &[], STARTUP_TIMEOUT).map(|it| it.plan)
     };
     let current = recovery::recoverable(cell)?;
-    let is_later = |generation: &u16| *generation > current.card.unverified().generation;
-    for generation in cell.generations()?.into_iter().filter(is_later) {
-        let interrupted = Charter::load(&cell.generation_path(generation))?;
-        match plan(&interrupted)? {
+    let needed_no_activation =
+        |charter: &&Charter| charter.terms.recovery.as_ref().is_some_and(|it| it.detail.is_none());
+    for interrupted in cell.charters_after(&current)?.iter().filter(needed_no_activation) {
+        match plan(interrupted)? {
             Err(DraftError::NoLogs | DraftError::TooFewLogs(_)) => {}
             found => return interrupted.replace(&cell.charter_path()).and(Ok(found?)),
         }

@@ -52,6 +52,10 @@ impl Throwaway {
         self.roots[..THRESHOLD.into()].iter().for_each(|root| statement.sign(root));
     }
 
+    pub fn signer_file(&self) -> PathBuf {
+        self.dir.join(SIGNER)
+    }
+
     /// Where the signing key is, from the mesh directory.
     pub(super) fn signer_path() -> PathBuf {
         Path::new(DIR).join(SIGNER)
@@ -78,7 +82,9 @@ impl Throwaway {
         for folder in [DIR, "machines"] {
             for file in fs::read_dir(mesh.path.join(folder))? {
                 let file = file?;
-                fs::copy(file.path(), to.join(folder).join(file.file_name()))?;
+                if file.file_type()?.is_file() {
+                    fs::copy(file.path(), to.join(folder).join(file.file_name()))?;
+                }
             }
         }
         fs::copy(mesh.path.join(CONFIG), to.join(CONFIG))?;

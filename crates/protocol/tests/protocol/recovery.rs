@@ -1,12 +1,14 @@
 use crate::founding::{found, fresh_node, genesis_offer};
 use proptest::prelude::*;
 use tallyguard_protocol::cell::{Charter, GenesisRules, Seated};
-use tallyguard_protocol::founding::{DraftError, LogSummary, Offer, Reach, draft_recovery};
+use tallyguard_protocol::founding::{
+    DraftError, LogDetail, LogSummary, Offer, OwnerRecords, Reach, draft_recovery,
+};
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::testbed::Testbed;
 use tallyguard_protocol::token::Quote;
 
-/// A five-voter cell that has lost its majority.
+/// A cell of five voters and a spare that has lost its majority.
 struct Ruin {
     bed: Testbed,
     old: Charter,
@@ -15,7 +17,7 @@ struct Ruin {
 impl Ruin {
     fn new() -> Self {
         let bed = Testbed::new(1);
-        Self { old: found(&bed, &bed.rules(5, 0)), bed }
+        Self { old: found(&bed, &bed.rules(5, 1)), bed }
     }
 
     fn log(&self, seat: usize, last_term: u64, last_index: u64) -> LogSummary {
@@ -28,6 +30,7 @@ impl Ruin {
             volumes: 0,
             node_floor: 0,
             signer_floor: 0,
+            detail: Some(LogDetail::default()),
         }
     }
 
@@ -46,8 +49,18 @@ impl Ruin {
         [0, 1, 2].map(|seat| self.log(seat, 1, 10))
     }
 
+    /// The records of an owner who has no receipts, and will do without any seat.
+    fn lenient(&self) -> OwnerRecords {
+        let seats = self.old.terms.rules.seats.clone();
+        OwnerRecords {
+            without: seats.iter().map(|it| it.id).collect(),
+            seats,
+            ..Default::default()
+        }
+    }
+
     fn draft(&self, offers: &[Quote<Offer>]) -> Result<Charter, DraftError> {
-        draft_recovery(&self.old, offers, None)
+        draft_recovery(&self.old, &self.lenient(), offers, 0)
     }
 }
 
@@ -77,7 +90,7 @@ fn a_better_log_off_the_voters_machines_stops_the_plan() {
     let ruin = Ruin::new();
     let better = ruin.log(3, 2, 4);
     let mut offers = ruin.offers(ruin.majority());
-    offers.push(ruin.offer(9, vec![better.clone()]));
+    offers.push(ruin.offer(5, vec![better.clone()]));
     assert_eq!(ruin.draft(&offers), Err(DraftError::BetterLogElsewhere(better.reach.member)));
 }
 
@@ -114,7 +127,10 @@ fn the_generation_passes_every_one_that_was_used() {
     logs[1].generation = 4;
     let offers = ruin.offers(logs);
     assert_eq!(ruin.draft(&offers).unwrap().card.unverified().generation, 5);
-    assert_eq!(draft_recovery(&ruin.old, &offers, Some(4)), Err(DraftError::Generation(4)));
+    for (asked, given) in [(4, 5), (7, 7)] {
+        let charter = draft_recovery(&ruin.old, &ruin.lenient(), &offers, asked).unwrap();
+        assert_eq!(charter.card.unverified().generation, given);
+    }
 }
 
 #[test]
@@ -122,10 +138,16 @@ fn offers_for_another_identity_and_forbidden_recoveries_are_refused() {
     let ruin = Ruin::new();
     let offers = ruin.offers(ruin.majority());
     let twin = found(&ruin.bed, &ruin.old.terms.rules);
-    assert!(matches!(draft_recovery(&twin, &offers, None), Err(DraftError::OtherPurpose(_))));
+    assert!(matches!(
+        draft_recovery(&twin, &ruin.lenient(), &offers, 0),
+        Err(DraftError::OtherPurpose(_))
+    ));
     let rules = GenesisRules { recovery_allowed: false, ..ruin.old.terms.rules.clone() };
     let final_cell = found(&ruin.bed, &rules);
-    assert_eq!(draft_recovery(&final_cell, &offers, None), Err(DraftError::RecoveryForbidden));
+    assert_eq!(
+        draft_recovery(&final_cell, &ruin.lenient(), &offers, 0),
+        Err(DraftError::RecoveryForbidden)
+    );
 }
 
 proptest! {

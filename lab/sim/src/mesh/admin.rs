@@ -3,7 +3,9 @@
 use super::NodeId;
 use crate::dice::ms;
 use crate::world::{Checked, World};
+use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::status::Condition;
 
 /// Who waits for the reply to an admin request.
 pub enum Errand {
@@ -38,6 +40,26 @@ impl World {
         let (ticket, time) = (self.errands.len() as u64, self.spell_end());
         self.errands.push(Errand::Owner(None));
         self.at(time, move |world| world.tell_leader(cell, request, ticket));
+    }
+
+    /// Offers the activation to each leader that has committed an entry, until one is active.
+    pub fn activate_when_open(&mut self, cell: usize, activation: Activation) {
+        if self.cells[cell].charter().id() != activation.cell {
+            return;
+        }
+        let status = self.leader(cell).and_then(|leader| self.nodes[leader].status());
+        match status.filter(|status| status.applied > 1).map(|status| status.condition) {
+            Some(Condition::Open) => return,
+            Some(Condition::AwaitingActivation) => {
+                let order = crate::keys::signer(self.release).sign(activation);
+                let ticket = self.errands.len() as u64;
+                self.errands.push(Errand::Owner(None));
+                self.cells[cell].has_served = true;
+                self.tell_leader(cell, AdminRequest::Activate(Box::new(order)), ticket);
+            }
+            _ => {}
+        }
+        self.after(ms(5), move |world| world.activate_when_open(cell, activation));
     }
 
     fn tell_leader(&mut self, cell: usize, request: AdminRequest, ticket: u64) {

@@ -7,6 +7,7 @@ use crate::keys::TESTBED;
 use crate::mesh::{Cell, Death, NodeId};
 use crate::world::{Checked, World, log};
 use tallyguard_mesh::Start;
+use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::Charter;
 use tallyguard_protocol::founding::{Offer, draft_genesis};
@@ -85,6 +86,7 @@ impl World {
         }
         self.cells[cell].in_owners_hands = false;
         self.places(cell).for_each(|place| self.supervise(place));
+        self.activate_when_open(cell, Activation::of(self.cells[cell].charter()));
         self.run_for(ms(1))
     }
 }

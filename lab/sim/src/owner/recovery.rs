@@ -8,7 +8,7 @@ use crate::world::{Checked, World, log};
 use std::fmt;
 use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_protocol::cell::Charter;
-use tallyguard_protocol::founding::{DraftError, Offer, draft_recovery};
+use tallyguard_protocol::founding::{DraftError, Offer, OwnerRecords, draft_recovery};
 use tallyguard_protocol::order::Halt;
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::token::Quote;
@@ -141,10 +141,10 @@ impl World {
     ) -> Result<Charter, DraftError> {
         let signed = self.cells[cell].charters.iter().chain(&self.cells[cell].abandoned);
         let latest = signed.map(|it| it.card.unverified().generation).max().unwrap_or(0);
-        match draft_recovery(old, offers, None)? {
-            draft if draft.card.unverified().generation > latest => Ok(draft),
-            _ => draft_recovery(old, offers, Some(latest + 1)),
-        }
+        let seats: Vec<_> = self.places(cell).map(|it| TESTBED.seat(it.machine as u16)).collect();
+        let without = seats.iter().map(|seat| seat.id).collect();
+        let owner = OwnerRecords { seats, without, ..OwnerRecords::default() };
+        draft_recovery(old, &owner, offers, latest + 1)
     }
 
     fn note_recovery(

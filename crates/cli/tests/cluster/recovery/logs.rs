@@ -1,7 +1,7 @@
 //! What hosts can do to the logs before they are read.
 
 use super::{assert_kept, load, missing_seats};
-use crate::support::{Local, Signal, copy_files, run, signal};
+use crate::support::{Local, Signal, copy_files, signal};
 use std::fs::{self, File};
 use std::path::Path;
 
@@ -67,7 +67,7 @@ fn a_copy_that_stands_in_for_a_silenced_machine_is_shown_to_the_signers() {
     mesh.cut_power();
     copy_files(&mesh.disk(4), &mesh.disk(0));
     mesh.read_logs_on(0..4);
-    let planned = run(&mut mesh.command(&["recover", "plan", "--json", "--timeout=0.2"])).ok();
+    let planned = mesh.plan_without(&[4]).ok();
     assert!(missing_seats(&planned).is_empty());
     let shown = mesh.sign_plan(1).ok().stderr;
     assert!(shown.contains("a COPY") && shown.contains("can lose acked writes"), "{shown}");
@@ -108,7 +108,7 @@ fn a_cell_is_recovered_without_a_zone_whose_machines_then_rejoin() {
     let mesh = Local::start(|_| {});
     let written = mesh.cut_power_under(load(&mesh));
     mesh.read_logs_on(0..3);
-    let planned = run(&mut mesh.command(&["recover", "plan", "--json", "--timeout=0.2"])).ok();
+    let planned = mesh.plan_without(&[3, 4]).ok();
     assert_eq!(missing_seats(&planned), [3, 4]);
     mesh.sign_and_apply();
     assert_kept(&mesh, &written);

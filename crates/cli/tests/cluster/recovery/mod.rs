@@ -7,8 +7,13 @@ mod signatures;
 use crate::support::{Load, Local, Mesh, Outcome, Signal, Written, run, signal};
 use serde_json::Value;
 use std::path::PathBuf;
+use std::time::Duration;
 use tallyguard_ops::cell::Cell;
+use tallyguard_ops::document::Document;
+use tallyguard_ops::founding::Proposal;
+use tallyguard_ops::install;
 use tallyguard_ops::supervisor::Purpose;
+use tallyguard_protocol::cell::Charter;
 
 const VOLUMES: [&str; 4] = ["a", "b", "c", "d"];
 
@@ -60,11 +65,27 @@ impl Local {
         run(&mut self.command(&["recover", "plan", "--json"]))
     }
 
+    /// Plans with the nodes that are running.
+    fn plan_without(&self, seats: &[u16]) -> Outcome {
+        let mut command = self.command(&["recover", "plan", "--json", "--timeout=0.2"]);
+        run(command.args(seats.iter().map(|seat| format!("--without={seat}"))))
+    }
+
     fn sign_plan(&self, root: u8) -> Outcome {
         let key = self.local.keys().dir.join(format!("root-{root}.key"));
         let mut command = crate::support::tallyguard();
         command.args(["root", "sign", "--yes", "--key"]).arg(key);
         run(command.arg(self.cell().proposal_path()))
+    }
+
+    /// Signs the plan and starts its identity, like an `apply` that is cut off once the cell opens.
+    #[track_caller]
+    fn open_inactive(&self) -> Charter {
+        self.sign_plan(1).ok();
+        self.sign_plan(2).ok();
+        let proposal = Proposal::load(&self.cell().proposal_path()).unwrap();
+        install::open(&self.cell(), &proposal, Duration::from_secs(60)).unwrap();
+        proposal.charter
     }
 
     fn apply(&self) -> Outcome {

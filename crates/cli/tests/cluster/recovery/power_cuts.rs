@@ -152,16 +152,13 @@ fn dev_passes_over_a_signed_plan_that_was_never_sent() {
 }
 
 #[test]
-fn dev_goes_on_from_a_signed_plan_whether_or_not_it_opened() {
+fn dev_abandons_a_successor_that_was_not_made_current_whether_or_not_it_opened() {
     for opened in [false, true] {
         let mesh = Local::start(|_| {});
-        let mut written = mesh.cut_power_under(load(&mesh));
+        let written = mesh.cut_power_under(load(&mesh));
         if opened {
-            let parent = mesh.cell().charter().unwrap();
             mesh.plan().ok();
-            mesh.sign_and_apply();
-            written = mesh.cut_power_under(load(&mesh));
-            parent.replace(&mesh.cell().charter_path()).unwrap();
+            mesh.open_inactive();
         } else {
             apply_without_the_keeper(&mesh);
         }
@@ -170,4 +167,24 @@ fn dev_goes_on_from_a_signed_plan_whether_or_not_it_opened() {
         assert_eq!(recovered.charters()[0].card.unverified().generation, 2);
         assert_kept(&mesh, &written);
     }
+}
+
+#[test]
+fn dev_never_goes_back_on_a_successor_that_was_activated() {
+    let mesh = Local::start(|_| {});
+    mesh.cut_power_under(load(&mesh));
+    let (cell, parent) = (mesh.cell(), mesh.cell().charter().unwrap());
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    let written = mesh.cut_power_under(load(&mesh));
+    let mesh = mesh.stop();
+
+    parent.replace(&cell.charter_path()).unwrap();
+    let refusal = LocalMesh::recover(Options::new(&mesh.dir, BINARY)).err().unwrap();
+    assert!(refusal.to_string().contains("not the cell's latest"), "{refusal}");
+
+    std::fs::copy(cell.generation_path(1), cell.charter_path()).unwrap();
+    let recovered = LocalMesh::recover(Options::new(&mesh.dir, BINARY)).unwrap();
+    assert_eq!(recovered.charters()[0].card.unverified().generation, 2);
+    assert_kept(&mesh, &written);
 }

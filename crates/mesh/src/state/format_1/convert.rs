@@ -1,6 +1,7 @@
 //! From the final state of a format 1 log to today's. A new field gets its value here.
 
 use super::stored;
+use crate::state::activation::Activations;
 use crate::state::moves::Shipment;
 use crate::state::orders::LastOrder;
 use crate::state::policy::Floors;
@@ -22,6 +23,8 @@ pub fn ledger(old: stored::State) -> Ledger {
         floors: Floors { node, signer, programs },
         shipments: shipments.map(|(sequence, old)| (sequence, Arc::new(shipment(old)))).collect(),
         last_order: old.last_order.map(last_order),
+        // An identity of that release acted from its first commit.
+        activations: Activations { active: true, signed: Vec::new() },
         rows: Rows::default(),
     });
     for (volume, old) in old.rows {

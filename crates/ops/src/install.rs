@@ -1,0 +1,132 @@
+//! Putting a signed proposal into effect. It can be cut off at any step, then repeated or abandoned.
+//!
+//! 1. The charter is saved under its generation, so that no later plan uses that generation again.
+//! 2. The nodes get it, and commit an entry. The identity is inactive, and can still be abandoned.
+//! 3. It becomes `charter.json`. From here on, any further recovery starts from its logs.
+//! 4. It is recorded as its predecessor's one successor.
+//! 5. The signing key activates it, and the cell's receipt is kept.
+
+use crate::cell::{ANSWER_TIMEOUT, Cell, complaint};
+use crate::document::Document;
+use crate::founding::Proposal;
+use crate::orders::Leader;
+use crate::receipts::Receipts;
+use crate::succession::Succession;
+use crate::waiting::retry;
+use crate::{invalid, keys, unavailable};
+use anyhow::{Context, Result, bail};
+use std::path::Path;
+use std::time::Duration;
+use tallyguard_protocol::activation::Activation;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::authority::Signer;
+use tallyguard_protocol::cell::Charter;
+
+/// How long the cell is given to open before the charter is sent round again.
+const OPENING_PAUSE: Duration = Duration::from_secs(1);
+
+/// Starts the identity of the cell's signed proposal, makes it current and activates it.
+/// With no proposal left, it activates the current identity, which may have been done already.
+pub fn install(cell: &Cell, signing_key: &Path, timeout: Duration) -> Result<Charter> {
+    let proposal = load_proposal(cell)?;
+    let charter = match &proposal {
+        Some(proposal) => proposal.charter.clone(),
+        None => cell.charter()?,
+    };
+    let signer = keys::load_signer(&cell.authority, signing_key)?;
+    let predecessor = proposal.as_ref().and_then(|proposal| proposal.succeeds.as_ref());
+    let records = [Succession::of_cell(cell), Succession::beside_key(signing_key, &charter)];
+    Receipts::of(cell).prepare()?;
+    for record in &records {
+        record.prepare()?;
+        // It may have been made current and never recorded, if that command was cut off.
+        if let (Some(predecessor), false) = (predecessor, record.has(&charter)?) {
+            record.record(predecessor)?;
+        }
+        record.check(&charter)?;
+    }
+
+    match &proposal {
+        Some(proposal) => open(cell, proposal, timeout)?,
+        None => drop(Leader::of(cell.clone(), timeout)?.review()?),
+    }
+    // The wait may have been long, and another command may have gone ahead meanwhile.
+    records.iter().try_for_each(|record| record.check(&charter))?;
+    charter.replace(&cell.charter_path())?;
+    // The key's record is the one that copies of the directory share, so it decides a race.
+    records.iter().rev().try_for_each(|record| record.record(&charter))?;
+    activate(cell, &charter, &signer, timeout).context(
+        "the new charter is current, but the cell has not confirmed its activation. Run this \
+         again; if the nodes have died since, publish the charter and recover the cell",
+    )?;
+    if proposal.is_some() {
+        std::fs::remove_file(cell.proposal_path())?;
+    }
+    Ok(charter)
+}
+
+/// Hands the proposal to the nodes that offered, and waits until they have committed an entry.
+pub fn open(cell: &Cell, proposal: &Proposal, timeout: Duration) -> Result<()> {
+    let Proposal { charter, offers, .. } = proposal;
+    charter.replace(&cell.generation_path(charter.card.unverified().generation))?;
+    let request =
+        AdminRequest::Install { charter: Box::new(charter.clone()), offers: offers.clone() };
+    let keeper = charter.terms.founders.iter().find(|it| it.member == charter.terms.keeper);
+    retry(timeout, || {
+        let (mut answers, mut keeper_refusal) = (Vec::new(), None);
+        for (seat, reply) in cell.ask_all(&request, ANSWER_TIMEOUT) {
+            let answer = format!("seat {}: {}", seat.id, complaint(&reply));
+            match reply {
+                Ok(AdminReply::Done) => {}
+                Ok(AdminReply::Refused(_)) if keeper.is_some_and(|it| it.seat == seat.id) => {
+                    keeper_refusal = Some(answer);
+                }
+                _ => answers.push(answer),
+            }
+        }
+        // A signed answer shows a commit, and so a log of this identity on a majority's disks.
+        match (
+            Leader::of_identity(cell.clone(), charter.id(), OPENING_PAUSE).review(),
+            keeper_refusal,
+        ) {
+            (Ok(_), _) => Ok(()),
+            (Err(_), Some(answer)) => bail!(
+                "the node that would start the cell refused the proposal. It works once, and only \
+                 on the launches that offered; start them again and draft anew ({answer})"
+            ),
+            (Err(error), None) => {
+                answers.push(error.to_string());
+                Err(unavailable!("the cell has not opened; {}", answers.join("; ")))
+            }
+        }
+    })
+}
+
+fn activate(cell: &Cell, charter: &Charter, signer: &Signer, timeout: Duration) -> Result<()> {
+    let mut leader = Leader::of_identity(cell.clone(), charter.id(), timeout);
+    let receipt = leader.activate(signer.sign(Activation::of(charter)))?;
+    receipt.statement.unverified().outcome.clone()?;
+    Receipts::of(cell).keep_activation(charter, &receipt)
+}
+
+/// The cell's proposal, if enough roots have signed it and it follows from the current charter.
+fn load_proposal(cell: &Cell) -> Result<Option<Proposal>> {
+    let path = cell.proposal_path();
+    if cell.is_founded() && !path.try_exists().with_context(|| format!("cannot read {path:?}"))? {
+        return Ok(None);
+    }
+    let proposal = Proposal::load(&path)?;
+    proposal.check()?;
+    let verified = proposal.charter.verify(&cell.rules()?.origin());
+    verified.map_err(|error| invalid!("{error}; run `tallyguard root sign` on {path:?}"))?;
+
+    let current = if cell.is_founded() { Some(cell.charter()?.id()) } else { None };
+    if current == Some(proposal.charter.id()) {
+        return Ok(Some(proposal));
+    }
+    if current != proposal.succeeds.as_ref().map(Charter::id) {
+        return Err(invalid!("{path:?} does not follow from the cell's charter; draft a new one"));
+    }
+    proposal.check_is_current(cell)?;
+    Ok(Some(proposal))
+}

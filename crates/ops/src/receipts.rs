@@ -1,0 +1,109 @@
+//! The cell's signed receipts that the owner keeps. A recovery refuses logs that lack them.
+//!
+//! Each has a file of its own, so neither a replayed receipt nor an old copy of the mesh directory
+//! laid over this one can hide a later receipt.
+
+use crate::cell::Cell;
+use crate::document::{Document, create_dir, list_documents};
+use crate::invalid;
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use std::path::{Path, PathBuf};
+use tallyguard_protocol::activation::Activation;
+use tallyguard_protocol::cell::Charter;
+use tallyguard_protocol::founding::LastOrder;
+use tallyguard_protocol::order::{Order, Receipt};
+use tallyguard_protocol::signed::Statement;
+use tallyguard_protocol::transfer::FromCell;
+
+impl Document for FromCell<Receipt> {
+    const FORMAT: &'static str = "activation receipt";
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct OrderReceipt {
+    sequence: u64,
+    receipt: FromCell<Receipt>,
+}
+
+impl Document for OrderReceipt {
+    const FORMAT: &'static str = "order receipt";
+}
+
+pub(crate) struct Receipts<'a> {
+    cell: &'a Cell,
+    dir: PathBuf,
+}
+
+impl<'a> Receipts<'a> {
+    pub fn of(cell: &'a Cell) -> Self {
+        Self { cell, dir: cell.dir.join("receipts") }
+    }
+
+    /// Finds out, before an order is sent, if its receipt could not be kept.
+    pub fn prepare(&self) -> Result<()> {
+        create_dir(&self.dir)?;
+        let probe = tempfile::tempfile_in(&self.dir);
+        probe.map(drop).with_context(|| format!("cannot keep receipts in {:?}", self.dir))
+    }
+
+    /// Keeps the verified `receipt` for `order`, in place of those for earlier orders.
+    pub fn keep_order(&self, order: &Order, receipt: &FromCell<Receipt>) -> Result<()> {
+        // A refusal changes nothing, and may not even have used the order's number.
+        if receipt.statement.unverified().outcome.is_err() {
+            return Ok(());
+        }
+        let sequence = order.sequence;
+        let kept = OrderReceipt { sequence, receipt: receipt.clone() };
+        kept.replace(&self.dir.join(format!("order-{sequence}.json")))?;
+        for (_, path) in self.orders()?.iter().filter(|(earlier, _)| *earlier < sequence) {
+            // Another command may have removed it first, and one that stays does no harm.
+            std::fs::remove_file(path).ok();
+        }
+        Ok(())
+    }
+
+    pub fn last_order(&self) -> Result<Option<LastOrder>> {
+        let Some((_, path)) = self.orders()?.into_iter().max() else { return Ok(None) };
+        let OrderReceipt { sequence, receipt } = OrderReceipt::load(&path)?;
+        Ok(Some(LastOrder { sequence, hash: self.verify(&receipt, &path)?.subject }))
+    }
+
+    pub fn keep_activation(&self, charter: &Charter, receipt: &FromCell<Receipt>) -> Result<()> {
+        receipt.replace(&self.activation_path(charter))
+    }
+
+    pub fn has_activation(&self, charter: &Charter) -> Result<bool> {
+        let path = self.activation_path(charter);
+        if !path.try_exists().with_context(|| format!("cannot read {path:?}"))? {
+            return Ok(false);
+        }
+        let receipt = FromCell::load(&path)?;
+        Ok(self.verify(&receipt, &path)?.subject == Activation::of(charter).hash())
+    }
+
+    fn activation_path(&self, charter: &Charter) -> PathBuf {
+        self.dir.join(format!("activation-{}.json", charter.card.unverified().generation))
+    }
+
+    fn orders(&self) -> Result<Vec<(u64, PathBuf)>> {
+        let numbered = |path: PathBuf| {
+            let sequence = path.file_stem()?.to_str()?.strip_prefix("order-")?.parse().ok()?;
+            Some((sequence, path))
+        };
+        Ok(list_documents(&self.dir)?.into_iter().filter_map(numbered).collect())
+    }
+
+    fn verify<'r>(&self, signed: &'r FromCell<Receipt>, path: &Path) -> Result<&'r Receipt> {
+        let verified = signed.verify(&self.cell.authority);
+        let (card, receipt) = verified.map_err(|error| invalid!("{path:?}: {error}"))?;
+        if card.lineage != self.cell.rules()?.lineage() {
+            return Err(invalid!(
+                "{path:?} is a receipt from another cell than {}",
+                self.cell.name
+            ));
+        }
+        Ok(receipt)
+    }
+}

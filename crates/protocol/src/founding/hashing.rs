@@ -1,0 +1,57 @@
+//! The hashes of offers and of a charter's terms.
+//!
+//! Each covers the fields that release 0.1 had, laid out as they were, and then any newer ones. So
+//! what that release signed still verifies, and its cells keep their identities.
+
+use super::{LogSummary, Offer, Recovery};
+use crate::cell::Terms;
+use crate::ids::Hash;
+use crate::signed::Statement;
+use serde::Serialize;
+
+impl Statement for Offer {
+    const KIND: &'static str = "offer";
+
+    fn hash(&self) -> Hash {
+        let Self { nonce, cell_key, recovering, logs } = self;
+        let summaries: Vec<_> = logs.iter().map(original_summary).collect();
+        let original = (nonce, cell_key, recovering, summaries);
+        let hash = Hash::of("tallyguard statement", &(Self::KIND, original));
+        if logs.iter().all(|log| log.detail.is_none()) {
+            return hash;
+        }
+        let details: Vec<_> = logs.iter().map(|log| &log.detail).collect();
+        Hash::of("tallyguard offer with detail", &(hash, details))
+    }
+}
+
+impl Terms {
+    pub(crate) fn hash(&self) -> Hash {
+        let Self { rules, founders, keeper, recovery } = self;
+        let original = (rules, founders, keeper, recovery.as_ref().map(original_plan));
+        let hash = Hash::of("tallyguard charter terms", &original);
+        match recovery.as_ref().and_then(|plan| plan.detail.as_ref()) {
+            None => hash,
+            Some(detail) => Hash::of("tallyguard charter terms with detail", &(hash, detail)),
+        }
+    }
+}
+
+fn original_summary(log: &LogSummary) -> impl Serialize {
+    let LogSummary {
+        reach,
+        halves,
+        seats,
+        generation,
+        volumes,
+        node_floor,
+        signer_floor,
+        detail: _,
+    } = log;
+    (reach, halves, seats, generation, volumes, node_floor, signer_floor)
+}
+
+fn original_plan(plan: &Recovery) -> impl Serialize {
+    let Recovery { from, chosen, volumes, found, missing, copied, detail: _ } = plan;
+    (from, chosen, volumes, found, missing, copied)
+}

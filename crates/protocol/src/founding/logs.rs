@@ -1,0 +1,68 @@
+//! What a recovery node reports of each sealed log that it has read.
+
+use super::LastOrder;
+use crate::cell::{Seat, Seated};
+use crate::ids::{MemberId, PublicKey, SeatId};
+use serde::{Deserialize, Serialize};
+
+/// How far one member's sealed log reaches.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Reach {
+    pub member: MemberId,
+    pub last_term: u64,
+    pub last_index: u64,
+    pub committed: u64,
+    /// It was written from memory on a halt order, so it is all that this member knew.
+    pub halted: bool,
+}
+
+impl Reach {
+    /// Orders logs as a Raft election does.
+    pub fn rank(&self) -> (u64, u64) {
+        (self.last_term, self.last_index)
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LogSummary {
+    pub reach: Reach,
+    /// Each half of its last configuration and of its last committed one, the newest first.
+    pub halves: Vec<Vec<Seated>>,
+    pub seats: Vec<Seat>,
+    pub generation: u16,
+    pub volumes: u64,
+    pub node_floor: u32,
+    pub signer_floor: u32,
+    /// Absent only from an offer made by release 0.1.
+    #[serde(default)]
+    pub detail: Option<LogDetail>,
+}
+
+/// The part of a summary that release 0.1 did not report.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LogDetail {
+    pub activated: bool,
+    pub last_order: Option<LastOrder>,
+    /// The seats that the owner has removed. None of them can gain a vote.
+    pub retired: Vec<SeatId>,
+}
+
+impl LogSummary {
+    pub(super) fn machine_of(&self, seat: SeatId) -> Option<PublicKey> {
+        self.seats.iter().find(|known| known.id == seat).map(|known| known.machine)
+    }
+
+    /// The newest set of voters that has a seat on `machine`.
+    pub(super) fn half_seating(&self, machine: PublicKey) -> Option<&[Seated]> {
+        let seat = self.seats.iter().find(|seat| seat.machine == machine)?.id;
+        let mut halves = self.halves.iter().map(Vec::as_slice);
+        halves.find(|half| half.iter().any(|voter| voter.seat == seat))
+    }
+
+    pub(super) fn has_voter_on(&self, seat: SeatId) -> bool {
+        self.halves.iter().flatten().any(|voter| voter.seat == seat)
+    }
+}

@@ -1,0 +1,182 @@
+//! Drafting a charter from the offers of fresh enclaves, at genesis or in a recovery.
+//!
+//! The owner's tool drafts it for the roots to sign, and each founder drafts it again from the
+//! same offers before it starts. So the rules here bind even a careless signer.
+
+mod hashing;
+mod logs;
+mod owner;
+mod recovery;
+
+pub use logs::{LogDetail, LogSummary, Reach};
+pub use owner::{LastOrder, OwnerRecords};
+pub use recovery::{PlanDetail, Recovery, draft_recovery};
+
+use crate::cell::{BadRules, CellCard, Charter, GenesisRules, Seat, Seated, Terms};
+use crate::ids::{CellId, Hash, MemberId, PublicKey, SeatId};
+use crate::signed::{Signed, Untrusted};
+use crate::token::Quote;
+use serde::{Deserialize, Serialize};
+
+/// A fresh node's offer to found a cell.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Offer {
+    /// From whoever asked, so that no host can pass off an earlier offer as today's.
+    pub nonce: Hash,
+    /// Becomes the cell's key if this node is chosen as the keeper.
+    pub cell_key: PublicKey,
+    /// The identity whose logs it read.
+    pub recovering: Option<CellId>,
+    pub logs: Vec<LogSummary>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum DraftError {
+    #[error(transparent)]
+    Rules(#[from] BadRules),
+    #[error("an offer is not to be trusted: {0}")]
+    Untrusted(#[from] Untrusted),
+    #[error("node {0} was started to found or recover another cell than this")]
+    OtherPurpose(MemberId),
+    #[error("seats {0:?} have no node that offers to found the cell")]
+    Absent(Vec<SeatId>),
+    #[error("this cell's genesis rules forbid recovery")]
+    RecoveryForbidden,
+    #[error("no voter's machine holds a readable log of this cell")]
+    NoLogs,
+    #[error(
+        "too few logs: a majority of the voters is needed, and those of seats {0:?} are missing \
+         or unreadable"
+    )]
+    TooFewLogs(Vec<SeatId>),
+    #[error(
+        "the log of member {0} reaches further than any on a voter's machine; copy it to one and \
+         plan again"
+    )]
+    BetterLogElsewhere(MemberId),
+    #[error("node {0} is below the cell's floors; start it again with a current manifest")]
+    BelowFloor(MemberId),
+    #[error("every generation has been used")]
+    NoGenerationLeft,
+    #[error("node {0} is not on the machine that the owner lists for the seat")]
+    WrongMachine(MemberId),
+    #[error(
+        "seats {0:?} made no offer from their own machines; start a recovery node on each, or \
+         name it with --without"
+    )]
+    NoOffer(Vec<SeatId>),
+    #[error(
+        "the logs have seats {0:?} on machines that the config does not list, so the logs or the \
+         config are out of date; list each seat, or name it with --without"
+    )]
+    UnlistedSeats(Vec<SeatId>),
+    #[error(
+        "the logs do not know seats {0:?} of the config, so they may be old copies; name a seat \
+         with --without only if it was never added to the cell"
+    )]
+    UnknownSeats(Vec<SeatId>),
+    #[error("--without names seat {0}, which neither the config nor the logs have")]
+    NoSuchSeat(SeatId),
+    #[error(
+        "the logs are old or cut copies: they lack order {0}, which the cell has signed a receipt \
+         for"
+    )]
+    LacksOrder(u64),
+    #[error(
+        "the logs are old or cut copies: they lack the activation, which the cell has signed a \
+         receipt for"
+    )]
+    LacksActivation,
+    #[error("a recovery node runs release 0.1; start it again with this release")]
+    OldRelease,
+}
+
+/// A node whose offer has been verified.
+struct Candidate<'a> {
+    member: MemberId,
+    machine: PublicKey,
+    security_version: u32,
+    signer_serial: u32,
+    offer: &'a Offer,
+}
+
+/// Drafts the charter of a new cell. Every voting seat must offer.
+pub fn draft_genesis(rules: &GenesisRules, offers: &[Quote<Offer>]) -> Result<Charter, DraftError> {
+    let candidates = verify_offers(rules, None, offers)?;
+    let (mut founders, mut absent) = (Vec::new(), Vec::new());
+    for seat in &rules.seats[..rules.voters.into()] {
+        match candidates.iter().find(|candidate| candidate.machine == seat.machine) {
+            Some(candidate) => founders.push((seat.id, candidate)),
+            None => absent.push(seat.id),
+        }
+    }
+    if !absent.is_empty() {
+        return Err(DraftError::Absent(absent));
+    }
+    let keeper = founders[0].1;
+    let founders =
+        founders.iter().map(|&(seat, founder)| Seated { seat, member: founder.member }).collect();
+    Ok(charter(rules, keeper, founders, 0, None))
+}
+
+/// Drafts `claimed` again from its offers. It is genuine only if the result has the same identity.
+pub fn redraft(
+    claimed: &Charter,
+    succeeds: Option<&Charter>,
+    offers: &[Quote<Offer>],
+) -> Result<Charter, DraftError> {
+    let Some(old) = succeeds else { return draft_genesis(&claimed.terms.rules, offers) };
+    let detail = claimed.terms.recovery.as_ref().and_then(|plan| plan.detail.as_ref());
+    let owner = detail.map(|detail| &detail.owner);
+    recovery::draft(old, owner, offers, claimed.card.unverified().generation)
+}
+
+/// Checks that `offer` was made on `seat`'s own machine, to recover `old` or else to found a cell.
+pub fn check_offer(
+    rules: &GenesisRules,
+    old: Option<CellId>,
+    seat: &Seat,
+    offer: &Quote<Offer>,
+) -> Result<(), DraftError> {
+    let nodes = verify_offers(rules, old, std::slice::from_ref(offer))?;
+    let elsewhere = nodes.iter().find(|node| node.machine != seat.machine);
+    elsewhere.map_or(Ok(()), |node| Err(DraftError::WrongMachine(node.member)))
+}
+
+fn verify_offers<'a>(
+    rules: &GenesisRules,
+    recovering: Option<CellId>,
+    offers: &'a [Quote<Offer>],
+) -> Result<Vec<Candidate<'a>>, DraftError> {
+    rules.check()?;
+    let origin = rules.origin();
+    let verify = |quote: &'a Quote<Offer>| {
+        let node = quote.token.verify_node(&origin)?;
+        let (member, offer) = (node.key.member_id(), quote.statement.verify(node.key.signing)?);
+        if offer.recovering != recovering {
+            return Err(DraftError::OtherPurpose(member));
+        }
+        let (security_version, signer_serial) =
+            (node.manifest.security_version, node.signer_serial);
+        Ok(Candidate { member, machine: node.machine, security_version, signer_serial, offer })
+    };
+    offers.iter().map(verify).collect()
+}
+
+fn charter(
+    rules: &GenesisRules,
+    keeper: &Candidate,
+    founders: Vec<Seated>,
+    generation: u16,
+    recovery: Option<Recovery>,
+) -> Charter {
+    let terms = Terms { rules: rules.clone(), founders, keeper: keeper.member, recovery };
+    let card = CellCard {
+        lineage: rules.lineage(),
+        key: keeper.offer.cell_key,
+        generation,
+        terms: terms.hash(),
+    };
+    Charter { card: Signed::draft(card), terms }
+}

@@ -1,0 +1,96 @@
+//! Checking a recovery against what the owner knows of the cell.
+//!
+//! Old logs agree with each other, and name the voters of their own day. So they cannot vouch for
+//! which machines should have been asked, or for how far the cell had come.
+
+use super::{Candidate, DraftError, LogDetail, LogSummary};
+use crate::cell::Seat;
+use crate::ids::{Hash, SeatId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// The latest order in a log, or the latest that the owner knows of.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LastOrder {
+    pub sequence: u64,
+    pub hash: Hash,
+}
+
+impl LastOrder {
+    /// Checks that a log whose last order is `last` has come as far as this one.
+    pub fn check_reached_by(self, last: Option<Self>) -> Result<(), DraftError> {
+        match last {
+            Some(last) if last == self || last.sequence > self.sequence => Ok(()),
+            _ => Err(DraftError::LacksOrder(self.sequence)),
+        }
+    }
+}
+
+/// What the owner knows without asking any host. It is part of the plan that the roots sign.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OwnerRecords {
+    /// Every seat of the cell, spares too.
+    pub seats: Vec<Seat>,
+    /// The seats that the owner agrees to do without. A plan keeps those that it did do without.
+    pub without: BTreeSet<SeatId>,
+    /// The last accepted order that the owner has a receipt for.
+    pub last_order: Option<LastOrder>,
+    /// The owner has a receipt for the activation of the identity being recovered.
+    pub activated: bool,
+}
+
+impl OwnerRecords {
+    /// Checks that each offer is from a listed machine, and that each listed seat has made one or
+    /// is named. Returns the seats that made none.
+    pub(super) fn check_offers(&self, nodes: &[Candidate]) -> Result<Vec<SeatId>, DraftError> {
+        let is_listed = |node: &Candidate| self.seats.iter().any(|it| it.machine == node.machine);
+        if let Some(stranger) = nodes.iter().find(|node| !is_listed(node)) {
+            return Err(DraftError::WrongMachine(stranger.member));
+        }
+        let is_silent = |seat: &&Seat| nodes.iter().all(|node| node.machine != seat.machine);
+        self.require_named(self.seats.iter().filter(is_silent), DraftError::NoOffer)
+    }
+
+    /// Checks that `log` holds everything that the owner has a receipt for.
+    pub(super) fn check_receipts(&self, log: &LogDetail) -> Result<(), DraftError> {
+        if self.activated && !log.activated {
+            return Err(DraftError::LacksActivation);
+        }
+        self.last_order.map_or(Ok(()), |known| known.check_reached_by(log.last_order))
+    }
+
+    /// Checks that each seat on which `log` and the owner disagree is named, and returns those.
+    pub(super) fn check_seats(
+        &self,
+        log: &LogSummary,
+        detail: &LogDetail,
+    ) -> Result<Vec<SeatId>, DraftError> {
+        let is_among = |seat: &Seat, seats: &[Seat]| {
+            seats.iter().any(|other| (other.id, other.machine) == (seat.id, seat.machine))
+        };
+        let may_vote =
+            |seat: &Seat| !detail.retired.contains(&seat.id) || log.has_voter_on(seat.id);
+        let unknown = self.seats.iter().filter(|seat| !is_among(seat, &log.seats));
+        let unlisted = log.seats.iter().filter(|it| may_vote(it) && !is_among(it, &self.seats));
+        let mut disputed = self.require_named(unknown, DraftError::UnknownSeats)?;
+        disputed.extend(self.require_named(unlisted, DraftError::UnlistedSeats)?);
+
+        let exists = |id: SeatId| self.seats.iter().chain(&log.seats).any(|seat| seat.id == id);
+        match self.without.iter().find(|&&id| !exists(id)) {
+            Some(&mistyped) => Err(DraftError::NoSuchSeat(mistyped)),
+            None => Ok(disputed),
+        }
+    }
+
+    fn require_named<'a>(
+        &self,
+        seats: impl Iterator<Item = &'a Seat>,
+        refusal: fn(Vec<SeatId>) -> DraftError,
+    ) -> Result<Vec<SeatId>, DraftError> {
+        let (named, unnamed): (Vec<_>, Vec<_>) =
+            seats.map(|seat| seat.id).partition(|id| self.without.contains(id));
+        if unnamed.is_empty() { Ok(named) } else { Err(refusal(unnamed)) }
+    }
+}

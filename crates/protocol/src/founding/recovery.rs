@@ -1,0 +1,175 @@
+//! Drafting the plan of a recovery: which log the successor starts from, and who its voters are.
+
+use super::{
+    Candidate, DraftError, LastOrder, LogSummary, Offer, OwnerRecords, Reach, charter,
+    verify_offers,
+};
+use crate::cell::{Charter, Seated};
+use crate::ids::{CellId, Hash, MemberId, PublicKey, SeatId, prefix};
+use crate::token::Quote;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// The plan that the roots sign in a recovery.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Recovery {
+    pub from: CellId,
+    /// The log that the new cell starts from.
+    pub chosen: Reach,
+    pub volumes: u64,
+    pub found: Vec<(SeatId, Reach)>,
+    pub missing: Vec<Seated>,
+    /// Seats whose log was found, but only as a copy that another machine's host supplied.
+    pub copied: Vec<SeatId>,
+    /// Absent only from a plan drafted by release 0.1.
+    #[serde(default)]
+    pub detail: Option<PlanDetail>,
+}
+
+/// The part of a plan that release 0.1 did not have.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PlanDetail {
+    /// What the plan was checked against.
+    pub owner: OwnerRecords,
+    /// The last order in the chosen log.
+    pub last_order: Option<LastOrder>,
+}
+
+impl Recovery {
+    /// Whether every seat's own disk was read. Only then is one honest host for each write enough.
+    pub fn is_complete(&self) -> bool {
+        let all_offered = self.detail.as_ref().is_some_and(|it| it.owner.without.is_empty());
+        all_offered && self.missing.is_empty() && self.copied.is_empty()
+    }
+}
+
+/// Drafts the charter that succeeds `old`.
+///
+/// Its generation is the lowest that is safe and is at least `min_generation`, which should be above
+/// that of every charter that nodes were ever sent.
+pub fn draft_recovery(
+    old: &Charter,
+    owner: &OwnerRecords,
+    offers: &[Quote<Offer>],
+    min_generation: u16,
+) -> Result<Charter, DraftError> {
+    draft(old, Some(owner), offers, min_generation)
+}
+
+/// With no `owner`, this gives the plan that release 0.1 drafted, which no founder accepts now.
+pub(super) fn draft(
+    old: &Charter,
+    owner: Option<&OwnerRecords>,
+    offers: &[Quote<Offer>],
+    min_generation: u16,
+) -> Result<Charter, DraftError> {
+    let rules = &old.terms.rules;
+    let card = old.verify(&rules.origin())?;
+    if !rules.recovery_allowed {
+        return Err(DraftError::RecoveryForbidden);
+    }
+    let candidates = verify_offers(rules, Some(card.id()), offers)?;
+    let silent = owner.map(|owner| owner.check_offers(&candidates)).transpose()?;
+    let logs = || {
+        candidates.iter().flat_map(|holder| holder.offer.logs.iter().map(move |log| (holder, log)))
+    };
+    // A retired release could misreport its logs, or hand out the new cell's secret.
+    let is_retired = |node: &&Candidate| logs().any(|(_, log)| is_below_floors(node, log));
+    if let Some(retired) = candidates.iter().find(is_retired) {
+        return Err(DraftError::BelowFloor(retired.member));
+    }
+    let (keeper, chosen, voters) = logs()
+        .filter_map(|(holder, log)| Some((holder, log, log.half_seating(holder.machine)?)))
+        .max_by_key(|(_, log, _)| (log.reach.rank(), log.reach.committed))
+        .ok_or(DraftError::NoLogs)?;
+    let reaches: Vec<_> = logs().map(|(holder, log)| (holder.machine, log.reach)).collect();
+    let mut recovery = count_logs(card.id(), chosen, &reaches)?;
+    if let Some((owner, silent)) = owner.zip(silent) {
+        recovery.detail = Some(check_against(owner, chosen, silent)?);
+    }
+
+    let used = logs().map(|(_, log)| log.generation).fold(card.generation, u16::max);
+    let generation = used.checked_add(1).ok_or(DraftError::NoGenerationLeft)?.max(min_generation);
+    let founders = seat_founders(chosen, voters, keeper, &candidates)?;
+    Ok(charter(rules, keeper, founders, generation, Some(recovery)))
+}
+
+fn is_below_floors(node: &Candidate, log: &LogSummary) -> bool {
+    node.security_version < log.node_floor || node.signer_serial < log.signer_floor
+}
+
+/// Checks `chosen` against the owner's records. The `silent` seats made no offer.
+fn check_against(
+    owner: &OwnerRecords,
+    chosen: &LogSummary,
+    silent: Vec<SeatId>,
+) -> Result<PlanDetail, DraftError> {
+    let detail = chosen.detail.as_ref().ok_or(DraftError::OldRelease)?;
+    owner.check_receipts(detail)?;
+    let without = owner.check_seats(chosen, detail)?.into_iter().chain(silent).collect();
+    Ok(PlanDetail {
+        owner: OwnerRecords { without, ..owner.clone() },
+        last_order: detail.last_order,
+    })
+}
+
+/// Checks that `chosen` would win an election among the logs that were read, counted by member.
+fn count_logs(
+    from: CellId,
+    chosen: &LogSummary,
+    reaches: &[(PublicKey, Reach)],
+) -> Result<Recovery, DraftError> {
+    let voters: BTreeSet<Seated> = chosen.halves.iter().flatten().copied().collect();
+    let votes = |member| voters.iter().any(|voter| voter.member == member);
+    let outreaches = |log: &&Reach| {
+        log.committed > chosen.reach.last_index
+            || (votes(log.member) && log.rank() > chosen.reach.rank())
+    };
+    if let Some(log) = reaches.iter().map(|(_, log)| log).find(outreaches) {
+        return Err(DraftError::BetterLogElsewhere(log.member));
+    }
+    let (mut found, mut missing, mut copied) = (Vec::new(), Vec::new(), Vec::new());
+    for &voter in &voters {
+        let copies = || reaches.iter().filter(|(_, log)| log.member == voter.member);
+        let Some(&(_, best)) = copies().max_by_key(|(_, log)| (log.rank(), log.halted)) else {
+            missing.push(voter);
+            continue;
+        };
+        found.push((voter.seat, best));
+        let home = chosen.machine_of(voter.seat);
+        if !best.halted && copies().all(|&(machine, _)| Some(machine) != home) {
+            copied.push(voter.seat);
+        }
+    }
+    let lacks_majority = |half: &Vec<Seated>| {
+        2 * half.iter().filter(|voter| missing.contains(voter)).count() >= half.len()
+    };
+    if chosen.halves.iter().any(lacks_majority) {
+        return Err(DraftError::TooFewLogs(missing.iter().map(|voter| voter.seat).collect()));
+    }
+    let (chosen, volumes) = (chosen.reach, chosen.volumes);
+    Ok(Recovery { from, chosen, volumes, found, missing, copied, detail: None })
+}
+
+/// Seats the new voters. An absent seat gets a member that never runs, for a joiner to replace.
+fn seat_founders(
+    log: &LogSummary,
+    voters: &[Seated],
+    keeper: &Candidate,
+    candidates: &[Candidate],
+) -> Result<Vec<Seated>, DraftError> {
+    let (mut founders, mut absent) = (Vec::new(), Vec::new());
+    for &Seated { seat, .. } in voters {
+        let machine = log.machine_of(seat);
+        let present =
+            std::iter::once(keeper).chain(candidates).find(|node| Some(node.machine) == machine);
+        let member = present.map(|node| node.member).unwrap_or_else(|| {
+            absent.push(seat);
+            MemberId(prefix(&Hash::of("tallyguard vacant seat", &(keeper.member, seat)).0))
+        });
+        founders.push(Seated { seat, member });
+    }
+    if 2 * absent.len() >= voters.len() { Err(DraftError::Absent(absent)) } else { Ok(founders) }
+}
