@@ -22,7 +22,8 @@ impl Courier {
     pub fn ship<T>(&mut self, state: &State, cell: &Cell, now: Duration, out: &mut Vec<Output<T>>) {
         self.resend_at.retain(|sequence, _| state.shipments.contains_key(sequence));
         let due = |sequence| self.resend_at.get(sequence).copied().unwrap_or_default();
-        let next = state.shipments.iter().min_by_key(|(sequence, _)| due(*sequence));
+        let ordered = state.shipments.iter().filter(|(_, sent)| sent.consignment.order.is_some());
+        let next = ordered.min_by_key(|(sequence, _)| due(*sequence));
         if let Some((&sequence, shipment)) = next.filter(|(sequence, _)| due(*sequence) <= now) {
             self.resend_at.insert(sequence, now + RESEND);
             let request = AdminRequest::Import(cell.sign(shipment.consignment.clone()));

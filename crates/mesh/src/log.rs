@@ -31,7 +31,9 @@ impl LogRecord {
     pub fn commands(&self) -> impl Iterator<Item = (VolumeId, Sender, Command)> {
         let (Content::Checkpoint { tail: entries, .. } | Content::Append { entries, .. }) = &self.0;
         entries.iter().flat_map(|entry| match entry.body() {
-            Ok(Body::Batch(commands)) => commands,
+            Ok(Body::Batch(operations)) => {
+                operations.iter().map(|it| (it.volume, it.sender, it.command)).collect()
+            }
             _ => Vec::new(),
         })
     }

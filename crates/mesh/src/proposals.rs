@@ -11,7 +11,7 @@ use crate::view::cell_view;
 use std::collections::VecDeque;
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, Inspection, Review};
-use tallyguard_protocol::frame::{Answer, Request};
+use tallyguard_protocol::frame::Request;
 use tallyguard_protocol::ids::{Hash, VolumeId};
 use tallyguard_protocol::order::Receipt;
 
@@ -83,9 +83,10 @@ impl<T> Proposals<T> {
                 self.backlog.drain(..self.backlog.len().min(MAX_BATCH)).collect();
             let floors = &ledger.state().floors;
             let mut commands = Vec::with_capacity(requests.len());
-            for (Request { caller, command, .. }, _) in &requests {
-                if command.may_change_record() && floors.refusal(caller).is_none() {
-                    commands.push((caller.volume, caller.sender, *command));
+            for (request, _) in &requests {
+                if request.command.may_change_record() && floors.refusal(&request.caller).is_none()
+                {
+                    commands.push(request.into());
                 }
             }
             self.propose(consensus, &Body::Batch(commands), Waiting::Requests(requests));
@@ -116,16 +117,15 @@ impl<T> Proposals<T> {
         match flight.waiting {
             Waiting::Requests(requests) => {
                 self.unanswered -= requests.len();
-                out.extend(requests.into_iter().map(|(Request { caller, .. }, ticket)| {
-                    let refusal = ledger.state().floors.refusal(&caller);
-                    let answer =
-                        refusal.unwrap_or_else(|| Answer::Standing(ledger.standing(caller.volume)));
-                    Output::Answer { ticket, answer }
+                out.extend(requests.into_iter().map(|(request, ticket)| Output::Answer {
+                    ticket,
+                    answer: ledger.answer(&request),
                 }));
             }
             Waiting::Inspection { ticket, volume, nonce } => {
-                let inspection =
-                    cell.sign(Inspection { volume, nonce, standing: ledger.standing(volume) });
+                let (standing, program) =
+                    (ledger.standing(volume), ledger.row(volume).binding.program);
+                let inspection = cell.sign(Inspection { volume, nonce, standing, program });
                 out.push(Output::Admin { ticket, reply: AdminReply::Inspection(inspection) });
             }
             Waiting::Review { ticket, nonce } => {

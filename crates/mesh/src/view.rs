@@ -87,8 +87,9 @@ pub(crate) fn cell_view(state: &State, presence: &Presence) -> CellView {
         moving: state
             .shipments
             .values()
-            .map(|shipment| shipment.consignment.records.len() as u64)
+            .map(|shipment| shipment.consignment.volumes.len() as u64)
             .sum(),
+        conflicts: state.imports.conflicts.len() as u64,
         next_order: state.next_order(),
         node_floor: state.floors.node,
         signer_floor: state.floors.signer,
@@ -112,5 +113,6 @@ fn seat_view(seat: &Seat, roster: &Roster, presence: &Presence) -> SeatView {
         state,
         member: peer.map(|peer| peer.member),
         security_version: peer.map(|peer| peer.security_version),
+        signer_serial: peer.map(|peer| peer.signer_serial),
     }
 }

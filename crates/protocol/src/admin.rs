@@ -3,7 +3,7 @@
 use crate::activation::SignedActivation;
 use crate::cell::Charter;
 use crate::founding::Offer;
-use crate::ids::{Hash, MemberId, VolumeId};
+use crate::ids::{Hash, MemberId, ProgramId, VolumeId};
 use crate::order::{Halt, Receipt, SignedOrder};
 use crate::record::Standing;
 use crate::signed::{Signed, Statement};
@@ -53,6 +53,8 @@ pub struct Inspection {
     pub volume: VolumeId,
     pub nonce: Hash,
     pub standing: Standing,
+    /// The program that the volume belongs to, if one is on record.
+    pub program: Option<ProgramId>,
 }
 
 impl Statement for Inspection {

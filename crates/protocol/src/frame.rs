@@ -61,6 +61,8 @@ pub enum Answer {
     },
     /// The owner has retired the key that signed this program's manifest.
     SignerRetired,
+    /// The claim is refused, because the volume belongs to another program.
+    WrongProgram,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -49,6 +49,32 @@ pub enum Action {
         volumes: Vec<MovingVolume>,
         to: Box<Destination>,
     },
+    /// Sends again those of the volumes that have left for this destination, to these addresses.
+    Resend {
+        volumes: Vec<MovingVolume>,
+        to: Box<Destination>,
+        /// Also those that it has signed for, in case a recovery there lost them.
+        delivered_too: bool,
+    },
+    /// Gives the volumes to another program, and fences an instance of the old one.
+    SetProgram {
+        volumes: Vec<MovingVolume>,
+        program: String,
+    },
+}
+
+impl Action {
+    /// The volumes that it lets a cell send, and where to.
+    pub fn as_move(&self) -> Option<(&[MovingVolume], &Destination)> {
+        match self {
+            Self::Move { volumes, to } | Self::Resend { volumes, to, .. } => Some((volumes, to)),
+            _ => None,
+        }
+    }
+
+    pub fn raises_a_floor(&self) -> bool {
+        matches!(self, Self::NodeFloor(_) | Self::SignerFloor(_) | Self::ProgramFloor { .. })
+    }
 }
 
 /// Named in full, so that a cell can tell its own unclaimed volume from a stranger's.
@@ -57,6 +83,12 @@ pub enum Action {
 pub struct MovingVolume {
     pub born_in: Lineage,
     pub name: String,
+}
+
+impl MovingVolume {
+    pub fn id(&self) -> VolumeId {
+        VolumeId::new(self.born_in, &self.name)
+    }
 }
 
 /// The cell that volumes move to.
@@ -68,7 +100,7 @@ pub struct Destination {
     pub addresses: Vec<String>,
 }
 
-/// Why an order changed nothing.
+/// Why an order changed nothing, or a consignment was not taken whole.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum OrderRefused {
     #[error("the order is out of sequence; the cell's next is number {next}")]
@@ -97,6 +129,16 @@ pub enum OrderRefused {
     SameCell,
     #[error("too many moves are under way; wait for them to finish")]
     TooManyMoves,
+    #[error("the move would not fit one message to the other cell; name fewer volumes")]
+    TooLarge,
+    #[error(
+        "the new cell has a lower floor than the old one; raise it there, and the move goes on"
+    )]
+    FloorsLower,
+    #[error("volume {0} is live in the new cell with another history")]
+    Conflict(VolumeId),
+    #[error("the new cell has already used the order for this move")]
+    OrderUsed,
 }
 
 /// The roots' order that a cell's survivors write out their memory and stop, before a recovery.

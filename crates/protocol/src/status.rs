@@ -112,6 +112,8 @@ pub struct CellView {
     pub volumes: u64,
     /// Volumes that have left and that their new cell has not yet confirmed.
     pub moving: u64,
+    /// Live volumes that another cell has tried to hand over with another history.
+    pub conflicts: u64,
     pub next_order: u64,
     pub node_floor: u32,
     pub signer_floor: u32,
@@ -125,4 +127,6 @@ pub struct SeatView {
     pub state: SeatState,
     pub member: Option<MemberId>,
     pub security_version: Option<u32>,
+    /// The serial of the key that signed the node's manifest.
+    pub signer_serial: Option<u32>,
 }

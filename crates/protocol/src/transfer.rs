@@ -1,25 +1,92 @@
 //! Records in transit between cells.
 //!
 //! Each side signs with its cell key, which only its admitted nodes hold, so any channel will do.
+//! A cell's key alone is not enough to write to another cell: the owner's order travels too.
 
 use crate::authority::Authority;
 use crate::cell::CellCard;
-use crate::ids::{Lineage, VolumeId};
-use crate::record::Record;
+use crate::floors::FloorLevels;
+use crate::ids::{Lineage, ProgramId, VolumeId};
+use crate::order::{MovingVolume, SignedOrder};
+use crate::record::{Record, generation_of};
 use crate::signed::{Signed, Statement, Untrusted};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
-/// Records that a cell has given up for good, in a committed entry.
+/// Volumes that a cell has given up for good, in a committed entry.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Consignment {
-    pub to: Lineage,
-    /// Identities of that lineage from before this generation may not import it.
-    pub generation: u16,
-    pub records: Vec<(VolumeId, Record)>,
+    /// None for a move that release 0.1 began. It waits until the owner gives the order again.
+    pub order: Option<MoveOrder>,
+    /// Every order of the source for this destination with a lower number is finished or void.
+    pub oldest_open: OrderNumber,
+    /// The source's floors. The destination takes nothing while one of its own is lower.
+    pub floors: FloorLevels,
+    /// Shows that a generation above the source's own exists, if the source has imported from one.
+    pub highest_generation: Option<Signed<CellCard>>,
+    pub volumes: Vec<(VolumeId, Export)>,
 }
 
 impl Statement for Consignment {
     const KIND: &'static str = "consignment";
+}
+
+/// The owner's order for a move, with the card of the identity that it was given to.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MoveOrder {
+    pub signed: SignedOrder,
+    pub given_to: Signed<CellCard>,
+}
+
+/// An order's place among all that one lineage was given. A recovery may reuse a sequence number.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct OrderNumber {
+    pub generation: u16,
+    pub sequence: u64,
+}
+
+/// What the destination learns of one volume.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Export {
+    Live(Record, Binding),
+    /// The source keeps its tombstone too.
+    Destroyed,
+}
+
+/// What a cell keeps beside a volume's record, from the manifests that have claimed it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Binding {
+    /// The only program that may claim. None until a claim or an order sets it.
+    pub program: Option<ProgramId>,
+    /// The serial of the key that signed the owner's manifest.
+    pub signer_serial: u32,
+}
+
+/// A consignment whose signatures have been checked, and that keeps within the owner's order.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Import {
+    pub source: Lineage,
+    pub order: OrderNumber,
+    /// The serial of the key that signed the order.
+    pub signer_serial: u32,
+    pub oldest_open: OrderNumber,
+    pub floors: FloorLevels,
+    /// A card that the roots signed, of a generation that no record here exceeds.
+    pub highest_generation: Signed<CellCard>,
+    pub volumes: Vec<(VolumeId, Export)>,
+}
+
+/// Why a consignment is not believed.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum BadConsignment {
+    #[error(transparent)]
+    Untrusted(#[from] Untrusted),
+    #[error("the consignment does not carry the owner's order for a move from its sender")]
+    NoOrder,
+    #[error("the owner's order does not name volume {0}")]
+    NotOrdered(VolumeId),
+    #[error("volume {0} has a counter from a generation that the roots never signed")]
+    Generation(VolumeId),
 }
 
 /// A statement by a cell, with the roots' word on whose key that is.
@@ -36,8 +103,78 @@ impl<T: Statement> FromCell<T> {
     }
 }
 
+impl FromCell<Consignment> {
+    /// Checks that the owner ordered the signer to send these volumes to the cell `receiver`.
+    pub fn verify_import(
+        &self,
+        authority: &Authority,
+        receiver: &CellCard,
+    ) -> Result<Import, BadConsignment> {
+        let (sender, consignment) = self.verify(authority)?;
+        let move_order = consignment.order.as_ref().ok_or(BadConsignment::NoOrder)?;
+        let order = move_order.signed.verify(authority)?;
+        let given_to = authority.verify(&move_order.given_to)?;
+        let (named, _) = order.action.as_move().ok_or(BadConsignment::NoOrder)?;
+        if order.cell != given_to.id() || !is_or_succeeds(sender, given_to) {
+            return Err(BadConsignment::NoOrder);
+        }
+        if !consignment.is_for(receiver) {
+            return Err(Untrusted::OtherCell("consignment").into());
+        }
+        let highest = match &consignment.highest_generation {
+            Some(card) if authority.verify(card)?.generation > sender.generation => card,
+            _ => &self.card,
+        };
+        let mut named: BTreeSet<VolumeId> = named.iter().map(MovingVolume::id).collect();
+        for &(volume, export) in &consignment.volumes {
+            if !named.remove(&volume) {
+                return Err(BadConsignment::NotOrdered(volume));
+            } else if export.generation() > highest.unverified().generation {
+                return Err(BadConsignment::Generation(volume));
+            }
+        }
+        Ok(Import {
+            source: sender.lineage,
+            order: move_order.number(),
+            signer_serial: move_order.signed.signer_serial(),
+            oldest_open: consignment.oldest_open.min(move_order.number()),
+            floors: consignment.floors.clone(),
+            highest_generation: highest.clone(),
+            volumes: consignment.volumes.clone(),
+        })
+    }
+}
+
 impl Consignment {
+    /// The identity that the order names as the destination.
+    pub fn destination(&self) -> Option<&CellCard> {
+        let (_, to) = self.order.as_ref()?.signed.unverified().action.as_move()?;
+        Some(to.card.unverified())
+    }
+
+    /// A later identity will do, or a recovery of the destination would strand the volumes.
     pub fn is_for(&self, cell: &CellCard) -> bool {
-        cell.lineage == self.to && cell.generation >= self.generation
+        self.destination().is_some_and(|destination| is_or_succeeds(cell, destination))
+    }
+}
+
+fn is_or_succeeds(cell: &CellCard, named: &CellCard) -> bool {
+    cell == named || (cell.lineage == named.lineage && cell.generation > named.generation)
+}
+
+impl MoveOrder {
+    pub fn number(&self) -> OrderNumber {
+        let generation = self.given_to.unverified().generation;
+        OrderNumber { generation, sequence: self.signed.unverified().sequence }
+    }
+}
+
+impl Export {
+    /// The generation that a cell must have reached to go on counting for this volume.
+    pub fn generation(&self) -> u16 {
+        match self {
+            Self::Live(record, _) => generation_of(record.counter),
+            Self::Destroyed => 0,
+        }
     }
 }

@@ -20,7 +20,7 @@ use tallyguard_protocol::order::{Action, Halt, Order};
 use tallyguard_protocol::record::Record;
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::token::Token;
-use tallyguard_protocol::transfer::{Consignment, FromCell};
+use tallyguard_protocol::transfer::{Consignment, Export, FromCell, MoveOrder};
 use tallyguard_protocol::wire;
 
 const VOLUME: VolumeId = VolumeId([1; 16]);
@@ -129,8 +129,14 @@ fn order() -> Order {
 }
 
 fn consignment() -> Consignment {
-    let records = vec![(VOLUME, Record::UNBORN)];
-    Consignment { to: FIXTURE.card().lineage, generation: 0, records }
+    let given_to = FIXTURE.cell.charter.card.clone();
+    Consignment {
+        order: Some(MoveOrder { signed: FIXTURE.bed.signer.sign(order()), given_to }),
+        oldest_open: Default::default(),
+        floors: Default::default(),
+        highest_generation: None,
+        volumes: vec![(VOLUME, Export::Live(Record::UNBORN, Default::default()))],
+    }
 }
 
 fn admin_requests() -> Vec<AdminRequest> {

@@ -124,10 +124,14 @@ impl World {
     }
 
     fn await_moves(&mut self) -> Checked {
-        let is_still = |world: &Self, cell| world.view(cell).is_some_and(|view| view.moving == 0);
-        match self
-            .run_until(PATIENCE, |world| (0..world.cells.len()).all(|cell| is_still(world, cell)))?
-        {
+        let are_still = |world: &Self| {
+            (0..world.cells.len()).all(|cell| world.view(cell).is_some_and(|view| view.moving == 0))
+        };
+        // Only a floor may hold a move up, and only until the owner has dealt with it.
+        if self.cells.len() > 1 && !are_still(self) {
+            self.free_moves_from_floors()?;
+        }
+        match self.run_until(PATIENCE, are_still)? {
             true => Ok(()),
             false => Err("a move never finished".into()),
         }

@@ -8,7 +8,7 @@ use crate::state::{Body, Vetted};
 use tallyguard_protocol::activation::{Activation, SignedActivation};
 use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::ids::{Hash, VolumeId};
-use tallyguard_protocol::order::{Action, Receipt, SignedOrder};
+use tallyguard_protocol::order::{Receipt, SignedOrder};
 use tallyguard_protocol::signed::{Statement, Untrusted};
 use tallyguard_protocol::status::Condition;
 use tallyguard_protocol::transfer::{Consignment, FromCell};
@@ -33,7 +33,14 @@ impl<T> Member<T> {
         if !self.proposals.has_room(&self.consensus) || self.halted {
             return Some(AdminReply::NotLeader);
         }
-        let needs_activation = !matches!(petition, Petition::Activate(_) | Petition::Review { .. });
+        let needs_activation = match &petition {
+            Petition::Activate(_) | Petition::Review { .. } => false,
+            // A new cell gets the fleet's floors before it serves anyone.
+            Petition::Order(order) if self.cell.charter.terms.recovery.is_none() => {
+                !order.unverified().action.raises_a_floor()
+            }
+            _ => true,
+        };
         if needs_activation && !self.state().is_active() {
             // A new leader may hold an activation that it has yet to apply.
             return Some(match self.consensus.has_applied_own_term() {
@@ -51,7 +58,10 @@ impl<T> Member<T> {
             }
             Petition::Activate(order) => self.vet_activation(order).map(receipt),
             Petition::Order(order) => self.vet_order(&order, presence).map(receipt),
-            Petition::Import(consignment) => self.vet_import(&consignment).map(receipt),
+            Petition::Import(consignment) => match self.vet_import(&consignment) {
+                Ok(vetted) => Ok(receipt(vetted)),
+                Err(refusal) => return Some(AdminReply::Refused(refusal)),
+            },
         };
         match vetted {
             Ok((body, waiting)) => self.proposals.propose(&mut self.consensus, &body, waiting),
@@ -77,21 +87,23 @@ impl<T> Member<T> {
         if order.cell != self.cell.card().id() {
             return Err(Untrusted::OtherCell("order"));
         }
-        if let Action::Move { to, .. } = &order.action {
+        if let Some((_, to)) = order.action.as_move() {
             self.cell.authority().verify(&to.card)?;
         }
         let healthy = presence.cell_is_healthy(&self.state().roster);
-        let vetted =
-            Vetted { order: order.clone(), signer_serial: signed.signer_serial(), healthy };
+        let given_to = self.cell.charter.card.clone();
+        let vetted = Vetted { signed: signed.clone(), given_to, healthy };
         Ok((Body::Order(Box::new(vetted)), order.hash()))
     }
 
-    fn vet_import(&self, signed: &FromCell<Consignment>) -> Result<(Body, Hash), Untrusted> {
-        let (_, consignment) = signed.verify(self.cell.authority())?;
-        if !consignment.is_for(self.cell.card()) {
-            return Err(Untrusted::OtherCell("consignment"));
+    /// The sender repeats what is refused, so a refusal from a state that lags does no harm.
+    fn vet_import(&self, signed: &FromCell<Consignment>) -> Result<(Body, Hash), String> {
+        let import = signed.verify_import(self.cell.authority(), self.cell.card());
+        let import = import.map_err(|bad| bad.to_string())?;
+        match self.ledger.certain_refusal(&import) {
+            Some(refusal) => Err(refusal.to_string()),
+            None => Ok((Body::Import(Box::new(import)), signed.statement.unverified().hash())),
         }
-        Ok((Body::Import(consignment.records.clone()), consignment.hash()))
     }
 
     pub fn delivered(&mut self, receipt: &FromCell<Receipt>) {

@@ -1,11 +1,10 @@
 //! What a log entry holds.
 
-use super::{Change, Vetted};
+use super::{Change, Operation, Vetted};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyguard_protocol::activation::SignedActivation;
-use tallyguard_protocol::ids::VolumeId;
-use tallyguard_protocol::record::{Command, Record, Sender};
+use tallyguard_protocol::transfer::Import;
 use tallyguard_protocol::wire::{self, Malformed};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -21,11 +20,11 @@ pub(crate) struct Entry {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
     /// Reads add nothing to a batch. They only wait for it.
-    Batch(Vec<(VolumeId, Sender, Command)>),
+    Batch(Vec<Operation>),
     Change(Change),
     Order(Box<Vetted>),
     /// Records from another cell.
-    Import(Vec<(VolumeId, Record)>),
+    Import(Box<Import>),
     /// The destination has imported what the order with this sequence number moved.
     Delivered(u64),
     Activate(Box<SignedActivation>),

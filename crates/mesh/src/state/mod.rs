@@ -3,10 +3,12 @@
 mod activation;
 mod entry;
 mod format_1;
+mod imports;
 mod moves;
 mod orders;
 mod policy;
 mod roster;
+mod row;
 mod table;
 
 pub(crate) use entry::{Body, Entry};
@@ -14,14 +16,16 @@ pub use format_1::LogRecordV1;
 pub(crate) use orders::{Outcome, Vetted};
 pub use roster::Peer;
 pub(crate) use roster::{Change, Holder, Roster};
+pub(crate) use row::{Operation, Row};
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tallyguard_protocol::cell::GenesisRules;
 use tallyguard_protocol::founding::LastOrder;
+use tallyguard_protocol::frame::{Answer, Request};
 use tallyguard_protocol::ids::{Lineage, SeatId, VolumeId};
-use tallyguard_protocol::record::Standing;
+use tallyguard_protocol::record::{Command, Standing};
 
 /// Where every cell identity's log begins, as a snapshot. A state before it is an empty joiner's.
 pub(crate) const FIRST_INDEX: u64 = 1;
@@ -37,6 +41,7 @@ pub(crate) struct State {
     pub roster: Roster,
     pub floors: policy::Floors,
     pub shipments: BTreeMap<u64, Arc<moves::Shipment>>,
+    pub imports: imports::Imports,
     last_order: Option<orders::LastOrder>,
     activations: activation::Activations,
     rows: table::Rows,
@@ -54,6 +59,7 @@ impl State {
             roster: Roster { seats, wanted_voters: rules.voters, ..Roster::default() },
             floors: policy::Floors::default(),
             shipments: BTreeMap::new(),
+            imports: imports::Imports::default(),
             last_order: None,
             activations: activation::Activations::default(),
             rows: table::Rows::default(),
@@ -122,33 +128,60 @@ impl Ledger {
     }
 
     pub fn standing(&self, volume: VolumeId) -> Standing {
+        self.row(volume).standing
+    }
+
+    pub fn row(&self, volume: VolumeId) -> &Row {
         self.index.get(&self.state.rows, volume)
     }
 
-    /// Applies the next entry, whose decoded payload is `body`. Only an order can be refused.
+    /// What the sender of `request` is told, once its entry has been applied.
+    pub fn answer(&self, Request { caller, command, .. }: &Request) -> Answer {
+        let row = self.row(caller.volume);
+        // Any program may read the head, which is how a disk is verified without a claim.
+        let is_intruder = matches!(command, Command::Claim { .. }) && row.excludes(caller.program);
+        let answer =
+            if is_intruder { Answer::WrongProgram } else { Answer::Standing(row.standing) };
+        self.state.floors.refusal(caller).unwrap_or(answer)
+    }
+
+    /// The row that `operation` would leave now, or none if it would fail. It changes nothing.
+    pub fn plan(&self, operation: &Operation) -> Option<Row> {
+        let is_retired = operation.claimant.is_some_and(|claimant| {
+            self.state.floors.refusal_of(claimant, operation.sender.security_version).is_some()
+        });
+        self.row(operation.volume).after(operation, self.state.generation).filter(|_| !is_retired)
+    }
+
+    /// Carries out `operation`, if it would succeed.
+    fn execute(&mut self, operation: &Operation) {
+        if let Some(row) = self.plan(operation) {
+            self.set(operation.volume, row);
+        }
+    }
+
+    /// Applies the next entry, whose decoded payload is `body`. Orders and imports may fail.
     pub fn apply(&mut self, entry: &Entry, body: &Body) -> Outcome {
         assert_eq!(entry.index, self.state.index + 1, "entries are applied in order");
         (self.state.index, self.state.term) = (entry.index, entry.term);
         match body {
-            Body::Batch(commands) => {
-                let generation = self.state.generation;
-                self.index.prefetch(&self.state.rows, commands.iter().map(|&(volume, ..)| volume));
-                for (volume, sender, command) in commands {
-                    let apply =
-                        |standing: &mut Standing| standing.apply(sender, command, generation);
-                    self.index.update(&mut self.state.rows, *volume, apply);
-                }
+            Body::Batch(operations) => {
+                self.index.prefetch(&self.state.rows, operations.iter().map(|it| it.volume));
+                operations.iter().for_each(|operation| self.execute(operation));
             }
             Body::Change(change) => self.state.roster.apply(change, entry.index),
             Body::Order(vetted) => return self.obey(vetted),
             Body::Activate(order) => return self.activate(order),
-            Body::Import(records) => self.import(records),
+            Body::Import(import) => return self.import(import),
             Body::Delivered(sequence) => drop(self.state.shipments.remove(sequence)),
         }
         Ok(())
     }
 
-    fn set(&mut self, volume: VolumeId, to: Standing) {
-        self.index.update(&mut self.state.rows, volume, |standing| *standing = to);
+    fn set(&mut self, volume: VolumeId, row: Row) {
+        if !matches!(row.standing, Standing::Live(_)) {
+            self.state.imports.conflicts.remove(&volume);
+        }
+        self.index.set(&mut self.state.rows, volume, row);
     }
 }

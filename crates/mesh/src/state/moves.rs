@@ -1,75 +1,151 @@
-//! Volumes leaving for another cell, and arriving from one.
+//! Volumes leaving for another cell.
 //!
 //! The old cell stops answering for a volume in the entry that exports it, and the new one starts
 //! in the entry that imports it. Each move of a volume has a higher number, so replays do nothing.
 
-use super::{Ledger, Outcome};
+use super::orders::check_count;
+use super::{Ledger, Row, State};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use tallyguard_protocol::cell::CellCard;
 use tallyguard_protocol::ids::VolumeId;
-use tallyguard_protocol::order::{Destination, MAX_ORDER_VOLUMES, MovingVolume, OrderRefused};
-use tallyguard_protocol::record::{Record, Standing, generation_of};
-use tallyguard_protocol::transfer::Consignment;
+use tallyguard_protocol::order::{Action, MovingVolume, OrderRefused};
+use tallyguard_protocol::parcel::MAX_ADMIN;
+use tallyguard_protocol::record::{Record, Standing};
+use tallyguard_protocol::transfer::{Consignment, Export, MoveOrder, OrderNumber};
+use tallyguard_protocol::wire;
 
 const MAX_SHIPMENTS: usize = 64;
+/// Leaves room in one admin request for the sender's card and signature.
+const MAX_CONSIGNMENT: usize = MAX_ADMIN - (4 << 10);
 
 /// What one order moved. It stays in the state until the destination has signed for it.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Shipment {
     pub consignment: Consignment,
     pub addresses: Vec<String>,
 }
 
 impl Ledger {
-    pub(super) fn export(
-        &mut self,
-        sequence: u64,
-        volumes: &[MovingVolume],
-        to: &Destination,
-    ) -> Outcome {
+    /// What this order for a move would send now, or why it would be refused. It changes nothing.
+    pub(super) fn plan_export(&self, order: &MoveOrder) -> Result<Shipment, OrderRefused> {
+        let action = &order.signed.unverified().action;
+        let (named, to) = action.as_move().expect("the leader vetted it as a move");
         let card = to.card.unverified();
         if card.lineage == self.state.lineage {
             return Err(OrderRefused::SameCell);
-        } else if volumes.len() > MAX_ORDER_VOLUMES {
-            return Err(OrderRefused::TooManyVolumes);
-        } else if self.state.shipments.len() >= MAX_SHIPMENTS {
+        }
+        check_count(named)?;
+        let mut in_transit = self.state.in_transit();
+        let (mut volumes, mut seen) = (Vec::new(), BTreeSet::new());
+        for volume in named.iter().filter(|volume| seen.insert(volume.id())) {
+            let export = match *action {
+                Action::Resend { delivered_too, .. } => {
+                    let is_due = in_transit.remove(&volume.id()) || delivered_too;
+                    self.sent_before(volume.id(), card).filter(|_| is_due)
+                }
+                _ => self.export_of(volume, card, in_transit.remove(&volume.id()))?,
+            };
+            volumes.extend(export.map(|export| (volume.id(), export)));
+        }
+        // A resend must get through, since it is what clears shipments that are stuck.
+        if self.state.shipments.len() >= MAX_SHIPMENTS && matches!(action, Action::Move { .. }) {
             return Err(OrderRefused::TooManyMoves);
         }
-        let (cell, mut records) = (card.reference(), Vec::new());
-        for MovingVolume { born_in, name } in volumes {
-            let volume = VolumeId::new(*born_in, name);
-            let record = match self.standing(volume) {
-                Standing::Live(record) => record,
-                Standing::Unknown if *born_in == self.state.lineage => Record::UNBORN,
-                Standing::Destroyed => continue,
-                Standing::Moved { to, .. } if to.route == cell.route => continue,
-                Standing::Moved { .. } | Standing::Unknown => {
-                    return Err(OrderRefused::NotHere(volume));
-                }
-            };
-            records.push((volume, Record { moves: record.moves + 1, ..record }));
+        let consignment = Consignment {
+            order: Some(order.clone()),
+            oldest_open: self.state.oldest_open(card, &volumes).unwrap_or(order.number()),
+            floors: self.state.floors.levels(),
+            highest_generation: self.state.imports.highest_generation.clone(),
+            volumes,
+        };
+        if wire::ADMIN.encode(&consignment).len() > MAX_CONSIGNMENT {
+            return Err(OrderRefused::TooLarge);
         }
-        for &(volume, Record { moves, .. }) in &records {
-            self.set(volume, Standing::Moved { to: cell, moves });
-        }
-        let consignment = Consignment { to: card.lineage, generation: card.generation, records };
-        self.state
-            .shipments
-            .insert(sequence, Arc::new(Shipment { consignment, addresses: to.addresses.clone() }));
-        Ok(())
+        Ok(Shipment { consignment, addresses: to.addresses.clone() })
     }
 
-    pub(super) fn import(&mut self, records: &[(VolumeId, Record)]) {
-        for &(volume, record) in records {
-            let is_news = match self.standing(volume) {
-                Standing::Unknown => true,
-                Standing::Moved { moves, .. } => moves < record.moves,
-                Standing::Live(_) | Standing::Destroyed => false,
-            };
-            if is_news {
-                self.set(volume, Standing::Live(record));
-                self.state.generation = self.state.generation.max(generation_of(record.counter));
+    /// Carries out what [`Self::plan_export`] has just returned.
+    pub(super) fn export(&mut self, sequence: u64, shipment: Shipment) {
+        let Shipment { consignment, .. } = &shipment;
+        let to = consignment.destination().expect("a planned shipment has its order").reference();
+        for &(volume, export) in &consignment.volumes {
+            if let Export::Live(record, binding) = export {
+                let standing = Standing::Moved { to, moves: record.moves };
+                self.set(volume, Row { standing, binding, exported: Some(Box::new(record)) });
+            }
+        }
+        // The newer order has the owner's latest addresses and signing key.
+        let taken_over = ids_of(&consignment.volumes);
+        self.state.shipments.retain(|_, older| {
+            let is_taken = |(volume, _): &(VolumeId, Export)| taken_over.contains(volume);
+            if older.consignment.volumes.iter().any(is_taken) {
+                Arc::make_mut(older).consignment.volumes.retain(|volume| !is_taken(volume));
+            }
+            !older.consignment.volumes.is_empty()
+        });
+        if !taken_over.is_empty() {
+            self.state.shipments.insert(sequence, Arc::new(shipment));
+        }
+    }
+
+    /// None if the destination has signed for the volume already.
+    fn export_of(
+        &self,
+        volume: &MovingVolume,
+        to: &CellCard,
+        is_in_transit: bool,
+    ) -> Result<Option<Export>, OrderRefused> {
+        let row = self.row(volume.id());
+        match row.standing {
+            Standing::Destroyed => Ok(Some(Export::Destroyed)),
+            Standing::Moved { to: went, .. } if went.route == to.lineage.route() => {
+                Ok(self.sent_before(volume.id(), to).filter(|_| is_in_transit))
+            }
+            _ => {
+                let record = self.record_here(volume)?;
+                let moves = record.moves.saturating_add(1);
+                Ok(Some(Export::Live(Record { moves, ..record }, row.binding)))
             }
         }
     }
+
+    /// What this cell can send to `to` once more, without giving up anything.
+    fn sent_before(&self, volume: VolumeId, to: &CellCard) -> Option<Export> {
+        let row = self.row(volume);
+        match row.standing {
+            Standing::Moved { to: went, .. } if went.route == to.lineage.route() => {
+                row.exported.as_deref().map(|&record| Export::Live(record, row.binding))
+            }
+            Standing::Destroyed => Some(Export::Destroyed),
+            _ => None,
+        }
+    }
+}
+
+impl State {
+    /// The volumes that have left, and that their new cell has not yet signed for.
+    fn in_transit(&self) -> BTreeSet<VolumeId> {
+        self.shipments.values().flat_map(|sent| ids_of(&sent.consignment.volumes)).collect()
+    }
+
+    /// The first order for `to` that has more to deliver than what a newer one is `taking_over`.
+    fn oldest_open(
+        &self,
+        to: &CellCard,
+        taking_over: &[(VolumeId, Export)],
+    ) -> Option<OrderNumber> {
+        let taking_over = ids_of(taking_over);
+        let is_open = |sent: &&Consignment| {
+            sent.destination().is_some_and(|card| card.lineage == to.lineage)
+                && sent.volumes.iter().any(|(volume, _)| !taking_over.contains(volume))
+        };
+        let open = self.shipments.values().map(|shipment| &shipment.consignment).filter(is_open);
+        open.filter_map(|sent| sent.order.as_ref().map(MoveOrder::number)).min()
+    }
+}
+
+fn ids_of(volumes: &[(VolumeId, Export)]) -> BTreeSet<VolumeId> {
+    volumes.iter().map(|&(volume, _)| volume).collect()
 }

@@ -1,20 +1,25 @@
 //! Carrying out the owner's orders, once each and in sequence.
 
-use super::Ledger;
 use super::policy::raise;
+use super::{Ledger, Row};
 use serde::{Deserialize, Serialize};
-use tallyguard_protocol::ids::{Hash, VolumeId};
-use tallyguard_protocol::order::{Action, MAX_ORDER_VOLUMES, Order, OrderRefused};
-use tallyguard_protocol::record::Standing;
-use tallyguard_protocol::signed::Statement;
+use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::ids::{Hash, ProgramId, VolumeId};
+use tallyguard_protocol::order::{
+    Action, MAX_ORDER_VOLUMES, MovingVolume, OrderRefused, SignedOrder,
+};
+use tallyguard_protocol::record::{Record, Standing};
+use tallyguard_protocol::signed::{Signed, Statement};
+use tallyguard_protocol::transfer::{Binding, MoveOrder};
 
 pub(crate) type Outcome = Result<(), OrderRefused>;
 
 /// An order whose signatures and cell the leader has checked.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Vetted {
-    pub order: Order,
-    pub signer_serial: u32,
+    /// It keeps its signatures, which the destination of a move checks again.
+    pub signed: SignedOrder,
+    pub given_to: Signed<CellCard>,
     /// The leader found every voter healthy.
     pub healthy: bool,
 }
@@ -29,12 +34,12 @@ pub(crate) struct LastOrder {
 
 impl Ledger {
     pub(super) fn obey(&mut self, vetted: &Vetted) -> Outcome {
-        let (hash, sequence, next) =
-            (vetted.order.hash(), vetted.order.sequence, self.state.next_order());
+        let order = vetted.signed.unverified();
+        let (hash, sequence, next) = (order.hash(), order.sequence, self.state.next_order());
         if let Some(last) = self.state.last_order.as_ref().filter(|last| last.hash == hash) {
             return last.outcome.clone();
         }
-        if vetted.signer_serial < self.state.floors.signer {
+        if vetted.signed.signer_serial() < self.state.floors.signer {
             return Err(OrderRefused::SignerRetired);
         }
         if sequence != next {
@@ -45,13 +50,14 @@ impl Ledger {
         outcome
     }
 
-    fn carry_out(&mut self, &Vetted { ref order, signer_serial, healthy }: &Vetted) -> Outcome {
+    fn carry_out(&mut self, Vetted { signed, given_to, healthy }: &Vetted) -> Outcome {
+        let order = signed.unverified();
         let (roster, floors) = (&mut self.state.roster, &mut self.state.floors);
         match order.action {
             Action::AddSeat(ref seat) => roster.add_seat(seat),
             Action::RemoveSeat(seat) => roster.retire_seat(seat),
             Action::SetVoters(voters) => roster.want_voters(voters),
-            Action::Permit(seat) => roster.permit_stop(seat, healthy),
+            Action::Permit(seat) => roster.permit_stop(seat, *healthy),
             Action::CancelPermit => {
                 roster.permit = None;
                 Ok(())
@@ -60,26 +66,68 @@ impl Ledger {
             Action::ProgramFloor { ref program, version } => {
                 raise(floors.program_mut(program), version)
             }
-            Action::SignerFloor(serial) if serial > signer_serial => {
+            Action::SignerFloor(serial) if serial > signed.signer_serial() => {
                 Err(OrderRefused::RetiresItself)
             }
             Action::SignerFloor(serial) => raise(&mut floors.signer, serial),
-            Action::Destroy(ref volumes) => self.destroy(volumes),
-            Action::Move { ref volumes, ref to } => self.export(order.sequence, volumes, to),
+            Action::Destroy(ref volumes) => {
+                self.plan_destroy(volumes).map(|rows| self.set_all(rows))
+            }
+            Action::SetProgram { ref volumes, ref program } => {
+                self.plan_set_program(volumes, program).map(|rows| self.set_all(rows))
+            }
+            Action::Move { .. } | Action::Resend { .. } => {
+                let move_order = MoveOrder { signed: signed.clone(), given_to: given_to.clone() };
+                self.plan_export(&move_order).map(|shipment| self.export(order.sequence, shipment))
+            }
         }
     }
 
-    fn destroy(&mut self, volumes: &[VolumeId]) -> Outcome {
-        if volumes.len() > MAX_ORDER_VOLUMES {
-            return Err(OrderRefused::TooManyVolumes);
-        }
-        // A tombstone here would not stop a volume that lives on in another cell.
-        if let Some(&moved) =
-            volumes.iter().find(|&&volume| matches!(self.standing(volume), Standing::Moved { .. }))
-        {
-            return Err(OrderRefused::NotHere(moved));
-        }
-        volumes.iter().for_each(|&volume| self.set(volume, Standing::Destroyed));
-        Ok(())
+    fn plan_destroy(&self, volumes: &[VolumeId]) -> Planned {
+        check_count(volumes)?;
+        let tombstone = |&volume: &VolumeId| match self.standing(volume) {
+            // A tombstone here would not stop a volume that lives on in another cell.
+            Standing::Moved { .. } => Err(OrderRefused::NotHere(volume)),
+            _ => Ok((volume, Row::new(Standing::Destroyed, Binding::default()))),
+        };
+        volumes.iter().map(tombstone).collect()
     }
+
+    /// An unclaimed volume gets a row too, or a manifest of the old program could claim it first.
+    fn plan_set_program(&self, volumes: &[MovingVolume], program: &str) -> Planned {
+        check_count(volumes)?;
+        let binding = Binding { program: Some(ProgramId::new(program)), signer_serial: 0 };
+        let mut rows = Vec::new();
+        for volume in volumes {
+            let row = self.row(volume.id());
+            if row.standing != Standing::Destroyed {
+                let record = Record { owner: None, ..self.record_here(volume)? };
+                let changes = row.binding.program != binding.program;
+                rows.extend(
+                    changes.then(|| (volume.id(), Row::new(Standing::Live(record), binding))),
+                );
+            }
+        }
+        Ok(rows)
+    }
+
+    /// The record of a volume that is live here, or was born here and never claimed.
+    pub(super) fn record_here(&self, volume: &MovingVolume) -> Result<Record, OrderRefused> {
+        match self.standing(volume.id()) {
+            Standing::Live(record) => Ok(record),
+            Standing::Unknown if volume.born_in == self.state.lineage => Ok(Record::UNBORN),
+            _ => Err(OrderRefused::NotHere(volume.id())),
+        }
+    }
+
+    fn set_all(&mut self, rows: Vec<(VolumeId, Row)>) {
+        rows.into_iter().for_each(|(volume, row)| self.set(volume, row));
+    }
+}
+
+/// The rows that an order would leave, or why it would be refused.
+type Planned = Result<Vec<(VolumeId, Row)>, OrderRefused>;
+
+pub(super) fn check_count<T>(volumes: &[T]) -> Outcome {
+    if volumes.len() > MAX_ORDER_VOLUMES { Err(OrderRefused::TooManyVolumes) } else { Ok(()) }
 }

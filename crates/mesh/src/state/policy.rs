@@ -1,8 +1,10 @@
 //! The security floors that the owner has set. They only rise.
 
 use super::Peer;
+use super::row::Claimant;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::frame::{Answer, Caller};
 use tallyguard_protocol::ids::ProgramId;
 use tallyguard_protocol::order::OrderRefused;
@@ -21,11 +23,21 @@ impl Floors {
 
     /// What a caller below a floor is told, whatever it asks.
     pub fn refusal(&self, caller: &Caller) -> Option<Answer> {
-        if caller.signer_serial < self.signer {
+        let claimant = Claimant { program: caller.program, signer_serial: caller.signer_serial };
+        self.refusal_of(claimant, caller.sender.security_version)
+    }
+
+    pub fn refusal_of(&self, claimant: Claimant, security_version: u32) -> Option<Answer> {
+        if claimant.signer_serial < self.signer {
             return Some(Answer::SignerRetired);
         }
-        let &(_, floor) = self.programs.get(&caller.program)?;
-        (caller.sender.security_version < floor).then_some(Answer::VersionTooLow { floor })
+        let &(_, floor) = self.programs.get(&claimant.program)?;
+        (security_version < floor).then_some(Answer::VersionTooLow { floor })
+    }
+
+    pub fn levels(&self) -> FloorLevels {
+        let programs = self.programs.values().cloned().collect();
+        FloorLevels { node: self.node, signer: self.signer, programs }
     }
 
     pub fn program_mut(&mut self, name: &str) -> &mut u32 {

@@ -1,5 +1,6 @@
-//! Every volume's standing, laid out so that a snapshot copies almost nothing.
+//! Every volume's row, laid out so that a snapshot copies almost nothing.
 
+use super::Row;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tallyguard_protocol::ids::VolumeId;
@@ -9,7 +10,7 @@ const PAGE_ROWS: usize = 256;
 
 /// A clone shares its pages. A later change copies only the page that it touches.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Rows(Vec<Arc<Vec<(VolumeId, Standing)>>>);
+pub(crate) struct Rows(Vec<Arc<Vec<(VolumeId, Row)>>>);
 
 impl Rows {
     pub fn len(&self) -> u64 {
@@ -17,7 +18,7 @@ impl Rows {
     }
 
     pub fn standings_mut(&mut self) -> impl Iterator<Item = &mut Standing> {
-        self.0.iter_mut().flat_map(Arc::make_mut).map(|(_, standing)| standing)
+        self.0.iter_mut().flat_map(Arc::make_mut).map(|(_, row)| &mut row.standing)
     }
 }
 
@@ -35,10 +36,10 @@ impl Index {
         index
     }
 
-    pub fn get(&self, rows: &Rows, volume: VolumeId) -> Standing {
+    pub fn get<'a>(&self, rows: &'a Rows, volume: VolumeId) -> &'a Row {
         self.0
             .get(&volume)
-            .map_or(Standing::Unknown, |&(page, row)| rows.0[page as usize][row as usize].1)
+            .map_or(&Row::UNKNOWN, |&(page, row)| &rows.0[page as usize][row as usize].1)
     }
 
     /// Pulls these volumes' rows into the cache. Each lookup misses it twice, and in loops this
@@ -46,23 +47,14 @@ impl Index {
     pub fn prefetch(&self, rows: &Rows, volumes: impl Iterator<Item = VolumeId>) {
         let places: Vec<_> = volumes.filter_map(|volume| self.0.get(&volume)).collect();
         for &(page, row) in places {
-            std::hint::black_box(rows.0[page as usize][row as usize]);
+            let (_, Row { standing, binding, .. }) = rows.0[page as usize][row as usize];
+            std::hint::black_box((standing, binding));
         }
     }
 
-    /// A volume that stays unknown takes no row.
-    pub fn update(
-        &mut self,
-        rows: &mut Rows,
-        volume: VolumeId,
-        change: impl FnOnce(&mut Standing),
-    ) {
+    pub fn set(&mut self, rows: &mut Rows, volume: VolumeId, to: Row) {
         if let Some(&(page, row)) = self.0.get(&volume) {
-            return change(&mut Arc::make_mut(&mut rows.0[page as usize])[row as usize].1);
-        }
-        let mut standing = Standing::Unknown;
-        change(&mut standing);
-        if standing == Standing::Unknown {
+            Arc::make_mut(&mut rows.0[page as usize])[row as usize].1 = to;
             return;
         }
         if rows.0.last().is_none_or(|page| page.len() == PAGE_ROWS) {
@@ -70,6 +62,6 @@ impl Index {
         }
         let page = rows.0.len() - 1;
         self.0.insert(volume, (page as u32, rows.0[page].len() as u32));
-        Arc::make_mut(&mut rows.0[page]).push((volume, standing));
+        Arc::make_mut(&mut rows.0[page]).push((volume, to));
     }
 }

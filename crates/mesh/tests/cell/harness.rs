@@ -39,6 +39,7 @@ pub struct Cell {
     disks: BTreeMap<(u16, MemberId), Vec<LogRecord>>,
     answers: Vec<Answer>,
     replies: Vec<AdminReply>,
+    pub shipped: Vec<(Vec<String>, AdminRequest)>,
 }
 
 impl Cell {
@@ -55,6 +56,7 @@ impl Cell {
             disks,
             answers,
             replies,
+            shipped: Vec::new(),
         };
         for seat in 0..voters + spares {
             cell.launch(seat.into(), Start::Found, 1);
@@ -234,6 +236,7 @@ impl Cell {
             }
             Output::Answer { answer, .. } => self.answers.push(answer),
             Output::Admin { reply, .. } => self.replies.push(reply),
+            Output::Ship { addresses, request } => self.shipped.push((addresses, request)),
             Output::Exit(_) => {
                 self.kill(from);
             }

@@ -2,6 +2,8 @@
 
 mod harness;
 mod membership;
+mod moves;
 mod orders;
+mod programs;
 mod reports;
 mod serving;

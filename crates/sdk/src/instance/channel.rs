@@ -157,6 +157,10 @@ impl Channel {
             Answer::VersionTooLow { floor } => Err(too_low(floor)),
             Answer::SignerRetired => Err(Refusal::NotAttested
                 .because("the key that signed this program's manifest is retired; sign it anew")),
+            Answer::WrongProgram => Err(Refusal::WrongProgram.because(
+                "the volume belongs to another program; launch that one, or have the mesh's owner \
+                 run `tallyguard order set-program`",
+            )),
         };
         (self.first_unanswered, self.silent_ticks, self.patience) = (serial + 1, 0, FIRST_PATIENCE);
         // The timer has just been reset, but no answer will come for what was turned away.

@@ -1,6 +1,7 @@
 //! The fleet's owner, who founds cells, gives orders and runs recoveries while the world goes on.
 
 mod attempt;
+mod floors;
 mod founding;
 mod mishaps;
 mod orders;

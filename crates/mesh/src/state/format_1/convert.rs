@@ -2,17 +2,23 @@
 
 use super::stored;
 use crate::state::activation::Activations;
+use crate::state::imports::Imports;
 use crate::state::moves::Shipment;
 use crate::state::orders::LastOrder;
 use crate::state::policy::Floors;
 use crate::state::table::Rows;
-use crate::state::{Holder, Ledger, Peer, Roster, State};
+use crate::state::{Holder, Ledger, Peer, Roster, Row, State};
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::record::{Record, Standing};
-use tallyguard_protocol::transfer::Consignment;
+use tallyguard_protocol::transfer::{Binding, Consignment, Export, OrderNumber};
 
 pub fn ledger(old: stored::State) -> Ledger {
     let stored::Floors { node, signer, programs } = old.floors;
+    let sent = old.shipments.values().flat_map(|shipment| &shipment.records);
+    let in_transit: BTreeMap<_, _> =
+        sent.map(|&(volume, old)| ((volume, old.moves), record(old))).collect();
     let shipments = old.shipments.into_iter();
     let mut ledger = Ledger::new(State {
         index: old.index,
@@ -22,13 +28,20 @@ pub fn ledger(old: stored::State) -> Ledger {
         roster: roster(&old.roster),
         floors: Floors { node, signer, programs },
         shipments: shipments.map(|(sequence, old)| (sequence, Arc::new(shipment(old)))).collect(),
+        imports: Imports::default(),
         last_order: old.last_order.map(last_order),
         // An identity of that release acted from its first commit.
         activations: Activations { active: true, signed: Vec::new() },
         rows: Rows::default(),
     });
     for (volume, old) in old.rows {
-        ledger.set(volume, standing(old));
+        let exported = match old {
+            stored::Standing::Moved { moves, .. } => in_transit.get(&(volume, moves)),
+            _ => None,
+        };
+        // That release kept no program, so the next claim sets it.
+        let (binding, exported) = (Binding::default(), exported.copied().map(Box::new));
+        ledger.set(volume, Row { standing: standing(old), binding, exported });
     }
     ledger
 }
@@ -56,9 +69,17 @@ fn last_order(stored::LastOrder { sequence, hash, .. }: stored::LastOrder) -> La
     LastOrder { sequence, hash, outcome: Ok(()) }
 }
 
-fn shipment(stored::Shipment { to, generation, records, addresses }: stored::Shipment) -> Shipment {
-    let records = records.into_iter().map(|(volume, old)| (volume, record(old))).collect();
-    Shipment { consignment: Consignment { to, generation, records }, addresses }
+/// That release did not keep the signed order, so the owner must give it again.
+fn shipment(stored::Shipment { records, addresses, .. }: stored::Shipment) -> Shipment {
+    let export = |(volume, old)| (volume, Export::Live(record(old), Binding::default()));
+    let consignment = Consignment {
+        order: None,
+        oldest_open: OrderNumber::default(),
+        floors: FloorLevels::default(),
+        highest_generation: None,
+        volumes: records.into_iter().map(export).collect(),
+    };
+    Shipment { consignment, addresses }
 }
 
 fn standing(old: stored::Standing) -> Standing {

@@ -1,0 +1,127 @@
+//! Volumes arriving from another cell.
+//!
+//! Each of the owner's orders brings volumes in once. Otherwise the key of a cell that a volume
+//! left long ago could use the old order again, with a record of its own making.
+
+use super::{Ledger, Outcome, Row};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::ids::{Lineage, VolumeId};
+use tallyguard_protocol::order::OrderRefused;
+use tallyguard_protocol::record::{Record, Standing};
+use tallyguard_protocol::signed::Signed;
+use tallyguard_protocol::transfer::{Binding, Export, Import, OrderNumber};
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Imports {
+    used: BTreeMap<Lineage, UsedOrders>,
+    /// Volumes that are live here, and that another cell has offered with another history.
+    pub conflicts: BTreeSet<VolumeId>,
+    /// The card that vouches for this cell's generation, if an import has raised it.
+    pub highest_generation: Option<Signed<CellCard>>,
+}
+
+/// One source's orders that can bring nothing more.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+struct UsedOrders {
+    all_below: OrderNumber,
+    others: BTreeSet<OrderNumber>,
+}
+
+impl Imports {
+    fn has_used(&self, import: &Import) -> bool {
+        let used = self.used.get(&import.source);
+        used.is_some_and(|it| import.order < it.all_below || it.others.contains(&import.order))
+    }
+
+    fn mark_used(&mut self, import: &Import) {
+        let UsedOrders { all_below, others } = self.used.entry(import.source).or_default();
+        *all_below = import.oldest_open.max(*all_below);
+        others.insert(import.order);
+        others.retain(|order| order >= all_below);
+    }
+}
+
+/// What an exported volume means to this cell.
+#[derive(PartialEq, Eq)]
+enum Arrival {
+    New,
+    /// The cell has it, or something later.
+    Known,
+    Conflict,
+}
+
+impl Ledger {
+    /// A refusal that an entry would not change or record, so that repeats stay out of the log.
+    pub fn certain_refusal(&self, import: &Import) -> Option<OrderRefused> {
+        if self.state.imports.has_used(import) {
+            let unsettled = |&&(volume, export): &&(VolumeId, Export)| {
+                self.arrival(import.source, volume, export) != Arrival::Known
+            };
+            let &(volume, _) = import.volumes.iter().find(unsettled)?;
+            let is_conflict = self.state.imports.conflicts.contains(&volume);
+            Some(if is_conflict { OrderRefused::Conflict(volume) } else { OrderRefused::OrderUsed })
+        } else if import.signer_serial < self.state.floors.signer {
+            Some(OrderRefused::SignerRetired)
+        } else {
+            let missing = self.state.floors.levels().orders_to_reach(&import.floors);
+            (!missing.is_empty()).then_some(OrderRefused::FloorsLower)
+        }
+    }
+
+    /// Takes every volume that it can. One conflict must not strand the others.
+    pub(super) fn import(&mut self, import: &Import) -> Outcome {
+        if let Some(refusal) = self.certain_refusal(import) {
+            return Err(refusal);
+        }
+        self.state.imports.mark_used(import);
+        let mut outcome = Ok(());
+        for &(volume, export) in &import.volumes {
+            match self.arrival(import.source, volume, export) {
+                Arrival::New => self.take(volume, export, &import.highest_generation),
+                Arrival::Known => {}
+                Arrival::Conflict => {
+                    self.state.imports.conflicts.insert(volume);
+                    outcome = Err(OrderRefused::Conflict(volume));
+                }
+            }
+        }
+        outcome
+    }
+
+    fn arrival(&self, source: Lineage, volume: VolumeId, export: Export) -> Arrival {
+        match (self.standing(volume), export) {
+            (Standing::Unknown, _) => Arrival::New,
+            (Standing::Moved { moves, .. }, Export::Live(record, _)) if moves < record.moves => {
+                Arrival::New
+            }
+            (Standing::Moved { to, .. }, Export::Destroyed) if to.route == source.route() => {
+                Arrival::New
+            }
+            (Standing::Live(ours), Export::Live(theirs, _)) if !descends(&ours, &theirs) => {
+                Arrival::Conflict
+            }
+            _ => Arrival::Known,
+        }
+    }
+
+    fn take(&mut self, volume: VolumeId, export: Export, highest_generation: &Signed<CellCard>) {
+        if export.generation() > self.state.generation {
+            self.state.generation = export.generation();
+            self.state.imports.highest_generation = Some(highest_generation.clone());
+        }
+        let row = match export {
+            Export::Live(record, binding) => Row::new(Standing::Live(record), binding),
+            Export::Destroyed => Row::new(Standing::Destroyed, Binding::default()),
+        };
+        self.set(volume, row);
+    }
+}
+
+/// Whether `later` could have grown from `earlier`.
+fn descends(later: &Record, earlier: &Record) -> bool {
+    later.moves >= earlier.moves
+        && (later.counter > earlier.counter
+            || (later.counter, later.digest) == (earlier.counter, earlier.digest))
+}

@@ -1,0 +1,72 @@
+//! What a cell keeps for one volume, and what a program's command does to it.
+
+use serde::{Deserialize, Serialize};
+use tallyguard_protocol::frame::Request;
+use tallyguard_protocol::ids::{ProgramId, VolumeId};
+use tallyguard_protocol::record::{Command, Record, Sender, Standing};
+use tallyguard_protocol::transfer::Binding;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Row {
+    pub standing: Standing,
+    pub binding: Binding,
+    /// The record as it left for another cell. It is never served, only exported again.
+    pub exported: Option<Box<Record>>,
+}
+
+/// A program's command, as the log holds it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Operation {
+    pub volume: VolumeId,
+    pub sender: Sender,
+    pub command: Command,
+    /// Only a claim has one. Every other command works for the owner alone.
+    pub claimant: Option<Claimant>,
+}
+
+/// What a claim depends on in its sender's manifest, besides the security version.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Claimant {
+    pub program: ProgramId,
+    pub signer_serial: u32,
+}
+
+impl From<&Request> for Operation {
+    fn from(&Request { caller, command, .. }: &Request) -> Self {
+        let claimant = Claimant { program: caller.program, signer_serial: caller.signer_serial };
+        let claimant = matches!(command, Command::Claim { .. }).then_some(claimant);
+        Self { volume: caller.volume, sender: caller.sender, command, claimant }
+    }
+}
+
+impl Row {
+    pub const UNKNOWN: Self = Self {
+        standing: Standing::Unknown,
+        binding: Binding { program: None, signer_serial: 0 },
+        exported: None,
+    };
+
+    pub fn new(standing: Standing, binding: Binding) -> Self {
+        Self { standing, binding, exported: None }
+    }
+
+    /// Whether the volume is live and belongs to another program than this one.
+    pub fn excludes(&self, program: ProgramId) -> bool {
+        matches!(self.standing, Standing::Live(_))
+            && self.binding.program.is_some_and(|bound| bound != program)
+    }
+
+    /// The row that `operation` would leave in a cell at `generation`, or none if it would fail.
+    pub fn after(&self, operation: &Operation, generation: u16) -> Option<Self> {
+        let binding = match operation.claimant {
+            Some(Claimant { program, .. }) if self.excludes(program) => return None,
+            Some(Claimant { program, signer_serial }) => {
+                Binding { program: Some(program), signer_serial }
+            }
+            None => self.binding,
+        };
+        let mut standing = self.standing;
+        standing.apply(&operation.sender, &operation.command, generation);
+        (standing != self.standing).then(|| Self::new(standing, binding))
+    }
+}

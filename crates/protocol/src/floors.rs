@@ -1,0 +1,47 @@
+//! Comparing the security floors of cells.
+
+use crate::order::Action;
+use crate::status::CellView;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// How high each of a cell's floors stands.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FloorLevels {
+    pub node: u32,
+    pub signer: u32,
+    pub programs: BTreeMap<String, u32>,
+}
+
+impl FloorLevels {
+    /// The orders that would leave none of these floors below `other`'s.
+    pub fn orders_to_reach(&self, other: &Self) -> Vec<Action> {
+        let mut orders = Vec::new();
+        orders.extend((self.node < other.node).then_some(Action::NodeFloor(other.node)));
+        orders.extend((self.signer < other.signer).then_some(Action::SignerFloor(other.signer)));
+        for (program, &version) in &other.programs {
+            if self.programs.get(program).copied().unwrap_or(0) < version {
+                orders.push(Action::ProgramFloor { program: program.clone(), version });
+            }
+        }
+        orders
+    }
+
+    /// Raises each floor that is below `other`'s.
+    pub fn raise_to(&mut self, other: &Self) {
+        self.node = self.node.max(other.node);
+        self.signer = self.signer.max(other.signer);
+        for (program, &version) in &other.programs {
+            let floor = self.programs.entry(program.clone()).or_default();
+            *floor = version.max(*floor);
+        }
+    }
+}
+
+impl From<&CellView> for FloorLevels {
+    fn from(view: &CellView) -> Self {
+        let programs = view.program_floors.iter().cloned().collect();
+        Self { node: view.node_floor, signer: view.signer_floor, programs }
+    }
+}
