@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::parcel::{Kind, MAX_ADMIN, Parcel};
-use tallyguard_protocol::wire::{self, Malformed};
+use tallyguard_protocol::wire::{self, Format, Malformed};
 
 /// How long to wait before repeating a request that the node shed.
 const BUSY_PAUSE: Duration = Duration::from_millis(20);
@@ -43,7 +43,24 @@ pub fn ask(
     request: &AdminRequest,
     timeout: Duration,
 ) -> Result<AdminReply, AdminError> {
-    let body = wire::ADMIN.encode(request);
+    match ask_in(wire::ADMIN, address, request, timeout) {
+        // An upgrade from release 0.1 starts with a halt, which has the same fields in both formats.
+        Err(AdminError::Malformed(Malformed::Version { found: 1, expected: wire::ADMIN }))
+            if matches!(request, AdminRequest::Halt(_)) =>
+        {
+            ask_in(wire::ADMIN.at(1), address, request, timeout)
+        }
+        reply => reply,
+    }
+}
+
+fn ask_in(
+    format: Format,
+    address: &str,
+    request: &AdminRequest,
+    timeout: Duration,
+) -> Result<AdminReply, AdminError> {
+    let body = format.encode(request);
     if body.len() > MAX_ADMIN {
         return Err(Malformed::TooLarge { found: body.len(), limit: MAX_ADMIN }.into());
     }
@@ -57,7 +74,7 @@ pub fn ask(
     loop {
         stream.set_write_timeout(Some(time_until(deadline)?))?;
         stream.write_all(&parcel)?;
-        match await_reply(&mut stream, &mut received, deadline)? {
+        match await_reply(format, &mut stream, &mut received, deadline)? {
             Some(reply) => return Ok(reply),
             None => std::thread::sleep(BUSY_PAUSE),
         }
@@ -66,6 +83,7 @@ pub fn ask(
 
 /// The reply, or none if the node was too busy to take the request.
 fn await_reply(
+    format: Format,
     stream: &mut TcpStream,
     received: &mut Vec<u8>,
     deadline: Instant,
@@ -76,7 +94,7 @@ fn await_reply(
         if let Some(parcel) = Parcel::read(&mut unread)? {
             let kind = parcel.kind;
             if kind == Kind::AdminReply {
-                return Ok(Some(wire::ADMIN.decode(parcel.body)?));
+                return Ok(Some(format.decode(parcel.body)?));
             }
             received.drain(..received.len() - unread.len());
             if kind == Kind::Busy {

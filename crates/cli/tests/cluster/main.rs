@@ -15,3 +15,4 @@ mod samples;
 mod scenarios;
 mod setup;
 mod support;
+mod upgrade;

@@ -36,13 +36,24 @@ pub struct Rehearsal {
 impl Rehearsal {
     /// Runs the whole set-up page, and returns what its last block printed too.
     pub fn set_up() -> (Self, String) {
+        let (mut rehearsal, mut printed) = (Self::with_binary(Path::new(BINARY)), String::new());
+        rehearsal.blocks =
+            sections("operations.md").into_iter().flat_map(|(_, blocks)| blocks).collect();
+        while !rehearsal.blocks.is_empty() {
+            printed = rehearsal.next_block();
+        }
+        (rehearsal, printed)
+    }
+
+    /// An empty directory, with this `tallyguard` on the path.
+    pub fn with_binary(binary: &Path) -> Self {
         static STARTED: AtomicU32 = AtomicU32::new(0);
         let (_slot, dir) = (Slot::take(), tempfile::tempdir().unwrap());
         let unique = std::process::id() * 32 + STARTED.fetch_add(1, Ordering::Relaxed);
         let network = format!("127.{}.{}.", 1 + unique / 256 % 254, unique % 256);
 
         let path = std::env::var("PATH").unwrap();
-        let path = format!("{}:{path}", Path::new(BINARY).parent().unwrap().display());
+        let path = format!("{}:{path}", binary.parent().unwrap().display());
         let mut bash = Command::new("bash");
         let mut shell = Process::spawn(bash.env("PATH", path).current_dir(&dir).process_group(0));
         // Its input ends when this process does, in any way, and it then kills its own group.
@@ -50,13 +61,7 @@ impl Rehearsal {
             "set -eu -o pipefail; trap 'tail -n 5 */*.log >&2 || true; kill -KILL 0' EXIT",
         );
 
-        let blocks = sections("operations.md").into_iter().flat_map(|(_, blocks)| blocks).collect();
-        let mut rehearsal = Self { shell, network, blocks, dir, _slot };
-        let mut printed = String::new();
-        while !rehearsal.blocks.is_empty() {
-            printed = rehearsal.next_block();
-        }
-        (rehearsal, printed)
+        Self { shell, network, blocks: VecDeque::new(), dir, _slot }
     }
 
     /// Turns to a heading. Every block of the one before must have been run.
@@ -79,6 +84,11 @@ impl Rehearsal {
     pub fn rest(&mut self) -> String {
         let blocks = Vec::from(std::mem::take(&mut self.blocks));
         self.shell(&blocks.join("\n"))
+    }
+
+    /// Leaves the heading's remaining blocks out.
+    pub fn skip_rest(&mut self) {
+        self.blocks.clear();
     }
 
     /// Every command must succeed.

@@ -1,0 +1,4 @@
+//! What release 0.1 stored, and the meshes and programs that still run it.
+
+mod runbook;
+mod stored;

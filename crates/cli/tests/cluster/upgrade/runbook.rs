@@ -1,0 +1,120 @@
+//! The upgrade page, run command for command on a mesh of release 0.1's real binary.
+
+use crate::support::rehearsal::{Rehearsal, sections};
+use crate::support::{BINARY, Load, Program};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::LazyLock;
+use tallyguard_platform::tied_command;
+
+const PAGE: &str = "upgrading.md";
+const LOADED: [&str; 3] = ["account-2", "account-300", "account-999"];
+
+/// None if the repository's history is not there to build it from.
+static RELEASE: LazyLock<Option<PathBuf>> = LazyLock::new(|| {
+    if let Some(path) = std::env::var_os("TALLYGUARD_RELEASE_0_1") {
+        return Some(Path::new(&path).canonicalize().unwrap());
+    }
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/build-release-0.1");
+    let built = Command::new(script).stderr(Stdio::inherit()).output().unwrap();
+    if built.status.code() == Some(3) {
+        // The test harness would hide `eprintln!`.
+        let why =
+            "SKIPPED: the upgrade from release 0.1. Set TALLYGUARD_RELEASE_0_1 to its binary.";
+        writeln!(std::io::stderr(), "{why}").unwrap();
+        return None;
+    }
+    assert!(built.status.success(), "release 0.1 does not build");
+    Some(String::from_utf8(built.stdout).unwrap().trim_end().into())
+});
+
+fn set_up(release: &Path) -> Rehearsal {
+    let mut operator = Rehearsal::with_binary(release);
+    operator.shell(include_str!("release-0.1/set-up.sh"));
+    std::os::unix::fs::symlink(Path::new(BINARY).parent().unwrap(), operator.path("new")).unwrap();
+    operator
+}
+
+/// Release 0.1's `kv`, launched by that release.
+fn old_kv(operator: &Rehearsal, release: &Path, volume: &str) -> Command {
+    let mut kv = tied_command(release);
+    kv.current_dir(operator.path("")).args(["run", "kv", "--mesh=host-1/mesh", "--machine=host-1"]);
+    kv.args([format!("--manifest=manifests/{volume}.manifest"), format!("--disk=host-1/{volume}")]);
+    kv
+}
+
+#[track_caller]
+fn assert_says(printed: &str, words: &str, times: usize) {
+    assert_eq!(printed.matches(words).count(), times, "{words:?} in:\n{printed}");
+}
+
+#[test]
+fn every_heading_with_commands_is_rehearsed_here() {
+    for (heading, _) in sections(PAGE) {
+        assert!(include_str!("runbook.rs").contains(&format!("{heading:?}")), "{heading}");
+    }
+}
+
+#[test]
+fn a_loaded_mesh_of_release_0_1_is_upgraded_with_nothing_lost() {
+    let Some(release) = RELEASE.as_deref() else { return };
+    let mut operator = set_up(release);
+    let old_load =
+        |operator: &Rehearsal| Load::start(LOADED.map(|it| old_kv(operator, release, it)));
+    operator.shell(
+        r#"cp -r host-1/account-1 snapshot
+        echo '{"op": "put", "key": "later", "value": "1"}' | kv host-1 account-1"#,
+    );
+    let load = old_load(&operator);
+    load.progress(50);
+
+    operator.turn_to(PAGE, "Prepare").rest();
+    assert_says(&operator.turn_to(PAGE, "Halt the cell").rest(), "says that it has halted", 3);
+    let written = load.kill();
+    operator.turn_to(PAGE, "Recover it with the new release").rest();
+    assert_says(&operator.turn_to(PAGE, "Pin the new identity").rest(), r#""value":"100""#, 1);
+
+    // Programs, agents, gateways and the host's platform are all still release 0.1's.
+    for (volume, written) in LOADED.iter().zip(&written) {
+        written.survives_in(Program::start(&mut old_kv(&operator, release, volume)));
+    }
+    let mut on_snapshot = old_kv(&operator, release, "account-1");
+    operator.shell("mv host-1/account-1 latest; mv snapshot host-1/account-1");
+    Program::start(&mut on_snapshot).refused("stale", 5);
+    operator.shell("rm -r host-1/account-1; mv latest host-1/account-1");
+
+    let load = old_load(&operator);
+    operator.turn_to(PAGE, "Shut the old nodes out").rest();
+    operator.turn_to("runbooks.md", "Stop a node").rest();
+    operator.turn_to(PAGE, "Upgrade the rest").next_block();
+    let written = load.stop_unharmed();
+    assert_says(&operator.rest(), r#""value":"100""#, 1);
+    operator.assert_kept(&written);
+}
+
+#[test]
+fn until_the_plan_is_applied_the_old_release_can_take_the_cell_back() {
+    let Some(release) = RELEASE.as_deref() else { return };
+    let mut operator = set_up(release);
+    // The old tools can halt the cell too.
+    operator.turn_to(PAGE, "Halt the cell").rest();
+    operator.shell("cp node.manifest old.manifest; old_path=$PATH");
+    operator.turn_to(PAGE, "Prepare").rest();
+    operator.turn_to(PAGE, "Recover it with the new release").next_block();
+    operator.skip_rest();
+
+    let printed = operator.shell(
+        r#"PATH=$old_path
+        for machine in node-1 node-2 node-3; do
+          stop $machine node
+          install "$(command -v tallyguard)" $machine/tallyguard
+          cp old.manifest $machine/node.manifest
+          start $machine node --start recover
+        done
+        tallyguard recover plan; roots_sign mesh/cells/main/proposal.json; tallyguard recover apply
+        publish; sign_kv 1
+        echo '{"op": "get", "key": "balance"}' | kv host-1 account-1"#,
+    );
+    assert_says(&printed, r#""value":"100""#, 1);
+}
