@@ -41,4 +41,4 @@ pub use log::{LogRecord, SealedLog};
 pub use message::PeerMessage;
 pub use node::{Node, RollCall, Start};
 pub use output::{ExitReason, Output};
-pub use state::{LogRecordV1, Peer};
+pub use state::{LEVEL, LogRecordV1, Peer};

@@ -2,7 +2,7 @@
 //!
 //! It holds no terms or votes: no member outlives its process, so none can forget one.
 
-use crate::state::{Body, Entry, Ledger, Roster, State};
+use crate::state::{Body, Entry, LEVEL, Ledger, Roster, State};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use tallyguard_protocol::cell::Seated;
@@ -155,6 +155,9 @@ impl Replay {
             if entry.changes_members {
                 rosters.push(self.ledger.state().roster.clone());
             }
+        }
+        if self.ledger.state().level > LEVEL {
+            return Err(Malformed::Level { found: self.ledger.state().level, limit: LEVEL });
         }
         Ok(Replayed { ledger: self.ledger, committed, rosters, halted: self.halted })
     }

@@ -1,6 +1,6 @@
 //! Which peers are linked, and how well they are doing. Only progress depends on health.
 
-use crate::state::{Peer, Roster};
+use crate::state::{LEVEL, Peer, Roster};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -26,6 +26,9 @@ pub(crate) struct Pulse {
     /// Its disk shows every change of members up to this index as committed.
     pub settled: u64,
     pub syncing: bool,
+    /// The highest level of entry that it reads, and the level of the cell's state that it holds.
+    pub level: u8,
+    pub cell_level: u8,
     pub report: Report,
 }
 
@@ -53,6 +56,8 @@ pub(crate) struct Contact {
 #[derive(Clone)]
 pub(crate) struct Presence {
     me: MemberId,
+    /// The highest level of entry that this node reads.
+    pub level: u8,
     own: Pulse,
     now: Duration,
     contacts: BTreeMap<MemberId, Contact>,
@@ -66,6 +71,7 @@ impl Presence {
         let (contacts, unwell_since) = Default::default();
         Self {
             me,
+            level: LEVEL,
             own: Pulse::default(),
             now: Duration::ZERO,
             contacts,
@@ -111,7 +117,7 @@ impl Presence {
     /// Completes our pulse for one recipient.
     pub fn pulse_for(&self, member: MemberId, pulse: Pulse) -> Pulse {
         let answers = self.last_report(member).asks;
-        Pulse { report: Report { answers, ..self.own.report }, ..pulse }
+        Pulse { report: Report { answers, ..self.own.report }, level: self.level, ..pulse }
     }
 
     fn last_report(&self, member: MemberId) -> Report {
@@ -145,7 +151,7 @@ impl Presence {
     /// Brings every judgement up to `now`.
     pub fn review(&mut self, now: Duration, own: Pulse, roster: &Roster) {
         self.now = now;
-        self.own = Pulse { report: self.own.report, ..own };
+        self.own = Pulse { report: self.own.report, level: self.level, ..own };
         self.own.report.configuration = configuration(roster);
         self.own.report.is_established |=
             roster.voters.contains(&self.me) && self.swap_is_complete(roster);

@@ -31,6 +31,7 @@ mod cost {
 pub(crate) enum Step {
     Change(Change),
     HandOver(MemberId),
+    RaiseLevel(u8),
 }
 
 pub(crate) struct Steward<'a> {
@@ -64,7 +65,15 @@ impl Steward<'_> {
         if roster.is_swapping() {
             return Some(Step::Change(Change::EndSwap));
         }
-        self.eviction().or_else(|| self.admission()).map(Step::Change).or_else(|| self.swap())
+        let change = self.eviction().or_else(|| self.admission()).map(Step::Change);
+        change.or_else(|| self.swap()).or_else(|| self.higher_level())
+    }
+
+    /// A member is one launch, so what it has once said of its level stays true.
+    fn higher_level(&self) -> Option<Step> {
+        let level_of = |&member| self.presence.pulse(member).map_or(0, |pulse| pulse.level);
+        let level = self.state.roster.members.keys().map(level_of).min()?;
+        (level > self.state.level).then_some(Step::RaiseLevel(level))
     }
 
     fn hand_over(&self, voters: &BTreeSet<MemberId>) -> Option<Step> {
@@ -123,7 +132,10 @@ impl Steward<'_> {
 
     fn admission(&self) -> Option<Change> {
         let roster = &self.state.roster;
-        let strangers = self.presence.heard().filter(|(_, pulse)| pulse.badge.is_none());
+        let strangers = self
+            .presence
+            .heard()
+            .filter(|(_, pulse)| pulse.badge.is_none() && pulse.level >= self.state.level);
         strangers.filter(|(peer, _)| !roster.members.contains_key(&peer.member)).find_map(
             |(&peer, _)| {
                 let seat = self.state.seat_for(&peer)?;

@@ -83,6 +83,7 @@ pub(crate) fn cell_view(state: &State, presence: &Presence) -> CellView {
         seats: shown.map(|seat| seat_view(seat, roster, presence)).collect(),
         permit: roster.permit.map(|member| roster.members[&member].seat),
         generation: state.generation,
+        level: state.level,
         volumes: state.volumes(),
         moving: state
             .shipments

@@ -170,6 +170,9 @@ fn report(
         (None, _) => (SeatState::Down, None),
         (Some(node), _) if node.cell.is_none() => (SeatState::Joining, Some("awaits a charter")),
         (Some(node), _) if node.cell != id => (SeatState::Down, Some("runs under another charter")),
+        (Some(node), _) if node.condition == Condition::ReleaseTooOld => {
+            (SeatState::Joining, Some("runs a release that is too old for the cell"))
+        }
         (Some(_), None) if view.is_some() => (SeatState::Down, Some("is not a seat of the cell")),
         (Some(node), None) => (node.state, None),
         (Some(node), Some(seen)) if seen.member != Some(node.member) => (SeatState::Joining, None),

@@ -73,6 +73,7 @@ pub enum Condition {
     MajorityRestarted,
     Halted,
     AwaitingActivation,
+    ReleaseTooOld,
 }
 
 impl std::fmt::Display for Condition {
@@ -87,6 +88,9 @@ impl std::fmt::Display for Condition {
             Self::MajorityRestarted => {
                 "a majority of the voters has restarted and their disks may be old, so the cell \
                  stays closed; only a recovery signed by the root keys opens it"
+            }
+            Self::ReleaseTooOld => {
+                "the cell uses entries that this node's release cannot read; upgrade the node"
             }
             Self::Halted => "the node was halted by the root keys, for a recovery",
             Self::AwaitingActivation => {
@@ -109,6 +113,8 @@ pub struct CellView {
     pub seats: Vec<SeatView>,
     pub permit: Option<SeatId>,
     pub generation: u16,
+    /// Every member's release reads entries up to this level.
+    pub level: u8,
     pub volumes: u64,
     /// Volumes that have left and that their new cell has not yet confirmed.
     pub moving: u64,

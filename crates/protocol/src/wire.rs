@@ -38,6 +38,8 @@ pub enum Malformed {
         .expected.version
     )]
     Version { found: u8, expected: Format },
+    #[error("the cell is at level {found}, and this release reads up to level {limit}")]
+    Level { found: u8, limit: u8 },
     #[error("the message is cut short or malformed")]
     Encoding,
     #[error("{found} bytes is over the limit of {limit}")]

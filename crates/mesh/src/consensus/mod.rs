@@ -224,6 +224,12 @@ impl Consensus {
             .expect("a leader takes proposals");
     }
 
+    /// The caller has checked [`Self::can_change_members`]. The rise takes the place of a change
+    /// of members, so nobody is admitted between the look at the members' levels and its effect.
+    pub fn propose_level(&mut self, level: u8) {
+        self.node.raft.pending_conf_index = self.propose(&Body::RaiseLevel(level));
+    }
+
     /// The next committed entry. The library would hold it back until our own disk had it, but
     /// commitment already means a majority's disks, so a slow one under the leader delays no ack.
     pub fn next_committed(&mut self) -> Option<Entry> {

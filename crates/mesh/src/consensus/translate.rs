@@ -43,7 +43,7 @@ pub(crate) struct RaftMessage {
     /// The hint, if this is a rejection.
     rejection: Option<u64>,
     context: bytes::Bytes,
-    entries: Vec<Entry>,
+    pub entries: Vec<Entry>,
 }
 
 impl RaftMessage {

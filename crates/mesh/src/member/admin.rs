@@ -64,6 +64,10 @@ impl<T> Member<T> {
             },
         };
         match vetted {
+            Ok((body, _)) if body.level() > self.state().level => {
+                let why = "the cell cannot do that yet; upgrade every node, spares too";
+                return Some(AdminReply::Refused(why.into()));
+            }
             Ok((body, waiting)) => self.proposals.propose(&mut self.consensus, &body, waiting),
             Err(untrusted) => return Some(AdminReply::Refused(untrusted.to_string())),
         }

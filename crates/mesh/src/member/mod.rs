@@ -88,6 +88,7 @@ impl<T> Member<T> {
             applied: self.state().index,
             settled: self.consensus.settled(),
             syncing: !self.disk_has_failed && !self.consensus.disk_is_stalled(now) && !self.halted,
+            cell_level: self.state().level,
             ..Pulse::default()
         }
     }
@@ -124,6 +125,7 @@ impl<T> Member<T> {
         }
         let state = self.ledger.state();
         match state.roster.members.get(&from) {
+            _ if pulse.badge.is_none() && pulse.level < state.level => None,
             Some(holder) if pulse.badge.is_none() && state.floors.admit(&contact.peer) => {
                 Some(Message::Admit { secret: self.cell.secret.clone(), index: holder.admitted })
             }
@@ -180,7 +182,7 @@ impl<T> Member<T> {
     fn apply_committed(&mut self, now: Duration, presence: &Presence, out: &mut Vec<Output<T>>) {
         self.consensus.flush(&mut self.ledger, now, out);
         while let Some(entry) = self.consensus.next_committed() {
-            let body = entry.body().expect("the log holds an entry that this release cannot read");
+            let body = entry.body().expect("entries are checked when they arrive");
             if let Body::Change(change) = &body {
                 self.consensus.change_members(change, &self.ledger.state().roster);
                 self.consensus.write_settlement(entry.index, now, out);
@@ -209,6 +211,7 @@ impl<T> Member<T> {
             match (Steward { me: self.me, state, presence, consensus: &self.consensus }).next_step()
             {
                 Some(Step::Change(change)) => self.consensus.propose_change(change, &state.roster),
+                Some(Step::RaiseLevel(level)) => self.consensus.propose_level(level),
                 Some(Step::HandOver(heir)) => self.consensus.hand_over(heir),
                 None => {}
             }

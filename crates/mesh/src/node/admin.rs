@@ -50,10 +50,14 @@ impl<T> Node<T> {
                 AdminReply::Refused("the node has another charter".into())
             };
         };
-        let (first_state, secret) = match candidate.accept(&charter, offers) {
+        let (mut first_state, secret) = match candidate.accept(&charter, offers) {
             Ok(first_state) => (first_state, candidate.secret.clone()),
             Err(reason) => return AdminReply::Refused(reason.to_string()),
         };
+        // A recovered cell keeps its level, since its founders may be halfway through an upgrade.
+        if let (Some(state), None) = (&mut first_state, &charter.terms.recovery) {
+            state.level = self.presence.level;
+        }
         self.stage = Stage::stranger(charter, &mut self.out);
         if first_state.is_some() {
             self.enter(secret, FIRST_INDEX, first_state);

@@ -2,6 +2,7 @@
 
 mod admin;
 mod disk;
+mod level;
 mod stage;
 mod status;
 
@@ -65,6 +66,7 @@ pub struct Node<T> {
     /// Who is waiting for a status, and the roll call that will confirm it.
     status_tickets: VecDeque<(u64, RollCall)>,
     configured_seats: Option<usize>,
+    has_met_unreadable: bool,
     exited: bool,
     out: Vec<Output<T>>,
 }
@@ -108,6 +110,7 @@ impl<T> Node<T> {
             forgot_dropped_launches: false,
             status_tickets: VecDeque::new(),
             configured_seats: None,
+            has_met_unreadable: false,
             exited: false,
             out,
         })
@@ -151,6 +154,9 @@ impl<T> Node<T> {
     pub fn receive(&mut self, from: MemberId, PeerMessage(message): PeerMessage) {
         if matches!(&message, Message::Pulse(pulse) if self.presence.is_roll_call(from, pulse)) {
             self.pulse_soon();
+        }
+        if self.presence.is_insider(from) && !self.can_read(&message) {
+            return;
         }
         let me = match &mut self.stage {
             Stage::Member(me) if !me.halted => me,

@@ -93,6 +93,9 @@ impl<T> Node<T> {
         if status.condition == Condition::Open && !state.is_blank() && !state.is_active() {
             status.condition = Condition::AwaitingActivation;
         }
+        if self.is_too_old() {
+            status.condition = Condition::ReleaseTooOld;
+        }
         status.applied = state.index;
         status.view = (!state.is_blank()).then(|| view::cell_view(state, presence));
         if let Stage::Member(me) = &self.stage {

@@ -28,6 +28,8 @@ pub(crate) enum Body {
     /// The destination has imported what the order with this sequence number moved.
     Delivered(u64),
     Activate(Box<SignedActivation>),
+    /// Every voter and learner has said that it reads this level.
+    RaiseLevel(u8),
 }
 
 impl Entry {

@@ -4,6 +4,7 @@ mod activation;
 mod entry;
 mod format_1;
 mod imports;
+mod level;
 mod moves;
 mod orders;
 mod policy;
@@ -13,6 +14,7 @@ mod table;
 
 pub(crate) use entry::{Body, Entry};
 pub use format_1::LogRecordV1;
+pub use level::LEVEL;
 pub(crate) use orders::{Outcome, Vetted};
 pub use roster::Peer;
 pub(crate) use roster::{Change, Holder, Roster};
@@ -38,6 +40,8 @@ pub(crate) struct State {
     pub term: u64,
     pub lineage: Lineage,
     pub generation: u16,
+    /// Every member reads entries up to this level.
+    pub level: u8,
     pub roster: Roster,
     pub floors: policy::Floors,
     pub shipments: BTreeMap<u64, Arc<moves::Shipment>>,
@@ -56,6 +60,7 @@ impl State {
             term: 0,
             lineage: rules.lineage(),
             generation: 0,
+            level: 0,
             roster: Roster { seats, wanted_voters: rules.voters, ..Roster::default() },
             floors: policy::Floors::default(),
             shipments: BTreeMap::new(),
@@ -173,6 +178,7 @@ impl Ledger {
             Body::Order(vetted) => return self.obey(vetted),
             Body::Activate(order) => return self.activate(order),
             Body::Import(import) => return self.import(import),
+            Body::RaiseLevel(level) => self.state.level = self.state.level.max(*level),
             Body::Delivered(sequence) => drop(self.state.shipments.remove(sequence)),
         }
         Ok(())

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tallyguard_mesh::{LogRecord, Node, Output, Peer, SealedLog, Start};
+use tallyguard_mesh::{LEVEL, LogRecord, Node, Output, Peer, SealedLog, Start};
 use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::{Charter, GenesisRules};
@@ -17,6 +17,7 @@ use tallyguard_protocol::record::{Command, Record, Standing};
 use tallyguard_protocol::status::CellView;
 use tallyguard_protocol::testbed::Testbed;
 use tallyguard_protocol::token::Quote;
+use tallyguard_protocol::wire::Malformed;
 
 pub struct Running {
     pub node: Node<()>,
@@ -36,6 +37,8 @@ pub struct Cell {
     pub charter: Option<Charter>,
     pub nodes: BTreeMap<MemberId, Running>,
     pub now: Duration,
+    /// What the next launches read.
+    pub level: u8,
     disks: BTreeMap<(u16, MemberId), Vec<LogRecord>>,
     answers: Vec<Answer>,
     replies: Vec<AdminReply>,
@@ -44,6 +47,10 @@ pub struct Cell {
 
 impl Cell {
     pub fn found(voters: u8, spares: u8) -> Self {
+        Self::found_at(LEVEL, voters, spares)
+    }
+
+    pub fn found_at(level: u8, voters: u8, spares: u8) -> Self {
         let keys = Testbed::new(1);
         let rules = keys.rules(voters, spares);
         let (nodes, disks, answers, replies) = Default::default();
@@ -53,6 +60,7 @@ impl Cell {
             charter: None,
             nodes,
             now: Duration::ZERO,
+            level,
             disks,
             answers,
             replies,
@@ -122,6 +130,10 @@ impl Cell {
         self.run(500);
     }
 
+    pub fn log_of(&self, member: MemberId) -> Result<Option<SealedLog>, Malformed> {
+        SealedLog::replay(member, self.disks[&(self.nodes[&member].seat, member)].clone())
+    }
+
     pub fn charter(&self) -> &Charter {
         self.charter.as_ref().unwrap()
     }
@@ -135,7 +147,8 @@ impl Cell {
         manifest.security_version = security_version;
         let credentials = Arc::new(self.keys.launch(seat.into(), manifest));
         let peer = Peer::new(&credentials.identity());
-        let node = Node::new(credentials, start, self.keys.secret()).unwrap();
+        let node =
+            Node::new(credentials, start, self.keys.secret()).unwrap().with_level(self.level);
         let running = Running {
             node,
             peer,

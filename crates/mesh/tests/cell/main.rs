@@ -1,6 +1,7 @@
 //! The node's rules, one at a time, on a perfect network. The simulator adds the chaos.
 
 mod harness;
+mod levels;
 mod membership;
 mod moves;
 mod orders;

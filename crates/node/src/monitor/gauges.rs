@@ -8,13 +8,14 @@ use prometheus_client::registry::Registry;
 use tallyguard_protocol::status::{CellView, Condition, NodeStatus, SeatState};
 
 const STATES: [SeatState; 3] = [SeatState::Voter, SeatState::Joining, SeatState::Spare];
-const CONDITIONS: [(Condition, &str); 6] = [
+const CONDITIONS: [(Condition, &str); 7] = [
     (Condition::Open, "open"),
     (Condition::AwaitingCharter, "awaiting_charter"),
     (Condition::NoMajority, "no_majority"),
     (Condition::MajorityRestarted, "majority_restarted"),
     (Condition::Halted, "halted"),
     (Condition::AwaitingActivation, "awaiting_activation"),
+    (Condition::ReleaseTooOld, "release_too_old"),
 ];
 
 /// The name and help of a gauge, and how to read it.

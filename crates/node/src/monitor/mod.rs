@@ -96,6 +96,8 @@ fn log_state(status: &NodeStatus) {
         Condition::NoMajority | Condition::Halted => {
             tracing::warn!(%member, seat, state, term, "{condition}")
         }
-        Condition::MajorityRestarted => tracing::error!(%member, seat, state, term, "{condition}"),
+        Condition::MajorityRestarted | Condition::ReleaseTooOld => {
+            tracing::error!(%member, seat, state, term, "{condition}")
+        }
     }
 }

@@ -22,7 +22,7 @@ static RELEASE: LazyLock<Option<PathBuf>> = LazyLock::new(|| {
         // The test harness would hide `eprintln!`.
         let why =
             "SKIPPED: the upgrade from release 0.1. Set TALLYGUARD_RELEASE_0_1 to its binary.";
-        writeln!(std::io::stderr(), "{why}").unwrap();
+        std::io::stderr().write_all(format!("{why}\n").as_bytes()).unwrap();
         return None;
     }
     assert!(built.status.success(), "release 0.1 does not build");

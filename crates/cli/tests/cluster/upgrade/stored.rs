@@ -74,14 +74,12 @@ fn a_mesh_that_lost_power_under_release_0_1_is_recovered_with_everything_in_it()
     let kept = ["generation", "volumes", "node_floor", "signer_floor", "program_floors"];
     assert_eq!(json!(kept.map(|field| &view[field])), json!([2, 8, 1, 1, [["outdated", 5]]]));
 
-    // The move that was under way.
-    run(&mut stored.operator("order move --to second --volume moving")).ok();
+    assert_eq!(view["moving"], 1);
     for (volume, value, cell) in [
         ("notes", "after the swap", "main"),
         ("early", "last", "main"),
         ("moved", "last", "second"),
         ("returned", "last", "main"),
-        ("moving", "last", "second"),
     ] {
         let mut kv = stored.boot("kv", volume);
         assert_eq!(kv.get("a").as_deref(), Some(value), "{volume}");
@@ -126,7 +124,13 @@ fn entries_replay_to_the_state_that_release_0_1_made_of_them() {
         let [log] = &tallyguard_node::read_logs(&dir, &key, &card).unwrap()[..] else { panic!() };
         let summary = log.summary();
         let standings = names.map(|name| log.standing(VolumeId::new(card.lineage, name)));
-        (standings, summary.halves.clone(), summary.node_floor, summary.signer_floor)
+        (
+            standings,
+            summary.halves.clone(),
+            summary.node_floor,
+            summary.signer_floor,
+            summary.detail.clone(),
+        )
     });
     assert_eq!([&states[1], &states[2]], [&states[0]; 2]);
     let [Standing::Live(notes), .., Standing::Destroyed, moved, _, moving] = states[0].0 else {

@@ -81,12 +81,13 @@ impl State {
         }
     }
 
-    fn obey(&mut self, Vetted { sequence, action, signer_serial, .. }: Vetted) {
+    fn obey(&mut self, Vetted { cell, sequence, action, signer_serial, .. }: Vetted) {
         let next = self.last_order.as_ref().map_or(1, |last| last.sequence + 1);
         if signer_serial < self.floors.signer || sequence != next {
             return;
         }
-        self.last_order = Some(LastOrder { sequence, hash: Hash([0; 32]), outcome: Ok(()) });
+        let hash = Hash::of("tallyguard statement", &("order", cell, sequence, &action));
+        self.last_order = Some(LastOrder { sequence, hash, outcome: Ok(()) });
         let raise = |floor: &mut u32, to: u32| *floor = to.max(*floor);
         match action {
             Action::AddSeat(seat) => self.roster.add_seat(seat),

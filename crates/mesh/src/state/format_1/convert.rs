@@ -25,6 +25,8 @@ pub fn ledger(old: stored::State) -> Ledger {
         term: old.term,
         lineage: old.lineage,
         generation: old.generation,
+        // Every release that converts these logs reads this level.
+        level: 2,
         roster: roster(&old.roster),
         floors: Floors { node, signer, programs },
         shipments: shipments.map(|(sequence, old)| (sequence, Arc::new(shipment(old)))).collect(),
@@ -64,7 +66,7 @@ pub fn roster(old: &stored::Roster) -> Roster {
     }
 }
 
-/// Only its number counts. The order names the old identity, so nobody can ask for its receipt.
+/// The order names the old identity, so nobody can ask for its receipt.
 fn last_order(stored::LastOrder { sequence, hash, .. }: stored::LastOrder) -> LastOrder {
     LastOrder { sequence, hash, outcome: Ok(()) }
 }

@@ -4,7 +4,7 @@
 #![expect(dead_code, reason = "a field that a recovery does not need must still be read past")]
 
 use bytes::Bytes;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use tallyguard_protocol::cell::{CellCard, CellRef, Seat};
 use tallyguard_protocol::ids::{
@@ -175,14 +175,14 @@ pub enum Change {
 
 #[derive(Deserialize)]
 pub struct Vetted {
-    cell: CellId,
+    pub cell: CellId,
     pub sequence: u64,
     pub action: Action,
     pub signer_serial: u32,
     healthy: bool,
 }
 
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub enum Action {
     AddSeat(Seat),
     RemoveSeat(SeatId),

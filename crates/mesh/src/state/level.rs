@@ -1,0 +1,66 @@
+//! Which kinds of entry a cell may use while its members run different releases.
+//!
+//! Each kind has a level, and each node says up to which level it reads. A cell uses no kind above
+//! its own level. That rises, by an entry, once every voter and learner reads the next, and from
+//! then on the cell admits no node that reads less.
+
+use super::{Body, Entry};
+use tallyguard_protocol::order::Action;
+
+/// The highest level that this release reads.
+pub const LEVEL: u8 = 2;
+
+impl Body {
+    /// The level that a node must read to understand it. A new kind takes one above the last release's.
+    pub fn level(&self) -> u8 {
+        match self {
+            Self::Batch(_)
+            | Self::Change(_)
+            | Self::Import(_)
+            | Self::Delivered(_)
+            | Self::Activate(_) => 1,
+            Self::Order(vetted) => level_of(&vetted.signed.unverified().action),
+            Self::RaiseLevel(level) => *level,
+        }
+    }
+}
+
+fn level_of(action: &Action) -> u8 {
+    match action {
+        Action::AddSeat(_)
+        | Action::RemoveSeat(_)
+        | Action::SetVoters(_)
+        | Action::Permit(_)
+        | Action::CancelPermit
+        | Action::NodeFloor(_)
+        | Action::ProgramFloor { .. }
+        | Action::SignerFloor(_)
+        | Action::Destroy(_)
+        | Action::Move { .. } => 1,
+        Action::Resend { .. } | Action::SetProgram { .. } => 2,
+    }
+}
+
+impl Entry {
+    pub fn is_readable_at(&self, level: u8) -> bool {
+        self.body().is_ok_and(|body| body.level() <= level)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tallyguard_protocol::wire::LOG_ENTRY;
+
+    #[test]
+    fn an_entry_of_an_unknown_kind_version_or_level_is_unreadable() {
+        let is_readable = |payload: Vec<u8>| {
+            Entry { term: 1, index: 2, changes_members: false, payload: payload.into() }
+                .is_readable_at(LEVEL)
+        };
+        assert!(is_readable(LOG_ENTRY.encode(&Body::RaiseLevel(LEVEL))));
+        assert!(!is_readable(LOG_ENTRY.encode(&Body::RaiseLevel(LEVEL + 1))));
+        assert!(!is_readable(LOG_ENTRY.at(LOG_ENTRY.version + 1).encode(&Body::Delivered(1))));
+        assert!(!is_readable(vec![LOG_ENTRY.version, 99]));
+    }
+}

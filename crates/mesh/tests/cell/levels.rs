@@ -1,0 +1,117 @@
+//! Cells whose nodes run releases that read different levels.
+
+use crate::harness::Cell;
+use tallyguard_mesh::LEVEL;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::order::{Action, MovingVolume, Order};
+use tallyguard_protocol::record::Command;
+use tallyguard_protocol::status::{Condition, SeatState};
+use tallyguard_protocol::wire::Malformed;
+
+impl Cell {
+    fn restart_at(&mut self, seat: u16, level: u8) -> MemberId {
+        self.kill(self.on_seat(seat));
+        self.level = level;
+        let joiner = self.join(seat, 1);
+        self.run(1000);
+        joiner
+    }
+
+    fn order_of_level_2(&self) -> Action {
+        let volumes = vec![MovingVolume { born_in: self.rules.lineage(), name: "a".into() }];
+        Action::SetProgram { volumes, program: "other".into() }
+    }
+}
+
+#[test]
+fn a_new_kind_of_entry_waits_for_every_voter_and_spare() {
+    let mut cell = Cell::found_at(1, 3, 1);
+    cell.written_volume("a");
+    for seat in 0..4 {
+        let (action, sequence) = (cell.order_of_level_2(), cell.view().next_order);
+        let order = cell.keys.signer.sign(Order { cell: cell.charter().id(), sequence, action });
+        let reply = cell.admin(cell.leader().unwrap(), AdminRequest::Order(Box::new(order)));
+        assert!(matches!(&reply, AdminReply::Refused(why) if why.contains("upgrade")), "{reply:?}");
+        assert_eq!((cell.view().level, cell.view().next_order), (1, sequence));
+        cell.restart_at(seat, 2);
+    }
+    assert_eq!(cell.view().level, 2);
+    cell.order(cell.order_of_level_2()).unwrap();
+}
+
+#[test]
+fn a_silent_voter_holds_the_level_and_an_upgrade_can_be_undone_until_it_rises() {
+    let mut cell = Cell::found_at(1, 5, 0);
+    let silent = cell.on_seat(4);
+    cell.node(silent).paused = true;
+    (0..4).for_each(|seat| _ = cell.restart_at(seat, 2));
+    assert_eq!(cell.view().level, 1);
+    let downgraded = cell.restart_at(0, 1);
+    assert_eq!(cell.node(downgraded).node.status().state, SeatState::Voter);
+}
+
+#[test]
+fn a_joiner_below_the_level_is_not_admitted_and_says_why() {
+    let mut cell = Cell::found(3, 0);
+    let old = cell.restart_at(1, LEVEL - 1);
+    let status = cell.node(old).node.status();
+    assert_eq!((status.applied, status.condition), (0, Condition::ReleaseTooOld));
+    assert!(status.readiness().unwrap_err().contains("upgrade"));
+
+    let upgraded = cell.restart_at(1, LEVEL);
+    assert_eq!(cell.node(upgraded).node.status().state, SeatState::Voter);
+}
+
+/// The old node arrives at every moment around the one at which the last upgrade completes.
+#[test]
+fn an_old_joiner_that_races_the_rise_either_holds_it_or_stays_out() {
+    let mut levels = std::collections::BTreeSet::new();
+    for delay in 0..150 {
+        let mut cell = Cell::found_at(1, 3, 1);
+        cell.kill(cell.on_seat(3));
+        (0..2).for_each(|seat| _ = cell.restart_at(seat, 2));
+        cell.kill(cell.on_seat(2));
+        cell.join(2, 1);
+        cell.run(delay);
+        cell.level = 1;
+        let old = cell.join(3, 1);
+        cell.run(500);
+        let (level, status) = (cell.view().level, cell.node(old).node.status());
+        match level {
+            1 => assert_eq!(status.state, SeatState::Spare, "after {delay} ms"),
+            _ => assert_eq!((status.applied, status.leader), (0, None), "after {delay} ms"),
+        }
+        levels.insert(level);
+    }
+    assert_eq!(levels, [1, 2].into(), "each side wins sometimes");
+}
+
+#[test]
+fn a_member_that_is_sent_what_it_cannot_read_stays_up_and_logs_none_of_it() {
+    let mut cell = Cell::found(3, 0);
+    let (caller, record) = cell.written_volume("a");
+    cell.run(100);
+    let follower = cell.followers()[0];
+    let mut running = cell.nodes.remove(&follower).unwrap();
+    let applied = running.node.status().applied;
+    running.node = running.node.with_level(1);
+    cell.nodes.insert(follower, running);
+
+    cell.order(cell.order_of_level_2()).unwrap();
+    cell.run(100);
+    let status = cell.node(follower).node.status();
+    assert_eq!((status.applied, status.condition), (applied, Condition::ReleaseTooOld));
+    assert_eq!(cell.log_of(follower).unwrap().unwrap().summary().reach.last_index, applied);
+    assert_eq!(cell.record(caller, Command::Head).counter, record.counter);
+}
+
+#[test]
+fn a_recovery_keeps_the_level_and_refuses_a_log_above_its_own() {
+    let mut cell = Cell::found_at(1, 3, 0);
+    cell.recover(&[0, 1, 2]).unwrap();
+    assert_eq!(cell.view().level, 1);
+    (0..3).for_each(|seat| _ = cell.restart_at(seat, LEVEL + 1));
+    let refusal = cell.log_of(cell.on_seat(0)).unwrap_err();
+    assert_eq!(refusal, Malformed::Level { found: LEVEL + 1, limit: LEVEL });
+}
