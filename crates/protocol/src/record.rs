@@ -23,7 +23,7 @@ pub fn generation_of(counter: u64) -> u16 {
 pub struct Record {
     pub counter: u64,
     pub digest: Digest,
-    /// Nobody, after a recovery.
+    /// Nobody, after a recovery or a [`Command::Fence`].
     pub owner: Option<OwnerId>,
     /// The counter at which the last owner claimed.
     pub epoch: u64,
@@ -75,6 +75,11 @@ pub enum Command {
     Destroy,
     /// Changes nothing. The sender refused to boot, and says why so that nodes can count it.
     Alarm(BadDisk),
+    /// Leaves the volume with no owner, if it is still at this epoch. The head then stays where it
+    /// is, so that a claimant can catch up with an owner that was writing faster than it could claim.
+    Fence {
+        epoch: u64,
+    },
 }
 
 /// Why a disk could not show the head.
@@ -126,6 +131,14 @@ impl Standing {
             }
             Command::Advance { counter, digest } if !owns && Bug::NoFence.is_planted() => {
                 *self = Self::Live(Record { counter, digest, owner: Some(sender.owner), ..record });
+            }
+            Command::Fence { epoch }
+                if !owns
+                    && record.owner.is_some()
+                    && epoch == record.epoch
+                    && sender.security_version >= record.security_version =>
+            {
+                *self = Self::Live(Record { owner: None, ..record });
             }
             Command::Destroy if owns => *self = Self::Destroyed,
             _ => {}

@@ -136,7 +136,7 @@ impl Metrics {
             (Answer::Standing(Standing::Live(record)), command) => {
                 match (command, record.owner == Some(sender.owner)) {
                     (Command::Claim { .. }, true) => &self.claims,
-                    (Command::Claim { .. }, false) => &self.claim_lost,
+                    (Command::Claim { .. } | Command::Fence { .. }, false) => &self.claim_lost,
                     (_, true) => &self.advances,
                     (_, false) => &self.fenced,
                 }

@@ -55,6 +55,24 @@ fn a_claim_on_an_old_digest_or_epoch_changes_nothing() {
 }
 
 #[test]
+fn a_fence_stops_the_owner_of_its_epoch_and_no_other() {
+    let owned = claimed(Standing::Unknown, Sender { security_version: 2, ..sender(1) });
+    let (fence, rival) = (
+        Command::Fence { epoch: record(owned).epoch },
+        Sender { security_version: 2, ..sender(2) },
+    );
+    assert_eq!(after(owned, sender(2), fence), owned, "a lower version fenced");
+    assert_eq!(after(Standing::Unknown, rival, Command::Fence { epoch: 0 }), Standing::Unknown);
+
+    let fenced = after(owned, rival, fence);
+    assert_eq!(record(fenced), Record { owner: None, ..record(owned) });
+    assert_eq!(after(fenced, sender(1), next_advance(fenced)), fenced);
+    let taken = claimed(fenced, rival);
+    assert_eq!(record(taken).counter, record(owned).counter + CLAIM_JUMP);
+    assert_eq!(after(taken, Sender { security_version: 2, ..sender(3) }, fence), taken);
+}
+
+#[test]
 fn a_lower_security_version_cannot_claim() {
     let newer = claimed(Standing::Unknown, Sender { security_version: 2, ..sender(1) });
     assert_eq!(claimed(newer, sender(2)), newer);
