@@ -42,6 +42,9 @@ pub enum HandshakeError {
     /// Not from this handshake. Ignore it and keep waiting.
     #[error("the handshake message is damaged, too large or not meant for this launch")]
     Unreadable,
+    /// It has used up the handshake, so only a new one can go on.
+    #[error("the other side's handshake message does not decode: {0}")]
+    Malformed(String),
     #[error("the node is not attested: {0}")]
     NodeNotAttested(#[from] Untrusted),
     #[error("the mesh does not accept this program: {0}")]
@@ -74,7 +77,9 @@ fn read<T: for<'a> Deserialize<'a>>(
     let mut payload = Zeroizing::new(vec![0; message.len().min(MAX_HANDSHAKE)]);
     let length =
         noise.read_message(message, &mut payload).map_err(|_| HandshakeError::Unreadable)?;
-    wire::HANDSHAKE.decode(&payload[..length]).map_err(|_| HandshakeError::Unreadable)
+    wire::HANDSHAKE
+        .decode(&payload[..length])
+        .map_err(|why| HandshakeError::Malformed(why.to_string()))
 }
 
 /// A program's side of the handshake.
@@ -101,6 +106,7 @@ impl Greeting {
     }
 
     /// After [`HandshakeError::Unreadable`] this may be called again with another message.
+    /// Any other error ends the handshake.
     pub fn finish(&mut self, welcome: &[u8]) -> Result<Session, HandshakeError> {
         let (Introduction { token, card, endorsement }, session): Welcome =
             read(&mut self.noise, welcome)?;

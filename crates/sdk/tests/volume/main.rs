@@ -4,6 +4,7 @@ mod clones;
 mod crashes;
 mod forgery;
 mod handles;
+mod handshakes;
 mod moves;
 mod real_io;
 mod rig;

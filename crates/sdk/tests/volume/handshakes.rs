@@ -1,0 +1,71 @@
+//! A host can answer a hello itself, with a welcome that decrypts and holds anything.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use tallyguard_protocol::parcel::{Kind, Parcel};
+use tallyguard_protocol::record::Standing;
+use tallyguard_sdk::blocking::Volume;
+use tallyguard_sdk::testbed::{MemoryDisk, MemoryLink, MemoryMesh};
+use tallyguard_sdk::{Code, Error, Inbox, Link, Options};
+
+/// Answers one hello with noise each time that `armed` is set.
+struct Meddler {
+    link: MemoryLink,
+    inbox: Option<Inbox>,
+    armed: Arc<AtomicBool>,
+}
+
+impl Link for Meddler {
+    fn attach(&mut self, inbox: Inbox) {
+        self.inbox = Some(inbox.clone());
+        self.link.attach(inbox);
+    }
+
+    fn send(&self, parcel: Parcel<'_>) {
+        if parcel.kind != Kind::Hello || !self.armed.swap(false, Ordering::SeqCst) {
+            return self.link.send(parcel);
+        }
+        let noise = snow::Builder::new("Noise_IX_25519_AESGCM_SHA256".parse().unwrap());
+        let noise = noise.local_private_key(&[7; 32]).unwrap();
+        let mut noise = noise.prologue(b"tallyguard session 1").unwrap().build_responder().unwrap();
+        let mut message = [0; 8192];
+        noise.read_message(parcel.body, &mut message).unwrap();
+        let length = noise.write_message(b"not a welcome", &mut message).unwrap();
+        let welcome = Parcel { kind: Kind::Welcome, body: &message[..length], ..parcel };
+        self.inbox.as_ref().unwrap().receive(welcome);
+    }
+
+    fn request_tick(&self) {
+        self.link.request_tick();
+    }
+}
+
+fn open(mesh: &MemoryMesh, armed: &Arc<AtomicBool>) -> Result<Volume, Error> {
+    let link = Meddler { link: mesh.link(), inbox: None, armed: armed.clone() };
+    Volume::open(mesh.launch("v"), MemoryDisk::default(), link, Options::default())
+}
+
+#[test]
+fn a_welcome_that_does_not_decode_refuses_a_boot() {
+    let refused = open(&MemoryMesh::new(0), &Arc::new(true.into())).unwrap_err();
+    assert_eq!(refused.code(), Code::NotAttested);
+    assert!(refused.to_string().contains("does not decode"), "{refused}");
+}
+
+#[test]
+fn an_owner_that_follows_a_move_greets_again_after_a_welcome_that_does_not_decode() {
+    let (mesh, armed) = (MemoryMesh::new(0), Arc::default());
+    let volume = open(&mesh, &armed).unwrap();
+    armed.store(true, Ordering::SeqCst);
+    let mut cell = mesh.cell();
+    let (live, to) = (cell.volumes.clone(), cell.charter.reference());
+    cell.volumes.values_mut().for_each(|standing| *standing = Standing::Moved { to, moves: 1 });
+    drop(cell);
+
+    let write = volume.pipelined().put("a", "1");
+    while armed.load(Ordering::SeqCst) {
+        std::thread::yield_now();
+    }
+    mesh.cell().volumes = live;
+    write.wait().unwrap();
+}
