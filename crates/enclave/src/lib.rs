@@ -39,7 +39,14 @@ pub struct Enclave {
     pub dir: Dir,
 }
 
-/// No platform vouches for this process.
+/// Why [`Platform::enter`] gave no credentials.
 #[derive(Debug, thiserror::Error)]
-#[error("no platform launched this process as an enclave ({0}); start it with `tallyguard run`")]
-pub struct NotAttested(#[from] std::io::Error);
+#[non_exhaustive]
+pub enum NotAttested {
+    #[error(
+        "no platform launched this process as an enclave ({0}); start it with `tallyguard run`"
+    )]
+    NoPlatform(#[from] std::io::Error),
+    #[error("this process has already collected its credentials, which a launch gets only once")]
+    EnteredBefore,
+}

@@ -11,6 +11,7 @@ use rustix::process::{
 };
 use serde::{Deserialize, Serialize};
 use std::io;
+use std::sync::{Mutex, PoisonError};
 use tallyguard_protocol::token::Credentials;
 
 /// An enclave that is an ordinary process, kept from the host by the operating system.
@@ -29,7 +30,14 @@ pub struct Handover {
 
 impl Platform for StandIn {
     fn enter(self) -> Result<Enclave, NotAttested> {
+        // After the handover, standard input is the host's again, and must be left alone.
+        static HAS_ENTERED: Mutex<bool> = Mutex::new(false);
+        let mut has_entered = HAS_ENTERED.lock().unwrap_or_else(PoisonError::into_inner);
+        if *has_entered {
+            return Err(NotAttested::EnteredBefore);
+        }
         let entered = receive_handover();
+        *has_entered = entered.is_ok();
         if entered.as_ref().is_err_and(channel::is_hang_up) {
             // The platform or the host has died, which would have killed this process a moment
             // later. An error here would raise an alarm over an honest crash.

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use std::{fmt, io};
+use tallyguard_enclave::NotAttested;
 
 /// Why a call failed. Unless it is [`Error::InDoubt`], the call changed nothing and never will.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -23,9 +24,15 @@ pub enum Error {
     /// Send less. The volume goes on.
     #[error("the {what} would be {found} bytes, over the limit of {limit}")]
     TooLarge { what: &'static str, found: usize, limit: usize },
-    /// Mend the caller.
+    /// Mend the caller. The volume goes on.
     #[error("{0}")]
     BadRequest(String),
+    /// Mend the caller, which has used the volume after closing it.
+    #[error("the volume is closed")]
+    Closed,
+    /// Mend the caller or the host's settings, and launch again. No volume was opened.
+    #[error("{0}")]
+    BadLaunch(String),
     /// Mend the host, and launch again. This instance has ended.
     #[error("{0}")]
     Io(String),
@@ -97,7 +104,7 @@ impl Error {
             Self::Fenced => Code::Fenced,
             Self::Alarm { reason, .. } => (*reason).into(),
             Self::TooLarge { .. } => Code::TooLarge,
-            Self::BadRequest(_) => Code::BadRequest,
+            Self::BadRequest(_) | Self::Closed | Self::BadLaunch(_) => Code::BadRequest,
             Self::Io(_) => Code::Io,
         }
     }
@@ -109,7 +116,17 @@ impl Error {
 
     /// Whether the instance has ended, so that every later call will fail too.
     pub fn is_fatal(&self) -> bool {
-        !matches!(self.code(), Code::Unavailable | Code::TooLarge | Code::BadRequest)
+        match self {
+            Self::InDoubt(cause) => cause.is_fatal(),
+            Self::Unavailable(_) | Self::TooLarge { .. } | Self::BadRequest(_) => false,
+            _ => true,
+        }
+    }
+
+    pub(crate) fn launch_reused() -> Self {
+        Self::BadLaunch(
+            "this launch has already opened its volume; launch the program again".into(),
+        )
     }
 
     pub(crate) fn doubted_if(self, in_doubt: bool) -> Self {
@@ -118,6 +135,15 @@ impl Error {
 
     pub(crate) fn disk(error: io::Error) -> Self {
         Self::Io(format!("the volume's disk failed: {error}"))
+    }
+}
+
+impl From<NotAttested> for Error {
+    fn from(why: NotAttested) -> Self {
+        match why {
+            NotAttested::EnteredBefore => Self::launch_reused(),
+            _ => Refusal::NotAttested.because(why),
+        }
     }
 }
 

@@ -17,7 +17,11 @@ pub fn play(role: &[&str]) {
             println!("ready");
             server.serve()
         }
-        ["enclave"] => enclave(StandIn.enter().unwrap()),
+        ["enclave"] => {
+            let entered = StandIn.enter().unwrap();
+            assert!(matches!(StandIn.enter(), Err(tallyguard_enclave::NotAttested::EnteredBefore)));
+            enclave(entered)
+        }
         // An enclave in the moment after exec, before it has shielded itself.
         ["newborn"] => loop {
             std::thread::park();

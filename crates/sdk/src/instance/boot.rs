@@ -103,7 +103,7 @@ impl Boot {
                     return self.start_again(None, channel);
                 }
                 if (record.digest, record.counter) != (self.head.digest, record.epoch) {
-                    return Err(launch_reused());
+                    return Err(Error::launch_reused());
                 }
                 let (loaded, files) = (std::mem::take(loaded), std::mem::take(&mut self.files));
                 Ok(Some(Verified { record, loaded, files }))
@@ -114,7 +114,7 @@ impl Boot {
 
     fn take_head(&mut self, head: Record, channel: &Channel) -> Result<(), Error> {
         if channel.owns(&head) {
-            return Err(launch_reused());
+            return Err(Error::launch_reused());
         }
         if channel.sender().is_some_and(|me| me.security_version < head.security_version) {
             return Err(too_low(head.security_version));
@@ -205,8 +205,4 @@ impl Boot {
         (self.stage, self.refusal) = (Stage::AskingHead { since: channel.next_serial() }, refusal);
         Ok(None)
     }
-}
-
-fn launch_reused() -> Error {
-    Error::BadRequest("this launch has already opened its volume; launch the program again".into())
 }

@@ -251,7 +251,7 @@ impl Instance {
     fn serving(&mut self) -> Result<&mut Owner, Error> {
         match &mut self.phase {
             Phase::Owning(owner) if owner.course == Course::Serve => Ok(owner),
-            Phase::Owning(_) => Err(closed()),
+            Phase::Owning(_) => Err(Error::Closed),
             Phase::Booting(..) => Err(Error::BadRequest("the volume is not open yet".into())),
             Phase::Ended(error) => Err(error.clone()),
         }
@@ -276,7 +276,7 @@ impl Instance {
         let (counter, store) = (verified.record.counter, &verified.loaded.store);
         self.booted = Some(Booted { counter, keys: store.keys(), bytes: store.live_bytes() });
         self.marks.acked = counter;
-        match std::mem::replace(&mut self.phase, Phase::Ended(closed())) {
+        match std::mem::replace(&mut self.phase, Phase::Ended(Error::Closed)) {
             Phase::Booting(_, keys) if self.purpose == Purpose::Serve => {
                 let owner = Owner::new(keys, verified, self.checkpoint_after);
                 self.phase = Phase::Owning(Box::new(owner));
@@ -295,7 +295,7 @@ impl Instance {
             }
             Phase::Owning(owner) => {
                 marks.finished = owner.drive(marks, channel, outputs);
-                marks.finished.then(|| if marks.destroyed { destroyed() } else { closed() })
+                marks.finished.then(|| if marks.destroyed { destroyed() } else { Error::Closed })
             }
             Phase::Ended(_) => None,
         });
@@ -308,10 +308,6 @@ impl Instance {
             channel.wipe();
         }
     }
-}
-
-fn closed() -> Error {
-    Error::BadRequest("the volume is closed".into())
 }
 
 fn destroyed() -> Error {

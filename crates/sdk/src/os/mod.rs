@@ -8,7 +8,7 @@ pub use tcp_link::TcpLink;
 
 use crate::driver::Driver;
 use crate::instance::Purpose;
-use crate::{Booted, Error, Options, Refusal, Volume};
+use crate::{Booted, Error, Options, Volume};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -39,9 +39,9 @@ impl HostSettings {
 }
 
 /// Opens the volume that this program's manifest names. Call it first thing in `main`,
-/// before anything reads standard input.
+/// before anything reads standard input. A launch opens its volume only once.
 pub async fn open_in_enclave() -> Result<Volume, Error> {
-    open_in(StandIn.enter().map_err(|why| Refusal::NotAttested.because(why))?).await
+    open_in(StandIn.enter()?).await
 }
 
 /// Like [`open_in_enclave`], for a program that has entered its enclave by itself.
@@ -56,7 +56,7 @@ pub async fn verify_in(enclave: Enclave) -> Result<Booted, Error> {
 
 fn start(enclave: Enclave, purpose: Purpose) -> Result<Arc<Driver>, Error> {
     let (agent, options) = HostSettings::read(&enclave.settings)
-        .map_err(|why| Error::BadRequest(format!("the host's settings are not valid: {why}")))?;
+        .map_err(|why| Error::BadLaunch(format!("the host's settings are not valid: {why}")))?;
     let failed = |why| Error::Io(format!("cannot start the volume's threads: {why}"));
     // One thread for the log and one for checkpoints.
     let disk = DiskThreads::spawn(2).map_err(failed)?.disk(enclave.dir);

@@ -28,7 +28,8 @@ fn calls_take_effect_in_the_order_they_were_made_even_if_dropped() {
         assert_eq!(put.wait().unwrap(), volume.epoch() + 1 + n as u64);
     }
     volume.clone().close().unwrap();
-    assert_eq!(volume.get("k").unwrap_err().code(), Code::BadRequest);
+    let closed = volume.get("k").unwrap_err();
+    assert_eq!((closed.code(), closed.is_fatal()), (Code::BadRequest, true));
     assert_eq!(mesh.open("v", &disk).unwrap().get("dropped").unwrap().unwrap(), b"lands");
 }
 
@@ -186,6 +187,8 @@ fn codes_have_their_published_names_and_exit_codes() {
                 "not_attested",
                 "version_too_low",
                 "moved",
+                "mesh_behind",
+                "wrong_program",
             ],
         ),
     ];
