@@ -13,10 +13,14 @@ use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::manifest::SignedManifest;
 use tallyguard_sdk::{Code, HostSettings};
 
+/// A timeout that suits a request may be too short for measuring an image.
+const LEAST_LAUNCH_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// The machine that a program is launched on, and what it tells the program.
 pub struct Launcher {
     machine: PublicKey,
     settings: Vec<u8>,
+    timeout: Duration,
 }
 
 impl Launcher {
@@ -24,7 +28,8 @@ impl Launcher {
         let ProgramHost { machine, agent } = ProgramHost::on(mesh, on.machine.clone())?;
         let agent = tallyguard_serve::resolve(&agent)?;
         let settings = HostSettings { agent, timeout_s: Some(timeout.as_secs_f64()) };
-        Ok(Self { machine, settings: serde_json::to_vec(&settings)? })
+        let timeout = timeout.max(LEAST_LAUNCH_TIMEOUT);
+        Ok(Self { machine, settings: serde_json::to_vec(&settings)?, timeout })
     }
 
     pub fn launch(
@@ -34,7 +39,8 @@ impl Launcher {
         dir: &Path,
         stdio: [BorrowedFd; 3],
     ) -> Result<Running> {
-        let launch = Launch { manifest, image, dir, settings: &self.settings, stdio };
+        let launch =
+            Launch { manifest, image, dir, settings: &self.settings, stdio, timeout: self.timeout };
         Ok(tallyguard_platform::launch(self.machine, launch).map_err(explain)?)
     }
 }
@@ -44,6 +50,7 @@ fn explain(error: LaunchError) -> Failure {
         LaunchError::NoPlatform(_) => {
             (Code::Unavailable, "; is `tallyguard dev` or `tallyguard platform` running?")
         }
+        LaunchError::NoAnswer(_) => (Code::Unavailable, ""),
         LaunchError::Untrusted(_) | LaunchError::WrongImage { .. } => (Code::NotAttested, ""),
         LaunchError::Io(_) => (Code::Io, ""),
     };

@@ -7,6 +7,7 @@ mod enclave;
 mod failure;
 mod launcher;
 mod output;
+mod signals;
 mod table;
 
 use clap::Parser;

@@ -32,14 +32,22 @@ impl Output {
         }
     }
 
-    /// Prints a server's `ready` line. Its reader may be the log's, so the server goes on without
-    /// the line if it cannot be written soon.
+    /// Prints a server's `ready` line, and tells systemd if that started it.
     pub fn announce(self, value: &Value, text: impl Display) -> io::Result<()> {
+        if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
+            tracing::warn!(%error, "cannot tell systemd that the service is ready");
+        }
+        self.print_or_skip(value, text)
+    }
+
+    /// A server's output may have the log's reader, so it goes on without a line that cannot be
+    /// written soon.
+    pub fn print_or_skip(self, value: &Value, text: impl Display) -> io::Result<()> {
         let (value, text) = (value.clone(), text.to_string());
         let (finish, finished) = mpsc::channel();
         std::thread::Builder::new().spawn(move || finish.send(self.print(&value, text)))?;
         if let Ok(Err(error)) = finished.recv_timeout(ANNOUNCE_PATIENCE) {
-            tracing::warn!(%error, "cannot print the ready line");
+            tracing::warn!(%error, "cannot write to standard output");
         }
         Ok(())
     }

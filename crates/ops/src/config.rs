@@ -99,6 +99,12 @@ impl TryFrom<String> for Address {
     }
 }
 
+impl Address {
+    pub fn port(&self) -> u16 {
+        tallyguard_serve::port_of(self).expect("an address is checked when it is made")
+    }
+}
+
 impl From<SocketAddr> for Address {
     fn from(address: SocketAddr) -> Self {
         Self(address.to_string())

@@ -1,7 +1,7 @@
 //! One launch of a node: the settings that its host gives it, and the process that results.
 
 use crate::cell::Cell;
-use crate::config::Name;
+use crate::config::{Address, Name};
 use crate::document::Document;
 use crate::waiting::retry;
 use crate::{MeshDir, unavailable};
@@ -13,13 +13,16 @@ use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::PathBuf;
 use std::time::Duration;
+use tallyguard_node::admin_client::ask;
 use tallyguard_node::settings::{Addresses, Knob, Listening, Settings, StartMode};
 use tallyguard_platform::{Launch, LaunchError, Running};
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_protocol::manifest::SignedManifest;
 
 /// A machine that boots starts its platform and its node together.
 const PLATFORM_PATIENCE: Duration = Duration::from_secs(5);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How to launch the node of one seat. The files that it names are read again at each launch.
 #[derive(Debug, Clone)]
@@ -67,12 +70,20 @@ impl NodeJob {
         let log = self.open_log()?;
         let stdio = [its_stdin.as_fd(), its_stdout.as_fd(), log.as_fd()];
         let (image, dir) = (&self.image, &self.data_dir);
-        let launch = Launch { manifest: &manifest, image, dir, settings: &settings, stdio };
+        let launch = Launch {
+            manifest: &manifest,
+            image,
+            dir,
+            settings: &settings,
+            stdio,
+            timeout: PLATFORM_PATIENCE,
+        };
         let enclave =
             retry(PLATFORM_PATIENCE, || match tallyguard_platform::launch(machine, launch) {
                 Err(error @ LaunchError::NoPlatform(_)) => {
                     Err(unavailable!("{error}; start `tallyguard platform` there"))
                 }
+                Err(error @ LaunchError::NoAnswer(_)) => Err(unavailable!("{error}")),
                 launched => launched.with_context(|| format!("cannot launch {:?}", self.manifest)),
             })?;
         drop(its_stdout);
@@ -124,12 +135,23 @@ impl NodeJob {
     }
 }
 
-fn listen_address(dialled: &str, bind: Option<IpAddr>) -> Result<SocketAddr> {
-    let address = tallyguard_serve::resolve(dialled)?;
-    Ok(SocketAddr::new(bind.unwrap_or(address.ip()), address.port()))
+/// With `bind`, the name that others dial need not resolve on this machine.
+fn listen_address(dialled: &Address, bind: Option<IpAddr>) -> Result<SocketAddr> {
+    match bind {
+        Some(ip) => Ok(SocketAddr::new(ip, dialled.port())),
+        None => Ok(tallyguard_serve::resolve(dialled)?),
+    }
 }
 
 impl NodeProcess {
+    /// What its `/readyz` would say.
+    pub fn readiness(&self) -> Result<(), String> {
+        match ask(&self.listening.client.to_string(), &AdminRequest::Status, STATUS_TIMEOUT) {
+            Ok(AdminReply::Status(status)) => status.readiness(),
+            _ => Err("the node does not answer".into()),
+        }
+    }
+
     pub fn turn(&self, knob: Knob) -> Result<()> {
         Ok((&self.stdin).write_all(format!("{}\n", serde_json::to_string(&knob)?).as_bytes())?)
     }

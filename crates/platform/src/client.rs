@@ -3,18 +3,27 @@
 use crate::messages::{Exited, Handle, LaunchError, Reply, Request, address};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
+use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, socket_with};
 use rustix::process::{Signal, geteuid, pidfd_send_signal};
 use std::fs::File;
-use std::io;
+use std::io::{self, ErrorKind};
+use std::net::Shutdown;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::ExitStatus;
 use std::sync::OnceLock;
+use std::time::{Duration, Instant};
 use tallyguard_enclave::{Dir, channel};
 use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::manifest::SignedManifest;
+
+const RETRY_PAUSE: Duration = Duration::from_millis(10);
+/// As good as for ever, and safe to add to the clock.
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(1 << 30);
+/// The status follows an enclave's exit at once, unless its shim has been stopped.
+const EXIT_STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Everything that a host has a say in.
 #[derive(Debug, Clone, Copy)]
@@ -27,6 +36,8 @@ pub struct Launch<'a> {
     pub settings: &'a [u8],
     /// The enclave's standard input, output and error.
     pub stdio: [BorrowedFd<'a>; 3],
+    /// How long to wait for the platform.
+    pub timeout: Duration,
 }
 
 /// Asks the platform of `machine`, which must be running here, to start an enclave.
@@ -34,38 +45,71 @@ pub fn launch(machine: PublicKey, launch: Launch) -> Result<Running, LaunchError
     let cannot_open = |path: &Path, why| LaunchError::Io(format!("cannot open {path:?}: {why}"));
     let image = File::open(launch.image).map_err(|why| cannot_open(launch.image, why))?;
     let dir = Dir::at(launch.dir).map_err(|why| cannot_open(launch.dir, why))?;
-    let platform = connect(machine)?;
     let request = Request { manifest: launch.manifest.clone(), settings: launch.settings.to_vec() };
     let [stdin, stdout, stderr] = launch.stdio;
     let files = [image.as_fd(), dir.as_fd(), stdin, stdout, stderr];
-    let explain = |error| match channel::is_hang_up(&error) {
-        true => LaunchError::NoPlatform(machine),
-        false => error.into(),
-    };
-    channel::send(&platform, &request, &files).map_err(explain)?;
-    let (reply, []): (Reply, _) = channel::receive(&platform).map_err(explain)?;
-    let pid = reply?;
-    let (Handle, [handle]) = channel::receive(&platform).map_err(explain)?;
-    Ok(Running { pid, handle, platform, status: OnceLock::new() })
+    let deadline = Instant::now() + launch.timeout.min(LONGEST_TIMEOUT);
+    loop {
+        let error = match ask(machine, &request, &files, deadline) {
+            Ok(outcome) => return outcome,
+            Err(error) => error,
+        };
+        match error.kind() {
+            // A platform hangs up when it is crowded, and when it stops.
+            _ if channel::is_hang_up(&error) => std::thread::sleep(RETRY_PAUSE),
+            ErrorKind::ConnectionRefused => return Err(LaunchError::NoPlatform(machine)),
+            ErrorKind::WouldBlock => return Err(LaunchError::NoAnswer(machine)),
+            _ => return Err(error.into()),
+        }
+    }
 }
 
-fn connect(machine: PublicKey) -> Result<UnixStream, LaunchError> {
-    let platform = match UnixStream::connect_addr(&address(machine)?) {
-        Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
-            return Err(LaunchError::NoPlatform(machine));
-        }
-        connected => connected?,
+fn ask(
+    machine: PublicKey,
+    request: &Request,
+    files: &[BorrowedFd],
+    deadline: Instant,
+) -> io::Result<Result<Running, LaunchError>> {
+    // Files that wait in a stopped platform's queue stay open, and whoever reads our output would
+    // wait for its end. So first see that the platform runs: it hangs up on an empty request.
+    let mut knock = connect(machine, deadline)?;
+    knock.shutdown(Shutdown::Write)?;
+    io::copy(&mut knock, &mut io::sink())?;
+
+    let platform = connect(machine, deadline)?;
+    channel::send(&platform, request, files)?;
+    let pid = match channel::receive(&platform)? {
+        (Reply::Ok(pid), []) => pid,
+        (Reply::Err(refusal), []) => return Ok(Err(refusal)),
     };
+    let (Handle, [handle]) = channel::receive(&platform)?;
+    platform.set_read_timeout(Some(EXIT_STATUS_TIMEOUT))?;
+    Ok(Ok(Running { pid, handle, platform, status: OnceLock::new() }))
+}
+
+/// Past the deadline, this and each use of the socket fail with [`ErrorKind::WouldBlock`].
+fn connect(machine: PublicKey, deadline: Instant) -> io::Result<UnixStream> {
+    let left = deadline.saturating_duration_since(Instant::now());
+    if left.is_zero() {
+        return Err(ErrorKind::WouldBlock.into());
+    }
+    let socket = socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+    let platform = UnixStream::from(socket);
+    // The limit on sending also covers the wait for room in the platform's queue.
+    platform.set_write_timeout(Some(left))?;
+    platform.set_read_timeout(Some(left))?;
+    let address = SocketAddrUnix::new_abstract_name(address(machine).as_bytes())?;
+    rustix::io::retry_on_intr(|| rustix::net::connect(&platform, &address))?;
     // Anyone can take an abstract address, and we are about to hand over our files.
-    let user = rustix::net::sockopt::socket_peercred(&platform).map_err(io::Error::from)?.uid;
+    let user = rustix::net::sockopt::socket_peercred(&platform)?.uid;
     if !user.is_root() && user != geteuid() {
         let why = format!("the platform's address is held by another user ({})", user.as_raw());
-        return Err(LaunchError::Io(why));
+        return Err(io::Error::other(why));
     }
     Ok(platform)
 }
 
-/// A launched enclave. It dies when this is dropped, when this process dies, and with its platform.
+/// A launched enclave. It dies when this is dropped, and when this process dies.
 #[derive(Debug)]
 pub struct Running {
     pid: u32,
@@ -84,7 +128,7 @@ impl Running {
         self.has_exited(None)?;
         Ok(*self.status.get_or_init(|| match channel::receive(&self.platform) {
             Ok((Exited(status), [])) => ExitStatus::from_raw(status),
-            // The platform died, and the kernel killed the enclave for it.
+            // Its shim died and took the enclave with it, or is stopped and cannot say.
             Err(_) => ExitStatus::from_raw(Signal::KILL.as_raw()),
         }))
     }
@@ -123,7 +167,7 @@ impl Drop for Running {
     /// Waits for the exit, so that the enclave's ports and files are free afterwards.
     fn drop(&mut self) {
         if let Err(error) = self.kill().and_then(|()| self.has_exited(None)) {
-            tracing::warn!(%error, pid = self.pid, "leaving an enclave for its platform to kill");
+            tracing::warn!(%error, pid = self.pid, "leaving an enclave for its shim to kill");
         }
     }
 }

@@ -9,6 +9,7 @@ use landlock::{
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::{Gid, Uid, geteuid, getpid};
 use rustix::thread::{CapabilitySet, capabilities};
+use serde::{Deserialize, Serialize};
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
@@ -44,7 +45,7 @@ const READABLE: &[&str] = &[
 /// Older kernels enforce what they know of it. The first version already covers reads and tracing.
 const LANDLOCK: ABI = ABI::V9;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Isolation {
     /// Started as root: the platform, the enclaves and the host are three users.
     Users,

@@ -4,12 +4,14 @@
 //! starts exactly those bytes and hands the new process its credentials over a private socket. The
 //! operating system keeps the host from both of them; see [`Isolation`].
 
+mod admission;
 mod client;
 mod image;
 mod isolation;
 mod messages;
 mod secrets;
 mod server;
+pub mod shim;
 #[allow(unsafe_code)]
 mod sys;
 
@@ -19,3 +21,5 @@ pub use isolation::{Isolation, host_command, tied_command};
 pub use messages::{LaunchError, Request as LaunchRequest};
 pub use secrets::{MachineSecrets, PlatformRoot};
 pub use server::Server;
+pub use shim::OnExit;
+pub use sys::ignore_stray_signals;

@@ -2,14 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 use std::io;
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::SocketAddr;
 use tallyguard_protocol::ids::{Hash, PublicKey};
 use tallyguard_protocol::manifest::SignedManifest;
 
 /// An abstract address has no path to be too long, hidden in a private directory, or left behind.
-pub fn address(machine: PublicKey) -> io::Result<SocketAddr> {
-    SocketAddr::from_abstract_name(format!("tallyguard/platform/{machine}"))
+pub fn address(machine: PublicKey) -> String {
+    format!("tallyguard/platform/{machine}")
 }
 
 /// Comes with five open files: the image, the directory and the three standard streams.
@@ -41,6 +39,8 @@ pub enum LaunchError {
     WrongImage { signed: Hash, found: Hash },
     #[error("the launch failed: {0}")]
     Io(String),
+    #[error("the platform of machine {0:.16} does not answer; it may be stopped or overloaded")]
+    NoAnswer(PublicKey),
 }
 
 impl From<io::Error> for LaunchError {

@@ -1,19 +1,18 @@
-//! The platform process: a thread for each enclave, from the host's request to the exit status.
+//! The platform process: it checks each launch, has a shim start it, and hands it its credentials.
 
+use crate::admission::{Place, Unread};
 use crate::image::Images;
 use crate::isolation::Isolation;
-use crate::messages::{Exited, Handle, LaunchError, Reply, Request, address};
+use crate::messages::{LaunchError, Reply, Request, address};
 use crate::secrets::MachineSecrets;
-use crate::sys;
-use rustix::event::{PollFd, PollFlags, poll};
-use rustix::process::{Pid, PidfdFlags, Resource, Rlimit, getrlimit, pidfd_open, setrlimit};
+use crate::shim::{Job, OnExit, Shim};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::os::unix::net::{UnixListener, UnixStream};
-use std::os::unix::process::ExitStatusExt;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::path::Path;
-use std::process::Child;
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_enclave::channel;
@@ -26,6 +25,8 @@ use tallyguard_protocol::token::Machine;
 
 /// How long to wait for file handles or threads when there are none left.
 const BACK_OFF: Duration = Duration::from_millis(50);
+/// A host that falls silent for this long in the middle of its request is cut off.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// One machine's platform.
 pub struct Server {
@@ -36,13 +37,11 @@ pub struct Server {
     images: Images,
 }
 
-/// An enclave that has been started, and what it is owed once it has shielded itself.
-struct Started {
-    process: Child,
-    socket: UnixStream,
+/// A launch that has passed every check.
+struct Approved {
+    job: Job,
+    image: Arc<File>,
     handover: Handover,
-    dir: OwnedFd,
-    stdin: OwnedFd,
 }
 
 impl Server {
@@ -55,7 +54,9 @@ impl Server {
         let maximum = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
         Ok(Self {
-            listener: UnixListener::bind_addr(&address(secrets.machine())?)?,
+            listener: UnixListener::bind_addr(&SocketAddr::from_abstract_name(address(
+                secrets.machine(),
+            ))?)?,
             isolation,
             authority: secrets.authority.clone(),
             machine: secrets.into_machine(),
@@ -71,14 +72,15 @@ impl Server {
         self.isolation
     }
 
-    pub fn serve(self) -> ! {
-        let server = Arc::new(self);
+    pub fn serve(self, on_exit: OnExit) -> ! {
+        let (server, unread) = (Arc::new(self), Arc::<Unread>::default());
         loop {
             let attendant = server.listener.accept().and_then(|(host, _)| {
-                let server = server.clone();
+                let (server, host) = (server.clone(), Arc::new(host));
+                let place = unread.admit(host.clone());
                 std::thread::Builder::new().spawn(move || {
-                    if let Err(error) = server.attend(&host) {
-                        tracing::debug!(%error, "a host left early");
+                    if let Err(error) = server.attend(host, place, on_exit) {
+                        tracing::debug!(%error, "a launch was cut off");
                     }
                 })
             });
@@ -89,77 +91,56 @@ impl Server {
         }
     }
 
-    /// The enclave dies with this thread, so the thread stays until the enclave has gone.
-    fn attend(&self, host: &UnixStream) -> io::Result<()> {
-        let (request, files) = channel::receive(host)?;
-        match self.start(request, files, host) {
-            Ok(started) => started.supervise(host),
+    /// The thread stays until the shim has gone: it must reap it, and may be what it dies with.
+    fn attend(&self, host: Arc<UnixStream>, place: Place, on_exit: OnExit) -> io::Result<()> {
+        host.set_read_timeout(Some(REQUEST_TIMEOUT))?;
+        let (request, [image, files @ ..]): (_, [OwnedFd; 5]) = channel::receive(&host)?;
+        drop(place);
+        let approved = self.approve(request, &File::from(image));
+        match approved.and_then(|approved| Ok((approved, Shim::spawn(on_exit)?))) {
+            Ok((approved, shim)) => {
+                let started = approved.start(&shim, host, files);
+                shim.wait().and(started)
+            }
             Err(refusal) => {
                 tracing::warn!("{refusal}");
-                channel::send(host, &Reply::Err(refusal), &[])
+                channel::send(&host, &Reply::Err(refusal), &[])
             }
         }
     }
 
-    fn start(
-        &self,
-        Request { manifest, settings }: Request,
-        [image, dir, stdin, stdout, stderr]: [OwnedFd; 5],
-        host: &UnixStream,
-    ) -> Result<Started, LaunchError> {
+    fn approve(&self, request: Request, image: &File) -> Result<Approved, LaunchError> {
+        let Request { manifest, settings } = request;
         let untrusted = |why: Untrusted| LaunchError::Untrusted(why.to_string());
         if manifest.unverified().origin.authority != self.authority {
             return Err(untrusted(Untrusted::ForeignAuthority));
         }
         let credentials = self.machine.issue(manifest, Secret::random()).map_err(untrusted)?;
         let manifest = credentials.identity().manifest;
-        let mut command = sys::command_for(self.images.admit(&File::from(image), manifest.image)?);
-        let (socket, enclave_end) = UnixStream::pair()?;
-        command.args(&manifest.args).env_clear().current_dir("/");
-        command.stdin(OwnedFd::from(enclave_end)).stdout(stdout).stderr(stderr);
-        self.isolation.prepare(&mut command, host, &dir)?;
-        let process = command.spawn()?;
-        Ok(Started { process, socket, handover: Handover { credentials, settings }, dir, stdin })
+        Ok(Approved {
+            image: self.images.admit(image, manifest.image)?,
+            job: Job { isolation: self.isolation, args: manifest.args.clone() },
+            handover: Handover { credentials, settings },
+        })
     }
 }
 
-impl Started {
-    fn supervise(self, host: &UnixStream) -> io::Result<()> {
-        let Self { mut process, socket, handover, dir, stdin } = self;
-        let watched = watch(&process, host, socket, handover, [dir, stdin]);
-        process.kill()?;
-        let status = process.wait()?;
-        watched?;
-        channel::send(host, &Exited(status.into_raw()), &[])
+impl Approved {
+    /// A host that has given up waiting is never told of the enclave, so that gets no credentials.
+    fn start(self, shim: &Shim, host: Arc<UnixStream>, files: [OwnedFd; 4]) -> io::Result<()> {
+        let [dir, stdin, stdout, stderr] = files;
+        let (enclave, its_end) = UnixStream::pair()?;
+        let files = [
+            host.as_fd(),
+            self.image.as_fd(),
+            dir.as_fd(),
+            its_end.as_fd(),
+            stdout.as_fd(),
+            stderr.as_fd(),
+        ];
+        shim.start(&self.job, files)?;
+        drop((host, its_end, stdout, stderr));
+        let (Shielded, []) = channel::receive(&enclave)?;
+        channel::send(&enclave, &self.handover, &[dir.as_fd(), stdin.as_fd()])
     }
-}
-
-/// Hands the enclave what it is owed, and returns when it has exited or its host has gone.
-fn watch(
-    process: &Child,
-    host: &UnixStream,
-    socket: UnixStream,
-    handover: Handover,
-    files: [OwnedFd; 2],
-) -> io::Result<()> {
-    let handle = pidfd_open(Pid::from_child(process), PidfdFlags::empty())?;
-    channel::send(host, &Reply::Ok(process.id()), &[])?;
-    channel::send(host, &Handle, &[handle.as_fd()])?;
-    if first_ready(&[host.as_fd(), socket.as_fd()])? == 1 {
-        let sent = channel::receive(&socket).and_then(|(Shielded, [])| {
-            channel::send(&socket, &handover, &files.each_ref().map(AsFd::as_fd))
-        });
-        if let Err(error) = sent {
-            tracing::debug!(%error, "an image did not collect its credentials");
-        }
-    }
-    drop((socket, handover, files));
-    first_ready(&[host.as_fd(), handle.as_fd()]).map(drop)
-}
-
-/// Waits until one of `files` is readable or closed.
-fn first_ready(files: &[BorrowedFd; 2]) -> io::Result<usize> {
-    let mut polled = files.map(|file| PollFd::from_borrowed_fd(file, PollFlags::IN));
-    rustix::io::retry_on_intr(|| poll(&mut polled, None))?;
-    Ok(polled.iter().position(|file| !file.revents().is_empty()).unwrap_or(0))
 }

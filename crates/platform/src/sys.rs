@@ -1,4 +1,4 @@
-//! Tallyguard's only unsafe code: steps between fork and exec, and two calls that `rustix` lacks.
+//! Tallyguard's only unsafe code: steps between fork and exec, and three calls that `rustix` lacks.
 //!
 //! The child of a fork may not allocate or lock. Each step here makes raw system calls on values
 //! that were built before the fork, and nothing else.
@@ -84,6 +84,24 @@ impl Step {
         }
         Ok(())
     }
+}
+
+/// Ignores each signal that would end this process without being a request to stop or a sign of a
+/// bug: a hang-up, a reload, a timer or a soft limit. The programs that it starts inherit this.
+pub fn ignore_stray_signals(except: &[libc::c_int]) -> io::Result<()> {
+    use libc::*;
+    let named = [
+        SIGHUP, SIGUSR1, SIGUSR2, SIGPIPE, SIGALRM, SIGVTALRM, SIGPROF, SIGIO, SIGPWR, SIGSTKFLT,
+        SIGXCPU, SIGXFSZ,
+    ];
+    let strays = named.into_iter().chain(SIGRTMIN()..=SIGRTMAX());
+    for number in strays.filter(|number| !except.contains(number)) {
+        // SAFETY: an ignored signal runs no handler.
+        if unsafe { signal(number, SIG_IGN) } == SIG_ERR {
+            return Err(io::Error::last_os_error());
+        }
+    }
+    Ok(())
 }
 
 /// The supplementary groups of whoever connected.

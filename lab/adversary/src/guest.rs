@@ -99,6 +99,7 @@ impl Guest {
             dir,
             settings: &serde_json::to_vec(&self.settings)?,
             stdio: [its_stdin.as_fd(), its_stdout.as_fd(), log.as_fd()],
+            timeout: Duration::from_secs(60),
         };
         let enclave = tallyguard_platform::launch(self.machine, launch)?;
         let (said, lines) = mpsc::channel();

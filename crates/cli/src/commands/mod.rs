@@ -24,6 +24,7 @@ mod status;
 mod volume;
 
 use crate::output::Output;
+use crate::signals;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -56,6 +57,14 @@ pub enum Command {
 
 impl Command {
     pub fn run(self, output: Output) -> anyhow::Result<()> {
+        match self {
+            Self::Node(_) => signals::survive_strays()?,
+            Self::Platform(_) | Self::Agent(_) | Self::Gateway(_) => {
+                signals::stop_only_when_told()?
+            }
+            Self::Dev(_) | Self::Run(_) => signals::survive_strays_but_hang_up()?,
+            _ => {}
+        }
         match self {
             Self::Demo(args) => demo::run(args, output),
             Self::Attack(args) => attack::run(args, output),

@@ -4,13 +4,20 @@ use crate::output::Output;
 use serde_json::json;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
+use signal_hook::low_level::signal_name;
+use std::io;
 use std::net::IpAddr;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tallyguard_node::settings::EXIT_HALTED;
+use tallyguard_ops::config::Name;
 use tallyguard_ops::node::{NodeJob, Ports};
 use tallyguard_ops::supervisor::{Policy, Purpose, Supervisor};
 use tallyguard_ops::{MeshDir, recovery};
+use tallyguard_protocol::ids::SeatId;
+
+/// A node that is not ready by then says why.
+const EXPLAIN_AFTER: Duration = Duration::from_secs(3);
 
 /// Run this machine's node, and restart it at once whenever it dies.
 ///
@@ -61,17 +68,64 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     };
     let (cell, seat, mut signals) = (job.cell.clone(), job.seat, Signals::new([SIGINT, SIGTERM])?);
     let supervisor = Supervisor::start(job, purpose, Policy { restart: true, pid_file: None })?;
-    output.announce(
-        &json!({"ready": true, "cell": cell, "seat": seat}),
-        format_args!("ready: seat {seat} of cell {cell}"),
-    )?;
-    while signals.pending().next().is_none() {
+    let mut start_up = StartUp::new(start, cell, seat, output);
+    let stop = loop {
+        if let Some(signal) = signals.pending().next() {
+            break signal;
+        }
         if supervisor.has_finished() {
             return Err(Exit(EXIT_HALTED).into());
         }
+        start_up.report(&supervisor)?;
         std::thread::sleep(Duration::from_millis(20));
-    }
+    };
+    tracing::info!(signal = signal_name(stop), "stopping the node");
     Ok(())
+}
+
+/// Prints the `ready` line. Whoever waits for it may stop the next node, so a node that joins
+/// gets it only when `/readyz` would pass.
+struct StartUp {
+    start: Start,
+    cell: Name,
+    seat: SeatId,
+    output: Output,
+    /// When to say why the node is not yet ready, if that has not been said.
+    explain_at: Option<Instant>,
+    is_ready: bool,
+}
+
+impl StartUp {
+    fn new(start: Start, cell: Name, seat: SeatId, output: Output) -> Self {
+        let explain_at = Some(Instant::now() + EXPLAIN_AFTER);
+        Self { start, cell, seat, output, explain_at, is_ready: false }
+    }
+
+    fn report(&mut self, supervisor: &Supervisor) -> io::Result<()> {
+        if self.is_ready {
+            return Ok(());
+        }
+        let (cell, seat) = (&self.cell, self.seat);
+        let readiness = match (self.start, supervisor.process()) {
+            (Start::Found | Start::Recover, _) => Ok(()),
+            (Start::Join, Some(process)) => process.readiness(),
+            (Start::Join, None) => Err("the node is not running".into()),
+        };
+        self.is_ready = readiness.is_ok();
+        match readiness {
+            Ok(()) => self.output.announce(
+                &json!({"ready": true, "cell": cell, "seat": seat}),
+                format_args!("ready: seat {seat} of cell {cell}"),
+            ),
+            Err(reason) if self.explain_at.take_if(|at| *at <= Instant::now()).is_some() => {
+                self.output.print_or_skip(
+                    &json!({"ready": false, "cell": cell, "seat": seat, "reason": reason}),
+                    format_args!("waiting: seat {seat} of cell {cell}: {reason}"),
+                )
+            }
+            Err(_) => Ok(()),
+        }
+    }
 }
 
 fn job(mesh: &MeshDir, args: Args) -> anyhow::Result<NodeJob> {

@@ -2,17 +2,20 @@ use crate::output::Output;
 use anyhow::Context;
 use serde_json::json;
 use std::path::PathBuf;
-use tallyguard_platform::{Isolation, Server};
+use tallyguard_platform::{Isolation, OnExit, Server};
 
 /// Run this machine's platform, which stands in for enclave hardware.
 ///
-/// It launches every node and program on the machine, and they all die with it. As root it keeps
-/// hosts from the keys by separate users; as an ordinary user, by Landlock.
+/// It launches every node and program on the machine, and they run on if it stops. As root it
+/// keeps hosts from the keys by separate users; as an ordinary user, by Landlock.
 #[derive(clap::Args)]
 pub struct Args {
     /// The file that enrolling this machine wrote.
     #[arg(long, value_name = "FILE", env = "TALLYGUARD_SECRETS")]
     secrets: PathBuf,
+    /// Kill every enclave when the platform ends. `dev` stops in this way, like a power cut.
+    #[arg(long, hide = true)]
+    kill_enclaves_on_exit: bool,
 }
 
 pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
@@ -27,5 +30,8 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
         &json!({"ready": true, "machine": machine, "isolation": isolation}),
         format_args!("ready: machine {machine}, which trusts {trusted}"),
     )?;
-    server.serve()
+    server.serve(match args.kill_enclaves_on_exit {
+        true => OnExit::KillEnclaves,
+        false => OnExit::LeaveEnclaves,
+    })
 }

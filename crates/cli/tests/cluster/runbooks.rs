@@ -82,6 +82,17 @@ fn nodes_are_upgraded_and_the_old_release_is_shut_out() {
 }
 
 #[test]
+fn platforms_and_relays_are_upgraded_and_no_node_or_program_restarts() {
+    under_load(|operator| {
+        let before = of_nodes(&operator.status(), "member");
+        operator.turn_to(RUNBOOKS, "Upgrade the platforms").rest();
+        operator.turn_to(RUNBOOKS, "Upgrade the relays").rest();
+        assert_eq!(of_nodes(&operator.status(), "member"), before);
+        operator.turn_to(RUNBOOKS, "Stop a node").rest();
+    });
+}
+
+#[test]
 fn a_program_is_upgraded_rolled_back_and_floored() {
     let (mut operator, _) = Rehearsal::set_up();
     let load = operator.load();

@@ -97,7 +97,9 @@ fn platform_command(
     machine: &str,
 ) -> Result<Command> {
     let mut command = tied_command(&options.image);
-    command.args(["platform", "--secrets"]).arg(keys.machine(dir, machine)?);
+    command
+        .args(["platform", "--kill-enclaves-on-exit", "--secrets"])
+        .arg(keys.machine(dir, machine)?);
     Ok(command)
 }
 

@@ -7,7 +7,6 @@ use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 use std::fs::DirBuilder;
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
-use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::Stdio;
 use tallyguard_platform::{OWN_IMAGE, Server, host_command};
@@ -67,7 +66,7 @@ pub fn a_host_steers_its_enclave() {
     assert_eq!(guest.running.try_wait().unwrap().unwrap().code(), Some(7));
 }
 
-pub fn enclaves_die_with_host_and_platform() {
+pub fn enclaves_die_with_their_host_alone() {
     let mut rig = Rig::new();
     let mut host = rig.host(&rig.signed());
     let mut host =
@@ -77,13 +76,17 @@ pub fn enclaves_die_with_host_and_platform() {
     let enclave = pidfd_open(pid, PidfdFlags::empty()).unwrap();
     // Paused, it cannot exit by noticing that its input has ended.
     rustix::process::pidfd_send_signal(&enclave, Signal::STOP).unwrap();
+    let mut guest = rig.launch(&rig.signed(), &rig.path("host"));
+    assert_eq!(guest.ask("key"), rig.sealing_key());
+
+    rig.platform.kill().unwrap();
+    rig.platform.wait().unwrap();
     host.kill().unwrap();
     host.wait().unwrap();
     let patience = Timespec { tv_sec: 60, tv_nsec: 0 };
     assert_eq!(poll(&mut [PollFd::new(&enclave, PollFlags::IN)], Some(&patience)), Ok(1));
 
-    let mut guest = rig.launch(&rig.signed(), &rig.path("host"));
     assert_eq!(guest.ask("key"), rig.sealing_key());
-    rig.platform.kill().unwrap();
-    assert_eq!(guest.running.wait().unwrap().signal(), Some(Signal::KILL.as_raw()));
+    guest.tell("exit");
+    assert_eq!(guest.running.wait().unwrap().code(), Some(7));
 }

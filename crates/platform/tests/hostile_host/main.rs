@@ -13,6 +13,7 @@ use libtest_mimic::{Arguments, Failed, Trial};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use tallyguard_platform::shim;
 
 const SCENARIOS: &[(&str, fn())] = &[
     ("key_files_stay_closed", theft::key_files_stay_closed),
@@ -25,7 +26,7 @@ const SCENARIOS: &[(&str, fn())] = &[
     ("nothing_starts_unprotected", lifecycle::nothing_starts_unprotected),
     ("the_disk_stays_the_callers", lifecycle::the_disk_stays_the_callers),
     ("a_host_steers_its_enclave", lifecycle::a_host_steers_its_enclave),
-    ("enclaves_die_with_host_and_platform", lifecycle::enclaves_die_with_host_and_platform),
+    ("enclaves_die_with_their_host_alone", lifecycle::enclaves_die_with_their_host_alone),
 ];
 
 /// Stands for an ordinary user when the tests run as root.
@@ -35,6 +36,7 @@ fn main() {
     let args: Vec<String> = std::env::args().skip(1).collect();
     match args.iter().map(String::as_str).collect::<Vec<_>>()[..] {
         ["play", ref role @ ..] => roles::play(role),
+        [shim::ARGUMENT] => drop(shim::main()),
         ["scenario", name] => SCENARIOS.iter().find(|it| it.0 == name).unwrap().1(),
         _ => libtest_mimic::run(&Arguments::from_args(), trials()).exit(),
     }

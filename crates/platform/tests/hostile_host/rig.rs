@@ -4,6 +4,7 @@ use std::io::{self, BufRead, BufReader, PipeReader, PipeWriter, Read, Write};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 use tallyguard_platform::{
     Launch, LaunchError, MachineSecrets, OWN_IMAGE, PlatformRoot, Running, host_command, launch,
     measure, tied_command,
@@ -110,7 +111,17 @@ impl Guest {
     ) -> Result<Self, LaunchError> {
         let ((stdin, input), (output, stdout), stderr) = (io::pipe()?, io::pipe()?, io::stderr());
         let stdio = [stdin.as_fd(), stdout.as_fd(), stderr.as_fd()];
-        let running = launch(machine, Launch { manifest, image, dir, settings: b"hello", stdio })?;
+        let running = launch(
+            machine,
+            Launch {
+                manifest,
+                image,
+                dir,
+                settings: b"hello",
+                stdio,
+                timeout: Duration::from_secs(120),
+            },
+        )?;
         Ok(Self { running, input, output: BufReader::new(output) })
     }
 

@@ -15,7 +15,7 @@ pub fn play(role: &[&str]) {
         ["platform", secrets] => {
             let server = Server::open(Path::new(secrets)).unwrap();
             println!("ready");
-            server.serve()
+            server.serve(tallyguard_platform::OnExit::LeaveEnclaves)
         }
         ["enclave"] => {
             let entered = StandIn.enter().unwrap();

@@ -102,10 +102,11 @@ fn dev_and_the_relays_outlive_output_that_is_full_stalled_or_unread() {
         mesh.healthy();
         let (leader, before) = (mesh.leader(), descendants(dev.0.id()));
         let victim = mesh.node_pid(leader);
+        let shim = *before.iter().find(|&&pid| descendants(pid) == [victim]).unwrap();
         signal(victim, Signal::KILL);
         eventually("it is restarted", || (mesh.node_pid(leader) != victim).then_some(()));
         mesh.kv("ledger", &mesh.scratch("disk")).booted().put("key", "value");
-        assert!(before.iter().all(|&pid| pid == victim || is_alive(pid)));
+        assert!(before.iter().all(|&pid| [victim, shim].contains(&pid) || is_alive(pid)));
         for (relay, metrics) in &relays {
             eventually("it is ready", || {
                 (super::http_get(*metrics, "/readyz").0 == 200).then_some(())

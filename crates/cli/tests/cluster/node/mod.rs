@@ -11,7 +11,7 @@ use std::net::{SocketAddr, TcpStream};
 use tallyguard_ops::local::LocalNode;
 
 /// The status code and the body.
-fn http_get(address: SocketAddr, path: &str) -> (u16, String) {
+pub fn http_get(address: SocketAddr, path: &str) -> (u16, String) {
     let mut stream = TcpStream::connect(address).unwrap();
     stream.write_all(format!("GET {path} HTTP/1.1\r\nHost: node\r\n\r\n").as_bytes()).unwrap();
     let response = io::read_to_string(stream).unwrap();
@@ -21,7 +21,7 @@ fn http_get(address: SocketAddr, path: &str) -> (u16, String) {
 
 /// The value of one series, named with its labels and without the prefix.
 #[track_caller]
-fn metric(address: SocketAddr, series: &str) -> u64 {
+pub fn metric(address: SocketAddr, series: &str) -> u64 {
     let (_, text) = http_get(address, "/metrics");
     let prefix = format!("tallyguard_{series} ");
     let value = text.lines().find_map(|line| line.strip_prefix(&prefix));

@@ -1,0 +1,118 @@
+//! The parent of one enclave, in a process of its own that holds no secret.
+//!
+//! It ends the enclave when the host goes, and tells the host how the enclave exited. With those
+//! duties outside the platform, the platform can crash, stop or be upgraded while enclaves run on.
+
+use crate::isolation::Isolation;
+use crate::messages::{Exited, Handle, Reply};
+use crate::sys::{self, Step};
+use crate::{OWN_IMAGE, ignore_stray_signals};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::process::{Pid, PidfdFlags, getpid, pidfd_open};
+use serde::{Deserialize, Serialize};
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::process::{Child, Command, ExitCode, Stdio};
+use std::sync::Arc;
+use tallyguard_enclave::channel;
+use tallyguard_enclave::stand_in::shield_memory;
+
+/// A binary that runs a platform must call [`main`] when this is its only argument.
+pub const ARGUMENT: &str = "shim";
+
+/// What becomes of a platform's enclaves when it ends.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum OnExit {
+    LeaveEnclaves,
+    /// As a power cut would.
+    KillEnclaves,
+}
+
+/// Comes with the six [`Files`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Job {
+    pub isolation: Isolation,
+    pub args: Vec<String>,
+}
+
+/// The host's socket, the measured image, the directory, and the enclave's three standard streams.
+type Files<T> = [T; 6];
+
+/// The enclave runs, and its host knows.
+#[derive(Serialize, Deserialize)]
+struct Started;
+
+/// The platform's handle on a shim.
+pub(crate) struct Shim {
+    process: Child,
+    socket: UnixStream,
+}
+
+impl Shim {
+    pub fn spawn(on_exit: OnExit) -> io::Result<Self> {
+        let (socket, its_end) = UnixStream::pair()?;
+        let mut command = Command::new(OWN_IMAGE);
+        command.arg0("tallyguard").arg(ARGUMENT).env_clear().current_dir("/");
+        command.stdin(OwnedFd::from(its_end)).stdout(Stdio::null()).stderr(Stdio::null());
+        sys::before_exec(&mut command, Step::NewSession);
+        if on_exit == OnExit::KillEnclaves {
+            sys::before_exec(&mut command, Step::DieWith(getpid()));
+        }
+        Ok(Self { process: command.spawn()?, socket })
+    }
+
+    /// Returns once the host has been told that its enclave runs.
+    pub fn start(&self, job: &Job, files: Files<BorrowedFd>) -> io::Result<()> {
+        channel::send(&self.socket, job, &files)?;
+        channel::receive(&self.socket).map(|(Started, [])| ())
+    }
+
+    pub fn wait(mut self) -> io::Result<()> {
+        drop(self.socket);
+        self.process.wait().map(drop)
+    }
+}
+
+/// It logs nothing. The host hears of a failed launch, and sees any other failure as a hang-up.
+pub fn main() -> ExitCode {
+    run().map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
+}
+
+fn run() -> io::Result<()> {
+    shield_memory()?;
+    // The enclave inherits this, whichever release of the SDK it was built with.
+    ignore_stray_signals(&[])?;
+    rustix::thread::set_name(c"tallyguard-shim")?;
+    let (job, [host, files @ ..]): (Job, Files<OwnedFd>) = channel::receive(io::stdin())?;
+    let host = UnixStream::from(host);
+    let mut enclave = match spawn(&job, &host, files) {
+        Ok(enclave) => enclave,
+        Err(error) => return channel::send(&host, &Reply::Err(error.into()), &[]),
+    };
+    let watched = watch(&enclave, &host);
+    enclave.kill()?;
+    let status = enclave.wait()?;
+    watched?;
+    channel::send(&host, &Exited(status.into_raw()), &[])
+}
+
+fn spawn(job: &Job, host: &UnixStream, files: [OwnedFd; 5]) -> io::Result<Child> {
+    let [image, dir, stdin, stdout, stderr] = files;
+    let mut command = sys::command_for(Arc::new(File::from(image)));
+    command.args(&job.args).stdin(stdin).stdout(stdout).stderr(stderr);
+    job.isolation.prepare(&mut command, host, &dir)?;
+    command.spawn()
+}
+
+/// Returns when the enclave has exited or its host has gone.
+fn watch(enclave: &Child, host: &UnixStream) -> io::Result<()> {
+    let handle = pidfd_open(Pid::from_child(enclave), PidfdFlags::empty())?;
+    channel::send(host, &Reply::Ok(enclave.id()), &[])?;
+    channel::send(host, &Handle, &[handle.as_fd()])?;
+    channel::send(io::stdin(), &Started, &[])?;
+    let mut either = [PollFd::new(host, PollFlags::IN), PollFd::new(&handle, PollFlags::IN)];
+    Ok(rustix::io::retry_on_intr(|| poll(&mut either, None)).map(drop)?)
+}
