@@ -2,7 +2,7 @@
 
 use super::greeters::Lanes;
 use super::links::LINK_NUMBERS;
-use super::repeats::Repeats;
+use super::repeats::{Repeats, Sighting};
 use super::shares::Shares;
 use super::{Admission, Letter, MACHINE_NUMBERS, Outcome, Sender, Ticket, machine_number};
 use crate::clerk::AdminCall;
@@ -125,8 +125,9 @@ impl Desk {
             from.shed(&self.metrics.shed_requests, out);
             return false;
         }
-        let new = self.repeats.note_if_new(&request);
-        if !new && !self.repeats.allow(&request, now) {
+        let sighting = self.repeats.note(&request);
+        let new = sighting == Sighting::First;
+        if sighting == Sighting::Later && !self.repeats.allow(&request, now) {
             from.shed(&self.metrics.shed_repeats, out);
             return false;
         }

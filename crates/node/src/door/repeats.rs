@@ -1,13 +1,15 @@
 //! Keeps replayed requests from crowding out new ones.
 //!
-//! A repeat has a true MAC and must be answerable, since its first reply may have been lost. But
-//! honest hosts send few, so they get a small ration. Only speed depends on what is kept here.
+//! A repeat has a true MAC and must be answerable, since its first reply may have been lost. Relays
+//! reorder requests, and a hedge through another gateway may reach the same node, so each recent
+//! request passes twice. Honest hosts send few other repeats, so those get a small ration. Only
+//! speed depends on what is kept here.
 
 use super::machine_number;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::frame::Request;
 
-/// Launches whose highest serial is remembered. Of two in one slot, the later is kept.
+/// Launches whose recent serials are remembered. Of two in one slot, the later is kept.
 const SLOTS: usize = 1 << 17;
 const PERIOD: Duration = Duration::from_millis(10);
 /// In each period, this many repeats pass whoever sends them, and then a few for each machine.
@@ -19,6 +21,18 @@ struct Seen {
     launch: u32,
     /// The low bits of the highest serial.
     serial: u32,
+    /// Bit `n` is set if the serial `n` below the highest has come once, or twice.
+    once: u64,
+    twice: u64,
+}
+
+/// How often a request has reached this door.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Sighting {
+    First,
+    Second,
+    /// Or it is too old to tell.
+    Later,
 }
 
 pub struct Repeats {
@@ -38,16 +52,28 @@ impl Repeats {
         }
     }
 
-    /// Whether `request` is later than all that were noted of its launch. If so it is noted.
-    pub fn note_if_new(&mut self, request: &Request) -> bool {
+    pub fn note(&mut self, request: &Request) -> Sighting {
         let owner = u128::from_le_bytes(request.caller.sender.owner.0);
-        let this = Seen { launch: (owner >> 64) as u32, serial: request.serial as u32 };
+        let (launch, serial) = ((owner >> 64) as u32, request.serial as u32);
         let seen = &mut self.seen[owner as usize % SLOTS];
-        let new = seen.launch != this.launch || this.serial.wrapping_sub(seen.serial) as i32 > 0;
-        if new {
-            *seen = this;
+        if seen.launch != launch {
+            *seen = Seen { launch, serial, once: 0, twice: 0 };
         }
-        new
+        let ahead = serial.wrapping_sub(seen.serial);
+        if ahead as i32 > 0 {
+            let (once, twice) = (seen.once.unbounded_shl(ahead), seen.twice.unbounded_shl(ahead));
+            *seen = Seen { launch, serial, once, twice };
+        }
+        let bit = 1u64.unbounded_shl(seen.serial.wrapping_sub(serial));
+        if !seen.once & bit != 0 {
+            seen.once |= bit;
+            Sighting::First
+        } else if !seen.twice & bit != 0 {
+            seen.twice |= bit;
+            Sighting::Second
+        } else {
+            Sighting::Later
+        }
     }
 
     /// Whether the ration has room for this repeat. If so it is charged.

@@ -1,5 +1,6 @@
 //! One real door, with the test in the core's place.
 
+use super::repeats::Sighting::{First, Later, Second};
 use super::*;
 use prometheus_client::registry::Registry;
 use std::io::{Read, Write};
@@ -180,13 +181,26 @@ fn a_flooding_machine_gets_busy_while_another_gets_in() {
 }
 
 #[test]
+fn reordered_requests_and_one_copy_of_each_need_no_ration() {
+    let caller = *Rig::leading().session(1).caller();
+    let mut repeats = repeats::Repeats::new(std::time::Instant::now());
+    // The low half of the serials wraps round on the way.
+    let start = u64::from(u32::MAX) - 50;
+    let mut note = |n| repeats.note(&Request { caller, serial: start + n, command: Command::Head });
+    assert_eq!([40, 70, 39, 69, 7].map(&mut note), [First; 5]);
+    assert_eq!([40, 70, 39, 69, 7].map(&mut note), [Second; 5]);
+    assert_eq!([40, 70, 6].map(&mut note), [Later; 3]);
+}
+
+#[test]
 fn repeats_are_rationed_by_machine_and_new_requests_are_not() {
     let (rig, now) = (Rig::leading(), std::time::Instant::now());
     let mut repeats = repeats::Repeats::new(now);
     let [flooder, honest] = [1, 2].map(|machine| *rig.session(machine).caller());
     let request = |caller, serial| Request { caller, serial, command: Command::Head };
-    assert!((1..10_000).all(|serial| repeats.note_if_new(&request(flooder, serial))));
-    assert!((1..10_000).all(|serial| !repeats.note_if_new(&request(flooder, serial))));
+    let mut unrationed =
+        || (1..10_000).filter(|&serial| repeats.note(&request(flooder, serial)) != Later).count();
+    assert_eq!([(); 3].map(|()| unrationed()), [9_999, 64, 0]);
 
     let allowed = (1..10_000).filter(|&serial| repeats.allow(&request(flooder, serial), now));
     assert_eq!(allowed.count(), 256);
