@@ -22,6 +22,7 @@ pub(crate) struct ClientCounts {
     pub linked: u64,
     pub muted: u64,
     pub cut: u64,
+    pub refused: u64,
 }
 
 #[derive(Debug)]
@@ -72,8 +73,11 @@ impl Collector for Monitor {
             ("answered", "Replies and welcomes passed on", counts.answered),
             ("shed", "Parcels answered with busy, here or further up", counts.shed),
             ("resent", "Parcels sent upstream again", counts.resent),
+            ("hedged", "Requests copied to another node or gateway", counts.hedged),
+            ("ejections", "Times a node or gateway was dropped for being late", counts.ejections),
             ("upstream_links_lost", "Links to nodes or gateways that ended", counts.links_lost),
             ("clients_cut", "Clients dropped for bad bytes or for not reading", clients.cut),
+            ("clients_refused", "Clients turned away at the limit on open files", clients.refused),
         ] {
             let series = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
             ConstCounter::new(value).encode(series)?;
@@ -86,7 +90,7 @@ impl Collector for Monitor {
             let series = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             ConstGauge::new(value).encode(series)?;
         }
-        let help = "1 if the cell's leader is in reach";
+        let help = "1 if a node that serves the cell's requests is in reach";
         let mut family = encoder.encode_descriptor("has_leader", help, None, MetricType::Gauge)?;
         cells.iter().try_for_each(|(route, notice)| {
             let labels = [("cell", route.to_string())];
@@ -116,6 +120,6 @@ impl Monitored for Endpoints {
     fn ready(&self) -> Result<(), String> {
         self.live()?;
         let leads = self.monitor.latest().cells.iter().any(|(_, notice)| notice.leads);
-        if leads { Ok(()) } else { Err("no cell's leader is in reach".into()) }
+        if leads { Ok(()) } else { Err("no node that serves requests is in reach".into()) }
     }
 }

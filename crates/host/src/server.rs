@@ -21,8 +21,12 @@ const UPSTREAM_READ: usize = 256 << 10;
 const CLIENT_READ: usize = 4 << 10;
 const ACCEPTS_A_TURN: usize = 16;
 const EVENTS_A_TURN: usize = 4096;
-/// The wait after a failed accept, which usually means that no file descriptor is left.
+/// The wait after a failed accept, which usually means that the machine is short of files or memory.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(250);
+/// Open files that clients cannot take: the process's own, and the monitoring port's connections.
+const RESERVED_FILES: usize = 64;
+/// Likewise for each node or gateway: its link, and the look-up of its name.
+const FILES_OF_AN_UPSTREAM: usize = 3;
 
 pub struct Server {
     poll: Poll,
@@ -41,6 +45,11 @@ pub struct Server {
 impl Server {
     pub fn bind(settings: &RelaySettings) -> Result<Self, RelayError> {
         let upstreams = Upstreams::new(&settings.cells, &settings.gateways)?;
+        let limit = usize::try_from(tallyguard_serve::raise_file_limit()?).unwrap_or(usize::MAX);
+        let reserved = RESERVED_FILES + FILES_OF_AN_UPSTREAM * upstreams.count();
+        if limit <= reserved {
+            return Err(RelayError::TooFewFiles { limit, reserved });
+        }
         let listener = net::listen(&settings.listen)?;
         listener.set_nonblocking(true)?;
         let mut listener = TcpListener::from_std(listener);
@@ -54,7 +63,7 @@ impl Server {
             metrics_address: monitoring.as_ref().map(|it| it.local_addr()).transpose()?,
             monitor: monitoring.map(Monitor::start).transpose()?,
             accept_at: None,
-            clients: Clients::new(FIRST_CLIENT),
+            clients: Clients::new(FIRST_CLIENT, limit - reserved),
             uplinked: Uplinked::new(&upstreams, rand::random(), 0),
             upstream_scratch: Scratch::new(UPSTREAM_READ),
             client_scratch: Scratch::new(CLIENT_READ),
@@ -153,7 +162,7 @@ impl Server {
 
     fn accept_one(&mut self) -> io::Result<()> {
         let (socket, peer) = self.listener.accept()?;
-        let id = self.clients.add(socket, peer, self.poll.registry())?;
+        let Some(id) = self.clients.add(socket, peer, self.poll.registry())? else { return Ok(()) };
         let (relay, mut wiring) = self.uplinked.wired(self.poll.registry(), &mut self.clients);
         relay.greet(id, &mut wiring);
         Ok(())

@@ -32,6 +32,11 @@ pub enum RelayError {
     TooManyUpstreams(usize),
     #[error("{0:?} is not an address; write host:port, such as node-1.example:7400 or [::1]:7400")]
     BadAddress(String),
+    #[error(
+        "this process may open {limit} files, and the relay needs {reserved} before its first \
+         client; raise the limit"
+    )]
+    TooFewFiles { limit: usize, reserved: usize },
     #[error("cannot listen on {address}: {cause}")]
     Listen { address: String, cause: io::Error },
     #[error("the relay's event loop failed: {0}")]
@@ -62,6 +67,10 @@ impl Upstreams {
             nodes: nodes.collect::<Result<_, _>>()?,
             gateways: gateways.collect::<Result<_, _>>()?,
         })
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.nodes.len() + self.gateways.len()
     }
 
     /// One relay's order of preference. Shuffling spreads a fleet over the gateways, and the

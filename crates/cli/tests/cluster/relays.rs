@@ -1,7 +1,10 @@
 //! Real programs behind a real agent and gateways, while parts of the way fail.
 
-use crate::support::{Local, Program, Signal, run, signal, tallyguard};
+use crate::support::{BINARY, Local, Process, Program, Signal, run, signal, tallyguard};
 use serde_json::json;
+use std::io::Read;
+use std::net::TcpStream;
+use std::process::Command;
 use tallyguard_ops::local::CellPlan;
 
 fn small_mesh(gateways: usize) -> Local {
@@ -41,6 +44,42 @@ fn no_write_fails_when_any_gateway_or_the_leader_does() {
         let leader = mesh.node_pid(mesh.leader());
         write_through(&mut kv, || signal(leader, failure));
     }
+}
+
+/// Gives the mesh's programs an agent of their own that dials `nodes`, and returns its address.
+fn replace_agent(mesh: &Local, nodes: &[String], open_files: u32) -> (Process, String) {
+    let mut command = Command::new("sh");
+    command.arg("-c").arg(format!(r#"ulimit -n {open_files} && exec "$0" "$@""#)).arg(BINARY);
+    command.args(["agent", "--listen", "127.0.0.1:0", "--cell", &nodes.join(",")]);
+    let mut agent = Process::spawn(&mut command);
+    let address = agent.read_line().unwrap().strip_prefix("ready ").unwrap().to_owned();
+    let config = mesh.dir.join("tallyguard.toml");
+    let text = std::fs::read_to_string(&config).unwrap();
+    let quoted = |address: &str| format!("\"{address}\"");
+    let text = text.replace(&quoted(&mesh.local.agent().to_string()), &quoted(&address));
+    std::fs::write(&config, text).unwrap();
+    (agent, address)
+}
+
+fn client_ports(mesh: &Local) -> Vec<String> {
+    mesh.local.nodes().iter().map(|node| node.addresses.client.to_string()).collect()
+}
+
+#[test]
+fn an_agent_with_more_callers_than_files_still_redials_its_nodes() {
+    let mesh = small_mesh(0);
+    let (_agent, address) = replace_agent(&mesh, &client_ports(&mesh), 128);
+    let mut kv = mesh.kv("orders", &mesh.scratch("disk")).booted();
+    let callers: Vec<_> = (0..200).map(|_| TcpStream::connect(&address).unwrap()).collect();
+    for node in mesh.local.nodes() {
+        node.kill();
+        node.start().unwrap();
+        mesh.healthy();
+    }
+    write_through(&mut kv, || {});
+    assert_eq!(callers.last().unwrap().read(&mut [0]).unwrap(), 0, "it was turned away");
+    drop(callers);
+    mesh.kv("other", &mesh.scratch("other")).booted();
 }
 
 #[test]

@@ -27,10 +27,7 @@ const KEEPALIVE_AFTER: Duration = Duration::from_secs(60);
 const MUTE_FOR: Duration = Duration::from_millis(10);
 
 pub(crate) fn listen(address: &str) -> Result<std::net::TcpListener, RelayError> {
-    let listen = || {
-        tallyguard_serve::raise_file_limit()?;
-        tallyguard_serve::bind(tallyguard_serve::resolve(address.trim())?)
-    };
+    let listen = || tallyguard_serve::bind(tallyguard_serve::resolve(address.trim())?);
     listen().map_err(|cause| RelayError::Listen { address: address.to_owned(), cause })
 }
 
@@ -48,33 +45,50 @@ pub(crate) struct Clients {
     readable: VecDeque<ClientId>,
     muted: VecDeque<(Instant, ClientId)>,
     unflushed: Vec<ClientId>,
+    capacity: usize,
     cut: u64,
+    refused: u64,
 }
 
 impl Clients {
-    pub fn new(first_token: usize) -> Self {
+    pub fn new(first_token: usize, capacity: usize) -> Self {
         Self {
             clients: Slab::new(),
             first_token,
             readable: VecDeque::new(),
             muted: VecDeque::new(),
             unflushed: Vec::new(),
+            capacity,
             cut: 0,
+            refused: 0,
         }
     }
 
+    /// Returns none, and closes the socket, if there is no room for another client.
     pub fn add(
         &mut self,
         socket: TcpStream,
         peer: SocketAddr,
         registry: &Registry,
-    ) -> io::Result<ClientId> {
+    ) -> io::Result<Option<ClientId>> {
+        if self.clients.len() >= self.capacity {
+            self.refused += 1;
+            if self.refused.is_power_of_two() {
+                let Self { capacity, refused, .. } = self;
+                tracing::warn!(
+                    capacity,
+                    refused,
+                    "too many clients; raise the limit on open files"
+                );
+            }
+            return Ok(None);
+        }
         sockopt::set_socket_keepalive(&socket, true)?;
         sockopt::set_tcp_keepidle(&socket, KEEPALIVE_AFTER)?;
         let token = Token(self.first_token + self.clients.vacant_key());
         let stream = Stream::new(socket, registry, token)?;
         let allowance = Allowance::new(Instant::now());
-        Ok(self.clients.insert(Client { stream, peer, allowance, queued: false }))
+        Ok(Some(self.clients.insert(Client { stream, peer, allowance, queued: false })))
     }
 
     pub fn remove(&mut self, id: ClientId, why: &Broken) {
@@ -89,7 +103,7 @@ impl Clients {
 
     pub fn counts(&self) -> ClientCounts {
         let (linked, muted) = (self.clients.len() as u64, self.muted.len() as u64);
-        ClientCounts { linked, muted, cut: self.cut }
+        ClientCounts { linked, muted, cut: self.cut, refused: self.refused }
     }
 
     pub fn ready(&mut self, event: &Event) {

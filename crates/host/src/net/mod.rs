@@ -3,7 +3,6 @@
 mod address;
 mod allowance;
 mod clients;
-mod pace;
 mod stream;
 mod uplinks;
 

@@ -1,6 +1,5 @@
 //! A relay together with its sockets to nodes and gateways. The caller supplies the other side.
 
-use super::pace::Pace;
 use super::{Address, Broken, Scratch, Stream};
 use crate::Upstreams;
 use crate::relay::{ClientId, LinkId, Links, Relay};
@@ -24,7 +23,6 @@ pub(crate) trait Downlinks {
 struct Uplink {
     address: Address,
     stream: Option<Box<Stream>>,
-    pace: Pace,
     attempts: usize,
     /// Its last failure has been logged, and it has not spoken since.
     reported: bool,
@@ -67,10 +65,7 @@ impl<D: Downlinks> Links for Wiring<'_, D> {
     }
 
     fn send_up(&mut self, link: LinkId, parcel: Parcel) {
-        let Uplink { stream: Some(stream), pace, .. } = &mut self.sockets.links[link] else {
-            return;
-        };
-        pace.gather();
+        let Some(stream) = &mut self.sockets.links[link].stream else { return };
         if stream.push(parcel) || stream.backlog() > MOST_BACKLOG {
             self.sockets.unflushed.push(link);
         }
@@ -94,13 +89,7 @@ impl Uplinked {
     /// Its links take one token each, from `first_token` on.
     pub fn new(upstreams: &Upstreams, seed: u64, first_token: usize) -> Self {
         let (roles, addresses) = upstreams.ranked(seed);
-        let link = |address| Uplink {
-            address,
-            stream: None,
-            pace: Pace::default(),
-            attempts: 0,
-            reported: false,
-        };
+        let link = |address| Uplink { address, stream: None, attempts: 0, reported: false };
         let sockets = Sockets {
             links: addresses.into_iter().map(link).collect(),
             first_token,
@@ -133,8 +122,8 @@ impl Uplinked {
 
     /// When the next turn is due. That is now if a link has more to read than the last one took.
     pub fn wake_at(&self, now: Instant) -> Instant {
-        let Sockets { links, readable, unflushed, .. } = &self.sockets;
-        let held = unflushed.iter().filter_map(|&id| links[id].pace.held_until());
+        let Sockets { readable, unflushed, .. } = &self.sockets;
+        let held = unflushed.iter().filter_map(|&id| self.relay.held_until(id));
         if readable.is_empty() { held.fold(self.relay.wake_at(), Instant::min) } else { now }
     }
 
@@ -161,10 +150,8 @@ impl Uplinked {
     pub fn flush(&mut self, now: Instant) {
         let mut unflushed = std::mem::take(&mut self.sockets.unflushed);
         unflushed.retain(|&id| {
-            let Uplink { stream: Some(stream), pace, .. } = &mut self.sockets.links[id] else {
-                return false;
-            };
-            let released = pace.release(self.relay.owed(id), now);
+            let Some(stream) = &mut self.sockets.links[id].stream else { return false };
+            let released = self.relay.release(id, now);
             if released && let Err(why) = stream.flush(MOST_BACKLOG) {
                 self.close(id, &why, now);
             }

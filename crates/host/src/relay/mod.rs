@@ -1,8 +1,17 @@
 //! The relay as a state machine: parcels and the time come in, and [`Links`] carries parcels out.
 //!
 //! A request stays in a bounded table until it is answered. It is sent again at once when its
-//! link fails or its cell's leader changes, and on a slow timer in case it was simply lost.
+//! link fails or stops serving its cell, and on a slow timer in case it was simply lost. When its
+//! link is late it is hedged: sent on another link as well.
 
+mod budget;
+mod cell;
+mod distance;
+mod hedging;
+mod holding;
+mod latency;
+mod pace;
+mod path;
 mod routes;
 mod table;
 mod upstream;
@@ -11,9 +20,10 @@ pub(crate) use table::weight;
 pub use table::{CELL_ROOM, CLIENT_ROOM};
 pub use upstream::Role;
 
+use path::Sent;
 use routes::{NO_CELL, Routes};
 use std::time::{Duration, Instant};
-use table::{Entry, Refusal, Table};
+use table::{Attempt, Entry, Refusal, Table};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
 use tallyguard_protocol::wire::{self, Malformed};
@@ -31,10 +41,12 @@ const TIMEOUTS_A_SWEEP: usize = 64;
 const SWEEP_EVERY: Duration = Duration::from_millis(100);
 /// How long a hint that is about to change, or that others will soon confirm, is given.
 const GRACE: Duration = Duration::from_millis(10);
+/// A parcel that is redirected more often than this waits between tries, so that it cannot spin.
+const PROMPT_REDIRECTS: u8 = 2;
 /// An older parcel is answered with "busy". Its sender may have stopped waiting long ago.
 pub const LIFETIME: Duration = Duration::from_secs(5);
 
-/// The relay's hands. No call may block, and a link's failure is reported later.
+/// The relay's outputs. No call may block, and a link's failure is reported later.
 pub trait Links {
     /// Opens the link. Parcels sent meanwhile wait for it.
     fn dial(&mut self, link: LinkId);
@@ -60,7 +72,12 @@ pub struct Counts {
     pub answered: u64,
     /// Parcels answered with "busy", by this relay or from further up.
     pub shed: u64,
+    /// Parcels sent again because their link had failed, refused them or lost them.
     pub resent: u64,
+    /// Copies of requests sent while another link still had them.
+    pub hedged: u64,
+    /// How often a link was taken out of use for answering later than others.
+    pub ejections: u64,
     /// Links that had been working, and closed.
     pub links_lost: u64,
 }
@@ -74,18 +91,24 @@ pub struct Relay {
     sweep_at: Option<Instant>,
     /// Until then, parcels stay with a gateway that is alive, since it resends them itself.
     patient_until: Instant,
+    /// Links that have just been ejected from a cell, and still hold its requests.
+    ejected: Vec<(Route, LinkId)>,
+    /// The last tick came late.
+    was_paused: bool,
 }
 
 impl Relay {
     /// `upstreams` lists nodes, then gateways in order of preference.
     pub fn new(upstreams: &[Role], seed: u64, now: Instant) -> Self {
         Self {
-            routes: Routes::new(upstreams, seed),
+            routes: Routes::new(upstreams, seed, now),
             table: Table::new(seed),
             counts: Counts::default(),
             wake_at: now,
             sweep_at: None,
             patient_until: now,
+            ejected: Vec::new(),
+            was_paused: false,
         }
     }
 
@@ -93,9 +116,14 @@ impl Relay {
         self.counts
     }
 
-    /// How many unanswered parcels were last sent on this link.
-    pub fn owed(&self, link: LinkId) -> u32 {
-        self.routes.links[link].owed
+    /// Whether the parcels sent on `link` should leave now, as one packet. If not, ask again after
+    /// more have been sent, or at [`Self::held_until`]. Nodes take turns by the packet.
+    pub fn release(&mut self, link: LinkId, now: Instant) -> bool {
+        self.routes.release(link, now)
+    }
+
+    pub fn held_until(&self, link: LinkId) -> Option<Instant> {
+        self.routes.links[link].pace.held_until()
     }
 
     pub fn unanswered(&self) -> usize {
@@ -112,12 +140,16 @@ impl Relay {
         self.wake_at
     }
 
-    /// Sends a new or probing client the notices, or at least a sign of life.
+    /// Sends a new client the notices, or at least a sign of life.
     pub fn greet(&self, client: ClientId, out: &mut impl Links) {
+        self.notify(client, 0, out);
+    }
+
+    fn notify(&self, client: ClientId, tag: u64, out: &mut impl Links) {
         let nothing = self.notices().next().is_none().then_some((NO_CELL, Notice::default()));
         for (route, notice) in self.notices().chain(nothing) {
             let body = &wire::PARCEL.encode(&notice);
-            out.send_down(client, Parcel { kind: Kind::Notice, route, tag: 0, body });
+            out.send_down(client, Parcel { kind: Kind::Notice, route, tag, body });
         }
     }
 
@@ -130,7 +162,7 @@ impl Relay {
     ) -> Result<(), Violation> {
         match parcel.kind {
             Kind::Request | Kind::Hello => self.admit(client, parcel, now, out),
-            Kind::Probe => self.greet(client, out),
+            Kind::Probe => self.notify(client, parcel.tag, out),
             kind => return Err(Violation::Unexpected(kind)),
         }
         Ok(())
@@ -151,24 +183,22 @@ impl Relay {
         out: &mut impl Links,
     ) -> Result<(), Violation> {
         self.routes.heard(link, now);
-        match (parcel.kind, self.table.find(parcel.tag)) {
-            (Kind::Notice, _) => {
-                self.note(link, parcel.route, wire::PARCEL.decode(parcel.body)?, now)
+        let slot = self.table.find(parcel.tag);
+        match parcel.kind {
+            Kind::Notice => {
+                if self.routes.links[link].distance.echoed(parcel.tag, now) {
+                    self.wake_at = now;
+                }
+                self.note(link, parcel.route, wire::PARCEL.decode(parcel.body)?, now);
             }
-            (Kind::Reply | Kind::Welcome, Some(slot)) => {
-                self.routes.links[link].served();
-                self.counts.answered += 1;
-                self.answer(slot, parcel.kind, parcel.body, out);
+            Kind::Reply | Kind::Welcome => self.take_answer(slot, link, parcel, now, out),
+            Kind::Busy | Kind::Redirect => {
+                // Without a slot, the parcel has been answered meanwhile.
+                if let Some(slot) = slot {
+                    self.take_refusal(slot, link, parcel.kind, now, out);
+                }
             }
-            (Kind::Busy, Some(slot)) if self.table.entry(slot).link == Some(link) => {
-                self.shed(slot, out);
-            }
-            (Kind::Redirect, Some(slot)) if self.table.entry(slot).link == Some(link) => {
-                self.redirect(slot, link, now, out);
-            }
-            // The parcel has been answered or moved meanwhile.
-            (Kind::Reply | Kind::Welcome | Kind::Busy | Kind::Redirect, _) => {}
-            (kind, _) => return Err(Violation::Unexpected(kind)),
+            kind => return Err(Violation::Unexpected(kind)),
         }
         let deadline = self.routes.links[link].deadline().filter(|_| !self.routes.has_changed());
         self.wake_at = self.wake_at.min(deadline.unwrap_or(now));
@@ -177,10 +207,8 @@ impl Relay {
 
     /// The link closed, or could not be opened.
     pub fn upstream_lost(&mut self, link: LinkId, now: Instant) {
-        if self.routes.links[link].owed > 0 {
-            for slot in self.table.select(|entry| entry.link == Some(link)) {
-                self.recall(slot);
-            }
+        for slot in self.table.select(|entry| entry.attempts().any(|it| it.link == link)) {
+            self.withdraw(slot, link);
             self.sweep_by(now);
         }
         self.counts.links_lost += u64::from(self.routes.links[link].is_responsive());
@@ -193,6 +221,7 @@ impl Relay {
         if now < self.wake_at {
             return;
         }
+        self.allow_for_pause(now);
         for link in self.routes.watch(now, out) {
             out.hang_up(link);
             self.upstream_lost(link, now);
@@ -201,8 +230,9 @@ impl Relay {
         if self.routes.settle(now, out) || self.sweep_at.is_some_and(|at| at <= now) {
             self.sweep(now, out);
         }
-        let deadlines = self.routes.deadline().into_iter().chain(self.sweep_at);
-        self.wake_at = deadlines.min().unwrap_or(now + LIFETIME);
+        self.relieve_ejected(now, out);
+        let deadlines = self.hedge_late(now, out).into_iter().chain(self.sweep_at);
+        self.wake_at = deadlines.fold(self.routes.deadline(now), Instant::min);
     }
 
     fn note(&mut self, link: LinkId, route: Route, notice: Notice, now: Instant) {
@@ -218,6 +248,9 @@ impl Relay {
         match self.table.insert(client, parcel, account, now) {
             Ok(slot) => {
                 self.dispatch(slot, None, now, out);
+                if parcel.kind == Kind::Request {
+                    self.try_ejected(slot, now, out);
+                }
                 self.sweep_by(now + SWEEP_EVERY);
             }
             Err(Refusal::Duplicate) => {}
@@ -236,33 +269,103 @@ impl Relay {
         now: Instant,
         out: &mut impl Links,
     ) {
-        let Entry { kind, route, .. } = *self.table.entry(slot);
-        let Some((link, route)) = self.routes.choose(kind, route, failed) else { return };
+        let Entry { kind, route, .. } = *self.table.get(slot);
+        let Some((link, route)) = self.routes.choose(kind, route, failed, now) else { return };
         self.recall(slot);
+        let entry = self.table.entry(slot);
+        entry.earlier.clear();
+        self.counts.resent += u64::from(std::mem::replace(&mut entry.was_sent, true));
+        self.send(slot, link, route, now, out);
+    }
+
+    /// Makes `link` the one that owes the answer to a parcel that none owes.
+    fn send(
+        &mut self,
+        slot: usize,
+        link: LinkId,
+        route: Route,
+        now: Instant,
+        out: &mut impl Links,
+    ) {
         self.routes.links[link].sent(now);
-        self.wake_at = self.wake_at.min(now + QUIET_WHILE_OWING);
         let tag = self.table.tag(slot);
         let entry = self.table.entry(slot);
-        self.counts.resent += u64::from(entry.sent.replace(now).is_some());
-        entry.link = Some(link);
-        out.send_up(link, Parcel { kind, route, tag, body: &entry.body });
+        entry.latest = Some(Attempt { link, sent: now });
+        self.wake_at = self.wake_at.min(now + QUIET_WHILE_OWING);
+        if let (Kind::Request, Some(path)) = (entry.kind, self.routes.path(route, link)) {
+            path.sent(Sent { tag, at: now });
+            self.wake_at = self.wake_at.min(now + path.patience(now));
+        }
+        out.send_up(link, Parcel { kind: entry.kind, route, tag, body: &entry.body });
     }
 
-    fn redirect(&mut self, slot: usize, from: LinkId, now: Instant, out: &mut impl Links) {
-        self.recall(slot);
-        let Entry { kind, route, .. } = *self.table.entry(slot);
-        if self.routes.suits(from, kind, route) {
-            // Its notice is out of date, and an echo would only spin.
-            self.sweep_by(now + GRACE);
-        } else {
+    /// Without a `slot`, another link has answered first.
+    fn take_answer(
+        &mut self,
+        slot: Option<usize>,
+        from: LinkId,
+        parcel: Parcel,
+        now: Instant,
+        out: &mut impl Links,
+    ) {
+        self.routes.links[from].served();
+        if let Some(path) = self.routes.path(parcel.route, from) {
+            path.end_trial(parcel.tag, now);
+        }
+        let Some(slot) = slot else { return };
+        if parcel.kind == Kind::Reply {
+            self.judge(slot, from, now, out);
+        }
+        self.counts.answered += 1;
+        self.answer(slot, parcel.kind, parcel.body, out);
+    }
+
+    /// Takes a "busy" or a redirect.
+    fn take_refusal(
+        &mut self,
+        slot: usize,
+        from: LinkId,
+        refusal: Kind,
+        now: Instant,
+        out: &mut impl Links,
+    ) {
+        if !self.withdraw(slot, from) {
+            return;
+        }
+        let entry = self.table.entry(slot);
+        let Entry { kind, route, .. } = *entry;
+        if refusal == Kind::Busy {
+            // A hedge that is shed must not fail a request that its first link may yet answer.
+            entry.latest = entry.earlier.pop();
+            return match entry.latest {
+                Some(attempt) => self.routes.links[attempt.link].owed += 1,
+                None => self.shed(slot, out),
+            };
+        }
+        entry.redirects = entry.redirects.saturating_add(1);
+        let is_prompt = entry.redirects <= PROMPT_REDIRECTS;
+        if is_prompt && self.routes.has_other_than(from, kind, route) {
             self.dispatch(slot, Some(from), now, out);
+        } else {
+            // Some notice is out of date, and an echo would only spin.
+            self.sweep_by(now + GRACE);
+        }
+        if let Some(path) = self.routes.path(route, from) {
+            path.suspect(now);
         }
     }
 
-    fn recall(&mut self, slot: usize) {
-        if let Some(link) = self.table.entry(slot).link.take() {
-            self.routes.links[link].owed -= 1;
-        }
+    /// `link` will not answer the parcel. Returns whether it was the one that owed the answer.
+    fn withdraw(&mut self, slot: usize, link: LinkId) -> bool {
+        let entry = self.table.entry(slot);
+        entry.earlier.retain(|attempt| attempt.link != link);
+        entry.link() == Some(link) && self.recall(slot).is_some()
+    }
+
+    fn recall(&mut self, slot: usize) -> Option<Attempt> {
+        let attempt = self.table.entry(slot).latest.take()?;
+        self.routes.links[attempt.link].owed -= 1;
+        Some(attempt)
     }
 
     fn remove(&mut self, slot: usize) -> Entry {
@@ -297,12 +400,12 @@ impl Relay {
         }
         let overdue = self.table.select(|entry| {
             let timeout = FIRST_TIMEOUT * (1 << entry.timeouts);
-            entry.link.and(entry.sent).is_some_and(|sent| sent + timeout <= now)
+            entry.latest.is_some_and(|attempt| attempt.sent + timeout <= now)
         });
         for slot in overdue.into_iter().take(TIMEOUTS_A_SWEEP) {
             let entry = self.table.entry(slot);
             entry.timeouts += 1;
-            let failed = entry.link;
+            let failed = entry.link();
             self.dispatch(slot, failed, now, out);
         }
         self.table.shrink();
@@ -311,7 +414,7 @@ impl Relay {
     }
 
     fn is_stranded(&self, entry: &Entry, patient: bool) -> bool {
-        let Some(link) = entry.link else { return true };
+        let Some(link) = entry.link() else { return true };
         let upstream = &self.routes.links[link];
         let excused = patient && upstream.role == Role::Gateway && upstream.is_responsive();
         !excused && !self.routes.suits(link, entry.kind, entry.route)

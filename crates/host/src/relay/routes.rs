@@ -1,42 +1,34 @@
-//! Which upstream links to hold, and which one a parcel should take.
+//! A relay's upstream links and the cells behind them: dialling, probing and what clients are told.
 
+use super::cell::Cell;
+use super::holding::Holding;
+use super::pace::Load;
+use super::path::Path;
 use super::upstream::{Due, Role, Upstream};
 use super::{LinkId, Links};
-use std::cmp::Reverse;
 use std::time::Instant;
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
 
 /// Stands in a probe or notice that concerns no cell in particular.
 pub(super) const NO_CELL: Route = Route([0; 8]);
-/// One gateway in use, and one ready to take over without a handshake of TCP's.
-const GATEWAYS_HELD: usize = 2;
-/// When a cell is down no gateway looks sound, and a fleet must not then link to them all.
-const MOST_GATEWAYS_HELD: usize = 4;
 const MAX_CELLS: usize = 256;
-
-#[derive(Debug)]
-struct Cell {
-    route: Route,
-    leader: Option<LinkId>,
-    /// What clients were last told.
-    notice: Notice,
-}
 
 #[derive(Debug)]
 pub(super) struct Routes {
     /// Nodes, then gateways in order of preference.
     pub links: Vec<Upstream>,
     /// Every cell that an upstream has ever named.
-    cells: Vec<Cell>,
+    pub cells: Vec<Cell>,
     /// The cells in the settings that no node has named yet.
     unnamed: Vec<usize>,
+    holding: Holding,
     next_greeter: usize,
     changed: bool,
 }
 
 impl Routes {
-    pub fn new(roles: &[Role], seed: u64) -> Self {
+    pub fn new(roles: &[Role], seed: u64, now: Instant) -> Self {
         let cell_of = |role: &Role| match *role {
             Role::Node { cell } => Some(cell),
             Role::Gateway => None,
@@ -45,6 +37,7 @@ impl Routes {
             links: roles.iter().copied().map(Upstream::new).collect(),
             cells: Vec::new(),
             unnamed: roles.iter().filter_map(cell_of).collect(),
+            holding: Holding::new(seed, now),
             next_greeter: seed as usize,
             changed: true,
         }
@@ -62,8 +55,12 @@ impl Routes {
         self.cells.iter().find(|cell| cell.route == route)
     }
 
-    fn leader(&self, route: Route) -> Option<LinkId> {
-        self.cell(route)?.leader.filter(|&link| self.links[link].is_responsive())
+    pub fn cell_mut(&mut self, route: Route) -> Option<&mut Cell> {
+        self.cells.iter_mut().find(|cell| cell.route == route)
+    }
+
+    pub fn path(&mut self, route: Route, link: LinkId) -> Option<&mut Path> {
+        self.cell_mut(route)?.path(link)
     }
 
     /// Where to send a parcel, and under which route. `failed` has had it before, in vain.
@@ -72,53 +69,59 @@ impl Routes {
         kind: Kind,
         route: Route,
         failed: Option<LinkId>,
+        now: Instant,
     ) -> Option<(LinkId, Route)> {
-        match (kind, failed) {
-            (Kind::Hello, _) if !self.knows(route) => self.witness(route),
-            (Kind::Hello, _) => Some((self.greeter(route, failed)?, route)),
-            (_, Some(link)) if self.links[link].role == Role::Gateway => {
-                Some((self.best(failed, |link| link.offer(route).leads.then_some(0))?, route))
+        let link = match (kind, self.cell(route)) {
+            (Kind::Hello, None) => return self.witness(route),
+            (Kind::Hello, Some(_)) => self.greeter(route, failed, now),
+            (_, cell) => {
+                let other = cell?.server(&self.links, now, |path| Some(path.link) != failed);
+                other.or(failed.filter(|&link| self.suits(link, kind, route)))
             }
-            _ => Some((self.leader(route)?, route)),
-        }
+        };
+        Some((link?, route))
     }
 
     /// Whether a parcel that `link` holds is in good hands.
     pub fn suits(&self, link: LinkId, kind: Kind, route: Route) -> bool {
         let upstream = &self.links[link];
-        match kind {
-            Kind::Hello if !self.knows(route) => upstream.is_responsive(),
-            Kind::Hello => upstream.offer(route).greets,
-            _ if self.leader(route) == Some(link) => true,
-            _ => {
-                let trusted = upstream.role == Role::Gateway && !upstream.is_shunned();
-                trusted && upstream.offer(route).leads
-            }
+        match (kind, self.cell(route)) {
+            (Kind::Hello, None) => upstream.is_responsive(),
+            (Kind::Hello, Some(_)) => upstream.offer(route).greets,
+            (_, cell) => cell.is_some_and(|cell| cell.is_served_by(upstream)),
         }
     }
 
-    /// The link with the highest score, if any has one. Ties go by the order of preference.
-    fn best(
-        &self,
-        failed: Option<LinkId>,
-        score: impl Fn(&Upstream) -> Option<u64>,
-    ) -> Option<LinkId> {
-        let ranks = self.links.iter().enumerate().filter_map(|(id, link)| {
-            Some((failed == Some(id), link.is_shunned(), Reverse(score(link)?), id))
-        });
-        ranks.min().map(|(.., id)| id)
+    pub fn has_other_than(&self, link: LinkId, kind: Kind, route: Route) -> bool {
+        let mut paths = self.cell(route).into_iter().flat_map(|cell| &cell.paths);
+        paths.any(|path| path.link != link && self.suits(path.link, kind, route))
     }
 
-    /// Handshakes are costly, so the nodes take turns.
-    fn greeter(&mut self, route: Route, failed: Option<LinkId>) -> Option<LinkId> {
-        let greets = |link: &Upstream| link.offer(route).greets;
-        let nodes = (0..self.links.len()).filter(|&id| {
-            failed != Some(id) && self.links[id].role != Role::Gateway && greets(&self.links[id])
-        });
+    /// Whether `link` should send what it has gathered. If so, the next node has its turn.
+    pub fn release(&mut self, link: LinkId, now: Instant) -> bool {
+        let loads = self.cells.iter().filter_map(|cell| cell.load(link, &self.links));
+        let load: Load = loads.max_by_key(|load| load.queueing).unwrap_or_default();
+        let released = self.links[link].pace.release(load, now);
+        if released {
+            self.cells.iter_mut().for_each(|cell| cell.end_turn(link, &self.links, now));
+        }
+        released
+    }
+
+    /// Handshakes are costly, so all the nodes take turns, near or far.
+    fn greeter(&mut self, route: Route, failed: Option<LinkId>, now: Instant) -> Option<LinkId> {
         self.next_greeter = self.next_greeter.wrapping_add(1);
+        let greets = |id: LinkId| self.links[id].offer(route).greets;
+        let is_candidate = |path: &Path| failed != Some(path.link) && greets(path.link);
+        let cell = self.cell(route)?;
+        let nodes = cell.paths.iter().filter(|path| {
+            self.links[path.link].role != Role::Gateway && !path.is_ejected() && is_candidate(path)
+        });
         match self.next_greeter.checked_rem(nodes.clone().count()) {
-            Some(turn) => nodes.clone().nth(turn),
-            None => self.best(failed, |link| greets(link).then_some(0)),
+            Some(turn) => nodes.clone().nth(turn).map(|path| path.link),
+            None => cell
+                .best(&self.links, now, is_candidate, |_| ())
+                .or(failed.filter(|&id| greets(id))),
         }
     }
 
@@ -132,7 +135,7 @@ impl Routes {
         let greeted = |link: &Upstream| link.offers().iter().find(|it| it.1.greets).map(|it| it.0);
         if self.links.iter().any(|link| link.role == Role::Gateway) {
             let asked = |link: &Upstream| link.role == Role::Gateway && greeted(link).is_some();
-            return Some((self.best(None, |link| asked(link).then_some(0))?, route));
+            return Some((self.links.iter().position(asked)?, route));
         }
         self.links.iter().enumerate().find_map(|(id, link)| Some((id, greeted(link)?)))
     }
@@ -146,7 +149,12 @@ impl Routes {
             if route == NO_CELL || self.cells.len() == MAX_CELLS {
                 return;
             }
-            self.cells.push(Cell { route, leader: None, notice: Notice::default() });
+            self.cells.push(Cell::new(route, self.next_greeter % self.links.len(), now));
+        }
+        if let Some(cell) = self.cell_mut(route)
+            && cell.path(link).is_none()
+        {
+            cell.paths.push(Path::new(link));
         }
         let role = self.links[link].role;
         self.unnamed.retain(|&cell| role != Role::Node { cell });
@@ -162,15 +170,18 @@ impl Routes {
         self.changed
     }
 
-    pub fn deadline(&self) -> Option<Instant> {
-        self.links.iter().filter_map(Upstream::deadline).min()
+    pub fn deadline(&self, now: Instant) -> Instant {
+        self.links
+            .iter()
+            .filter_map(Upstream::deadline)
+            .fold(self.holding.deadline(now), Instant::min)
     }
 
     /// Dials and probes. Returns the links that have been silent for too long to keep.
     pub fn watch(&mut self, now: Instant, out: &mut impl Links) -> Vec<LinkId> {
         let (mut hopeless, mut doubt) = (Vec::new(), false);
         for (id, link) in self.links.iter_mut().enumerate() {
-            self.changed |= link.review(now);
+            link.review(now);
             match link.due(now) {
                 Some(Due::Dial) => dial(id, link, now, out),
                 Some(Due::Probe) => {
@@ -183,71 +194,63 @@ impl Routes {
             }
         }
         if doubt {
-            // One outage may have taken the standby too.
+            // One outage may have taken the standbys too.
             self.probe_all(|role| role == Role::Gateway, now, out);
         }
         hopeless
     }
 
-    /// Holds every node, and the most preferred gateways down to the second sound one. So agents
-    /// return to a gateway that has recovered, and the load evens out again.
+    /// Dials the links that are wanted, and hangs up the others once they owe nothing.
     pub fn hold_links(&mut self, now: Instant, out: &mut impl Links) {
-        let (mut sound, mut responsive) = (0, 0);
-        for (id, link) in self.links.iter_mut().enumerate() {
-            let wanted = sound < GATEWAYS_HELD && responsive < MOST_GATEWAYS_HELD;
+        let wanted = self.holding.wanted(&self.links, now);
+        for ((id, link), wanted) in self.links.iter_mut().enumerate().zip(wanted) {
             if wanted && link.is_unused() {
                 dial(id, link, now, out);
             } else if !wanted && !link.is_unused() && link.owed == 0 {
                 out.hang_up(id);
-                *link = Upstream::new(link.role);
+                link.release();
                 self.changed = true;
-            }
-            if link.role == Role::Gateway {
-                sound += usize::from(link.is_sound(now));
-                responsive += usize::from(link.is_responsive());
             }
         }
     }
 
-    /// Picks each cell's leader anew if anything has changed, and tells the clients what has.
+    /// If anything has changed, works out each cell's notice anew and tells the clients of any news.
     pub fn settle(&mut self, now: Instant, out: &mut impl Links) -> bool {
         if !std::mem::take(&mut self.changed) {
             return false;
         }
         for at in 0..self.cells.len() {
-            let route = self.cells[at].route;
-            // Gateways hear of a term at different moments, which is no reason to switch.
-            let leader = self.best(None, |link| {
-                let notice = link.offer(route);
-                notice.leads.then_some(if link.role == Role::Gateway { 0 } else { notice.term })
-            });
-            let notice = Notice {
-                greets: self.links.iter().any(|link| link.offer(route).greets),
-                leads: leader.is_some(),
-                term: leader.map_or(0, |link| self.links[link].offer(route).term),
-            };
-            let old = std::mem::replace(&mut self.cells[at], Cell { route, leader, notice });
-            if old.notice != notice {
-                out.announce(route, notice);
+            let cell = &mut self.cells[at];
+            let notice = cell.best_offer(&self.links);
+            let old = std::mem::replace(&mut cell.notice, notice);
+            if old != notice {
+                out.announce(cell.route, notice);
             }
-            if old.leader.is_some() && leader.is_none() {
+            if old.leads && !notice.leads {
                 self.ask_around(now, out);
             }
         }
         true
     }
 
-    /// The next leader may be behind a link that is resting, or that died without a word.
+    /// A node that serves may be behind a link that is resting, or that died without a word.
     fn ask_around(&mut self, now: Instant, out: &mut impl Links) {
         self.links.iter_mut().for_each(|link| link.hurry(now));
         self.probe_all(|role| role != Role::Gateway, now, out);
     }
 
     fn probe_all(&mut self, wanted: impl Fn(Role) -> bool, now: Instant, out: &mut impl Links) {
-        for (id, link) in self.links.iter_mut().enumerate() {
-            if wanted(link.role) && link.can_be_probed() {
-                probe(id, link, now, out);
+        for id in 0..self.links.len() {
+            if wanted(self.links[id].role) {
+                self.probe(id, now, out);
             }
+        }
+    }
+
+    /// Does nothing if the link is closed, or has a probe to answer already.
+    pub fn probe(&mut self, id: LinkId, now: Instant, out: &mut impl Links) {
+        if self.links[id].can_be_probed() {
+            probe(id, &mut self.links[id], now, out);
         }
     }
 }
@@ -258,6 +261,6 @@ fn dial(id: LinkId, link: &mut Upstream, now: Instant, out: &mut impl Links) {
 }
 
 fn probe(id: LinkId, link: &mut Upstream, now: Instant, out: &mut impl Links) {
-    out.send_up(id, Parcel { kind: Kind::Probe, route: NO_CELL, tag: 0, body: &[] });
-    link.probed(now);
+    let tag = link.probed(now);
+    out.send_up(id, Parcel { kind: Kind::Probe, route: NO_CELL, tag, body: &[] });
 }

@@ -16,6 +16,15 @@ pub const CELL_ROOM: usize = 1 << 17;
 pub const CLIENT_ROOM: usize = 1 << 12;
 /// An empty table keeps no more slots than this.
 const SLOTS_KEPT: usize = 64;
+/// A request is with at most this many links at once, so two may fail together.
+const MOST_ATTEMPTS: usize = 3;
+
+/// One sending of a parcel.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Attempt {
+    pub link: LinkId,
+    pub sent: Instant,
+}
 
 #[derive(Debug)]
 pub(super) struct Entry {
@@ -25,14 +34,32 @@ pub(super) struct Entry {
     pub client_tag: u64,
     pub body: Box<[u8]>,
     pub arrived: Instant,
-    /// The link that has it now.
-    pub link: Option<LinkId>,
-    pub sent: Option<Instant>,
-    pub timeouts: u32,
+    /// The link that owes its answer now.
+    pub latest: Option<Attempt>,
+    /// The links that had it when it was hedged, and may still answer first. Oldest first.
+    pub earlier: Vec<Attempt>,
+    pub was_sent: bool,
+    pub timeouts: u8,
+    pub redirects: u8,
     /// Tells this entry from earlier ones in its slot.
     serial: u32,
     fingerprint: u64,
     account: Route,
+}
+
+impl Entry {
+    pub fn link(&self) -> Option<LinkId> {
+        self.latest.map(|attempt| attempt.link)
+    }
+
+    /// Oldest first.
+    pub fn attempts(&self) -> impl Iterator<Item = Attempt> {
+        self.earlier.iter().copied().chain(self.latest)
+    }
+
+    pub fn may_be_hedged(&self) -> bool {
+        self.attempts().count() < MOST_ATTEMPTS
+    }
 }
 
 pub(super) enum Refusal {
@@ -124,9 +151,11 @@ impl Table {
             client_tag: tag,
             body: body.into(),
             arrived: now,
-            link: None,
-            sent: None,
+            latest: None,
+            earlier: Vec::new(),
+            was_sent: false,
             timeouts: 0,
+            redirects: 0,
             serial: self.serial,
             fingerprint,
             account,
@@ -142,6 +171,10 @@ impl Table {
         *client.usage.of(entry.account) -= weight(&entry.body);
         *self.usage.of(entry.account) -= weight(&entry.body);
         entry
+    }
+
+    pub fn get(&self, slot: usize) -> &Entry {
+        &self.entries[slot]
     }
 
     pub fn entry(&mut self, slot: usize) -> &mut Entry {

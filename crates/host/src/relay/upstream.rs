@@ -1,21 +1,21 @@
 //! One link to a node or gateway: what it offers, and whether it can be relied on.
 
+use super::distance::Distance;
+use super::pace::Pace;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::parcel::Notice;
 
 /// A link that owes answers is probed after this much quiet.
 pub(super) const QUIET_WHILE_OWING: Duration = Duration::from_millis(40);
-/// Any other link is probed after this much, in case its far end lost power.
-const QUIET_WHILE_IDLE: Duration = Duration::from_secs(2);
 /// A link is passed over while a probe is this late. Probes do not wait for the mesh, so a slow
 /// disk or an election is no cause for alarm.
 const SILENT_AFTER: Duration = Duration::from_millis(100);
 const HANG_UP_AFTER: Duration = Duration::from_secs(3);
-/// A gateway that answers probes but no parcel for this long is a last resort for a while.
+/// A gateway that answers probes but no parcel for this long is a last resort until it does.
 const USELESS_AFTER: Duration = Duration::from_millis(400);
 const SHUN_FOR: Duration = Duration::from_secs(10);
-/// A gateway that has known no leader for longer than an election may be the one that is cut off.
+/// A gateway that has not reached a cell for longer than an election may be the one that is cut off.
 const ASTRAY_AFTER: Duration = Duration::from_millis(250);
 const FIRST_REDIAL: Duration = Duration::from_millis(10);
 const SLOWEST_REDIAL: Duration = Duration::from_millis(500);
@@ -52,11 +52,13 @@ pub(super) struct Upstream {
     pub role: Role,
     /// How many parcels of the table were last sent here.
     pub owed: u32,
+    pub distance: Distance,
+    pub pace: Pace,
     state: State,
     notices: Vec<(Route, Notice)>,
     /// Dials that have failed since it last spoke.
     failures: u32,
-    leaderless_since: Option<Instant>,
+    astray_since: Option<Instant>,
     unserved_since: Option<Instant>,
     shunned_until: Option<Instant>,
 }
@@ -66,10 +68,12 @@ impl Upstream {
         Self {
             role,
             owed: 0,
+            distance: Distance::default(),
+            pace: Pace::default(),
             state: State::Unused,
             notices: Vec::new(),
             failures: 0,
-            leaderless_since: None,
+            astray_since: None,
             unserved_since: None,
             shunned_until: None,
         }
@@ -89,7 +93,7 @@ impl Upstream {
 
     /// Whether an agent that holds this gateway need look no further.
     pub fn is_sound(&self, now: Instant) -> bool {
-        let astray = self.leaderless_since.is_some_and(|since| since + ASTRAY_AFTER <= now);
+        let astray = self.astray_since.is_some_and(|since| since + ASTRAY_AFTER <= now);
         self.is_responsive() && !self.is_shunned() && !astray
     }
 
@@ -110,8 +114,8 @@ impl Upstream {
         }
         self.notices.retain(|(known, _)| *known != route);
         self.notices.push((route, notice));
-        let leaderless = self.notices.iter().any(|(_, notice)| !notice.leads);
-        self.leaderless_since = self.leaderless_since.or(Some(now)).filter(|_| leaderless);
+        let astray = self.notices.iter().any(|(_, notice)| !notice.leads);
+        self.astray_since = self.astray_since.or(Some(now)).filter(|_| astray);
         true
     }
 
@@ -128,15 +132,19 @@ impl Upstream {
             *quiet_since = now;
         }
         self.owed += 1;
+        self.pace.gather();
         self.unserved_since.get_or_insert(now);
     }
 
     pub fn served(&mut self) {
-        self.unserved_since = None;
+        (self.unserved_since, self.shunned_until) = (None, None);
     }
 
-    pub fn probed(&mut self, now: Instant) {
+    /// Returns the probe's tag.
+    pub fn probed(&mut self, now: Instant) -> u64 {
         self.state = State::Probed { at: now };
+        self.pace.hurry();
+        self.distance.probe(now)
     }
 
     pub fn can_be_probed(&self) -> bool {
@@ -150,8 +158,18 @@ impl Upstream {
             state: State::Resting { until: now + rest.min(SLOWEST_REDIAL) },
             failures: self.failures.saturating_add(1),
             shunned_until: self.shunned_until,
-            ..Self::new(self.role)
+            ..self.closed()
         };
+    }
+
+    /// The relay has hung up, since it has no use for the link.
+    pub fn release(&mut self) {
+        *self = self.closed();
+    }
+
+    fn closed(&mut self) -> Self {
+        self.distance.reset_probes();
+        Self { distance: std::mem::take(&mut self.distance), ..Self::new(self.role) }
     }
 
     /// Cuts short the wait before the next dial.
@@ -161,23 +179,23 @@ impl Upstream {
         }
     }
 
-    /// Starts or ends the shunning of a gateway, and returns whether it did.
-    pub fn review(&mut self, now: Instant) -> bool {
-        let was_shunned = self.is_shunned();
+    /// Starts or ends the shunning of a gateway.
+    pub fn review(&mut self, now: Instant) {
         self.shunned_until.take_if(|until| *until <= now);
         let useless = self.unserved_since.take_if(|since| *since + USELESS_AFTER <= now).is_some();
         if useless && self.role == Role::Gateway {
             self.shunned_until = Some(now + SHUN_FOR);
         }
-        was_shunned != self.is_shunned()
     }
 
     pub fn deadline(&self) -> Option<Instant> {
         Some(match self.state {
             State::Unused => return None,
             State::Resting { until } => until,
-            State::Open { quiet_since } if self.owed > 0 => quiet_since + QUIET_WHILE_OWING,
-            State::Open { quiet_since } => quiet_since + QUIET_WHILE_IDLE,
+            State::Open { quiet_since } if self.owed > 0 => {
+                self.distance.next_probe()?.min(quiet_since + QUIET_WHILE_OWING)
+            }
+            State::Open { .. } => self.distance.next_probe()?,
             State::Probed { at } => at + SILENT_AFTER,
             State::Silent { probed_at } => probed_at + HANG_UP_AFTER,
         })

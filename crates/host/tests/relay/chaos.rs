@@ -28,7 +28,7 @@ fn step() -> impl Strategy<Value = Step> {
     let kind = prop_oneof![3 => Just(Kind::Request), 1 => Just(Kind::Hello)];
     let route = prop_oneof![Just(NORTH), Just(SOUTH)];
     let refusal = prop_oneof![Just(Kind::Busy), Just(Kind::Redirect)];
-    let notice = prop_oneof![Just(Notice::default()), Just(FOLLOWS), (1..4u64).prop_map(leads)];
+    let notice = prop_oneof![Just(Notice::default()), Just(FOLLOWS), (0..4u64).prop_map(leads)];
     prop_oneof![
         8 => (0..CLIENTS, kind, route).prop_map(|(id, kind, route)| Step::Send(id, kind, route)),
         1 => (0..CLIENTS).prop_map(Step::Leave),

@@ -1,6 +1,8 @@
 //! The relay from outside: its rules on a made-up clock, under seeded chaos, and over real sockets.
 
 mod chaos;
+mod hedging;
+mod network;
 mod rig;
 mod rules;
 mod sockets;

@@ -17,6 +17,11 @@ fn cell() -> Rig {
     Rig::new(&[(NODE, &[(NORTH, leads(1))]), follower, follower])
 }
 
+/// Three nodes that all serve.
+fn voters() -> Rig {
+    Rig::new(&[(NODE, &[(NORTH, leads(0))][..]); 3])
+}
+
 fn two_cells() -> Rig {
     Rig::unlinked(&[(NODE, &[(NORTH, leads(1))]), (SOUTH_NODE, &[(SOUTH, leads(1))])])
 }
@@ -169,19 +174,19 @@ fn greedy_clients_leave_room_for_a_modest_one() {
 #[test]
 fn an_agent_leaves_a_frozen_gateway_and_returns_when_it_wakes() {
     let mut rig = gateways();
-    assert_eq!(linked(&rig), [true, true, false, false]);
+    assert_eq!(linked(&rig), [true, true, true, false]);
     rig.far(0).frozen = true;
     rig.send(0, Request, NORTH, 1);
     rig.wait(150);
     assert_eq!(rig.held(), [1, 1, 0, 0]);
-    assert_eq!(linked(&rig), [true, true, true, false]);
+    assert_eq!(linked(&rig), [true, true, true, true]);
     rig.respond(1, |_| Reply);
 
     rig.far(0).frozen = false;
     rig.wait(10);
     rig.send(0, Request, NORTH, 2);
     assert_eq!(rig.held(), [2, 0, 0, 0]);
-    assert_eq!(linked(&rig), [true, true, false, false]);
+    assert_eq!(linked(&rig), [true, true, true, false]);
 }
 
 #[test]
@@ -194,38 +199,73 @@ fn an_agent_leaves_two_gateways_that_are_cut_off_together() {
 }
 
 #[test]
-fn an_agent_leaves_gateways_that_have_lost_the_leader() {
+fn an_agent_leaves_gateways_that_have_lost_the_cell() {
     let mut rig = gateways();
     rig.send(0, Request, NORTH, 1);
     rig.turn_into(0, NORTH, FOLLOWS);
     rig.wait(0);
     assert_eq!(rig.held(), [1, 1, 0, 0]);
     rig.turn_into(1, NORTH, FOLLOWS);
+    rig.turn_into(2, NORTH, FOLLOWS);
     rig.wait(400);
-    assert_eq!(rig.held()[2], 1);
+    assert_eq!(rig.held()[3], 1);
 }
 
 #[test]
-fn an_agent_leaves_a_gateway_that_answers_nothing_but_probes() {
-    let mut rig = gateways();
-    rig.send(0, Request, NORTH, 1);
-    rig.wait(450);
-    rig.send(0, Request, NORTH, 2);
-    assert_eq!(rig.held(), [1, 2, 0, 0]);
+fn an_agent_leaves_gateways_that_answer_nothing_but_probes() {
+    for useless in 1..=3 {
+        let mut rig = gateways();
+        (0..3).for_each(|tag| rig.send(0, Request, NORTH, tag));
+        for _ in 0..useless * 450 {
+            rig.wait(1);
+            rig.respond(useless, |_| Reply);
+        }
+        assert_eq!(rig.delivered().len(), 3);
+        rig.send(0, Request, NORTH, 3);
+        rig.respond(useless, |_| Reply);
+        assert_eq!(rig.delivered(), [(0, Reply, 3)], "{useless} were useless");
+    }
 }
 
 #[test]
-fn an_election_behind_the_gateways_doubles_no_parcel() {
+fn a_short_outage_behind_the_gateways_doubles_no_parcel() {
     let mut rig = gateways();
     rig.send(0, Request, NORTH, 1);
-    rig.turn_into(1, NORTH, FOLLOWS);
-    rig.turn_into(0, NORTH, FOLLOWS);
+    (0..3).rev().for_each(|gateway| rig.turn_into(gateway, NORTH, FOLLOWS));
     rig.wait(30);
     rig.turn_into(1, NORTH, leads(2));
     rig.wait(3);
     rig.turn_into(0, NORTH, leads(2));
-    rig.wait(100);
+    rig.wait(60);
     assert_eq!(rig.held(), [1, 0, 0, 0]);
+    rig.respond(0, |_| Reply);
+    rig.wait(1000);
+    assert_eq!((rig.held(), rig.delivered()), (vec![0; 4], vec![(0, Reply, 1)]));
+}
+
+#[test]
+fn a_redirected_request_goes_to_another_voter_at_once_but_does_not_spin() {
+    let mut rig = voters();
+    rig.send(0, Request, NORTH, 1);
+    for _ in 0..3 {
+        let holder = rig.held().iter().position(|&held| held == 1).expect("it was sent on");
+        rig.respond(holder, |_| Redirect);
+    }
+    assert_eq!(rig.held(), [0, 0, 0]);
+    rig.wait(15);
+    assert_eq!(rig.held().iter().sum::<usize>(), 1);
+}
+
+#[test]
+fn a_hedge_that_is_shed_does_not_fail_its_request() {
+    let mut rig = gateways();
+    rig.send(0, Request, NORTH, 1);
+    rig.wait(101);
+    assert_eq!(rig.held(), [1, 1, 0, 0]);
+    rig.respond(1, |_| Busy);
+    assert_eq!(rig.delivered(), []);
+    rig.respond(0, |_| Reply);
+    assert_eq!(rig.delivered(), [(0, Reply, 1)]);
 }
 
 #[test]

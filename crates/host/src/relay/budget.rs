@@ -1,0 +1,43 @@
+//! How many hedges a cell may be sent.
+//!
+//! Only answers earn them, so a cell that falls behind gets little extra to do. Savings fade, so
+//! they stay in proportion to the relay's load: a fleet of quiet agents cannot save up a storm.
+
+use std::time::{Duration, Instant};
+
+const EARNED_BY_AN_ANSWER: f64 = 1.0 / 20.0;
+/// So a relay has saved about a fifth of a second of its traffic.
+const FADES_OVER: Duration = Duration::from_secs(4);
+/// What an idle relay's savings settle at.
+const IDLE_SAVINGS: f64 = 8.0;
+
+#[derive(Debug)]
+pub(super) struct Budget {
+    savings: f64,
+    updated: Instant,
+}
+
+impl Budget {
+    pub fn new(now: Instant) -> Self {
+        Self { savings: IDLE_SAVINGS, updated: now }
+    }
+
+    pub fn earn(&mut self) {
+        self.savings += EARNED_BY_AN_ANSWER;
+    }
+
+    /// Call this at each tick.
+    pub fn fade(&mut self, now: Instant) {
+        let elapsed = now - std::mem::replace(&mut self.updated, now);
+        // Unlike an exponential, this gives the same bits on every machine.
+        let kept = FADES_OVER.div_duration_f64(FADES_OVER + elapsed);
+        self.savings = IDLE_SAVINGS + (self.savings - IDLE_SAVINGS) * kept;
+    }
+
+    /// Returns whether there was enough for one hedge.
+    pub fn spend(&mut self) -> bool {
+        let enough = self.savings >= 1.0;
+        self.savings -= f64::from(u8::from(enough));
+        enough
+    }
+}

@@ -1,0 +1,128 @@
+//! One cell as a relay sees it: the links that lead there, and which one a parcel should take.
+
+use super::LinkId;
+use super::budget::Budget;
+use super::distance::is_near;
+use super::pace::Load;
+use super::path::Path;
+use super::upstream::{Role, Upstream};
+use std::time::{Duration, Instant};
+use tallyguard_protocol::ids::Route;
+use tallyguard_protocol::parcel::Notice;
+
+#[derive(Debug)]
+pub(super) struct Cell {
+    pub route: Route,
+    /// What clients were last told.
+    pub notice: Notice,
+    /// One for each link that has ever named the cell.
+    pub paths: Vec<Path>,
+    pub budget: Budget,
+    /// Equally near nodes take turns, a packet at a time. The first from this link on has its turn.
+    turn: LinkId,
+}
+
+impl Cell {
+    pub fn new(route: Route, turn: LinkId, now: Instant) -> Self {
+        Self { route, notice: Notice::default(), paths: Vec::new(), budget: Budget::new(now), turn }
+    }
+
+    pub fn path(&mut self, link: LinkId) -> Option<&mut Path> {
+        self.paths.iter_mut().find(|path| path.link == link)
+    }
+
+    /// What the relay can offer its clients, through any of `links`.
+    pub fn best_offer(&self, links: &[Upstream]) -> Notice {
+        let offers = || self.paths.iter().map(|path| links[path.link].offer(self.route));
+        let term = offers().filter(|offer| offer.leads).map(|offer| offer.term).max();
+        let greets = offers().any(|offer| offer.greets);
+        Notice { greets, leads: term.is_some(), term: term.unwrap_or(0) }
+    }
+
+    /// Whether `link` takes the cell's requests. In a cell of release 0.1 only the leader does, and
+    /// one that was deposed may not know it. Gateways hear of a term at different moments.
+    pub fn is_served_by(&self, link: &Upstream) -> bool {
+        let offer = link.offer(self.route);
+        offer.leads && (link.role == Role::Gateway || offer.term >= self.notice.term)
+    }
+
+    /// The best link for a request, of those that are `eligible`.
+    pub fn server(
+        &self,
+        links: &[Upstream],
+        now: Instant,
+        eligible: impl Fn(&Path) -> bool,
+    ) -> Option<LinkId> {
+        self.best(links, now, |path| eligible(path) && self.is_served_by(&links[path.link]), |_| ())
+    }
+
+    /// The best link for a hedge, of those that are `eligible` and not late themselves.
+    pub fn challenger(
+        &self,
+        links: &[Upstream],
+        now: Instant,
+        eligible: impl Fn(&Path) -> bool,
+    ) -> Option<LinkId> {
+        let is_fit = |path: &Path| !path.is_suspect(now) && self.is_served_by(&links[path.link]);
+        self.best(links, now, |path| eligible(path) && is_fit(path), |path| path.outrun_at)
+    }
+
+    /// Links in good standing come first, then nodes before gateways, then the nearest, then
+    /// those that are not late, then the lowest `rank`. Of what is left, nodes take turns and
+    /// gateways keep their order.
+    pub fn best<Rank: Ord>(
+        &self,
+        links: &[Upstream],
+        now: Instant,
+        eligible: impl Fn(&Path) -> bool,
+        rank: impl Fn(&Path) -> Rank,
+    ) -> Option<LinkId> {
+        let is_gateway = |path: &Path| links[path.link].role == Role::Gateway;
+        let class =
+            |path: &Path| (path.is_ejected() || links[path.link].is_shunned(), is_gateway(path));
+        let distance = |path: &Path| links[path.link].distance.get();
+        let paths = || self.paths.iter().filter(|path| eligible(path));
+        let (first, nearest) =
+            paths().map(|path| (class(path), distance(path).unwrap_or(Duration::MAX))).min()?;
+        let near = paths().filter(|path| {
+            class(path) == first && distance(path).is_none_or(|it| is_near(it, nearest))
+        });
+        let had_its_turn = |path: &Path| !is_gateway(path) && path.link < self.turn;
+        let order =
+            |path: &&Path| (path.is_suspect(now), rank(path), had_its_turn(path), path.link);
+        Some(near.min_by_key(order)?.link)
+    }
+
+    /// A packet has left on `link`.
+    pub fn end_turn(&mut self, link: LinkId, links: &[Upstream], now: Instant) {
+        if links[link].role != Role::Gateway && self.server(links, now, |_| true) == Some(link) {
+            self.turn = link + 1;
+        }
+    }
+
+    /// None if `link` does not lead to this cell.
+    pub fn load(&self, link: LinkId, links: &[Upstream]) -> Option<Load> {
+        let queueing = self.paths.iter().find(|path| path.link == link)?.queueing();
+        Some(Load { owed: self.paths.iter().map(|path| links[path.link].owed).sum(), queueing })
+    }
+
+    /// Tells each path what its best rival has been taking, allowing for a longer way.
+    pub fn compare_paths(&mut self, links: &[Upstream], now: Instant) {
+        let distance = |path: &Path| links[path.link].distance.get().unwrap_or_default();
+        let mut quickest = [None; 2];
+        for path in &self.paths {
+            let mut found = path.recent_latency(now).map(|it| (it, path.link, distance(path)));
+            for place in &mut quickest {
+                if found.is_some() && place.is_none_or(|known| Some(known) > found) {
+                    std::mem::swap(place, &mut found);
+                }
+            }
+        }
+        for path in &mut self.paths {
+            let rival = quickest.iter().flatten().find(|rival| rival.1 != path.link);
+            path.rival = rival.map(|&(latency, _, its_distance)| {
+                latency + distance(path).saturating_sub(its_distance)
+            });
+        }
+    }
+}

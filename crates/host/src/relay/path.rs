@@ -1,0 +1,229 @@
+//! One link's record with one cell: which of its requests are late, and whether to keep using it.
+//!
+//! Lateness alone convicts nobody, since a boot is slow on every node and a stall may be the whole
+//! cell's. It only starts a race, in which a few requests are also sent elsewhere. A link that
+//! keeps losing is ejected, and returns once it has answered the copy of a request in good time.
+
+use super::LinkId;
+use super::latency::Latency;
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+/// The wait for an answer before any has been timed.
+const FIRST_PATIENCE: Duration = Duration::from_millis(100);
+/// Latencies that differ by less are not worth a race.
+const NOISE: Duration = Duration::from_millis(1);
+/// This many races, lost in a row, eject a link. So it is also how many are started together.
+const RACES: usize = 3;
+const BETWEEN_RACES: Duration = Duration::from_millis(3);
+/// A link that was late is passed over until it answers, or for this long.
+const SUSPECT_FOR: Duration = Duration::from_millis(30);
+/// The wait between an ejected link's trials. It doubles if the link is soon ejected again.
+const FIRST_REST: Duration = Duration::from_millis(50);
+const LONGEST_REST: Duration = Duration::from_secs(1);
+const PROBATION: Duration = Duration::from_secs(2);
+/// An emptied queue keeps no more room than this.
+const QUEUE_KEPT: usize = 64;
+
+/// A request as it was sent on one link.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Sent {
+    pub tag: u64,
+    pub at: Instant,
+}
+
+#[derive(Debug)]
+struct Ejection {
+    next_trial: Instant,
+    trial: Option<Sent>,
+}
+
+#[derive(Debug)]
+pub(super) struct Path {
+    pub link: LinkId,
+    /// What the quickest other link's recent answers suggest that this one's should take.
+    pub rival: Option<Duration>,
+    latency: Option<Latency>,
+    /// The lowest mean since the link last won several races in a row.
+    usual: Duration,
+    /// The lowest mean ever.
+    best: Duration,
+    /// Oldest first. A request is dropped once a later one is answered: a link that answers
+    /// others is not the reason that this one is slow.
+    waiting: VecDeque<Sent>,
+    /// When the latest of the answered requests was sent.
+    answered_through: Option<Instant>,
+    next_races: Option<Instant>,
+    suspect_until: Option<Instant>,
+    /// It has been sent a hedge, and has answered nothing since.
+    pub hedge_unanswered: bool,
+    /// When it last failed to answer a hedge first. Others get the next ones.
+    pub outrun_at: Option<Instant>,
+    wins: usize,
+    last_win: Option<Instant>,
+    losses: usize,
+    ejection: Option<Ejection>,
+    rest: Duration,
+    probation_until: Option<Instant>,
+}
+
+impl Path {
+    pub fn new(link: LinkId) -> Self {
+        Self {
+            link,
+            rival: None,
+            latency: None,
+            usual: Duration::MAX,
+            best: Duration::MAX,
+            waiting: VecDeque::new(),
+            answered_through: None,
+            next_races: None,
+            suspect_until: None,
+            hedge_unanswered: false,
+            outrun_at: None,
+            wins: 0,
+            last_win: None,
+            losses: 0,
+            ejection: None,
+            rest: FIRST_REST,
+            probation_until: None,
+        }
+    }
+
+    pub fn is_ejected(&self) -> bool {
+        self.ejection.is_some()
+    }
+
+    pub fn is_suspect(&self, now: Instant) -> bool {
+        self.suspect_until.is_some_and(|until| now < until)
+    }
+
+    pub fn suspect(&mut self, now: Instant) {
+        self.suspect_until = Some(now + SUSPECT_FOR);
+    }
+
+    /// Its mean latency, if that is fit for judging others by.
+    pub fn recent_latency(&self, now: Instant) -> Option<Duration> {
+        self.latency.filter(|it| it.is_fresh(now) && !self.is_ejected()).map(|it| it.mean)
+    }
+
+    pub fn queueing(&self) -> Duration {
+        self.latency.map_or(Duration::ZERO, |latency| latency.mean.saturating_sub(self.best))
+    }
+
+    /// How long a request waits here before it is also sent elsewhere.
+    pub fn patience(&self, now: Instant) -> Duration {
+        match (self.latency.filter(|it| it.is_fresh(now) || self.rival.is_none()), self.rival) {
+            (None, None) => FIRST_PATIENCE,
+            // A hedge has waited once already, and its first link's trouble may be the standby's too.
+            (None, Some(rival)) if self.hedge_unanswered => rival + rival / 2 + NOISE,
+            (None, Some(rival)) => Latency::new(rival, now).late_after(),
+            (Some(latency), rival) => {
+                let expected = rival.map_or(self.usual, |rival| rival.min(self.usual));
+                // A link that has grown slow is never late by its own mean. It gets a third of that
+                // as a head start, so it loses only to one that is much quicker.
+                let is_slow = latency.mean > expected + expected / 2 + NOISE;
+                if is_slow { latency.mean / 3 } else { latency.late_after() }
+            }
+        }
+    }
+
+    pub fn sent(&mut self, sent: Sent) {
+        self.waiting.push_back(sent);
+    }
+
+    /// The link has given the first answer to a request that it was sent at `sent`.
+    pub fn answered(&mut self, sent: Instant, now: Instant) {
+        self.hedge_unanswered = false;
+        if self.answered_through.is_some_and(|through| sent < through) {
+            return;
+        }
+        (self.answered_through, self.suspect_until) = (Some(sent), None);
+        while self.waiting.pop_front_if(|earlier| earlier.at < sent).is_some() {}
+        let is_stale = |latency: &mut Latency| self.rival.is_some() && !latency.is_fresh(now);
+        self.latency.take_if(is_stale);
+        let latency = self.latency.get_or_insert(Latency::new(now - sent, now));
+        latency.add(now - sent, now);
+        self.usual = self.usual.min(latency.mean);
+        self.best = self.best.min(latency.mean);
+    }
+
+    /// Drops the oldest requests that no longer wait here.
+    pub fn prune(&mut self, waits: impl Fn(Sent) -> bool) {
+        while self.waiting.pop_front_if(|sent| !waits(*sent)).is_some() {}
+        if self.waiting.capacity() > QUEUE_KEPT.max(8 * self.waiting.len()) {
+            self.waiting.shrink_to(QUEUE_KEPT.max(2 * self.waiting.len()));
+        }
+    }
+
+    /// When the oldest request will be late.
+    pub fn deadline(&self, now: Instant) -> Option<Instant> {
+        let late = self.waiting.front()?.at + self.patience(now);
+        Some(self.next_races.map_or(late, |next| next.max(late)))
+    }
+
+    pub fn postpone_races(&mut self, by: Duration, now: Instant) {
+        self.next_races = Some(now + by.min(self.patience(now)));
+    }
+
+    /// Picks a few of the late requests to send elsewhere too.
+    ///
+    /// The youngest go first: a slow link is about to answer its oldest, and would win.
+    pub fn start_races(&mut self, now: Instant, waits: impl Fn(Sent) -> bool) -> Vec<Sent> {
+        let patience = self.patience(now);
+        let late = self.waiting.partition_point(|sent| sent.at + patience <= now);
+        self.next_races = Some(now + BETWEEN_RACES);
+        self.suspect(now);
+        self.waiting.range(..late).rev().copied().filter(|&sent| waits(sent)).take(RACES).collect()
+    }
+
+    /// It was the first to answer a request that several links had, and that it got at `sent`.
+    pub fn won(&mut self, sent: Instant, now: Instant) {
+        (self.losses, self.outrun_at) = (0, None);
+        // Races that ran together were against one link, so they count as one.
+        if self.last_win.is_none_or(|last| last <= sent) {
+            (self.wins, self.last_win) = (self.wins + 1, Some(now));
+        }
+        if self.wins >= RACES || self.is_ejected() {
+            self.wins = 0;
+            self.usual = self.latency.map_or(Duration::MAX, |latency| latency.mean);
+        }
+        if self.ejection.take().is_some() {
+            self.probation_until = Some(now + PROBATION);
+        }
+    }
+
+    /// Another link was given a request later than `sent`, and answered it first.
+    /// Returns whether that ejects this one.
+    pub fn lost(&mut self, sent: Instant, now: Instant) -> bool {
+        if self.is_ejected() || self.answered_through.is_some_and(|through| sent <= through) {
+            return false;
+        }
+        (self.wins, self.losses) = (0, self.losses + 1);
+        if self.losses >= RACES {
+            let relapsed = self.probation_until.is_some_and(|until| now < until);
+            self.rest = if relapsed { LONGEST_REST.min(2 * self.rest) } else { FIRST_REST };
+            self.ejection = Some(Ejection { next_trial: now + self.rest, trial: None });
+        }
+        self.is_ejected()
+    }
+
+    pub fn is_due_a_trial(&self, now: Instant) -> bool {
+        self.ejection.as_ref().is_some_and(|ejection| ejection.next_trial <= now)
+    }
+
+    pub fn start_trial(&mut self, sent: Sent) {
+        self.ejection = Some(Ejection { next_trial: sent.at + self.rest, trial: Some(sent) });
+    }
+
+    /// Takes the tag of any reply. If it is the trial's and came in good time, the link is back.
+    pub fn end_trial(&mut self, tag: u64, now: Instant) {
+        let Some(ejection) = &mut self.ejection else { return };
+        let Some(trial) = ejection.trial.take_if(|trial| trial.tag == tag) else { return };
+        let took = now - trial.at;
+        if self.rival.is_none_or(|rival| took <= rival + rival / 4 + NOISE / 2) {
+            self.latency = Some(Latency::new(took, now));
+            self.won(trial.at, now);
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! Choosing, spreading and hedging under load. The times are the made-up clock's.
+
+use crate::network::{Network, Upstream, ms};
+use std::time::Duration;
+use tallyguard_host::relay::Role;
+
+const NODE: Role = Role::Node { cell: 0 };
+const NEAR: Duration = Duration::from_micros(200);
+const FAR: Duration = ms(20);
+const GATEWAY_RATE: u64 = 70_000;
+
+/// A gateway, a typical agent and the hottest one. An agent's first choices are links 0 and 1.
+fn relays() -> [Network; 3] {
+    let agent = |rate| Network::new(Role::Gateway, &[NEAR; 6], ms(3), rate);
+    [Network::new(NODE, &[NEAR; 5], ms(2), GATEWAY_RATE), agent(200), agent(10_000)]
+}
+
+#[test]
+fn equally_near_voters_share_the_load_in_full_packets() {
+    for (rate, least_per_packet) in [(100, 0), (GATEWAY_RATE, 25)] {
+        let mut network = Network::new(NODE, &[NEAR; 5], ms(2), rate);
+        network.run(ms(2000));
+        assert!(network.shares().iter().all(|it| (18..=22).contains(it)), "{:?}", network.shares());
+        assert!(
+            network.ends.upstreams.iter().all(|it| it.requests >= it.packets * least_per_packet)
+        );
+        assert_eq!(network.relay.counts().hedged, 0);
+    }
+}
+
+#[test]
+fn requests_stay_in_the_zone_with_no_hedges_until_its_voters_fail() {
+    let mut network = Network::new(NODE, &[FAR, NEAR, FAR, FAR, NEAR], ms(22), GATEWAY_RATE);
+    let hedged = network.relay.counts().hedged;
+    network.run(ms(2000));
+    assert_eq!((network.shares(), network.relay.counts().hedged), (vec![0, 50, 0, 0, 50], hedged));
+
+    for frozen in [true, false] {
+        [1, 4].into_iter().for_each(|link| network.ends.upstreams[link].frozen = frozen);
+        network.run(ms(1000));
+        assert!(network.wait_at(1.0) < ms(200), "{:?}", network.wait_at(1.0));
+        network.forget();
+        network.run(ms(1000));
+        assert_eq!(network.shares(), if frozen { [33, 0, 33, 33, 0] } else { [0, 50, 0, 0, 50] });
+    }
+}
+
+#[test]
+fn an_agent_finds_the_gateways_of_its_zone_and_holds_few_others() {
+    let mut round_trips = [FAR; 12];
+    (round_trips[7], round_trips[10]) = (NEAR, NEAR);
+    let mut network = Network::new(Role::Gateway, &round_trips, ms(22), 200);
+    network.run(ms(2000));
+    assert_eq!(network.shares()[7], 100);
+    let linked = (0..12).filter(|&link| network.ends.upstreams[link].linked);
+    assert_eq!(Vec::from_iter(linked), [0, 7, 10]);
+}
+
+#[test]
+fn no_write_waits_long_when_one_or_two_upstreams_freeze_or_slow_down() {
+    let faults: [fn(&mut Upstream); 4] = [
+        |upstream| upstream.frozen = true,
+        |upstream| upstream.service += ms(4),
+        |upstream| upstream.service += ms(15),
+        |upstream| upstream.service += ms(500),
+    ];
+    for (number, fault) in faults.into_iter().enumerate() {
+        for (victims, mut network) in [1, 2].into_iter().flat_map(|n| relays().map(|it| (n, it))) {
+            let case = format!("fault {number} of {victims} at {}/s", network.writes_per_s);
+            network.run(ms(1000));
+            let (steady, shares) = (network.wait_at(0.99), network.shares());
+            let service = network.ends.upstreams[0].service;
+            network.ends.upstreams[..victims].iter_mut().for_each(fault);
+            network.run(ms(300));
+            assert!(network.wait_at(1.0) <= ms(30), "{case}: {:?}", network.wait_at(1.0));
+
+            network.forget();
+            network.run(ms(2000));
+            let p99 = network.wait_at(0.99);
+            assert!(p99 <= steady * 5 / 4, "{case}: {p99:?} after {steady:?}");
+
+            network
+                .ends
+                .upstreams
+                .iter_mut()
+                .for_each(|it| (it.frozen, it.service) = (false, service));
+            network.run(ms(2000));
+            network.forget();
+            network.run(ms(1000));
+            let is_back = |(now, then): (&u64, &u64)| now.abs_diff(*then) <= 2;
+            assert!(
+                network.shares().iter().zip(&shares).all(is_back),
+                "{case}: {:?}",
+                network.shares()
+            );
+            assert_eq!(network.ends.shed, 0);
+        }
+    }
+}
+
+#[test]
+fn slow_boots_condemn_nobody() {
+    for mut network in relays() {
+        for rate in [network.writes_per_s, 0] {
+            network.writes_per_s = rate;
+            for _ in 0..100 {
+                network.boot();
+                network.run(ms(20));
+            }
+        }
+        assert_eq!(network.relay.counts().ejections, 0);
+    }
+}
+
+#[test]
+fn a_stall_of_the_whole_cell_draws_few_hedges() {
+    let [mut gateway, ..] = relays();
+    for frozen in [true, false] {
+        gateway.ends.upstreams.iter_mut().for_each(|upstream| upstream.frozen = frozen);
+        gateway.run(ms(80));
+    }
+    assert!(gateway.relay.counts().hedged < 100, "{:?}", gateway.relay.counts());
+}
+
+#[test]
+fn hedges_add_little_to_an_overload() {
+    for (role, capacity) in [(NODE, 20_000), (Role::Gateway, 1000)] {
+        let mut network = Network::new(role, &[NEAR; 5], ms(2), capacity / 2);
+        let in_use = if role == NODE { 5 } else { 1 };
+        // Upstreams of unequal speed tempt a relay most.
+        for (link, upstream) in (0..).zip(&mut network.ends.upstreams) {
+            upstream.work = ms(1000) * in_use * (8 + link) / 10 / capacity as u32;
+        }
+        network.writes_per_s = 2 * capacity;
+        network.run(ms(3000));
+        let counts = network.relay.counts();
+        assert!(counts.hedged <= counts.answered / 20 + 20, "{counts:?}");
+        assert!(network.ends.waits.len() as u64 >= 3 * capacity * 85 / 100, "{counts:?}");
+    }
+}
