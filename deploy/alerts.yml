@@ -33,6 +33,18 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} is down, or cannot join its cell."
+      - alert: TallyguardDiskFault
+        expr: tallyguard_disk_fault == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: The disk of {{ $labels.instance }} is {{ $labels.fault }}. Mend it; do not restart the node.
+      - alert: TallyguardDiskTooSmall
+        expr: tallyguard_disk_free_bytes + tallyguard_disk_used_bytes < tallyguard_disk_needed_bytes
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: The disk of {{ $labels.instance }} has less room than its log may need.
       - alert: TallyguardPermitLeftOpen
         expr: max by (cell) (tallyguard_permit_open) == 1
         for: 1h

@@ -77,7 +77,7 @@ impl Dir {
     }
 
     /// Opens the directory afresh, so that it shares no flags or offset with the host's copy.
-    pub(crate) fn from_fd(handed: OwnedFd) -> io::Result<Self> {
+    pub fn from_fd(handed: OwnedFd) -> io::Result<Self> {
         Self::new(rustix::fs::openat(handed, ".", DIRECTORY, Mode::empty())?)
     }
 
@@ -85,6 +85,11 @@ impl Dir {
         let (id, path) = (FileId::of(&fd)?, path_of(&fd)?);
         let reachable = look_up(CWD, &path).is_ok_and(|(found, _)| found == id);
         Ok(Self(Arc::new(Opened { fd, id, path, reachable })))
+    }
+
+    /// Where the directory was when it was opened. It is for messages.
+    pub fn path(&self) -> &Path {
+        &self.0.path
     }
 
     /// Takes the directory for this process alone. Fails with `ResourceBusy` if another has it.

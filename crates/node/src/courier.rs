@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_serve::contain;
 
 /// The core repeats a shipment until it has the receipt, so one that finds no room is dropped.
 const MAX_UNDER_WAY: usize = 16;
@@ -30,9 +31,10 @@ impl Courier {
         }
         self.under_way.fetch_add(1, Ordering::Relaxed);
         let (core, under_way) = (self.core.clone(), self.under_way.clone());
-        spawn("courier", move || {
+        let started = spawn("courier", move || {
             for address in &addresses {
-                match ask(address, &request, PATIENCE) {
+                let Some(reply) = contain(|| ask(address, &request, PATIENCE)) else { continue };
+                match reply {
                     Ok(AdminReply::Receipt(receipt)) => {
                         core.post(Input::Delivered(receipt));
                         break;
@@ -46,5 +48,9 @@ impl Courier {
             }
             under_way.fetch_sub(1, Ordering::Relaxed);
         });
+        if let Err(why) = started {
+            tracing::warn!(%why, "cannot deliver a move yet");
+            self.under_way.fetch_sub(1, Ordering::Relaxed);
+        }
     }
 }

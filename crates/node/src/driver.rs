@@ -3,7 +3,7 @@
 
 use crate::clerk::{AdminCall, Clerk};
 use crate::courier::Courier;
-use crate::disk::Disk;
+use crate::disk::{Disk, News};
 use crate::door::{Doors, Outcome, Ticket};
 use crate::mailbox::{Inbox, Urgency};
 use crate::monitor::{Metrics, Reporter};
@@ -26,7 +26,7 @@ use tallyguard_protocol::transfer::FromCell;
 pub enum Input {
     Request(Request, Ticket),
     Admin(AdminCall),
-    Synced(u64),
+    Disk(News),
     Linked(Box<NewLink>),
     /// Another thread has finished coding a peer's message.
     Coded,
@@ -76,6 +76,7 @@ impl Driver {
             self.doors.flush();
             self.peers.flush(now, &mut self.node);
             self.disk.flush();
+            self.disk.review(now, &mut self.node);
             self.reporter.show_links(self.doors.link_count(), self.peers.link_count());
             self.reporter.update(now, &mut self.node);
 
@@ -90,7 +91,7 @@ impl Driver {
         match input {
             Input::Request(request, ticket) => self.node.request(request, ticket),
             Input::Admin(call) => self.clerk.enqueue(call),
-            Input::Synced(mark) => self.node.synced(mark),
+            Input::Disk(news) => self.disk.hear(news, &mut self.node),
             Input::Linked(link) => self.peers.add(*link, self.inbox.registry(), &mut self.node),
             Input::Coded => {}
             Input::Delivered(receipt) => self.node.delivered(*receipt),
@@ -110,7 +111,7 @@ impl Driver {
             Output::Write { mark, record } => self.disk.write(mark, record),
             Output::Compact(checkpoint) => self.disk.compact(checkpoint),
             Output::ForgetPredecessors => self.disk.forget_predecessors(),
-            Output::ForgetLaunches { .. } => {}
+            Output::ForgetLaunches { except } => self.disk.forget_launches(except),
             Output::Ship { addresses, request } => self.courier.ship(addresses, request),
             Output::Chartered(card) => self.enter_cell(card)?,
             Output::Admitted(secret) => self.serve_programs(&secret),
@@ -123,7 +124,7 @@ impl Driver {
     fn enter_cell(&mut self, card: CellCard) -> io::Result<()> {
         let card = self.card.insert(card);
         let mailbox = self.inbox.mailbox.clone();
-        self.disk.open_log(&self.credentials, card, mailbox.clone(), self.metrics.clone())?;
+        self.disk.open_log(&self.credentials, card)?;
         let PeerPort { listener, addresses } =
             self.peer_port.take().expect("a node has one charter");
         Connector {

@@ -1,13 +1,14 @@
 //! From the host's settings to a running node.
 
 use crate::courier::Courier;
-use crate::disk::Disk;
+use crate::disk::{self, Disk};
 use crate::door::{Doors, Sizes};
 use crate::driver::{Driver, PeerPort};
 use crate::mailbox::Inbox;
 use crate::monitor::Reporter;
 use crate::peers::Peers;
 use crate::settings::{Addresses, EXIT_HALTED, EXIT_REPLACED, Listening, Settings, StartMode};
+use crate::stored_logs;
 use std::io::{self, Write};
 use std::net::{SocketAddr, TcpListener};
 use std::process::ExitCode;
@@ -50,6 +51,9 @@ pub fn main() -> ExitCode {
         return ExitCode::FAILURE;
     }
     std::panic::set_hook(Box::new(|panic| {
+        if tallyguard_serve::is_contained() {
+            return tracing::error!(%panic, "the node has a bug, and dropped the message that showed it");
+        }
         tracing::error!(%panic, "the node stops, because it has a bug");
         logging::flush();
         std::process::exit(101);
@@ -80,11 +84,20 @@ fn run(Enclave { credentials, settings, dir }: Enclave) -> Result<ExitReason, Fa
         return Err(Failure::TooManyPeers(peers.len()));
     }
     let credentials = Arc::new(credentials);
+    let lock = disk::lock(&dir)?;
+    match (disk::check_writable(&dir), &start) {
+        // Its logs may be the ones that the recovery needs.
+        (Err(why), StartMode::Recover(_)) => {
+            tracing::warn!(%why, "the node can only offer its logs")
+        }
+        (checked, _) => checked?,
+    }
     let start = match start {
         StartMode::Found => Start::Found,
         StartMode::Join(charter) => Start::Join(*charter),
         StartMode::Recover(old) => {
             let logs = crate::read_logs(&dir, &credentials.sealing_key, old.card.unverified())?;
+            stored_logs::claim_own(&dir, &credentials, old.card.unverified(), &logs);
             Start::Recover { old: *old, logs }
         }
     };
@@ -99,7 +112,13 @@ fn run(Enclave { credentials, settings, dir }: Enclave) -> Result<ExitReason, Fa
     Driver {
         reporter,
         doors: Doors::start(client, route, sizes, mailbox, &metrics)?,
-        disk: Disk::new(dir, trace_syncs)?,
+        disk: Disk::start(
+            (dir, lock),
+            &credentials,
+            trace_syncs,
+            mailbox.clone(),
+            metrics.clone(),
+        )?,
         peers: Peers::new(mailbox.clone()),
         peer_port: Some(PeerPort { listener: peer, addresses: peers }),
         courier: Courier::new(mailbox.clone()),

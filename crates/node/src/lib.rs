@@ -13,7 +13,7 @@
 //! | `driver` | The core's thread: feeds the state machine and carries out what it says |
 //! | `door` | Client links: MACs, handshakes and fair budgets |
 //! | `peers` | Attested, encrypted links to other nodes |
-//! | `log`, `disk` | The sealed log, and the core's use of it |
+//! | `log`, `disk` | The sealed log, and the core's use of it through the disk's faults |
 //! | `monitor` | Metrics, probes and the account of the node's state in its logs |
 #![forbid(unsafe_code)]
 
@@ -34,5 +34,6 @@ mod stored_logs;
 mod threads;
 pub mod trace;
 
+pub use disk::check_writable;
 pub use launch::main;
 pub use stored_logs::read_logs;

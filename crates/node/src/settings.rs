@@ -58,11 +58,21 @@ pub struct Listening {
     pub listening: Addresses,
 }
 
-/// A JSON line on the node's standard input. A host owns the disk's speed in any case.
+/// A message on the node's standard input, which is a Unix socket.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+pub enum Instruction {
+    Turn(Knob),
+    /// The next message carries the directory that now has the data directory's path.
+    ChangeDirectory,
+}
+
+/// All that a node sends on that socket, once it holds its seat.
+pub const JOINED: &[u8] = b"joined\n";
+
+/// A host owns the disk's speed in any case.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Knob {
-    /// Each sync takes this much longer, until the next line.
+    /// Each sync takes this much longer, until the knob is turned again.
     pub sync_delay_ms: u64,
 }
 

@@ -1,49 +1,85 @@
 //! The logs that earlier launches left in a node's directory, as a recovery reads them.
 
-use crate::log::{self, LogKeys};
+use crate::log::{self, CellLabel, LogKeys, Owner};
 use serde::de::DeserializeOwned;
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use tallyguard_enclave::Dir;
 use tallyguard_mesh::SealedLog;
 use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::founding::LogSummary;
+use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::keys::Secret;
+use tallyguard_protocol::token::Credentials;
 use tallyguard_protocol::wire::{self, Format, Malformed};
 
-/// Each is a whole state in memory.
-const MAX_LOGS: usize = 64;
+/// Each is a whole state in memory. It covers both halves of a swap of the largest cell.
+const MAX_LOGS: usize = 16;
 
-/// Every log of `cell` in `dir`. It fails if one is genuine but cannot be understood, because
-/// passing over any part of that log could lose acked writes.
+/// The logs of `cell` in `dir`, or of a pile of them those that a recovery has most use for.
+///
+/// It fails if one is genuine but cannot be understood, because passing over any part of that log
+/// could lose acked writes.
 pub fn read_logs(dir: &Dir, sealing_key: &Secret, cell: &CellCard) -> io::Result<Vec<SealedLog>> {
+    let files = |(member, checkpoints)| {
+        (member, Files { dir, keys: LogKeys::new(sealing_key, cell, member), checkpoints })
+    };
+    let mut members: BTreeMap<_, _> = log::members(dir, cell)?.into_iter().map(files).collect();
+    if members.len() > MAX_LOGS {
+        let mut summaries = Vec::new();
+        for (&member, files) in &members {
+            summaries.extend(files.read(member)?.map(|log| log.summary().clone()));
+        }
+        let chosen = most_useful(&summaries);
+        tracing::warn!(found = members.len(), offered = chosen.len(), "passed over some old logs");
+        members.retain(|member, _| chosen.contains(member));
+    }
     let mut logs = Vec::new();
-    for (member, checkpoints) in log::members(dir, cell)? {
-        let files = Files { dir, keys: LogKeys::new(sealing_key, cell, member), checkpoints };
-        let read = match files.replay(wire::NODE_LOG, |all| SealedLog::replay(member, all)) {
-            Err(Malformed::Version { found: 1, expected: wire::NODE_LOG }) => {
-                files.replay(wire::NODE_LOG.at(1), |all| SealedLog::replay_v1(member, all))
-            }
-            read => read,
-        };
-        let unreadable = |why| {
-            io::Error::other(format!(
-                "this release cannot read the log of member {member} ({why}); recover with the \
-                 release that wrote it, or a later one"
-            ))
-        };
-        let Some(log) = read.map_err(unreadable)? else {
+    for (member, files) in members {
+        let Some(log) = files.read(member)? else {
             tracing::warn!(%member, "this member's files hold no readable log of the cell");
             continue;
         };
         let reach = log.summary().reach;
         tracing::info!(%member, term = reach.last_term, index = reach.last_index, "read a log");
         logs.push(log);
-        if logs.len() > MAX_LOGS {
-            let why = format!("the directory holds over {MAX_LOGS} logs; move the oldest away");
-            return Err(io::Error::other(why));
-        }
     }
     Ok(logs)
+}
+
+/// The log that reaches furthest, and then those of the latest voters. A voter's log may be the
+/// oldest of all, under those of launches that died before they could replace it.
+fn most_useful(summaries: &[LogSummary]) -> BTreeSet<MemberId> {
+    let mut last_voted = BTreeMap::new();
+    for summary in summaries {
+        for voter in summary.halves.iter().flatten() {
+            let rank = last_voted.entry(voter.member).or_default();
+            *rank = summary.reach.rank().max(*rank);
+        }
+    }
+    let mut reaches: Vec<_> = summaries.iter().map(|summary| summary.reach).collect();
+    let furthest = reaches.iter().max_by_key(|reach| (reach.rank(), reach.committed)).copied();
+    reaches.sort_by_key(|reach| {
+        Reverse((Some(*reach) == furthest, last_voted.get(&reach.member), reach.rank()))
+    });
+    reaches.iter().take(MAX_LOGS).map(|reach| reach.member).collect()
+}
+
+/// Marks the logs that show their member voting on this machine, so that they can be deleted in
+/// time. Release 0.1 made no marks of its own.
+pub fn claim_own(dir: &Dir, credentials: &Credentials, cell: &CellCard, logs: &[SealedLog]) {
+    let machine = credentials.identity().machine;
+    let owner = Owner::new(&credentials.sealing_key, machine);
+    for LogSummary { reach, halves, seats, .. } in logs.iter().map(SealedLog::summary) {
+        let seat = halves.iter().flatten().find(|voter| voter.member == reach.member);
+        if seat.is_some_and(|voter| {
+            seats.iter().any(|it| (it.id, it.machine) == (voter.seat, machine))
+        }) {
+            // Without a mark the log is only kept.
+            owner.claim(dir, CellLabel::new(cell), reach.member).ok();
+        }
+    }
 }
 
 /// One member's log on disk.
@@ -56,6 +92,21 @@ struct Files<'a> {
 type Replayed = Result<Option<SealedLog>, Malformed>;
 
 impl Files<'_> {
+    fn read(&self, member: MemberId) -> io::Result<Option<SealedLog>> {
+        let read = match self.replay(wire::NODE_LOG, |all| SealedLog::replay(member, all)) {
+            Err(Malformed::Version { found: 1, expected: wire::NODE_LOG }) => {
+                self.replay(wire::NODE_LOG.at(1), |all| SealedLog::replay_v1(member, all))
+            }
+            read => read,
+        };
+        read.map_err(|why| {
+            io::Error::other(format!(
+                "this release cannot read the log of member {member} ({why}); recover with the \
+                 release that wrote it, or a later one"
+            ))
+        })
+    }
+
     fn replay<R: DeserializeOwned>(
         &self,
         format: Format,

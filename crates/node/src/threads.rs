@@ -1,24 +1,35 @@
-//! Starting threads. A panic in any of them ends the process.
+//! Starting threads. A panic in any of them ends the process, unless it is contained.
 
 use std::io;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::thread::JoinHandle;
 
-pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) {
+/// It fails at a limit on threads or memory, which all of a cell's machines may reach together.
+/// So once the node holds state, the caller must do without the thread, or try again later.
+pub fn spawn<T: Send + 'static>(
+    name: &str,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> io::Result<JoinHandle<T>> {
     let thread = std::thread::Builder::new().name(name.into()).spawn(work);
-    thread.expect("the system lets the node start a thread");
+    thread.map_err(|why| io::Error::new(why.kind(), format!("cannot start thread {name:?}: {why}")))
 }
 
 /// Starts a thread whose failure ends the process: a node must not limp on without a part.
-pub fn spawn_vital(name: &'static str, work: impl FnOnce() -> io::Result<()> + Send + 'static) {
-    spawn(name, move || {
+pub fn spawn_vital(
+    name: &'static str,
+    work: impl FnOnce() -> io::Result<()> + Send + 'static,
+) -> io::Result<()> {
+    let work = move || {
         if let Err(error) = work() {
             tracing::error!(part = name, %error, "the node stops, because a part of it failed");
             tallyguard_serve::logging::flush();
             std::process::exit(1);
         }
-    });
+    };
+    spawn(name, work).map(drop)
 }
 
+/// Contained work only reads what it locks, so its panic leaves nothing half changed.
 pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("a panic ends the process")
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -9,6 +9,7 @@
 pub mod cell;
 pub mod checkup;
 pub mod config;
+pub mod data_dir;
 pub mod document;
 mod error;
 pub mod founding;

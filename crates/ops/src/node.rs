@@ -4,17 +4,23 @@ use crate::cell::Cell;
 use crate::config::{Address, Name};
 use crate::document::Document;
 use crate::waiting::retry;
-use crate::{MeshDir, unavailable};
+use crate::{MeshDir, data_dir, unavailable};
 use anyhow::{Context, Result, anyhow};
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, ErrorKind, PipeWriter, Write};
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read};
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
+use std::process::ExitStatus;
+use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
+use tallyguard_enclave::{Dir, FileId, channel};
 use tallyguard_node::admin_client::ask;
-use tallyguard_node::settings::{Addresses, Knob, Listening, Settings, StartMode};
+use tallyguard_node::settings::{
+    Addresses, Instruction, JOINED, Knob, Listening, Settings, StartMode,
+};
 use tallyguard_platform::{Launch, LaunchError, Running};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::SeatId;
@@ -23,6 +29,7 @@ use tallyguard_protocol::manifest::SignedManifest;
 /// A machine that boots starts its platform and its node together.
 const PLATFORM_PATIENCE: Duration = Duration::from_secs(5);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+const DIRECTORY_CHECK_PERIOD: Duration = Duration::from_millis(250);
 
 /// How to launch the node of one seat. The files that it names are read again at each launch.
 #[derive(Debug, Clone)]
@@ -54,7 +61,18 @@ pub enum Ports {
 pub struct NodeProcess {
     pub enclave: Running,
     pub listening: Addresses,
-    stdin: PipeWriter,
+    stdin: UnixStream,
+    data_dir: PathBuf,
+    /// The directory that the node was last given. Whoever writes to `stdin` holds this lock.
+    given: Mutex<FileId>,
+}
+
+/// How a launch ended.
+#[derive(Debug)]
+pub struct Ending {
+    pub exit: io::Result<ExitStatus>,
+    /// It held its seat for a time.
+    pub joined: bool,
 }
 
 impl NodeJob {
@@ -62,11 +80,17 @@ impl NodeJob {
         let mesh = MeshDir::open(&self.mesh)?;
         let cell = mesh.cell(Some(&self.cell))?;
         let machine = mesh.machine(&cell.seat(self.seat)?.machine)?;
-        let settings = self.settings(&cell, start(&cell)?)?.to_json();
+        let settings = self.settings(&cell, start(&cell)?)?;
         let manifest = SignedManifest::load(&self.manifest)?;
-        self.create_data_dir()?;
+        let opened = data_dir::open(&self.data_dir)?;
+        // A recovery needs the logs on a disk that takes no more writes, too.
+        if !matches!(settings.start, StartMode::Recover(_)) {
+            tallyguard_node::check_writable(&opened)?;
+        }
+        let (given, settings) = (Mutex::new(FileId::of(&opened)?), settings.to_json());
 
-        let ((its_stdin, stdin), (stdout, its_stdout)) = (io::pipe()?, io::pipe()?);
+        let ((its_stdin, stdin), (stdout, its_stdout)) = (UnixStream::pair()?, io::pipe()?);
+        stdin.set_read_timeout(Some(DIRECTORY_CHECK_PERIOD))?;
         let log = self.open_log()?;
         let stdio = [its_stdin.as_fd(), its_stdout.as_fd(), log.as_fd()];
         let (image, dir) = (&self.image, &self.data_dir);
@@ -94,7 +118,7 @@ impl NodeJob {
             Some(log) => anyhow!("the node stopped before it opened its ports; see {log:?}"),
             None => anyhow!("the node stopped before it opened its ports; its log is above"),
         })?;
-        Ok(NodeProcess { enclave, listening, stdin })
+        Ok(NodeProcess { enclave, listening, stdin, data_dir: self.data_dir.clone(), given })
     }
 
     fn settings(&self, cell: &Cell, start: StartMode) -> Result<Settings> {
@@ -114,17 +138,6 @@ impl NodeJob {
             None => other.peer.to_string(),
         });
         Ok(Settings { start, listen, peers: peers.collect(), trace_syncs: self.trace_syncs })
-    }
-
-    /// Its parent must exist, so that a disk that is not mounted is noticed.
-    fn create_data_dir(&self) -> Result<()> {
-        match fs::create_dir(&self.data_dir) {
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
-            made => {
-                made.with_context(|| format!("cannot create the directory {:?}", self.data_dir))?;
-                crate::document::sync_parent(&self.data_dir)
-            }
-        }
     }
 
     fn open_log(&self) -> io::Result<OwnedFd> {
@@ -153,6 +166,39 @@ impl NodeProcess {
     }
 
     pub fn turn(&self, knob: Knob) -> Result<()> {
-        Ok((&self.stdin).write_all(format!("{}\n", serde_json::to_string(&knob)?).as_bytes())?)
+        let _sending = self.given();
+        Ok(channel::send(&self.stdin, &Instruction::Turn(knob), &[])?)
+    }
+
+    /// Waits for the node's exit. Until then, if another directory takes the data directory's path,
+    /// the node is given that one: a restart would cost it its memory.
+    pub fn attend(&self) -> Ending {
+        let mut joined = false;
+        loop {
+            match (&self.stdin).read(&mut [0; JOINED.len()]) {
+                Ok(1..) => joined = true,
+                Err(_) if matches!(self.enclave.try_wait(), Ok(None)) => {
+                    // It is tried again, and meanwhile the node says what it lacks.
+                    self.follow_data_dir().ok();
+                }
+                _ => return Ending { exit: self.enclave.wait(), joined },
+            }
+        }
+    }
+
+    fn follow_data_dir(&self) -> io::Result<()> {
+        let (dir, mut given) = (Dir::at(&self.data_dir)?, self.given());
+        if FileId::of(&dir)? != *given {
+            // Syncs the new directory's name, which a power cut could otherwise take away.
+            crate::document::sync_parent(dir.path()).map_err(io::Error::other)?;
+            channel::send(&self.stdin, &Instruction::ChangeDirectory, &[])?;
+            channel::send(&self.stdin, &(), &[dir.as_fd()])?;
+            *given = FileId::of(&dir)?;
+        }
+        Ok(())
+    }
+
+    fn given(&self) -> MutexGuard<'_, FileId> {
+        self.given.lock().expect("no holder of the lock panics")
     }
 }

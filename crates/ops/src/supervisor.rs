@@ -4,19 +4,22 @@
 //! rather than fall back to anything else.
 
 use crate::cell::Cell;
-use crate::node::{NodeJob, NodeProcess};
+use crate::node::{Ending, NodeJob, NodeProcess};
 use crate::{invalid, unavailable};
 use anyhow::Result;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use tallyguard_node::settings::{EXIT_HALTED, EXIT_REPLACED, StartMode};
 use tallyguard_protocol::cell::Charter;
 use tallyguard_protocol::ids::CellId;
 
-/// The least time between two launches, so that a node which cannot start does not spin.
-const LAUNCH_GAP: Duration = Duration::from_millis(100);
+/// The time from one launch to the next. It doubles while launches fail, up to the longest.
+const SHORTEST_GAP: Duration = Duration::from_millis(100);
+const LONGEST_GAP: Duration = Duration::from_secs(2);
+/// A launch that lasts this long did not fail, however it ended.
+const SOUND_RUN: Duration = Duration::from_secs(10);
 
 /// What the first launch is for.
 #[derive(Debug, Clone)]
@@ -46,6 +49,7 @@ struct Watch {
     /// The identity that the first launch was to recover. No later one may join it.
     superseded: Option<CellId>,
     state: Mutex<State>,
+    stopped: Condvar,
 }
 
 #[derive(Default)]
@@ -53,6 +57,12 @@ struct State {
     process: Option<Arc<NodeProcess>>,
     stopping: bool,
     crashes: u32,
+}
+
+struct Pace {
+    launched: Instant,
+    /// From then to the next launch.
+    gap: Duration,
 }
 
 impl Supervisor {
@@ -71,10 +81,12 @@ impl Supervisor {
                 Ok(StartMode::Recover(old))
             }
         })?;
-        let watch = Arc::new(Watch { job, policy, superseded, state: Mutex::default() });
+        let (state, stopped) = Default::default();
+        let watch = Arc::new(Watch { job, policy, superseded, state, stopped });
         let first = watch.publish(first);
         let watcher = watch.clone();
-        Ok(Self { watch, thread: Some(thread::spawn(move || watcher.run(first))) })
+        let thread = thread::Builder::new().spawn(move || watcher.run(first))?;
+        Ok(Self { watch, thread: Some(thread) })
     }
 
     pub fn process(&self) -> Option<Arc<NodeProcess>> {
@@ -90,6 +102,7 @@ impl Supervisor {
     pub fn kill(&self) {
         let mut state = self.watch.state();
         state.stopping = true;
+        self.watch.stopped.notify_all();
         if let Some(Err(error)) = state.process.as_ref().map(|process| process.enclave.kill()) {
             tracing::warn!(%error, "cannot kill the node");
         }
@@ -127,19 +140,24 @@ impl Watch {
     fn run(&self, mut current: Option<Arc<NodeProcess>>) {
         let _span =
             tracing::info_span!("node", cell = %self.job.cell, seat = self.job.seat).entered();
-        while let Some(process) = current {
-            let launched = Instant::now();
-            if !self.outlive(process) {
-                return;
+        let mut pace = Pace { launched: Instant::now(), gap: SHORTEST_GAP };
+        while let Some(ending) = current.take().map(|process| process.attend()) {
+            // One that joins and then ends itself over an error would do the same again.
+            let gave_up = ending
+                .exit
+                .as_ref()
+                .is_ok_and(|exit| exit.code().is_some_and(|code| code != i32::from(EXIT_REPLACED)));
+            if (ending.joined && !gave_up) || pace.launched.elapsed() > SOUND_RUN {
+                pace.gap = SHORTEST_GAP;
             }
-            thread::sleep(LAUNCH_GAP.saturating_sub(launched.elapsed()));
-            current = self.relaunch();
+            if self.record_ending(ending) {
+                current = self.relaunch(&mut pace);
+            }
         }
     }
 
-    /// Waits for the node's exit, and says whether to launch another.
-    fn outlive(&self, process: Arc<NodeProcess>) -> bool {
-        let exit = process.enclave.wait();
+    /// Says whether to launch another.
+    fn record_ending(&self, Ending { exit, .. }: Ending) -> bool {
         let mut state = self.state();
         state.process = None;
         self.record_pid(None);
@@ -159,9 +177,17 @@ impl Watch {
         self.policy.restart
     }
 
-    fn relaunch(&self) -> Option<Arc<NodeProcess>> {
+    /// Waits until the next launch is due. False if the supervisor stops first.
+    fn await_turn(&self, pace: &mut Pace) -> bool {
+        let rest = pace.gap.saturating_sub(pace.launched.elapsed());
+        let waited = self.stopped.wait_timeout_while(self.state(), rest, |state| !state.stopping);
+        *pace = Pace { launched: Instant::now(), gap: (pace.gap * 2).min(LONGEST_GAP) };
+        !waited.expect("no holder of the lock panics").0.stopping
+    }
+
+    fn relaunch(&self, pace: &mut Pace) -> Option<Arc<NodeProcess>> {
         let mut last_problem = String::new();
-        while !self.state().stopping {
+        while self.await_turn(pace) {
             match self.job.launch(|cell| join(cell, self.superseded)) {
                 Ok(process) => return self.publish(process),
                 Err(error) => {
@@ -170,7 +196,6 @@ impl Watch {
                         tracing::error!(problem, "cannot restart the node; still trying");
                     }
                     last_problem = problem;
-                    thread::sleep(LAUNCH_GAP);
                 }
             }
         }

@@ -4,10 +4,12 @@
 #![forbid(unsafe_code)]
 
 mod address;
+mod contain;
 mod listen;
 pub mod logging;
 mod monitor;
 
 pub use address::{port_of, resolve};
+pub use contain::{contain, is_contained};
 pub use listen::{accept, bind, raise_file_limit, serve_each};
 pub use monitor::{Monitored, serve_monitoring};

@@ -74,7 +74,7 @@ pub fn serve_each(
             guests.push_back(Arc::downgrade(&stream));
             let serve = serve.clone();
             // With no thread to be had, the connection closes and its caller tries again.
-            std::thread::Builder::new().spawn(move || serve(&stream)).ok();
+            std::thread::Builder::new().spawn(move || crate::contain(|| serve(&stream))).ok();
             sleep(GUEST_GAP);
         }
     })?;

@@ -8,7 +8,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, LazyLock};
 use tallyguard_adversary::disk::Snapshot;
 use tallyguard_enclave::Dir;
-use tallyguard_node::log::{self, FileName, Job, Log, LogKeys};
+use tallyguard_node::log::{self, Event, FileName, Job, Log, LogKeys, Owner};
 use tallyguard_node::peers::attest::Attestor;
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::wire;
@@ -124,7 +124,14 @@ fn log_keys(member: MemberId) -> LogKeys {
 static GENUINE_LOG: LazyLock<Snapshot> = LazyLock::new(|| {
     let (scratch, (report, synced)) = (tempfile::tempdir().unwrap(), channel());
     let (dir, keys) = (Dir::at(scratch.path()).unwrap(), log_keys(MemberId([1; 8])));
-    let log = Log::start(dir, keys, move |_| report.send(()).map_err(io::Error::other));
+    let node = &FIXTURE.cell.nodes[0];
+    let owner = Owner::new(&node.sealing_key, node.identity().machine);
+    let tell = move |event: Event<u64>| {
+        if let Event::Synced { .. } = event {
+            report.send(()).unwrap();
+        }
+    };
+    let log = Log::start(dir, keys, owner, tell).unwrap();
     let appends = (1..=RECORDS).map(|record| Job::Append { mark: record, record });
     for job in [Job::Replace { mark: 0, record: 0 }].into_iter().chain(appends) {
         log.submit(vec![job]);

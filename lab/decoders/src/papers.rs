@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_enclave::channel;
 use tallyguard_mesh::{Node, Start};
-use tallyguard_node::settings::{Addresses, Knob, Settings, StartMode};
+use tallyguard_node::settings::{Addresses, Instruction, Knob, Settings, StartMode};
 use tallyguard_platform::LaunchRequest;
 use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::admin::AdminRequest;
@@ -99,7 +99,7 @@ pub const NODE_SETTINGS: Target = Target {
             peers: vec!["127.0.0.1:1".into()],
             trace_syncs: false,
         };
-        vec![settings.to_json(), serde_json::to_vec(&Knob { sync_delay_ms: 5 }).unwrap()]
+        vec![settings.to_json(), wire::LAUNCH.encode(&Instruction::Turn(Knob { sync_delay_ms: 5 }))]
     },
     feed: |bytes| match serde_json::from_slice::<Settings>(bytes).map(|settings| settings.start) {
         Ok(StartMode::Found) => true,
@@ -108,7 +108,7 @@ pub const NODE_SETTINGS: Target = Target {
             assert!(!believed || charter.terms == FIXTURE.cell.charter.terms);
             believed
         }
-        Err(_) => serde_json::from_slice::<Knob>(bytes).is_ok(),
+        Err(_) => wire::LAUNCH.decode::<Instruction>(bytes).is_ok(),
     },
 };
 

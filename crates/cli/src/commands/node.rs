@@ -13,7 +13,7 @@ use tallyguard_node::settings::EXIT_HALTED;
 use tallyguard_ops::config::Name;
 use tallyguard_ops::node::{NodeJob, Ports};
 use tallyguard_ops::supervisor::{Policy, Purpose, Supervisor};
-use tallyguard_ops::{MeshDir, recovery};
+use tallyguard_ops::{MeshDir, data_dir, recovery};
 use tallyguard_protocol::ids::SeatId;
 
 /// A node that is not ready by then says why.
@@ -32,7 +32,7 @@ pub struct Args {
     /// What the first launch is for. Every later one joins.
     #[arg(long, value_enum, default_value = "join", env = "TALLYGUARD_START")]
     start: Start,
-    /// The directory for the sealed logs. Its parent must exist.
+    /// The directory for the sealed logs, which no other node may share. Its parent must exist.
     #[arg(long, value_name = "DIR", env = "TALLYGUARD_DATA_DIR")]
     data_dir: Option<PathBuf>,
     /// The binary that the manifest names [default: this one].
@@ -66,6 +66,9 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
             Purpose::Recover(Box::new(recovery::recoverable(&mesh.cell(Some(&job.cell))?)?))
         }
     };
+    if !matches!(purpose, Purpose::Recover(_)) {
+        data_dir::wait_for_room(&job.data_dir);
+    }
     let (cell, seat, mut signals) = (job.cell.clone(), job.seat, Signals::new([SIGINT, SIGTERM])?);
     let supervisor = Supervisor::start(job, purpose, Policy { restart: true, pid_file: None })?;
     let mut start_up = StartUp::new(start, cell, seat, output);

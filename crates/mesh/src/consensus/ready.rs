@@ -32,6 +32,14 @@ impl Default for Retention {
     }
 }
 
+impl Retention {
+    /// The bytes of a checkpoint of `volumes`, and of the records between one and the next.
+    pub fn disk_use(self, volumes: u64) -> (u64, u64) {
+        let checkpoint = volumes * ROW_WEIGHT as u64;
+        (checkpoint, (4 * checkpoint).max(self.on_disk as u64))
+    }
+}
+
 fn state_weight(state: &State) -> usize {
     state.volumes() as usize * ROW_WEIGHT
 }
@@ -154,7 +162,7 @@ impl Consensus {
     pub fn trim<T>(&mut self, state: &State, retention: Retention, out: &mut Vec<Output<T>>) {
         let handed_out = self.node.raft.raft_log.applied;
         self.node.mut_store().trim(handed_out, retention.in_memory);
-        if self.logged > retention.on_disk && self.logged > 4 * state_weight(state) {
+        if self.logged as u64 > retention.disk_use(state.volumes()).1 {
             out.push(Output::Compact(LogRecord(self.checkpoint(state, false))));
         }
     }

@@ -10,10 +10,12 @@ use super::{Letter, Sender};
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
 use crate::threads::{lock, spawn};
-use std::sync::{Arc, Mutex, mpsc};
+use std::io;
+use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::Duration;
 use tallyguard_protocol::handshake::Greeter;
 use tallyguard_protocol::ids::OwnerId;
+use tallyguard_serve::contain;
 
 /// What one door may have waiting in each lane.
 const MAX_FAST: usize = 512;
@@ -47,27 +49,38 @@ pub struct Greeted {
 
 /// The queues to the threads that all doors share.
 #[derive(Clone)]
-pub struct Greeters([mpsc::Sender<Hello>; 2]);
+pub struct Greeters {
+    lanes: [mpsc::Sender<Hello>; 2],
+    staff: Arc<Staff>,
+}
 
 struct Staff {
-    greeter: Greeter,
+    greeter: OnceLock<Greeter>,
     greeted: Mutex<Vec<OwnerId>>,
     metrics: Arc<Metrics>,
 }
 
 impl Greeters {
-    pub fn start(greeter: Greeter, fast_threads: usize, metrics: Arc<Metrics>) -> Self {
+    /// The threads start with the node, while a failure costs no state.
+    pub fn start(fast_threads: usize, metrics: Arc<Metrics>) -> io::Result<Self> {
         let greeted = Mutex::new(vec![OwnerId([0; 16]); REMEMBERED]);
-        let staff = Arc::new(Staff { greeter, greeted, metrics });
-        Self([(Lane::Fast, fast_threads), (Lane::Slow, 1)].map(|(lane, threads)| {
+        let staff = Arc::new(Staff { greeter: OnceLock::new(), greeted, metrics });
+        let open = |lane, threads| {
             let (queue, hellos) = mpsc::channel();
             let hellos = Arc::new(Mutex::new(hellos));
             for _ in 0..threads {
                 let (staff, hellos) = (staff.clone(), hellos.clone());
-                spawn("greeter", move || staff.serve(lane, &hellos));
+                spawn("greeter", move || staff.serve(lane, &hellos))?;
             }
-            queue
-        }))
+            io::Result::Ok(queue)
+        };
+        Ok(Self { lanes: [open(Lane::Fast, fast_threads)?, open(Lane::Slow, 1)?], staff })
+    }
+
+    /// Returns a handle for the doors, which submit no hello before they have it.
+    pub fn admit(&self, greeter: Greeter) -> Self {
+        self.staff.greeter.get_or_init(|| greeter);
+        self.clone()
     }
 }
 
@@ -77,7 +90,8 @@ impl Staff {
         rustix::process::nice(NICENESS).ok();
         let next = || lock(hellos).recv().ok();
         while let Some(Hello { body, from, door }) = next() {
-            let (welcome, caller) = self.greeter.answer(&body).ok().unzip();
+            let answered = contain(|| self.greeter.wait().answer(&body).ok());
+            let (welcome, caller) = answered.flatten().unzip();
             self.metrics.count_hello(caller.as_ref().map(Result::is_ok));
             self.metrics.slow_hellos.inc_by((lane == Lane::Slow).into());
             let new_launch = matches!(caller, Some(Ok(caller)) if self.is_new(caller.sender.owner));
@@ -114,7 +128,7 @@ impl Lanes {
         self.by_link[lane as usize].take(link);
         self.credit[link] -= u8::from(lane == Lane::Fast);
         let hello = Hello { body: body.to_vec(), from, door: self.door.clone() };
-        greeters.0[lane as usize].send(hello).expect("the greeters run as long as the process");
+        greeters.lanes[lane as usize].send(hello).expect("the greeters run as long as the process");
         true
     }
 

@@ -112,8 +112,7 @@ struct Handle {
 pub struct Doors {
     handles: Vec<Handle>,
     outboxes: Vec<Vec<Letter>>,
-    metrics: Arc<Metrics>,
-    greeters: usize,
+    greeters: Greeters,
 }
 
 impl Doors {
@@ -133,20 +132,17 @@ impl Doors {
             let desk = Desk::new(door, route, inbox.mailbox.clone(), metrics.clone());
             let (core, metrics) = (core.clone(), metrics.clone());
             let worker = Worker { inbox, core, metrics, links, desk };
-            spawn_vital("door", move || worker.run());
+            spawn_vital("door", move || worker.run())?;
             handles.push(handle);
         }
         let doors = handles.clone();
-        spawn("door listener", move || deal_links(&listener, &doors, capacity));
+        spawn("door listener", move || deal_links(&listener, &doors, capacity))?;
         let outboxes = handles.iter().map(|_| Vec::new()).collect();
-        Ok(Self { handles, outboxes, metrics: metrics.clone(), greeters: sizes.greeters })
+        Ok(Self { handles, outboxes, greeters: Greeters::start(sizes.greeters, metrics.clone())? })
     }
 
     pub fn admit(&mut self, sessions: SessionRoot, greeter: Greeter) {
-        let admission = Admission {
-            sessions,
-            greeters: Greeters::start(greeter, self.greeters, self.metrics.clone()),
-        };
+        let admission = Admission { sessions, greeters: self.greeters.admit(greeter) };
         self.tell_all(|| Letter::Admitted(admission.clone()));
     }
 

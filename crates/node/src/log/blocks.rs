@@ -5,7 +5,7 @@ use rustix::fs::{OFlags, fcntl_setfl};
 use std::fs::File;
 use std::io::{self, Write};
 use std::time::Duration;
-use tallyguard_enclave::Dir;
+use tallyguard_enclave::{Dir, FileId};
 
 /// Frames fill whole blocks, so a torn write cannot damage one that was synced before it.
 pub const BLOCK: usize = 4096;
@@ -13,7 +13,8 @@ pub const BLOCK: usize = 4096;
 /// Between the steps of a big write, so that the log's own syncs seldom queue behind one.
 pub const GENTLE_PAUSE: Duration = Duration::from_micros(500);
 
-/// Makes a file of `steps`, each of whole blocks, and syncs it. Its name is not yet durable.
+/// Makes a file of `steps`, each of whole blocks, and syncs it and its name.
+/// A failure leaves nothing behind to fill the disk.
 pub fn create_file<'a>(
     dir: &Dir,
     name: FileName,
@@ -23,12 +24,33 @@ pub fn create_file<'a>(
     let mut file = dir.create(&name.to_string())?;
     // A file system that has no direct I/O refuses, and the file then works through the cache.
     fcntl_setfl(&file, OFlags::DIRECT).ok();
-    for step in steps {
-        file.write_all(step)?;
-        std::thread::sleep(pause);
-    }
-    file.sync_data()?;
+    let fill = || {
+        for step in steps {
+            file.write_all(step)?;
+            std::thread::sleep(pause);
+        }
+        file.sync_data()?;
+        dir.sync()
+    };
+    fill().inspect_err(|_| drop(dir.remove(&name.to_string())))?;
     Ok(file)
+}
+
+/// A file that the log rests on. Syncs go on succeeding after it is deleted, so it must be checked.
+pub struct Fingerprint {
+    name: String,
+    id: FileId,
+    length: u64,
+}
+
+impl Fingerprint {
+    pub fn new(name: FileName, file: &File, length: u64) -> io::Result<Self> {
+        Ok(Self { name: name.to_string(), id: FileId::of(file)?, length })
+    }
+
+    pub fn check(&self, dir: &Dir) -> io::Result<()> {
+        dir.check_holds(&self.name, self.id, self.length)
+    }
 }
 
 /// Zeroed memory that starts on a block boundary, as direct I/O needs. It can be used again.

@@ -1,6 +1,6 @@
 //! Writes checkpoints in the background, and then clears away what they replace.
 
-use super::blocks::{GENTLE_PAUSE, create_file};
+use super::blocks::{Fingerprint, GENTLE_PAUSE, create_file};
 use super::format::{Frame, LogKeys, Position};
 use super::names::FileKind;
 use super::segments::{Recycler, Segment};
@@ -8,12 +8,15 @@ use crate::threads::spawn;
 use serde::Serialize;
 use std::io;
 use std::sync::mpsc::{Receiver, Sender, channel};
+use std::thread::JoinHandle;
 use std::time::Duration;
 use tallyguard_enclave::Dir;
 
 const WRITE_STEP: usize = 64 << 10;
 
 pub struct Checkpoint<R> {
+    /// One more than that of the checkpoint that it replaces.
+    pub number: u64,
     pub record: R,
     /// Where the log goes on.
     pub resume: Position,
@@ -26,40 +29,47 @@ pub struct Checkpoint<R> {
 /// A failure comes back from the next call that asks how it is getting on.
 pub struct Checkpointer<R> {
     queue: Sender<Checkpoint<R>>,
-    finished: Receiver<io::Result<()>>,
+    finished: Receiver<io::Result<Fingerprint>>,
     unfinished: usize,
+    newest: Fingerprint,
+    thread: JoinHandle<()>,
 }
 
 impl<R: Serialize + Send + 'static> Checkpointer<R> {
-    pub fn start(dir: Dir, keys: LogKeys, recycler: Recycler) -> Self {
+    /// `newest` is the checkpoint that the log starts from.
+    pub fn start(
+        dir: Dir,
+        keys: LogKeys,
+        recycler: Recycler,
+        newest: Fingerprint,
+    ) -> io::Result<Self> {
         let (queue, checkpoints) = channel();
         let (finish, finished) = channel();
-        let carry_out =
-            move |number: u64, Checkpoint::<R> { record, resume, replaces, awaited }| {
-                write(&dir, &keys, number, (resume, record), awaited)?;
-                if let Some(previous) = number.checked_sub(1) {
-                    dir.remove(&keys.name(FileKind::Checkpoint, previous).to_string())?;
-                }
-                replaces.into_iter().try_for_each(|segment| recycler.recycle(segment))
-            };
-        spawn("log checkpoints", move || {
-            for (number, checkpoint) in (0..).zip(checkpoints) {
-                let outcome = carry_out(number, checkpoint);
+        let carry_out = move |Checkpoint::<R> { number, record, resume, replaces, awaited }| {
+            let written = write(&dir, &keys, number, (resume, record), awaited)?;
+            dir.remove(&keys.name(FileKind::Checkpoint, number - 1).to_string())?;
+            replaces.into_iter().try_for_each(|segment| recycler.recycle(segment))?;
+            Ok(written)
+        };
+        let thread = spawn("log checkpoints", move || {
+            for checkpoint in checkpoints {
+                let outcome = carry_out(checkpoint);
                 let failed = outcome.is_err();
                 if finish.send(outcome).is_err() || failed {
                     return;
                 }
             }
-        });
-        Self { queue, finished, unfinished: 0 }
+        })?;
+        Ok(Self { queue, finished, unfinished: 0, newest, thread })
     }
 
-    pub fn is_busy(&mut self) -> io::Result<bool> {
+    /// The checkpoint that the log rests on, or none while another is taking its place.
+    pub fn settled(&mut self) -> io::Result<Option<&Fingerprint>> {
         for outcome in self.finished.try_iter() {
-            outcome?;
+            self.newest = outcome?;
             self.unfinished -= 1;
         }
-        Ok(self.unfinished > 0)
+        Ok((self.unfinished == 0).then_some(&self.newest))
     }
 
     pub fn submit(&mut self, checkpoint: Checkpoint<R>) {
@@ -70,25 +80,34 @@ impl<R: Serialize + Send + 'static> Checkpointer<R> {
 
     /// Returns once every submitted checkpoint is durable.
     pub fn wait(&mut self) -> io::Result<()> {
-        self.finished.iter().take(std::mem::take(&mut self.unfinished)).collect()
+        for _ in 0..std::mem::take(&mut self.unfinished) {
+            self.newest = self.finished.recv().map_err(io::Error::other)??;
+        }
+        Ok(())
+    }
+
+    /// Returns once it touches the disk no more.
+    pub fn stop(self) {
+        drop((self.queue, self.finished));
+        self.thread.join().expect("a panic ends the process");
     }
 }
 
 /// The file is one frame, so a reader can tell a whole one from a part without a temporary name.
-fn write(
+pub fn write(
     dir: &Dir,
     keys: &LogKeys,
     number: u64,
     contents: impl Serialize,
     awaited: bool,
-) -> io::Result<()> {
+) -> io::Result<Fingerprint> {
     let (name, mut frame) = (keys.name(FileKind::Checkpoint, number), Frame::default());
-    frame.fill(&contents);
+    let size = frame.fill(&contents);
     drop(contents);
     let blocks = frame.seal(&keys.cipher(name), 0);
-    match awaited {
+    let file = match awaited {
         true => create_file(dir, name, [blocks].into_iter(), Duration::ZERO)?,
         false => create_file(dir, name, blocks.chunks(WRITE_STEP), GENTLE_PAUSE)?,
     };
-    dir.sync()
+    Fingerprint::new(name, &file, size)
 }

@@ -47,6 +47,14 @@ impl LogKeys {
         Self { cell: CellLabel::new(cell), member, root }
     }
 
+    pub(super) fn cell(&self) -> CellLabel {
+        self.cell
+    }
+
+    pub(super) fn member(&self) -> MemberId {
+        self.member
+    }
+
     pub(super) fn name(&self, kind: FileKind, number: u64) -> FileName {
         FileName { cell: self.cell, member: self.member, kind, number }
     }

@@ -7,13 +7,18 @@ mod blocks;
 mod checkpoints;
 mod format;
 mod names;
+mod owners;
 mod reader;
 mod segments;
 #[cfg(test)]
 mod tests;
+mod thread;
 mod writer;
 
 pub use format::LogKeys;
 pub use names::{CellLabel, FileKind, FileName};
+pub use owners::Owner;
 pub use reader::{members, read};
-pub use writer::{Job, Log, Synced};
+pub use segments::SEGMENT_SIZE;
+pub use thread::{Event, Log};
+pub use writer::Job;

@@ -1,4 +1,4 @@
-//! The names of log files: `ROUTE-GENERATION-CELL-MEMBER-NUMBER.log` or `.checkpoint`.
+//! The names of log files: `ROUTE-GENERATION-CELL-MEMBER-NUMBER.log`, `.checkpoint` or `.owner`.
 
 use serde::Serialize;
 use std::io;
@@ -7,7 +7,7 @@ use tallyguard_protocol::cell::CellCard;
 use tallyguard_protocol::ids::{MemberId, Route};
 
 /// Which cell identity a file claims to belong to. Only its key proves that.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize)]
 pub struct CellLabel {
     route: Route,
     generation: u16,
@@ -19,6 +19,8 @@ pub struct CellLabel {
 pub enum FileKind {
     Segment,
     Checkpoint,
+    /// An empty file, whose number shows which machine wrote the member's log.
+    Owner,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
@@ -46,6 +48,7 @@ impl FileKind {
         match self {
             Self::Segment => "log",
             Self::Checkpoint => "checkpoint",
+            Self::Owner => "owner",
         }
     }
 }
@@ -64,7 +67,7 @@ impl FileName {
             generation: generation.parse().ok()?,
             id: u64::from_str_radix(id, 16).ok()?,
         };
-        let kinds = [FileKind::Segment, FileKind::Checkpoint];
+        let kinds = [FileKind::Segment, FileKind::Checkpoint, FileKind::Owner];
         let kind = kinds.into_iter().find(|kind| kind.extension() == extension)?;
         let name = Self { cell, member: member.parse().ok()?, kind, number: number.parse().ok()? };
         (name.to_string() == text).then_some(name)

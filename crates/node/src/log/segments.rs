@@ -4,13 +4,14 @@
 //! So a new segment is filled with zeros, and a spent one is renamed and used again: its old frames
 //! do not open under its new name's key.
 
-use super::blocks::{Blocks, GENTLE_PAUSE, create_file};
+use super::blocks::{Blocks, Fingerprint, GENTLE_PAUSE, create_file};
 use super::format::{FileCipher, LogKeys};
 use super::names::{FileKind, FileName};
 use crate::threads::spawn;
 use std::fs::File;
 use std::io;
 use std::sync::mpsc::{Receiver, SyncSender, TrySendError, sync_channel};
+use std::thread::JoinHandle;
 use tallyguard_enclave::Dir;
 
 pub const SEGMENT_SIZE: u64 = 8 << 20;
@@ -22,6 +23,7 @@ pub struct Segment {
     pub name: FileName,
     pub file: File,
     pub cipher: FileCipher,
+    pub fingerprint: Fingerprint,
 }
 
 /// Takes back segments that a checkpoint has replaced.
@@ -41,28 +43,57 @@ impl Recycler {
     }
 }
 
-/// Supplies segments 0, 1, 2 and so on, each with its name and size already durable.
-pub fn start_stock(dir: Dir, keys: LogKeys) -> (Receiver<io::Result<Segment>>, Recycler) {
-    let (supply, ready) = sync_channel(0);
-    let (spent, to_reuse) = sync_channel(MAX_SPENT);
-    let recycler = Recycler { dir: dir.clone(), spent };
-    let prepare = move |number| {
-        let name = keys.name(FileKind::Segment, number);
-        let file = match to_reuse.try_recv() {
-            Ok(spent) => reuse(&dir, spent, name)?,
-            Err(_) => create(&dir, name)?,
-        };
-        dir.sync()?;
-        Ok(Segment { name, file, cipher: keys.cipher(name) })
-    };
-    spawn("log stock", move || {
-        for number in 0.. {
-            if supply.send(prepare(number)).is_err() {
-                return;
+/// Supplies segments in order, each with its name and size already durable.
+pub struct Stock {
+    ready: Receiver<io::Result<Segment>>,
+    thread: JoinHandle<u64>,
+}
+
+impl Stock {
+    pub fn start(dir: Dir, keys: LogKeys, first: u64) -> io::Result<(Self, Recycler)> {
+        let (supply, ready) = sync_channel(0);
+        let (spent, to_reuse) = sync_channel(MAX_SPENT);
+        let recycler = Recycler { dir: dir.clone(), spent };
+        let thread = spawn("log stock", move || {
+            let mut number = first;
+            let unused = loop {
+                let prepared = prepare(&dir, &keys, number, to_reuse.try_recv().ok());
+                let failed = prepared.is_err();
+                number += 1;
+                match supply.send(prepared) {
+                    Err(unsent) => break unsent.0.ok(),
+                    Ok(()) if failed => break None,
+                    Ok(()) => {}
+                }
+            };
+            // They hold nothing that counts, and the next checkpoint may need their room.
+            for segment in unused.into_iter().chain(to_reuse.try_iter()) {
+                dir.remove(&segment.name.to_string()).ok();
             }
-        }
-    });
-    (ready, recycler)
+            number
+        })?;
+        Ok((Self { ready, thread }, recycler))
+    }
+
+    pub fn next(&self) -> io::Result<Segment> {
+        self.ready.recv().map_err(io::Error::other)?
+    }
+
+    /// Deletes the segments that were not taken. Returns the first number that no file has had.
+    pub fn stop(self) -> u64 {
+        drop(self.ready);
+        self.thread.join().expect("a panic ends the process")
+    }
+}
+
+fn prepare(dir: &Dir, keys: &LogKeys, number: u64, spent: Option<Segment>) -> io::Result<Segment> {
+    let name = keys.name(FileKind::Segment, number);
+    let file = match spent {
+        Some(spent) => reuse(dir, spent, name)?,
+        None => create(dir, name)?,
+    };
+    let fingerprint = Fingerprint::new(name, &file, SEGMENT_SIZE)?;
+    Ok(Segment { name, file, cipher: keys.cipher(name), fingerprint })
 }
 
 fn create(dir: &Dir, name: FileName) -> io::Result<File> {
@@ -75,5 +106,6 @@ fn reuse(dir: &Dir, spent: Segment, name: FileName) -> io::Result<File> {
     dir.rename(&spent.name.to_string(), &name.to_string())?;
     // One huge frame may have stretched it.
     spent.file.set_len(SEGMENT_SIZE)?;
+    dir.sync()?;
     Ok(spent.file)
 }

@@ -4,6 +4,7 @@ use super::*;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::mpsc::{Receiver, channel};
@@ -27,25 +28,43 @@ fn keys(sealing_key: u8, cell: &CellCard, member: MemberId) -> LogKeys {
     LogKeys::new(&Secret::from_bytes([sealing_key; 32]), cell, member)
 }
 
+fn owner(machine: u8) -> Owner {
+    Owner::new(&Secret::from_bytes([1; 32]), PublicKey([machine; 32]))
+}
+
+#[derive(Debug, PartialEq)]
+enum Told {
+    Synced(u64),
+    Failed(ErrorKind),
+    WantsCheckpoint,
+    Working,
+}
+
 struct Written {
     scratch: tempfile::TempDir,
     dir: Dir,
     keys: LogKeys,
     log: Log<Record>,
-    synced: Receiver<u64>,
+    told: Receiver<Told>,
     last: u64,
 }
 
 impl Written {
     /// A log that holds checkpoint 0.
     fn new(keys: LogKeys) -> Self {
-        let (scratch, (report, synced)) = (tempfile::tempdir().unwrap(), channel());
+        let (scratch, (report, told)) = (tempfile::tempdir().unwrap(), channel());
         let dir = Dir::at(scratch.path()).unwrap();
-        let log = Log::start(dir.clone(), keys.clone(), move |group| {
-            report.send(group.mark).map_err(std::io::Error::other)
+        let log = Log::start(dir.clone(), keys.clone(), owner(1), move |event| {
+            let _ = report.send(match event {
+                Event::Synced { mark, .. } => Told::Synced(mark),
+                Event::Failed(error) => Told::Failed(error.kind()),
+                Event::WantsCheckpoint => Told::WantsCheckpoint,
+                Event::Working => Told::Working,
+            });
         });
-        let written = Self { scratch, dir, keys, log, synced, last: 0 };
+        let written = Self { scratch, dir, keys, log: log.unwrap(), told, last: 0 };
         written.replace();
+        written.hears([Told::Working]);
         written
     }
 
@@ -55,7 +74,18 @@ impl Written {
 
     fn commit(&self, jobs: Vec<Job<Record>>) {
         self.log.submit(jobs);
-        assert_eq!(self.synced.recv().unwrap(), self.last);
+        self.hears([Told::Synced(self.last)]);
+    }
+
+    #[track_caller]
+    fn hears(&self, expected: impl IntoIterator<Item = Told>) {
+        expected.into_iter().for_each(|told| assert_eq!(self.told.recv().unwrap(), told));
+    }
+
+    /// Submits a record that must never be reported as synced.
+    fn append_in_vain(&mut self) {
+        self.last += 1;
+        self.log.submit(vec![Job::Append { mark: self.last, record: (self.last, String::new()) }]);
     }
 
     fn append(&mut self, count: u64, size: usize) {
@@ -114,7 +144,7 @@ fn checkpoints_bound_the_disk_and_reused_segments_bring_nothing_back() {
         log.append(1, 10);
         assert_eq!(log.read(), [log.last - 1, log.last]);
     }
-    assert!(FileName::list(&log.dir).unwrap().len() <= 6);
+    assert!(FileName::list(&log.dir).unwrap().len() <= 7, "a mark, a checkpoint and five segments");
 }
 
 #[test]
@@ -215,4 +245,91 @@ fn whatever_is_overwritten_or_moved_the_result_is_a_prefix() {
         prop_assert_eq!(&read, &numbers(0..=read.len() as u64 - 1));
         prop_assert!(read.len() > intact.count());
     });
+}
+
+#[test]
+fn no_sync_is_reported_while_a_file_of_the_log_is_gone_and_a_checkpoint_mends_it() {
+    for (kind, number) in [(FileKind::Segment, 1), (FileKind::Checkpoint, 0)] {
+        let mut log = Written::honest();
+        log.append(9, 1 << 20);
+        fs::remove_file(log.path(kind, number)).unwrap();
+        log.append_in_vain();
+        log.hears([Told::Failed(ErrorKind::NotFound), Told::WantsCheckpoint]);
+        log.append_in_vain();
+        log.replace();
+        log.hears([Told::Working]);
+        log.append(2, 10);
+        assert_eq!(log.read(), numbers(11..=13));
+        assert!(!log.path(FileKind::Segment, 0).exists());
+    }
+}
+
+#[test]
+fn an_idle_log_notices_that_an_earlier_segment_is_gone() {
+    let mut log = Written::honest();
+    log.append(9, 1 << 20);
+    fs::remove_file(log.path(FileKind::Segment, 0)).unwrap();
+    log.hears([Told::Failed(ErrorKind::NotFound), Told::WantsCheckpoint]);
+}
+
+#[test]
+fn a_failed_checkpoint_keeps_what_was_synced_and_no_name_is_used_twice() {
+    let mut log = Written::honest();
+    log.append(2, 10);
+    let before = fs::read(log.path(FileKind::Checkpoint, 0)).unwrap();
+    for number in 1..=3 {
+        fs::create_dir(log.path(FileKind::Checkpoint, number)).unwrap();
+        log.log.submit(vec![Job::Replace { mark: 50, record: (50, String::new()) }]);
+        log.hears([Told::Failed(ErrorKind::AlreadyExists), Told::WantsCheckpoint]);
+        assert_eq!(log.read(), numbers(0..=2));
+        fs::remove_dir(log.path(FileKind::Checkpoint, number)).unwrap();
+    }
+    let segment = fs::read(log.path(FileKind::Segment, 0)).unwrap();
+    log.last = 50;
+    log.replace();
+    log.hears([Told::Working]);
+    log.append(1, 10);
+    assert_eq!(log.read(), [50, 51]);
+    assert!(!log.path(FileKind::Segment, 0).exists() && !log.path(FileKind::Segment, 1).exists());
+
+    // A host that kept the first run cannot join it to the second, even by renaming a segment.
+    fs::remove_file(log.path(FileKind::Checkpoint, 4)).unwrap();
+    fs::write(log.path(FileKind::Checkpoint, 0), before).unwrap();
+    fs::write(log.path(FileKind::Segment, 0), segment).unwrap();
+    fs::copy(log.path(FileKind::Segment, 2), log.path(FileKind::Segment, 1)).unwrap();
+    assert_eq!(log.read(), numbers(0..=2));
+}
+
+#[test]
+fn a_checkpoint_whose_run_never_started_does_not_run_on_into_the_next() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (dir, keys) = (Dir::at(scratch.path()).unwrap(), keys(1, &card(1, 0, 1), MEMBER));
+    let (mut unused, record) = (Default::default(), |number| (number, String::new()));
+    let first = scratch.path().join(keys.name(FileKind::Checkpoint, 0).to_string());
+    writer::Opening::write(&dir, &keys, &mut unused, record(1)).unwrap();
+    let kept = fs::read(&first).unwrap();
+    let opening = writer::Opening::write(&dir, &keys, &mut unused, record(5)).unwrap();
+    let mut run = writer::Writer::start(dir.clone(), keys.clone(), opening, &mut unused).unwrap();
+    run.take_segment().unwrap();
+    run.commit(vec![Job::Append { mark: 6, record: record(6) }]).unwrap();
+
+    fs::write(first, kept).unwrap();
+    for (checkpoint, held) in [(0, vec![record(1)]), (1, vec![record(5), record(6)])] {
+        let read = read::<Record>(&dir, &keys, &[checkpoint].into(), NODE_LOG);
+        assert_eq!(read.map(Result::unwrap).collect::<Vec<_>>(), held);
+    }
+}
+
+#[test]
+fn only_the_machine_that_wrote_a_log_deletes_it() {
+    let log = Written::honest();
+    let members =
+        || FileName::list(&log.dir).unwrap().iter().filter(|it| it.member == MEMBER).count();
+    let elsewhere = tempfile::tempdir().unwrap();
+    log.log.move_to(Dir::at(elsewhere.path()).unwrap());
+    log.hears([Told::Failed(ErrorKind::NotFound), Told::WantsCheckpoint]);
+
+    assert_eq!((owner(2).delete(&log.dir, |_| true).unwrap().len(), members()), (3, 3));
+    assert_eq!((owner(1).delete(&log.dir, |_| false).unwrap().len(), members()), (0, 3));
+    assert_eq!((owner(1).delete(&log.dir, |_| true).unwrap().len(), members()), (0, 0));
 }

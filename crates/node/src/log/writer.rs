@@ -1,14 +1,16 @@
-//! Group commit: all that queued during one sync shares the next.
+//! One unbroken run of a log, from a checkpoint to the disk's first error.
+//!
+//! A sync that has failed says nothing of what reached the disk, and a second one may succeed
+//! without writing anything. So no file is written again after an error: the next run has its own.
 
-use super::checkpoints::{Checkpoint, Checkpointer};
+use super::blocks::Fingerprint;
+use super::checkpoints::{self, Checkpoint, Checkpointer};
 use super::format::{Frame, LogKeys, Position};
-use super::segments::{SEGMENT_SIZE, Segment, start_stock};
-use crate::threads::spawn_vital;
+use super::names::{FileKind, FileName};
+use super::segments::{SEGMENT_SIZE, Segment, Stock};
 use serde::Serialize;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::sync::mpsc::{Receiver, Sender, channel};
-use std::time::Instant;
 use tallyguard_enclave::Dir;
 
 pub enum Job<R> {
@@ -25,71 +27,95 @@ pub enum Job<R> {
     Compact(R),
 }
 
-/// A group of jobs that is now durable.
-pub struct Synced<'a, R> {
-    pub mark: u64,
-    pub started: Instant,
-    pub appended: &'a [R],
+/// The first numbers that no run has used. A file's name gives its key, so no nonce repeats.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Unused {
+    checkpoint: u64,
+    resume: Position,
 }
 
-/// The handle to the thread that writes one member's log. A disk error ends the process.
-pub struct Log<R>(Sender<Vec<Job<R>>>);
+/// A checkpoint that stands alone on the disk, from which a run can start.
+pub struct Opening(Fingerprint);
 
-impl<R: Serialize + Send + 'static> Log<R> {
-    /// `on_sync` runs on the writer's thread, before the next group starts.
-    pub fn start(
-        dir: Dir,
-        keys: LogKeys,
-        mut on_sync: impl FnMut(Synced<R>) -> io::Result<()> + Send + 'static,
-    ) -> Self {
-        let (queue, batches) = channel::<Vec<Job<R>>>();
-        spawn_vital("log writer", move || {
-            // A node that is never admitted leaves no files.
-            let mut writer = None;
-            while let Ok(mut group) = batches.recv() {
-                group.extend(batches.try_iter().flatten());
-                let writer = writer.get_or_insert_with(|| Writer::new(dir.clone(), keys.clone()));
-                let started = Instant::now();
-                if let (Some(mark), appended) = writer.commit(group)? {
-                    on_sync(Synced { mark, started, appended: &appended })?;
-                }
-            }
-            Ok(())
-        });
-        Self(queue)
-    }
+impl Opening {
+    /// Makes `record` the whole log, and then deletes the files of earlier runs.
+    pub fn write(
+        dir: &Dir,
+        keys: &LogKeys,
+        unused: &mut Unused,
+        record: impl Serialize,
+    ) -> io::Result<Self> {
+        let number = unused.checkpoint;
+        unused.checkpoint += 1;
+        // The gap keeps a reader from running on into this run from any earlier checkpoint.
+        unused.resume.frame += 1;
+        let written = checkpoints::write(dir, keys, number, (unused.resume, record), true)?;
+        dir.check_in_place()?;
+        written.check(dir)?;
 
-    pub fn submit(&self, batch: Vec<Job<R>>) {
-        self.0.send(batch).expect("the writer runs for as long as the process");
+        let newest = keys.name(FileKind::Checkpoint, number);
+        let is_replaced = |file: &FileName| {
+            (file.cell, file.member) == (newest.cell, newest.member)
+                && file.kind != FileKind::Owner
+                && *file != newest
+        };
+        for file in FileName::list(dir)?.into_iter().filter(is_replaced) {
+            dir.remove(&file.to_string())?;
+        }
+        Ok(Self(written))
     }
 }
 
-struct Writer<R> {
-    stock: Receiver<io::Result<Segment>>,
+pub struct Writer<R> {
+    dir: Dir,
+    stock: Stock,
     /// The segments that no checkpoint has replaced. The last is being written.
     segments: Vec<Segment>,
     next: Position,
+    next_checkpoint: u64,
     frame: Frame,
     checkpointer: Checkpointer<R>,
 }
 
 impl<R: Serialize + Send + 'static> Writer<R> {
-    fn new(dir: Dir, keys: LogKeys) -> Self {
-        let (stock, recycler) = start_stock(dir.clone(), keys.clone());
-        Self {
-            stock,
-            segments: Vec::new(),
-            next: Position::default(),
-            frame: Frame::default(),
-            checkpointer: Checkpointer::start(dir, keys, recycler),
+    /// It has no segment yet; see [`Self::take_segment`].
+    pub fn start(
+        dir: Dir,
+        keys: LogKeys,
+        opening: Opening,
+        unused: &mut Unused,
+    ) -> io::Result<Self> {
+        let (stock, recycler) = Stock::start(dir.clone(), keys.clone(), unused.resume.segment)?;
+        match Checkpointer::start(dir.clone(), keys, recycler, opening.0) {
+            Ok(checkpointer) => Ok(Self {
+                dir,
+                stock,
+                segments: Vec::new(),
+                next: unused.resume,
+                next_checkpoint: unused.checkpoint,
+                frame: Frame::default(),
+                checkpointer,
+            }),
+            Err(error) => {
+                unused.resume.segment = stock.stop();
+                Err(error)
+            }
         }
     }
 
+    /// Keeps the files that hold records, and gives up the rest.
+    pub fn stop(self) -> Unused {
+        self.checkpointer.stop();
+        // The frame that failed may be on the disk, so its number is used.
+        let resume = Position { segment: self.stock.stop(), offset: 0, frame: self.next.frame + 1 };
+        Unused { checkpoint: self.next_checkpoint, resume }
+    }
+
     /// Returns the group's last mark, and the records that it appended.
-    fn commit(&mut self, group: Vec<Job<R>>) -> io::Result<(Option<u64>, Vec<R>)> {
+    pub fn commit(&mut self, group: Vec<Job<R>>) -> io::Result<(Option<u64>, Vec<R>)> {
         let (mut last_mark, mut appended, mut written) = (None, Vec::new(), 0);
         let (mut checkpoint, mut awaited) = (None, false);
-        let busy = self.checkpointer.is_busy()?;
+        let busy = self.checkpointer.settled()?.is_none();
         for job in group {
             match job {
                 Job::Append { mark, record } => {
@@ -115,13 +141,30 @@ impl<R: Serialize + Send + 'static> Writer<R> {
         self.append(&appended[written..])?;
         if let Some((record, resume)) = checkpoint {
             let spent = self.segments.partition_point(|old| old.name.number < resume.segment);
-            let replaces = self.segments.drain(..spent).collect();
-            self.checkpointer.submit(Checkpoint { record, resume, replaces, awaited });
+            let (number, replaces) = (self.next_checkpoint, self.segments.drain(..spent).collect());
+            self.next_checkpoint += 1;
+            self.checkpointer.submit(Checkpoint { number, record, resume, replaces, awaited });
         }
         if awaited {
             self.checkpointer.wait()?;
         }
+        self.check_files(1)?;
         Ok((last_mark, appended))
+    }
+
+    /// Fails unless the directory, the checkpoint and the newest `segments` are still in place.
+    pub fn check_files(&mut self, segments: usize) -> io::Result<()> {
+        self.dir.check_in_place()?;
+        let segments = self.segments.iter().rev().take(segments).map(|it| &it.fingerprint);
+        segments.chain(self.checkpointer.settled()?).try_for_each(|file| file.check(&self.dir))
+    }
+
+    /// Goes on at the start of the next segment.
+    pub fn take_segment(&mut self) -> io::Result<()> {
+        let segment = self.stock.next()?;
+        (self.next.segment, self.next.offset) = (segment.name.number, 0);
+        self.segments.push(segment);
+        Ok(())
     }
 
     /// Writes and syncs one frame.
@@ -130,12 +173,11 @@ impl<R: Serialize + Send + 'static> Writer<R> {
             return Ok(());
         }
         let size = self.frame.fill(records);
-        if self.segments.is_empty() || self.next.offset + size > SEGMENT_SIZE {
-            let segment = self.stock.recv().map_err(io::Error::other)??;
-            (self.next.segment, self.next.offset) = (segment.name.number, 0);
-            self.segments.push(segment);
+        // A frame larger than any segment stretches an empty one, where a reader looks for it.
+        if self.next.offset > 0 && self.next.offset + size > SEGMENT_SIZE {
+            self.take_segment()?;
         }
-        let Segment { file, cipher, .. } = self.segments.last().expect("one was just made sure of");
+        let Segment { file, cipher, .. } = self.segments.last().expect("a run starts with one");
         file.write_all_at(self.frame.seal(cipher, self.next.frame), self.next.offset)?;
         file.sync_data()?;
         self.next.offset += size;

@@ -1,5 +1,6 @@
 //! What the node counts. No series names a volume or a host, so their number is fixed.
 
+use super::disk::DiskMetrics;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
@@ -39,6 +40,7 @@ pub struct Metrics {
     pub peers_rejected: Counter,
     pub commit_seconds: Histogram,
     pub sync_seconds: Histogram,
+    pub disk: DiskMetrics,
 }
 
 /// Registers `metric`, and returns a handle to it.
@@ -111,6 +113,7 @@ impl Metrics {
                 "sync_seconds",
                 "Sealing, writing and syncing one group of records",
             ),
+            disk: DiskMetrics::new(registry),
         }
     }
 

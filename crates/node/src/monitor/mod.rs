@@ -1,5 +1,6 @@
 //! What the node shows of itself: metrics, probes, and log lines when its state changes.
 
+mod disk;
 mod gauges;
 mod metrics;
 mod probes;

@@ -9,6 +9,7 @@ use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
 use std::time::{Duration, Instant};
+use tallyguard_serve::contain;
 
 /// For a connection, and for each handshake message. The kernel's own retries would be slower.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -35,7 +36,7 @@ impl Connector {
         let connector = Arc::new(self);
         for address in addresses {
             let connector = connector.clone();
-            spawn("peer dialler", move || connector.keep_dialling(&address));
+            spawn("peer dialler", move || connector.keep_dialling(&address))?;
         }
         tallyguard_serve::serve_each("peer listener", listener, move |stream| {
             // Anyone can call, so a rejection is counted and not logged.
@@ -57,7 +58,7 @@ impl Connector {
     fn keep_dialling(&self, address: &str) {
         let (mut pause, mut last_failure) = (FIRST_PAUSE, String::new());
         loop {
-            match self.dial(address) {
+            match contain(|| self.dial(address)).unwrap_or(Err(Rejection::Unreadable)) {
                 Ok((_, attested)) if self.is_self(&attested) => return,
                 Ok((stream, attested)) => {
                     let ((dialler, closed), opened) = (channel(), Instant::now());

@@ -52,9 +52,12 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Link<M> {
         }
     }
 
+    /// With no thread to be had the message is lost, as any may be.
     pub fn send_bulky(&mut self, message: M) {
-        let encoding = self.in_background(move || encoded(&message));
-        self.outgoing.push_back(Outgoing::Encoding(encoding));
+        match self.in_background(move || encoded(&message)) {
+            Ok(encoding) => self.outgoing.push_back(Outgoing::Encoding(encoding)),
+            Err(why) => tracing::warn!(%why, "cannot send the state to a peer yet"),
+        }
     }
 
     pub fn flush(&mut self, now: Instant) -> io::Result<()> {
@@ -125,7 +128,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Link<M> {
                 let rest = self.incoming.split_off(start + length);
                 let bytes = std::mem::replace(&mut self.incoming, rest);
                 self.decoding =
-                    Some(self.in_background(move || wire::PEER_LINK.decode(&bytes[start..])));
+                    Some(self.in_background(move || wire::PEER_LINK.decode(&bytes[start..]))?);
                 return Ok(());
             }
             deliver(wire::PEER_LINK.decode(body).map_err(io::Error::other)?);
@@ -146,13 +149,13 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Link<M> {
     fn in_background<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
-    ) -> Receiver<T> {
+    ) -> io::Result<Receiver<T>> {
         let ((finish, result), core) = (channel(), self.core.clone());
         spawn("peer coder", move || {
             finish.send(work()).ok();
             core.post(Input::Coded);
-        });
-        result
+        })?;
+        Ok(result)
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tallyguard_adversary::disk::Snapshot;
 use tallyguard_enclave::Dir;
 use tallyguard_node::log::FileName;
-use tallyguard_ops::local::{CellPlan, LocalNode};
+use tallyguard_ops::local::LocalNode;
 
 fn log_files(node: &LocalNode) -> Vec<FileName> {
     FileName::list(&Dir::at(&node.data_dir).unwrap()).unwrap()
@@ -102,19 +102,4 @@ fn with_a_majority_frozen_nothing_is_served_whether_or_not_the_leader_is_among_t
         assert_eq!(reader.get("key").as_deref(), Some("before"));
         writer.put("key", "after");
     }
-}
-
-#[test]
-fn a_node_whose_disk_fails_ends_and_says_why() {
-    let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0)]);
-    let mut kv = mesh.kv("ledger", &mesh.scratch("disk")).booted();
-    let node = &mesh.local.nodes()[(mesh.leader() + 1) % 3];
-    eventually("its directory is gone", || std::fs::remove_dir_all(&node.data_dir).ok());
-    // It writes to its open files until it needs a new one.
-    while node.crashes() == 0 {
-        kv.put("key", "value");
-    }
-    let log = std::fs::read_to_string(&node.log).unwrap();
-    assert!(log.contains("the node stops") && log.contains("log writer"), "{log}");
-    mesh.healthy();
 }

@@ -1,0 +1,45 @@
+//! The socket on standard input, over which the host has its say in the disk.
+
+use super::caretaker::Chore;
+use crate::settings::{Instruction, JOINED};
+use crate::threads::spawn;
+use rustix::net::SendFlags;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::Sender;
+use tallyguard_enclave::{Dir, channel};
+
+pub fn listen(sync_delay_ms: Arc<AtomicU64>, chores: Sender<Chore>) -> io::Result<()> {
+    let work = move || {
+        let Err(why) = follow(&sync_delay_ms, &chores);
+        if !channel::is_hang_up(&why) {
+            tracing::warn!(%why, "the node takes no more instructions on standard input");
+        }
+    };
+    spawn("host", work).map(drop)
+}
+
+fn follow(sync_delay_ms: &AtomicU64, chores: &Sender<Chore>) -> io::Result<Infallible> {
+    loop {
+        match channel::receive(io::stdin())? {
+            (Instruction::Turn(knob), []) => {
+                tracing::warn!(ms = knob.sync_delay_ms, "the host has set a delay for each sync");
+                sync_delay_ms.store(knob.sync_delay_ms, Ordering::Relaxed);
+            }
+            (Instruction::ChangeDirectory, []) => {
+                let ((), [dir]) = channel::receive(io::stdin())?;
+                match Dir::from_fd(dir) {
+                    Ok(dir) => drop(chores.send(Chore::MoveTo(dir))),
+                    Err(why) => tracing::error!(%why, "cannot open the new data directory"),
+                }
+            }
+        }
+    }
+}
+
+/// Tells a supervisor that this launch did not fail. Only its pace depends on that.
+pub fn report_joined() {
+    rustix::net::send(io::stdin(), JOINED, SendFlags::DONTWAIT | SendFlags::NOSIGNAL).ok();
+}

@@ -1,0 +1,240 @@
+//! The core's side of its disk. Nothing here waits for the disk, and no error of it ends the node.
+
+mod caretaker;
+mod host;
+mod room;
+
+pub use caretaker::lock;
+pub use room::check_writable;
+
+use crate::driver::Input;
+use crate::log::{CellLabel, Event, Job, Log, LogKeys, Owner};
+use crate::mailbox::Mailbox;
+use crate::monitor::Metrics;
+use crate::trace::Trace;
+use caretaker::{Caretaker, Chore};
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::Sender;
+use std::time::{Duration, Instant};
+use tallyguard_enclave::{Dir, DirLock};
+use tallyguard_mesh::{LogRecord, Node, Retention};
+use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::disk::DiskFault;
+use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::token::Credentials;
+
+/// A disk that finishes no write for this long is named as hung.
+const HUNG: Duration = Duration::from_secs(1);
+/// A longer gap between turns means that this process was not running, not that its disk wasn't.
+const LONGEST_STEP: Duration = Duration::from_millis(20);
+const SIZING_PERIOD: Duration = Duration::from_secs(1);
+
+/// What the disk's threads tell the core.
+pub enum News {
+    Synced(u64),
+    Failed(io::Error),
+    WantsCheckpoint,
+    Working,
+    /// The host has handed over another directory, and this node has locked it.
+    Moved(Dir),
+}
+
+pub struct Disk {
+    dir: Dir,
+    owner: Owner,
+    member: MemberId,
+    trace_syncs: bool,
+    sync_delay_ms: Arc<AtomicU64>,
+    core: Arc<Mailbox<Input>>,
+    metrics: Arc<Metrics>,
+    chores: Sender<Chore>,
+    /// The log is bound to the cell's identity, so it comes with the charter.
+    log: Option<(Log<LogRecord>, CellLabel)>,
+    /// This turn's jobs, which will share a sync.
+    batch: Vec<Job<LogRecord>>,
+    issued: u64,
+    synced: u64,
+    /// How long the disk has had work and finished none.
+    waited: Duration,
+    last_turn: Instant,
+    next_sizing: Instant,
+    /// Why the log is dropping records.
+    failure: Option<io::Error>,
+    shown: Option<DiskFault>,
+}
+
+impl Disk {
+    pub fn start(
+        (dir, lock): (Dir, DirLock),
+        credentials: &Credentials,
+        trace_syncs: bool,
+        core: Arc<Mailbox<Input>>,
+        metrics: Arc<Metrics>,
+    ) -> io::Result<Self> {
+        let (me, sync_delay_ms) = (credentials.identity(), Arc::<AtomicU64>::default());
+        let owner = Owner::new(&credentials.sealing_key, me.machine);
+        let chores = Caretaker {
+            dir: dir.clone(),
+            _lock: lock,
+            offered: None,
+            owner: owner.clone(),
+            core: core.clone(),
+            metrics: metrics.clone(),
+        }
+        .start()?;
+        host::listen(sync_delay_ms.clone(), chores.clone())?;
+        Ok(Self {
+            dir,
+            owner,
+            member: me.key.member_id(),
+            trace_syncs,
+            sync_delay_ms,
+            core,
+            metrics,
+            chores,
+            log: None,
+            batch: Vec::new(),
+            issued: 0,
+            synced: 0,
+            waited: Duration::ZERO,
+            last_turn: Instant::now(),
+            next_sizing: Instant::now(),
+            failure: None,
+            shown: None,
+        })
+    }
+
+    pub fn open_log(&mut self, credentials: &Credentials, cell: &CellCard) -> io::Result<()> {
+        let trace = self.trace_syncs.then(|| Trace::create(&self.dir, self.member));
+        let (core, metrics, mut trace) =
+            (self.core.clone(), self.metrics.clone(), trace.transpose()?);
+        let delay_ms = self.sync_delay_ms.clone();
+        let tell = move |event: Event<LogRecord>| {
+            core.post(Input::Disk(match event {
+                Event::Synced { mark, started, appended } => {
+                    std::thread::sleep(Duration::from_millis(delay_ms.load(Ordering::Relaxed)));
+                    if let Some(Err(why)) = trace.as_mut().map(|trace| trace.record(appended)) {
+                        tracing::warn!(%why, "the trace of syncs ends here");
+                        trace = None;
+                    }
+                    metrics.sync_seconds.observe(started.elapsed().as_secs_f64());
+                    News::Synced(mark)
+                }
+                Event::Failed(error) => News::Failed(error),
+                Event::WantsCheckpoint => News::WantsCheckpoint,
+                Event::Working => News::Working,
+            }))
+        };
+        let keys = LogKeys::new(&credentials.sealing_key, cell, self.member);
+        let log = Log::start(self.dir.clone(), keys, self.owner.clone(), tell)?;
+        self.log = Some((log, CellLabel::new(cell)));
+        Ok(())
+    }
+
+    pub fn write(&mut self, mark: u64, record: LogRecord) {
+        self.issued = mark;
+        self.batch.push(match record.is_checkpoint() {
+            true => Job::Replace { mark, record },
+            false => Job::Append { mark, record },
+        });
+    }
+
+    pub fn compact(&mut self, checkpoint: LogRecord) {
+        self.batch.push(Job::Compact(checkpoint));
+    }
+
+    pub fn flush(&mut self) {
+        if !self.batch.is_empty() {
+            let (log, _) = self.log.as_ref().expect("the charter comes before any write");
+            log.submit(std::mem::take(&mut self.batch));
+        }
+    }
+
+    /// Another identity may yet need its logs for a recovery of its own, so those stay.
+    pub fn forget_predecessors(&self) {
+        let (cell, me) = (self.cell(), self.member);
+        self.ask(Chore::Delete(Box::new(move |file| {
+            cell.continues(file.cell) && file.member != me
+        })));
+        host::report_joined();
+    }
+
+    /// `except` has this member.
+    pub fn forget_launches(&self, except: Vec<MemberId>) {
+        let cell = self.cell();
+        self.ask(Chore::Delete(Box::new(move |file| {
+            file.cell == cell && !except.contains(&file.member)
+        })));
+    }
+
+    fn cell(&self) -> CellLabel {
+        self.log.as_ref().expect("the charter comes before admission").1
+    }
+
+    fn ask(&self, chore: Chore) {
+        self.chores.send(chore).expect("the caretaker runs for as long as the process");
+    }
+
+    pub fn hear<T>(&mut self, news: News, node: &mut Node<T>) {
+        match news {
+            News::Synced(mark) => {
+                (self.synced, self.waited) = (mark, Duration::ZERO);
+                node.synced(mark);
+            }
+            News::Failed(error) => self.failure = Some(error),
+            News::WantsCheckpoint => node.rewrite_log(),
+            News::Working => self.failure = None,
+            News::Moved(dir) => {
+                self.log.iter().for_each(|(log, _)| log.move_to(dir.clone()));
+                self.dir = dir;
+            }
+        }
+        self.show_fault(node);
+    }
+
+    /// Call once each turn.
+    pub fn review<T>(&mut self, now: Instant, node: &mut Node<T>) {
+        let step = now - std::mem::replace(&mut self.last_turn, now);
+        if self.synced < self.issued {
+            self.waited += step.min(LONGEST_STEP);
+            self.show_fault(node);
+        }
+        if now >= self.next_sizing {
+            self.next_sizing = now + SIZING_PERIOD;
+            let volumes = node.status().view.map_or(0, |view| view.volumes);
+            self.metrics.disk.needed_bytes.set(room::needed(Retention::default(), volumes) as i64);
+        }
+    }
+
+    fn show_fault<T>(&mut self, node: &mut Node<T>) {
+        let hung = (self.waited > HUNG).then_some(DiskFault::Hung);
+        let fault = self.failure.as_ref().map(fault_of).or(hung);
+        if std::mem::replace(&mut self.shown, fault) == fault {
+            return;
+        }
+        node.set_disk_fault(fault);
+        self.metrics.disk.show_fault(fault);
+        let (dir, error) = (self.dir.path(), self.failure.as_ref().map(tracing::field::display));
+        match fault {
+            Some(fault) => tracing::error!(
+                ?dir,
+                error,
+                "the node acks nothing, because {fault}; it keeps its memory and resumes by \
+                 itself once the directory takes writes, so mend that and do not restart it"
+            ),
+            None => tracing::info!(?dir, "the disk holds the node's whole log again"),
+        }
+    }
+}
+
+fn fault_of(error: &io::Error) -> DiskFault {
+    match error.kind() {
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => {
+            DiskFault::Full
+        }
+        ErrorKind::NotFound => DiskFault::Lost,
+        _ => DiskFault::Failing,
+    }
+}

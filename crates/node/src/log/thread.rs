@@ -1,0 +1,168 @@
+//! The log's thread. All that queued during one sync shares the next.
+//!
+//! After an error it drops every record and asks for a checkpoint, which stands for them all.
+
+use super::format::LogKeys;
+use super::owners::Owner;
+use super::writer::{Job, Opening, Unused, Writer};
+use crate::threads::spawn;
+use serde::Serialize;
+use std::io;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::time::{Duration, Instant};
+use tallyguard_enclave::Dir;
+
+/// How often every file is checked, even with nothing to write.
+const CHECK_PERIOD: Duration = Duration::from_millis(250);
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// A failed attempt is followed by this many times its length of rest, as a state may be large.
+const REST_FACTOR: u32 = 4;
+const LONGEST_REST: Duration = Duration::from_secs(10);
+
+pub enum Event<'a, R> {
+    /// Every job up to `mark` is durable.
+    Synced { mark: u64, started: Instant, appended: &'a [R] },
+    /// Jobs are dropped from now on, up to the next [`Job::Replace`].
+    Failed(io::Error),
+    /// It is time to try again, with a [`Job::Replace`].
+    WantsCheckpoint,
+    /// The log takes records: for the first time, or again.
+    Working,
+}
+
+enum Letter<R> {
+    Jobs(Vec<Job<R>>),
+    MoveTo(Dir),
+}
+
+/// The handle to the thread that writes one member's log. Its first job is a [`Job::Replace`].
+pub struct Log<R>(Sender<Letter<R>>);
+
+impl<R: Serialize + Send + 'static> Log<R> {
+    /// `tell` runs on the log's thread, before the next group starts.
+    pub fn start(
+        dir: Dir,
+        keys: LogKeys,
+        owner: Owner,
+        tell: impl FnMut(Event<R>) + Send + 'static,
+    ) -> io::Result<Self> {
+        let (queue, letters) = channel();
+        let (unused, pause) = (Unused::default(), FIRST_PAUSE);
+        let thread = Thread { dir, keys, owner, tell, writer: None, unused, pause, due: None };
+        spawn("log writer", move || thread.run(&letters))?;
+        Ok(Self(queue))
+    }
+
+    pub fn submit(&self, batch: Vec<Job<R>>) {
+        self.send(Letter::Jobs(batch));
+    }
+
+    /// Leaves the old directory as it is, and starts afresh in this one.
+    pub fn move_to(&self, dir: Dir) {
+        self.send(Letter::MoveTo(dir));
+    }
+
+    fn send(&self, letter: Letter<R>) {
+        self.0.send(letter).expect("the thread runs for as long as its handle");
+    }
+}
+
+struct Thread<R, F> {
+    dir: Dir,
+    keys: LogKeys,
+    owner: Owner,
+    tell: F,
+    /// None after a failure, and before the first job: a node that is never admitted has no files.
+    writer: Option<Writer<R>>,
+    unused: Unused,
+    pause: Duration,
+    /// When to check the files or, with no writer, to ask for a checkpoint.
+    due: Option<Instant>,
+}
+
+impl<R: Serialize + Send + 'static, F: FnMut(Event<R>)> Thread<R, F> {
+    fn run(mut self, letters: &Receiver<Letter<R>>) {
+        loop {
+            let wait = self.due.map_or(Duration::MAX, |due| due - Instant::now());
+            let first = match letters.recv_timeout(wait) {
+                Err(RecvTimeoutError::Disconnected) => return,
+                first => first.ok(),
+            };
+            let (started, mut group) = (Instant::now(), Vec::new());
+            for letter in first.into_iter().chain(letters.try_iter()) {
+                match letter {
+                    Letter::Jobs(jobs) if group.is_empty() => group = jobs,
+                    Letter::Jobs(jobs) => group.extend(jobs),
+                    Letter::MoveTo(dir) => self.move_to(dir),
+                }
+            }
+            if let Err(error) = self.commit(group, started).and_then(|()| self.do_what_is_due()) {
+                self.fail(error, started.elapsed());
+            }
+        }
+    }
+
+    fn commit(&mut self, mut group: Vec<Job<R>>, started: Instant) -> io::Result<()> {
+        if self.writer.is_none() {
+            let checkpoint = group.iter().rposition(|job| matches!(job, Job::Replace { .. }));
+            let Some(at) = checkpoint else { return Ok(()) };
+            if let Some(Job::Replace { mark, record }) = group.drain(..=at).next_back() {
+                self.start_run(mark, record, started)?;
+            }
+        }
+        if let Some(writer) = self.writer.as_mut().filter(|_| !group.is_empty())
+            && let (Some(mark), appended) = writer.commit(group)?
+        {
+            (self.tell)(Event::Synced { mark, started, appended: &appended });
+        }
+        Ok(())
+    }
+
+    fn start_run(&mut self, mark: u64, checkpoint: R, started: Instant) -> io::Result<()> {
+        self.dir.check_in_place()?;
+        self.owner.claim(&self.dir, self.keys.cell(), self.keys.member())?;
+        let opening = Opening::write(&self.dir, &self.keys, &mut self.unused, checkpoint)?;
+        // A halt needs no more than this, though there may be no room to go on.
+        (self.tell)(Event::Synced { mark, started, appended: &[] });
+
+        let writer = Writer::start(self.dir.clone(), self.keys.clone(), opening, &mut self.unused)?;
+        self.writer.insert(writer).take_segment()?;
+        self.due = Some(Instant::now() + CHECK_PERIOD);
+        (self.tell)(Event::Working);
+        Ok(())
+    }
+
+    fn do_what_is_due(&mut self) -> io::Result<()> {
+        let now = Instant::now();
+        if self.due.take_if(|due| *due <= now).is_none() {
+            return Ok(());
+        }
+        match &mut self.writer {
+            None => (self.tell)(Event::WantsCheckpoint),
+            Some(writer) => {
+                writer.check_files(usize::MAX)?;
+                (self.due, self.pause) = (Some(now + CHECK_PERIOD), FIRST_PAUSE);
+            }
+        }
+        Ok(())
+    }
+
+    fn move_to(&mut self, dir: Dir) {
+        (self.dir, self.pause) = (dir, FIRST_PAUSE);
+        if self.writer.is_some() {
+            let why = "another directory has taken the data directory's place";
+            self.fail(io::Error::new(io::ErrorKind::NotFound, why), Duration::ZERO);
+        }
+    }
+
+    fn fail(&mut self, error: io::Error, attempt: Duration) {
+        (self.tell)(Event::Failed(error));
+        if let Some(writer) = self.writer.take() {
+            self.unused = writer.stop();
+        }
+        let rest = self.pause.max((attempt * REST_FACTOR).min(LONGEST_REST));
+        self.due = Some(Instant::now() + rest);
+        self.pause = (self.pause * 2).min(LONGEST_PAUSE);
+    }
+}
