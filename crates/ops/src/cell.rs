@@ -23,6 +23,7 @@ impl Document for GenesisRules {
 
 impl Document for Charter {
     const FORMAT: &'static str = "charter";
+    const VERSION: u32 = 2;
 }
 
 #[derive(Debug, Clone)]

@@ -2,7 +2,7 @@
 
 use crate::invalid;
 use anyhow::{Context, Result};
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File, Permissions};
 use std::io::{ErrorKind, Write};
@@ -10,8 +10,6 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use tempfile::NamedTempFile;
 use zeroize::Zeroizing;
-
-const VERSION: u32 = 1;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -24,14 +22,22 @@ struct Envelope<T> {
 pub trait Document: Serialize + DeserializeOwned {
     /// Names the document in its file and in errors.
     const FORMAT: &'static str;
+    /// What it is written as. Every earlier version must still parse.
+    const VERSION: u32 = 1;
     /// Only the file's owner may read it.
     const SECRET: bool = false;
 
     fn load(path: &Path) -> Result<Self> {
         let text = read_text(path).with_context(|| format!("cannot load the {}", Self::FORMAT))?;
-        let found = format_in(path, &text)?;
+        let Envelope { format: found, version, .. } = parse::<IgnoredAny>(path, &text)?;
         if found != Self::FORMAT {
             return Err(invalid!("{path:?} holds a {found:?}, not the {} needed", Self::FORMAT));
+        }
+        if !(1..=Self::VERSION).contains(&version) {
+            let newest = Self::VERSION;
+            return Err(invalid!(
+                "{path:?} has version {version}; this release reads up to {newest}"
+            ));
         }
         Ok(parse(path, &text)?.body)
     }
@@ -47,7 +53,7 @@ pub trait Document: Serialize + DeserializeOwned {
     }
 
     fn to_text(&self) -> Zeroizing<String> {
-        let envelope = Envelope { format: Self::FORMAT.into(), version: VERSION, body: self };
+        let envelope = Envelope { format: Self::FORMAT.into(), version: Self::VERSION, body: self };
         let json = serde_json::to_string_pretty(&envelope).expect("our maps have text keys");
         Zeroizing::new(json + "\n")
     }
@@ -55,15 +61,7 @@ pub trait Document: Serialize + DeserializeOwned {
 
 /// Which [`Document::FORMAT`] a file holds.
 pub fn format_of(path: &Path) -> Result<String> {
-    format_in(path, &read_text(path)?)
-}
-
-fn format_in(path: &Path, text: &str) -> Result<String> {
-    let Envelope { format, version, .. } = parse::<serde::de::IgnoredAny>(path, text)?;
-    if version != VERSION {
-        return Err(invalid!("{path:?} has version {version}; this release reads {VERSION}"));
-    }
-    Ok(format)
+    Ok(parse::<IgnoredAny>(path, &read_text(path)?)?.format)
 }
 
 fn parse<T: DeserializeOwned>(path: &Path, text: &str) -> Result<Envelope<T>> {

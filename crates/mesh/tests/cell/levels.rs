@@ -74,13 +74,29 @@ fn an_old_joiner_that_races_the_rise_either_holds_it_or_stays_out() {
         cell.kill(cell.on_seat(2));
         cell.join(2, 1);
         cell.run(delay);
+        // A rise that is proposed now stays uncommitted until the old node has asked to join.
+        cell.nodes.values_mut().for_each(|running| running.disk_stalled = true);
+        cell.run(15);
         cell.level = 1;
         let old = cell.join(3, 1);
+        cell.run(30);
+        cell.nodes.values_mut().for_each(|running| running.disk_stalled = false);
         cell.run(500);
         let (level, status) = (cell.view().level, cell.node(old).node.status());
         match level {
             1 => assert_eq!(status.state, SeatState::Spare, "after {delay} ms"),
-            _ => assert_eq!((status.applied, status.leader), (0, None), "after {delay} ms"),
+            _ => {
+                assert_eq!((status.applied, status.leader), (0, None), "after {delay} ms");
+                cell.level = 2;
+                let newer = cell.join(3, 1);
+                cell.run(300);
+                let state = cell.node(newer).node.status().state;
+                assert_eq!(
+                    state,
+                    SeatState::Spare,
+                    "the old node holds the seat, after {delay} ms"
+                );
+            }
         }
         levels.insert(level);
     }

@@ -76,6 +76,7 @@ fn a_loaded_mesh_of_release_0_1_is_upgraded_with_nothing_lost() {
     assert_says(&operator.turn_to(PAGE, "Pin the new identity").rest(), r#""value":"100""#, 1);
 
     // Programs, agents, gateways and the host's platform are all still release 0.1's.
+    operator.shell("stop host-1 agent; start host-1 agent");
     for (volume, written) in LOADED.iter().zip(&written) {
         written.survives_in(Program::start(&mut old_kv(&operator, release, volume)));
     }
@@ -89,6 +90,13 @@ fn a_loaded_mesh_of_release_0_1_is_upgraded_with_nothing_lost() {
     operator.turn_to("runbooks.md", "Stop a node").rest();
     operator.turn_to(PAGE, "Upgrade the rest").next_block();
     let written = load.stop_unharmed();
+
+    // Now only the program's image is old.
+    operator.next_block();
+    let old_image = r#"echo '{"op": "get", "key": "later"}' | tallyguard run ./tallyguard-0.1 \
+        --machine host-1 --mesh host-1/mesh --manifest manifests/account-1.manifest \
+        --disk host-1/account-1"#;
+    assert_says(&operator.shell(old_image), r#""value":"1""#, 1);
     assert_says(&operator.rest(), r#""value":"100""#, 1);
     operator.assert_kept(&written);
 }
