@@ -4,7 +4,7 @@ use crate::log::SealedLog;
 use crate::state::{Peer, State};
 use std::sync::Arc;
 use tallyguard_protocol::cell::{Charter, Seated};
-use tallyguard_protocol::founding::{Offer, redraft};
+use tallyguard_protocol::founding::{LaterIdentity, Offer, redraft};
 use tallyguard_protocol::ids::{Hash, PublicKey};
 use tallyguard_protocol::keys::CellSecret;
 use tallyguard_protocol::token::{Credentials, Quote};
@@ -16,6 +16,7 @@ pub(crate) struct Candidate {
     /// The identity to recover, and its logs on this machine.
     pub old: Option<Charter>,
     pub logs: Vec<SealedLog>,
+    pub later: Vec<LaterIdentity>,
 }
 
 impl Candidate {
@@ -25,6 +26,7 @@ impl Candidate {
             cell_key: self.secret.signing().public(),
             recovering: self.old.as_ref().map(Charter::id),
             logs: self.logs.iter().map(|log| log.summary.clone()).collect(),
+            later: self.later.clone(),
         })
     }
 
@@ -37,7 +39,7 @@ impl Candidate {
     ) -> Result<Option<State>, Box<dyn std::error::Error>> {
         let me = self.credentials.identity();
         let card = charter.verify(&me.manifest.origin)?;
-        if charter.terms.recovery.as_ref().is_some_and(|plan| plan.detail.is_none()) {
+        if charter.is_recovery_by_release_0_1() {
             return Err("the plan was not checked against the owner's records; plan again".into());
         }
         let draft = redraft(charter, self.old.as_ref(), offers)?;

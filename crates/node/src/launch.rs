@@ -92,16 +92,19 @@ fn run(Enclave { credentials, settings, dir }: Enclave) -> Result<ExitReason, Fa
         }
         (checked, _) => checked?,
     }
+    let mut later = Vec::new();
     let start = match start {
         StartMode::Found => Start::Found,
         StartMode::Join(charter) => Start::Join(*charter),
         StartMode::Recover(old) => {
             let logs = crate::read_logs(&dir, &credentials.sealing_key, old.card.unverified())?;
             stored_logs::claim_own(&dir, &credentials, old.card.unverified(), &logs);
+            later = stored_logs::later_identities(&dir, old.card.unverified())?;
             Start::Recover { old: *old, logs }
         }
     };
     let node = Node::new(credentials.clone(), start, Secret::random())?
+        .with_later_identities(later)
         .with_configured_seats(peers.len() + 1);
     let (sizes, [client, peer, monitoring]) = (sizes()?, open_ports(listen)?);
 

@@ -1,6 +1,6 @@
 //! The logs that earlier launches left in a node's directory, as a recovery reads them.
 
-use crate::log::{self, CellLabel, LogKeys, Owner};
+use crate::log::{self, CellLabel, FileName, LogKeys, Owner};
 use serde::de::DeserializeOwned;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,7 +8,7 @@ use std::io;
 use tallyguard_enclave::Dir;
 use tallyguard_mesh::SealedLog;
 use tallyguard_protocol::cell::CellCard;
-use tallyguard_protocol::founding::LogSummary;
+use tallyguard_protocol::founding::{LaterIdentity, LogSummary};
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::token::Credentials;
@@ -16,6 +16,8 @@ use tallyguard_protocol::wire::{self, Format, Malformed};
 
 /// Each is a whole state in memory. It covers both halves of a swap of the largest cell.
 const MAX_LOGS: usize = 16;
+/// Keeps an offer small, whatever files a host makes.
+const MAX_LATER_IDENTITIES: usize = 64;
 
 /// The logs of `cell` in `dir`, or of a pile of them those that a recovery has most use for.
 ///
@@ -80,6 +82,14 @@ pub fn claim_own(dir: &Dir, credentials: &Credentials, cell: &CellCard, logs: &[
             owner.claim(dir, CellLabel::new(cell), reach.member).ok();
         }
     }
+}
+
+/// The identities after `cell` that have log files in `dir`, the newest first.
+pub fn later_identities(dir: &Dir, cell: &CellCard) -> io::Result<Vec<LaterIdentity>> {
+    let old = CellLabel::new(cell);
+    let later: BTreeSet<_> =
+        FileName::list(dir)?.iter().filter_map(|file| file.cell.after(old)).collect();
+    Ok(later.into_iter().rev().take(MAX_LATER_IDENTITIES).collect())
 }
 
 /// One member's log on disk.

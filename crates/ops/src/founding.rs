@@ -46,7 +46,7 @@ impl Proposal {
 
     /// Refuses a recovery that release 0.1 drafted, which was checked against nothing but the logs.
     pub fn check_release(&self) -> Result<()> {
-        if self.charter.terms.recovery.as_ref().is_some_and(|plan| plan.detail.is_none()) {
+        if self.charter.is_recovery_by_release_0_1() {
             return Err(invalid!(
                 "the plan was drafted by release 0.1, which could not tell if a seat or an order \
                  was left out; plan again with this release"
@@ -129,6 +129,16 @@ impl Offers {
             }
         }
         offers
+    }
+
+    /// Treats as absent each seat whose offer there is an `objection` to.
+    pub fn set_aside(&mut self, objection: impl Fn(SeatId, &Offer) -> Option<String>) {
+        for at in (0..self.seats.len()).rev() {
+            if let Some(why) = objection(self.seats[at], self.quotes[at].statement.unverified()) {
+                self.quotes.remove(at);
+                self.absent.push(format!("seat {}: {why}", self.seats.remove(at)));
+            }
+        }
     }
 }
 

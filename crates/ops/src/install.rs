@@ -15,6 +15,7 @@ use crate::succession::Succession;
 use crate::waiting::retry;
 use crate::{invalid, keys, unavailable};
 use anyhow::{Context, Result, bail};
+use std::fs::{File, TryLockError};
 use std::path::Path;
 use std::time::Duration;
 use tallyguard_protocol::activation::Activation;
@@ -28,6 +29,8 @@ const OPENING_PAUSE: Duration = Duration::from_secs(1);
 /// Starts the identity of the cell's signed proposal, makes it current and activates it.
 /// With no proposal left, it activates the current identity, which may have been done already.
 pub fn install(cell: &Cell, signing_key: &Path, timeout: Duration) -> Result<Charter> {
+    cell.rules()?;
+    let _lock = lock(cell)?;
     let proposal = load_proposal(cell)?;
     let charter = match &proposal {
         Some(proposal) => proposal.charter.clone(),
@@ -100,6 +103,17 @@ pub fn open(cell: &Cell, proposal: &Proposal, timeout: Duration) -> Result<()> {
             }
         }
     })
+}
+
+/// Two at once could leave the loser's charter as the current one.
+fn lock(cell: &Cell) -> Result<File> {
+    let dir = File::open(&cell.dir).with_context(|| format!("cannot open {:?}", cell.dir))?;
+    match dir.try_lock() {
+        Err(TryLockError::WouldBlock) => {
+            Err(unavailable!("another command is installing a charter for cell {}", cell.name))
+        }
+        locked => locked.map(|()| dir).with_context(|| format!("cannot lock {:?}", cell.dir)),
+    }
 }
 
 fn activate(cell: &Cell, charter: &Charter, signer: &Signer, timeout: Duration) -> Result<()> {

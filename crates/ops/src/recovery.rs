@@ -10,13 +10,15 @@ use crate::waiting::retry;
 use crate::{MeshDir, invalid, unavailable};
 use anyhow::Result;
 use serde::Serialize;
+use std::path::Path;
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::Charter;
-use tallyguard_protocol::founding::{DraftError, OwnerRecords, Reach, draft_recovery};
+use tallyguard_protocol::founding::{DraftError, Offer, OwnerRecords, Reach, draft_recovery};
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_protocol::order::Halt;
 use tallyguard_protocol::signed::Signed;
+use tallyguard_protocol::token::Quote;
 
 impl Document for ForRoots<Halt> {
     const FORMAT: &'static str = "halt order";
@@ -81,11 +83,12 @@ pub fn survey(
     timeout: Duration,
 ) -> Result<Survey> {
     let receipts = Receipts::of(cell);
-    let owner = OwnerRecords {
+    let mut owner = OwnerRecords {
         seats: cell.seats.iter().map(|seat| enrolled_seat(mesh, seat)).collect::<Result<_>>()?,
         without: without.iter().copied().collect(),
         last_order: receipts.last_order()?,
         activated: receipts.has_activation(&old)?,
+        abandoned: Vec::new(),
     };
     let collect = || Offers::collect(cell, &old.terms.rules, &owner.seats, Some(old.id()));
     let all_offers = retry(timeout, || {
@@ -96,7 +99,16 @@ pub fn survey(
             false => Ok(offers),
         }
     });
-    let Offers { quotes, seats, absent } = all_offers.unwrap_or_else(|_| collect());
+    let mut offers = all_offers.unwrap_or_else(|_| collect());
+    let later = cell.charters_after(&old)?;
+    owner.abandoned = later.iter().filter(|it| never_acted(it, &offers)).map(Charter::id).collect();
+    // One host that makes up a successor must not be able to stop a recovery for ever.
+    offers.set_aside(|seat, offer| {
+        let later = owner.unknown_successor(offer).filter(|_| without.contains(&seat))?;
+        Some(format!("it holds logs of a later identity, {later}"))
+    });
+
+    let Offers { quotes, seats, absent } = offers;
     let mut logs = Vec::new();
     for (quote, &on_seat) in quotes.iter().zip(&seats) {
         let held = quote.statement.unverified().logs.iter();
@@ -107,4 +119,23 @@ pub fn survey(
     let plan = draft_recovery(&old, &owner, &quotes, tried.saturating_add(1));
     let plan = plan.map(|charter| Proposal { charter, offers: quotes, succeeds: Some(old) });
     Ok(Survey { logs, absent, plan })
+}
+
+/// Whether `successor`, which this directory sent to nodes and never made current, has done nothing.
+fn never_acted(successor: &Charter, offers: &Offers) -> bool {
+    if !successor.is_recovery_by_release_0_1() {
+        return true;
+    }
+    // It needed no activation, so only a majority without its logs shows that it never committed.
+    let founders = &successor.terms.founders;
+    let lacks_its_logs = |(seat, quote): &(&SeatId, &Quote<Offer>)| {
+        founders.iter().any(|founder| founder.seat == **seat)
+            && !quote.statement.unverified().later.iter().any(|later| later.is(successor.id()))
+    };
+    2 * offers.seats.iter().zip(&offers.quotes).filter(lacks_its_logs).count() > founders.len()
+}
+
+/// Refuses to recover `old` if the record beside the signing key shows that it has been replaced.
+pub fn check_key_record(signing_key: &Path, old: &Charter) -> Result<()> {
+    Succession::beside_key(signing_key, old).check(old)
 }

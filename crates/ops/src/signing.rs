@@ -52,16 +52,16 @@ impl RootDocument {
 
     /// Adds a signature, in memory.
     pub fn sign(&mut self, key: &SigningKey) -> Result<()> {
+        if let Self::Proposal(proposal) = self {
+            proposal.check_release()?;
+        }
         if !self.authority().roots.contains(&key.public()) {
             return Err(invalid!("key {:.16} is not one of this document's roots", key.public()));
         }
         match self {
             Self::Delegation(document) => document.statement.sign(key),
             Self::Halt(document) => document.statement.sign(key),
-            Self::Proposal(proposal) => {
-                proposal.check_release()?;
-                proposal.charter.card.sign(key);
-            }
+            Self::Proposal(proposal) => proposal.charter.card.sign(key),
         }
         Ok(())
     }

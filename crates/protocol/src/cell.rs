@@ -193,6 +193,11 @@ impl Charter {
         self.card.unverified().reference()
     }
 
+    /// Such a plan was checked against nothing but the logs, and its cell needed no activation.
+    pub fn is_recovery_by_release_0_1(&self) -> bool {
+        self.terms.recovery.as_ref().is_some_and(|plan| plan.detail.is_none())
+    }
+
     /// The card, if it describes these terms. A root signs only after this has passed.
     pub fn matching_card(&self) -> Result<&CellCard, Untrusted> {
         let card = self.card.unverified();

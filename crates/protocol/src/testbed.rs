@@ -126,6 +126,7 @@ impl Testbed {
             cell_key: secret.signing().public(),
             recovering: None,
             logs: Vec::new(),
+            later: Vec::new(),
         };
         let offers: Vec<_> = nodes.iter().map(|node| node.quote(offer.clone())).collect();
         let mut charter = draft_genesis(&rules, &offers).expect("every seat offered");

@@ -146,6 +146,7 @@ fn admin_requests() -> Vec<AdminRequest> {
         cell_key: FIXTURE.card().key,
         recovering: None,
         logs: Vec::new(),
+        later: Vec::new(),
     };
     let offers = cell.nodes.iter().map(|node| node.quote(offer.clone())).collect();
     let mut halt = Signed::draft(Halt { cell: cell.charter.id() });

@@ -45,6 +45,8 @@ enum Verb {
         /// Write nothing.
         #[arg(long)]
         dry_run: bool,
+        #[command(flatten)]
+        signer: SignerArg,
     },
     /// Hand the signed plan to the nodes that it names, make it current, and activate the cell.
     ///
@@ -65,8 +67,12 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
             Ok(output.print(order.statement.unverified(), text)?)
         }
         Verb::Halt { file } => halt(&cell, &file, timeout, output),
-        Verb::Plan { without, dry_run } => {
+        Verb::Plan { without, dry_run, signer } => {
             let old = recovery::recoverable(&cell)?;
+            // A plan needs no key. `apply` does, and makes the same check.
+            if let Ok(signing_key) = signer.path(&mesh) {
+                recovery::check_key_record(&signing_key, &old)?;
+            }
             let survey = recovery::survey(&mesh, &cell, old, &without, timeout)?;
             if let (Ok(plan), false) = (&survey.plan, dry_run) {
                 plan.replace(&cell.proposal_path())?;

@@ -6,12 +6,20 @@ use crate::output::{ExitReason, Output};
 use crate::state::FIRST_INDEX;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::Charter;
-use tallyguard_protocol::founding::Offer;
+use tallyguard_protocol::founding::{LaterIdentity, Offer};
 use tallyguard_protocol::order::Halt;
 use tallyguard_protocol::signed::{Signed, Untrusted};
 use tallyguard_protocol::token::Quote;
 
 impl<T> Node<T> {
+    /// Has a recovery node report, in its offer, that its disk holds files of these identities.
+    pub fn with_later_identities(mut self, later: Vec<LaterIdentity>) -> Self {
+        if let Stage::Candidate(candidate) = &mut self.stage {
+            candidate.later = later;
+        }
+        self
+    }
+
     /// This checks signatures, so the caller must limit its rate.
     pub fn admin(&mut self, request: AdminRequest, ticket: u64) {
         let reply = match request {

@@ -87,8 +87,15 @@ impl<T> Node<T> {
         }
         let (me, mut out) = (Peer::new(&identity), Vec::new());
         let secret = CellSecret::new(entropy);
-        let candidate =
-            |old, logs| Box::new(Candidate { credentials: credentials.clone(), secret, old, logs });
+        let candidate = |old, logs| {
+            Box::new(Candidate {
+                credentials: credentials.clone(),
+                secret,
+                old,
+                logs,
+                later: Vec::new(),
+            })
+        };
         let stage = match start {
             Start::Found => Stage::Candidate(candidate(None, Vec::new())),
             Start::Recover { old, logs } => Stage::Candidate(candidate(Some(old), logs)),

@@ -40,6 +40,8 @@ pub struct Cell {
     /// What the next launches read.
     pub level: u8,
     disks: BTreeMap<(u16, MemberId), Vec<LogRecord>>,
+    /// How many nodes have asked to delete their predecessors' logs.
+    pub deletions: usize,
     answers: Vec<Answer>,
     replies: Vec<AdminReply>,
     pub shipped: Vec<(Vec<String>, AdminRequest)>,
@@ -62,6 +64,7 @@ impl Cell {
             now: Duration::ZERO,
             level,
             disks,
+            deletions: 0,
             answers,
             replies,
             shipped: Vec::new(),
@@ -250,6 +253,7 @@ impl Cell {
             Output::Answer { answer, .. } => self.answers.push(answer),
             Output::Admin { reply, .. } => self.replies.push(reply),
             Output::Ship { addresses, request } => self.shipped.push((addresses, request)),
+            Output::ForgetPredecessors => self.deletions += 1,
             Output::Exit(_) => {
                 self.kill(from);
             }

@@ -1,5 +1,6 @@
 //! The node's rules, one at a time, on a perfect network. The simulator adds the chaos.
 
+mod activation;
 mod harness;
 mod levels;
 mod membership;

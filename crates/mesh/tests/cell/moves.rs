@@ -13,7 +13,7 @@ use tallyguard_protocol::testbed::PaperCell;
 use tallyguard_protocol::transfer::{Consignment, Export, FromCell, MoveOrder};
 
 /// Their seats differ, and so do their lineages.
-fn two_cells() -> (Cell, Cell) {
+pub fn two_cells() -> (Cell, Cell) {
     (Cell::found(3, 0), Cell::found(3, 1))
 }
 
@@ -21,7 +21,7 @@ fn at(to: &Charter, address: &str) -> Box<Destination> {
     Box::new(Destination { card: to.card.clone(), addresses: vec![address.into()] })
 }
 
-fn move_to(to: &Charter, volumes: Vec<MovingVolume>) -> Action {
+pub fn move_to(to: &Charter, volumes: Vec<MovingVolume>) -> Action {
     Action::Move { volumes, to: at(to, "right") }
 }
 
@@ -29,13 +29,13 @@ fn abroad(caller: Caller) -> Caller {
     Caller { sender: Sender { native: false, ..caller.sender }, ..caller }
 }
 
-fn shipment(from: &mut Cell) -> (Vec<String>, AdminRequest) {
+pub fn shipment(from: &mut Cell) -> (Vec<String>, AdminRequest) {
     from.shipped.clear();
     from.run(300);
     from.shipped.pop().expect("a shipment is open")
 }
 
-fn offer(to: &mut Cell, request: AdminRequest) -> Result<AdminReply, String> {
+pub fn offer(to: &mut Cell, request: AdminRequest) -> Result<AdminReply, String> {
     match to.admin(to.leader().unwrap(), request) {
         AdminReply::Refused(why) => Err(why),
         AdminReply::Receipt(receipt) => match &receipt.statement.unverified().outcome {
@@ -46,7 +46,7 @@ fn offer(to: &mut Cell, request: AdminRequest) -> Result<AdminReply, String> {
     }
 }
 
-fn deliver(from: &mut Cell, to: &mut Cell) -> Result<(), String> {
+pub fn deliver(from: &mut Cell, to: &mut Cell) -> Result<(), String> {
     let AdminReply::Receipt(receipt) = offer(to, shipment(from).1)? else { unreachable!() };
     let leader = from.leader().unwrap();
     from.node(leader).node.delivered(*receipt);

@@ -4,6 +4,7 @@ use serde::Serialize;
 use std::io;
 use tallyguard_enclave::Dir;
 use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::founding::LaterIdentity;
 use tallyguard_protocol::ids::{MemberId, Route};
 
 /// Which cell identity a file claims to belong to. Only its key proves that.
@@ -35,6 +36,12 @@ impl CellLabel {
     pub fn new(card: &CellCard) -> Self {
         let id = u64::from_be_bytes(*card.id().0.first_chunk().expect("an id has 32 bytes"));
         Self { route: card.lineage.route(), generation: card.generation, id }
+    }
+
+    /// This identity, if it is of `old`'s lineage and of a higher generation.
+    pub fn after(self, old: Self) -> Option<LaterIdentity> {
+        let later = LaterIdentity { generation: self.generation, id_prefix: self.id };
+        (self != old && self.continues(old)).then_some(later)
     }
 
     /// Whether `other` is this identity, or one that a recovery has since replaced.

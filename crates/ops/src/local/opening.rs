@@ -63,9 +63,8 @@ fn plan_recovery(mesh: &MeshDir, cell: &Cell, nodes: &[&LocalNode]) -> Result<Pr
         recovery::survey(mesh, cell, charter.clone(), &[], STARTUP_TIMEOUT).map(|it| it.plan)
     };
     let current = recovery::recoverable(cell)?;
-    let needed_no_activation =
-        |charter: &&Charter| charter.terms.recovery.as_ref().is_some_and(|it| it.detail.is_none());
-    for interrupted in cell.charters_after(&current)?.iter().filter(needed_no_activation) {
+    let later = cell.charters_after(&current)?;
+    for interrupted in later.iter().filter(|charter| charter.is_recovery_by_release_0_1()) {
         match plan(interrupted)? {
             Err(DraftError::NoLogs | DraftError::TooFewLogs(_)) => {}
             found => return interrupted.replace(&cell.charter_path()).and(Ok(found?)),

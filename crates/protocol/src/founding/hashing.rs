@@ -13,15 +13,15 @@ impl Statement for Offer {
     const KIND: &'static str = "offer";
 
     fn hash(&self) -> Hash {
-        let Self { nonce, cell_key, recovering, logs } = self;
+        let Self { nonce, cell_key, recovering, logs, later } = self;
         let summaries: Vec<_> = logs.iter().map(original_summary).collect();
         let original = (nonce, cell_key, recovering, summaries);
         let hash = Hash::of("tallyguard statement", &(Self::KIND, original));
-        if logs.iter().all(|log| log.detail.is_none()) {
+        if later.is_empty() && logs.iter().all(|log| log.detail.is_none()) {
             return hash;
         }
         let details: Vec<_> = logs.iter().map(|log| &log.detail).collect();
-        Hash::of("tallyguard offer with detail", &(hash, details))
+        Hash::of("tallyguard offer with detail", &(hash, details, later))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::LastOrder;
 use crate::cell::{Seat, Seated};
-use crate::ids::{MemberId, PublicKey, SeatId};
+use crate::ids::{CellId, MemberId, PublicKey, SeatId, prefix};
 use serde::{Deserialize, Serialize};
 
 /// How far one member's sealed log reaches.
@@ -64,5 +64,27 @@ impl LogSummary {
 
     pub(super) fn has_voter_on(&self, seat: SeatId) -> bool {
         self.halves.iter().flatten().any(|voter| voter.seat == seat)
+    }
+}
+
+/// An identity of the lineage, as the names of its log files give it.
+///
+/// A host can make one up or hide one. An honest host so stops a recovery that would go back on it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LaterIdentity {
+    pub generation: u16,
+    pub id_prefix: u64,
+}
+
+impl LaterIdentity {
+    pub fn is(&self, cell: CellId) -> bool {
+        self.id_prefix.to_be_bytes() == prefix(&cell.0)
+    }
+}
+
+impl std::fmt::Display for LaterIdentity {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "{:016x} of generation {}", self.id_prefix, self.generation)
     }
 }

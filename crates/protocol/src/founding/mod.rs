@@ -8,7 +8,7 @@ mod logs;
 mod owner;
 mod recovery;
 
-pub use logs::{LogDetail, LogSummary, Reach};
+pub use logs::{LaterIdentity, LogDetail, LogSummary, Reach};
 pub use owner::{LastOrder, OwnerRecords};
 pub use recovery::{PlanDetail, Recovery, draft_recovery};
 
@@ -29,6 +29,9 @@ pub struct Offer {
     /// The identity whose logs it read.
     pub recovering: Option<CellId>,
     pub logs: Vec<LogSummary>,
+    /// The identities of higher generations that have files on its disk.
+    #[serde(default)]
+    pub later: Vec<LaterIdentity>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -37,7 +40,10 @@ pub enum DraftError {
     Rules(#[from] BadRules),
     #[error("an offer is not to be trusted: {0}")]
     Untrusted(#[from] Untrusted),
-    #[error("node {0} was started to found or recover another cell than this")]
+    #[error(
+        "node {0} was started to found or recover another identity than this; check that its \
+         machine and this mesh directory both have the cell's latest charter"
+    )]
     OtherPurpose(MemberId),
     #[error("seats {0:?} have no node that offers to found the cell")]
     Absent(Vec<SeatId>),
@@ -88,6 +94,11 @@ pub enum DraftError {
          receipt for"
     )]
     LacksActivation,
+    #[error(
+        "seat {seat} holds logs of a later identity, {later}, which is not known to be abandoned. \
+         If it ever served, recover that one: use the mesh directory that has its charter"
+    )]
+    Superseded { seat: SeatId, later: LaterIdentity },
     #[error("a recovery node runs release 0.1; start it again with this release")]
     OldRelease,
 }

@@ -3,9 +3,9 @@
 //! Old logs agree with each other, and name the voters of their own day. So they cannot vouch for
 //! which machines should have been asked, or for how far the cell had come.
 
-use super::{Candidate, DraftError, LogDetail, LogSummary};
+use super::{Candidate, DraftError, LaterIdentity, LogDetail, LogSummary, Offer};
 use crate::cell::Seat;
-use crate::ids::{Hash, SeatId};
+use crate::ids::{CellId, Hash, SeatId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -39,15 +39,26 @@ pub struct OwnerRecords {
     pub last_order: Option<LastOrder>,
     /// The owner has a receipt for the activation of the identity being recovered.
     pub activated: bool,
+    /// Later identities that nodes were sent, and that the owner never activated.
+    pub abandoned: Vec<CellId>,
 }
 
 impl OwnerRecords {
-    /// Checks that each offer is from a listed machine, and that each listed seat has made one or
-    /// is named. Returns the seats that made none.
+    /// A later identity that `offer` tells of, and that may have been activated.
+    pub fn unknown_successor(&self, offer: &Offer) -> Option<LaterIdentity> {
+        let is_abandoned = |later: &LaterIdentity| self.abandoned.iter().any(|&id| later.is(id));
+        offer.later.iter().copied().filter(|later| !is_abandoned(later)).max()
+    }
+
+    /// Checks that each offer is from a listed machine and shows no unknown successor, and that
+    /// each listed seat has made one or is named. Returns the seats that made none.
     pub(super) fn check_offers(&self, nodes: &[Candidate]) -> Result<Vec<SeatId>, DraftError> {
-        let is_listed = |node: &Candidate| self.seats.iter().any(|it| it.machine == node.machine);
-        if let Some(stranger) = nodes.iter().find(|node| !is_listed(node)) {
-            return Err(DraftError::WrongMachine(stranger.member));
+        for node in nodes {
+            let seat = self.seats.iter().find(|seat| seat.machine == node.machine);
+            let seat = seat.ok_or(DraftError::WrongMachine(node.member))?.id;
+            if let Some(later) = self.unknown_successor(node.offer) {
+                return Err(DraftError::Superseded { seat, later });
+            }
         }
         let is_silent = |seat: &&Seat| nodes.iter().all(|node| node.machine != seat.machine);
         self.require_named(self.seats.iter().filter(is_silent), DraftError::NoOffer)

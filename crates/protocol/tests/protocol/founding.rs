@@ -16,6 +16,7 @@ pub fn genesis_offer(bed: &Testbed) -> Offer {
         cell_key: SigningKey::new(&bed.secret()).public(),
         recovering: None,
         logs: Vec::new(),
+        later: Vec::new(),
     }
 }
 

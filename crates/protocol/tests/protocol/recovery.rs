@@ -9,18 +9,18 @@ use tallyguard_protocol::testbed::Testbed;
 use tallyguard_protocol::token::Quote;
 
 /// A cell of five voters and a spare that has lost its majority.
-struct Ruin {
-    bed: Testbed,
-    old: Charter,
+pub struct Ruin {
+    pub bed: Testbed,
+    pub old: Charter,
 }
 
 impl Ruin {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let bed = Testbed::new(1);
         Self { old: found(&bed, &bed.rules(5, 1)), bed }
     }
 
-    fn log(&self, seat: usize, last_term: u64, last_index: u64) -> LogSummary {
+    pub fn log(&self, seat: usize, last_term: u64, last_index: u64) -> LogSummary {
         let (terms, member) = (&self.old.terms, self.old.terms.founders[seat].member);
         LogSummary {
             reach: Reach { member, last_term, last_index, committed: 1, halted: false },
@@ -35,13 +35,13 @@ impl Ruin {
     }
 
     /// The offer of a fresh node on `machine` that has read `logs`.
-    fn offer(&self, machine: usize, logs: Vec<LogSummary>) -> Quote<Offer> {
+    pub fn offer(&self, machine: usize, logs: Vec<LogSummary>) -> Quote<Offer> {
         let offer = Offer { recovering: Some(self.old.id()), logs, ..genesis_offer(&self.bed) };
         fresh_node(&self.bed, &self.old.terms.rules, machine as u64).quote(offer)
     }
 
     /// One offer for each log, from machines 0, 1, 2 and so on.
-    fn offers(&self, logs: impl IntoIterator<Item = LogSummary>) -> Vec<Quote<Offer>> {
+    pub fn offers(&self, logs: impl IntoIterator<Item = LogSummary>) -> Vec<Quote<Offer>> {
         logs.into_iter().enumerate().map(|(at, log)| self.offer(at, vec![log])).collect()
     }
 
@@ -50,7 +50,7 @@ impl Ruin {
     }
 
     /// The records of an owner who has no receipts, and will do without any seat.
-    fn lenient(&self) -> OwnerRecords {
+    pub fn lenient(&self) -> OwnerRecords {
         let seats = self.old.terms.rules.seats.clone();
         OwnerRecords {
             without: seats.iter().map(|it| it.id).collect(),

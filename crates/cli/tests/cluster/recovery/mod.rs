@@ -1,21 +1,31 @@
 //! Recovery from a lost majority, through the operator's commands.
 
+mod abandoned;
+mod copies;
+mod cut_off;
 mod logs;
 mod power_cuts;
+mod seats;
 mod signatures;
 
 use crate::support::{Load, Local, Mesh, Outcome, Signal, Written, run, signal};
 use serde_json::Value;
 use std::path::PathBuf;
 use std::time::Duration;
+use tallyguard_adversary::disk::Snapshot;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::founding::Proposal;
 use tallyguard_ops::install;
+use tallyguard_ops::local::{CellPlan, LocalNode};
 use tallyguard_ops::supervisor::Purpose;
 use tallyguard_protocol::cell::Charter;
 
 const VOLUMES: [&str; 4] = ["a", "b", "c", "d"];
+
+fn three_nodes() -> Local {
+    Local::start(|options| options.cells = vec![CellPlan::new(3, 0)])
+}
 
 fn load(mesh: &Mesh) -> Load {
     let load = Load::start(VOLUMES.map(|name| mesh.run_command("kv", name, &mesh.scratch(name))));
@@ -33,14 +43,32 @@ fn assert_kept(mesh: &Mesh, written: &[Written]) {
 /// The steps of a recovery, one at a time.
 impl Local {
     fn cell(&self) -> Cell {
-        self.local.dir().cell(None).unwrap()
+        self.local.dir().cells().remove(0)
     }
 
     /// Freezes every node before it kills any, so that none reacts to another's death.
     fn cut_power(&self) {
-        let nodes = self.local.nodes();
+        let nodes = self.nodes();
         nodes.iter().filter_map(|node| node.pid()).for_each(|pid| signal(pid, Signal::STOP));
         nodes.iter().for_each(|node| node.kill());
+    }
+
+    /// The first cell's.
+    fn nodes(&self) -> &[LocalNode] {
+        &self.local.nodes()[..self.cell().seats.len()]
+    }
+
+    fn operator(&self, words: &str) -> Outcome {
+        run(&mut self.command(&words.split(' ').collect::<Vec<_>>()))
+    }
+
+    /// What each node's host could put back later.
+    fn copy_disks(&self) -> Vec<Snapshot> {
+        self.nodes().iter().map(|node| Snapshot::of_dir(&node.data_dir).unwrap()).collect()
+    }
+
+    fn restore_disks(&self, copies: &[Snapshot], seats: impl IntoIterator<Item = usize>) {
+        seats.into_iter().for_each(|seat| copies[seat].restore(&self.disk(seat)).unwrap());
     }
 
     fn cut_power_under(&self, load: Load) -> Vec<Written> {
@@ -52,22 +80,23 @@ impl Local {
         self.local.nodes()[seat].data_dir.clone()
     }
 
-    fn read_logs_on(&self, seats: std::ops::Range<usize>) {
+    fn read_logs_on(&self, seats: impl IntoIterator<Item = usize>) {
         let charter = Box::new(self.cell().charter().unwrap());
-        for node in &self.local.nodes()[seats] {
-            node.start_to(Purpose::Recover(charter.clone())).unwrap();
+        for seat in seats {
+            self.nodes()[seat].start_to(Purpose::Recover(charter.clone())).unwrap();
         }
     }
 
     /// Starts every node to recover, and plans.
     fn plan(&self) -> Outcome {
-        self.read_logs_on(0..self.local.nodes().len());
-        run(&mut self.command(&["recover", "plan", "--json"]))
+        self.read_logs_on(0..self.nodes().len());
+        run(&mut self.command(&["recover", "--cell=main", "plan", "--json"]))
     }
 
     /// Plans with the nodes that are running.
     fn plan_without(&self, seats: &[u16]) -> Outcome {
-        let mut command = self.command(&["recover", "plan", "--json", "--timeout=0.2"]);
+        let mut command =
+            self.command(&["recover", "--cell=main", "plan", "--json", "--timeout=0.2"]);
         run(command.args(seats.iter().map(|seat| format!("--without={seat}"))))
     }
 
@@ -89,7 +118,7 @@ impl Local {
     }
 
     fn apply(&self) -> Outcome {
-        run(&mut self.command(&["recover", "apply"]))
+        run(&mut self.command(&["recover", "--cell=main", "apply"]))
     }
 
     #[track_caller]

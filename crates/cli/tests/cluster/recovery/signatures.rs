@@ -1,18 +1,14 @@
 //! Only the roots can open a closed cell, and each of their plans works once.
 
-use super::{assert_kept, load};
-use crate::support::{BINARY, Local, copy_files, run};
+use super::{assert_kept, load, three_nodes};
+use crate::support::{BINARY, Local, Mesh, copy_files, run, tallyguard};
 use std::fs;
 use std::time::Duration;
 use tallyguard_node::admin_client::ask;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::founding::Proposal;
-use tallyguard_ops::local::{CellPlan, LocalMesh, Options};
+use tallyguard_ops::local::{LocalMesh, Options};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
-
-fn three_nodes() -> Local {
-    Local::start(|options| options.cells = vec![CellPlan::new(3, 0)])
-}
 
 /// Goes round the command's own checks.
 #[track_caller]
@@ -85,6 +81,29 @@ fn a_root_is_not_shown_a_plan_that_hides_a_missing_log() {
     assert!(plan.charter.terms.recovery.as_mut().unwrap().missing.pop().is_some());
     plan.replace(&path).unwrap();
     mesh.sign_plan(1).fails(2, "terms are not the ones");
+}
+
+#[test]
+fn a_plan_that_release_0_1_signed_keeps_its_identity_but_is_signed_no_further() {
+    let mesh = Mesh::empty();
+    let (plan, key) = (mesh.scratch("proposal.json"), mesh.scratch("root.key"));
+    fs::write(&plan, include_str!("plan-0.1.json")).unwrap();
+    let proposal = Proposal::load(&plan).unwrap();
+    for charter in [&proposal.charter, proposal.succeeds.as_ref().unwrap()] {
+        charter.verify(&charter.terms.rules.origin()).unwrap();
+    }
+    let shown = run(tallyguard().args(["root", "show"]).arg(&plan)).ok().stdout;
+    assert!(
+        shown.contains(
+            "identity       c994b61bf6620caf21c7033298726b8e9f9304dd659770206e0737853cfbf256"
+        ),
+        "{shown}"
+    );
+    assert!(shown.contains("It has 2 of the 2 root signatures"), "{shown}");
+
+    run(tallyguard().args(["root", "new"]).arg(&key)).ok();
+    run(tallyguard().args(["root", "sign", "--yes", "--key"]).args([key, plan]))
+        .fails(2, "drafted by release 0.1");
 }
 
 #[test]

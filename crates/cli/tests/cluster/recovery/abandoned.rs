@@ -1,0 +1,115 @@
+//! An identity that is abandoned has taken no part in a move, on either side.
+
+use crate::support::{BINARY, Local, Program, Signal, run, signal};
+use std::time::Duration;
+use tallyguard_node::admin_client::ask;
+use tallyguard_ops::document::Document;
+use tallyguard_ops::local::CellPlan;
+use tallyguard_protocol::admin::AdminRequest;
+use tallyguard_protocol::order::SignedOrder;
+
+const OTHER: &str = "cell1";
+
+fn two_cells() -> Local {
+    Local::start(|options| options.cells = vec![CellPlan::new(3, 0); 2])
+}
+
+impl Local {
+    fn sign_volume(&self, flags: &[&str]) {
+        let words = "manifest program --name kv --security-version 1 --volume v --out manifests";
+        let mut sign = self.command(&words.split(' ').collect::<Vec<_>>());
+        run(sign.args(flags).args(["--image", BINARY, "--", "enclave", "kv"])).ok();
+    }
+
+    fn volume(&self) -> Program {
+        let words = ["run", "kv", "--manifest=manifests/v.manifest", "--disk=v", "--timeout=60"];
+        Program::start(&mut self.command(&words)).booted()
+    }
+
+    fn move_volume(&self, flags: &str) -> crate::support::Outcome {
+        self.operator(&format!("order move --volume v {flags}"))
+    }
+}
+
+#[test]
+fn a_move_that_only_an_abandoned_successor_knew_of_never_happened() {
+    let mesh = two_cells();
+    mesh.sign_volume(&["--new", "--cell=main"]);
+    mesh.volume().put("attempts left", "2");
+
+    // The order reaches the leader's log, and no other.
+    let sequence = mesh.status()["cells"][0]["view"]["next_order"].clone();
+    mesh.move_volume(&format!("--to {OTHER} --out move.json --sequence {sequence}")).ok();
+    let order = Box::new(SignedOrder::load(&mesh.scratch("move.json")).unwrap());
+    let leader = mesh.leader();
+    let followers: Vec<usize> = (0..3).filter(|&seat| seat != leader).collect();
+    followers.iter().for_each(|&seat| signal(mesh.nodes()[seat].pid().unwrap(), Signal::STOP));
+    let address = &mesh.cell().client_addresses()[leader];
+    ask(address, &AdminRequest::Order(order), Duration::from_secs(1)).ok();
+    mesh.cut_power();
+    let disks = mesh.copy_disks();
+
+    let last_order =
+        |plan: serde_json::Value| plan["plan"]["detail"]["last_order"]["sequence"].clone();
+    assert_eq!(last_order(mesh.plan().ok().json()), sequence);
+    mesh.open_inactive();
+    // Time in which a leader would send a shipment four times.
+    std::thread::sleep(Duration::from_secs(1));
+    assert_eq!(mesh.status()["cells"][1]["view"]["volumes"], 0);
+    mesh.cut_power();
+
+    mesh.restore_disks(&disks, followers.clone());
+    mesh.read_logs_on(followers);
+    assert_ne!(last_order(mesh.plan_without(&[leader as u16]).ok().json()), sequence);
+    mesh.sign_and_apply();
+    mesh.sign_volume(&[]);
+    mesh.volume().put("attempts left", "0");
+
+    mesh.move_volume(&format!("--to {OTHER}")).ok();
+    assert_eq!(mesh.volume().get("attempts left").as_deref(), Some("0"));
+}
+
+#[test]
+fn an_abandoned_successor_signs_for_no_import() {
+    let mesh = two_cells();
+    mesh.sign_volume(&["--new", "--cell", OTHER]);
+    mesh.volume().put("key", "value");
+    mesh.nodes().iter().for_each(|node| signal(node.pid().unwrap(), Signal::STOP));
+    mesh.move_volume("--to main --timeout 2").fails(3, "not yet confirmed");
+    mesh.cut_power();
+
+    mesh.plan().ok();
+    mesh.open_inactive();
+    // Time in which the other cell sends its shipment four times.
+    std::thread::sleep(Duration::from_secs(1));
+    assert_eq!(mesh.status()["cells"][1]["view"]["moving"], 1);
+    mesh.cut_power();
+
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    mesh.move_volume("--to main").ok();
+    mesh.sign_volume(&[]);
+    assert_eq!(mesh.volume().get("key").as_deref(), Some("value"));
+}
+
+#[test]
+fn a_founding_that_was_never_activated_signs_for_no_import() {
+    let mesh = two_cells();
+    mesh.sign_volume(&["--new", "--cell", OTHER]);
+    mesh.volume().put("key", "value");
+
+    // `cell install` is cut off before the activation, and the owner orders a move all the same.
+    mesh.define_anew();
+    mesh.open_inactive().replace(&mesh.cell().charter_path()).unwrap();
+    let sequence = mesh.status()["cells"][1]["view"]["next_order"].clone();
+    mesh.move_volume(&format!("--to main --out move.json --sequence {sequence}")).ok();
+    mesh.operator("order submit move.json --timeout 2").fails(3, "not yet confirmed");
+    assert_eq!(mesh.status()["cells"][0]["view"]["volumes"], 0);
+    mesh.cut_power();
+
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    mesh.move_volume("--to main").ok();
+    mesh.sign_volume(&[]);
+    assert_eq!(mesh.volume().get("key").as_deref(), Some("value"));
+}
