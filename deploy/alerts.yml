@@ -45,6 +45,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: The disk of {{ $labels.instance }} has less room than its log may need.
+      - alert: TallyguardCoreStuck
+        expr: tallyguard_core_stuck == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} makes no progress. Restart it only if its cell can take a failure."
       - alert: TallyguardPermitLeftOpen
         expr: max by (cell) (tallyguard_permit_open) == 1
         for: 1h

@@ -24,9 +24,11 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [The log](node-log.md) | How is it laid out, to sync quickly and resist its host? |
 | | [Threads](node-threads.md) | Where does a write's CPU time go? |
 | | [Fairness](node-fairness.md) | How are honest hosts served beside a flood? |
+| | [Probes that are safe to obey](safe-probes.md) | When may a rollout stop the next node? |
 | Relays | [Gateways](gateways.md) | Should hosts go straight to the leader? |
 | | [Transport](transport.md) | TCP or batched datagrams? |
 | Machines | [The stand-in enclave](stand-in-enclave.md) | How are keys kept from the host with no hardware? |
+| | [Restarting a platform](platform-restart.md) | How do enclaves outlive it, and still die with their host? |
 | | [The volume register](volume-register.md) | Where is a volume's birthplace kept? |
 | | [A local mesh](local-mesh.md) | How do `dev`, `demo`, `bench` and the tests start one? |
 | Checks | [The simulator](simulator.md) | What did a million seeds find? |

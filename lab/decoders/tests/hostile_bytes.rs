@@ -85,7 +85,7 @@ fn no_damage_panics_a_decoder_fools_it_or_bloats_it() {
 
 #[test]
 fn each_decoder_has_a_fuzz_target() {
-    let manifest = include_str!("../../../fuzz/Cargo.toml");
+    let manifest = include_str!("../../../.fuzz/Cargo.toml");
     for Target { name, .. } in TARGETS {
         assert!(manifest.contains(&format!("name = \"{name}\"")), "{name}");
     }

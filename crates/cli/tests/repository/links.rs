@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 const FOLDERS: [&str; 5] = [".", "docs", "journal", "peers/etcd", "workloads"];
 
 fn pages(folder: &str) -> Vec<PathBuf> {
-    let mut files = entries(&root().join(folder));
+    // The check of a release names its unpacked archive here.
+    let tree = std::env::var_os("TALLYGUARD_PAGES").map_or_else(root, PathBuf::from);
+    let mut files = entries(&tree.join(folder));
     files.retain(|file| file.extension().is_some_and(|extension| extension == "md"));
     assert!(!files.is_empty(), "{folder} has no pages");
     files
