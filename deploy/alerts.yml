@@ -63,6 +63,11 @@ groups:
         labels: { severity: page }
         annotations:
           summary: Volumes have left cell {{ $labels.cell }}, and their new cell has not confirmed them.
+      - alert: TallyguardMoveConflict
+        expr: max by (cell) (tallyguard_move_conflicts) > 0
+        labels: { severity: page }
+        annotations:
+          summary: A volume that is live in cell {{ $labels.cell }} was also live in another cell.
 
   - name: tallyguard-speed
     rules:
@@ -99,7 +104,7 @@ groups:
       - alert: TallyguardBootRefused
         expr: >-
           sum by (cell, reason) (increase(tallyguard_refused_total{
-            reason=~"not_attested|version_too_low|signer_retired|destroyed|stale|forked|missing|corrupt"}[10m])) > 0
+            reason=~"not_attested|version_too_low|signer_retired|wrong_program|destroyed|stale|forked|missing|corrupt"}[10m])) > 0
         labels: { severity: page }
         annotations:
           summary: Cell {{ $labels.cell }} refused a program ({{ $labels.reason }}).

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::config::Name;
-use tallyguard_ops::{MeshDir, volumes};
+use tallyguard_ops::{MeshDir, volume_list};
 use tallyguard_protocol::authority::Signer;
 
 #[derive(clap::Args)]
@@ -86,7 +86,7 @@ pub struct VolumesArg {
     /// A volume's name. Repeat it for more.
     #[arg(long = "volume", value_name = "NAME")]
     names: Vec<String>,
-    /// A file with one volume's name on each line.
+    /// A file with one volume's name on each line. A line that starts with # is a comment.
     #[arg(long = "volumes", value_name = "FILE")]
     list: Option<PathBuf>,
 }
@@ -94,7 +94,7 @@ pub struct VolumesArg {
 impl VolumesArg {
     /// Sorted, with each name once.
     pub fn read(self) -> anyhow::Result<Vec<String>> {
-        let listed = self.list.as_deref().map(volumes::read_list).transpose()?;
+        let listed = self.list.as_deref().map(volume_list::read).transpose()?;
         let names: BTreeSet<String> = listed.into_iter().flatten().chain(self.names).collect();
         if names.is_empty() {
             return Err(Failure::usage("the list of volumes is empty").into());
@@ -106,7 +106,7 @@ impl VolumesArg {
 #[derive(clap::Args)]
 pub struct Confirm {
     /// Go ahead without asking.
-    #[arg(long)]
+    #[arg(long, global = true)]
     yes: bool,
 }
 

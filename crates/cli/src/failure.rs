@@ -3,6 +3,7 @@
 use crate::output::Output;
 use serde_json::json;
 use std::fmt::Display;
+use tallyguard_ops::manifests::WrongProgram;
 use tallyguard_ops::{Invalid, Unavailable};
 use tallyguard_protocol::order::OrderRefused;
 use tallyguard_sdk::Code;
@@ -62,6 +63,7 @@ fn classify(error: &anyhow::Error) -> (u8, Code) {
         Some(failure) => (failure.exit, failure.code),
         None if error.is::<Invalid>() => (EXIT_USAGE, Code::BadRequest),
         None if error.is::<Unavailable>() => as_a_program(Code::Unavailable),
+        None if error.is::<WrongProgram>() => as_a_program(Code::WrongProgram),
         None if error.is::<OrderRefused>() => as_a_program(Code::BadRequest),
         None => as_a_program(Code::Io),
     }

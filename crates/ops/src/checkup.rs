@@ -18,7 +18,7 @@ pub fn check(mesh: &MeshDir) -> Result<Vec<String>> {
     }
     findings.extend(mesh.cells().iter().map(|cell| check_cell(mesh, cell)));
     let machine = mesh.config.machine.as_ref().and_then(|name| mesh.machine(name).err());
-    findings.extend(machine.into_iter().chain(Register::read(mesh).err()).map(Err));
+    findings.extend(machine.into_iter().chain(Register::check(mesh).err()).map(Err));
 
     let problems = findings.iter().filter_map(|finding| finding.as_ref().err());
     let problems: Vec<String> = problems.map(|problem| format!("{problem:#}")).collect();

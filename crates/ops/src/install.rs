@@ -4,7 +4,7 @@
 //! 2. The nodes get it, and commit an entry. The identity is inactive, and can still be abandoned.
 //! 3. It becomes `charter.json`. From here on, any further recovery starts from its logs.
 //! 4. It is recorded as its predecessor's one successor.
-//! 5. The signing key activates it, and the cell's receipt is kept.
+//! 5. The signing key gives it any floor that it lacks and activates it, and the cell's receipt is kept.
 
 use crate::cell::{ANSWER_TIMEOUT, Cell, complaint};
 use crate::document::Document;
@@ -13,7 +13,7 @@ use crate::orders::Leader;
 use crate::receipts::Receipts;
 use crate::succession::Succession;
 use crate::waiting::retry;
-use crate::{invalid, keys, unavailable};
+use crate::{MeshDir, floors, invalid, keys, unavailable};
 use anyhow::{Context, Result, bail};
 use std::fs::{File, TryLockError};
 use std::path::Path;
@@ -28,7 +28,12 @@ const OPENING_PAUSE: Duration = Duration::from_secs(1);
 
 /// Starts the identity of the cell's signed proposal, makes it current and activates it.
 /// With no proposal left, it activates the current identity, which may have been done already.
-pub fn install(cell: &Cell, signing_key: &Path, timeout: Duration) -> Result<Charter> {
+pub fn install(
+    mesh: &MeshDir,
+    cell: &Cell,
+    signing_key: &Path,
+    timeout: Duration,
+) -> Result<Charter> {
     cell.rules()?;
     let _lock = lock(cell)?;
     let proposal = load_proposal(cell)?;
@@ -49,6 +54,9 @@ pub fn install(cell: &Cell, signing_key: &Path, timeout: Duration) -> Result<Cha
         record.check(&charter)?;
     }
 
+    if let Some(founding) = proposal.as_ref().filter(|proposal| proposal.succeeds.is_none()) {
+        floors::record(cell, &floors::for_new_cell(mesh, cell, founding, timeout)?)?;
+    }
     match &proposal {
         Some(proposal) => open(cell, proposal, timeout)?,
         None => drop(Leader::of(cell.clone(), timeout)?.review()?),
@@ -117,6 +125,7 @@ fn lock(cell: &Cell) -> Result<File> {
 }
 
 fn activate(cell: &Cell, charter: &Charter, signer: &Signer, timeout: Duration) -> Result<()> {
+    floors::bring_up_to_record(cell, signer, timeout)?;
     let mut leader = Leader::of_identity(cell.clone(), charter.id(), timeout);
     let receipt = leader.activate(signer.sign(Activation::of(charter)))?;
     receipt.statement.unverified().outcome.clone()?;

@@ -2,13 +2,14 @@
 
 use crate::cell::Cell;
 use crate::document::{Document, create_dir};
+use crate::image::check_executable;
 use crate::mesh_dir::REGISTER;
-use crate::register::{Home, Register};
+use crate::register::{Entry, Home, Register};
 use crate::waiting::in_parallel;
 use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use std::collections::btree_map::{BTreeMap, Entry};
+use std::collections::btree_map::{self, BTreeMap};
 use std::fs;
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::authority::Signer;
@@ -19,7 +20,11 @@ use tallyguard_protocol::manifest::{Manifest, Program, Role, SignedManifest};
 /// The longest name of a volume or a program, in bytes.
 const MAX_NAME: usize = 255;
 const MAX_FILE_STEM: usize = 200;
-const ESCAPED_IN_FILE_NAMES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
+const ESCAPED_BY_RELEASE_0_1: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
+/// What a systemd instance name may hold stays as it is, since the program's unit reads `%i`.
+const ESCAPED_IN_FILE_NAMES: &AsciiSet =
+    &ESCAPED_BY_RELEASE_0_1.remove(b'.').remove(b':').remove(b'@').remove(b'\\');
+const VERIFIER_ARGS: [&str; 2] = ["enclave", "verify"];
 
 impl Document for SignedManifest {
     const FORMAT: &'static str = "manifest";
@@ -51,17 +56,37 @@ impl Release {
     }
 }
 
-/// What becomes of names that the register does not list.
-#[derive(Debug, Clone, Copy)]
-pub struct Newcomers<'a> {
-    /// The owner says that they are new. An old copy of the register would look just the same.
-    pub expected: bool,
-    /// They are born here, or else spread over every founded cell.
+/// What the register cannot say about the volumes.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Hints<'a> {
+    /// The owner says that unlisted names are new. An old register would look just the same.
+    pub new: bool,
+    /// New volumes are born here, or else spread over every founded cell.
     pub cell: Option<&'a str>,
+    /// The program never claims, so it need not be the volumes' own.
+    pub only_verifies: bool,
+    /// Manifests here show the program of a volume that has none on record.
+    pub earlier_manifests: Option<&'a Path>,
 }
 
+/// The volume's cell would refuse this program.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the volume {volume:?} belongs to the program {owner:?}, not {wanted:?}; to change that, run \
+     `tallyguard order set-program`"
+)]
+pub struct WrongProgram {
+    volume: String,
+    owner: String,
+    wanted: String,
+}
+
+/// The hash of an executable. Any other file is refused.
 pub fn measure(image: &Path) -> Result<Hash> {
-    tallyguard_platform::measure(image).map_err(|error| invalid!("cannot read {image:?}: {error}"))
+    let hash = tallyguard_platform::measure(image);
+    let hash = hash.map_err(|error| invalid!("cannot read {image:?}: {error}"))?;
+    check_executable(image).map_err(|why| invalid!("{image:?} cannot be an image: {why}"))?;
+    Ok(hash)
 }
 
 /// Signs a `tallyguard` binary to run as a node of `cell`.
@@ -81,13 +106,13 @@ pub fn sign_programs(
     signer: &Signer,
     release: &Release,
     volumes: &[String],
-    newcomers: Newcomers,
+    hints: Hints,
 ) -> Result<Vec<SignedManifest>> {
     volumes.iter().chain([&release.program]).try_for_each(|name| check_name(name))?;
-    let homes = register(mesh, volumes, newcomers)?;
+    let homes = register(mesh, signer, release, volumes, hints)?;
     let mut pins = BTreeMap::new();
     for &home in &homes {
-        if let Entry::Vacant(pin) = pins.entry(home) {
+        if let btree_map::Entry::Vacant(pin) = pins.entry(home) {
             let born_in = mesh.cell_on(home.born_in.route())?.rules()?.origin();
             pin.insert((born_in, mesh.cell_on(home.kept_by.route())?.charter()?.reference()));
         }
@@ -99,28 +124,62 @@ pub fn sign_programs(
     }))
 }
 
-fn register(mesh: &MeshDir, volumes: &[String], newcomers: Newcomers) -> Result<Vec<Home>> {
-    let Newcomers { expected, cell } = newcomers;
+fn register(
+    mesh: &MeshDir,
+    signer: &Signer,
+    release: &Release,
+    volumes: &[String],
+    hints: Hints,
+) -> Result<Vec<Home>> {
     let mut cells: Vec<Cell> = mesh.cells().into_iter().filter(Cell::is_founded).collect();
-    if cell.is_some() || cells.is_empty() {
-        cells = vec![mesh.cell(cell)?];
+    if hints.cell.is_some() || cells.is_empty() {
+        cells = vec![mesh.cell(hints.cell)?];
     }
     let lineage = |cell: &Cell| Ok(cell.charter()?.terms.rules.lineage());
     let lineages = cells.iter().map(lineage).collect::<Result<Vec<_>>>()?;
-    Register::update(mesh, |register| {
-        // With one cell, a name has one possible birthplace, whatever the register has lost.
-        let may_be_placed = expected || mesh.config.cells.len() == 1;
-        match volumes.iter().find(|name| !may_be_placed && register.home(name).is_none()) {
-            Some(name) => Err(invalid!(
-                "{REGISTER} does not list the volume {name:?}. If it has never had a manifest, add \
-                 --new. If it has, this copy is out of date, and would make it a second, empty volume"
-            )),
-            None => Ok(register.place(volumes, &lineages)),
+    // With one cell, a name has one possible birthplace, whatever the register has lost.
+    let may_be_placed = hints.new || mesh.config.cells.len() == 1;
+    let enter = |register: &mut Register, volume: &String| {
+        let mut entry = match register.get(volume)? {
+            Some(entry) => entry,
+            None if may_be_placed => Entry::new(register.emptiest(&lineages)),
+            None => return Err(not_listed(volume)),
+        };
+        if !hints.only_verifies && release.args != VERIFIER_ARGS {
+            let owner = entry.program.or_else(|| earlier_program(hints.earlier_manifests?, volume));
+            if let Some(owner) = owner.filter(|owner| *owner != release.program) {
+                let (volume, wanted) = (volume.clone(), release.program.clone());
+                return Err(WrongProgram { volume, owner, wanted }.into());
+            }
+            entry.program = Some(release.program.clone());
+            entry.security_version = entry.security_version.max(release.security_version);
+            entry.signer_serial = entry.signer_serial.max(signer.delegation.unverified().serial);
         }
+        let home = entry.home;
+        register.set(volume, entry).map(|()| home)
+    };
+    Register::update(mesh, |register| {
+        register.record_release(&release.program, release.security_version);
+        volumes.iter().map(|volume| enter(register, volume)).collect()
     })
 }
 
-fn check_name(name: &str) -> Result<()> {
+fn not_listed(volume: &str) -> anyhow::Error {
+    invalid!(
+        "{REGISTER} does not list the volume {volume:?}. If it has never had a manifest, add --new. \
+         If it has, this copy is out of date, and would make it a second, empty volume"
+    )
+}
+
+/// Anyone may have written the file, so it can be a reason to refuse and nothing more.
+fn earlier_program(dir: &Path, volume: &str) -> Option<String> {
+    let load = |path: PathBuf| SignedManifest::load(&path).ok();
+    let signed = load(path_in(dir, volume)).or_else(|| load(released_path_in(dir, volume)))?;
+    let manifest = Some(signed.unverified()).filter(|manifest| manifest.args != VERIFIER_ARGS)?;
+    manifest.program().ok().map(|program| program.name.clone())
+}
+
+pub(crate) fn check_name(name: &str) -> Result<()> {
     if (1..=MAX_NAME).contains(&name.len()) {
         return Ok(());
     }
@@ -140,18 +199,31 @@ pub fn write_node(path: &Path, manifest: &SignedManifest) -> Result<()> {
 pub fn write_all(dir: &Path, manifests: &[SignedManifest]) -> Result<()> {
     create_dir(dir)?;
     let write = |manifest: &SignedManifest| {
-        let path = path_in(dir, &manifest.unverified().program()?.volume);
+        let volume = &manifest.unverified().program()?.volume;
+        let (path, outdated) = (path_in(dir, volume), released_path_in(dir, volume));
         // The rename hides half a file from a launch. A lost one can be signed again, so no sync.
         let staged = path.with_extension("part");
         let written = fs::write(&staged, manifest.to_text().as_bytes());
-        written.and_then(|()| fs::rename(&staged, &path)).with_context(|| format!("{path:?}"))
+        written.and_then(|()| fs::rename(&staged, &path)).with_context(|| format!("{path:?}"))?;
+        if outdated != path && outdated.exists() {
+            fs::remove_file(&outdated).with_context(|| format!("cannot remove {outdated:?}"))?;
+        }
+        Ok(())
     };
     on_all_cores(manifests, write).into_iter().collect()
 }
 
 /// The file for `volume`'s manifest. No name can lead out of `dir`, or share a file.
 pub fn path_in(dir: &Path, volume: &str) -> PathBuf {
-    let mut stem = utf8_percent_encode(volume, ESCAPED_IN_FILE_NAMES).to_string();
+    file_in(dir, volume, ESCAPED_IN_FILE_NAMES)
+}
+
+fn released_path_in(dir: &Path, volume: &str) -> PathBuf {
+    file_in(dir, volume, ESCAPED_BY_RELEASE_0_1)
+}
+
+fn file_in(dir: &Path, volume: &str, escaped: &'static AsciiSet) -> PathBuf {
+    let mut stem = utf8_percent_encode(volume, escaped).to_string();
     if stem.len() > MAX_FILE_STEM {
         stem = format!("{stem:.128}~{}", Hash::of("tallyguard manifest file", volume));
     }

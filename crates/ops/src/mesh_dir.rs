@@ -1,7 +1,7 @@
 //! The mesh directory: the config and the public documents, which every machine has a copy of.
 //!
 //! ```text
-//! tallyguard.toml   authority.json   volumes.json   machines/NAME.pub
+//! tallyguard.toml   authority.json   volumes.json   volumes/XX.json   machines/NAME.pub
 //! cells/NAME/       rules.json  node.manifest  proposal.json  charter.json  charter-N.json
 //!                   receipts/  succession/
 //! ```
@@ -38,9 +38,7 @@ impl MeshDir {
         if !path.join(CONFIG).exists() {
             create_file(&path.join(CONFIG), include_bytes!("template.toml"), false)?;
         }
-        if !path.join(REGISTER).exists() {
-            Register::default().create(&path.join(REGISTER))?;
-        }
+        Register::create(path)?;
         authority.create(&path.join(AUTHORITY))?;
         Self::open(path)
     }

@@ -5,16 +5,16 @@ use crate::document::Document;
 use crate::receipts::Receipts;
 use crate::status;
 use crate::waiting::retry;
-use crate::{MeshDir, invalid, unavailable, volumes};
+use crate::{MeshDir, floors, invalid, moves, unavailable, volumes};
 use anyhow::{Context, Result, anyhow};
 use std::time::Duration;
 use tallyguard_node::admin_client::ask;
 use tallyguard_protocol::activation::SignedActivation;
-use tallyguard_protocol::admin::{AdminReply, AdminRequest, Review};
+use tallyguard_protocol::admin::{AdminReply, AdminRequest, Inspection, Review};
 use tallyguard_protocol::authority::Signer;
+use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::{CellId, Hash, SeatId, VolumeId};
 use tallyguard_protocol::order::{Action, Order, OrderRefused, Receipt, SignedOrder};
-use tallyguard_protocol::record::Standing;
 use tallyguard_protocol::signed::Statement;
 use tallyguard_protocol::status::{CellView, SeatState, SeatView};
 use tallyguard_protocol::transfer::FromCell;
@@ -34,12 +34,21 @@ pub fn give(
     timeout: Duration,
 ) -> Result<Vec<Order>> {
     let mut accepted = Vec::new();
-    let outcome = drafts.into_iter().try_for_each(|(cell, action)| {
-        let mut leader = Leader::of(cell, timeout)?;
-        accepted.push(leader.order(signer, &action)?.unverified().clone());
-        leader.await_effect(&action)
-    });
-    volumes::record_moves(mesh, accepted.iter().map(|order| &order.action))?;
+    let mut drafts = drafts.into_iter().peekable();
+    let mut give_all = || {
+        while let Some((cell, action)) = drafts.next() {
+            let mut leader = Leader::of(cell, timeout)?;
+            moves::check(mesh, &mut leader, &action)?;
+            accepted.push(leader.order(signer, &action)?.unverified().clone());
+            // Volumes stay in transit until the last resend has corrected their addresses.
+            if !(matches!(action, Action::Resend { .. }) && drafts.peek().is_some()) {
+                leader.await_effect(&action)?;
+            }
+        }
+        Ok(())
+    };
+    let outcome = give_all();
+    volumes::record(mesh, accepted.iter().map(|order| &order.action))?;
     outcome.map(|()| accepted)
 }
 
@@ -52,24 +61,15 @@ pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result
     })?;
     let mut leader = Leader::of(cell, timeout)?;
     let view = leader.review()?.view;
-    check_floor(&order.action, &view)?;
+    floors::check_running_nodes(&order.action, &view)?;
+    moves::check(mesh, &mut leader, &order.action)?;
     // Once it is sent, a host could keep it until its number came up.
     if order.sequence > view.next_order {
         return Err(OrderRefused::Sequence { next: view.next_order }.into());
     }
     leader.decide(signed)??;
-    volumes::record_moves(mesh, [&order.action].into_iter())?;
+    volumes::record(mesh, [&order.action].into_iter())?;
     leader.await_effect(&order.action)
-}
-
-/// Waits until no volume is on its way out of any cell but `to`.
-///
-/// The register notes a move once it is accepted, so repeating one that timed out drafts no order.
-pub fn await_arrivals(mesh: &MeshDir, to: &str, timeout: Duration) -> Result<()> {
-    for cell in mesh.cells().into_iter().filter(|cell| &*cell.name != to) {
-        Leader::of(cell, timeout)?.view_when(|review| in_transit(&review.view))?;
-    }
-    Ok(())
 }
 
 /// A line to whichever node leads a cell.
@@ -91,13 +91,17 @@ impl Leader {
         Self { cell, id, timeout, likely: 0 }
     }
 
+    pub(crate) fn timeout(&self) -> Duration {
+        self.timeout
+    }
+
     /// Signs and submits the next order. A refusal is an [`OrderRefused`].
     ///
     /// Refusals that pass by themselves, such as a permit while a swap is open, are waited out.
-    fn order(&mut self, signer: &Signer, action: &Action) -> Result<SignedOrder> {
+    pub(crate) fn order(&mut self, signer: &Signer, action: &Action) -> Result<SignedOrder> {
         retry(self.timeout, || {
             let view = self.view_when(|review| certain_refusal(action, &review.view))?;
-            check_floor(action, &view)?;
+            floors::check_running_nodes(action, &view)?;
             let sequence = view.next_order;
             let order = signer.sign(Order { cell: self.id, sequence, action: action.clone() });
             match self.decide(&order)? {
@@ -138,13 +142,13 @@ impl Leader {
     }
 
     /// The volume's standing at some moment after this call began.
-    pub fn inspect(&mut self, volume: VolumeId) -> Result<Standing> {
+    pub fn inspect(&mut self, volume: VolumeId) -> Result<Inspection> {
         let nonce = Hash::random();
         self.ask(&AdminRequest::Inspect { volume, nonce }, |this, reply| match reply {
             AdminReply::Inspection(signed) => this
                 .believe(signed)
                 .filter(|seen| (seen.volume, seen.nonce) == (volume, nonce))
-                .map(|seen| seen.standing),
+                .cloned(),
             _ => None,
         })
     }
@@ -155,7 +159,11 @@ impl Leader {
         let receipt = self.receipt(&request, order.unverified().hash())?;
         let kept = Receipts::of(&self.cell).keep_order(order.unverified(), &receipt);
         kept.context("the cell has decided the order, but its receipt could not be kept")?;
-        Ok(receipt.statement.unverified().outcome.clone())
+        let outcome = receipt.statement.unverified().outcome.clone();
+        if let (Ok(()), Some(raised)) = (&outcome, FloorLevels::of(&order.unverified().action)) {
+            floors::record(&self.cell, &raised)?;
+        }
+        Ok(outcome)
     }
 
     pub(crate) fn activate(&mut self, order: SignedActivation) -> Result<FromCell<Receipt>> {
@@ -227,21 +235,6 @@ fn certain_refusal(action: &Action, view: &CellView) -> Option<String> {
     })
 }
 
-/// The cell would accept such a floor, and then turn these seats away at their next restart.
-fn check_floor(action: &Action, view: &CellView) -> Result<()> {
-    let &Action::NodeFloor(floor) = action else { return Ok(()) };
-    let runs_below = |seen: &SeatView| {
-        let runs = seen.state != SeatState::Down && !seen.retired;
-        runs && seen.security_version.is_some_and(|version| version < floor)
-    };
-    match seats_that(view, runs_below) {
-        seats if seats.is_empty() => Ok(()),
-        seats => {
-            Err(invalid!("seats {seats:?} run a version below {floor}; upgrade or stop them first"))
-        }
-    }
-}
-
 fn passes(refusal: &OrderRefused) -> bool {
     use OrderRefused::{Sequence, TooManyMoves, Unhealthy};
     matches!(refusal, Sequence { .. } | Unhealthy | TooManyMoves)
@@ -262,11 +255,17 @@ fn pending_effect(action: &Action, Review { leader, view, .. }: &Review) -> Opti
         Action::SetVoters(wanted) if view.voters != wanted => {
             Some(format!("{} seats vote; more can once their nodes are running", view.voters))
         }
-        Action::Move { .. } => in_transit(view),
+        Action::Move { .. } | Action::Resend { .. } => in_transit(view),
         _ => None,
     }
 }
 
 fn in_transit(view: &CellView) -> Option<String> {
-    (view.moving > 0).then(|| format!("the new cell has not yet confirmed {} volumes", view.moving))
+    (view.moving > 0).then(|| {
+        format!(
+            "the new cell has not yet confirmed {} volumes, and the old leader's log says why. If \
+             the config's addresses were wrong, mend them and run this again",
+            view.moving
+        )
+    })
 }

@@ -1,16 +1,16 @@
-//! Finding volumes by name, and the orders that retire and move them.
+//! Finding volumes by name, and the orders that retire them or change their program.
 
 use crate::cell::Cell;
-use crate::document::read_text;
+use crate::manifests::check_name;
 use crate::orders::Leader;
-use crate::register::{Home, Register};
+use crate::register::{Entry, Home, Register};
 use crate::{MeshDir, invalid};
 use anyhow::{Result, bail};
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::time::Duration;
-use tallyguard_protocol::ids::{Lineage, VolumeId};
-use tallyguard_protocol::order::{Action, Destination, MovingVolume};
+use tallyguard_protocol::admin::Inspection;
+use tallyguard_protocol::ids::{Lineage, ProgramId, VolumeId};
+use tallyguard_protocol::order::{Action, MovingVolume};
 use tallyguard_protocol::record::Standing;
 
 /// An order for this many volumes fits one admin request, even with the longest names.
@@ -23,23 +23,13 @@ pub struct Located {
     pub born_in: Lineage,
     pub cell: Cell,
     pub standing: Standing,
-}
-
-/// A file with one volume name on each line. Blank lines, and blanks round a name, are ignored.
-pub fn read_list(path: &Path) -> Result<Vec<String>> {
-    let text = read_text(path)?;
-    Ok(text
-        .split(['\r', '\n'])
-        .map(str::trim)
-        .filter(|name| !name.is_empty())
-        .map(Into::into)
-        .collect())
+    pub program: Option<ProgramId>,
 }
 
 /// Asks the cell that the register names, and follows any moves that the register has missed.
 pub fn locate(mesh: &MeshDir, name: &str, timeout: Duration) -> Result<Located> {
-    let home = match (Register::read(mesh)?.home(name), mesh.cell(None)) {
-        (Some(home), _) => home,
+    let home = match (Register::read(mesh)?.get(name)?, mesh.cell(None)) {
+        (Some(entry), _) => entry.home,
         (None, Ok(only)) => {
             let lineage = only.rules()?.lineage();
             Home { born_in: lineage, kept_by: lineage }
@@ -48,7 +38,7 @@ pub fn locate(mesh: &MeshDir, name: &str, timeout: Duration) -> Result<Located> 
     };
     let found = follow(mesh, (home.born_in, name), home.kept_by, timeout)?;
     if found.standing == Standing::Unknown && home.kept_by != home.born_in {
-        // A tombstone stays where it is, and a volume in transit is known only to its old cell.
+        // A volume in transit is known only to its old cell.
         return follow(mesh, (home.born_in, name), home.born_in, timeout);
     }
     Ok(found)
@@ -63,9 +53,11 @@ fn follow(
     let id = VolumeId::new(born_in, name);
     let mut cell = mesh.cell_on(from.route())?;
     for _ in 0..MAX_HOPS {
-        match Leader::of(cell.clone(), timeout)?.inspect(id)? {
+        let Inspection { standing, program, .. } =
+            Leader::of(cell.clone(), timeout)?.inspect(id)?;
+        match standing {
             Standing::Moved { to, .. } => cell = mesh.cell_on(to.route)?,
-            standing => return Ok(Located { id, born_in, cell, standing }),
+            standing => return Ok(Located { id, born_in, cell, standing, program }),
         }
     }
     bail!("volume {id} is between two cells; ask again once `tallyguard status` shows no move")
@@ -74,53 +66,85 @@ fn follow(
 /// The orders that destroy these volumes for ever, each with the cell that it is for.
 pub fn retirements(mesh: &MeshDir, names: &[String]) -> Result<Vec<(Cell, Action)>> {
     in_batches(mesh, names, None, |volumes| {
-        Action::Destroy(volumes.iter().map(|it| VolumeId::new(it.born_in, &it.name)).collect())
+        Action::Destroy(volumes.iter().map(MovingVolume::id).collect())
     })
 }
 
-/// The orders that bring these volumes to the cell `to`, each with the cell that it is for.
-pub fn moves(mesh: &MeshDir, names: &[String], to: &Cell) -> Result<Vec<(Cell, Action)>> {
-    let charter = to.charter()?;
-    let lineage = charter.terms.rules.lineage();
-    let to = Box::new(Destination { card: charter.card, addresses: to.client_addresses() });
-    in_batches(mesh, names, Some(lineage), |volumes| Action::Move {
-        volumes: volumes.to_vec(),
-        to: to.clone(),
-    })
-}
-
-/// Notes where moved volumes now are, so that their next manifests pin that cell.
-pub(crate) fn record_moves<'a>(
+/// The orders that give these volumes to `program`, each with the cell that it is for.
+pub fn reassignments(
     mesh: &MeshDir,
-    done: impl Iterator<Item = &'a Action>,
-) -> Result<()> {
-    let mut done = done.filter(|action| matches!(action, Action::Move { .. })).peekable();
+    names: &[String],
+    program: &str,
+) -> Result<Vec<(Cell, Action)>> {
+    check_name(program)?;
+    in_batches(mesh, names, None, |volumes| Action::SetProgram {
+        volumes: volumes.to_vec(),
+        program: program.into(),
+    })
+}
+
+/// Notes what these orders changed, so that the volumes' next manifests agree with their cells.
+pub fn record<'a>(mesh: &MeshDir, done: impl Iterator<Item = &'a Action>) -> Result<()> {
+    let changes = |action: &'a Action| match action {
+        Action::Move { volumes, .. } | Action::SetProgram { volumes, .. } => {
+            Some((volumes, action))
+        }
+        _ => None,
+    };
+    let mut done = done.filter_map(changes).peekable();
     if done.peek().is_none() {
         return Ok(());
     }
     Register::update(mesh, |register| {
-        for action in done {
-            if let Action::Move { volumes, to } = action {
-                let lineage = to.card.unverified().lineage;
-                volumes.iter().for_each(|volume| register.record_move(&volume.name, lineage));
+        for (volumes, action) in done {
+            for MovingVolume { name, .. } in volumes {
+                if let Some(entry) = register.get(name)? {
+                    register.set(name, after(entry, action))?;
+                }
             }
         }
         Ok(())
     })
 }
 
+fn after(mut entry: Entry, action: &Action) -> Entry {
+    match action {
+        Action::Move { to, .. } if to.card.unverified().lineage != entry.home.kept_by => {
+            entry.came_from = Some(entry.home.kept_by);
+            entry.home.kept_by = to.card.unverified().lineage;
+        }
+        Action::SetProgram { program, .. } if entry.program.as_ref() != Some(program) => {
+            entry = Entry {
+                program: Some(program.clone()),
+                came_from: entry.came_from,
+                ..Entry::new(entry.home)
+            };
+        }
+        _ => {}
+    }
+    entry
+}
+
+/// Each volume's full name and entry. A name that was never signed for is an error.
+pub fn registered(mesh: &MeshDir, names: &[String]) -> Result<Vec<(MovingVolume, Entry)>> {
+    let mut register = Register::read(mesh)?;
+    let look_up = |name: &String| {
+        let entry = register.get(name)?.ok_or_else(|| unregistered(name))?;
+        Ok((MovingVolume { born_in: entry.home.born_in, name: name.clone() }, entry))
+    };
+    names.iter().map(look_up).collect()
+}
+
 /// Groups volumes by the cell that keeps them, passing over those that `except` keeps.
-fn in_batches(
+pub(crate) fn in_batches(
     mesh: &MeshDir,
     names: &[String],
     except: Option<Lineage>,
     action: impl Fn(&[MovingVolume]) -> Action,
 ) -> Result<Vec<(Cell, Action)>> {
-    let register = Register::read(mesh)?;
     let mut kept = BTreeMap::<Lineage, Vec<MovingVolume>>::new();
-    for name in names {
-        let Home { born_in, kept_by } = register.home(name).ok_or_else(|| unregistered(name))?;
-        kept.entry(kept_by).or_default().push(MovingVolume { born_in, name: name.clone() });
+    for (volume, entry) in registered(mesh, names)? {
+        kept.entry(entry.home.kept_by).or_default().push(volume);
     }
     let mut orders = Vec::new();
     for (lineage, volumes) in kept.into_iter().filter(|&(lineage, _)| Some(lineage) != except) {

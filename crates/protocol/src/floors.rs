@@ -15,6 +15,20 @@ pub struct FloorLevels {
 }
 
 impl FloorLevels {
+    /// The floor that `action` sets, if it sets one.
+    pub fn of(action: &Action) -> Option<Self> {
+        let mut floors = Self::default();
+        match *action {
+            Action::NodeFloor(version) => floors.node = version,
+            Action::SignerFloor(serial) => floors.signer = serial,
+            Action::ProgramFloor { ref program, version } => {
+                floors.programs.insert(program.clone(), version);
+            }
+            _ => return None,
+        }
+        Some(floors)
+    }
+
     /// The orders that would leave none of these floors below `other`'s.
     pub fn orders_to_reach(&self, other: &Self) -> Vec<Action> {
         let mut orders = Vec::new();

@@ -3,7 +3,7 @@ use crate::output::Output;
 use serde_json::json;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::document::Document;
-use tallyguard_ops::{founding, install, signing};
+use tallyguard_ops::{floors, founding, install, signing};
 use tallyguard_protocol::cell::Charter;
 
 /// Found a cell: define it, start its nodes, propose a charter, have it signed, and install it.
@@ -50,6 +50,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
         }
         Verb::Propose => {
             let proposal = founding::propose(&cell, args.timeout.timeout)?;
+            floors::for_new_cell(&mesh, &cell, &proposal, args.timeout.timeout)?;
             let path = cell.proposal_path();
             proposal.replace(&path)?;
             let meaning = signing::describe_proposal(&proposal);
@@ -60,7 +61,8 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
             )?)
         }
         Verb::Install { signer } => {
-            let charter = install::install(&cell, &signer.path(&mesh)?, args.timeout.timeout)?;
+            let charter =
+                install::install(&mesh, &cell, &signer.path(&mesh)?, args.timeout.timeout)?;
             print_opened(&cell, &charter, output)
         }
     }

@@ -2,7 +2,7 @@ use crate::args::{CellArg, SignerArg, VolumesArg};
 use crate::output::Output;
 use serde_json::json;
 use std::path::PathBuf;
-use tallyguard_ops::manifests::{self, Newcomers, Release};
+use tallyguard_ops::manifests::{self, Hints, Release};
 
 /// Sign what platforms may launch. This needs no network.
 #[derive(clap::Args)]
@@ -27,8 +27,8 @@ enum Verb {
     },
     /// Sign a program once for each volume, pinned to the current identity of the volume's cell.
     ///
-    /// New volumes go to --cell, or else to whichever cells keep the fewest. volumes.json records
-    /// where each was born, so that signing it again never makes it another volume.
+    /// New volumes go to --cell, or else to whichever cells keep the fewest. The register records
+    /// each one's birthplace and program, and refuses to sign another program for it.
     Program {
         #[command(flatten)]
         image: Image,
@@ -40,6 +40,9 @@ enum Verb {
         /// Some of the volumes have never had a manifest. A mesh of several cells needs to be told.
         #[arg(long)]
         new: bool,
+        /// The program only verifies disks and never claims, so the volumes may be another's.
+        #[arg(long)]
+        verifier: bool,
         /// The directory for the VOLUME.manifest files. Earlier ones are replaced.
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
@@ -70,13 +73,13 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
             manifests::write_node(&out, &manifest)?;
             (1, hash, out)
         }
-        Verb::Program { image, name, volumes, new, out, args } => {
+        Verb::Program { image, name, volumes, new, verifier, out, args } => {
             let (hash, security_version) =
                 (manifests::measure(&image.path)?, image.security_version);
             let release = Release { program: name, image: hash, args, security_version };
-            let newcomers = Newcomers { expected: new, cell };
+            let hints = Hints { new, cell, only_verifies: verifier, earlier_manifests: Some(&out) };
             let signed =
-                manifests::sign_programs(&mesh, &signer, &release, &volumes.read()?, newcomers)?;
+                manifests::sign_programs(&mesh, &signer, &release, &volumes.read()?, hints)?;
             manifests::write_all(&out, &signed)?;
             (signed.len(), hash, out)
         }

@@ -6,12 +6,17 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::document::Document;
-use tallyguard_ops::{MeshDir, founding, orders, volumes};
+use tallyguard_ops::register::Register;
+use tallyguard_ops::{MeshDir, floors, founding, moves, orders, volumes};
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_protocol::order::{Action, Order, SignedOrder};
 
+const SHOWN_NAMES: usize = 10;
+
 /// Give a cell a signed order, check its receipt, and wait until it has taken effect.
+///
+/// An order that cannot be undone asks first. Scripts answer with --yes.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -26,6 +31,8 @@ pub struct Args {
     /// With --out: the cell's next order number, which `order next` shows.
     #[arg(long, value_name = "NUMBER", global = true, requires = "out")]
     sequence: Option<u64>,
+    #[command(flatten)]
+    confirm: Confirm,
     #[command(subcommand)]
     verb: Verb,
 }
@@ -52,8 +59,13 @@ enum Verb {
     Retire {
         #[command(flatten)]
         volumes: VolumesArg,
+    },
+    /// Give volumes to another program, which can then read and change all that they hold.
+    SetProgram {
+        /// The name in the new program's manifests.
+        program: String,
         #[command(flatten)]
-        confirm: Confirm,
+        volumes: VolumesArg,
     },
     /// Move volumes to another cell while their programs run. It is safe to run again.
     Move {
@@ -62,6 +74,19 @@ enum Verb {
         /// The cell that is to keep them.
         #[arg(long, value_name = "CELL")]
         to: String,
+    },
+    /// Have the old cell, named with --cell, send moved volumes again, to the config's addresses.
+    ///
+    /// Running `move` again does this too, for volumes that are still on their way.
+    Resend {
+        #[command(flatten)]
+        volumes: VolumesArg,
+        /// The cell that they moved to.
+        #[arg(long, value_name = "CELL")]
+        to: String,
+        /// Also send those that it had confirmed, as they were then, if a recovery has lost them.
+        #[arg(long)]
+        delivered: bool,
     },
     /// Show the cell's next order number, as the cell signs for it, for --sequence.
     Next,
@@ -83,20 +108,42 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
         return Ok(output.print(&json!({"sequence": next}), next)?);
     }
     let signer = args.signer.load(&mesh)?;
-    let destination = if let Verb::Move { to, .. } = &args.verb { Some(to.clone()) } else { None };
-    let drafts = draft(&mesh, args.cell.cell.as_deref(), args.verb)?;
+    let drafts = match (args.verb, &args.out) {
+        (Verb::Move { volumes, to }, None) => {
+            let (names, to) = (volumes.read()?, mesh.cell(Some(&to))?);
+            return print_done(&moves::carry_out(&mesh, &signer, &names, &to, timeout)?, output);
+        }
+        (verb, _) => draft(&mesh, args.cell.cell.as_deref(), verb, &args.confirm)?,
+    };
+    if let [(cell, floor)] = &drafts[..]
+        && floor.raises_a_floor()
+    {
+        let meaning = floors::describe(&mesh, &signer, cell, floor)?;
+        if args.out.is_none() {
+            let view = orders::Leader::of(cell.clone(), timeout)?.review()?.view;
+            floors::check_running_nodes(floor, &view)?;
+        }
+        args.confirm.ask(&meaning, "raise")?;
+    }
     if let Some((path, sequence)) = args.out.zip(args.sequence) {
-        sign_offline(&signer, drafts, sequence)?.create(&path)?;
+        let signed = sign_offline(&signer, drafts, sequence)?;
+        signed.create(&path)?;
+        // The order may be submitted from another copy of the directory, and manifests from this.
+        if let action @ Action::SetProgram { .. } = &signed.unverified().action {
+            volumes::record(&mesh, [action].into_iter())?;
+        }
         let text = format!("wrote {path:?}; send it with `tallyguard order submit`");
         return Ok(output.print(&json!({"ok": true, "sequence": sequence}), text)?);
-    }
-    if let Some(to) = destination.filter(|_| drafts.is_empty()) {
-        orders::await_arrivals(&mesh, &to, timeout)?;
     }
     print_done(&orders::give(&mesh, &signer, drafts, timeout)?, output)
 }
 
-fn draft(mesh: &MeshDir, cell: Option<&str>, verb: Verb) -> anyhow::Result<Vec<(Cell, Action)>> {
+fn draft(
+    mesh: &MeshDir,
+    cell: Option<&str>,
+    verb: Verb,
+    confirm: &Confirm,
+) -> anyhow::Result<Vec<(Cell, Action)>> {
     let action = match verb {
         Verb::Permit { seat } => Action::Permit(seat),
         Verb::CancelPermit => Action::CancelPermit,
@@ -108,19 +155,50 @@ fn draft(mesh: &MeshDir, cell: Option<&str>, verb: Verb) -> anyhow::Result<Vec<(
         Verb::NodeFloor { version } => Action::NodeFloor(version),
         Verb::ProgramFloor { program, version } => Action::ProgramFloor { program, version },
         Verb::SignerFloor { serial } => Action::SignerFloor(serial),
-        Verb::Retire { volumes, confirm } => {
+        Verb::Retire { volumes } => {
             let names = volumes.read()?;
             let orders = volumes::retirements(mesh, &names)?;
-            let sample = &names[..names.len().min(10)];
-            let meaning = format!("This destroys {} volumes for ever: {sample:?}", names.len());
+            let meaning = format!("This destroys {} for ever.", listed(&names));
             return confirm.ask(&meaning, "destroy").map(|()| orders);
         }
+        Verb::SetProgram { program, volumes } => {
+            let names = volumes.read()?;
+            let orders = volumes::reassignments(mesh, &names, &program)?;
+            let is_known = Register::read(mesh)?.releases().any(|(name, _)| name == program);
+            let meaning = format!(
+                "This gives {} to {program:?}, which has {}been signed here. It can then read and \
+                 change all that they hold, and any other program's instance stops at once.",
+                listed(&names),
+                if is_known { "" } else { "never " }
+            );
+            return confirm.ask(&meaning, "give").map(|()| orders);
+        }
         Verb::Move { volumes, to } => {
-            return volumes::moves(mesh, &volumes.read()?, &mesh.cell(Some(&to))?);
+            return moves::drafts(mesh, &volumes.read()?, &mesh.cell(Some(&to))?);
+        }
+        Verb::Resend { volumes, to, delivered } => {
+            let (from, to) = (mesh.cell(cell)?, mesh.cell(Some(&to))?);
+            let names = volumes.read()?;
+            let orders = moves::resends(mesh, &from, &names, &to, delivered)?;
+            if delivered {
+                let meaning = format!(
+                    "If cell {} has lost any of {}, this restores it as it was when it moved. \
+                     Writes that were acked since then would be undone.",
+                    to.name,
+                    listed(&names)
+                );
+                confirm.ask(&meaning, "restore")?;
+            }
+            return Ok(orders);
         }
         Verb::Next | Verb::Submit { .. } => unreachable!("these sign no order"),
     };
     Ok(vec![(mesh.cell(cell)?, action)])
+}
+
+fn listed(names: &[String]) -> String {
+    let more = if names.len() > SHOWN_NAMES { " and more" } else { "" };
+    format!("{} volumes ({:?}{more})", names.len(), &names[..names.len().min(SHOWN_NAMES)])
 }
 
 fn sign_offline(

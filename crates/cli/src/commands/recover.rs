@@ -79,9 +79,11 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
             }
             print_survey(&cell, &survey, dry_run, output)
         }
-        Verb::Apply { signer } => {
-            print_opened(&cell, &install::install(&cell, &signer.path(&mesh)?, timeout)?, output)
-        }
+        Verb::Apply { signer } => print_opened(
+            &cell,
+            &install::install(&mesh, &cell, &signer.path(&mesh)?, timeout)?,
+            output,
+        ),
     }
 }
 

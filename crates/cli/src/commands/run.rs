@@ -98,9 +98,8 @@ fn sign(mesh: &MeshDir, program: &Program, volume: String) -> Result<SignedManif
         return Err(Failure::usage(why).into());
     }
     let release = program.release()?;
-    let newcomers = manifests::Newcomers { expected: true, cell: None };
-    Ok(manifests::sign_programs(mesh, &mesh.signer(None)?, &release, &[volume], newcomers)?
-        .remove(0))
+    let hints = manifests::Hints { new: true, ..Default::default() };
+    Ok(manifests::sign_programs(mesh, &mesh.signer(None)?, &release, &[volume], hints)?.remove(0))
 }
 
 impl Program {

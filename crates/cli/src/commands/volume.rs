@@ -12,6 +12,7 @@ use tallyguard_ops::MeshDir;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::local::sample_release;
 use tallyguard_ops::manifests::Release;
+use tallyguard_ops::register::Register;
 use tallyguard_ops::volumes::{self, Located};
 use tallyguard_platform::OWN_IMAGE;
 use tallyguard_protocol::manifest::SignedManifest;
@@ -30,7 +31,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Verb {
-    /// Show the volume's counter, digest and owner, as its cell signs for them now.
+    /// Show the volume's counter, digest, owner and program, as its cell signs for them now.
     Inspect { name: String },
     /// Check that a disk holds exactly the volume's latest acked state. It exits as a boot would.
     Verify(Verify),
@@ -54,22 +55,29 @@ struct Verify {
 pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let (mesh, timeout) = (args.mesh.open()?, args.timeout.timeout);
     match args.verb {
-        Verb::Inspect { name } => inspect(&volumes::locate(&mesh, &name, timeout)?, &name, output),
+        Verb::Inspect { name } => {
+            inspect(&mesh, &volumes::locate(&mesh, &name, timeout)?, &name, output)
+        }
         Verb::Verify(args) => verify(&mesh, &args, timeout, output),
     }
 }
 
-fn inspect(found: &Located, name: &str, output: Output) -> anyhow::Result<()> {
+fn inspect(mesh: &MeshDir, found: &Located, name: &str, output: Output) -> anyhow::Result<()> {
     let (state, mut report) = match found.standing {
         Standing::Live(record) => ("live", json!(record)),
         Standing::Destroyed => ("destroyed", json!({})),
         Standing::Unknown | Standing::Moved { .. } => ("unknown", json!({})),
     };
+    if let Standing::Live(_) = found.standing {
+        let register = Register::read(mesh)?;
+        let name = |id| register.program_named(id).map_or_else(|| id.to_string(), String::from);
+        report["program"] = json!(found.program.map(name));
+    }
     let mut lines =
         vec![format!("volume {name:?} ({}) is {state} in cell {}", found.id, found.cell.name)];
     let fields = report.as_object().into_iter().flatten();
     lines.extend(fields.map(|(field, value)| match value {
-        Value::String(text) => format!("  {field:18}{text}"),
+        Value::String(text) => format!("  {field:18}{}", text.escape_debug()),
         Value::Null => format!("  {field:18}none"),
         number => format!("  {field:18}{number}"),
     }));

@@ -36,9 +36,7 @@ impl<T> Member<T> {
         let needs_activation = match &petition {
             Petition::Activate(_) | Petition::Review { .. } => false,
             // A new cell gets the fleet's floors before it serves anyone.
-            Petition::Order(order) if self.cell.charter.terms.recovery.is_none() => {
-                !order.unverified().action.raises_a_floor()
-            }
+            Petition::Order(order) => !order.unverified().action.raises_a_floor(),
             _ => true,
         };
         if needs_activation && !self.state().is_active() {

@@ -38,7 +38,7 @@ pub fn open_cells(
         };
         keys.sign_as_roots(&mut proposal.charter.card);
         proposal.replace(&cell.proposal_path())?;
-        install::install(&cell, &keys.signer_file(), STARTUP_TIMEOUT)
+        install::install(dir, &cell, &keys.signer_file(), STARTUP_TIMEOUT)
     };
     in_parallel(dir.cells().into_iter().enumerate(), open).into_iter().collect()
 }

@@ -1,0 +1,181 @@
+//! What the tools check before a floor rises, and how floors reach other cells.
+//!
+//! A floor never falls, so one that is raised too early or by a slip cannot be taken back.
+
+use crate::cell::Cell;
+use crate::document::Document;
+use crate::founding::Proposal;
+use crate::orders::Leader;
+use crate::register::{Entry, Register};
+use crate::waiting::retry;
+use crate::{MeshDir, invalid};
+use anyhow::{Context, Result};
+use std::path::PathBuf;
+use std::time::Duration;
+use tallyguard_protocol::authority::Signer;
+use tallyguard_protocol::floors::FloorLevels;
+use tallyguard_protocol::order::{Action, OrderRefused};
+use tallyguard_protocol::status::{CellView, SeatState, SeatView};
+
+/// How long another cell is given to answer before its recorded floors are taken in its place.
+const BRIEF_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Document for FloorLevels {
+    const FORMAT: &'static str = "floors";
+}
+
+/// Refuses a floor that no signed manifest meets. Otherwise says what it will do, for a question.
+pub fn describe(mesh: &MeshDir, signer: &Signer, cell: &Cell, floor: &Action) -> Result<String> {
+    let lineage = cell.rules()?.lineage();
+    let stranded = |is_below: &dyn Fn(&Entry) -> bool| {
+        let count = Register::read(mesh)?.count(|it| it.home.kept_by == lineage && is_below(it))?;
+        anyhow::Ok(format!("{count} of the cell's volumes have no manifest that meets it yet."))
+    };
+    let effect = match *floor {
+        Action::NodeFloor(version) => format!("admit a node below security version {version}."),
+        Action::SignerFloor(serial) if serial > signer.delegation.unverified().serial => {
+            return Err(OrderRefused::RetiresItself.into());
+        }
+        Action::SignerFloor(serial) => format!(
+            "accept what a key with a serial below {serial} has signed. Such programs stop at \
+             once. {}",
+            stranded(&|entry| entry.signer_serial < serial)?
+        ),
+        Action::ProgramFloor { ref program, version } => {
+            check_signed(&Register::read(mesh)?, program, version)?;
+            let is_below =
+                |it: &Entry| it.program.as_ref() == Some(program) && it.security_version < version;
+            format!(
+                "serve {program:?} below security version {version}. Such instances stop at once. {}",
+                stranded(&is_below)?
+            )
+        }
+        _ => unreachable!("the caller passes a floor"),
+    };
+    Ok(format!("A floor never falls. Cell {} will never again {effect}", cell.name))
+}
+
+fn check_signed(register: &Register, program: &str, floor: u32) -> Result<()> {
+    match register.releases().find(|&(name, _)| name == program) {
+        Some((_, highest)) if highest >= floor => Ok(()),
+        Some((_, highest)) => Err(invalid!(
+            "the highest security version of {program:?} that this mesh directory has signed is \
+             {highest}, so a floor of {floor} would stop every release; sign the new one first"
+        )),
+        None => Err(invalid!(
+            "this mesh directory has signed no program {program:?}; it has signed {:?}",
+            register.releases().map(|(name, _)| name).collect::<Vec<_>>()
+        )),
+    }
+}
+
+/// The cell would accept such a floor, and then turn these seats away at their next restart.
+pub fn check_running_nodes(action: &Action, view: &CellView) -> Result<()> {
+    let (level, floor, fault): (fn(&SeatView) -> Option<u32>, _, _) = match *action {
+        Action::NodeFloor(floor) => (|seat| seat.security_version, floor, "a version"),
+        Action::SignerFloor(floor) => {
+            (|seat| seat.signer_serial, floor, "a manifest from a key with a serial")
+        }
+        _ => return Ok(()),
+    };
+    let runs_below = |seen: &&SeatView| {
+        let runs = seen.state != SeatState::Down && !seen.retired;
+        runs && level(seen).is_some_and(|level| level < floor)
+    };
+    match view.seats.iter().filter(runs_below).map(|seen| seen.seat.id).collect::<Vec<_>>() {
+        seats if seats.is_empty() => Ok(()),
+        seats => Err(invalid!(
+            "seats {seats:?} run {fault} below {floor}, and could never rejoin; upgrade or stop \
+             them first"
+        )),
+    }
+}
+
+/// Refuses a move that the destination would not take, which would leave its volumes waiting.
+pub(crate) fn check_move(from: &CellView, to: &Cell, timeout: Duration) -> Result<()> {
+    let needed = FloorLevels::from(from);
+    if needed == FloorLevels::default() {
+        return Ok(());
+    }
+    let view = Leader::of(to.clone(), timeout)?.review();
+    let view = view.context("the new cell's floors cannot be checked, so nothing was moved")?.view;
+    let missing = FloorLevels::from(&view).orders_to_reach(&needed);
+    if missing.is_empty() {
+        return Ok(());
+    }
+    let command = |floor: &Action| {
+        let words = match floor {
+            Action::NodeFloor(version) => format!("node-floor {version}"),
+            Action::SignerFloor(serial) => format!("signer-floor {serial}"),
+            Action::ProgramFloor { program, version } => {
+                format!("program-floor {program:?} {version}")
+            }
+            _ => unreachable!("only floors are missing"),
+        };
+        format!("\n  tallyguard order {words} --cell {}", to.name)
+    };
+    Err(invalid!(
+        "cell {} has lower floors than the volumes' old cell, and takes none of them until you \
+         raise them:{}",
+        to.name,
+        missing.iter().map(command).collect::<String>()
+    ))
+}
+
+/// The highest floors of the other cells, if the nodes that would found this one meet them.
+pub fn for_new_cell(
+    mesh: &MeshDir,
+    cell: &Cell,
+    proposal: &Proposal,
+    timeout: Duration,
+) -> Result<FloorLevels> {
+    let mut fleet = FloorLevels::default();
+    for other in mesh.cells().iter().filter(|it| it.name != cell.name && it.is_founded()) {
+        let recorded = recorded(other)?;
+        let ask = || Leader::of(other.clone(), BRIEF_TIMEOUT)?.review();
+        let review = match recorded {
+            Some(_) => ask().ok(),
+            None => Some(retry(timeout, ask).context("a new cell needs every cell's floors")?),
+        };
+        fleet.raise_to(&recorded.unwrap_or_default());
+        fleet.raise_to(&review.map(|review| FloorLevels::from(&review.view)).unwrap_or_default());
+    }
+    let mut nodes = proposal.offers.iter().map(|offer| offer.token.unverified());
+    if nodes.any(|it| it.manifest.security_version < fleet.node || it.signer_serial < fleet.signer)
+    {
+        return Err(invalid!(
+            "the other cells' floors need nodes of security version {} or later, signed by a key \
+             with serial {} or later; sign the nodes' manifest again, and start them anew",
+            fleet.node,
+            fleet.signer
+        ));
+    }
+    Ok(fleet)
+}
+
+/// Raises the cell to the floors on record for it, and records any of its own that are higher.
+pub(crate) fn bring_up_to_record(cell: &Cell, signer: &Signer, timeout: Duration) -> Result<()> {
+    let mut leader = Leader::of(cell.clone(), timeout)?;
+    let present = FloorLevels::from(&leader.review()?.view);
+    for floor in present.orders_to_reach(&record(cell, &present)?) {
+        leader.order(signer, &floor)?;
+    }
+    Ok(())
+}
+
+/// Raises the floors that the mesh directory has on record for `cell`, and returns them.
+pub(crate) fn record(cell: &Cell, floors: &FloorLevels) -> Result<FloorLevels> {
+    let mut highest = recorded(cell)?.unwrap_or_default();
+    highest.raise_to(floors);
+    highest.replace(&record_path(cell)).map(|()| highest)
+}
+
+fn recorded(cell: &Cell) -> Result<Option<FloorLevels>> {
+    let path = record_path(cell);
+    let exists = path.try_exists().with_context(|| format!("cannot read {path:?}"))?;
+    exists.then(|| FloorLevels::load(&path)).transpose()
+}
+
+fn record_path(cell: &Cell) -> PathBuf {
+    cell.dir.join("floors.json")
+}

@@ -1,0 +1,107 @@
+//! Each volume's birthplace, present cell and program, and what has been signed for it.
+//!
+//! A volume's id and sealing key come from the cell of its birth. A manifest that named another
+//! would start a second, empty volume of the same name, so a birthplace is recorded before any
+//! manifest for it is signed, and never changes.
+
+mod files;
+
+use crate::MeshDir;
+use anyhow::{Context, Result};
+use files::Files;
+use serde::{Deserialize, Serialize};
+use std::fs::File;
+use std::path::Path;
+use tallyguard_protocol::ids::{Lineage, ProgramId};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Home {
+    pub born_in: Lineage,
+    pub kept_by: Lineage,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Entry {
+    pub home: Home,
+    /// The cell that it last moved from.
+    pub came_from: Option<Lineage>,
+    /// None if only release 0.1 or a verifier has had a manifest for it.
+    pub program: Option<String>,
+    /// The highest that a manifest of its program has had.
+    pub security_version: u32,
+    /// The serial of the newest key that has signed such a manifest.
+    pub signer_serial: u32,
+}
+
+impl Entry {
+    pub fn new(home: Home) -> Self {
+        Self { home, came_from: None, program: None, security_version: 0, signer_serial: 0 }
+    }
+}
+
+/// It reads only the files that the names asked about are in.
+pub struct Register(Files);
+
+impl Register {
+    /// Starts an empty register in a new mesh directory, unless it has one.
+    pub(crate) fn create(mesh: &Path) -> Result<()> {
+        Files::create(mesh)
+    }
+
+    pub fn read(mesh: &MeshDir) -> Result<Self> {
+        Files::open(&mesh.path).map(Self)
+    }
+
+    /// Changes the register durably, one process at a time. A `change` that fails is not kept.
+    pub fn update<T>(mesh: &MeshDir, change: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let lock = File::open(&mesh.path).and_then(|dir| dir.lock().map(|()| dir));
+        let _lock = lock.with_context(|| format!("cannot lock {:?}", mesh.path))?;
+        let mut register = Self::read(mesh)?;
+        let outcome = change(&mut register)?;
+        register.0.save().map(|()| outcome)
+    }
+
+    /// Reads every file, and fails if one is missing or damaged.
+    pub fn check(mesh: &MeshDir) -> Result<()> {
+        Self::read(mesh)?.count(|_| false).map(drop)
+    }
+
+    pub fn get(&mut self, volume: &str) -> Result<Option<Entry>> {
+        self.0.get(volume)
+    }
+
+    pub fn set(&mut self, volume: &str, entry: Entry) -> Result<()> {
+        self.0.set(volume, entry)
+    }
+
+    /// How many volumes are `wanted`. It reads the whole register.
+    pub fn count(&self, wanted: impl Fn(&Entry) -> bool) -> Result<usize> {
+        self.0.count(wanted)
+    }
+
+    /// The home of a new volume: whichever of `cells` keeps the fewest.
+    pub fn emptiest(&self, cells: &[Lineage]) -> Home {
+        let load = |cell: &&Lineage| self.0.index.loads.get(cell).copied().unwrap_or(0);
+        let &cell = cells.iter().min_by_key(load).expect("the caller names at least one cell");
+        Home { born_in: cell, kept_by: cell }
+    }
+
+    pub fn record_release(&mut self, program: &str, security_version: u32) {
+        let highest = self.0.index.programs.entry(program.into()).or_default();
+        *highest = security_version.max(*highest);
+    }
+
+    /// Each program that has been signed, with its highest security version.
+    pub fn releases(&self) -> impl Iterator<Item = (&str, u32)> {
+        self.0.index.programs.iter().map(|(name, &version)| (name.as_str(), version))
+    }
+
+    pub fn program_named(&self, id: ProgramId) -> Option<&str> {
+        self.releases().map(|(name, _)| name).find(|name| ProgramId::new(name) == id)
+    }
+}
+
+#[cfg(test)]
+mod tests;
