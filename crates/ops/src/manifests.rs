@@ -16,6 +16,7 @@ use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::cell::{CellRef, Origin};
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::manifest::{Manifest, Program, Role, SignedManifest};
+use tallyguard_serve::logging::say;
 
 /// The longest name of a volume or a program, in bytes.
 const MAX_NAME: usize = 255;
@@ -139,8 +140,11 @@ fn register(
     let lineages = cells.iter().map(lineage).collect::<Result<Vec<_>>>()?;
     // With one cell, a name has one possible birthplace, whatever the register has lost.
     let may_be_placed = hints.new || mesh.config.cells.len() == 1;
-    let enter = |register: &mut Register, volume: &String| {
-        let mut entry = match register.get(volume)? {
+    let mut adopted = 0;
+    let mut enter = |register: &mut Register, volume: &String| {
+        let listed = register.get(volume)?;
+        let had_no_program = listed.as_ref().is_some_and(|entry| entry.program.is_none());
+        let mut entry = match listed {
             Some(entry) => entry,
             None if may_be_placed => Entry::new(register.emptiest(&lineages)),
             None => return Err(not_listed(volume)),
@@ -151,6 +155,7 @@ fn register(
                 let (volume, wanted) = (volume.clone(), release.program.clone());
                 return Err(WrongProgram { volume, owner, wanted }.into());
             }
+            adopted += usize::from(had_no_program);
             entry.program = Some(release.program.clone());
             entry.security_version = entry.security_version.max(release.security_version);
             entry.signer_serial = entry.signer_serial.max(signer.delegation.unverified().serial);
@@ -158,10 +163,18 @@ fn register(
         let home = entry.home;
         register.set(volume, entry).map(|()| home)
     };
-    Register::update(mesh, |register| {
+    let homes = Register::update(mesh, |register| {
         register.record_release(&release.program, release.security_version);
         volumes.iter().map(|volume| enter(register, volume)).collect()
-    })
+    })?;
+    if adopted > 0 {
+        say(format_args!(
+            "{adopted} of these volumes had no program on record, and now belong to {:?}. If that \
+             is wrong, keep these manifests from the hosts and run `tallyguard order set-program`",
+            release.program
+        ));
+    }
+    Ok(homes)
 }
 
 fn not_listed(volume: &str) -> anyhow::Error {

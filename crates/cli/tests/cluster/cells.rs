@@ -93,6 +93,7 @@ fn an_old_copy_of_the_register_does_not_give_a_name_a_second_volume() {
     let release = "manifest program --name kv --security-version 2 --volume a --out next";
     run(cells.operator(release).args(["--image", BINARY])).ok();
     std::fs::write(&register, old_copy).unwrap();
+    std::fs::remove_dir_all(cells.mesh.dir.join("volumes")).unwrap();
     run(cells.operator(release).args(["--image", BINARY])).fails(2, "does not list the volume");
 }
 
@@ -162,4 +163,67 @@ fn a_manifest_that_pins_the_old_cell_never_starts_the_volume_afresh() {
     cells.assert_live("mover", 1);
     on_an_empty_disk(60).refused("missing", 5);
     cells.assert_kept(&["mover"], &load.stop_unharmed());
+}
+
+#[test]
+fn a_move_is_refused_until_the_new_cell_has_the_old_ones_floors() {
+    let (cells, floor) = (TwoCells::start(), "order program-floor kv 2 --yes");
+    cells.sign(&["mover"], &["--cell", &cells.names[0]]);
+    let release = "manifest program --name kv --security-version 2 --volume mover --out next";
+    run(cells.operator(release).args(["--image", BINARY])).ok();
+    run(cells.operator(floor).args(["--cell", &cells.names[0]])).ok();
+
+    run(&mut cells.move_all(1)).fails(2, "order program-floor \"kv\" 2 --cell");
+    let next = run(&mut cells.operator(&format!("order next --cell {}", cells.names[0]))).ok();
+    run(cells.move_all(1).args(["--sequence", next.stdout.trim(), "--out", "move.order"])).ok();
+    run(&mut cells.operator("order submit move.order")).fails(2, "has lower floors");
+
+    run(cells.operator(floor).args(["--cell", &cells.names[1]])).ok();
+    run(&mut cells.move_all(1)).ok();
+    cells.sign(&["mover"], &[]);
+    Program::start(&mut cells.kv("mover")).refused("version_too_low", 5);
+}
+
+#[test]
+fn repeating_a_move_corrects_its_addresses() {
+    let cells = TwoCells::start();
+    cells.sign(&["mover"], &["--cell", &cells.names[0]]);
+    let load = cells.load(&["mover"]);
+    let config = cells.mesh.dir.join("tallyguard.toml");
+    let right = std::fs::read_to_string(&config).unwrap();
+    let mut wrong = right.clone();
+    let mut silent = Vec::new();
+    for address in cells.mesh.local.dir().cells()[1].client_addresses() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let unanswered = listener.local_addr().unwrap();
+        wrong = wrong.replace(&format!("\"{address}\""), &format!("\"{unanswered}\""));
+        silent.push(listener);
+    }
+    std::fs::write(&config, wrong).unwrap();
+    run(cells.move_all(1).args(["--timeout", "3"])).fails(3, "not yet confirmed 1 volumes");
+
+    std::fs::write(&config, right).unwrap();
+    run(&mut cells.move_all(1)).ok();
+    cells.assert_live("mover", 1);
+    load.progress(20);
+    cells.assert_kept(&["mover"], &load.stop_unharmed());
+
+    let [from, to] = &cells.names;
+    let resend = format!("order resend --delivered --volume mover --cell {from} --to {to}");
+    run(&mut cells.operator(&resend)).fails(2, "add --yes");
+    run(cells.operator(&resend).arg("--yes")).ok();
+    Program::start(&mut cells.kv_on("mover", "empty", 60)).refused("missing", 5);
+    Program::start(&mut cells.kv("mover")).booted();
+}
+
+#[test]
+fn a_retired_volume_that_a_move_names_is_destroyed_in_both_cells() {
+    let cells = TwoCells::start();
+    cells.sign(&["gone"], &["--cell", &cells.names[0]]);
+    Program::start(&mut cells.kv("gone")).booted().put("key", "value");
+    run(&mut cells.operator("order retire --volume gone --yes")).ok();
+    run(&mut cells.move_all(1)).ok();
+    Program::start(&mut cells.kv("gone")).refused("destroyed", 5);
+    cells.sign(&["gone"], &[]);
+    Program::start(&mut cells.kv("gone")).refused("destroyed", 5);
 }

@@ -16,5 +16,6 @@ mod samples;
 mod scenarios;
 mod services;
 mod setup;
+mod signing;
 mod support;
 mod upgrade;

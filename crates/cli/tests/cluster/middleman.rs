@@ -105,7 +105,7 @@ fn an_order_that_was_signed_offline_gets_the_same_checks() {
     let (_middleman, seen) = misstate_next_order(&mesh, 9);
     command(&mesh, "order cancel-permit --sequence 9 --out early").ok();
     command(&mesh, "order submit early").fails(1, "next is number 1");
-    command(&mesh, "order node-floor 20 --sequence 1 --out floor").ok();
+    command(&mesh, "order node-floor 20 --yes --sequence 1 --out floor").ok();
     command(&mesh, "order submit floor").fails(2, "run a version below 20");
     assert!(seen.lock().unwrap().is_empty());
 }

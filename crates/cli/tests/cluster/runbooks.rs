@@ -153,6 +153,10 @@ fn a_disk_is_verified_and_a_volume_retired() {
             "tallyguard volume verify account-2 --machine host-1 --disk backup --json || true";
         assert_says(&operator.shell(of_busy), &[r#""ok":false"#]);
 
+        let printed = operator.turn_to(RUNBOOKS, "Give a volume to another program").rest();
+        assert_says(&printed, &["refused with exit code 5", r#""program":"kv-next""#]);
+        operator.shell("tallyguard order set-program kv --volume account-1 --yes");
+
         let printed = operator.turn_to(RUNBOOKS, "Retire a volume whose disk is lost").rest();
         assert_says(&printed, &["is destroyed", r#""error":"destroyed""#, "exit code 5"]);
     });

@@ -17,7 +17,8 @@ fn a_mistake_is_refused_with_its_cause_and_changes_no_file() {
     let files = "find mesh offline manifests *.key* -type f | sort | xargs cksum | cksum; ls";
     let before = operator.shell(files);
     let init = "init --root stranger.key.pub --platform-root foreign.key.pub --threshold";
-    let sign = "manifest program --name kv --image node.manifest --security-version 1 --out new";
+    let sign =
+        "manifest program --name kv --image host-1/tallyguard --security-version 1 --out new";
     for (command, exit, words) in [
         ("root new offline/root-1.key", 2, "never overwritten"),
         ("signer new signing-1.key --serial 2", 2, "never overwritten"),
@@ -33,7 +34,11 @@ fn a_mistake_is_refused_with_its_cause_and_changes_no_file() {
         (&format!("{sign} --volume v --signing-key unsigned.key"), 2, "0 of the 2 root signatures"),
         (&format!("{sign} --volume v --volume ''"), 2, "1 to 255 bytes"),
         (&format!("{sign} --volume v --cell mian"), 2, "no cell \"mian\""),
-        ("manifest node --image volumes.txt --security-version 1 --out signing-1.key", 2, "exists"),
+        (
+            "manifest node --image host-1/tallyguard --security-version 1 --out signing-1.key",
+            2,
+            "exists",
+        ),
         ("cell define", 2, "already defined"),
         ("cell propose", 2, "already founded"),
         ("node --machine node-1 --mesh node-1/mesh --start found", 2, "already founded"),
