@@ -1,8 +1,11 @@
 //! A node that was started to found or recover a cell, until the roots' charter reaches it.
 
+use crate::keeper::Keeper;
 use crate::log::SealedLog;
-use crate::state::{Peer, State};
+use crate::quorum::Tips;
+use crate::state::{Ledger, Peer, State};
 use std::sync::Arc;
+use std::time::Duration;
 use tallyguard_protocol::cell::{Charter, Seated};
 use tallyguard_protocol::founding::{LaterIdentity, Offer, redraft};
 use tallyguard_protocol::ids::{Hash, PublicKey};
@@ -31,12 +34,12 @@ impl Candidate {
     }
 
     /// Checks a charter against the offers that it was drafted from.
-    /// If it makes this node the keeper, returns the cell's first state.
+    /// If it makes this node the keeper, returns what it needs for that.
     pub fn accept(
         &self,
         charter: &Charter,
         offers: &[Quote<Offer>],
-    ) -> Result<Option<State>, Box<dyn std::error::Error>> {
+    ) -> Result<Option<Keeper>, Box<dyn std::error::Error>> {
         let me = self.credentials.identity();
         let card = charter.verify(&me.manifest.origin)?;
         if charter.is_recovery_by_release_0_1() {
@@ -53,10 +56,10 @@ impl Candidate {
             return Ok(None);
         }
         let inherited = match &charter.terms.recovery {
-            None => State::blank(&charter.terms.rules),
+            None => Ledger::new(State::blank(&charter.terms.rules)),
             Some(plan) => {
                 let log = self.logs.iter().find(|log| log.summary.reach == plan.chosen);
-                log.ok_or("this node does not hold the chosen log")?.ledger.state().clone()
+                log.ok_or("this node does not hold the chosen log")?.ledger.clone()
             }
         };
         let founders = charter
@@ -64,7 +67,22 @@ impl Candidate {
             .founders
             .iter()
             .map(|founder| (founder.seat, founder_peer(founder, offers)));
-        Ok(Some(inherited.found(card.generation, founders)))
+        let plan = charter.terms.recovery.as_ref().and_then(|plan| plan.detail.as_ref());
+        let mut keeper = Keeper {
+            secret: self.secret.clone(),
+            inherited,
+            generation: card.generation,
+            founders: founders.collect(),
+            awaited: plan.map(|plan| plan.tips.clone()).unwrap_or_default(),
+            ask_at: Duration::ZERO,
+        };
+        keeper.take_tips(me.key.member_id(), &self.tips());
+        Ok(Some(keeper))
+    }
+
+    /// The tips of each log that this node has read.
+    pub fn tips(&self) -> Vec<Tips> {
+        self.logs.iter().map(|log| log.tips.clone()).collect()
     }
 }
 

@@ -8,14 +8,15 @@
 //! from its peers and then takes a seat by joint consensus. So Raft sees only members that stop for
 //! good, the model that it is proven in, whatever the hosts do with their disks.
 //!
-//! Every answer, a read's too, waits for an entry that this node proposed after the request came.
-//! That entry commits only on a majority's synced logs, and only in the term it was proposed in.
+//! Every answer, a read's too, waits for a majority that was asked after the request came: in a
+//! round of this node's own for a volume's owner, and through the Raft log for anyone else.
 //!
 //! | Module | Job |
 //! |---|---|
 //! | `node` | The public face: founding, waiting to be admitted, then membership |
 //! | `member` | One turn of an admitted node |
-//! | `proposals` | Batching, and the one way out for an answer |
+//! | `quorum` | Programs' requests: rounds, tips, and the one way out for an ack |
+//! | `petitions` | Operators' requests, which go through the leader |
 //! | `consensus` | The Raft library, its storage and its elections |
 //! | `state` | What the log's entries build: volumes, roster and policy |
 //! | `presence`, `steward` | Who is healthy, and the leader's next change of members |
@@ -25,20 +26,23 @@
 mod candidate;
 mod consensus;
 mod courier;
+mod keeper;
 mod log;
 mod member;
 mod message;
 mod node;
 mod output;
+mod petitions;
 mod presence;
-mod proposals;
+mod quorum;
 mod state;
 mod steward;
 mod view;
+mod volume_map;
 
 pub use consensus::Retention;
 pub use log::{LogRecord, SealedLog};
 pub use message::PeerMessage;
 pub use node::{Node, RollCall, Start};
 pub use output::{ExitReason, Output};
-pub use state::{LEVEL, LogRecordV1, Peer};
+pub use state::{Ballot, LEVEL, LogRecordV1, Peer, Tip};

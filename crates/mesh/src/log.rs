@@ -2,13 +2,16 @@
 //!
 //! It holds no terms or votes: no member outlives its process, so none can forget one.
 
-use crate::state::{Body, Entry, LEVEL, Ledger, Roster, State};
+use crate::quorum::Tips;
+use crate::state::{Entry, LEVEL, Ledger, Roster, State, Tip};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
 use tallyguard_protocol::cell::Seated;
 use tallyguard_protocol::founding::{LogDetail, LogSummary, Reach};
 use tallyguard_protocol::ids::{MemberId, VolumeId};
-use tallyguard_protocol::record::{Command, Sender, Standing};
+use tallyguard_protocol::record::Standing;
 use tallyguard_protocol::wire::Malformed;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -17,9 +20,11 @@ pub struct LogRecord(pub(crate) Content);
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Content {
     /// Carries the entries after its state, so that it replaces all earlier records in one step.
-    Checkpoint { state: Box<State>, tail: Vec<Entry>, halted: bool },
+    Checkpoint { state: Box<State>, tail: Vec<Entry>, tips: Tips, halted: bool },
     /// Its first entry replaces any at that index and after.
     Append { entries: Vec<Entry>, committed: u64 },
+    /// Advances that the member accepted in a round.
+    Tips(Arc<Vec<(VolumeId, Tip)>>),
 }
 
 impl LogRecord {
@@ -27,15 +32,12 @@ impl LogRecord {
         matches!(self.0, Content::Checkpoint { .. })
     }
 
-    /// The commands in its entries, for audits of what a sync covered.
-    pub fn commands(&self) -> impl Iterator<Item = (VolumeId, Sender, Command)> {
-        let (Content::Checkpoint { tail: entries, .. } | Content::Append { entries, .. }) = &self.0;
-        entries.iter().flat_map(|entry| match entry.body() {
-            Ok(Body::Batch(operations)) => {
-                operations.iter().map(|it| (it.volume, it.sender, it.command)).collect()
-            }
-            _ => Vec::new(),
-        })
+    /// The advances that it adds to the log, for audits of what a sync covered.
+    pub fn advances(&self) -> &[(VolumeId, Tip)] {
+        match &self.0 {
+            Content::Tips(accepted) => accepted,
+            Content::Checkpoint { .. } | Content::Append { .. } => &[],
+        }
     }
 }
 
@@ -44,6 +46,7 @@ impl LogRecord {
 pub struct SealedLog {
     pub(crate) summary: LogSummary,
     pub(crate) ledger: Ledger,
+    pub(crate) tips: Tips,
 }
 
 impl SealedLog {
@@ -56,11 +59,16 @@ impl SealedLog {
         let mut replay = None;
         for LogRecord(content) in records {
             match (content, &mut replay) {
-                (Content::Checkpoint { state, tail, halted }, _) => {
-                    replay =
-                        Some(Replay { ledger: Ledger::new(*state), tail: tail.into(), halted });
+                (Content::Checkpoint { state, tail, tips, halted }, _) => {
+                    let ledger = Ledger::new(*state);
+                    replay = Some(Replay { ledger, tail: tail.into(), tips, halted });
                 }
-                (Content::Append { .. }, None) => break,
+                (_, None) => break,
+                (Content::Tips(accepted), Some(Replay { tips, .. })) => {
+                    accepted
+                        .iter()
+                        .for_each(|&(volume, tip)| tips.raise(volume, tip, Duration::ZERO));
+                }
                 (Content::Append { entries, committed }, Some(replay)) => {
                     if !replay.append(entries, committed)? {
                         break;
@@ -72,7 +80,7 @@ impl SealedLog {
     }
 
     pub(crate) fn new(member: MemberId, replayed: Replayed) -> Self {
-        let Replayed { ledger, committed, rosters, halted } = replayed;
+        let Replayed { ledger, tips, committed, rosters, halted } = replayed;
         let mut halves: Vec<Vec<Seated>> = Vec::new();
         for roster in &rosters {
             let newer: Vec<_> = roster.halves().collect();
@@ -98,9 +106,10 @@ impl SealedLog {
                 activated: state.is_active(),
                 last_order: state.last_order(),
                 retired: state.roster.retired.iter().copied().collect(),
+                tips: (tips.len() > 0).then(|| tips.hash()),
             }),
         };
-        Self { summary, ledger }
+        Self { summary, ledger, tips }
     }
 
     pub fn summary(&self) -> &LogSummary {
@@ -109,7 +118,8 @@ impl SealedLog {
 
     /// What a recovery from this log would find for `volume`.
     pub fn standing(&self, volume: VolumeId) -> Standing {
-        self.ledger.standing(volume)
+        let raised = self.tips.get(volume).and_then(|tip| self.ledger.recovered(volume, tip));
+        raised.map_or(self.ledger.standing(volume), |row| row.standing)
     }
 }
 
@@ -117,6 +127,7 @@ impl SealedLog {
 pub(crate) struct Replayed {
     /// Has every entry, committed or not.
     pub ledger: Ledger,
+    pub tips: Tips,
     pub committed: u64,
     /// The last committed roster, and then each later one.
     pub rosters: Vec<Roster>,
@@ -127,6 +138,7 @@ struct Replay {
     /// Has the entries known to be committed.
     ledger: Ledger,
     tail: VecDeque<Entry>,
+    tips: Tips,
     halted: bool,
 }
 
@@ -159,6 +171,12 @@ impl Replay {
         if self.ledger.state().level > LEVEL {
             return Err(Malformed::Level { found: self.ledger.state().level, limit: LEVEL });
         }
-        Ok(Replayed { ledger: self.ledger, committed, rosters, halted: self.halted })
+        Ok(Replayed {
+            ledger: self.ledger,
+            tips: self.tips,
+            committed,
+            rosters,
+            halted: self.halted,
+        })
     }
 }

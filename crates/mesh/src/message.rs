@@ -3,8 +3,10 @@
 use crate::consensus::RaftMessage;
 use crate::output::Output;
 use crate::presence::Pulse;
-use crate::state::State;
+use crate::quorum::{Round, Tips, Vote};
+use crate::state::{State, Submission};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::keys::CellSecret;
 
@@ -28,12 +30,20 @@ pub(crate) enum Message {
         term: u64,
         state: Box<State>,
     },
+    Round(Round),
+    Vote(Vote),
+    /// For the leader to propose.
+    Submit(Arc<Submission>),
+    /// From a recovery's keeper, to a node that read logs for it.
+    WantTips,
+    /// The tips of each of those logs.
+    Tips(Vec<Tips>),
 }
 
 impl PeerMessage {
-    /// It holds the cell's whole state, so encoding it takes a while.
+    /// It may hold something of every volume, so encoding it takes a while.
     pub fn is_bulky(&self) -> bool {
-        matches!(self.0, Message::Snapshot { .. })
+        matches!(self.0, Message::Snapshot { .. } | Message::Tips(_))
     }
 }
 

@@ -37,7 +37,7 @@ pub enum Output<T> {
     },
     /// The request was shed.
     Busy(T),
-    /// This node does not lead. The request may still take effect.
+    /// This node cannot serve it now. The request may still take effect.
     Redirect(T),
     Admin {
         ticket: u64,

@@ -9,15 +9,14 @@ use std::io::{self, Write};
 use std::path::Path;
 use tallyguard_enclave::Dir;
 use tallyguard_mesh::LogRecord;
-use tallyguard_protocol::ids::{MemberId, OwnerId, VolumeId};
-use tallyguard_protocol::record::Command;
+use tallyguard_protocol::ids::{MemberId, VolumeId};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sync {
     /// On [`monotonic_ns`], after the sync and before the core heard of it.
     pub finished_ns: u64,
-    /// The volume, sender and counter of each advance that the sync appended to the log.
-    pub advances: Vec<(VolumeId, OwnerId, u64)>,
+    /// The volume and counter of each advance that the sync appended to the log.
+    pub advances: Vec<(VolumeId, u64)>,
 }
 
 /// The clock that all of a machine's processes share.
@@ -46,11 +45,8 @@ impl Trace {
 
     pub fn record(&mut self, appended: &[LogRecord]) -> io::Result<()> {
         let finished_ns = monotonic_ns();
-        let commands = appended.iter().flat_map(LogRecord::commands);
-        let advances = commands.filter_map(|(volume, sender, command)| match command {
-            Command::Advance { counter, .. } => Some((volume, sender.owner, counter)),
-            _ => None,
-        });
+        let advances = appended.iter().flat_map(LogRecord::advances);
+        let advances = advances.map(|(volume, tip)| (*volume, tip.counter));
         let line = serde_json::to_string(&Sync { finished_ns, advances: advances.collect() })?;
         self.0.write_all((line + "\n").as_bytes())
     }

@@ -157,7 +157,7 @@ fn describe_recovery(plan: &Recovery) -> Vec<String> {
     lines
 }
 
-fn describe_records(PlanDetail { owner, last_order }: &PlanDetail) -> Vec<String> {
+fn describe_records(PlanDetail { owner, last_order, .. }: &PlanDetail) -> Vec<String> {
     let mut lines =
         vec!["It was checked against the owner's list of seats, spares too:".to_owned()];
     lines.extend(owner.seats.iter().map(|seat| {

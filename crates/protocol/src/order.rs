@@ -139,6 +139,8 @@ pub enum OrderRefused {
     Conflict(VolumeId),
     #[error("the new cell has already used the order for this move")]
     OrderUsed,
+    #[error("an earlier order is still being carried out; give this one again")]
+    InProgress,
 }
 
 /// The roots' order that a cell's survivors write out their memory and stop, before a recovery.

@@ -5,13 +5,19 @@
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Bug {
     AckBeforeMajoritySync,
-    NonLeaderAnswers,
+    HeadWithoutRound,
     NoFence,
     VoteFromOwnDisk,
     AdvanceBeforeLocalSync,
     NoCounterJump,
     UnconfirmedRead,
     ReplayedReplyAccepted,
+    ReportSettlesAnyFreeze,
+    MoveWithoutFreeze,
+    ClaimRefusedOutsideLog,
+    HeadIgnoresRulesIndex,
+    FloorNeverCloses,
+    RecoveryIgnoresLaterBallot,
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -49,10 +49,8 @@ pub struct Audit {
 
 impl Audit {
     pub fn synced(&mut self, place: Place, record: &LogRecord) {
-        for (_, _, command) in record.commands() {
-            if let Command::Advance { digest, .. } = command {
-                self.synced.entry((place.cell, digest)).or_default().insert(place.machine);
-            }
+        for (_, tip) in record.advances() {
+            self.synced.entry((place.cell, tip.digest)).or_default().insert(place.machine);
         }
     }
 }

@@ -67,6 +67,7 @@ impl Plan {
             retention: Retention {
                 in_memory: dice.one_of(&[0, 1 << 10, 16 << 10, 1 << 20]),
                 on_disk: dice.one_of(&[16 << 10, 128 << 10, 1 << 20]),
+                idle_tip: ms(dice.one_of(&[0, 200, 10_000, 10_000])),
             },
             options: Options {
                 timeout: ms(dice.one_of(&[300, 1000, 10_000])),

@@ -57,7 +57,6 @@ impl Consensus {
             max_election_tick: NEVER_TICKS + 1,
             pre_vote: true,
             check_quorum: true,
-            skip_bcast_commit: true,
             max_size_per_msg: 256 << 10,
             max_inflight_msgs: 512,
             ..Default::default()

@@ -6,10 +6,13 @@ use super::{Consensus, RaftMessage};
 use crate::log::{Content, LogRecord};
 use crate::message::Message as Outgoing;
 use crate::output::Output;
-use crate::state::{Entry, Ledger, State};
+use crate::quorum::Tips;
+use crate::state::{Entry, Ledger, State, Tip};
 use raft::SnapshotStatus;
 use raft::eraftpb::{Message, MessageType};
+use std::sync::Arc;
 use std::time::Duration;
+use tallyguard_protocol::ids::VolumeId;
 use tallyguard_protocol::planted::Bug;
 
 /// A little over what one volume adds to a checkpoint.
@@ -17,36 +20,47 @@ const ROW_WEIGHT: usize = 96;
 /// The least that one sync takes on disk.
 const DISK_BLOCK: usize = 4096;
 
-/// How much log a member keeps. Neither limit bears on safety.
+/// How much log a member keeps. No limit bears on safety.
 #[derive(Debug, Clone, Copy)]
 pub struct Retention {
     /// Bytes of entries in memory. A follower further behind takes a snapshot.
     pub in_memory: usize,
     /// Bytes of entries on disk between checkpoints, unless the state is large enough to need more.
     pub on_disk: usize,
+    /// A tip that has not risen for this long is folded into its record.
+    pub idle_tip: Duration,
 }
 
 impl Default for Retention {
     fn default() -> Self {
-        Self { in_memory: 24 << 20, on_disk: 64 << 20 }
+        Self { in_memory: 24 << 20, on_disk: 64 << 20, idle_tip: Duration::from_secs(10) }
     }
 }
 
 impl Retention {
-    /// The bytes of a checkpoint of `volumes`, and of the records between one and the next.
-    pub fn disk_use(self, volumes: u64) -> (u64, u64) {
-        let checkpoint = volumes * ROW_WEIGHT as u64;
+    /// The bytes of a checkpoint of `volumes` and `tips`, and of the records between one and the next.
+    pub fn disk_use(self, volumes: u64, tips: u64) -> (u64, u64) {
+        let checkpoint = volumes * ROW_WEIGHT as u64 + Tips::weight_of(tips as usize) as u64;
         (checkpoint, (4 * checkpoint).max(self.on_disk as u64))
     }
 }
 
-fn state_weight(state: &State) -> usize {
-    state.volumes() as usize * ROW_WEIGHT
+fn checkpoint_weight(state: &State, tips: &Tips) -> usize {
+    state.volumes() as usize * ROW_WEIGHT + Tips::weight_of(tips.len())
 }
 
 impl Consensus {
     pub fn synced(&mut self, mark: u64) {
         self.unsynced.synced(mark);
+    }
+
+    pub fn synced_mark(&self) -> u64 {
+        self.unsynced.marks().1
+    }
+
+    /// Whether so much waits for the disk that the member must take on no more.
+    pub fn disk_is_backed_up(&self) -> bool {
+        self.unsynced.is_full() || self.unsynced.is_choked()
     }
 
     pub fn is_synced(&self) -> bool {
@@ -58,10 +72,16 @@ impl Consensus {
     }
 
     /// Issues all pending writes and messages. A snapshot from the leader replaces `ledger`.
-    pub fn flush<T>(&mut self, ledger: &mut Ledger, now: Duration, out: &mut Vec<Output<T>>) {
+    pub fn flush<T>(
+        &mut self,
+        ledger: &mut Ledger,
+        tips: &Tips,
+        now: Duration,
+        out: &mut Vec<Output<T>>,
+    ) {
         loop {
             if self.node.has_ready() {
-                self.take_ready(ledger, now, out);
+                self.take_ready(ledger, tips, now, out);
             }
             if Bug::AckBeforeMajoritySync.is_planted() {
                 self.unsynced.synced(u64::MAX);
@@ -80,13 +100,19 @@ impl Consensus {
         }
     }
 
-    fn take_ready<T>(&mut self, ledger: &mut Ledger, now: Duration, out: &mut Vec<Output<T>>) {
+    fn take_ready<T>(
+        &mut self,
+        ledger: &mut Ledger,
+        tips: &Tips,
+        now: Duration,
+        out: &mut Vec<Output<T>>,
+    ) {
         let mut ready = self.node.ready();
         if !ready.snapshot().is_empty() {
             *ledger =
                 Ledger::new(*self.restored.take().expect("an accepted snapshot has its state"));
             *self.node.mut_store() = Store::new(ledger.state());
-            self.write_checkpoint(ledger.state(), false, now, out);
+            self.write_checkpoint(ledger.state(), tips, false, now, out);
         }
         // Only a leader has messages that need not wait. They go first, to overlap its own sync.
         let immediate = ready.take_messages();
@@ -134,6 +160,20 @@ impl Consensus {
         self.unsynced.write(Content::Append { entries, committed }, weight, 0, now, out);
     }
 
+    /// Logs advances that this member has accepted, and returns the mark that its vote waits for.
+    pub fn write_tips<T>(
+        &mut self,
+        tips: Arc<Vec<(VolumeId, Tip)>>,
+        now: Duration,
+        out: &mut Vec<Output<T>>,
+    ) -> u64 {
+        let weight = Tips::weight_of(tips.len());
+        // Rounds from several coordinators share a sync, and so a block.
+        self.logged += weight.max(DISK_BLOCK / 2);
+        self.unsynced.write(Content::Tips(tips), weight, 0, now, out);
+        self.unsynced.marks().0
+    }
+
     /// Records that the change of members at `index` is committed, which a recovery must know
     /// before it can do without the replaced members' logs.
     pub fn write_settlement<T>(&mut self, index: u64, now: Duration, out: &mut Vec<Output<T>>) {
@@ -150,27 +190,34 @@ impl Consensus {
     pub fn write_checkpoint<T>(
         &mut self,
         state: &State,
+        tips: &Tips,
         halted: bool,
         now: Duration,
         out: &mut Vec<Output<T>>,
     ) {
-        let checkpoint = self.checkpoint(state, halted);
-        self.unsynced.write(checkpoint, state_weight(state), state.index, now, out);
+        let checkpoint = self.checkpoint(state, tips, halted);
+        self.unsynced.write(checkpoint, checkpoint_weight(state, tips), state.index, now, out);
     }
 
     /// Keeps memory and disk bounded.
-    pub fn trim<T>(&mut self, state: &State, retention: Retention, out: &mut Vec<Output<T>>) {
+    pub fn trim<T>(
+        &mut self,
+        state: &State,
+        tips: &Tips,
+        retention: Retention,
+        out: &mut Vec<Output<T>>,
+    ) {
         let handed_out = self.node.raft.raft_log.applied;
         self.node.mut_store().trim(handed_out, retention.in_memory);
-        if self.logged as u64 > retention.disk_use(state.volumes()).1 {
-            out.push(Output::Compact(LogRecord(self.checkpoint(state, false))));
+        if self.logged as u64 > retention.disk_use(state.volumes(), tips.len() as u64).1 {
+            out.push(Output::Compact(LogRecord(self.checkpoint(state, tips, false))));
         }
     }
 
-    fn checkpoint(&mut self, state: &State, halted: bool) -> Content {
+    fn checkpoint(&mut self, state: &State, tips: &Tips, halted: bool) -> Content {
         self.logged = 0;
         let tail = self.node.store().from(state.index + 1).cloned().collect();
-        Content::Checkpoint { state: Box::new(state.clone()), tail, halted }
+        Content::Checkpoint { state: Box::new(state.clone()), tail, tips: tips.clone(), halted }
     }
 }
 

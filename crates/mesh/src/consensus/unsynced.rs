@@ -67,6 +67,11 @@ impl Unsynced {
         self.synced = self.synced.max(mark.min(self.issued));
     }
 
+    /// The marks of the last write, and of the last that is synced.
+    pub fn marks(&self) -> (u64, u64) {
+        (self.issued, self.synced)
+    }
+
     pub fn next_release(&mut self) -> Option<Release> {
         let write = self.writes.pop_front_if(|write| write.mark <= self.synced)?;
         self.weight -= write.weight;

@@ -2,9 +2,11 @@
 
 use super::Member;
 use crate::courier::signed_for;
+use crate::petitions::Owed;
 use crate::presence::Presence;
-use crate::proposals::Waiting;
+use crate::quorum::Waiter;
 use crate::state::{Body, Vetted};
+use std::sync::Arc;
 use tallyguard_protocol::activation::{Activation, SignedActivation};
 use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::ids::{Hash, VolumeId};
@@ -30,7 +32,7 @@ impl<T> Member<T> {
         ticket: u64,
         presence: &Presence,
     ) -> Option<AdminReply> {
-        if !self.proposals.has_room(&self.consensus) || self.halted {
+        if !self.petitions.has_room(&self.consensus) || self.halted {
             return Some(AdminReply::NotLeader);
         }
         let needs_activation = match &petition {
@@ -46,14 +48,14 @@ impl<T> Member<T> {
                 false => AdminReply::NotLeader,
             });
         }
-        let receipt = |(body, subject)| (body, Waiting::Receipt { ticket, subject });
+        let receipt = |(body, subject)| (body, Owed::Receipt { subject });
         let vetted = match petition {
+            Petition::Inspect { .. } if !self.serves => return Some(AdminReply::NotLeader),
             Petition::Inspect { volume, nonce } => {
-                Ok((Body::Batch(Vec::new()), Waiting::Inspection { ticket, volume, nonce }))
+                self.coordinate(Waiter::Inspector { volume, nonce, ticket });
+                return None;
             }
-            Petition::Review { nonce } => {
-                Ok((Body::Batch(Vec::new()), Waiting::Review { ticket, nonce }))
-            }
+            Petition::Review { nonce } => Ok((Body::Empty, Owed::Review { nonce })),
             Petition::Activate(order) => self.vet_activation(order).map(receipt),
             Petition::Order(order) => self.vet_order(&order, presence).map(receipt),
             Petition::Import(consignment) => match self.vet_import(&consignment) {
@@ -66,7 +68,7 @@ impl<T> Member<T> {
                 let why = "the cell cannot do that yet; upgrade every node, spares too";
                 return Some(AdminReply::Refused(why.into()));
             }
-            Ok((body, waiting)) => self.proposals.propose(&mut self.consensus, &body, waiting),
+            Ok((body, owed)) => self.petitions.propose(&mut self.consensus, &body, ticket, owed),
             Err(untrusted) => return Some(AdminReply::Refused(untrusted.to_string())),
         }
         None
@@ -95,7 +97,7 @@ impl<T> Member<T> {
         let healthy = presence.cell_is_healthy(&self.state().roster);
         let given_to = self.cell.charter.card.clone();
         let vetted = Vetted { signed: signed.clone(), given_to, healthy };
-        Ok((Body::Order(Box::new(vetted)), order.hash()))
+        Ok((Body::Order(Arc::new(vetted)), order.hash()))
     }
 
     /// The sender repeats what is refused, so a refusal from a state that lags does no harm.

@@ -2,6 +2,7 @@
 
 mod admin;
 mod cell;
+mod serving;
 
 pub(crate) use admin::Petition;
 pub(crate) use cell::Cell;
@@ -10,16 +11,15 @@ use crate::consensus::{Consensus, Retention, TICK};
 use crate::courier::Courier;
 use crate::message::Message;
 use crate::output::Output;
+use crate::petitions::Petitions;
 use crate::presence::{Presence, Pulse};
-use crate::proposals::Proposals;
+use crate::quorum::{Coordinator, Effect, Tips, Vote};
 use crate::state::{Body, Ledger, State};
 use crate::steward::{Step, Steward};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
-use tallyguard_protocol::frame::{Answer, Request};
 use tallyguard_protocol::ids::{Hash, MemberId};
 use tallyguard_protocol::parcel::Notice;
-use tallyguard_protocol::planted::Bug;
-use tallyguard_protocol::record::Command;
 
 pub(crate) struct Member<T> {
     me: MemberId,
@@ -29,7 +29,17 @@ pub(crate) struct Member<T> {
     pub cell: Cell,
     pub consensus: Consensus,
     ledger: Ledger,
-    proposals: Proposals<T>,
+    tips: Tips,
+    /// Each with the mark that it waits for, and its coordinator.
+    unsynced_votes: VecDeque<(u64, MemberId, Vote)>,
+    pub coordinator: Coordinator<T>,
+    effects: Vec<Effect<T>>,
+    serves: bool,
+    /// The leader, term and rules index that the coordinator last saw.
+    situation: (Option<MemberId>, u64, u64),
+    /// The term and number of each voter's last submission that this node proposed.
+    last_proposed: BTreeMap<MemberId, (u64, u64)>,
+    petitions: Petitions,
     courier: Courier,
     next_tick: Duration,
     announced: bool,
@@ -51,7 +61,7 @@ impl<T> Member<T> {
     ) -> Self {
         let mut consensus = Consensus::new(me, &state);
         if !state.is_blank() {
-            consensus.write_checkpoint(&state, false, now, out);
+            consensus.write_checkpoint(&state, &Tips::default(), false, now, out);
         }
         Self {
             me,
@@ -60,7 +70,14 @@ impl<T> Member<T> {
             cell,
             consensus,
             ledger: Ledger::new(state),
-            proposals: Proposals::new(),
+            tips: Tips::default(),
+            unsynced_votes: VecDeque::new(),
+            coordinator: Coordinator::new(me),
+            effects: Vec::new(),
+            serves: false,
+            situation: (None, 0, 0),
+            last_proposed: BTreeMap::new(),
+            petitions: Petitions::default(),
             courier: Courier::default(),
             next_tick: now,
             announced: false,
@@ -75,9 +92,7 @@ impl<T> Member<T> {
     }
 
     pub fn notice(&self) -> Notice {
-        let (greets, leads) =
-            (self.announced && !self.halted, self.consensus.leads() && !self.halted);
-        Notice { greets, leads, term: if leads { self.consensus.term() } else { 0 } }
+        Notice { greets: self.announced && !self.halted, leads: self.serves, term: 0 }
     }
 
     pub fn pulse(&self, now: Duration) -> Pulse {
@@ -93,21 +108,6 @@ impl<T> Member<T> {
         }
     }
 
-    pub fn request(&mut self, request: Request, ticket: T, out: &mut Vec<Output<T>>) {
-        if Bug::NonLeaderAnswers.is_planted() && request.command == Command::Head {
-            out.push(Output::Answer {
-                ticket,
-                answer: Answer::Standing(self.ledger.standing(request.caller.volume)),
-            });
-        } else if !self.consensus.leads() || self.halted {
-            out.push(Output::Redirect(ticket));
-        } else if self.state().is_active() {
-            self.proposals.enqueue(request, ticket, out);
-        } else {
-            out.push(Output::Busy(ticket));
-        }
-    }
-
     /// Checks the sender's badge, and tells it if it has been admitted or replaced.
     pub fn hear_pulse(
         &mut self,
@@ -119,6 +119,7 @@ impl<T> Member<T> {
         if !contact.is_insider && pulse.badge == Some(self.cell.secret.badge(from)) {
             contact.is_insider = true;
             self.consensus.met_member();
+            self.coordinator.resend_now();
         }
         if pulse.leader.is_none() {
             self.consensus.forget_leader(from);
@@ -144,7 +145,7 @@ impl<T> Member<T> {
         out: &mut Vec<Output<T>>,
     ) {
         self.apply_committed(now, presence, out);
-        self.proposals.abandon_unless(self.consensus.leads().then(|| self.consensus.term()), out);
+        self.petitions.abandon_unless(self.consensus.leads().then(|| self.consensus.term()), out);
         if !self.announced && !self.state().is_blank() {
             self.announced = true;
             out.push(Output::Admitted(self.cell.secret.clone()));
@@ -153,7 +154,11 @@ impl<T> Member<T> {
             self.next_tick = (self.next_tick + TICK).max(now);
             self.consensus.tick();
             self.do_chores(now, presence, out);
-            self.consensus.trim(self.ledger.state(), retention, out);
+            self.review_service(presence);
+            // The leader goes first, so that the others mostly find their tips folded.
+            let idle = retention.idle_tip * if self.consensus.leads() { 1 } else { 2 };
+            self.coordinator.sweep(&self.ledger, &mut self.tips, now, idle);
+            self.consensus.trim(self.ledger.state(), &self.tips, retention, out);
         }
         let roster = &self.ledger.state().roster;
         self.consensus.watch_leader(now, |consensus| {
@@ -164,23 +169,23 @@ impl<T> Member<T> {
         });
         if self.consensus.leads() && self.state().is_active() {
             self.courier.ship(self.ledger.state(), &self.cell, now, out);
-            self.proposals.propose_batches(&mut self.consensus, &self.ledger, now);
         }
+        self.serve(now, out);
         self.apply_committed(now, presence, out);
     }
 
     /// When [`Self::poll`] next has something to do without new input.
     pub fn next_wake(&self) -> Duration {
-        let others = [self.proposals.batch_due(&self.consensus), self.consensus.next_campaign()];
+        let others = [self.coordinator.next_round(), self.consensus.next_campaign()];
         others.into_iter().flatten().fold(self.next_tick, Duration::min)
     }
 
     pub fn is_gathering(&self) -> bool {
-        self.proposals.batch_due(&self.consensus).is_some()
+        self.coordinator.next_round().is_some()
     }
 
     fn apply_committed(&mut self, now: Duration, presence: &Presence, out: &mut Vec<Output<T>>) {
-        self.consensus.flush(&mut self.ledger, now, out);
+        self.consensus.flush(&mut self.ledger, &self.tips, now, out);
         while let Some(entry) = self.consensus.next_committed() {
             let body = entry.body().expect("entries are checked when they arrive");
             if let Body::Change(change) = &body {
@@ -188,8 +193,8 @@ impl<T> Member<T> {
                 self.consensus.write_settlement(entry.index, now, out);
             }
             let outcome = self.ledger.apply(&entry, &body);
-            self.proposals.applied(&entry, outcome, &self.ledger, &self.cell, presence, out);
-            self.consensus.flush(&mut self.ledger, now, out);
+            self.petitions.applied(&entry, outcome, self.ledger.state(), &self.cell, presence, out);
+            self.consensus.flush(&mut self.ledger, &self.tips, now, out);
         }
         if let Some(mine) = self.state().roster.members.get(&self.me) {
             self.admitted = self.admitted.max(mine.admitted);
@@ -231,16 +236,18 @@ impl<T> Member<T> {
     /// Stops taking part, and writes out memory for a recovery to read.
     pub fn halt(&mut self, now: Duration, presence: &Presence, out: &mut Vec<Output<T>>) {
         self.apply_committed(now, presence, out);
-        self.proposals.abandon_unless(None, out);
+        self.petitions.abandon_unless(None, out);
         if !std::mem::replace(&mut self.halted, true) {
             self.write_checkpoint(now, out);
         }
+        self.review_service(presence);
+        self.carry_out_effects(now, out);
     }
 
     /// Writes all that this member holds, in a record that stands for every earlier one.
     pub fn write_checkpoint(&mut self, now: Duration, out: &mut Vec<Output<T>>) {
         if !self.state().is_blank() {
-            self.consensus.write_checkpoint(self.ledger.state(), self.halted, now, out);
+            self.consensus.write_checkpoint(self.ledger.state(), &self.tips, self.halted, now, out);
         }
     }
 }

@@ -3,7 +3,6 @@
 use super::{Node, Stage};
 use crate::member::Petition;
 use crate::output::{ExitReason, Output};
-use crate::state::FIRST_INDEX;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::Charter;
 use tallyguard_protocol::founding::{LaterIdentity, Offer};
@@ -58,18 +57,12 @@ impl<T> Node<T> {
                 AdminReply::Refused("the node has another charter".into())
             };
         };
-        let (mut first_state, secret) = match candidate.accept(&charter, offers) {
-            Ok(first_state) => (first_state, candidate.secret.clone()),
+        let keeper = match candidate.accept(&charter, offers) {
+            Ok(keeper) => keeper,
             Err(reason) => return AdminReply::Refused(reason.to_string()),
         };
-        // A recovered cell keeps its level, since its founders may be halfway through an upgrade.
-        if let (Some(state), None) = (&mut first_state, &charter.terms.recovery) {
-            state.level = self.presence.level;
-        }
-        self.stage = Stage::stranger(charter, &mut self.out);
-        if first_state.is_some() {
-            self.enter(secret, FIRST_INDEX, first_state);
-        }
+        self.stage = Stage::stranger(charter, candidate.tips(), keeper, &mut self.out);
+        self.found_if_ready();
         AdminReply::Done
     }
 

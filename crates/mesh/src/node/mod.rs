@@ -2,6 +2,7 @@
 
 mod admin;
 mod disk;
+mod founding;
 mod level;
 mod stage;
 mod status;
@@ -15,7 +16,7 @@ use crate::member::{Cell, Member};
 use crate::message::{Message, PeerMessage};
 use crate::output::{ExitReason, Output};
 use crate::presence::{Presence, Pulse};
-use crate::state::{Peer, Roster, State};
+use crate::state::{FIRST_INDEX, Peer, Roster, State};
 use stage::Stage;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -99,7 +100,7 @@ impl<T> Node<T> {
         let stage = match start {
             Start::Found => Stage::Candidate(candidate(None, Vec::new())),
             Start::Recover { old, logs } => Stage::Candidate(candidate(Some(old), logs)),
-            Start::Join(charter) => Stage::stranger(charter, &mut out),
+            Start::Join(charter) => Stage::stranger(charter, Vec::new(), None, &mut out),
         };
         Ok(Self {
             credentials,
@@ -138,7 +139,7 @@ impl<T> Node<T> {
     ) -> Self {
         let mut node = Self::new(old, Start::Join(charter), Secret::from_bytes([0; 32]))
             .expect("it ran before");
-        node.enter(secret, crate::state::FIRST_INDEX, Some(log.ledger.state().clone()));
+        node.enter(secret, FIRST_INDEX, Some(log.ledger.state().clone()));
         node
     }
 
@@ -147,6 +148,11 @@ impl<T> Node<T> {
         if peer.member != self.me.member {
             self.presence.link_up(peer);
             self.out.push(self.pulse_to(peer.member));
+            if let Stage::Stranger(stranger) = &self.stage
+                && let Some(keeper) = &stranger.keeper
+            {
+                keeper.link_up(peer.member, &mut self.out);
+            }
         }
     }
 
@@ -171,6 +177,8 @@ impl<T> Node<T> {
                 return match message {
                     Message::Pulse(pulse) => drop(self.presence.hear(from, pulse)),
                     Message::Admit { secret, index } => self.enter(secret, index, None),
+                    Message::WantTips => self.send_recovered_tips(from),
+                    Message::Tips(logs) => self.take_recovered_tips(from, &logs),
                     _ => {}
                 };
             }
@@ -187,7 +195,16 @@ impl<T> Node<T> {
             Message::Dismiss { admitted } if admitted == me.admitted => {
                 self.exit(ExitReason::Replaced)
             }
-            Message::Dismiss { .. } | Message::Admit { .. } => {}
+            Message::Round(round) => me.vote(from, &round, self.now, &mut self.out),
+            Message::Vote(vote) => me.coordinator.count(from, vote),
+            Message::Submit(submission) if submission.member == from => {
+                me.propose_submission(submission)
+            }
+            Message::Dismiss { .. }
+            | Message::Admit { .. }
+            | Message::Submit(_)
+            | Message::WantTips
+            | Message::Tips(_) => {}
         }
     }
 
@@ -223,7 +240,10 @@ impl<T> Node<T> {
         match &mut self.stage {
             _ if self.exited => return,
             Stage::Candidate(_) => return,
-            Stage::Stranger(_) => {
+            Stage::Stranger(stranger) => {
+                if let Some(keeper) = &mut stranger.keeper {
+                    keeper.poll(self.now, out);
+                }
                 self.presence.review(self.now, Pulse::default(), &Roster::default())
             }
             Stage::Member(me) if !me.halted => {
@@ -252,7 +272,7 @@ impl<T> Node<T> {
         }
     }
 
-    /// Whether more requests would only join a batch that is not yet due, and so need no poll.
+    /// Whether more requests would only join a round that is not yet due, and so need no poll.
     pub fn is_gathering(&self) -> bool {
         matches!(&self.stage, Stage::Member(me) if me.is_gathering())
     }

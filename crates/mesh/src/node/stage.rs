@@ -1,8 +1,10 @@
 //! How far a launch has come. It only moves on: candidate, stranger, member.
 
 use crate::candidate::Candidate;
+use crate::keeper::Keeper;
 use crate::member::Member;
 use crate::output::Output;
+use crate::quorum::Tips;
 use crate::state::State;
 use tallyguard_protocol::cell::Charter;
 
@@ -17,13 +19,21 @@ pub(super) struct Stranger {
     pub charter: Charter,
     /// It has only the genesis seats.
     pub state: State,
+    /// What it read for the recovery that made this identity, which the keeper needs.
+    pub recovered_tips: Vec<Tips>,
+    pub keeper: Option<Keeper>,
 }
 
 impl<T> Stage<T> {
-    pub fn stranger(charter: Charter, out: &mut Vec<Output<T>>) -> Self {
+    pub fn stranger(
+        charter: Charter,
+        recovered_tips: Vec<Tips>,
+        keeper: Option<Keeper>,
+        out: &mut Vec<Output<T>>,
+    ) -> Self {
         out.push(Output::Chartered(charter.card.unverified().clone()));
         let state = State::blank(&charter.terms.rules);
-        Self::Stranger(Box::new(Stranger { charter, state }))
+        Self::Stranger(Box::new(Stranger { charter, state, recovered_tips, keeper }))
     }
 
     pub fn cell(&self) -> Option<(&Charter, &State)> {

@@ -1,8 +1,9 @@
 //! What a log entry holds.
 
-use super::{Change, Operation, Vetted};
+use super::{Change, Submission, Vetted};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 use tallyguard_protocol::activation::SignedActivation;
 use tallyguard_protocol::transfer::Import;
 use tallyguard_protocol::wire::{self, Malformed};
@@ -19,10 +20,11 @@ pub(crate) struct Entry {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
-    /// Reads add nothing to a batch. They only wait for it.
-    Batch(Vec<Operation>),
+    /// Changes nothing. That it commits shows that its proposer still leads.
+    Empty,
+    Submission(Arc<Submission>),
     Change(Change),
-    Order(Box<Vetted>),
+    Order(Arc<Vetted>),
     /// Records from another cell.
     Import(Box<Import>),
     /// The destination has imported what the order with this sequence number moved.
@@ -36,7 +38,7 @@ impl Entry {
     /// Skipping an entry would fork the cell, so whoever cannot read one must go no further.
     pub fn body(&self) -> Result<Body, Malformed> {
         if self.payload.is_empty() {
-            return Ok(Body::Batch(Vec::new()));
+            return Ok(Body::Empty);
         }
         wire::LOG_ENTRY.decode(&self.payload)
     }

@@ -3,6 +3,7 @@
 mod activation;
 mod entry;
 mod format_1;
+mod freezes;
 mod imports;
 mod level;
 mod moves;
@@ -10,7 +11,10 @@ mod orders;
 mod policy;
 mod roster;
 mod row;
+mod rules;
+mod submission;
 mod table;
+mod tip;
 
 pub(crate) use entry::{Body, Entry};
 pub use format_1::LogRecordV1;
@@ -19,6 +23,8 @@ pub(crate) use orders::{Outcome, Vetted};
 pub use roster::Peer;
 pub(crate) use roster::{Change, Holder, Roster};
 pub(crate) use row::{Operation, Row};
+pub(crate) use submission::{Progress, Submission};
+pub use tip::{Ballot, Tip};
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -26,8 +32,9 @@ use std::sync::Arc;
 use tallyguard_protocol::cell::GenesisRules;
 use tallyguard_protocol::founding::LastOrder;
 use tallyguard_protocol::frame::{Answer, Request};
-use tallyguard_protocol::ids::{Lineage, SeatId, VolumeId};
-use tallyguard_protocol::record::{Command, Standing};
+use tallyguard_protocol::ids::{Lineage, MemberId, SeatId, VolumeId};
+use tallyguard_protocol::order::OrderRefused;
+use tallyguard_protocol::record::{Command, Record, Standing};
 
 /// Where every cell identity's log begins, as a snapshot. A state before it is an empty joiner's.
 pub(crate) const FIRST_INDEX: u64 = 1;
@@ -46,6 +53,9 @@ pub(crate) struct State {
     pub floors: policy::Floors,
     pub shipments: BTreeMap<u64, Arc<moves::Shipment>>,
     pub imports: imports::Imports,
+    pub rules: rules::Rules,
+    pub freezes: freezes::Freezes,
+    progress: BTreeMap<MemberId, Progress>,
     last_order: Option<orders::LastOrder>,
     activations: activation::Activations,
     rows: table::Rows,
@@ -65,6 +75,9 @@ impl State {
             floors: policy::Floors::default(),
             shipments: BTreeMap::new(),
             imports: imports::Imports::default(),
+            rules: rules::Rules::default(),
+            freezes: freezes::Freezes::default(),
+            progress: BTreeMap::new(),
             last_order: None,
             activations: activation::Activations::default(),
             rows: table::Rows::default(),
@@ -83,6 +96,13 @@ impl State {
             }
         }
         self.activations.active = false;
+        // What was frozen was never answered, so it is dropped. The owner can give an order again.
+        self.freezes = freezes::Freezes::default();
+        if let Some(last) = &mut self.last_order {
+            last.outcome.get_or_insert(Err(OrderRefused::InProgress));
+        }
+        self.rules = rules::Rules::new(&self.floors);
+        self.progress.clear();
         let holder = |(seat, peer): (SeatId, Peer)| {
             (peer.member, Holder { peer, seat, admitted: FIRST_INDEX })
         };
@@ -109,6 +129,14 @@ impl State {
         self.last_order.as_ref().map(|last| LastOrder { sequence: last.sequence, hash: last.hash })
     }
 
+    fn change_members(&mut self, change: &Change) {
+        if matches!(change, Change::BeginSwap(_)) {
+            self.rules.index = self.index;
+        }
+        self.roster.apply(change, self.index);
+        self.progress.retain(|member, _| self.roster.members.contains_key(member));
+    }
+
     /// The seat that `node` may take, if it may take one.
     pub fn seat_for(&self, node: &Peer) -> Option<SeatId> {
         let seat = self.roster.seat_on(node.machine)?;
@@ -117,7 +145,7 @@ impl State {
 }
 
 /// A state that entries can be applied to.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(crate) struct Ledger {
     state: State,
     index: table::Index,
@@ -132,6 +160,10 @@ impl Ledger {
         &self.state
     }
 
+    pub fn into_state(self) -> State {
+        self.state
+    }
+
     pub fn standing(&self, volume: VolumeId) -> Standing {
         self.row(volume).standing
     }
@@ -144,17 +176,41 @@ impl Ledger {
     pub fn answer(&self, Request { caller, command, .. }: &Request) -> Answer {
         let row = self.row(caller.volume);
         // Any program may read the head, which is how a disk is verified without a claim.
-        let is_intruder = matches!(command, Command::Claim { .. }) && row.excludes(caller.program);
+        let is_intruder = matches!(command, Command::Claim { .. } | Command::Fence { .. })
+            && row.excludes(caller.program);
         let answer =
             if is_intruder { Answer::WrongProgram } else { Answer::Standing(row.standing) };
         self.state.floors.refusal(caller).unwrap_or(answer)
     }
 
+    /// The record that would ack an advance or confirm a read, if a round may do so now.
+    ///
+    /// It has the advance's own counter, or else one that the log holds. So it shows nothing that a
+    /// majority has not synced by the time of the ack.
+    pub fn record_to_ack(&self, Request { caller, command, .. }: &Request) -> Option<Record> {
+        let mut standing = self.standing(caller.volume);
+        match command {
+            Command::Head => {}
+            Command::Advance { .. } => {
+                standing.apply(&caller.sender, command, self.state.generation)
+            }
+            _ => return None,
+        }
+        let Standing::Live(record) = standing else { return None };
+        let is_open = self.state.floors.refusal(caller).is_none()
+            && !self.state.freezes.contains(caller.volume);
+        (is_open && record.owner == Some(caller.sender.owner)).then_some(record)
+    }
+
+    /// Whether `request` would change its volume's row, were the volume not frozen.
+    pub fn would_obey(&self, request: &Request) -> bool {
+        self.plan(&request.into()).is_some()
+    }
+
     /// The row that `operation` would leave now, or none if it would fail. It changes nothing.
     pub fn plan(&self, operation: &Operation) -> Option<Row> {
-        let is_retired = operation.claimant.is_some_and(|claimant| {
-            self.state.floors.refusal_of(claimant, operation.sender.security_version).is_some()
-        });
+        let Operation { claimant, sender, .. } = *operation;
+        let is_retired = self.state.floors.refusal_of(claimant, sender.security_version).is_some();
         self.row(operation.volume).after(operation, self.state.generation).filter(|_| !is_retired)
     }
 
@@ -169,12 +225,17 @@ impl Ledger {
     pub fn apply(&mut self, entry: &Entry, body: &Body) -> Outcome {
         assert_eq!(entry.index, self.state.index + 1, "entries are applied in order");
         (self.state.index, self.state.term) = (entry.index, entry.term);
+        let outcome = self.apply_body(body);
+        self.settle();
+        self.state.finish_drain();
+        outcome
+    }
+
+    fn apply_body(&mut self, body: &Body) -> Outcome {
         match body {
-            Body::Batch(operations) => {
-                self.index.prefetch(&self.state.rows, operations.iter().map(|it| it.volume));
-                operations.iter().for_each(|operation| self.execute(operation));
-            }
-            Body::Change(change) => self.state.roster.apply(change, entry.index),
+            Body::Empty => {}
+            Body::Submission(submission) => self.take_submission(submission),
+            Body::Change(change) => self.state.change_members(change),
             Body::Order(vetted) => return self.obey(vetted),
             Body::Activate(order) => return self.activate(order),
             Body::Import(import) => return self.import(import),

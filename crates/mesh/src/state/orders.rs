@@ -1,13 +1,16 @@
 //! Carrying out the owner's orders, once each and in sequence.
 
+use super::freezes::Waiting;
 use super::policy::raise;
-use super::{Ledger, Row};
+use super::{Ledger, Row, State};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 use tallyguard_protocol::cell::CellCard;
 use tallyguard_protocol::ids::{Hash, ProgramId, VolumeId};
 use tallyguard_protocol::order::{
     Action, MAX_ORDER_VOLUMES, MovingVolume, OrderRefused, SignedOrder,
 };
+use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::{Record, Standing};
 use tallyguard_protocol::signed::{Signed, Statement};
 use tallyguard_protocol::transfer::{Binding, MoveOrder};
@@ -29,15 +32,29 @@ pub(crate) struct Vetted {
 pub(crate) struct LastOrder {
     pub sequence: u64,
     pub hash: Hash,
-    pub outcome: Outcome,
+    /// None while its volumes are frozen.
+    pub outcome: Option<Outcome>,
+}
+
+impl State {
+    /// What to sign for `subject`, whose entry had this outcome, once it has had its whole effect.
+    pub fn final_outcome(&self, subject: Hash, at_its_entry: &Outcome) -> Option<Outcome> {
+        let outcome = match &self.last_order {
+            Some(last) if last.hash == subject => last.outcome.as_ref()?,
+            _ => at_its_entry,
+        };
+        (!self.is_closing_a_floor()).then(|| outcome.clone())
+    }
 }
 
 impl Ledger {
-    pub(super) fn obey(&mut self, vetted: &Vetted) -> Outcome {
+    pub(super) fn obey(&mut self, vetted: &Arc<Vetted>) -> Outcome {
         let order = vetted.signed.unverified();
         let (hash, sequence, next) = (order.hash(), order.sequence, self.state.next_order());
-        if let Some(last) = self.state.last_order.as_ref().filter(|last| last.hash == hash) {
-            return last.outcome.clone();
+        match &self.state.last_order {
+            Some(last) if last.hash == hash => return last.outcome.clone().unwrap_or(Ok(())),
+            Some(LastOrder { outcome: None, .. }) => return Err(OrderRefused::InProgress),
+            _ => {}
         }
         if vetted.signed.signer_serial() < self.state.floors.signer {
             return Err(OrderRefused::SignerRetired);
@@ -45,8 +62,26 @@ impl Ledger {
         if sequence != next {
             return Err(OrderRefused::Sequence { next });
         }
+        self.state.last_order = Some(LastOrder { sequence, hash, outcome: None });
+        let volumes = volumes_to_freeze(&order.action);
+        if volumes.is_empty() || Bug::MoveWithoutFreeze.is_planted() {
+            return self.complete_order(vetted);
+        }
+        self.state
+            .freezes
+            .push(self.state.index, Waiting::Order { vetted: vetted.clone(), volumes });
+        Ok(())
+    }
+
+    /// Carries out the last order, whose volumes' records now hold every acked write.
+    pub(super) fn complete_order(&mut self, vetted: &Vetted) -> Outcome {
+        let floors = self.state.floors.clone();
         let outcome = self.carry_out(vetted);
-        self.state.last_order = Some(LastOrder { sequence, hash, outcome: outcome.clone() });
+        if self.state.floors.retires_more_than(&floors) {
+            self.state.rules.index = self.state.index;
+        }
+        self.state.last_order.as_mut().expect("it is the last order").outcome =
+            Some(outcome.clone());
         outcome
     }
 
@@ -123,6 +158,18 @@ impl Ledger {
     fn set_all(&mut self, rows: Vec<(VolumeId, Row)>) {
         rows.into_iter().for_each(|(volume, row)| self.set(volume, row));
     }
+}
+
+/// The volumes whose owner `action` would end or send elsewhere, unless there are too many.
+fn volumes_to_freeze(action: &Action) -> Vec<VolumeId> {
+    let volumes = match action {
+        Action::Destroy(volumes) => volumes.clone(),
+        Action::SetProgram { volumes, .. } | Action::Move { volumes, .. } => {
+            volumes.iter().map(MovingVolume::id).collect()
+        }
+        _ => Vec::new(),
+    };
+    if check_count(&volumes).is_ok() { volumes } else { Vec::new() }
 }
 
 /// The rows that an order would leave, or why it would be refused.

@@ -35,6 +35,11 @@ impl Floors {
         (security_version < floor).then_some(Answer::VersionTooLow { floor })
     }
 
+    /// Whether these floors shut out some program that the `earlier` ones let in.
+    pub fn retires_more_than(&self, earlier: &Self) -> bool {
+        self.signer != earlier.signer || self.programs != earlier.programs
+    }
+
     pub fn levels(&self) -> FloorLevels {
         let programs = self.programs.values().cloned().collect();
         FloorLevels { node: self.node, signer: self.signer, programs }

@@ -93,8 +93,23 @@ impl Roster {
     }
 
     pub fn learners(&self) -> impl Iterator<Item = &Holder> {
-        let votes = |member| self.voters.contains(member) || self.outgoing.contains(member);
-        self.members.iter().filter(move |(member, _)| !votes(member)).map(|(_, holder)| holder)
+        self.members.values().filter(|holder| !self.votes(holder.peer.member))
+    }
+
+    pub fn votes(&self, member: MemberId) -> bool {
+        self.voters.contains(&member) || self.outgoing.contains(&member)
+    }
+
+    pub fn all_voters(&self) -> impl Iterator<Item = MemberId> {
+        self.voters.union(&self.outgoing).copied()
+    }
+
+    /// Whether `agrees` holds for a majority of the voters, and in a swap of the outgoing ones too.
+    pub fn has_majority(&self, agrees: impl Fn(MemberId) -> bool) -> bool {
+        let carries = |voters: &BTreeSet<MemberId>| {
+            2 * voters.iter().filter(|&&voter| agrees(voter)).count() > voters.len()
+        };
+        carries(&self.voters) && (self.outgoing.is_empty() || carries(&self.outgoing))
     }
 
     pub fn voter_of(&self, seat: SeatId) -> Option<&Holder> {

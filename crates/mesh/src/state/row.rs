@@ -15,17 +15,16 @@ pub(crate) struct Row {
 }
 
 /// A program's command, as the log holds it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Operation {
     pub volume: VolumeId,
     pub sender: Sender,
     pub command: Command,
-    /// Only a claim has one. Every other command works for the owner alone.
-    pub claimant: Option<Claimant>,
+    pub claimant: Claimant,
 }
 
-/// What a claim depends on in its sender's manifest, besides the security version.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+/// What a command depends on in its sender's manifest, besides the security version.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Claimant {
     pub program: ProgramId,
     pub signer_serial: u32,
@@ -34,7 +33,6 @@ pub(crate) struct Claimant {
 impl From<&Request> for Operation {
     fn from(&Request { caller, command, .. }: &Request) -> Self {
         let claimant = Claimant { program: caller.program, signer_serial: caller.signer_serial };
-        let claimant = matches!(command, Command::Claim { .. }).then_some(claimant);
         Self { volume: caller.volume, sender: caller.sender, command, claimant }
     }
 }
@@ -58,12 +56,11 @@ impl Row {
 
     /// The row that `operation` would leave in a cell at `generation`, or none if it would fail.
     pub fn after(&self, operation: &Operation, generation: u16) -> Option<Self> {
-        let binding = match operation.claimant {
-            Some(Claimant { program, .. }) if self.excludes(program) => return None,
-            Some(Claimant { program, signer_serial }) => {
-                Binding { program: Some(program), signer_serial }
-            }
-            None => self.binding,
+        let Claimant { program, signer_serial } = operation.claimant;
+        let binding = match operation.command {
+            _ if self.excludes(program) => return None,
+            Command::Claim { .. } => Binding { program: Some(program), signer_serial },
+            _ => self.binding,
         };
         let mut standing = self.standing;
         standing.apply(&operation.sender, &operation.command, generation);

@@ -23,7 +23,7 @@ impl Rows {
 }
 
 /// Finds a volume's page and row. It is rebuilt from the rows, so snapshots leave it out.
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 pub(crate) struct Index(foldhash::HashMap<VolumeId, (u32, u32)>);
 
 impl Index {

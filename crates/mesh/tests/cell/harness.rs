@@ -11,9 +11,9 @@ use tallyguard_protocol::founding::{
     DraftError, Offer, OwnerRecords, draft_genesis, draft_recovery,
 };
 use tallyguard_protocol::frame::{Answer, Caller, Request};
-use tallyguard_protocol::ids::{Digest, Hash, MemberId};
+use tallyguard_protocol::ids::{Digest, Hash, MemberId, OwnerId};
 use tallyguard_protocol::order::{Action, Order, OrderRefused};
-use tallyguard_protocol::record::{Command, Record, Standing};
+use tallyguard_protocol::record::{Command, Record, Sender, Standing};
 use tallyguard_protocol::status::CellView;
 use tallyguard_protocol::testbed::Testbed;
 use tallyguard_protocol::token::Quote;
@@ -306,6 +306,11 @@ impl Cell {
 
     /// Asks the leader about a live volume.
     pub fn record(&mut self, caller: Caller, command: Command) -> Record {
+        if command == Command::Head {
+            // An owner is told only that it still owns. Anyone else's read raises the record first.
+            let sender = Sender { owner: OwnerId([0; 16]), ..caller.sender };
+            self.ask(self.leader().unwrap(), Caller { sender, ..caller }, command);
+        }
         match self.ask(self.leader().unwrap(), caller, command) {
             Some(Answer::Standing(Standing::Live(record))) => record,
             other => panic!("{other:?}"),

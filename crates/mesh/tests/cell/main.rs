@@ -7,5 +7,6 @@ mod membership;
 mod moves;
 mod orders;
 mod programs;
+mod quorum;
 mod reports;
 mod serving;

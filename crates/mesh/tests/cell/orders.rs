@@ -114,11 +114,14 @@ fn a_floor_binds_from_the_first_moment_of_the_next_leader() {
     let order = cell.keys.signer.sign(Order { cell: cell.charter().id(), sequence: 1, action });
     let leader = cell.leader().unwrap();
     cell.node(leader).node.admin(AdminRequest::Order(Box::new(order)), 0);
-    // The owner has a receipt, but no follower has heard of the commit.
+    // The order commits, but no follower hears of that.
+    cell.run(1);
+    cell.followers().into_iter().for_each(|follower| cell.node(follower).deaf = true);
     while cell.view().program_floors.is_empty() {
         cell.run(1);
     }
     cell.kill(leader);
+    cell.nodes.values_mut().for_each(|running| running.deaf = false);
     while cell.leader().is_none() {
         cell.run(1);
     }

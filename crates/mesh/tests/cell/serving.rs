@@ -7,24 +7,17 @@ use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::status::Condition;
 
 #[test]
-fn only_the_leader_answers() {
-    let mut cell = Cell::found(5, 0);
-    let (caller, _) = cell.written_volume("a");
-    for follower in cell.followers() {
-        assert_eq!(cell.ask(follower, caller, Command::Head), None);
-    }
-}
-
-#[test]
-fn a_stalled_minority_of_disks_delays_nothing_and_a_stalled_majority_stops_every_answer() {
+fn a_stalled_minority_of_disks_delays_nothing_and_a_stalled_majority_stops_every_write_and_boot() {
     let mut cell = Cell::found(5, 0);
     let (leader, followers) = (cell.leader().unwrap(), cell.followers());
     cell.node(leader).disk_stalled = true;
     cell.node(followers[0]).disk_stalled = true;
-    let (caller, _) = cell.written_volume("a");
+    let (caller, record) = cell.written_volume("a");
 
     cell.node(followers[1]).disk_stalled = true;
-    assert_eq!(cell.ask(leader, caller, Command::Head), None);
+    let advance = Command::Advance { counter: record.counter + 1, digest: record.digest };
+    assert_eq!(cell.ask(leader, caller, advance), None);
+    assert_eq!(cell.ask(leader, cell.caller("a"), Command::Head), None);
 }
 
 #[test]

@@ -51,7 +51,7 @@ pub fn used(dir: &Dir) -> io::Result<u64> {
 
 /// Room for two launches at their largest, since a predecessor's log stays until the swap is over.
 pub fn needed(retention: Retention, volumes: u64) -> u64 {
-    let (checkpoint, records) = retention.disk_use(volumes);
+    let (checkpoint, records) = retention.disk_use(volumes, volumes);
     // Padding to whole blocks can double the records. A new checkpoint is written beside the old
     // one, and meanwhile the log goes on into more segments.
     2 * (2 * records + 2 * checkpoint + 4 * SEGMENT_SIZE)

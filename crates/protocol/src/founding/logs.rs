@@ -2,7 +2,7 @@
 
 use super::LastOrder;
 use crate::cell::{Seat, Seated};
-use crate::ids::{CellId, MemberId, PublicKey, SeatId, prefix};
+use crate::ids::{CellId, Hash, MemberId, PublicKey, SeatId, prefix};
 use serde::{Deserialize, Serialize};
 
 /// How far one member's sealed log reaches.
@@ -48,6 +48,8 @@ pub struct LogDetail {
     pub last_order: Option<LastOrder>,
     /// The seats that the owner has removed. None of them can gain a vote.
     pub retired: Vec<SeatId>,
+    /// The hash of the advances that it holds outside its entries, if there are any.
+    pub tips: Option<Hash>,
 }
 
 impl LogSummary {

@@ -35,6 +35,9 @@ pub struct PlanDetail {
     pub owner: OwnerRecords,
     /// The last order in the chosen log.
     pub last_order: Option<LastOrder>,
+    /// Each log's [`super::LogDetail::tips`], beside the node that read it. The successor starts
+    /// only once it has them all, since an acked write may be in no log's entries.
+    pub tips: BTreeSet<(MemberId, Hash)>,
 }
 
 impl Recovery {
@@ -87,7 +90,8 @@ pub(super) fn draft(
     let reaches: Vec<_> = logs().map(|(holder, log)| (holder.machine, log.reach)).collect();
     let mut recovery = count_logs(card.id(), chosen, &reaches)?;
     if let Some((owner, silent)) = owner.zip(silent) {
-        recovery.detail = Some(check_against(owner, chosen, silent)?);
+        let tips = logs().filter_map(|(node, log)| Some((node.member, log.detail.as_ref()?.tips?)));
+        recovery.detail = Some(check_against(owner, chosen, silent, tips.collect())?);
     }
 
     let used = logs().map(|(_, log)| log.generation).fold(card.generation, u16::max);
@@ -105,6 +109,7 @@ fn check_against(
     owner: &OwnerRecords,
     chosen: &LogSummary,
     silent: Vec<SeatId>,
+    tips: BTreeSet<(MemberId, Hash)>,
 ) -> Result<PlanDetail, DraftError> {
     let detail = chosen.detail.as_ref().ok_or(DraftError::OldRelease)?;
     owner.check_receipts(detail)?;
@@ -112,6 +117,7 @@ fn check_against(
     Ok(PlanDetail {
         owner: OwnerRecords { without, ..owner.clone() },
         last_order: detail.last_order,
+        tips,
     })
 }
 

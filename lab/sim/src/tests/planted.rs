@@ -25,7 +25,7 @@ fn an_ack_before_the_majoritys_sync_is_caught() {
 
 #[test]
 fn an_answer_from_a_follower_or_deposed_leader_is_caught() {
-    is_caught(Bug::NonLeaderAnswers, "stale answer");
+    is_caught(Bug::HeadWithoutRound, "stale answer");
 }
 
 #[test]

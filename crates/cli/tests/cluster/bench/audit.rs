@@ -18,7 +18,7 @@ fn syncs_in(data_dir: &Path) -> Syncs {
     let traces = files.filter(|path| path.extension().is_some_and(|it| it == "syncs"));
     let mut syncs = Syncs::new();
     for sync in traces.flat_map(|path| trace::read(path).unwrap()) {
-        for (volume, _, counter) in sync.advances {
+        for (volume, counter) in sync.advances {
             syncs.entry(volume).or_default().push((counter, sync.finished_ns));
         }
     }

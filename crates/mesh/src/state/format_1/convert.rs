@@ -31,6 +31,9 @@ pub fn ledger(old: stored::State) -> Ledger {
         floors: Floors { node, signer, programs },
         shipments: shipments.map(|(sequence, old)| (sequence, Arc::new(shipment(old)))).collect(),
         imports: Imports::default(),
+        rules: Default::default(),
+        freezes: Default::default(),
+        progress: Default::default(),
         last_order: old.last_order.map(last_order),
         // An identity of that release acted from its first commit.
         activations: Activations { active: true, signed: Vec::new() },
@@ -68,7 +71,7 @@ pub fn roster(old: &stored::Roster) -> Roster {
 
 /// The order names the old identity, so nobody can ask for its receipt.
 fn last_order(stored::LastOrder { sequence, hash, .. }: stored::LastOrder) -> LastOrder {
-    LastOrder { sequence, hash, outcome: Ok(()) }
+    LastOrder { sequence, hash, outcome: Some(Ok(())) }
 }
 
 /// That release did not keep the signed order, so the owner must give it again.

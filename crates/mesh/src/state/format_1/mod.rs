@@ -77,6 +77,6 @@ impl Replay {
             }
         }
         let ledger = convert::ledger(self.state);
-        Ok(Replayed { ledger, committed, rosters, halted: self.halted })
+        Ok(Replayed { ledger, tips: Default::default(), committed, rosters, halted: self.halted })
     }
 }

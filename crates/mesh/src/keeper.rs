@@ -1,0 +1,59 @@
+//! The founder that makes a new identity's first state.
+//!
+//! In a recovery that state starts from one log, but an acked write may be only a tip in the others.
+//! So the keeper first fetches the tips of every log that the plan binds, from the node that read it.
+
+use crate::message::Message;
+use crate::output::Output;
+use crate::quorum::Tips;
+use crate::state::{Ledger, Peer, State};
+use std::collections::BTreeSet;
+use std::time::Duration;
+use tallyguard_protocol::ids::{Hash, MemberId, SeatId};
+use tallyguard_protocol::keys::CellSecret;
+
+/// Millions of tips take a while to send, and they are lost only with their link.
+const ASK_AGAIN: Duration = Duration::from_secs(5);
+
+pub(crate) struct Keeper {
+    pub secret: CellSecret,
+    pub inherited: Ledger,
+    pub generation: u16,
+    pub founders: Vec<(SeatId, Peer)>,
+    /// The hash of each log's tips that has yet to come, and the node that holds them.
+    pub awaited: BTreeSet<(MemberId, Hash)>,
+    pub ask_at: Duration,
+}
+
+impl Keeper {
+    /// Folds those of `logs` that are the ones in the plan.
+    pub fn take_tips(&mut self, from: MemberId, logs: &[Tips]) {
+        for tips in logs.iter().filter(|tips| self.awaited.remove(&(from, tips.hash()))) {
+            tips.iter().for_each(|(volume, tip)| self.inherited.fold_recovered(volume, tip));
+        }
+    }
+
+    pub fn link_up<T>(&self, peer: MemberId, out: &mut Vec<Output<T>>) {
+        if self.awaited.iter().any(|&(holder, _)| holder == peer) {
+            out.push(Message::WantTips.to(peer));
+        }
+    }
+
+    pub fn poll<T>(&mut self, now: Duration, out: &mut Vec<Output<T>>) {
+        if now >= self.ask_at {
+            self.ask_at = now + ASK_AGAIN;
+            let holders: BTreeSet<_> = self.awaited.iter().map(|&(holder, _)| holder).collect();
+            out.extend(holders.into_iter().map(|holder| Message::WantTips.to(holder)));
+        }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.awaited.is_empty()
+    }
+
+    pub fn first_state(self) -> (CellSecret, State) {
+        assert!(self.is_ready(), "a recovery keeps the tips of every log that it read");
+        let state = self.inherited.into_state().found(self.generation, self.founders.into_iter());
+        (self.secret, state)
+    }
+}

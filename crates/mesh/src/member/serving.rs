@@ -1,0 +1,127 @@
+//! A member's part in rounds, as the coordinator of its own and as a voter in everyone's.
+
+use super::Member;
+use crate::message::Message;
+use crate::output::Output;
+use crate::presence::Presence;
+use crate::quorum::{Accepted, Effect, Round, Vote, Waiter, accept};
+use crate::state::{Body, Submission};
+use std::sync::Arc;
+use std::time::Duration;
+use tallyguard_protocol::admin::{AdminReply, Inspection};
+use tallyguard_protocol::frame::{Answer, Request};
+use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::planted::Bug;
+use tallyguard_protocol::record::Command;
+
+impl<T> Member<T> {
+    pub fn request(&mut self, request: Request, ticket: T, out: &mut Vec<Output<T>>) {
+        if Bug::HeadWithoutRound.is_planted() && request.command == Command::Head {
+            let answer = Answer::Standing(self.ledger.standing(request.caller.volume));
+            out.push(Output::Answer { ticket, answer });
+        } else if self.serves {
+            self.coordinate(Waiter::Program(request, ticket));
+        } else {
+            out.push(Output::Redirect(ticket));
+        }
+    }
+
+    pub(super) fn coordinate(&mut self, waiter: Waiter<T>) {
+        self.coordinator.take(waiter, &self.ledger, &self.tips, &mut self.effects);
+    }
+
+    /// Votes in a round. A round that finds no room is ignored, and its coordinator asks again.
+    pub fn vote(&mut self, from: MemberId, round: &Round, now: Duration, out: &mut Vec<Output<T>>) {
+        // Tips may be logged only after a checkpoint, or no recovery would read them.
+        if self.state().is_blank() || self.consensus.disk_is_backed_up() {
+            return;
+        }
+        match accept(round, &self.ledger, &mut self.tips, now) {
+            Accepted { vote, to_sync: None } => self.send_vote(from, vote, out),
+            Accepted { vote, to_sync: Some(tips) } => {
+                let mark = self.consensus.write_tips(tips, now, out);
+                self.unsynced_votes.push_back((mark, from, vote));
+            }
+        }
+    }
+
+    /// Proposes a voter's submission, if this node leads. The voter repeats what comes to nothing.
+    pub fn propose_submission(&mut self, submission: Arc<Submission>) {
+        let this = (self.consensus.term(), submission.progress.submitted);
+        let members = &self.ledger.state().roster.members;
+        self.last_proposed.retain(|member, _| members.contains_key(member));
+        if self.consensus.can_propose()
+            && self.last_proposed.insert(submission.member, this) != Some(this)
+        {
+            self.consensus.propose(&Body::Submission(submission));
+        }
+    }
+
+    /// Takes requests only while it could get them answered, so that relays go elsewhere otherwise.
+    pub(super) fn review_service(&mut self, presence: &Presence) {
+        let state = self.ledger.state();
+        let serves = !self.halted
+            && state.is_active()
+            && state.roster.votes(self.me)
+            && presence.hears_majority(&state.roster)
+            && !self.consensus.disk_is_backed_up();
+        if std::mem::replace(&mut self.serves, serves) && !serves {
+            self.coordinator.abandon_all(&mut self.effects);
+        }
+    }
+
+    /// Sends the votes that the disk now stands behind, and moves every request on.
+    pub(super) fn serve(&mut self, now: Duration, out: &mut Vec<Output<T>>) {
+        let synced = self.consensus.synced_mark();
+        while let Some((_, to, vote)) = self.unsynced_votes.pop_front_if(|held| held.0 <= synced) {
+            self.send_vote(to, vote, out);
+        }
+        let state = self.ledger.state();
+        let situation = (self.consensus.leader(), self.consensus.term(), state.rules.index);
+        if std::mem::replace(&mut self.situation, situation) != situation {
+            self.coordinator.resend_now();
+        }
+        if state.roster.votes(self.me) {
+            self.coordinator.poll(&self.ledger, &self.tips, now, &mut self.effects);
+        }
+        self.carry_out_effects(now, out);
+    }
+
+    pub(super) fn carry_out_effects(&mut self, now: Duration, out: &mut Vec<Output<T>>) {
+        let mut effects = std::mem::take(&mut self.effects);
+        effects.drain(..).for_each(|effect| self.carry_out(effect, now, out));
+        self.effects = effects;
+    }
+
+    fn carry_out(&mut self, effect: Effect<T>, now: Duration, out: &mut Vec<Output<T>>) {
+        match effect {
+            Effect::Answer(ticket, answer) => out.push(Output::Answer { ticket, answer }),
+            Effect::Inspected { volume, nonce, ticket, row } => {
+                let (standing, program) = (row.standing, row.binding.program);
+                let signed = self.cell.sign(Inspection { volume, nonce, standing, program });
+                out.push(Output::Admin { ticket, reply: AdminReply::Inspection(signed) });
+            }
+            Effect::Shed(Waiter::Program(_, ticket)) => out.push(Output::Busy(ticket)),
+            Effect::Abandoned(Waiter::Program(_, ticket)) => out.push(Output::Redirect(ticket)),
+            Effect::Shed(Waiter::Inspector { ticket, .. })
+            | Effect::Abandoned(Waiter::Inspector { ticket, .. }) => {
+                out.push(Output::Admin { ticket, reply: AdminReply::NotLeader });
+            }
+            Effect::Ask(voter, round) if voter == self.me => self.vote(voter, &round, now, out),
+            Effect::Ask(voter, round) => out.push(Message::Round(round).to(voter)),
+            Effect::Submit(submission) => match self.consensus.leader() {
+                Some(leader) if leader == self.me => self.propose_submission(submission),
+                Some(leader) => out.push(Message::Submit(submission).to(leader)),
+                None => {}
+            },
+        }
+    }
+
+    fn send_vote(&mut self, to: MemberId, vote: Vote, out: &mut Vec<Output<T>>) {
+        if to == self.me {
+            self.coordinator.count(to, vote);
+        } else {
+            out.push(Message::Vote(vote).to(to));
+        }
+    }
+}

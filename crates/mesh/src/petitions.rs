@@ -1,0 +1,85 @@
+//! Operators' and other cells' requests, on their way through the leader's log.
+
+use crate::consensus::Consensus;
+use crate::member::Cell;
+use crate::output::Output;
+use crate::presence::Presence;
+use crate::state::{Body, Entry, Outcome, State};
+use crate::view::cell_view;
+use std::collections::VecDeque;
+use tallyguard_protocol::admin::{AdminReply, Review};
+use tallyguard_protocol::ids::Hash;
+use tallyguard_protocol::order::Receipt;
+
+const MAX_UNANSWERED: usize = 512;
+
+/// What a petitioner is owed.
+#[derive(Clone, Copy)]
+pub(crate) enum Owed {
+    Review { nonce: Hash },
+    Receipt { subject: Hash },
+}
+
+struct InFlight {
+    index: u64,
+    term: u64,
+    ticket: u64,
+    owed: Owed,
+    /// Known once the entry is applied. An order may take further entries to have its full effect.
+    outcome: Option<Outcome>,
+}
+
+#[derive(Default)]
+pub(crate) struct Petitions(VecDeque<InFlight>);
+
+impl Petitions {
+    pub fn has_room(&self, consensus: &Consensus) -> bool {
+        consensus.can_propose() && self.0.len() < MAX_UNANSWERED
+    }
+
+    /// The caller has checked [`Self::has_room`].
+    pub fn propose(&mut self, consensus: &mut Consensus, body: &Body, ticket: u64, owed: Owed) {
+        let index = consensus.propose(body);
+        self.0.push_back(InFlight { index, term: consensus.term(), ticket, owed, outcome: None });
+    }
+
+    /// Answers whoever can be answered, now that `state` has applied `entry` with this outcome.
+    pub fn applied<T>(
+        &mut self,
+        entry: &Entry,
+        outcome: Outcome,
+        state: &State,
+        cell: &Cell,
+        presence: &Presence,
+        out: &mut Vec<Output<T>>,
+    ) {
+        self.0.retain_mut(|flight| {
+            // Another leader's entry at the same index has another term.
+            if (flight.index, flight.term) == (entry.index, entry.term) {
+                flight.outcome = Some(outcome.clone());
+            }
+            let reply = flight.outcome.as_ref().and_then(|outcome| match flight.owed {
+                Owed::Review { nonce } => {
+                    let view = cell_view(state, presence);
+                    Some(AdminReply::Review(cell.sign(Review {
+                        nonce,
+                        leader: presence.me(),
+                        view,
+                    })))
+                }
+                Owed::Receipt { subject } => {
+                    let outcome = state.final_outcome(subject, outcome)?;
+                    Some(AdminReply::Receipt(cell.sign(Receipt { subject, outcome })))
+                }
+            });
+            reply.map(|reply| out.push(Output::Admin { ticket: flight.ticket, reply })).is_none()
+        });
+    }
+
+    /// Sends everyone elsewhere, unless this node still leads in the term that they waited in.
+    pub fn abandon_unless<T>(&mut self, leading_term: Option<u64>, out: &mut Vec<Output<T>>) {
+        while let Some(flight) = self.0.pop_front_if(|flight| Some(flight.term) != leading_term) {
+            out.push(Output::Admin { ticket: flight.ticket, reply: AdminReply::NotLeader });
+        }
+    }
+}

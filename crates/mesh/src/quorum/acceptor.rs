@@ -1,0 +1,63 @@
+//! A voter's part in a round, whichever member coordinates it.
+
+use super::Tips;
+use super::rounds::{Question, Round};
+use crate::state::{Ballot, Ledger, Tip};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::time::Duration;
+use tallyguard_protocol::ids::VolumeId;
+
+/// A voter's answer to a round. Positions count the items of its question.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Vote {
+    pub round: u64,
+    /// The voter's rules index as it voted. If that is ahead of the coordinator's, the vote may
+    /// have come too late for a drain, and counts only once the coordinator has caught up.
+    pub rules_index: u64,
+    /// The items whose owner the voter knows to be frozen or replaced.
+    pub refused: Vec<u32>,
+    /// What the voter holds for the items of a lookup.
+    pub tips: Vec<(u32, Tip)>,
+}
+
+pub(crate) struct Accepted {
+    pub vote: Vote,
+    /// The vote must not leave until these are in the synced log.
+    pub to_sync: Option<Arc<Vec<(VolumeId, Tip)>>>,
+}
+
+pub(crate) fn accept(round: &Round, ledger: &Ledger, tips: &mut Tips, now: Duration) -> Accepted {
+    let rules_index = ledger.state().rules.index;
+    let mut vote = Vote { round: round.number, rules_index, refused: Vec::new(), tips: Vec::new() };
+    let mut to_sync = None;
+    match &round.question {
+        Question::Store(advances) => {
+            vote.refused = refusals(ledger, advances.iter().map(|(id, tip)| (*id, tip.ballot)));
+            let accepted = without(advances, &vote.refused);
+            accepted.iter().for_each(|&(volume, tip)| tips.raise(volume, tip, now));
+            to_sync = Some(accepted);
+        }
+        Question::Confirm(owners) => vote.refused = refusals(ledger, owners.iter().copied()),
+        Question::Lookup(volumes) => {
+            let held = |(position, &volume)| Some((position, tips.get(volume)?));
+            vote.tips = (0..).zip(volumes.iter()).filter_map(held).collect();
+        }
+    }
+    Accepted { vote, to_sync }
+}
+
+fn refusals(ledger: &Ledger, ballots: impl Iterator<Item = (VolumeId, Ballot)>) -> Vec<u32> {
+    let refused =
+        (0..).zip(ballots).filter(|&(_, (volume, ballot))| ledger.shuts_out(volume, ballot));
+    refused.map(|(position, _)| position).collect()
+}
+
+/// `positions` is in ascending order, and nearly always empty.
+fn without<T: Copy>(items: &Arc<Vec<T>>, positions: &[u32]) -> Arc<Vec<T>> {
+    if positions.is_empty() {
+        return items.clone();
+    }
+    let kept = (0..).zip(items.iter()).filter(|(at, _)| positions.binary_search(at).is_err());
+    Arc::new(kept.map(|(_, item)| *item).collect())
+}

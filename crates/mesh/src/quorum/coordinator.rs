@@ -1,0 +1,275 @@
+//! Where each request goes next, until it is answered.
+//!
+//! A round only ever says yes, in [`Coordinator::ack`]. Every other answer may be final for a
+//! program, and this voter's state may be old. So it is given in [`Coordinator::resume`], once this
+//! voter has applied an entry that was proposed after the request arrived.
+
+use super::rounds::{Decided, Question, Round, Rounds};
+use super::submitter::Submitter;
+use super::{Tips, Vote};
+use crate::state::{Ballot, Ledger, Operation, Row, Submission, Tip};
+use std::sync::Arc;
+use std::time::Duration;
+use tallyguard_protocol::frame::{Answer, Request};
+use tallyguard_protocol::ids::{Hash, MemberId, VolumeId};
+use tallyguard_protocol::planted::Bug;
+use tallyguard_protocol::record::{Command, Record, Standing};
+
+/// More unanswered requests than this are shed.
+const MAX_UNANSWERED: usize = 1 << 17;
+
+/// Who waits for an answer.
+#[derive(Debug, Clone)]
+pub(crate) enum Waiter<T> {
+    Program(Request, T),
+    Inspector { volume: VolumeId, nonce: Hash, ticket: u64 },
+}
+
+impl<T> Waiter<T> {
+    pub(super) fn volume(&self) -> VolumeId {
+        match self {
+            Self::Program(request, _) => request.caller.volume,
+            Self::Inspector { volume, .. } => *volume,
+        }
+    }
+
+    /// Its command, if that changes the owner and so belongs in the log.
+    pub(super) fn operation(&self) -> Option<Operation> {
+        let Self::Program(request, _) = self else { return None };
+        let is_advance = matches!(request.command, Command::Advance { .. });
+        (request.command.may_change_record() && !is_advance).then(|| request.into())
+    }
+
+    /// Whether its answer must show every acked write.
+    fn reads_the_head(&self) -> bool {
+        match self {
+            Self::Program(request, _) => !request.command.may_change_record(),
+            Self::Inspector { .. } => true,
+        }
+    }
+}
+
+/// What a coordinator asks of its member.
+#[derive(Debug)]
+pub(crate) enum Effect<T> {
+    Answer(T, Answer),
+    Inspected {
+        volume: VolumeId,
+        nonce: Hash,
+        ticket: u64,
+        row: Row,
+    },
+    /// There is no room for it.
+    Shed(Waiter<T>),
+    /// This voter has given up on it. It may still take effect.
+    Abandoned(Waiter<T>),
+    /// For a voter, which may be this one.
+    Ask(MemberId, Round),
+    /// For the leader, which may be this voter.
+    Submit(Arc<Submission>),
+}
+
+#[derive(Debug, Clone)]
+pub(crate) struct Coordinator<T> {
+    advances: Rounds<(VolumeId, Tip), (Request, T)>,
+    confirmations: Rounds<(VolumeId, Ballot), (Request, T)>,
+    lookups: Rounds<VolumeId, Waiter<T>>,
+    submitter: Submitter<T>,
+    /// They have had their entry, but their volume was frozen as of the index beside them.
+    behind_a_freeze: (Vec<Waiter<T>>, u64),
+    last_round: u64,
+    unanswered: usize,
+}
+
+impl<T> Coordinator<T> {
+    pub fn new(me: MemberId) -> Self {
+        Self {
+            advances: Rounds::new(Question::Store),
+            confirmations: Rounds::new(Question::Confirm),
+            lookups: Rounds::new(Question::Lookup),
+            submitter: Submitter::new(me),
+            behind_a_freeze: (Vec::new(), 0),
+            last_round: 0,
+            unanswered: 0,
+        }
+    }
+
+    pub fn take(
+        &mut self,
+        waiter: Waiter<T>,
+        ledger: &Ledger,
+        tips: &Tips,
+        effects: &mut Vec<Effect<T>>,
+    ) {
+        if self.unanswered >= MAX_UNANSWERED {
+            return effects.push(Effect::Shed(waiter));
+        }
+        self.unanswered += 1;
+        match waiter {
+            Waiter::Program(request, ticket) if is_wrongly_hopeless(&request, tips) => {
+                let standing = ledger.standing(request.caller.volume);
+                self.answer(ticket, Answer::Standing(standing), effects);
+            }
+            waiter => self.route(waiter, ledger, tips),
+        }
+    }
+
+    pub fn count(&mut self, from: MemberId, vote: Vote) {
+        let _too_late = (self.advances.count(from, vote))
+            .and_then(|vote| self.confirmations.count(from, vote))
+            .and_then(|vote| self.lookups.count(from, vote));
+    }
+
+    /// Answers all that can be answered, and sends all that is due.
+    pub fn poll(
+        &mut self,
+        ledger: &Ledger,
+        tips: &Tips,
+        now: Duration,
+        effects: &mut Vec<Effect<T>>,
+    ) {
+        let state = ledger.state();
+        while let Some(round) = self.advances.take_decided(state) {
+            self.ack(round, |(_, tip)| tip.ballot, ledger, tips, effects);
+        }
+        while let Some(round) = self.confirmations.take_decided(state) {
+            self.ack(round, |(_, ballot)| ballot, ledger, tips, effects);
+        }
+        while let Some(round) = self.lookups.take_decided(state) {
+            for (verdict, waiter) in round.verdicts() {
+                self.submitter.push(waiter, verdict.highest_tip);
+            }
+        }
+        let mut resumed = self.submitter.take_applied(state);
+        if std::mem::replace(&mut self.behind_a_freeze.1, state.index) != state.index {
+            resumed.append(&mut self.behind_a_freeze.0);
+        }
+        resumed.into_iter().for_each(|waiter| self.resume(waiter, ledger, tips, effects));
+
+        self.advances.send(&mut self.last_round, state, now, effects);
+        self.confirmations.send(&mut self.last_round, state, now, effects);
+        self.lookups.send(&mut self.last_round, state, now, effects);
+        effects.extend(self.submitter.next(ledger, tips, now).map(Effect::Submit));
+    }
+
+    /// See [`Submitter::sweep`].
+    pub fn sweep(&mut self, ledger: &Ledger, tips: &mut Tips, now: Duration, idle: Duration) {
+        self.submitter.sweep(ledger, tips, now, idle);
+    }
+
+    /// When the requests that are gathering may become a round.
+    pub fn next_round(&self) -> Option<Duration> {
+        [self.advances.due(), self.confirmations.due(), self.lookups.due()]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    /// The voters, the leader or the links have changed, so what is unanswered may now be answered.
+    pub fn resend_now(&mut self) {
+        self.advances.resend_now();
+        self.confirmations.resend_now();
+        self.lookups.resend_now();
+        self.submitter.resend_now();
+    }
+
+    pub fn abandon_all(&mut self, effects: &mut Vec<Effect<T>>) {
+        let owners = self.advances.abandon().chain(self.confirmations.abandon());
+        let waiters = (owners.map(|(request, ticket)| Waiter::Program(request, ticket)))
+            .chain(self.lookups.abandon())
+            .chain(self.submitter.abandon())
+            .chain(self.behind_a_freeze.0.drain(..));
+        effects.extend(waiters.map(Effect::Abandoned));
+        self.unanswered = 0;
+    }
+
+    fn route(&mut self, waiter: Waiter<T>, ledger: &Ledger, tips: &Tips) {
+        let Waiter::Program(request, ticket) = waiter else {
+            return self.send_through_log(waiter, tips);
+        };
+        let volume = request.caller.volume;
+        match (ledger.record_to_ack(&request), request.command) {
+            (Some(record), Command::Advance { .. }) => {
+                self.advances.push((volume, Tip::of(&record)), (request, ticket));
+            }
+            (Some(record), _) => {
+                self.confirmations.push((volume, Ballot::of(&record)), (request, ticket));
+            }
+            (None, _) => self.send_through_log(Waiter::Program(request, ticket), tips),
+        }
+    }
+
+    fn send_through_log(&mut self, waiter: Waiter<T>, tips: &Tips) {
+        if waiter.reads_the_head() {
+            self.lookups.push(waiter.volume(), waiter);
+        } else {
+            // With this tip folded first, a claim that is already stale freezes nothing.
+            let tip = waiter.operation().and_then(|_| tips.get(waiter.volume()));
+            self.submitter.push(waiter, tip);
+        }
+    }
+
+    /// The one way out for an ack. The rules may have changed since the round began, so each request
+    /// is judged again, by what this voter has applied now.
+    fn ack<I: Copy>(
+        &mut self,
+        round: Decided<I, (Request, T)>,
+        ballot_of: impl Fn(I) -> Ballot,
+        ledger: &Ledger,
+        tips: &Tips,
+        effects: &mut Vec<Effect<T>>,
+    ) {
+        assert!(round.has_majority_in(ledger.state()), "an ack has its majority");
+        for (verdict, (request, ticket)) in round.verdicts() {
+            let accepted =
+                |record: &Record| !verdict.refused && Ballot::of(record) == ballot_of(verdict.item);
+            match ledger.record_to_ack(&request).filter(accepted) {
+                Some(record) => {
+                    self.answer(ticket, Answer::Standing(Standing::Live(record)), effects);
+                }
+                None => self.send_through_log(Waiter::Program(request, ticket), tips),
+            }
+        }
+    }
+
+    /// Goes on with a request, now that `ledger` holds an entry that came after it.
+    fn resume(
+        &mut self,
+        waiter: Waiter<T>,
+        ledger: &Ledger,
+        tips: &Tips,
+        effects: &mut Vec<Effect<T>>,
+    ) {
+        let volume = waiter.volume();
+        match waiter {
+            // A program does not resend what was answered, so a command that can still succeed waits.
+            Waiter::Program(request, _) if ledger.would_obey(&request) => {
+                if ledger.state().freezes.contains(volume) {
+                    self.behind_a_freeze.0.push(waiter);
+                } else {
+                    self.route(waiter, ledger, tips);
+                }
+            }
+            Waiter::Program(request, ticket) => {
+                self.answer(ticket, ledger.answer(&request), effects)
+            }
+            Waiter::Inspector { nonce, ticket, .. } => {
+                self.unanswered -= 1;
+                let row = ledger.row(volume).clone();
+                effects.push(Effect::Inspected { volume, nonce, ticket, row });
+            }
+        }
+    }
+
+    fn answer(&mut self, ticket: T, answer: Answer, effects: &mut Vec<Effect<T>>) {
+        self.unanswered -= 1;
+        effects.push(Effect::Answer(ticket, answer));
+    }
+}
+
+/// The planted bug of refusing a claim for a tip that the log has not seen.
+fn is_wrongly_hopeless(request: &Request, tips: &Tips) -> bool {
+    Bug::ClaimRefusedOutsideLog.is_planted()
+        && matches!(request.command, Command::Claim { digest, .. }
+            if tips.get(request.caller.volume).is_some_and(|tip| tip.digest != digest))
+}

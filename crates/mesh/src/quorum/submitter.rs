@@ -1,0 +1,180 @@
+//! What this voter asks the leader to put in the log: programs' commands, and its own tips.
+//!
+//! One submission is on its way at a time, and is sent again until the applied state shows it. So
+//! nothing depends on who leads, and a new leader has nothing to pick up.
+
+use super::Tips;
+use super::coordinator::Waiter;
+use crate::state::{Ledger, Progress, State, Submission, Tip};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+use tallyguard_protocol::ids::{MemberId, VolumeId};
+
+/// Bounds on one submission, so that applying it holds up no round for long.
+const MAX_WAITERS: usize = 1024;
+const MAX_FROZEN: usize = 2048;
+const MAX_SCANNED: usize = 2048;
+const RESEND: Duration = Duration::from_millis(50);
+/// The search for idle tips is slow on purpose: prompt folding would load the leader with writes.
+const SWEEP_PERIOD: Duration = Duration::from_millis(50);
+const SWEEP_PARTS: usize = 6;
+
+#[derive(Debug, Clone)]
+struct InFlight<T> {
+    submission: Arc<Submission>,
+    waiters: Vec<Waiter<T>>,
+    resend_at: Duration,
+}
+
+/// The tips that this voter held once it had applied the entry at `rules_index`.
+#[derive(Debug, Clone)]
+struct Drain {
+    rules_index: u64,
+    tips: Tips,
+    parts_done: usize,
+}
+
+#[derive(Debug, Clone)]
+pub(super) struct Submitter<T> {
+    me: MemberId,
+    /// Each waits for an entry that comes after it, and that folds its tip if it has one.
+    queue: VecDeque<(Waiter<T>, Option<Tip>)>,
+    in_flight: Option<InFlight<T>>,
+    last_number: u64,
+    drain: Option<Drain>,
+    idle_tips: Vec<(VolumeId, Tip)>,
+    swept_parts: usize,
+    next_sweep: Duration,
+}
+
+impl<T> Submitter<T> {
+    pub fn new(me: MemberId) -> Self {
+        Self {
+            me,
+            queue: VecDeque::new(),
+            in_flight: None,
+            last_number: 0,
+            drain: None,
+            idle_tips: Vec::new(),
+            swept_parts: 0,
+            next_sweep: Duration::ZERO,
+        }
+    }
+
+    pub fn push(&mut self, waiter: Waiter<T>, tip: Option<Tip>) {
+        self.queue.push_back((waiter, tip));
+    }
+
+    /// Those whose entry `state` has applied. It was proposed after each of them had arrived.
+    pub fn take_applied(&mut self, state: &State) -> Vec<Waiter<T>> {
+        let applied = state.progress_of(self.me).submitted;
+        let done = self.in_flight.take_if(|flight| flight.submission.progress.submitted <= applied);
+        done.map(|flight| flight.waiters).unwrap_or_default()
+    }
+
+    /// What to send to the leader now, if anything.
+    pub fn next(&mut self, ledger: &Ledger, tips: &Tips, now: Duration) -> Option<Arc<Submission>> {
+        if self.in_flight.is_none() {
+            self.in_flight = self.compose(ledger, tips);
+        }
+        let flight = self.in_flight.as_mut().filter(|flight| now >= flight.resend_at)?;
+        flight.resend_at = now + RESEND;
+        Some(flight.submission.clone())
+    }
+
+    /// There is a new leader, or a new link to the old one.
+    pub fn resend_now(&mut self) {
+        if let Some(flight) = &mut self.in_flight {
+            flight.resend_at = Duration::ZERO;
+        }
+    }
+
+    /// Looks at a few tips. Those that have not risen for `idle` go into the next submission.
+    pub fn sweep(&mut self, ledger: &Ledger, tips: &mut Tips, now: Duration, idle: Duration) {
+        if now < self.next_sweep || self.in_flight.is_some() || !self.idle_tips.is_empty() {
+            return;
+        }
+        self.next_sweep = now + SWEEP_PERIOD;
+        for _ in 0..SWEEP_PARTS.min(tips.parts()) {
+            self.swept_parts += 1;
+            let part = self.staggered(self.swept_parts, tips);
+            self.idle_tips.extend(tips.sweep(part, ledger, now, idle));
+        }
+    }
+
+    /// The submission stays on its way, since it may hold tips that the cell is waiting for.
+    pub fn abandon(&mut self) -> impl Iterator<Item = Waiter<T>> {
+        let in_flight = self.in_flight.iter_mut().flat_map(|flight| flight.waiters.drain(..));
+        in_flight.chain(self.queue.drain(..).map(|(waiter, _)| waiter))
+    }
+
+    fn compose(&mut self, ledger: &Ledger, tips: &Tips) -> Option<InFlight<T>> {
+        let state = ledger.state();
+        let before = state.progress_of(self.me);
+        let owes_a_drain = state.rules.is_draining() && before.drained < state.rules.index;
+        if !owes_a_drain {
+            self.drain = None;
+        }
+        let owes_tips = state.freezes.after(before.reported).next().is_some();
+        if self.queue.is_empty() && self.idle_tips.is_empty() && !owes_tips && !owes_a_drain {
+            return None;
+        }
+        self.last_number += 1;
+        let mut submission = Submission {
+            member: self.me,
+            progress: Progress { submitted: self.last_number, ..before },
+            tips: std::mem::take(&mut self.idle_tips),
+            operations: Vec::new(),
+        };
+        let mut waiters = Vec::new();
+        for (waiter, tip) in self.queue.drain(..self.queue.len().min(MAX_WAITERS)) {
+            submission.tips.extend(tip.map(|tip| (waiter.volume(), tip)));
+            submission.operations.extend(waiter.operation());
+            waiters.push(waiter);
+        }
+        report_frozen(&mut submission, state, tips);
+        if owes_a_drain {
+            self.continue_drain(&mut submission, ledger, tips);
+        }
+        Some(InFlight { submission: Arc::new(submission), waiters, resend_at: Duration::ZERO })
+    }
+
+    fn continue_drain(&mut self, submission: &mut Submission, ledger: &Ledger, tips: &Tips) {
+        let rules_index = ledger.state().rules.index;
+        let begun = self.drain.take().filter(|drain| drain.rules_index == rules_index);
+        let mut drain =
+            begun.unwrap_or_else(|| Drain { rules_index, tips: tips.clone(), parts_done: 0 });
+        let parts = drain.tips.parts();
+        let step = (MAX_SCANNED * parts / drain.tips.len().max(1)).max(1);
+        let end = parts.min(drain.parts_done + step);
+        for done in drain.parts_done..end {
+            submission.tips.extend(drain.tips.unfolded(self.staggered(done, &drain.tips), ledger));
+        }
+        drain.parts_done = end;
+        if end == parts {
+            submission.progress.drained = rules_index;
+        } else {
+            self.drain = Some(drain);
+        }
+    }
+
+    /// Voters hold much the same tips. Each starts at a different part, and so finds most of them
+    /// already folded by the others.
+    fn staggered(&self, count: usize, tips: &Tips) -> usize {
+        (usize::from(u16::from_le_bytes([self.me.0[0], self.me.0[1]])) + count) % tips.parts()
+    }
+}
+
+/// Adds this voter's tips for the oldest freezes that it has not yet reported on.
+fn report_frozen(submission: &mut Submission, state: &State, tips: &Tips) {
+    let unreported = state.freezes.after(submission.progress.reported);
+    for (looked_up, (index, volume)) in unreported.enumerate() {
+        // A report covers all that one entry froze, or none of it.
+        if looked_up >= MAX_FROZEN && index != submission.progress.reported {
+            break;
+        }
+        submission.tips.extend(tips.get(volume).map(|tip| (volume, tip)));
+        submission.progress.reported = index;
+    }
+}

@@ -1,0 +1,92 @@
+//! The highest advance that this member has accepted for each volume, until the log covers it.
+
+use crate::state::{Ledger, Tip};
+use crate::volume_map::VolumeMap;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use tallyguard_protocol::ids::{Hash, VolumeId};
+
+/// A little over what one tip adds to a record of the log.
+const TIP_WEIGHT: usize = 64;
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+struct Held {
+    tip: Tip,
+    /// When it last rose, in milliseconds of this launch. The count may wrap.
+    #[serde(skip)]
+    raised_ms: u32,
+}
+
+/// A clone is a snapshot, and is cheap.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Tips(VolumeMap<Held>);
+
+impl Tips {
+    pub fn get(&self, volume: VolumeId) -> Option<Tip> {
+        self.0.get(volume).map(|held| held.tip)
+    }
+
+    /// Keeps whichever is higher: `tip`, or the one that is held.
+    pub fn raise(&mut self, volume: VolumeId, tip: Tip, now: Duration) {
+        let raised = Held { tip, raised_ms: now.as_millis() as u32 };
+        match self.0.get_mut(volume) {
+            Some(held) if tip > held.tip => *held = raised,
+            Some(_) => {}
+            None => self.0.insert(volume, raised),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn weight_of(count: usize) -> usize {
+        count * TIP_WEIGHT
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (VolumeId, Tip)> {
+        self.0.iter().map(|(volume, held)| (volume, held.tip))
+    }
+
+    /// The tips are read in this many parts, each of which is quick to go through.
+    pub fn parts(&self) -> usize {
+        self.0.shard_count()
+    }
+
+    /// The tips in one part that could still raise a record.
+    pub fn unfolded(&self, part: usize, ledger: &Ledger) -> impl Iterator<Item = (VolumeId, Tip)> {
+        let tips = self.0.shard(part).map(|(volume, held)| (volume, held.tip));
+        tips.filter(|&(volume, tip)| !ledger.is_past(volume, tip))
+    }
+
+    /// Drops the tips in one part that the log has left behind, and returns those of the rest that
+    /// have not risen for `idle`.
+    ///
+    /// A dropped tip stays on the disk until a checkpoint, which then holds the state that covers it.
+    pub fn sweep(
+        &mut self,
+        part: usize,
+        ledger: &Ledger,
+        now: Duration,
+        idle: Duration,
+    ) -> Vec<(VolumeId, Tip)> {
+        let (mut spent, mut resting) = (Vec::new(), Vec::new());
+        for (volume, &Held { tip, raised_ms }) in self.0.shard(part) {
+            let age = (now.as_millis() as u32).wrapping_sub(raised_ms);
+            if ledger.is_past(volume, tip) {
+                spent.push(volume);
+            } else if u128::from(age) >= idle.as_millis() {
+                resting.push((volume, tip));
+            }
+        }
+        spent.into_iter().for_each(|volume| self.0.remove(volume));
+        resting
+    }
+
+    /// The same for the same tips, in whatever order they came.
+    pub fn hash(&self) -> Hash {
+        let mut tips: Vec<_> = self.iter().collect();
+        tips.sort_unstable();
+        Hash::of("tallyguard tips", &tips)
+    }
+}

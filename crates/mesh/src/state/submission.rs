@@ -1,0 +1,53 @@
+//! What one voter has put in the log: its tips, and the commands that need an order.
+
+use super::{Ledger, Operation, State, Tip};
+use serde::{Deserialize, Serialize};
+use tallyguard_protocol::ids::{MemberId, VolumeId};
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Submission {
+    pub member: MemberId,
+    /// What the member has done, this submission included.
+    pub progress: Progress,
+    pub tips: Vec<(VolumeId, Tip)>,
+    /// Claims and destroys.
+    pub operations: Vec<Operation>,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    /// The number of the member's last submission.
+    pub submitted: u64,
+    /// For each volume frozen up to this index, it has submitted the tip that it held afterwards.
+    pub reported: u64,
+    /// It has submitted every tip that it held after it had applied this rules index.
+    pub drained: u64,
+}
+
+impl State {
+    pub fn progress_of(&self, member: MemberId) -> Progress {
+        self.progress.get(&member).copied().unwrap_or_default()
+    }
+
+    /// The highest index that a majority of each set of voters has reached.
+    pub(super) fn majority_mark(&self, mark: impl Fn(Progress) -> u64) -> u64 {
+        let is_reached =
+            |&index: &u64| self.roster.has_majority(|voter| mark(self.progress_of(voter)) >= index);
+        let marks = self.progress.values().map(|&progress| mark(progress));
+        marks.filter(is_reached).max().unwrap_or(0)
+    }
+}
+
+impl Ledger {
+    pub(super) fn take_submission(&mut self, submission: &Submission) {
+        let Submission { member, progress, tips, operations } = submission;
+        let is_repeat = progress.submitted <= self.state.progress_of(*member).submitted;
+        if is_repeat || !self.state.roster.members.contains_key(member) {
+            return;
+        }
+        self.state.progress.insert(*member, *progress);
+        self.index.prefetch(&self.state.rows, tips.iter().map(|&(volume, _)| volume));
+        tips.iter().for_each(|&(volume, tip)| self.fold(volume, tip));
+        operations.iter().for_each(|operation| self.begin(operation));
+    }
+}
