@@ -3,7 +3,7 @@
 
 use crate::Upstreams;
 use crate::net::{Downlinks, Scratch, Uplinked};
-use crate::relay::{ClientId, Violation};
+use crate::relay::{ClientId, Counts, Violation};
 use crate::settings::MAX_UPSTREAMS;
 use mio::Registry;
 use mio::event::Event;
@@ -99,6 +99,11 @@ impl Agents {
     pub fn disconnect(&mut self, agent: AgentId, program: ClientId) {
         self.agents[agent].uplinked.relay.client_left(program);
         self.refused.retain(|refused| (refused.0, refused.1) != (agent, program));
+    }
+
+    /// Each agent's, in order.
+    pub fn counts(&self) -> impl Iterator<Item = Counts> {
+        self.agents.iter().map(|agent| agent.uplinked.relay.counts())
     }
 
     /// Takes an event whose token is `first_token` or higher.

@@ -13,13 +13,18 @@ use tallyguard_ops::node::NodeProcess;
 use tempfile::TempDir;
 
 /// What lies between the nodes.
-#[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Wiring {
     /// Nothing, so nothing can be cut.
     Direct,
-    /// A proxy on each link, which adds this round trip between nodes in different zones.
-    /// `zones` gives each node's. If it is empty, the seats' labels do.
-    Proxied { zone_rtt: Duration, zones: Vec<String> },
+    /// A proxy on each link.
+    Proxied(Switchboard),
+}
+
+impl Wiring {
+    /// Proxies that add no delay.
+    pub fn cuttable() -> Self {
+        Self::Proxied(Switchboard::new(|_, _| Duration::ZERO))
+    }
 }
 
 /// What a killed node restarts on.
@@ -57,7 +62,7 @@ impl HostileMesh {
     pub fn found(mut options: Options, wiring: Wiring) -> Result<Self> {
         let switchboard = match wiring {
             Wiring::Direct => None,
-            Wiring::Proxied { zone_rtt, zones } => Some(wire_up(&mut options, zone_rtt, zones)),
+            Wiring::Proxied(switchboard) => Some(wire_up(&mut options, switchboard)),
         };
         let mesh = LocalMesh::found(options)?;
         let hostile = Self { mesh, switchboard, old_disks: Mutex::default() };
@@ -135,14 +140,9 @@ impl HostileMesh {
     }
 }
 
-/// Routes every peer link of the mesh in `options` through a new switchboard.
-fn wire_up(options: &mut Options, zone_rtt: Duration, mut zones: Vec<String>) -> Arc<Switchboard> {
-    if zones.is_empty() {
-        zones = options.cells.iter().flat_map(|cell| cell.zones.clone()).collect();
-    }
-    let switchboard = Arc::new(Switchboard::new(move |from, to| {
-        if zones[from] == zones[to] { Duration::ZERO } else { zone_rtt / 2 }
-    }));
+/// Routes every peer link of the mesh in `options` through `switchboard`.
+fn wire_up(options: &mut Options, switchboard: Switchboard) -> Arc<Switchboard> {
+    let switchboard = Arc::new(switchboard);
     let board = switchboard.clone();
     options.detour = Some(Arc::new(move |from, to, real| {
         board.reroute(from, to, real).expect("loopback has a free port")

@@ -36,7 +36,8 @@ impl Conductor<'_> {
         let zero = self.start()? + workload.warmup_s.0;
         let end = zero + workload.duration_s.0;
         self.sleep_until(zero - NOTICE);
-        let terms = setup.site.terms();
+        let hedges = || self.mesh.map_or(0, OwnMesh::hedges);
+        let (terms, earlier_hedges) = (setup.site.terms(), hedges());
         let mut results = thread::scope(|scope| {
             let faults = setup.plan.faults.iter().enumerate();
             let faults: Vec<_> =
@@ -50,6 +51,7 @@ impl Conductor<'_> {
         })?;
         let terms = terms.into_iter().zip(setup.site.terms());
         results.elections = terms.filter_map(|(then, now)| now?.checked_sub(then?)).sum();
+        results.hedges = hedges() - earlier_hedges;
         setup.signals.calm.store(true, Relaxed);
         tracing::info!("rebooting every volume");
         Ok(results)
@@ -112,23 +114,13 @@ impl Conductor<'_> {
         now
     }
 
-    /// Keeps the fleet's delays between zones true to where the leaders are, until the run is over.
-    pub fn follow_leaders(&self) {
-        let (setup, workload) = (self.setup, &self.setup.plan.workload);
-        let Some(mesh) = self.mesh.filter(|_| !workload.zone_rtt().is_zero()) else { return };
-        while !setup.signals.calm.load(Relaxed) && !setup.signals.abort.load(Relaxed) {
-            mesh.find_leaders(workload, setup.site);
-            thread::sleep(SAMPLE);
-        }
-    }
-
     fn inflict(&self, number: usize, planned: &PlannedFault, zero: Duration) -> Result<Duration> {
         let (kind, during) = (planned.fault.kind, planned.fault.during());
         if !self.sleep_until(zero + during.start) {
             return Ok(Duration::ZERO);
         }
         let last = || _ = self.sleep_until(zero + during.end);
-        if kind.nodes().is_none() {
+        if kind.nodes().is_none() && kind.gateways().is_none() {
             let (programs, hosts) = (planned.programs.len(), planned.hosts.len());
             let whom = if hosts > 0 { "hosts" } else { "programs" };
             tracing::info!("{} takes {} {whom}", kind.name(), programs + hosts);

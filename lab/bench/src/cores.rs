@@ -29,6 +29,12 @@ impl Cores {
         Ok((Self(first.to_vec()), Self(rest.to_vec())))
     }
 
+    /// Does `work` on these cores, and leaves this thread where it is.
+    pub fn run<T: Send>(&self, work: impl FnOnce() -> T + Send) -> std::io::Result<T> {
+        std::thread::scope(|scope| scope.spawn(|| self.enter().map(|()| work())).join())
+            .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    }
+
     /// Moves this thread, and so the threads and processes that it goes on to start.
     pub fn enter(&self) -> std::io::Result<()> {
         let mut set = CpuSet::new();

@@ -26,7 +26,7 @@ pub struct Floor {
 /// What answers the round trips.
 #[derive(Clone, Copy)]
 pub enum Far {
-    /// A thread on loopback, which waits this long first.
+    /// A thread on loopback, which adds this to every second trip: only one must leave the zone.
     Echo(Duration),
     /// A node of a running mesh, which answers a probe without touching its log.
     Node(SocketAddr, Route),
@@ -118,9 +118,11 @@ fn start_echo(delay: Duration) -> io::Result<SocketAddr> {
         stream.set_nodelay(true)?;
         let mut probe = [0; HEADER_LEN];
         loop {
-            stream.read_exact(&mut probe)?;
-            thread::sleep(delay);
-            stream.write_all(&probe)?;
+            for wait in [Duration::ZERO, delay] {
+                stream.read_exact(&mut probe)?;
+                thread::sleep(wait);
+                stream.write_all(&probe)?;
+            }
         }
     });
     Ok(address)
@@ -131,8 +133,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_floor_includes_both_round_trips() {
-        let floor = measure(&std::env::temp_dir(), 2, Far::Echo(Duration::from_millis(5))).unwrap();
+    fn the_floor_includes_one_round_trip_between_zones() {
+        let floor =
+            measure(&std::env::temp_dir(), 2, Far::Echo(Duration::from_millis(10))).unwrap();
         assert!(floor.waits.quantile_ms(0.0) >= 10.0);
         assert_eq!(floor.syncs.len() as u64, 2 * floor.waits.count());
     }

@@ -24,6 +24,7 @@ pub mod waits;
 mod witness;
 pub mod workload;
 
+pub use mesh::start_proxy;
 pub use options::{Options, Running};
 pub use run::run;
 

@@ -24,6 +24,9 @@ const DIRECT_LINKS: usize = 2_000;
 const BUSY_RATE: f64 = 100_000.0;
 const CORES_TO_SPLIT: usize = 16;
 const RATE_OF_A_GATEWAY: f64 = 70_000.0;
+const SURVIVING_GATEWAYS: usize = 2;
+/// An agent holds three gateways, and a few more while some fail or it looks for the nearest.
+const LINKS_OF_AN_AGENT: usize = 6;
 const RATE_OF_A_THREAD: f64 = 25_000.0;
 const PROGRAMS_OF_A_THREAD: usize = 2_500;
 /// Files that the process needs besides those of its hosts and programs.
@@ -82,9 +85,12 @@ impl Options {
         };
         let has = |test: fn(&FaultKind) -> bool| workload.faults.iter().any(|it| test(&it.kind));
         require(
-            !has(|kind| kind.nodes().is_some() || matches!(kind, FaultKind::ZoneOutage { .. })),
-            "the benchmark harms only nodes that it started; take the node faults and zone outages \
-             out of the workload, and do them to the running mesh yourself",
+            !has(|kind| {
+                let is_outage = matches!(kind, FaultKind::ZoneOutage { .. });
+                is_outage || kind.nodes().is_some() || kind.gateways().is_some()
+            }),
+            "the benchmark harms only nodes and gateways that it started; take their faults and zone \
+             outages out of the workload, and do them to the running mesh yourself",
         )?;
         require(
             running.start_at.is_none_or(|at| at > SystemTime::now()),
@@ -143,7 +149,11 @@ impl Options {
         let (rate, links) = (workload.peak_rate(), workload.fleet.hosts * workload.mesh.nodes);
         let is_small = rate <= DIRECT_RATE && links <= DIRECT_LINKS || workload.fleet.hosts == 1;
         let needed = (rate / RATE_OF_A_GATEWAY).ceil().clamp(2.0, 8.0) as usize;
-        self.gateways.unwrap_or(if is_small { 0 } else { needed })
+        // With a delay between zones, each zone has as many as the next.
+        let zones = if workload.zone_rtt().is_zero() { 1 } else { workload.mesh.zones };
+        let default = if is_small { 0 } else { needed.next_multiple_of(zones) };
+        let taken = workload.faults.iter().filter_map(|fault| fault.kind.gateways()).max();
+        self.gateways.unwrap_or(default).max(taken.map_or(0, |count| count + SURVIVING_GATEWAYS))
     }
 
     /// A busy fleet and a busy mesh would preempt each other, as they never do on real machines.
@@ -168,7 +178,11 @@ impl Options {
     pub(crate) fn make_room_for_files(&self, workload: &Workload, site: &Site) -> Result<()> {
         let limit = tallyguard_serve::raise_file_limit()?;
         let nodes = site.cells.iter().map(|cell| cell.nodes.len()).sum();
-        let links = if site.gateways.is_empty() { nodes } else { site.gateways.len().min(2) };
+        let links = if site.gateways.is_empty() {
+            nodes
+        } else {
+            site.gateways.len().min(LINKS_OF_AN_AGENT)
+        };
         let files = if self.host_disk == HostDisk::Real { 2 } else { 0 };
         let fleet = workload.fleet.hosts * links + workload.fleet.programs * files;
         let needed = fleet / self.part().of + SPARE_FILES;

@@ -52,7 +52,7 @@ impl Workload {
         (on_earlier_hosts + program / hosts) % cells
     }
 
-    /// Nodes and hosts alike.
+    /// Nodes, gateways and hosts alike.
     pub(crate) fn zone_of(&self, machine: usize) -> usize {
         machine % self.mesh.zones
     }

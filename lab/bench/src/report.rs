@@ -13,6 +13,7 @@ pub struct Report {
     pub boots: Boots,
     pub fenced: u64,
     pub mesh: Mesh,
+    pub hedges: Hedges,
     pub floor: Floor,
     /// How late the fleet made its calls. It is part of each wait, and no fault of the mesh.
     pub fleet_late_p99_ms: f64,
@@ -54,6 +55,13 @@ pub struct Mesh {
     pub rejoin_s: f64,
     /// Nodes that died although no fault killed them.
     pub crashes: u32,
+}
+
+/// Requests that a relay also sent on a second link.
+#[derive(Debug, Clone, Default, Serialize)]
+pub struct Hedges {
+    pub by_agents: u64,
+    pub by_gateways: u64,
 }
 
 #[derive(Debug, Clone, Default, Serialize)]
@@ -112,6 +120,7 @@ impl Report {
                 crashes: mesh.crashes,
                 rejoin_s: rounded(mesh.slowest_rejoin.as_secs_f64()),
             },
+            hedges: Hedges { by_agents: fleet.hedges, by_gateways: mesh.hedges },
             floor: Floor { p50_ms: floor.quantile_ms(0.5), p99_ms: floor.quantile_ms(0.99) },
             fleet_late_p99_ms: fleet.late.quantile_ms(0.99),
             host_disk: results.host_disk,
@@ -171,6 +180,8 @@ impl fmt::Display for Report {
         let Mesh { cpu_us_per_write, max_rss_mib, elections, rejoin_s, crashes } = self.mesh;
         write!(f, "mesh    {cpu_us_per_write:.1} CPU-µs a write, {max_rss_mib:.0} MiB at most, ")?;
         writeln!(f, "{elections} elections, {crashes} crashes, slowest rejoin {rejoin_s} s")?;
+        let Hedges { by_agents, by_gateways } = self.hedges;
+        writeln!(f, "hedges  {by_agents} by agents, {by_gateways} by gateways")?;
         let disks = if self.host_disk == HostDisk::Real { "real" } else { "modelled" };
         let Floor { p50_ms, p99_ms } = self.floor;
         writeln!(f, "floor   p50 {p50_ms} ms, p99 {p99_ms} ms; host disks were {disks}")?;

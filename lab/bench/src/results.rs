@@ -63,6 +63,9 @@ pub struct FleetResults {
     pub unbootable: Findings,
     /// How long after their intended time a sample of the calls were made.
     pub late: Waits,
+    /// Requests that agents hedged.
+    #[serde(default)]
+    pub hedges: u64,
 }
 
 /// The calls of one kind that were meant for the measured time.
@@ -101,6 +104,9 @@ pub struct MeshResults {
     /// Nodes that died although no fault killed them.
     pub crashes: u32,
     pub slowest_rejoin: Duration,
+    /// Requests that gateways hedged.
+    #[serde(default)]
+    pub hedges: u64,
     /// One for each second.
     pub footprints: Vec<Footprint>,
 }
@@ -204,6 +210,7 @@ impl FleetResults {
         self.boots.refused += other.boots.refused;
         self.boots.storm = self.boots.storm.max(other.boots.storm);
         self.fenced += other.fenced;
+        self.hedges += other.hedges;
         self.late.merge(&other.late);
         self.violations.merge(other.violations);
         self.unbootable.merge(other.unbootable);

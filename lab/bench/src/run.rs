@@ -37,7 +37,8 @@ fn prepare_and_play(plan: &Plan, options: &Options) -> Result<Results> {
     let (mesh_cores, fleet_cores) = cores.split(options.mesh_cores(workload, cores.count()))?;
     let history = options.open_history()?;
     let scratch = options.scratch()?;
-    let (floor, mesh, site) = find_mesh(workload, options, scratch.path(), mesh_cores)?;
+    let (floor, mesh, site) =
+        find_mesh(workload, options, scratch.path(), mesh_cores, &fleet_cores)?;
     fleet_cores.enter()?;
     options.make_room_for_files(workload, &site)?;
 
@@ -70,6 +71,7 @@ fn find_mesh(
     options: &Options,
     scratch: &Path,
     cores: Cores,
+    fleet_cores: &Cores,
 ) -> Result<(Floor, Option<OwnMesh>, Site)> {
     if let Some(running) = &options.running {
         let site = running.site()?;
@@ -77,8 +79,8 @@ fn find_mesh(
     }
     tracing::info!("measuring the floor, then founding the mesh");
     let floor = floor::measure(scratch, workload.mesh.nodes, Far::Echo(workload.zone_rtt()))?;
-    let mesh = OwnMesh::found(workload, options, &scratch.join("mesh"), cores)?;
-    let site = mesh.site()?;
+    let mesh = OwnMesh::found(workload, options, &scratch.join("mesh"), cores, fleet_cores)?;
+    let site = mesh.site(workload)?;
     Ok((floor, Some(mesh), site))
 }
 
@@ -104,7 +106,6 @@ fn play(conductor: &Conductor, hands: &[Vec<usize>]) -> Result<(FleetResults, Me
             let shard = thread::Builder::new().name("fleet".into()).stack_size(SHARD_STACK);
             shards.push(shard.spawn_scoped(scope, || or_abort(setup, || setup.run_shard(hosts)))?);
         }
-        scope.spawn(|| conductor.follow_leaders());
         let watched = or_abort(setup, || conductor.conduct());
         let mut fleet = FleetResults::default();
         for shard in shards {

@@ -1,7 +1,6 @@
 //! The mesh as a fleet sees it: where to send, and the keys that launch its programs.
 
 use anyhow::{Context, Result, ensure};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tallyguard_host::Upstreams;
 use tallyguard_node::admin_client::ask;
@@ -11,7 +10,7 @@ use tallyguard_platform::PlatformRoot;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::authority::{Authority, Signer};
 use tallyguard_protocol::cell::{CellRef, Origin};
-use tallyguard_protocol::ids::{Hash, Route};
+use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::status::NodeStatus;
 use tallyguard_protocol::token::{Credentials, Machine};
@@ -22,7 +21,8 @@ const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 pub struct Site {
     pub cells: Vec<Cell>,
     pub gateways: Vec<String>,
-    pub upstreams: Upstreams,
+    /// What the agents of each zone are told. Zones past the end wrap round.
+    pub upstreams: Vec<Upstreams>,
     authority: Authority,
     signer: Signer,
     platform_root: PlatformRoot,
@@ -33,8 +33,6 @@ pub struct Cell {
     pub reference: CellRef,
     /// The nodes' client ports.
     pub nodes: Vec<String>,
-    /// Kept up to date only if there is a delay between zones.
-    pub leader_zone: AtomicUsize,
     origin: Origin,
 }
 
@@ -46,7 +44,7 @@ impl Site {
         let cell = |cell: tallyguard_ops::cell::Cell| {
             let charter = cell.charter()?;
             let (reference, origin) = (charter.reference(), charter.terms.rules.origin());
-            Ok(Cell { reference, origin, nodes: cell.client_addresses(), leader_zone: 0.into() })
+            Ok(Cell { reference, origin, nodes: cell.client_addresses() })
         };
         let cells: Vec<Cell> = mesh.cells().into_iter().map(cell).collect::<Result<_>>()?;
         let gateways: Vec<String> = mesh.config.gateways.iter().map(ToString::to_string).collect();
@@ -56,7 +54,15 @@ impl Site {
         // These programs live in this process, so there is no image to measure.
         let (program, image) = ("bench".into(), Hash::of_image(b"bench"));
         let release = Release { program, image, args: Vec::new(), security_version: 1 };
-        Ok(Self { cells, gateways, upstreams, authority, signer, platform_root, release })
+        Ok(Self {
+            cells,
+            gateways,
+            upstreams: vec![upstreams],
+            authority,
+            signer,
+            platform_root,
+            release,
+        })
     }
 
     /// A new machine for a host.
@@ -70,11 +76,6 @@ impl Site {
         let manifest = self.release.manifest(volume, cell.origin.clone(), cell.reference);
         let issued = machine.issue(self.signer.sign(manifest), Secret::random());
         issued.expect("the signer and the platform root are the mesh's own")
-    }
-
-    pub fn leader_zone(&self, route: Route) -> Option<usize> {
-        let cell = self.cells.iter().find(|cell| cell.reference.route == route)?;
-        Some(cell.leader_zone.load(Relaxed))
     }
 
     /// Each cell's newest term. Every election starts one.

@@ -3,6 +3,7 @@ use crate::output::Output;
 use anyhow::{Context, Result};
 use serde_json::json;
 use signal_hook::consts::{SIGINT, SIGTERM};
+use std::net::SocketAddr;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -73,6 +74,9 @@ enum Command {
         #[command(flatten)]
         outputs: OutputArgs,
     },
+    /// Delay the links to one node or gateway. A run starts these for itself.
+    #[command(hide = true)]
+    Proxy { listen: SocketAddr, to: SocketAddr, round_trip_us: u64 },
 }
 
 #[derive(clap::Args)]
@@ -171,6 +175,14 @@ pub fn run(args: Args, output: Output) -> Result<()> {
             let points = points.collect::<Result<Vec<_>>>().map_err(Failure::usage)?.concat();
             write(&picture, picture::against_load(&points).map_err(Failure::usage)?)?;
             Ok(output.print(&json!({"picture": picture}), picture.display())?)
+        }
+        Some(Command::Proxy { listen, to, round_trip_us }) => {
+            let round_trip = Duration::from_micros(round_trip_us);
+            let _proxy = tallyguard_bench::start_proxy(listen, to, round_trip)?;
+            output.print(&json!({"ready": true}), "ready")?;
+            loop {
+                std::thread::park();
+            }
         }
         Some(Command::Merge { parts, partial, outputs }) => {
             report(&Results::load_parts(&parts, partial).map_err(Failure::usage)?, outputs, output)

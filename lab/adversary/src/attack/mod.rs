@@ -99,7 +99,7 @@ impl Siege {
     /// Founds a mesh in `dir` from the `tallyguard` binary, and tries the script with no attack.
     /// If that fails, the error is a [`BadScript`].
     pub fn lay(dir: &Path, tallyguard: &Path, program: Program, script: Script) -> Result<Self> {
-        let wiring = Wiring::Proxied { zone_rtt: Duration::ZERO, zones: Vec::new() };
+        let wiring = Wiring::cuttable();
         let mesh = HostileMesh::found(Options::new(dir, tallyguard), wiring)?;
         let mut siege =
             Self { mesh, program, script, trials: 0, patience: Self::PATIENCE, seed: 1 };

@@ -3,10 +3,12 @@
 mod doorway;
 mod flood;
 mod meddler;
+mod proxy;
 mod switchboard;
 mod tap;
 
 pub use flood::Flood;
 pub use meddler::{Captured, Meddler, Mischief, flip_a_bit};
+pub use proxy::Proxy;
 pub use switchboard::{Cut, Switchboard};
 pub use tap::{Tap, Toward};

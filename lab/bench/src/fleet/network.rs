@@ -9,7 +9,6 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 use tallyguard_adversary::net::{Captured, Meddler, Mischief};
 use tallyguard_host::Agents;
-use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::parcel::{Kind, Parcel};
 use tallyguard_protocol::token::Machine;
 
@@ -31,7 +30,6 @@ enum Bound {
 
 pub struct Host {
     pub machine: Machine,
-    zone: usize,
     /// When it floods the mesh, from the start of the measured time.
     pub floods: Vec<Range<Duration>>,
     to_record: usize,
@@ -66,35 +64,13 @@ impl Host {
             }
         }
         let to_record = if floods.is_empty() { 0 } else { KEPT_FOR_FLOODS };
-        let zone = setup.plan.workload.zone_of(number);
-        Self {
-            machine: setup.site.enrol(),
-            zone,
-            floods,
-            to_record,
-            mischief,
-            clients: Slab::new(),
-        }
+        Self { machine: setup.site.enrol(), floods, to_record, mischief, clients: Slab::new() }
     }
 
-    /// What becomes of a parcel to or from `route`'s leader, if anything does.
-    fn mischief(
-        &self,
-        setup: &Setup,
-        route: Route,
-        measured: Option<Duration>,
-    ) -> Option<Mischief> {
-        let now = self
-            .mischief
-            .iter()
-            .find(|(during, _)| measured.is_some_and(|at| during.contains(&at)));
-        let mischief = now.map(|found| found.1);
-        let one_way = setup.plan.workload.zone_rtt() / 2;
-        if one_way.is_zero() || setup.site.leader_zone(route) == Some(self.zone) {
-            return mischief;
-        }
-        let mischief = mischief.unwrap_or_default();
-        Some(Mischief { delay: mischief.delay + one_way, ..mischief })
+    /// What becomes of the host's parcels at this point of the measured time, if anything does.
+    fn mischief(&self, measured: Option<Duration>) -> Option<Mischief> {
+        let at = measured?;
+        self.mischief.iter().find(|(during, _)| during.contains(&at)).map(|found| found.1)
     }
 }
 
@@ -103,7 +79,8 @@ impl Network {
         let workload = &setup.plan.workload;
         let mut agents = Agents::new(registry, first_token);
         for &host in hosts {
-            agents.add(&setup.site.upstreams, host as u64);
+            let upstreams = &setup.site.upstreams;
+            agents.add(&upstreams[workload.zone_of(host) % upstreams.len()], host as u64);
         }
         Self {
             hosts: hosts.iter().map(|&number| Host::new(setup, number)).collect(),
@@ -111,6 +88,11 @@ impl Network {
             measured_from: Duration::MAX,
             meddler: Meddler::new(workload.seed ^ hosts[0] as u64, Mischief::default()),
         }
+    }
+
+    /// How many requests the agents have hedged so far.
+    pub fn hedges(&self) -> u64 {
+        self.agents.counts().map(|counts| counts.hedged).sum()
     }
 
     pub fn connect(&mut self, host: usize, address: Address) -> Client {
@@ -129,9 +111,7 @@ impl Network {
             host.to_record -= 1;
             setup.signals.recorded.lock().expect("no holder panics").push(parcel.clone());
         }
-        if let Some(mischief) =
-            host.mischief(setup, parcel.route, now.checked_sub(self.measured_from))
-        {
+        if let Some(mischief) = host.mischief(now.checked_sub(self.measured_from)) {
             let bound = Bound::ForMesh(client.number, host.clients[client.number]);
             self.meddler.set(mischief);
             return self.meddler.offer(now, (client.host, bound), parcel.parcel());
@@ -149,7 +129,7 @@ impl Network {
         let measured = now.checked_sub(self.measured_from);
         self.agents.turn(setup.clock.instant(now), |host, client, parcel| {
             let address = self.hosts[host].clients[client];
-            match self.hosts[host].mischief(setup, parcel.route, measured) {
+            match self.hosts[host].mischief(measured) {
                 None => mailbox.post(address, Event::Receive(Captured::new(parcel))),
                 Some(mischief) => {
                     self.meddler.set(mischief);

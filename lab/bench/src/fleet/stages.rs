@@ -72,11 +72,14 @@ impl Shard<'_> {
             }
         }
         let over = end.max(zero + setup.plan.last_fault_ends());
+        self.work_until(|shard| shard.cx.now + LOOK_UP >= zero)?;
+        let earlier_hedges = self.cx.network.hedges();
         self.work_until(|shard| {
             shard.cx.now >= over
                 && shard.traffic.next_at().is_none()
                 && setup.signals.calm.load(Relaxed)
         })?;
+        self.cx.score.results.hedges = self.cx.network.hedges() - earlier_hedges;
         self.come_to_rest()
     }
 

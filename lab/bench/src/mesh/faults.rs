@@ -1,10 +1,11 @@
-//! Node faults: whom each takes, and what it does to them. Each runs on a thread of its own.
+//! Faults of nodes and gateways: whom each takes, and what it does to them. Each runs on a thread of its own.
 
 use super::OwnMesh;
 use crate::site;
 use crate::workload::{FaultKind, Target, Workload};
 use anyhow::Result;
 use rand::seq::SliceRandom;
+use rustix::process::Signal;
 use std::sync::MutexGuard;
 use std::time::{Duration, Instant};
 use tallyguard_adversary::mesh::NodeDisk;
@@ -18,16 +19,72 @@ const ELECTION_PATIENCE: Duration = Duration::from_secs(2);
 const REJOIN_PATIENCE: Duration = Duration::from_secs(20);
 
 impl OwnMesh {
-    /// Carries out the part of a fault that concerns nodes, and returns the slowest rejoin.
+    /// Carries out the part of a fault that concerns the mesh, and returns the slowest rejoin.
     /// `last` returns when the fault should end.
     pub fn inflict(
         &self,
         workload: &Workload,
         number: usize,
         kind: FaultKind,
-        last: impl Fn(),
+        last: impl Fn() + Sync,
     ) -> Result<Duration> {
         self.cores.enter()?;
+        std::thread::scope(|scope| {
+            let gateways = scope.spawn(|| self.afflict_gateways(workload, number, kind, &last));
+            let rejoin = self.inflict_on_nodes(workload, number, kind, &last);
+            gateways.join().expect("a fault does not panic").and(rejoin)
+        })
+    }
+
+    fn afflict_gateways(
+        &self,
+        workload: &Workload,
+        number: usize,
+        kind: FaultKind,
+        last: impl Fn(),
+    ) -> Result<()> {
+        let holds = || self.gateway_holds.lock().expect("no holder of the lock panics");
+        let mut victims: Vec<usize> = (0..self.gateways.len()).collect();
+        let mut held = holds();
+        match (kind, kind.gateways()) {
+            (FaultKind::ZoneOutage { zone, .. }, _) => {
+                victims.retain(|&gateway| workload.zone_of(gateway) == zone);
+            }
+            (_, Some(count)) => {
+                victims.shuffle(&mut workload.rng("gateways", number));
+                victims.retain(|&gateway| held[gateway] == 0);
+                victims.truncate(count);
+            }
+            _ => return Ok(()),
+        }
+        victims.iter().for_each(|&gateway| held[gateway] += 1);
+        drop(held);
+        tracing::info!("{} takes gateways {victims:?}", kind.name());
+        let gateways = || victims.iter().map(|&gateway| &self.gateways[gateway]);
+        if let FaultKind::GatewayPause { .. } = kind {
+            gateways().try_for_each(|gateway| gateway.signal(Signal::STOP))?;
+            last();
+            gateways().try_for_each(|gateway| gateway.signal(Signal::CONT))?;
+        } else {
+            self.read_usage();
+            in_parallel(gateways(), |gateway| gateway.kill());
+            last();
+        }
+        // Of faults that overlap, the last to end restarts the gateway.
+        victims.into_iter().try_for_each(|gateway| {
+            let mut held = holds();
+            held[gateway] -= 1;
+            if held[gateway] == 0 { self.gateways[gateway].start() } else { Ok(()) }
+        })
+    }
+
+    fn inflict_on_nodes(
+        &self,
+        workload: &Workload,
+        number: usize,
+        kind: FaultKind,
+        last: impl Fn(),
+    ) -> Result<Duration> {
         let victims = match (kind, kind.nodes()) {
             (FaultKind::ZoneOutage { zone, .. }, _) => {
                 let in_zone = |&node: &usize| workload.zone_of(self.numbers[node]) == zone;

@@ -1,19 +1,26 @@
 //! The mesh that the benchmark starts for itself, and whose hosts it plays.
 
 mod faults;
+mod gateways;
 mod usage;
+mod zones;
+
+pub use zones::start_proxy;
 
 use crate::cores::Cores;
-use crate::site::{self, Site};
+use crate::site::Site;
 use crate::workload::{FaultKind, Mesh, Workload};
 use anyhow::Result;
+use gateways::Gateway;
 use std::path::Path;
 use std::sync::Mutex;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tallyguard_adversary::mesh::{HostileMesh, Wiring};
-use tallyguard_ops::local::{CellPlan, Options};
+use tallyguard_adversary::net::Switchboard;
+use tallyguard_host::Upstreams;
+use tallyguard_ops::local::{CellPlan, Options, Reserved};
 use usage::Usage;
+use zones::{Destination, Zones};
 
 pub struct OwnMesh {
     pub hostile: HostileMesh,
@@ -21,8 +28,14 @@ pub struct OwnMesh {
     numbers: Vec<usize>,
     /// How many faults hold each node.
     holds: Mutex<Vec<usize>>,
+    gateways: Vec<Gateway>,
+    gateway_holds: Mutex<Vec<usize>>,
+    /// The ways to each cell's nodes, and to the gateways.
+    to_nodes: Vec<Vec<Destination>>,
+    to_gateways: Vec<Destination>,
     usage: Mutex<Usage>,
     cores: Cores,
+    _ports: Reserved,
 }
 
 /// The workload's numbers for each cell's nodes: its voters, then its share of the spares.
@@ -33,12 +46,14 @@ fn cells(mesh: &Mesh) -> Vec<Vec<usize>> {
 }
 
 impl OwnMesh {
-    /// Moves this thread to `cores`, which the mesh's processes inherit.
+    /// Moves this thread to `cores`, which the mesh's processes inherit. The proxies stand for the
+    /// network, so they run on `other_cores` and take nothing from the mesh.
     pub fn found(
         workload: &Workload,
         how: &crate::Options,
         dir: &Path,
         cores: Cores,
+        other_cores: &Cores,
     ) -> Result<Self> {
         cores.enter()?;
         let cells = cells(&workload.mesh);
@@ -53,42 +68,74 @@ impl OwnMesh {
         };
         let options = Options {
             cells: cells.iter().map(plan).collect(),
-            gateways: how.gateways(workload),
             trace_syncs: how.trace_syncs,
             ..Options::new(dir, &how.image)
         };
         let numbers = cells.concat();
-        let zone_rtt = workload.zone_rtt();
-        let cuts =
-            workload.faults.iter().any(|it| matches!(it.kind, FaultKind::NodeIsolate { .. }));
-        let wiring = if cuts || !zone_rtt.is_zero() {
-            let zones = numbers.iter().map(|&node| workload.zone_of(node).to_string()).collect();
-            Wiring::Proxied { zone_rtt, zones }
-        } else {
-            Wiring::Direct
-        };
+        let hostile = HostileMesh::found(options, wiring(workload, &numbers, other_cores.clone()))?;
+
+        let mut ports = Reserved::new(0)?;
+        let zones = Zones { workload, image: &how.image, dir, cores: other_cores };
+        let mut to_nodes: Vec<Vec<_>> = cells.iter().map(|_| Vec::new()).collect();
+        for (node, &number) in hostile.nodes().iter().zip(&numbers) {
+            to_nodes[node.cell].push(zones.place(number, node.addresses.client, &mut ports)?);
+        }
+        let (mut gateways, mut to_gateways) = (Vec::new(), Vec::new());
+        for number in 0..how.gateways(workload) {
+            let cells = to_nodes.iter().map(|nodes| seen_from(workload.zone_of(number), nodes));
+            let gateway = Gateway::new(cells.collect(), &how.image, dir, &mut ports)?;
+            to_gateways.push(zones.place(number, gateway.address, &mut ports)?);
+            gateways.push(gateway);
+        }
         Ok(Self {
-            hostile: HostileMesh::found(options, wiring)?,
+            hostile,
             holds: Mutex::new(vec![0; numbers.len()]),
-            usage: Mutex::default(),
             numbers,
+            gateway_holds: Mutex::new(vec![0; gateways.len()]),
+            gateways,
+            to_nodes,
+            to_gateways,
+            usage: Mutex::default(),
             cores,
+            _ports: ports,
         })
     }
 
-    pub fn site(&self) -> Result<Site> {
+    /// Every agent is told of every gateway, or of every node, and must find the near ones itself.
+    pub fn site(&self, workload: &Workload) -> Result<Site> {
         let keys = self.hostile.keys();
-        Site::new(self.hostile.dir(), keys.signer.clone(), keys.platform_root.clone())
+        let mut site =
+            Site::new(self.hostile.dir(), keys.signer.clone(), keys.platform_root.clone())?;
+        let upstreams = |zone| {
+            let direct = self.to_nodes.iter().filter(|_| self.gateways.is_empty());
+            let cells: Vec<_> = direct.map(|nodes| seen_from(zone, nodes)).collect();
+            Upstreams::new(&cells, &seen_from(zone, &self.to_gateways))
+        };
+        site.upstreams = (0..workload.mesh.zones).map(upstreams).collect::<Result<_, _>>()?;
+        site.gateways = self.gateways.iter().map(|gateway| gateway.address.to_string()).collect();
+        Ok(site)
     }
 
-    /// Tells the fleet which zone each cell's requests go to.
-    pub fn find_leaders(&self, workload: &Workload, site: &Site) {
-        for (cell, numbers) in site.cells.iter().zip(cells(&workload.mesh)) {
-            if let Some(seat) = site::leader_among(&site::statuses(&cell.nodes)) {
-                cell.leader_zone.store(workload.zone_of(numbers[seat]), Relaxed);
-            }
-        }
+    /// How many requests the gateways have hedged so far.
+    pub fn hedges(&self) -> u64 {
+        self.gateways.iter().map(Gateway::hedges).sum()
     }
+}
+
+fn seen_from(zone: usize, destinations: &[Destination]) -> Vec<String> {
+    destinations.iter().map(|destination| destination.seen_from(zone)).collect()
+}
+
+/// Nodes talk through proxies only if the workload needs that.
+fn wiring(workload: &Workload, numbers: &[usize], cores: Cores) -> Wiring {
+    let cuts = workload.faults.iter().any(|it| matches!(it.kind, FaultKind::NodeIsolate { .. }));
+    if !cuts && workload.zone_rtt().is_zero() {
+        return Wiring::Direct;
+    }
+    let zones = numbers.iter().map(|&node| workload.zone_of(node)).collect();
+    let switchboard = Switchboard::between_zones(zones, workload.zone_rtt());
+    let pin = move || cores.enter().expect("this process may use these cores");
+    Wiring::Proxied(switchboard.preparing_threads(pin))
 }
 
 impl Workload {

@@ -1,6 +1,6 @@
 //! What the mesh's processes use, from `/proc`. A process that has died keeps its last reading.
 
-use super::OwnMesh;
+use super::{Gateway, OwnMesh};
 use crate::results::Footprint;
 use std::collections::HashMap;
 use std::fs;
@@ -41,7 +41,7 @@ impl OwnMesh {
             nodes.map(|node| (node.pid(), node.crashes())).unzip();
         let mut usage = self.usage();
         let nodes: Vec<u32> = pids.into_iter().flatten().chain(usage.clones.clone()).collect();
-        for &pid in nodes.iter().chain(self.hostile.gateway_pids()) {
+        for pid in nodes.iter().copied().chain(self.gateways.iter().filter_map(Gateway::pid)) {
             usage.cpu_ticks.extend(cpu_ticks(pid).map(|(born, ticks)| ((pid, born), ticks)));
         }
         let peaks = nodes.iter().filter_map(|&pid| memory_mib(pid, "VmHWM:"));

@@ -52,6 +52,16 @@ pub enum FaultKind {
         for_s: Seconds,
         delay_ms: Millis,
     },
+    GatewayKill {
+        #[serde(default = "one")]
+        count: usize,
+        for_s: Seconds,
+    },
+    GatewayPause {
+        #[serde(default = "one")]
+        count: usize,
+        for_s: Seconds,
+    },
     ZoneOutage {
         zone: usize,
         for_s: Seconds,
@@ -160,6 +170,8 @@ impl FaultKind {
             | Self::NodeIsolate { for_s, .. }
             | Self::NodeClone { for_s, .. }
             | Self::NodeSlowDisk { for_s, .. }
+            | Self::GatewayKill { for_s, .. }
+            | Self::GatewayPause { for_s, .. }
             | Self::ZoneOutage { for_s, .. }
             | Self::ProgramCrash { for_s, .. }
             | Self::ProgramRollback { for_s, .. }
@@ -178,6 +190,14 @@ impl FaultKind {
             | Self::NodePause { target, count, .. }
             | Self::NodeIsolate { target, count, .. }
             | Self::NodeSlowDisk { target, count, .. } => Some((target, count)),
+            _ => None,
+        }
+    }
+
+    /// The `count` of a gateway fault.
+    pub fn gateways(&self) -> Option<usize> {
+        match *self {
+            Self::GatewayKill { count, .. } | Self::GatewayPause { count, .. } => Some(count),
             _ => None,
         }
     }

@@ -7,6 +7,7 @@ use std::ops::RangeInclusive;
 use tallyguard_protocol::cell::VOTER_COUNTS;
 
 const MAX_NODES: usize = 256;
+const MAX_GATEWAYS_TAKEN: usize = 64;
 const MAX_PROGRAMS: usize = 10_000_000;
 const MAX_CLONES: usize = 1_000;
 const MAX_RATE: f64 = 1e8;
@@ -123,6 +124,9 @@ fn fault(place: Place, fault: &Fault, workload: &Workload) -> Checked {
     let programs = |count| place.within("programs", count, 0..=fleet.programs);
     match fault.kind {
         FaultKind::NodeClone { count, .. } => place.within("count", count, 1..=MAX_NODES),
+        FaultKind::GatewayKill { count, .. } | FaultKind::GatewayPause { count, .. } => {
+            place.within("count", count, 1..=MAX_GATEWAYS_TAKEN)
+        }
         FaultKind::ZoneOutage { zone, programs: count, .. } => {
             place.within("zone", zone, 0..=mesh.zones - 1).and(programs(count))
         }

@@ -1,4 +1,4 @@
-//! Faults of nodes and zones.
+//! Faults of nodes, gateways and zones.
 
 use super::{ARRIVALS, Bench, Report, with_faults};
 use crate::support::run;
@@ -48,6 +48,24 @@ fn clones_of_the_leader_and_a_slow_majority_cost_only_time() {
         r#"at_s = 0.4, kind = "node-slow-disk", target = "any", count = 3, for_s = 1, delay_ms = 40"#,
     ]);
     assert!(report.get("writes.max_ms") >= 40.0);
+}
+
+#[test]
+fn gateways_that_freeze_or_die_are_hedged_round_and_come_back() {
+    // There are four, so for a while none works. Then only those that were killed do.
+    let report = play(&[
+        r#"at_s = 0.2, kind = "gateway-kill", count = 2, for_s = 1"#,
+        r#"at_s = 0.7, kind = "gateway-pause", count = 2, for_s = 3"#,
+    ]);
+    assert!(report.get("hedges.by_agents") > 0.0 && report.get("writes.max_ms") > 100.0);
+    assert_eq!(report.get("writes.skipped"), 0.0);
+}
+
+#[test]
+fn a_zone_takes_its_gateway_with_it() {
+    let outage = r#"at_s = 0.3, kind = "zone-outage", zone = 0, for_s = 1.5, programs = 0"#;
+    let report = Bench::new(&with_faults(&[outage])).passes(&["--gateways", "1"]);
+    assert!(report.get("writes.max_ms") > 500.0);
 }
 
 #[test]

@@ -42,7 +42,7 @@ fn nodes_that_the_benchmark_did_not_start_are_left_alone() {
     let bench =
         Bench::new(&with_faults(&[r#"at_s = 1, kind = "node-kill", target = 0, for_s = 1"#]));
     let flags = ["--mesh", "mesh", "--platform-root", "key", "--run", "trial"];
-    run(&mut bench.command(&flags)).fails(2, "only nodes that it started");
+    run(&mut bench.command(&flags)).fails(2, "only nodes and gateways that it started");
 }
 
 #[test]

@@ -39,7 +39,7 @@ fn two_cells_and_a_spare_in_two_distant_zones_take_a_burst_through_gateways() {
         "[[burst]]\nat_s = 1\nfor_s = 0.5\nwrites_per_s = 2000\nprograms = 2\npick = \"hottest\"";
     let report = Bench::new(&(shape + burst)).passes(&["--gateways", "2", "--threads", "2"]);
     assert!((850..1150).contains(&(report.arrivals() - ARRIVALS)));
-    // Half of the hosts are in another zone than their leader, so no machine can be quicker.
+    // Some hosts are in another zone than most of their cell, so no machine can be quicker.
     assert!(report.get("writes.worst_host_p99_ms") >= 20.0);
 }
 

@@ -44,10 +44,7 @@ impl Scene {
             trace_syncs: true,
             ..Options::new(&place.dir, BINARY)
         };
-        let mesh = HostileMesh::found(
-            options,
-            Wiring::Proxied { zone_rtt: Duration::ZERO, zones: Vec::new() },
-        );
+        let mesh = HostileMesh::found(options, Wiring::cuttable());
         Self { mesh: mesh.unwrap(), place, kv: Program::built_in(Path::new(BINARY), "kv").unwrap() }
     }
 
