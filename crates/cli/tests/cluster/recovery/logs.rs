@@ -28,6 +28,8 @@ fn an_old_log_and_a_cut_one_are_outreached_by_the_honest() {
     copy_files(&mesh.disk(0), &old);
     signal(mesh.node_pid(0), Signal::CONT);
     load.progress(200);
+    // Writes add no entry to the Raft log, but a claim does.
+    let _claimant = mesh.kv("late", &mesh.scratch("late")).booted();
     let written = mesh.cut_power_under(load);
     replace_files(&old, &mesh.disk(0));
     cut_in_half(&mesh.disk(1));
