@@ -45,6 +45,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: The disk of {{ $labels.instance }} has less room than its log may need.
+      - alert: TallyguardCannotRestart
+        expr: tallyguard_can_restart == 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} would not come back after a crash. Mend that before you stop it."
       - alert: TallyguardCoreStuck
         expr: tallyguard_core_stuck == 1
         for: 1m

@@ -64,6 +64,28 @@ pub struct MachineArg {
 }
 
 #[derive(clap::Args)]
+pub struct NodeFilesArg {
+    /// The binary that the node's manifest names [default: this one].
+    #[arg(long, value_name = "FILE", env = "TALLYGUARD_IMAGE")]
+    image: Option<PathBuf>,
+    /// The node's manifest [default: cells/CELL/node.manifest].
+    #[arg(long, value_name = "FILE", env = "TALLYGUARD_MANIFEST")]
+    manifest: Option<PathBuf>,
+}
+
+impl NodeFilesArg {
+    /// By its path, so that a new release installed there runs from the next launch.
+    pub fn image(&self, mesh: &MeshDir) -> std::io::Result<PathBuf> {
+        let named = mesh.choose_path(self.image.clone(), &mesh.config.node.image);
+        named.map_or_else(std::env::current_exe, Ok)
+    }
+
+    pub fn manifest(&self, mesh: &MeshDir) -> Option<PathBuf> {
+        mesh.choose_path(self.manifest.clone(), &mesh.config.node.manifest)
+    }
+}
+
+#[derive(clap::Args)]
 pub struct SignerArg {
     /// The signing key, with its signed delegation beside it.
     #[arg(long, value_name = "FILE", env = "TALLYGUARD_SIGNING_KEY", global = true)]

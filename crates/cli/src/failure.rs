@@ -3,14 +3,19 @@
 use crate::output::Output;
 use serde_json::json;
 use std::fmt::Display;
+use std::io;
 use tallyguard_ops::manifests::WrongProgram;
 use tallyguard_ops::{Invalid, Unavailable};
+use tallyguard_platform::LaunchError;
+use tallyguard_protocol::founding::DraftError;
 use tallyguard_protocol::order::OrderRefused;
+use tallyguard_protocol::signed::Untrusted;
 use tallyguard_sdk::Code;
 
+const EXIT_FAILED: u8 = 1;
 const EXIT_USAGE: u8 = 2;
 
-/// An error with an exit code of its own. Any other error exits 1, as `io`.
+/// An error with an exit code of its own.
 #[derive(Debug, thiserror::Error)]
 #[error("{message}")]
 pub struct Failure {
@@ -52,24 +57,59 @@ pub fn report(error: &anyhow::Error, output: Output) -> u8 {
 pub fn exit_on_bad_arguments(error: clap::Error) -> ! {
     if error.use_stderr() && std::env::args_os().any(|argument| argument == "--json") {
         let failure = Failure::usage(&error);
-        print_json(failure.code, failure.message);
+        print_json(Some(failure.code), failure.message);
     }
     error.exit()
 }
 
-fn classify(error: &anyhow::Error) -> (u8, Code) {
-    let as_a_program = |code: Code| (code.exit_code(), code);
+/// The exit code, and the `error` value if one says more than that the command failed.
+fn classify(error: &anyhow::Error) -> (u8, Option<Code>) {
+    let as_a_program = |code: Code| (code.exit_code(), Some(code));
+    let is_refusal =
+        error.is::<OrderRefused>() || error.is::<DraftError>() || error.is::<Untrusted>();
     match error.downcast_ref::<Failure>() {
-        Some(failure) => (failure.exit, failure.code),
-        None if error.is::<Invalid>() => (EXIT_USAGE, Code::BadRequest),
+        Some(failure) => (failure.exit, Some(failure.code)),
+        None if error.is::<Invalid>() => (EXIT_USAGE, Some(Code::BadRequest)),
         None if error.is::<Unavailable>() => as_a_program(Code::Unavailable),
         None if error.is::<WrongProgram>() => as_a_program(Code::WrongProgram),
-        None if error.is::<OrderRefused>() => as_a_program(Code::BadRequest),
-        None => as_a_program(Code::Io),
+        None if is_refusal => as_a_program(Code::BadRequest),
+        None => match error.downcast_ref::<LaunchError>() {
+            Some(launch) => as_a_program(code_of_launch(launch)),
+            None if error.chain().any(|cause| cause.is::<io::Error>()) => as_a_program(Code::Io),
+            None => (EXIT_FAILED, None),
+        },
     }
 }
 
-fn print_json(code: Code, message: String) {
+pub fn code_of_launch(error: &LaunchError) -> Code {
+    match error {
+        LaunchError::NoPlatform(_) | LaunchError::NoAnswer(_) => Code::Unavailable,
+        LaunchError::Untrusted(_) | LaunchError::WrongImage { .. } => Code::NotAttested,
+        LaunchError::Io(_) => Code::Io,
+    }
+}
+
+fn print_json(code: Option<Code>, message: String) {
+    let error = code.map_or(json!("failed"), |code| json!(code));
     // Standard error has the message already, should standard output be closed.
-    let _ = Output::new(true).print(&json!({"ok": false, "error": code, "message": message}), "");
+    let _ = Output::new(true).print(&json!({"ok": false, "error": error, "message": message}), "");
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use anyhow::{Error, anyhow};
+
+    #[test]
+    fn only_a_failed_system_call_is_io() {
+        let full = io::Error::from(io::ErrorKind::StorageFull);
+        for (error, code) in [
+            (Error::from(full), Some(Code::Io)),
+            (Error::from(DraftError::NoLogs), Some(Code::BadRequest)),
+            (Error::from(Untrusted::ForeignAuthority), Some(Code::BadRequest)),
+            (anyhow!("the enclave was killed"), None),
+        ] {
+            assert_eq!(classify(&error.context("while doing it")), (EXIT_FAILED, code));
+        }
+    }
 }

@@ -1,7 +1,7 @@
 //! Launching a program on this machine, for `run` and `volume verify`.
 
 use crate::args::MachineArg;
-use crate::failure::Failure;
+use crate::failure::{Failure, code_of_launch};
 use anyhow::Result;
 use std::os::fd::BorrowedFd;
 use std::path::Path;
@@ -11,7 +11,7 @@ use tallyguard_ops::local::ProgramHost;
 use tallyguard_platform::{Launch, LaunchError, Running};
 use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::manifest::SignedManifest;
-use tallyguard_sdk::{Code, HostSettings};
+use tallyguard_sdk::HostSettings;
 
 /// A timeout that suits a request may be too short for measuring an image.
 const LEAST_LAUNCH_TIMEOUT: Duration = Duration::from_secs(2);
@@ -46,13 +46,9 @@ impl Launcher {
 }
 
 fn explain(error: LaunchError) -> Failure {
-    let (code, advice) = match error {
-        LaunchError::NoPlatform(_) => {
-            (Code::Unavailable, "; is `tallyguard dev` or `tallyguard platform` running?")
-        }
-        LaunchError::NoAnswer(_) => (Code::Unavailable, ""),
-        LaunchError::Untrusted(_) | LaunchError::WrongImage { .. } => (Code::NotAttested, ""),
-        LaunchError::Io(_) => (Code::Io, ""),
+    let advice = match error {
+        LaunchError::NoPlatform(_) => "; is `tallyguard dev` or `tallyguard platform` running?",
+        _ => "",
     };
-    Failure::new(code, format_args!("{error}{advice}"))
+    Failure::new(code_of_launch(&error), format_args!("{error}{advice}"))
 }

@@ -19,7 +19,7 @@ pub(crate) fn role(member: MemberId, roster: &Roster, presence: &Presence) -> Se
     }
 }
 
-/// Why there is no leader, or that there is one. The host's config lists `configured_seats`.
+/// Why the cell does not serve, or that it does. The host's config lists `configured_seats`.
 pub(crate) fn condition(
     me: Peer,
     roster: &Roster,
@@ -28,6 +28,9 @@ pub(crate) fn condition(
 ) -> Condition {
     let own = presence.own_pulse();
     let nodes: Vec<(&Peer, Pulse)> = presence.heard().chain([(&me, own)]).collect();
+    if roster.voter_sets().any(|voters| waits_for_disks(voters, presence)) {
+        return Condition::DisksStalled;
+    }
     if own.leader.is_some()
         || (own.applied == 0 && nodes.iter().any(|(_, pulse)| pulse.leader.is_some()))
     {
@@ -39,6 +42,14 @@ pub(crate) fn condition(
         roster.voter_sets().any(|voters| has_lost_majority(voters, &nodes, roster))
     };
     if is_closed { Condition::MajorityRestarted } else { Condition::NoMajority }
+}
+
+/// Whether a majority is in reach, but cannot sync.
+fn waits_for_disks(voters: &BTreeSet<MemberId>, presence: &Presence) -> bool {
+    let pulses = || voters.iter().filter_map(|&voter| presence.pulse(voter));
+    let is_majority = |count: usize| 2 * count > voters.len();
+    is_majority(pulses().filter(|pulse| pulse.badge.is_some()).count())
+        && !is_majority(pulses().filter(|pulse| pulse.syncing).count())
 }
 
 /// A voter has restarted if it is silent and its machine runs another node.

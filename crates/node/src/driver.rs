@@ -19,6 +19,7 @@ use tallyguard_protocol::frame::{Request, SessionRoot};
 use tallyguard_protocol::handshake::Greeter;
 use tallyguard_protocol::keys::CellSecret;
 use tallyguard_protocol::order::Receipt;
+use tallyguard_protocol::status::RestartObstacle;
 use tallyguard_protocol::token::Credentials;
 use tallyguard_protocol::transfer::FromCell;
 
@@ -27,6 +28,7 @@ pub enum Input {
     Request(Request, Ticket),
     Admin(AdminCall),
     Disk(News),
+    RestartObstacle(Option<RestartObstacle>),
     Linked(Box<NewLink>),
     /// Another thread has finished coding a peer's message.
     Coded,
@@ -92,6 +94,7 @@ impl Driver {
             Input::Request(request, ticket) => self.node.request(request, ticket),
             Input::Admin(call) => self.clerk.enqueue(call),
             Input::Disk(news) => self.disk.hear(news, &mut self.node),
+            Input::RestartObstacle(obstacle) => self.node.set_restart_obstacle(obstacle),
             Input::Linked(link) => self.peers.add(*link, self.inbox.registry(), &mut self.node),
             Input::Coded => {}
             Input::Delivered(receipt) => self.node.delivered(*receipt),

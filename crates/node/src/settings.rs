@@ -5,6 +5,7 @@
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use tallyguard_protocol::cell::Charter;
+use tallyguard_protocol::status::RestartObstacle;
 
 /// The node's exit code after a newer member has taken its seat. Start it again to join afresh.
 pub const EXIT_REPLACED: u8 = 75;
@@ -64,6 +65,8 @@ pub enum Instruction {
     Turn(Knob),
     /// The next message carries the directory that now has the data directory's path.
     ChangeDirectory,
+    /// What would now keep the host from launching the node again. It is only passed on.
+    Report(Option<RestartObstacle>),
 }
 
 /// All that a node sends on that socket, once it holds its seat.

@@ -1,7 +1,7 @@
 //! One cell of a mesh directory: its documents, and how to reach its nodes.
 
 use crate::config::{CellConfig, Name, SeatConfig};
-use crate::document::Document;
+use crate::document::{Document, exists};
 use crate::invalid;
 use crate::waiting::in_parallel;
 use anyhow::Result;
@@ -81,17 +81,18 @@ impl Cell {
         self.dir.join("node.manifest")
     }
 
+    /// A charter that cannot be looked at may be there, and loading it says what is wrong.
     pub fn is_founded(&self) -> bool {
         Self::is_founded_in(&self.dir)
     }
 
     pub(crate) fn is_founded_in(dir: &Path) -> bool {
-        dir.join(CHARTER).exists()
+        exists(&dir.join(CHARTER)).unwrap_or(true)
     }
 
     pub fn rules(&self) -> Result<GenesisRules> {
         let path = self.rules_path();
-        if !path.exists() {
+        if !exists(&path)? {
             return Err(invalid!(
                 "cell {} has no rules in {path:?}; copy them there, or run `tallyguard cell define` \
                  if the cell is new",

@@ -1,23 +1,37 @@
 //! Whether a mesh directory's config and documents fit together. It asks no node.
 
-use crate::MeshDir;
 use crate::cell::Cell;
-use crate::document::Document;
+use crate::config::Name;
+use crate::document::exists;
 use crate::founding::enrolled_seat;
-use crate::invalid;
+use crate::local::Throwaway;
 use crate::register::Register;
+use crate::restart::{check_image, signed_image};
+use crate::{MeshDir, invalid};
 use anyhow::Result;
+use std::path::PathBuf;
 use tallyguard_protocol::cell::{VOTER_COUNTS, check_seats};
-use tallyguard_protocol::manifest::{Role, SignedManifest};
+
+/// What `tallyguard node` would launch here.
+pub struct NodeFiles {
+    pub machine: Option<Name>,
+    pub image: PathBuf,
+    /// In place of the one in the cell's directory.
+    pub manifest: Option<PathBuf>,
+}
 
 /// One line on each cell, or else every problem found.
-pub fn check(mesh: &MeshDir) -> Result<Vec<String>> {
+pub fn check(mesh: &MeshDir, node: &NodeFiles) -> Result<Vec<String>> {
     let mut findings: Vec<Result<String>> = Vec::new();
     if mesh.config.cells.is_empty() {
         findings.push(Err(invalid!("the config has no [[cell]]")));
     }
-    findings.extend(mesh.cells().iter().map(|cell| check_cell(mesh, cell)));
-    let machine = mesh.config.machine.as_ref().and_then(|name| mesh.machine(name).err());
+    findings.extend(mesh.config.undialable().iter().map(|problem| Err(invalid!("{problem}"))));
+    for cell in mesh.cells() {
+        let checked = check_cell(mesh, &cell);
+        findings.push(checked.and_then(|line| check_node(mesh, &cell, node).map(|()| line)));
+    }
+    let machine = node.machine.as_ref().and_then(|name| mesh.machine(name).err());
     findings.extend(machine.into_iter().chain(Register::check(mesh).err()).map(Err));
 
     let problems = findings.iter().filter_map(|finding| finding.as_ref().err());
@@ -35,18 +49,31 @@ fn check_cell(mesh: &MeshDir, cell: &Cell) -> Result<String> {
         .map_err(|error| invalid!("cell {}: {error}", cell.name))?;
     let stage = if cell.is_founded() {
         format!("founded as {:.16}", cell.charter()?.id())
-    } else if cell.rules_path().exists() {
+    } else if exists(&cell.rules_path())? {
         format!("defined with lineage {:.16}, and not yet founded", cell.rules()?.lineage())
     } else {
         "not yet defined".into()
     };
-    let path = cell.node_manifest_path();
-    if path.exists() {
-        let signed = SignedManifest::load(&path)?;
-        let manifest = signed.verify(&mesh.authority).map_err(|why| invalid!("{path:?}: {why}"))?;
-        if manifest.role != Role::Node || manifest.origin != cell.rules()?.origin() {
-            return Err(invalid!("{path:?} is not for a node of cell {}", cell.name));
-        }
+    if exists(&cell.node_manifest_path())? {
+        signed_image(cell, &cell.node_manifest_path())?;
     }
     Ok(format!("cell {} has {} seats; it is {stage}", cell.name, seats.len()))
+}
+
+/// Checks the node's manifest against its binary, unless this machine is known to run no such node.
+fn check_node(mesh: &MeshDir, cell: &Cell, node: &NodeFiles) -> Result<()> {
+    let manifest = node.manifest.clone().unwrap_or_else(|| cell.node_manifest_path());
+    let runs_a_node = match &node.machine {
+        // A `dev` mesh runs the nodes of all its machines here.
+        Some(machine) if !Throwaway::is_in(&mesh.path) => {
+            cell.is_founded() && cell.seats.iter().any(|seat| seat.machine == *machine)
+        }
+        // Of several cells, one manifest can be for only one.
+        _ if mesh.config.cells.len() > 1 => signed_image(cell, &manifest).is_ok(),
+        _ => exists(&manifest)?,
+    };
+    if !runs_a_node {
+        return Ok(());
+    }
+    check_image(cell, &manifest, &node.image, &mut Default::default())
 }

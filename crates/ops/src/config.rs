@@ -6,7 +6,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::ids::SeatId;
 
@@ -100,6 +100,34 @@ impl TryFrom<String> for Address {
 }
 
 impl Address {
+    pub fn host(&self) -> &str {
+        self.rsplit_once(':').expect("an address is checked when it is made").0
+    }
+
+    /// Why no other machine could reach a listener by this address, whatever the network.
+    fn why_undialable(&self) -> Option<&'static str> {
+        let Ok(numeric) = self.parse::<SocketAddr>() else {
+            let is_digits = self.host().chars().all(|c| c.is_ascii_digit() || c == '.');
+            return is_digits.then_some("it is neither an IP address nor a host's name");
+        };
+        match numeric.ip().to_canonical() {
+            ip if ip.is_unspecified() => Some(
+                "it means every address to a listener; give this machine's own, and to listen on \
+                 all of them set `bind` under [node], or a gateway's `listen`",
+            ),
+            ip if ip.is_multicast() || ip == Ipv4Addr::BROADCAST => Some("it names no one machine"),
+            _ => None,
+        }
+    }
+
+    /// None for a name, which may resolve to anything.
+    fn is_loopback(&self) -> Option<bool> {
+        match self.parse::<SocketAddr>() {
+            Ok(numeric) => Some(numeric.ip().to_canonical().is_loopback()),
+            Err(_) => self.host().eq_ignore_ascii_case("localhost").then_some(true),
+        }
+    }
+
     pub fn port(&self) -> u16 {
         tallyguard_serve::port_of(self).expect("an address is checked when it is made")
     }
@@ -142,6 +170,29 @@ checked_text!(Name, Address);
 impl Config {
     pub fn load(path: &Path) -> Result<Self> {
         Self::parse(&read_text(path)?).map_err(|problem| invalid!("{path:?}: {problem}"))
+    }
+
+    /// What is wrong with the addresses that machines dial each other by.
+    pub fn undialable(&self) -> Vec<String> {
+        let seats = || self.cells.iter().flat_map(|cell| &cell.seats);
+        let of_nodes = || seats().flat_map(|seat| [&seat.client, &seat.peer]);
+        let problem = |address: &Address, why| format!("{address} cannot be dialled: {why}");
+        let dialled = of_nodes().chain(&self.gateways);
+        let mut problems: Vec<String> = dialled
+            .filter_map(|address| Some(problem(address, address.why_undialable()?)))
+            .collect();
+        for cell in &self.cells {
+            let peers = || cell.seats.iter().map(|seat| &seat.peer);
+            if peers()
+                .any(|peer| peer.is_loopback() == Some(false) && peer.why_undialable().is_none())
+            {
+                let local = peers().filter(|peer| peer.is_loopback() == Some(true));
+                problems.extend(local.map(|peer| {
+                    problem(peer, "it is on loopback, and other seats of its cell are not")
+                }));
+            }
+        }
+        problems
     }
 
     fn parse(text: &str) -> Result<Self, String> {
@@ -206,6 +257,24 @@ mod tests {
         for zone in ["A", "a ", "a."] {
             assert!(beside_a(zone).unwrap_err().contains(&format!("{zone:?} look alike")));
         }
+    }
+
+    #[test]
+    fn addresses_that_only_a_listener_can_use_are_found() {
+        let with =
+            |right, wrong| Config::parse(&SAMPLE.replace(right, wrong)).unwrap().undialable();
+        assert_eq!(with("n1.example", "10.0.0.1"), [""; 0]);
+        let hosts = ["0.0.0.0", "[::]", "[::ffff:0.0.0.0]", "0", "10.0.0.256", "224.0.0.1"];
+        for host in hosts.into_iter().chain(["255.255.255.255"]) {
+            for field in ["n1.example", "[::1]"] {
+                let [problem] = &with(field, host)[..] else { panic!("{host} passes") };
+                assert!(problem.starts_with(host), "{problem}");
+            }
+        }
+        let far = "[[cell.seat]]\nid = 2\nmachine = 'n2'\nzone = 'b'\nclient = 'n2:1'\npeer = '10.0.0.2:2'";
+        let config = Config::parse(&format!("gateways = ['0.0.0.0:1']\n{SAMPLE}{far}")).unwrap();
+        let [gateway, peer] = &config.undialable()[..] else { panic!() };
+        assert!(gateway.starts_with("0.0.0.0:1") && peer.starts_with("[::1]:7402"));
     }
 
     #[test]

@@ -75,6 +75,15 @@ pub fn read_text(path: &Path) -> Result<Zeroizing<String>> {
     Ok(Zeroizing::new(Zeroizing::new(text?).trim_start_matches('\u{feff}').to_owned()))
 }
 
+/// False only if nothing is there. A link to nowhere is there, and a closed directory is an error.
+pub fn exists(path: &Path) -> Result<bool> {
+    match path.symlink_metadata() {
+        Ok(_) => Ok(true),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        Err(error) => Err(invalid!("cannot read {path:?}: {error}")),
+    }
+}
+
 /// The `.json` files in `dir`. A directory that does not exist has none.
 pub(crate) fn list_documents(dir: &Path) -> Result<Vec<PathBuf>> {
     let listed = match fs::read_dir(dir) {
@@ -88,7 +97,7 @@ pub(crate) fn list_documents(dir: &Path) -> Result<Vec<PathBuf>> {
 
 /// Refuses early, so that a command which writes several files writes all or none.
 pub fn ensure_absent(path: &Path) -> Result<()> {
-    if path.symlink_metadata().is_ok() { Err(already_exists(path)) } else { Ok(()) }
+    if exists(path)? { Err(already_exists(path)) } else { Ok(()) }
 }
 
 fn already_exists(path: &Path) -> anyhow::Error {

@@ -5,7 +5,7 @@
 
 use crate::cell::{ANSWER_TIMEOUT, Cell, complaint};
 use crate::config::SeatConfig;
-use crate::document::{Document, create_dir};
+use crate::document::{Document, create_dir, exists};
 use crate::receipts::Receipts;
 use crate::succession::Succession;
 use crate::waiting::retry;
@@ -73,7 +73,7 @@ pub fn define(
     voters: u8,
     recovery_allowed: bool,
 ) -> Result<GenesisRules> {
-    if cell.rules_path().exists() {
+    if exists(&cell.rules_path())? {
         return Err(invalid!("cell {} is already defined, and its rules never change", cell.name));
     }
     let rules = GenesisRules {
@@ -144,7 +144,7 @@ impl Offers {
 
 /// Drafts a new cell's charter, once each voting seat runs a node that was started to found it.
 pub fn propose(cell: &Cell, timeout: Duration) -> Result<Proposal> {
-    if cell.is_founded() || !Succession::of_cell(cell).entries()?.is_empty() {
+    if exists(&cell.charter_path())? || !Succession::of_cell(cell).entries()?.is_empty() {
         return Err(invalid!(
             "cell {} is already founded, and a second founding would know none of its volumes; if \
              it has lost its majority, see `tallyguard recover --help`",

@@ -7,7 +7,7 @@
 //! 5. The signing key gives it any floor that it lacks and activates it, and the cell's receipt is kept.
 
 use crate::cell::{ANSWER_TIMEOUT, Cell, complaint};
-use crate::document::Document;
+use crate::document::{Document, exists};
 use crate::founding::Proposal;
 use crate::orders::Leader;
 use crate::receipts::Receipts;
@@ -135,7 +135,7 @@ fn activate(cell: &Cell, charter: &Charter, signer: &Signer, timeout: Duration) 
 /// The cell's proposal, if enough roots have signed it and it follows from the current charter.
 fn load_proposal(cell: &Cell) -> Result<Option<Proposal>> {
     let path = cell.proposal_path();
-    if cell.is_founded() && !path.try_exists().with_context(|| format!("cannot read {path:?}"))? {
+    if cell.is_founded() && !exists(&path)? {
         return Ok(None);
     }
     let proposal = Proposal::load(&path)?;

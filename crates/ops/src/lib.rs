@@ -26,6 +26,7 @@ pub mod orders;
 mod receipts;
 pub mod recovery;
 pub mod register;
+mod restart;
 pub mod signing;
 pub mod status;
 mod succession;

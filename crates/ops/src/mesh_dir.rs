@@ -8,10 +8,10 @@
 
 use crate::cell::Cell;
 use crate::config::{Config, Name};
-use crate::document::{Document, create_dir, create_file, ensure_absent};
+use crate::document::{Document, create_dir, create_file, ensure_absent, exists};
 use crate::register::Register;
 use crate::{Invalid, invalid, keys};
-use anyhow::{Context, Result};
+use anyhow::Result;
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::authority::{Authority, Signer};
 use tallyguard_protocol::cell::check_roots;
@@ -35,7 +35,7 @@ impl MeshDir {
         check_roots(authority).map_err(|error| invalid!("{error}"))?;
         ensure_absent(&path.join(AUTHORITY))?;
         create_dir(&path.join(MACHINES))?;
-        if !path.join(CONFIG).exists() {
+        if !exists(&path.join(CONFIG))? {
             create_file(&path.join(CONFIG), include_bytes!("template.toml"), false)?;
         }
         Register::create(path)?;
@@ -44,7 +44,7 @@ impl MeshDir {
     }
 
     pub fn open(path: &Path) -> Result<Self> {
-        if !path.join(CONFIG).exists() {
+        if !exists(&path.join(CONFIG))? {
             return Err(invalid!(
                 "{path:?} is not a mesh directory: it has no {CONFIG}. Name one with --mesh, or \
                  make one with `tallyguard dev` or `tallyguard init`"
@@ -77,11 +77,18 @@ impl MeshDir {
 
     /// The cell whose lineage starts with `route`.
     pub fn cell_on(&self, route: Route) -> Result<Cell> {
-        let matches =
-            |cell: &Cell| cell.rules().is_ok_and(|rules| rules.lineage().route() == route);
-        self.cells().into_iter().find(matches).ok_or_else(|| {
-            invalid!("no cell in {CONFIG} has the lineage {route}; put its [[cell]] back")
-        })
+        let mut problem =
+            invalid!("no cell in {CONFIG} has the lineage {route}; put its [[cell]] back");
+        for cell in self.cells() {
+            match cell.rules() {
+                Ok(rules) if rules.lineage().route() == route => return Ok(cell),
+                Err(unreadable) if exists(&cell.rules_path()).unwrap_or(true) => {
+                    problem = unreadable
+                }
+                _ => {}
+            }
+        }
+        Err(problem)
     }
 
     /// The seat on `machine`, in the cell of that name or in the only one where it has a seat.
@@ -100,9 +107,14 @@ impl MeshDir {
 
     /// The public key of an enrolled machine.
     pub fn machine(&self, name: &str) -> Result<PublicKey> {
-        PublicKey::load(&self.machine_path(name)?).with_context(|| {
-            format!("machine {name} is not known here; see `tallyguard machine enrol`")
-        })
+        let path = self.machine_path(name)?;
+        if !exists(&path)? {
+            return Err(invalid!(
+                "machine {name} is not known here: there is no {path:?}; see `tallyguard machine \
+                 enrol`"
+            ));
+        }
+        PublicKey::load(&path)
     }
 
     /// The machine called `name`, or else the one that the config says this is.

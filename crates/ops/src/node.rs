@@ -25,6 +25,7 @@ use tallyguard_platform::{Launch, LaunchError, Running};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_protocol::manifest::SignedManifest;
+use tallyguard_protocol::status::RestartObstacle;
 
 /// A machine that boots starts its platform and its node together.
 const PLATFORM_PATIENCE: Duration = Duration::from_secs(5);
@@ -166,20 +167,30 @@ impl NodeProcess {
     }
 
     pub fn turn(&self, knob: Knob) -> Result<()> {
+        Ok(self.send(Instruction::Turn(knob))?)
+    }
+
+    fn send(&self, instruction: Instruction) -> io::Result<()> {
         let _sending = self.given();
-        Ok(channel::send(&self.stdin, &Instruction::Turn(knob), &[])?)
+        channel::send(&self.stdin, &instruction, &[])
     }
 
     /// Waits for the node's exit. Until then, if another directory takes the data directory's path,
-    /// the node is given that one: a restart would cost it its memory.
-    pub fn attend(&self) -> Ending {
+    /// the node is given that one: a restart would cost it its memory. It is also told of each
+    /// change in what `find_obstacle` finds.
+    pub fn attend(&self, mut find_obstacle: impl FnMut() -> Option<RestartObstacle>) -> Ending {
         let mut joined = false;
+        let mut reported = None;
         loop {
             match (&self.stdin).read(&mut [0; JOINED.len()]) {
                 Ok(1..) => joined = true,
                 Err(_) if matches!(self.enclave.try_wait(), Ok(None)) => {
                     // It is tried again, and meanwhile the node says what it lacks.
                     self.follow_data_dir().ok();
+                    let obstacle = find_obstacle();
+                    if obstacle != reported && self.send(Instruction::Report(obstacle)).is_ok() {
+                        reported = obstacle;
+                    }
                 }
                 _ => return Ending { exit: self.enclave.wait(), joined },
             }

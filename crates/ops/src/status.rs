@@ -1,16 +1,20 @@
 //! What the nodes say of themselves and their cell, put together. Nothing here is authenticated.
 
 use crate::cell::Cell;
-use crate::config::{Name, SeatConfig};
+use crate::config::{Address, Name, SeatConfig};
 use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, local, unavailable};
 use anyhow::Result;
 use serde::Serialize;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::disk::DiskFault;
 use tallyguard_protocol::ids::{CellId, MemberId, SeatId};
-use tallyguard_protocol::status::{CellView, Condition, NodeStatus, SeatState, SeatView};
+use tallyguard_protocol::status::{
+    CellView, Condition, NodeStatus, RestartObstacle, SeatState, SeatView,
+};
 
 /// A node that takes longer to answer counts as down.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -54,8 +58,10 @@ pub struct NodeReport {
     pub state: SeatState,
     pub leader: bool,
     pub security_version: Option<u32>,
-    /// Why a node that answers counts as down, or a seat is on its way out.
-    pub note: Option<&'static str>,
+    /// All that is amiss with a node that answers, in words.
+    pub note: Option<String>,
+    pub disk: Option<DiskFault>,
+    pub restart_obstacle: Option<RestartObstacle>,
     pub pid: Option<u32>,
     pub data_dir: Option<PathBuf>,
     pub metrics_url: Option<String>,
@@ -121,13 +127,11 @@ fn summarise(cell: &Cell, id: Option<CellId>, answers: &[Option<NodeStatus>]) ->
     let margin = view.as_ref().and_then(|view| {
         Some(alive.checked_sub(view.voters / 2 + 1)?.min(view.failures_tolerated))
     });
-    let is_inactive = leader.is_some_and(|it| it.condition == Condition::AwaitingActivation);
-    let condition = match margin {
-        Some(_) if is_inactive => Condition::AwaitingActivation,
-        Some(_) => Condition::Open,
-        None => why_closed(id, answers),
+    let condition = match (margin, leader) {
+        (Some(_), Some(leader)) => leader.condition,
+        _ => why_closed(id, answers),
     };
-    let margin = margin.filter(|_| !is_inactive);
+    let margin = margin.filter(|_| condition == Condition::Open);
     let reason = if answers.iter().all(Option::is_none) {
         "no node answers".to_owned()
     } else {
@@ -137,7 +141,7 @@ fn summarise(cell: &Cell, id: Option<CellId>, answers: &[Option<NodeStatus>]) ->
         name: cell.name.clone(),
         id,
         open: margin.is_some(),
-        healthy: !is_inactive
+        healthy: margin.is_some()
             && view.as_ref().is_some_and(|view| view.healthy && alive >= view.voters),
         failures_tolerated: margin.unwrap_or(0),
         condition,
@@ -152,7 +156,12 @@ fn why_closed(id: Option<CellId>, answers: &[Option<NodeStatus>]) -> Condition {
         let ours = |node: &&NodeStatus| node.cell.is_none() || node.cell == id;
         answers.iter().flatten().filter(ours).any(|node| node.condition == *condition)
     };
-    let gravest = [Condition::Halted, Condition::MajorityRestarted, Condition::AwaitingCharter];
+    let gravest = [
+        Condition::Halted,
+        Condition::MajorityRestarted,
+        Condition::DisksStalled,
+        Condition::AwaitingCharter,
+    ];
     gravest.into_iter().find(said).unwrap_or(Condition::NoMajority)
 }
 
@@ -185,6 +194,13 @@ fn report(
         (Some(_), Some(seen)) => (seen.state, seen.retired.then_some("is being removed")),
     };
     let member = answer.map(|node| node.member);
+    let disk = answer.and_then(|node| node.disk);
+    let restart_obstacle = answer.and_then(|node| node.restart_obstacle);
+    let notes = [
+        note.map(String::from),
+        disk.map(|fault| fault.to_string()),
+        restart_obstacle.map(|obstacle| obstacle.to_string()),
+    ];
     NodeReport {
         cell: cell.name.clone(),
         seat: seat.id,
@@ -194,25 +210,41 @@ fn report(
         state,
         leader: leader.is_some_and(|leader| Some(leader.member) == member),
         security_version: seen.and_then(|seen| seen.security_version),
-        note,
+        note: notes.into_iter().flatten().reduce(|first, next| format!("{first}; {next}")),
+        disk,
+        restart_obstacle,
         pid: None,
         data_dir: None,
-        metrics_url: seat.metrics.map(|address| format!("http://{address}/metrics")),
+        metrics_url: seat.metrics.map(|address| metrics_url(address, &seat.client)),
+    }
+}
+
+/// A node that listens on every address is reached where its clients reach it.
+fn metrics_url(metrics: SocketAddr, client: &Address) -> String {
+    match metrics.ip().is_unspecified() {
+        true => format!("http://{}:{}/metrics", client.host(), metrics.port()),
+        false => format!("http://{metrics}/metrics"),
     }
 }
 
 impl CellStatus {
     /// Why the cell is not healthy.
     pub fn trouble(&self) -> String {
-        let seats = |state| {
-            let nodes = self.nodes.iter().filter(|node| node.state == state);
-            nodes.map(|node| node.seat).collect::<Vec<_>>()
-        };
-        match (self.open, seats(SeatState::Down), seats(SeatState::Joining)) {
-            (false, ..) => self.reason.clone(),
-            (_, down, _) if !down.is_empty() => format!("seats {down:?} are down"),
-            (_, _, joining) if !joining.is_empty() => format!("seats {joining:?} are joining"),
-            _ => "a swap is open, or the config lacks a voter's seat".into(),
+        if !self.open {
+            return self.reason.clone();
         }
+        let troubles = [
+            (self.seats(|node| node.state == SeatState::Down), "are down"),
+            (self.seats(|node| node.disk.is_some()), "have a faulty disk"),
+            (self.seats(|node| node.state == SeatState::Joining), "are joining"),
+        ];
+        match troubles.into_iter().find(|(seats, _)| !seats.is_empty()) {
+            Some((seats, trouble)) => format!("seats {seats:?} {trouble}"),
+            None => "a voter is behind, a swap is open, or the config lacks a voter's seat".into(),
+        }
+    }
+
+    pub fn seats(&self, whose: impl Fn(&NodeReport) -> bool) -> Vec<SeatId> {
+        self.nodes.iter().filter(|node| whose(node)).map(|node| node.seat).collect()
     }
 }

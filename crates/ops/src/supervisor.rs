@@ -4,7 +4,9 @@
 //! rather than fall back to anything else.
 
 use crate::cell::Cell;
+use crate::document::exists;
 use crate::node::{Ending, NodeJob, NodeProcess};
+use crate::restart::RestartCheck;
 use crate::{invalid, unavailable};
 use anyhow::Result;
 use std::path::PathBuf;
@@ -71,7 +73,7 @@ impl Supervisor {
         let mut superseded = None;
         let first = job.launch(|cell| match purpose {
             Purpose::Join => join(cell, None),
-            Purpose::Found if cell.is_founded() => Err(invalid!(
+            Purpose::Found if exists(&cell.charter_path())? => Err(invalid!(
                 "cell {} is already founded; start this node without `--start found`",
                 cell.name
             )),
@@ -141,7 +143,10 @@ impl Watch {
         let _span =
             tracing::info_span!("node", cell = %self.job.cell, seat = self.job.seat).entered();
         let mut pace = Pace { launched: Instant::now(), gap: SHORTEST_GAP };
-        while let Some(ending) = current.take().map(|process| process.attend()) {
+        let mut check = RestartCheck::default();
+        let mut obstacle =
+            || check.obstacle(&self.job, |cell| join(cell, self.superseded).map(drop));
+        while let Some(ending) = current.take().map(|process| process.attend(&mut obstacle)) {
             // One that joins and then ends itself over an error would do the same again.
             let gave_up = ending
                 .exit

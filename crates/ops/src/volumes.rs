@@ -4,8 +4,8 @@ use crate::cell::Cell;
 use crate::manifests::check_name;
 use crate::orders::Leader;
 use crate::register::{Entry, Home, Register};
-use crate::{MeshDir, invalid};
-use anyhow::{Result, bail};
+use crate::{MeshDir, invalid, unavailable};
+use anyhow::Result;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallyguard_protocol::admin::Inspection;
@@ -60,7 +60,9 @@ fn follow(
             standing => return Ok(Located { id, born_in, cell, standing, program }),
         }
     }
-    bail!("volume {id} is between two cells; ask again once `tallyguard status` shows no move")
+    Err(unavailable!(
+        "volume {id} is between two cells; ask again once `tallyguard status` shows no move"
+    ))
 }
 
 /// The orders that destroy these volumes for ever, each with the cell that it is for.

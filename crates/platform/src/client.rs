@@ -50,18 +50,33 @@ pub fn launch(machine: PublicKey, launch: Launch) -> Result<Running, LaunchError
     let files = [image.as_fd(), dir.as_fd(), stdin, stdout, stderr];
     let deadline = Instant::now() + launch.timeout.min(LONGEST_TIMEOUT);
     loop {
-        let error = match ask(machine, &request, &files, deadline) {
+        match ask(machine, &request, &files, deadline) {
             Ok(outcome) => return outcome,
-            Err(error) => error,
-        };
-        match error.kind() {
             // A platform hangs up when it is crowded, and when it stops.
-            _ if channel::is_hang_up(&error) => std::thread::sleep(RETRY_PAUSE),
-            ErrorKind::ConnectionRefused => return Err(LaunchError::NoPlatform(machine)),
-            ErrorKind::WouldBlock => return Err(LaunchError::NoAnswer(machine)),
-            _ => return Err(error.into()),
+            Err(error) if channel::is_hang_up(&error) => std::thread::sleep(RETRY_PAUSE),
+            Err(error) => return Err(explain(machine, error)),
         }
     }
+}
+
+/// Whether the platform of `machine` runs here, and answers.
+pub fn ping(machine: PublicKey, timeout: Duration) -> Result<(), LaunchError> {
+    knock(machine, Instant::now() + timeout).map_err(|error| explain(machine, error))
+}
+
+fn explain(machine: PublicKey, error: io::Error) -> LaunchError {
+    match error.kind() {
+        ErrorKind::ConnectionRefused => LaunchError::NoPlatform(machine),
+        ErrorKind::WouldBlock => LaunchError::NoAnswer(machine),
+        _ => error.into(),
+    }
+}
+
+/// A platform that runs hangs up on an empty request.
+fn knock(machine: PublicKey, deadline: Instant) -> io::Result<()> {
+    let mut platform = connect(machine, deadline)?;
+    platform.shutdown(Shutdown::Write)?;
+    io::copy(&mut platform, &mut io::sink()).map(drop)
 }
 
 fn ask(
@@ -71,11 +86,8 @@ fn ask(
     deadline: Instant,
 ) -> io::Result<Result<Running, LaunchError>> {
     // Files that wait in a stopped platform's queue stay open, and whoever reads our output would
-    // wait for its end. So first see that the platform runs: it hangs up on an empty request.
-    let mut knock = connect(machine, deadline)?;
-    knock.shutdown(Shutdown::Write)?;
-    io::copy(&mut knock, &mut io::sink())?;
-
+    // wait for its end. So first see that the platform runs.
+    knock(machine, deadline)?;
     let platform = connect(machine, deadline)?;
     channel::send(&platform, request, files)?;
     let pid = match channel::receive(&platform)? {

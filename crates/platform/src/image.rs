@@ -22,6 +22,21 @@ pub fn measure(image: &Path) -> io::Result<Hash> {
     hash(contents(&File::open(image)?)?)
 }
 
+/// Measures a file again only when it has changed.
+#[derive(Default)]
+pub struct Measurer(Option<(Stamp, Hash)>);
+
+impl Measurer {
+    pub fn measure(&mut self, image: &Path) -> io::Result<Hash> {
+        let file = File::open(image)?;
+        let now = stamp(&file)?;
+        match self.0 {
+            Some((then, hash)) if then == now => Ok(hash),
+            _ => Ok(self.0.insert((now, hash(contents(&file)?)?)).1),
+        }
+    }
+}
+
 /// [`Hash::of_image`], a piece at a time. Filling a buffer with the whole image takes far longer.
 fn hash(bytes: impl Read) -> io::Result<Hash> {
     Ok(Hash(blake3::Hasher::new().update_reader(bytes)?.finalize().into()))
@@ -64,11 +79,14 @@ struct Measured {
 /// Tells whether a file has changed. A host that forges it gets the signed bytes all the same.
 type Stamp = (u64, u64, u64, i64, i64);
 
+fn stamp(file: &File) -> io::Result<Stamp> {
+    file.metadata().map(|it| (it.dev(), it.ino(), it.len(), it.ctime(), it.ctime_nsec()))
+}
+
 impl Images {
     /// A sealed copy of `offered`, if that is the image that was `signed`.
     pub fn admit(&self, offered: &File, signed: Hash) -> Result<Arc<File>, LaunchError> {
-        let it = offered.metadata()?;
-        let source = (it.dev(), it.ino(), it.len(), it.ctime(), it.ctime_nsec());
+        let source = stamp(offered)?;
         // Held while measuring, so that a storm of launches measures each image once.
         let mut cache = self.0.lock().expect("measuring does not panic");
         if let Some(hit) = cache.iter().find(|it| (it.hash, it.source) == (signed, source)) {

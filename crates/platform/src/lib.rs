@@ -15,8 +15,8 @@ pub mod shim;
 #[allow(unsafe_code)]
 mod sys;
 
-pub use client::{Launch, Running, launch};
-pub use image::{OWN_IMAGE, measure};
+pub use client::{Launch, Running, launch, ping};
+pub use image::{Measurer, OWN_IMAGE, measure};
 pub use isolation::{Isolation, host_command, tied_command};
 pub use messages::{LaunchError, Request as LaunchRequest};
 pub use secrets::{MachineSecrets, PlatformRoot};

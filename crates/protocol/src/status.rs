@@ -21,6 +21,8 @@ pub struct NodeStatus {
     pub applied: u64,
     /// Why this node's disk does not count as durable, if it does not.
     pub disk: Option<DiskFault>,
+    /// Why its host could not launch it again, as the host says.
+    pub restart_obstacle: Option<RestartObstacle>,
     /// None until the node has the cell's state. The leader's is the one to show.
     pub view: Option<CellView>,
 }
@@ -63,6 +65,25 @@ impl SeatState {
     }
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RestartObstacle {
+    MeshDirectory,
+    Manifest,
+    Platform,
+}
+
+impl std::fmt::Display for RestartObstacle {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let why = match self {
+            Self::MeshDirectory => "its mesh directory lacks a valid config or the current charter",
+            Self::Manifest => "its manifest does not match its binary or its cell",
+            Self::Platform => "its platform does not answer",
+        };
+        write!(f, "could not restart: {why}")
+    }
+}
+
 /// Whether the cell serves, as far as this node can tell.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -74,6 +95,7 @@ pub enum Condition {
     Halted,
     AwaitingActivation,
     ReleaseTooOld,
+    DisksStalled,
 }
 
 impl std::fmt::Display for Condition {
@@ -91,6 +113,10 @@ impl std::fmt::Display for Condition {
             }
             Self::ReleaseTooOld => {
                 "the cell uses entries that this node's release cannot read; upgrade the node"
+            }
+            Self::DisksStalled => {
+                "too few voters have a disk that takes writes; mend the disks and restart no node, \
+                 and the cell resumes"
             }
             Self::Halted => "the node was halted by the root keys, for a recovery",
             Self::AwaitingActivation => {

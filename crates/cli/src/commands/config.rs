@@ -1,7 +1,7 @@
-use crate::args::MeshArg;
+use crate::args::{MachineArg, MeshArg, NodeFilesArg};
 use crate::output::Output;
 use serde_json::json;
-use tallyguard_ops::checkup;
+use tallyguard_ops::checkup::{self, NodeFiles};
 
 /// Check tallyguard.toml and the documents beside it.
 #[derive(clap::Args)]
@@ -15,12 +15,25 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Verb {
     /// Exit 2 if anything is wrong. With --json, also print the config as it was understood.
-    Check,
+    ///
+    /// The node's manifest must match its binary, unless --machine names a machine with no seat.
+    Check {
+        #[command(flatten)]
+        machine: MachineArg,
+        #[command(flatten)]
+        node: NodeFilesArg,
+    },
 }
 
 pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
-    let (Verb::Check, mesh) = (args.verb, args.mesh.open()?);
-    let mut lines = checkup::check(&mesh)?;
+    let Verb::Check { machine, node } = args.verb;
+    let mesh = args.mesh.open()?;
+    let node = NodeFiles {
+        machine: machine.machine.or_else(|| mesh.config.machine.clone()),
+        image: node.image(&mesh)?,
+        manifest: node.manifest(&mesh),
+    };
+    let mut lines = checkup::check(&mesh, &node)?;
     lines.push("the config is valid".into());
     Ok(output.print(&json!({"ok": true, "config": mesh.config}), lines.join("\n"))?)
 }

@@ -1,4 +1,4 @@
-use crate::args::{CellArg, MachineArg};
+use crate::args::{CellArg, MachineArg, NodeFilesArg};
 use crate::failure::{Exit, Failure};
 use crate::output::Output;
 use serde_json::json;
@@ -35,12 +35,8 @@ pub struct Args {
     /// The directory for the sealed logs, which no other node may share. Its parent must exist.
     #[arg(long, value_name = "DIR", env = "TALLYGUARD_DATA_DIR")]
     data_dir: Option<PathBuf>,
-    /// The binary that the manifest names [default: this one].
-    #[arg(long, value_name = "FILE", env = "TALLYGUARD_IMAGE")]
-    image: Option<PathBuf>,
-    /// The node's manifest [default: cells/CELL/node.manifest].
-    #[arg(long, value_name = "FILE", env = "TALLYGUARD_MANIFEST")]
-    manifest: Option<PathBuf>,
+    #[command(flatten)]
+    files: NodeFilesArg,
     /// Listen on this address, and not on the one that others dial.
     #[arg(long, value_name = "IP", env = "TALLYGUARD_BIND")]
     bind: Option<IpAddr>,
@@ -138,14 +134,11 @@ fn job(mesh: &MeshDir, args: Args) -> anyhow::Result<NodeJob> {
     let data_dir = mesh.choose_path(args.data_dir, &config.data_dir).ok_or_else(|| {
         Failure::usage("name the node's disk, with --data-dir or `data_dir` under [node]")
     })?;
-    let image = mesh.choose_path(args.image, &config.image);
-    let manifest = mesh.choose_path(args.manifest, &config.manifest);
     Ok(NodeJob {
         mesh: mesh.path.clone(),
         seat,
-        // By its path, so that a new release installed there runs from the next launch.
-        image: image.map_or_else(std::env::current_exe, Ok)?,
-        manifest: manifest.unwrap_or_else(|| cell.node_manifest_path()),
+        image: args.files.image(mesh)?,
+        manifest: args.files.manifest(mesh).unwrap_or_else(|| cell.node_manifest_path()),
         cell: cell.name,
         data_dir,
         ports: Ports::Configured(args.bind.or(config.bind)),

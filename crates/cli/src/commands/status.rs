@@ -30,7 +30,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
 fn describe(cell: &CellStatus) -> String {
     let id = cell.id.map_or("not founded".into(), |id| format!("{id:.16}"));
     let margin = match cell.failures_tolerated {
-        0 => "the next failure closes it".into(),
+        0 => "it cannot take another failure".into(),
         1 => "it can take 1 more failure".into(),
         many => format!("it can take {many} more failures"),
     };
@@ -40,6 +40,10 @@ fn describe(cell: &CellStatus) -> String {
         (true, true) => format!("healthy; {margin}"),
     };
     let mut lines = vec![format!("cell {} ({id}) is {verdict}", cell.name)];
+    let stuck = cell.seats(|node| node.restart_obstacle.is_some());
+    if !stuck.is_empty() {
+        lines.push(format!("WARNING: seats {stuck:?} would not come back after a crash"));
+    }
     lines.extend(cell.view.iter().map(facts));
     let heading = ["SEAT", "ZONE", "STATE", "MEMBER", "VERSION", "ADDRESS", "PID", "NOTE"];
     lines.push(table(heading, cell.nodes.iter().map(|node| row(node, cell.view.as_ref()))));
@@ -74,6 +78,10 @@ fn row(node: &NodeReport, view: Option<&CellView>) -> [String; 8] {
         or_dash(node.security_version),
         node.address.clone(),
         or_dash(node.pid),
-        node.note.or(permitted.then_some("has the permit to stop")).unwrap_or_default().into(),
+        node.note
+            .as_deref()
+            .or(permitted.then_some("has the permit to stop"))
+            .unwrap_or_default()
+            .into(),
     ]
 }

@@ -87,9 +87,9 @@ fn inspect(mesh: &MeshDir, found: &Located, name: &str, output: Output) -> anyho
 }
 
 fn verify(mesh: &MeshDir, args: &Verify, timeout: Duration, output: Output) -> anyhow::Result<()> {
-    if !args.disk.is_dir() {
-        return Err(Failure::usage(format!("{:?} is not a directory", args.disk)).into());
-    }
+    let unreadable =
+        |why| Failure::usage(format!("cannot read the directory {:?}: {why}", args.disk));
+    args.disk.read_dir().map_err(unreadable)?;
     let launcher = Launcher::new(mesh, &args.machine, timeout)?;
     let manifest = verifier(mesh, args, timeout)?;
     let ((no_input, _), (answer, its_stdout), stderr) = (io::pipe()?, io::pipe()?, io::stderr());

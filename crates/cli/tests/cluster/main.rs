@@ -4,6 +4,7 @@ mod adversary;
 mod bench;
 mod cells;
 mod dev;
+mod diagnoses;
 mod disks;
 mod launches;
 mod middleman;

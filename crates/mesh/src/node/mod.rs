@@ -31,6 +31,7 @@ use tallyguard_protocol::manifest::Role;
 use tallyguard_protocol::order::Receipt;
 use tallyguard_protocol::parcel::Notice;
 use tallyguard_protocol::signed::Untrusted;
+use tallyguard_protocol::status::RestartObstacle;
 use tallyguard_protocol::token::Credentials;
 use tallyguard_protocol::transfer::FromCell;
 
@@ -67,6 +68,7 @@ pub struct Node<T> {
     /// Who is waiting for a status, and the roll call that will confirm it.
     status_tickets: VecDeque<(u64, RollCall)>,
     configured_seats: Option<usize>,
+    restart_obstacle: Option<RestartObstacle>,
     has_met_unreadable: bool,
     exited: bool,
     out: Vec<Output<T>>,
@@ -118,6 +120,7 @@ impl<T> Node<T> {
             forgot_dropped_launches: false,
             status_tickets: VecDeque::new(),
             configured_seats: None,
+            restart_obstacle: None,
             has_met_unreadable: false,
             exited: false,
             out,

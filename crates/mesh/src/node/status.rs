@@ -10,7 +10,7 @@ use crate::presence::{PULSE, Presence};
 use crate::view;
 use std::time::Duration;
 use tallyguard_protocol::admin::AdminReply;
-use tallyguard_protocol::status::{Condition, NodeStatus, SeatState};
+use tallyguard_protocol::status::{Condition, NodeStatus, RestartObstacle, SeatState};
 
 /// A peer that we hear, but that has not answered in this long, counts as down.
 const ROLL_CALL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -29,6 +29,10 @@ impl<T> Node<T> {
     /// It only affects the words that a node with no state has for its cell.
     pub fn with_configured_seats(self, seats: usize) -> Self {
         Self { configured_seats: Some(seats), ..self }
+    }
+
+    pub fn set_restart_obstacle(&mut self, obstacle: Option<RestartObstacle>) {
+        self.restart_obstacle = obstacle;
     }
 
     /// What the node last heard, which may count a peer that has just stopped.
@@ -82,6 +86,7 @@ impl<T> Node<T> {
             elections: 0,
             applied: 0,
             disk: self.disk_fault.map(|(fault, _)| fault),
+            restart_obstacle: self.restart_obstacle,
             view: None,
         };
         let Some((charter, state)) = self.stage.cell() else { return status };

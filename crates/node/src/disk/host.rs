@@ -1,6 +1,8 @@
 //! The socket on standard input, over which the host has its say in the disk.
 
 use super::caretaker::Chore;
+use crate::driver::Input;
+use crate::mailbox::Mailbox;
 use crate::settings::{Instruction, JOINED};
 use crate::threads::spawn;
 use rustix::net::SendFlags;
@@ -11,9 +13,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::Sender;
 use tallyguard_enclave::{Dir, channel};
 
-pub fn listen(sync_delay_ms: Arc<AtomicU64>, chores: Sender<Chore>) -> io::Result<()> {
+pub fn listen(
+    sync_delay_ms: Arc<AtomicU64>,
+    chores: Sender<Chore>,
+    core: Arc<Mailbox<Input>>,
+) -> io::Result<()> {
     let work = move || {
-        let Err(why) = follow(&sync_delay_ms, &chores);
+        let Err(why) = follow(&sync_delay_ms, &chores, &core);
         if !channel::is_hang_up(&why) {
             tracing::warn!(%why, "the node takes no more instructions on standard input");
         }
@@ -21,13 +27,18 @@ pub fn listen(sync_delay_ms: Arc<AtomicU64>, chores: Sender<Chore>) -> io::Resul
     spawn("host", work).map(drop)
 }
 
-fn follow(sync_delay_ms: &AtomicU64, chores: &Sender<Chore>) -> io::Result<Infallible> {
+fn follow(
+    sync_delay_ms: &AtomicU64,
+    chores: &Sender<Chore>,
+    core: &Mailbox<Input>,
+) -> io::Result<Infallible> {
     loop {
         match channel::receive(io::stdin())? {
             (Instruction::Turn(knob), []) => {
                 tracing::warn!(ms = knob.sync_delay_ms, "the host has set a delay for each sync");
                 sync_delay_ms.store(knob.sync_delay_ms, Ordering::Relaxed);
             }
+            (Instruction::Report(obstacle), []) => core.post(Input::RestartObstacle(obstacle)),
             (Instruction::ChangeDirectory, []) => {
                 let ((), [dir]) = channel::receive(io::stdin())?;
                 match Dir::from_fd(dir) {

@@ -84,7 +84,7 @@ impl Disk {
             metrics: metrics.clone(),
         }
         .start()?;
-        host::listen(sync_delay_ms.clone(), chores.clone())?;
+        host::listen(sync_delay_ms.clone(), chores.clone(), core.clone())?;
         Ok(Self {
             dir,
             owner,

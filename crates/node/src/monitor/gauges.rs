@@ -8,7 +8,7 @@ use prometheus_client::registry::Registry;
 use tallyguard_protocol::status::{CellView, Condition, NodeStatus, SeatState};
 
 const STATES: [SeatState; 3] = [SeatState::Voter, SeatState::Joining, SeatState::Spare];
-const CONDITIONS: [(Condition, &str); 7] = [
+const CONDITIONS: [(Condition, &str); 8] = [
     (Condition::Open, "open"),
     (Condition::AwaitingCharter, "awaiting_charter"),
     (Condition::NoMajority, "no_majority"),
@@ -16,12 +16,16 @@ const CONDITIONS: [(Condition, &str); 7] = [
     (Condition::Halted, "halted"),
     (Condition::AwaitingActivation, "awaiting_activation"),
     (Condition::ReleaseTooOld, "release_too_old"),
+    (Condition::DisksStalled, "disks_stalled"),
 ];
 
 /// The name and help of a gauge, and how to read it.
 type Reading<T> = (&'static str, &'static str, fn(&T) -> u64);
 
-const OF_THE_NODE: [Reading<NodeStatus>; 4] = [
+const OF_THE_NODE: [Reading<NodeStatus>; 5] = [
+    ("can_restart", "0 if the host could not launch this node again", |node| {
+        node.restart_obstacle.is_none().into()
+    }),
     ("is_leader", "1 if this node leads", |node| (node.leader == Some(node.member)).into()),
     ("has_leader", "1 if this node knows of a leader", |node| node.leader.is_some().into()),
     ("term", "The Raft term", |node| node.term),

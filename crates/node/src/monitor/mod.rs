@@ -94,7 +94,7 @@ fn log_state(status: &NodeStatus) {
         Condition::Open | Condition::AwaitingCharter | Condition::AwaitingActivation => {
             tracing::info!(%member, seat, state, leader, term, "{condition}")
         }
-        Condition::NoMajority | Condition::Halted => {
+        Condition::NoMajority | Condition::DisksStalled | Condition::Halted => {
             tracing::warn!(%member, seat, state, term, "{condition}")
         }
         Condition::MajorityRestarted | Condition::ReleaseTooOld => {

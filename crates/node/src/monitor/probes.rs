@@ -121,6 +121,7 @@ mod tests {
             elections: 0,
             applied: 1,
             disk: None,
+            restart_obstacle: None,
             view: None,
         };
         let mut registry = Registry::default();

@@ -1,6 +1,6 @@
 //! One live mesh for each directory. A second would recover a cell that is still serving.
 
-use crate::document::create_dir;
+use crate::document::{create_dir, exists};
 use crate::mesh_dir::{AUTHORITY, CONFIG};
 use crate::waiting::retry;
 use crate::{invalid, unavailable};
@@ -16,7 +16,7 @@ pub struct Lock(File);
 impl Lock {
     /// Refuses the directory of a real mesh before it creates anything there.
     pub fn take(dir: &Path) -> Result<Self> {
-        let has_mesh = [CONFIG, AUTHORITY].iter().any(|file| dir.join(file).exists());
+        let has_mesh = exists(&dir.join(CONFIG))? || exists(&dir.join(AUTHORITY))?;
         if has_mesh && !super::Throwaway::is_in(dir) {
             return Err(invalid!("{dir:?} belongs to a mesh with real keys; choose another"));
         }

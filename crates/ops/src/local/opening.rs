@@ -5,7 +5,7 @@
 
 use super::{LocalNode, Options, STARTUP_TIMEOUT, Throwaway};
 use crate::cell::Cell;
-use crate::document::Document;
+use crate::document::{Document, exists};
 use crate::founding::{self, Proposal};
 use crate::supervisor::Purpose;
 use crate::waiting::in_parallel;
@@ -24,7 +24,7 @@ pub fn open_cells(
 ) -> Result<Vec<Charter>> {
     let image = manifests::measure(&options.image)?;
     let open = |(number, cell): (usize, Cell)| {
-        if !cell.rules_path().exists() {
+        if !exists(&cell.rules_path())? {
             let plan = options.cells.get(number).context("the config has a cell with no rules")?;
             founding::define(dir, &cell, plan.voters, options.recovery_allowed)?;
         }

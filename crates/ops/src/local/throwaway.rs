@@ -1,7 +1,7 @@
 //! A local mesh's secrets, all in one private directory. They protect nothing of value.
 
 use crate::MeshDir;
-use crate::document::{Document, create_dir};
+use crate::document::{Document, create_dir, exists};
 use crate::keys::{self, ForRoots, RootKey};
 use crate::mesh_dir::{AUTHORITY, CONFIG};
 use anyhow::Result;
@@ -27,8 +27,9 @@ pub struct Throwaway {
 }
 
 impl Throwaway {
+    /// Keys that belong to another user count, and loading them says what is wrong.
     pub fn is_in(mesh: &Path) -> bool {
-        mesh.join(DIR).join(PLATFORM_ROOT).exists()
+        exists(&mesh.join(DIR).join(PLATFORM_ROOT)).unwrap_or_else(|_| mesh.join(DIR).is_dir())
     }
 
     /// Loads the keys in `mesh`, first making them if the directory is new.
@@ -41,7 +42,7 @@ impl Throwaway {
             fs::rename(staged.path().join(DIR), &dir)?;
         }
         let (roots, platform_root, authority) = load_roots(&dir)?;
-        if !mesh.join(AUTHORITY).exists() {
+        if !exists(&mesh.join(AUTHORITY))? {
             MeshDir::init(mesh, &authority)?;
         }
         let signer = keys::load_signer(&authority, &dir.join(SIGNER))?;
@@ -65,8 +66,8 @@ impl Throwaway {
     pub fn machine(&self, mesh: &MeshDir, name: &str) -> Result<PathBuf> {
         let record = mesh.machine_path(name)?;
         let secrets = self.dir.join(format!("{name}.machine"));
-        if !record.exists() {
-            if secrets.exists() {
+        if !exists(&record)? {
+            if exists(&secrets)? {
                 // An enrolment was interrupted, so nothing names this machine yet.
                 fs::remove_file(&secrets)?;
             }

@@ -4,7 +4,7 @@
 //! leave only the index behind, which is never the reason for believing that a name is new.
 
 use super::{Entry, Home};
-use crate::document::{Document, create_dir, format_of};
+use crate::document::{Document, create_dir, exists, format_of};
 use crate::mesh_dir::REGISTER;
 use crate::waiting::in_parallel;
 use anyhow::{Context, Result};
@@ -76,7 +76,7 @@ pub struct Files {
 impl Files {
     pub fn create(mesh: &Path) -> Result<()> {
         let path = mesh.join(REGISTER);
-        if path.exists() { Ok(()) } else { Index::default().create(&path) }
+        if exists(&path)? { Ok(()) } else { Index::default().create(&path) }
     }
 
     pub fn open(mesh: &Path) -> Result<Self> {

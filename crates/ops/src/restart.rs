@@ -1,0 +1,90 @@
+//! Whether a running node could be launched again. Found out only at a crash, the answer would
+//! leave its cell a voter short.
+
+use crate::cell::Cell;
+use crate::document::Document;
+use crate::node::NodeJob;
+use crate::{MeshDir, invalid};
+use anyhow::{Context, Result};
+use std::path::Path;
+use std::time::Duration;
+use tallyguard_platform::Measurer;
+use tallyguard_protocol::ids::Hash;
+use tallyguard_protocol::manifest::{Role, SignedManifest};
+use tallyguard_protocol::status::RestartObstacle;
+
+const PLATFORM_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Makes the checks that a launch would, and logs each change in the result.
+#[derive(Default)]
+pub(crate) struct RestartCheck {
+    measurer: Measurer,
+    last: Option<RestartObstacle>,
+}
+
+impl RestartCheck {
+    /// `can_join` checks the charter.
+    pub fn obstacle(
+        &mut self,
+        job: &NodeJob,
+        can_join: impl FnOnce(&Cell) -> Result<()>,
+    ) -> Option<RestartObstacle> {
+        let found = self.check(job, can_join).err();
+        let obstacle = found.as_ref().map(|(obstacle, _)| *obstacle);
+        if std::mem::replace(&mut self.last, obstacle) != obstacle {
+            match found {
+                Some((obstacle, why)) => {
+                    tracing::warn!(why = format!("{why:#}"), "the node {obstacle}")
+                }
+                None => tracing::info!("the node can restart"),
+            }
+        }
+        obstacle
+    }
+
+    fn check(
+        &mut self,
+        job: &NodeJob,
+        can_join: impl FnOnce(&Cell) -> Result<()>,
+    ) -> Result<(), (RestartObstacle, anyhow::Error)> {
+        let read_mesh = || {
+            let mesh = MeshDir::open(&job.mesh)?;
+            let cell = mesh.cell(Some(&job.cell))?;
+            can_join(&cell)?;
+            Ok((mesh.machine(&cell.seat(job.seat)?.machine)?, cell))
+        };
+        let (machine, cell) = read_mesh().map_err(|why| (RestartObstacle::MeshDirectory, why))?;
+        check_image(&cell, &job.manifest, &job.image, &mut self.measurer)
+            .map_err(|why| (RestartObstacle::Manifest, why))?;
+        tallyguard_platform::ping(machine, PLATFORM_TIMEOUT)
+            .map_err(|why| (RestartObstacle::Platform, why.into()))
+    }
+}
+
+/// The image that `path` is signed for, if it is the manifest of a node of `cell`.
+pub(crate) fn signed_image(cell: &Cell, path: &Path) -> Result<Hash> {
+    let signed = SignedManifest::load(path)?;
+    let manifest = signed.verify(&cell.authority).map_err(|why| invalid!("{path:?}: {why}"))?;
+    if manifest.role != Role::Node || manifest.origin != cell.rules()?.origin() {
+        return Err(invalid!("{path:?} is not for a node of cell {}", cell.name));
+    }
+    Ok(manifest.image)
+}
+
+/// Whether a platform would launch `image` under `manifest`, as a node of `cell`.
+pub(crate) fn check_image(
+    cell: &Cell,
+    manifest: &Path,
+    image: &Path,
+    measurer: &mut Measurer,
+) -> Result<()> {
+    let signed = signed_image(cell, manifest)?;
+    let found = measurer.measure(image).with_context(|| format!("cannot read {image:?}"))?;
+    if found != signed {
+        return Err(invalid!(
+            "the node manifest {manifest:?} does not match the binary {image:?}, so no node can \
+             start from them: it is signed for the image {signed:.16}, not {found:.16}"
+        ));
+    }
+    Ok(())
+}
