@@ -18,6 +18,11 @@ pub enum Bug {
     HeadIgnoresRulesIndex,
     FloorNeverCloses,
     RecoveryIgnoresLaterBallot,
+    ExportBeforeActivation,
+    ImportBeforeActivation,
+    ForgetBeforeActivation,
+    PlanTrustsAnyMachine,
+    PlanHidesSilentSeat,
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -6,6 +6,7 @@ use crate::mesh::{NodeId, Place};
 use crate::world::{Checked, World, log};
 use std::collections::{BTreeMap, BTreeSet};
 use tallyguard_mesh::{LogRecord, SealedLog};
+use tallyguard_protocol::founding::Recovery;
 use tallyguard_protocol::frame::{Answer, Request};
 use tallyguard_protocol::ids::{CellId, Digest};
 use tallyguard_protocol::record::{Command, Record, Standing};
@@ -79,7 +80,7 @@ impl World {
             asked.program
         );
         self.cells[cell].has_served = true;
-        self.note_promise(id);
+        self.note_promise(id, "answered a program");
         if asked.doomed {
             self.violate(format!("node {id} answered, though its cell's majority was dead"));
         }
@@ -143,21 +144,43 @@ impl World {
     }
 
     /// The node has given an answer, a receipt or an export, which rests on all that it applied.
-    pub fn note_promise(&mut self, id: NodeId) {
+    pub fn note_promise(&mut self, id: NodeId, deed: &str) {
+        self.audit_activated(id, deed);
         if let (Some(identity), Some(status)) = (self.nodes[id].identity, self.nodes[id].status()) {
             let promised = self.audit.promised.entry(identity).or_default();
             *promised = (status.term, status.applied).max(*promised);
         }
     }
 
-    /// Whether `log` has everything that `identity`, of `cell`, has told anyone.
-    pub fn holds_every_promise(&self, cell: usize, identity: CellId, log: &SealedLog) -> bool {
-        let holds = |(&volume, &known): (&usize, &Rank)| {
-            let is_here = self.audit.homes.get(&(volume, known.0)) == Some(&cell);
-            !is_here || Rank::of(log.standing(self.volumes[volume].id)) >= known
+    /// An identity that may yet be abandoned must do nothing that outlives it.
+    pub fn audit_activated(&mut self, id: NodeId, deed: &str) {
+        let node = &self.nodes[id];
+        let signed = &self.cells[node.place.cell].records.activations_signed;
+        if !node.identity.is_some_and(|identity| signed.contains(&identity)) {
+            self.violate_later(format!("node {id} {deed}, though its identity was not activated"));
+        }
+    }
+
+    /// The roots have signed `plan` on a true assumption, so it must lose nothing, used or not.
+    pub fn audit_plan(&mut self, plan: &Recovery) {
+        let (_, promised) = self.audit.promised.get(&plan.from).copied().unwrap_or_default();
+        if plan.chosen.last_index < promised {
+            self.violate_later(format!(
+                "a plan's assumption was true, and yet its log ends at entry {} of {promised}",
+                plan.chosen.last_index
+            ));
+        }
+    }
+
+    /// Whether each thing that `identity`, of `cell`, has told anyone is in one of `logs`.
+    pub fn hold_every_promise(&self, cell: usize, identity: CellId, logs: &[SealedLog]) -> bool {
+        let is_held = |(&volume, &known): (&usize, &Rank)| {
+            let holds = |log: &SealedLog| Rank::of(log.standing(self.volumes[volume].id)) >= known;
+            self.audit.homes.get(&(volume, known.0)) != Some(&cell) || logs.iter().any(holds)
         };
-        self.audit.promised.get(&identity).is_none_or(|&rank| log.summary().reach.rank() >= rank)
-            && self.audit.known.iter().all(holds)
+        let promised = self.audit.promised.get(&identity).copied().unwrap_or_default();
+        logs.iter().any(|log| log.summary().reach.rank() >= promised)
+            && self.audit.known.iter().all(is_held)
     }
 
     /// Once every move has ended, exactly one cell must be ready to serve each volume.

@@ -32,13 +32,14 @@ impl World {
             }
             (0..self.volumes.len()).try_for_each(|volume| self.reboot(volume))?;
         }
-        self.check_history(healed)
+        self.check_history(healed)?;
+        self.deferred_violation.take().map_or(Ok(()), Err)
     }
 
     /// Returns false for a cell that a lying disk has left beyond recovery.
     fn heal(&mut self, cell: usize) -> Checked<bool> {
-        // A recovery that was struck in the chaos may fail once more, and no other.
-        for _ in 0..3 {
+        // Only the identity that the chaos left behind may need a recovery.
+        for _ in 0..2 {
             if !self.cells[cell].in_owners_hands && self.heals_by_itself(cell)? {
                 return Ok(true);
             }
@@ -77,7 +78,7 @@ impl World {
         Err(self.explain_stall(cell))
     }
 
-    /// What an operator does after an upgrade or a planned stop.
+    /// What an operator does after an upgrade, a planned stop or an install that was cut off.
     fn tidy(&mut self, cell: usize) -> Checked {
         for id in self.live_ids(cell) {
             let node = &self.nodes[id];
@@ -85,6 +86,9 @@ impl World {
             if is_old && node.sessions.is_none() {
                 self.end_node(id, Death::Exit);
             }
+        }
+        if self.leader(cell).is_some() {
+            self.activate(cell)?;
         }
         if self.view(cell).is_some_and(|view| view.permit.is_some()) {
             self.order(cell, Action::CancelPermit)?;
@@ -94,7 +98,8 @@ impl World {
 
     /// Whether it is whole, and has carried out every order on its seats.
     fn is_settled(&self, cell: usize) -> bool {
-        self.is_whole(cell)
+        self.is_activated(cell)
+            && self.is_whole(cell)
             && self.view(cell).is_some_and(|view| {
                 view.seats.iter().all(|seat| !seat.retired)
                     && self.cells[cell].wanted_voters.is_none_or(|wanted| wanted == view.voters)

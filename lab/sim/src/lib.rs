@@ -32,5 +32,5 @@ mod tests;
 mod world;
 
 pub use hard::Hard;
-pub use story::{Run, run, run_harsh};
+pub use story::{Run, run};
 pub use sweep::{Failure, Summary, sweep};

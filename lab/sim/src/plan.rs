@@ -92,17 +92,28 @@ impl Plan {
 
     /// A run that spends its time on foundings, recoveries and moves that go badly.
     pub fn draw_harsh(dice: &mut Dice) -> Self {
+        use Mishap::*;
         let ordinary = Self::draw(dice);
+        // A loss takes three or four mishaps together, which a free draw would seldom bring.
+        let (together, cells, spares): (&[Mishap], _, _) = match dice.within(0..7) {
+            0 | 1 => (&[CutPowerAtOrder, Abandon], 2, ordinary.spares),
+            2 | 3 => (&[ReplaceMachines, ShowOldDisks], 1, ordinary.spares),
+            4 => (&[LoseMachine, ShowOldDisks], 1, ordinary.spares.max(1)),
+            _ => (&[], dice.one_of(&[1, 2, 2, 3]), ordinary.spares),
+        };
+        let others = if together.is_empty() { 0.7 } else { 0.3 };
+        let mishaps =
+            Mishap::ALL.into_iter().filter(|it| together.contains(it) || dice.chance(others));
         Self {
-            cells: dice.one_of(&[1, 2, 2]),
+            mishaps: mishaps.collect(),
+            cells,
+            spares,
             voters: dice.one_of(&[3, 3, 3, 5]),
-            spares: dice.one_of(&[0, 1, 1, 2]),
             between_calls: ordinary.between_calls.max(ms(30)),
             chaos: ms(dice.one_of(&[600, 1500, 3000])),
             between_faults: ms(dice.one_of(&[200, 500, 2000])),
             careful: false,
             liar: None,
-            mishaps: Mishap::ALL.into_iter().filter(|_| dice.chance(0.65)).collect(),
             ..ordinary
         }
     }

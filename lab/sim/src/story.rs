@@ -19,18 +19,15 @@ pub struct Run {
     pub virtual_time: Duration,
 }
 
+/// In every fourth seed the owner's own work goes badly. That leaves little time for other faults.
+pub fn is_harsh(seed: u64) -> bool {
+    seed % 4 == 3
+}
+
 pub fn run(seed: u64) -> Run {
-    run_with(seed, Plan::draw)
-}
-
-/// The same seed with an owner whose foundings, recoveries and moves go badly.
-pub fn run_harsh(seed: u64) -> Run {
-    run_with(seed, Plan::draw_harsh)
-}
-
-fn run_with(seed: u64, draw: fn(&mut Dice) -> Plan) -> Run {
     let mut dice = Dice::new(seed);
-    let mut world = World::new(draw(&mut dice), dice);
+    let plan = if is_harsh(seed) { Plan::draw_harsh(&mut dice) } else { Plan::draw(&mut dice) };
+    let mut world = World::new(plan, dice);
     log!(world, "seed {seed}: {:?}", world.plan);
     let played = catch_unwind(AssertUnwindSafe(|| world.play())).unwrap_or_else(|panic| {
         let text =
@@ -59,7 +56,10 @@ impl World {
         for number in 0..self.plan.volumes {
             self.create_volume(number % self.cells.len());
         }
-        (0..self.cells.len()).try_for_each(|cell| self.await_whole(cell))
+        (0..self.cells.len()).try_for_each(|cell| {
+            self.activate(cell)?;
+            self.await_whole(cell)
+        })
     }
 
     pub fn start_traffic(&mut self, lasting: Duration) {
@@ -80,6 +80,8 @@ impl World {
                 // It may be struck again meanwhile. The calm leaves no such excuse.
                 self.give_up_on(cell)?;
                 let _may_fail = self.recover(cell)?;
+            } else if !self.is_activated(cell) {
+                self.activate(cell)?;
             } else if !self.plan.mishaps.is_empty() && self.dice.chance(0.6) {
                 self.have_a_mishap(cell)?;
             } else {

@@ -42,6 +42,7 @@ pub struct World {
     pub audit: Audit,
     pub reached: BTreeSet<Hard>,
     violation: Option<String>,
+    pub deferred_violation: Option<String>,
     /// Times, each with its event's place in `events`.
     agenda: BinaryHeap<Reverse<(u64, usize)>>,
     events: Vec<Option<Event>>,
@@ -64,6 +65,7 @@ impl World {
             audit: Audit::default(),
             reached: BTreeSet::new(),
             violation: None,
+            deferred_violation: None,
             agenda: BinaryHeap::new(),
             events: Vec::new(),
         }
@@ -120,6 +122,11 @@ impl World {
     /// Ends the run after this event.
     pub fn violate(&mut self, violation: String) {
         self.violation.get_or_insert(violation);
+    }
+
+    /// Fails the run at its end, so that the harm that follows can show first.
+    pub fn violate_later(&mut self, violation: String) {
+        self.deferred_violation.get_or_insert(violation);
     }
 
     pub fn reach(&mut self, state: Hard) {

@@ -11,6 +11,7 @@ use tallyguard_protocol::activation::{Activation, SignedActivation};
 use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::ids::{Hash, VolumeId};
 use tallyguard_protocol::order::{Receipt, SignedOrder};
+use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::signed::{Statement, Untrusted};
 use tallyguard_protocol::status::Condition;
 use tallyguard_protocol::transfer::{Consignment, FromCell};
@@ -41,7 +42,10 @@ impl<T> Member<T> {
             Petition::Order(order) => !order.unverified().action.raises_a_floor(),
             _ => true,
         };
-        if needs_activation && !self.state().is_active() {
+        if needs_activation
+            && !self.state().is_active()
+            && !Bug::ImportBeforeActivation.is_planted()
+        {
             // A new leader may hold an activation that it has yet to apply.
             return Some(match self.consensus.has_applied_own_term() {
                 true => AdminReply::Refused(Condition::AwaitingActivation.to_string()),

@@ -167,7 +167,8 @@ impl<T> Member<T> {
             };
             roster.voters.range(..self.me).filter(could_win).count() as u32
         });
-        if self.consensus.leads() && self.state().is_active() {
+        let is_active = self.state().is_active() || Bug::ExportBeforeActivation.is_planted();
+        if self.consensus.leads() && is_active {
             self.courier.ship(self.ledger.state(), &self.cell, now, out);
         }
         self.serve(now, out);
@@ -227,7 +228,7 @@ impl<T> Member<T> {
     fn has_succeeded_them(&self, presence: &Presence) -> bool {
         let roster = &self.state().roster;
         let Some(mine) = roster.members.get(&self.me) else { return false };
-        self.state().is_active()
+        (self.state().is_active() || Bug::ForgetBeforeActivation.is_planted())
             && self.consensus.settled() >= roster.changed
             && roster.members.values().all(|other| other.seat != mine.seat || other == mine)
             && presence.swap_is_complete(roster)

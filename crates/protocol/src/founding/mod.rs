@@ -14,6 +14,7 @@ pub use recovery::{PlanDetail, Recovery, draft_recovery};
 
 use crate::cell::{BadRules, CellCard, Charter, GenesisRules, Seat, Seated, Terms};
 use crate::ids::{CellId, Hash, MemberId, PublicKey, SeatId};
+use crate::planted::Bug;
 use crate::signed::{Signed, Untrusted};
 use crate::token::Quote;
 use serde::{Deserialize, Serialize};
@@ -152,6 +153,7 @@ pub fn check_offer(
 ) -> Result<(), DraftError> {
     let nodes = verify_offers(rules, old, std::slice::from_ref(offer))?;
     let elsewhere = nodes.iter().find(|node| node.machine != seat.machine);
+    let elsewhere = elsewhere.filter(|_| !Bug::PlanTrustsAnyMachine.is_planted());
     elsewhere.map_or(Ok(()), |node| Err(DraftError::WrongMachine(node.member)))
 }
 

@@ -6,6 +6,7 @@ use super::{
 };
 use crate::cell::{Charter, Seated};
 use crate::ids::{CellId, Hash, MemberId, PublicKey, SeatId, prefix};
+use crate::planted::Bug;
 use crate::token::Quote;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -74,7 +75,11 @@ pub(super) fn draft(
         return Err(DraftError::RecoveryForbidden);
     }
     let candidates = verify_offers(rules, Some(card.id()), offers)?;
-    let silent = owner.map(|owner| owner.check_offers(&candidates)).transpose()?;
+    let silent = match owner {
+        Some(_) if Bug::PlanTrustsAnyMachine.is_planted() => Some(Vec::new()),
+        Some(_) if Bug::PlanHidesSilentSeat.is_planted() => Some(Vec::new()),
+        _ => owner.map(|owner| owner.check_offers(&candidates)).transpose()?,
+    };
     let logs = || {
         candidates.iter().flat_map(|holder| holder.offer.logs.iter().map(move |log| (holder, log)))
     };
@@ -112,8 +117,11 @@ fn check_against(
     tips: BTreeSet<(MemberId, Hash)>,
 ) -> Result<PlanDetail, DraftError> {
     let detail = chosen.detail.as_ref().ok_or(DraftError::OldRelease)?;
-    owner.check_receipts(detail)?;
-    let without = owner.check_seats(chosen, detail)?.into_iter().chain(silent).collect();
+    let mut without = BTreeSet::from_iter(silent);
+    if !Bug::PlanTrustsAnyMachine.is_planted() {
+        owner.check_receipts(detail)?;
+        without.extend(owner.check_seats(chosen, detail)?);
+    }
     Ok(PlanDetail {
         owner: OwnerRecords { without, ..owner.clone() },
         last_order: detail.last_order,

@@ -3,9 +3,8 @@
 use super::NodeId;
 use crate::dice::ms;
 use crate::world::{Checked, World};
-use tallyguard_protocol::activation::Activation;
+use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
-use tallyguard_protocol::status::Condition;
 
 /// Who waits for the reply to an admin request.
 pub enum Errand {
@@ -37,33 +36,21 @@ impl World {
 
     /// A host has kept a signed request, and shows it to whoever leads later.
     pub fn replay_later(&mut self, cell: usize, request: AdminRequest) {
-        let (ticket, time) = (self.errands.len() as u64, self.spell_end());
+        let time = self.spell_end();
+        self.send_and_forget(cell, request, time);
+    }
+
+    pub fn send_and_forget(&mut self, cell: usize, request: AdminRequest, time: Duration) {
+        let ticket = self.errands.len() as u64;
         self.errands.push(Errand::Owner(None));
         self.at(time, move |world| world.tell_leader(cell, request, ticket));
     }
 
-    /// Offers the activation to each leader that has committed an entry, until one is active.
-    pub fn activate_when_open(&mut self, cell: usize, activation: Activation) {
-        if self.cells[cell].charter().id() != activation.cell {
-            return;
-        }
-        let status = self.leader(cell).and_then(|leader| self.nodes[leader].status());
-        match status.filter(|status| status.applied > 1).map(|status| status.condition) {
-            Some(Condition::Open) => return,
-            Some(Condition::AwaitingActivation) => {
-                let order = crate::keys::signer(self.release).sign(activation);
-                let ticket = self.errands.len() as u64;
-                self.errands.push(Errand::Owner(None));
-                self.cells[cell].has_served = true;
-                self.tell_leader(cell, AdminRequest::Activate(Box::new(order)), ticket);
-            }
-            _ => {}
-        }
-        self.after(ms(5), move |world| world.activate_when_open(cell, activation));
-    }
-
+    /// The leader of an abandoned identity may answer at the cell's addresses too.
     fn tell_leader(&mut self, cell: usize, request: AdminRequest, ticket: u64) {
-        if let Some(leader) = self.leader(cell) {
+        let abandoned = self.running_nodes(cell).find(|(_, it)| it.is_abandoned && it.notice.leads);
+        let abandoned = abandoned.map(|(id, _)| id).filter(|_| self.dice.chance(0.5));
+        if let Some(leader) = abandoned.or(self.leader(cell)) {
             self.feed(leader, move |core| core.admin(request, ticket));
         }
     }
@@ -72,7 +59,7 @@ impl World {
     pub fn ship(&mut self, from: NodeId, addresses: &[String], request: AdminRequest) {
         let cell = addresses[0].parse().expect("the owner wrote the address");
         let ticket = self.errands.len() as u64;
-        self.note_promise(from);
+        self.note_promise(from, "exported a volume");
         self.errands.push(Errand::Courier(from));
         self.send(self.plan.host_weather, move |world| world.tell_leader(cell, request, ticket));
     }
@@ -80,7 +67,7 @@ impl World {
     pub fn admin_replied(&mut self, id: NodeId, ticket: u64, reply: AdminReply) {
         if matches!(reply, AdminReply::Receipt(_)) {
             self.cells[self.nodes[id].place.cell].has_served = true;
-            self.note_promise(id);
+            self.note_promise(id, "signed a receipt");
         }
         match (&mut self.errands[ticket as usize], reply) {
             (Errand::Owner(slot), reply) => *slot = Some(reply),

@@ -2,6 +2,7 @@
 
 use super::{Cut, NodeId, Process};
 use crate::keys;
+use crate::owner::Records;
 use crate::plan::Plan;
 use crate::world::World;
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,11 +34,10 @@ pub struct Cell {
     pub rules: GenesisRules,
     pub origin: Origin,
     pub route: Route,
-    /// Each identity that it has had, the present one last.
-    pub charters: Vec<Charter>,
+    /// The one that the mesh directory holds as current. None until the founding has opened.
+    pub charter: Option<Charter>,
     pub current_since: Duration,
-    /// Identities that the roots signed, and that the owner gave up before they were current.
-    pub abandoned: Vec<Charter>,
+    pub records: Records,
     pub machines: Vec<Machine>,
     /// From one machine to another.
     pub cuts: BTreeMap<(usize, usize), Cut>,
@@ -61,9 +61,9 @@ impl Cell {
         Self {
             origin: rules.origin(),
             route: rules.lineage().route(),
-            charters: Vec::new(),
+            charter: None,
             current_since: Duration::ZERO,
-            abandoned: Vec::new(),
+            records: Records::default(),
             machines: vec![Machine::default(); rules.seats.len()],
             cuts: BTreeMap::new(),
             in_owners_hands: true,
@@ -77,7 +77,7 @@ impl Cell {
     }
 
     pub fn charter(&self) -> &Charter {
-        self.charters.last().expect("the cell has been founded")
+        self.charter.as_ref().expect("the cell has been founded")
     }
 
     pub fn majority(&self) -> usize {
@@ -105,7 +105,12 @@ impl World {
         machines.filter(|(_, it)| test(it)).map(|(machine, _)| Place { cell, machine }).collect()
     }
 
+    /// The cell's running nodes, without those that were left behind.
     pub fn live(&self, cell: usize) -> impl Iterator<Item = (NodeId, &Process)> {
+        self.running_nodes(cell).filter(|(_, node)| !node.is_abandoned)
+    }
+
+    pub fn running_nodes(&self, cell: usize) -> impl Iterator<Item = (NodeId, &Process)> {
         let nodes = self.nodes.iter().enumerate();
         nodes.filter(move |(_, node)| node.place.cell == cell && node.is_alive())
     }

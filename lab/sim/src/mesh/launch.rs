@@ -26,13 +26,18 @@ pub enum Death {
 
 impl World {
     pub fn launch_node(&mut self, place: Place, start: Start) -> NodeId {
+        let (peer, core) = self.new_core(place, start);
+        self.run_core(place, peer, core)
+    }
+
+    pub fn new_core(&mut self, place: Place, start: Start) -> (Peer, Node<Ticket>) {
         self.machine(place).launches += 1;
         let number = self.launch_number(place);
         let credentials =
             keys::node(&self.cells[place.cell].origin, place.machine, self.release, number);
         let peer = Peer::new(&credentials.identity());
         let core = Node::new(credentials, start, keys::secret(&peer.member));
-        self.run_core(place, peer, core.expect("the node's papers are in order"))
+        (peer, core.expect("the node's papers are in order"))
     }
 
     pub fn launch_number(&mut self, place: Place) -> usize {
@@ -47,6 +52,7 @@ impl World {
             place,
             peer,
             is_clone: self.is_running(place),
+            is_abandoned: false,
             core: Some(Box::new(core.with_retention(self.plan.retention))),
             identity: None,
             secret: None,
@@ -73,7 +79,7 @@ impl World {
         }
         log!(self, "node {id} ends: {death:?}");
         let place = self.nodes[id].place;
-        if death != Death::Exit {
+        if death != Death::Exit && !self.nodes[id].is_abandoned {
             self.note_what_is_interrupted(id);
             self.cells[place.cell].wounded.insert(place.machine);
         }

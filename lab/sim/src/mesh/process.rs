@@ -28,6 +28,8 @@ pub struct Process {
     pub peer: Peer,
     /// It was launched beside another on its machine.
     pub is_clone: bool,
+    /// The owner has given up its identity, and does not know that it still runs.
+    pub is_abandoned: bool,
     /// None once it is dead.
     pub core: Option<Box<Node<Ticket>>>,
     pub identity: Option<CellId>,
@@ -153,7 +155,10 @@ impl World {
             }
             Output::Admin { ticket, reply } => self.admin_replied(id, ticket, reply),
             Output::Ship { addresses, request } => self.ship(id, &addresses, request),
-            Output::ForgetPredecessors => self.forget_predecessors(id),
+            Output::ForgetPredecessors => {
+                self.audit_activated(id, "deleted its predecessors' logs");
+                self.forget_predecessors(id);
+            }
             Output::ForgetLaunches { except } => self.forget_launches(id, &except),
             Output::Exit(reason) => {
                 match reason {

@@ -7,7 +7,9 @@ use crate::world::World;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallyguard_mesh::{SealedLog, Start};
+use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::cell::Charter;
+use tallyguard_protocol::founding::LaterIdentity;
 use tallyguard_protocol::ids::{CellId, MemberId};
 
 /// What a host shows in place of its disk.
@@ -30,6 +32,8 @@ pub struct Attempt {
     pub is_pooled: bool,
     /// The owner has put back, whole, the logs that nodes had deleted.
     pub restores_logs: bool,
+    /// The owner will give it up once the roots have signed.
+    pub is_abandoned: bool,
     /// The members whose logs were shown without their ends.
     pub shortened: BTreeSet<MemberId>,
 }
@@ -56,21 +60,41 @@ impl World {
         attempt
     }
 
-    /// Any mix of the run's mishaps.
     pub(super) fn harsh_attempt(&mut self, cell: usize) -> Attempt {
+        let conspiracy = self.suffers(Mishap::ShowOldDisks, 0.25).then(|| self.conspiracy(cell));
+        conspiracy.flatten().unwrap_or_else(|| Attempt {
+            is_abandoned: self.suffers(Mishap::Abandon, 0.6),
+            ..self.mixed_attempt(cell)
+        })
+    }
+
+    /// The voters of an earlier day answer with their disks of that day, and nobody else does.
+    fn conspiracy(&mut self, cell: usize) -> Option<Attempt> {
+        let (time, identity) = (self.draw_past(cell), self.cells[cell].charter().id());
+        let nodes = self.nodes.iter().filter(|node| node.identity == Some(identity));
+        let logs = nodes.filter_map(|node| node.log.cut_to(node.log.records_at(time)));
+        let furthest = logs.max_by_key(|log| log.summary().reach.rank())?;
+        let voters = furthest.summary().halves.iter().flatten();
+        let voters: BTreeSet<usize> = voters.map(|voter| voter.seat.into()).collect();
+        let listed: BTreeSet<usize> = self.places(cell).map(|place| place.machine).collect();
+        let at_own_address = listed.intersection(&voters).map(|&seat| (seat, seat));
+        let at_other_address = listed.difference(&voters).zip(voters.difference(&listed));
+        Some(Attempt {
+            answering: at_own_address.chain(at_other_address.map(|(&a, &b)| (a, b))).collect(),
+            lies: voters.iter().map(|&machine| (machine, Lie::AsOf(time))).collect(),
+            ..Attempt::default()
+        })
+    }
+
+    /// Any mix of the run's mishaps.
+    fn mixed_attempt(&mut self, cell: usize) -> Attempt {
         let mut attempt = self.full_attempt(cell);
         let seats: Vec<usize> = attempt.answering.keys().copied().collect();
         attempt.restores_logs = self.suffers(Mishap::RestoreLogs, 0.7);
         attempt.is_pooled = self.dice.chance(0.15);
-        if self.suffers(Mishap::LeaveSeatsOut, 0.6) {
-            // The seats from the number of voters on began as spares.
-            let kept = self.dice.one_of(&[None, None, Some(self.plan.voters.into())]);
-            match kept {
-                Some(kept) => {
-                    attempt.answering = seats.iter().take(kept).map(|&it| (it, it)).collect()
-                }
-                None => (0..self.dice.one_of(&[1, 1, 2]))
-                    .for_each(|_| _ = attempt.answering.remove(&self.dice.one_of(&seats))),
+        if self.suffers(Mishap::LeaveSeatsOut, 0.5) {
+            for _ in 0..self.dice.one_of(&[1, 1, 2]) {
+                attempt.answering.remove(&self.dice.one_of(&seats));
             }
         }
         let retired = self.machines_where(cell, |machine| machine.is_retired);
@@ -79,32 +103,29 @@ impl World {
         for machine in attempt.answering.values_mut().filter(|_| self.dice.chance(share)) {
             *machine = retired.next().unwrap_or(*machine);
         }
-        if self.suffers(Mishap::ShowOldDisks, 0.6) {
-            let (lie, share) = (self.draw_lie(cell), self.dice.one_of(&[0.4, 0.7, 1.0]));
+        if self.suffers(Mishap::ShowOldDisks, 0.5) {
+            let backup = Lie::AsOf(self.draw_past(cell));
+            let lie = self.dice.one_of(&[Lie::Empty, Lie::Cut, backup, backup, backup]);
+            let share = self.dice.one_of(&[0.3, 0.5, 0.8]);
             let liars = attempt.answering.values().filter(|_| self.dice.chance(share));
             attempt.lies.extend(liars.map(|&machine| (machine, lie)));
         }
         attempt
     }
 
-    /// The hosts agree on their story, which is most often a moment of the present identity's life.
-    fn draw_lie(&mut self, cell: usize) -> Lie {
-        let born = self.cells[cell].current_since;
-        match self.dice.within(0..8) {
-            0 => Lie::Empty,
-            1 => Lie::Cut,
-            2..5 => Lie::AsOf(born + self.dice.up_to((self.now - born) / 4)),
-            _ => Lie::AsOf(born + self.dice.up_to(self.now - born)),
-        }
+    /// A moment in the life of the current identity, more often an early one.
+    pub(super) fn draw_past(&mut self, cell: usize) -> Duration {
+        let (born, part) = (self.cells[cell].current_since, self.dice.one_of(&[1, 3]));
+        born + self.dice.up_to((self.now - born) / part)
     }
 
-    /// Starts a recovery node for each seat that answers, in the order of the seats.
+    /// Starts a recovery node for each seat that answers, and returns each with its seat.
     pub(super) fn launch_recovery_nodes(
         &mut self,
         cell: usize,
         old: &Charter,
         attempt: &mut Attempt,
-    ) -> Vec<NodeId> {
+    ) -> Vec<(usize, NodeId)> {
         let mut nodes = Vec::new();
         for (seat, machine) in attempt.answering.clone() {
             self.reached.extend((seat != machine).then_some(Hard::RetiredMachineOffered));
@@ -114,9 +135,25 @@ impl World {
                 .into_iter()
                 .flat_map(|disk| self.show_logs(disk, old.id(), attempt))
                 .collect();
-            nodes.push(self.launch_node(place, Start::Recover { old: old.clone(), logs }));
+            let (start, later) =
+                (Start::Recover { old: old.clone(), logs }, self.show_later(place, old, attempt));
+            let (peer, core) = self.new_core(place, start);
+            nodes.push((seat, self.run_core(place, peer, core.with_later_identities(later))));
         }
         nodes
+    }
+
+    /// The identities after `old` that have left files on `disk`, unless its host hides them.
+    fn show_later(&self, disk: Place, old: &Charter, attempt: &Attempt) -> Vec<LaterIdentity> {
+        let has_files = |later: &Activation| {
+            !attempt.lies.contains_key(&disk.machine)
+                && self.logs_on(disk).any(|id| self.nodes[id].identity == Some(later.cell))
+        };
+        let named = |later: Activation| LaterIdentity {
+            generation: later.generation,
+            id_prefix: u64::from_be_bytes(*later.cell.0.first_chunk().expect("an id is longer")),
+        };
+        self.cells[disk.cell].records.signed_after(old).filter(has_files).map(named).collect()
     }
 
     fn show_logs(&mut self, disk: Place, old: CellId, attempt: &mut Attempt) -> Vec<SealedLog> {

@@ -9,6 +9,7 @@ use crate::world::{Checked, World, log};
 use std::time::Duration;
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_protocol::order::Action;
+use tallyguard_protocol::status::{SeatState, SeatView};
 
 /// Longer than a cell waits before it gives a dead voter's vote to a spare.
 const LONG_OUTAGE: Duration = ms(3600);
@@ -19,6 +20,10 @@ const LAST_SLOW_START: Duration = ms(2500);
 pub enum Mishap {
     /// Gives up a founding or a recovery that the roots have signed.
     Abandon,
+    /// Leaves the nodes of such an identity running, beside those of the next.
+    LeaveNodesRunning,
+    /// Tries to recover from an earlier or an abandoned charter.
+    UseOtherCharter,
     /// Puts deleted logs back before a recovery.
     RestoreLogs,
     /// Recovers without some seats' machines.
@@ -34,8 +39,10 @@ pub enum Mishap {
 }
 
 impl Mishap {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 9] = [
         Self::Abandon,
+        Self::LeaveNodesRunning,
+        Self::UseOtherCharter,
         Self::RestoreLogs,
         Self::LeaveSeatsOut,
         Self::ShowOldDisks,
@@ -53,13 +60,13 @@ impl World {
 
     pub fn have_a_mishap(&mut self, cell: usize) -> Checked {
         let has_time = self.now < LAST_SLOW_START;
-        if has_time && self.suffers(Mishap::ReplaceMachines, 0.25) {
+        if has_time && self.suffers(Mishap::ReplaceMachines, 0.5) {
             self.replace_machines(cell)?;
-        } else if has_time && self.plan.spares > 0 && self.suffers(Mishap::LoseMachine, 0.2) {
+        } else if has_time && self.plan.spares > 0 && self.suffers(Mishap::LoseMachine, 0.5) {
             self.lose_a_machine(cell)?;
         } else if self.suffers(Mishap::CutPowerAtOrder, 0.7) {
             return self.cut_power_at_order(cell);
-        } else if self.dice.chance(0.7) {
+        } else if self.dice.chance(0.8) {
             return Ok(());
         }
         // The programs write on for a while, so that the recovery has something to lose.
@@ -116,8 +123,15 @@ impl World {
     }
 
     fn lose_a_machine(&mut self, cell: usize) -> Checked {
-        let voters = self.live_ids(cell).into_iter().take(self.plan.voters.into());
-        let Some(victim) = self.dice.any(voters) else { return Ok(()) };
+        let seats = self.view(cell).map(|view| view.seats).unwrap_or_default();
+        let has_spare = |voter: &&SeatView| {
+            let is_spare = |it: &SeatView| it.state == SeatState::Spare;
+            seats.iter().any(|other| is_spare(other) && other.seat.zone == voter.seat.zone)
+        };
+        let voters = seats.iter().filter(|seat| seat.state == SeatState::Voter).filter(has_spare);
+        let member = self.dice.any(voters).and_then(|voter| voter.member);
+        let victim = self.live(cell).find(|(_, node)| Some(node.peer.member) == member);
+        let Some((victim, _)) = victim else { return Ok(()) };
         self.prolong_chaos(LONG_OUTAGE);
         self.strike_node(victim, NodeFault::Kill, self.now + LONG_OUTAGE);
         self.run_for(LONG_OUTAGE - ms(300))
@@ -127,10 +141,11 @@ impl World {
         let Some(leader) = self.leader(cell) else { return Ok(()) };
         self.reach(Hard::PowerCutAfterOrder);
         let moves = self.cells.len() > 1 && self.dice.chance(0.8);
-        let victim = if moves && self.dice.chance(0.4) { (cell + 1) % 2 } else { cell };
-        let delay = self.dice.up_to(4 * (self.plan.hop + self.plan.sync));
+        let victim =
+            if moves && self.dice.chance(0.4) { (cell + 1) % self.cells.len() } else { cell };
+        let delay = self.plan.hop + self.dice.up_to(4 * (self.plan.hop + self.plan.sync));
         self.prolong_chaos(ms(300));
-        if victim == cell && self.dice.chance(0.6) {
+        if victim == cell && self.dice.chance(0.75) {
             let from = self.nodes[leader].place.machine;
             self.cut_where(cell, self.now + delay, |sender, _| sender == from);
         }

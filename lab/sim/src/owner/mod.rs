@@ -3,10 +3,13 @@
 mod attempt;
 mod floors;
 mod founding;
+mod install;
 mod mishaps;
 mod orders;
+mod records;
 mod recovery;
 mod signers;
 
 pub use mishaps::Mishap;
 pub use orders::Chore;
+pub use records::Records;

@@ -1,14 +1,16 @@
 //! The owner's routine work, done in the middle of the chaos.
 
-use crate::fleet::Program;
+use crate::fleet::{Program, Volume};
 use crate::hard::Hard;
 use crate::keys::{self, RELEASES, TESTBED};
 use crate::mesh::{Death, Place};
 use crate::world::{Checked, World, log};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::{MAX_SEATS, VOTER_COUNTS};
+use tallyguard_protocol::founding::LastOrder;
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_protocol::order::{Action, Destination, MovingVolume, Order};
+use tallyguard_protocol::signed::Statement;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Chore {
@@ -69,6 +71,7 @@ impl World {
         log!(self, "the owner gives cell {cell} order {}: {action:?}", view.next_order);
         let order =
             Order { cell: self.cells[cell].charter().id(), sequence: view.next_order, action };
+        let decided = LastOrder { sequence: order.sequence, hash: order.hash() };
         let request = AdminRequest::Order(Box::new(keys::signer(self.release).sign(order)));
         if !self.is_calm() && self.dice.chance(0.3) {
             self.replay_later(cell, request.clone());
@@ -81,7 +84,11 @@ impl World {
             _ => None,
         };
         log!(self, "its outcome is {outcome:?}");
-        Ok(outcome == Some(Ok(())))
+        let is_obeyed = outcome == Some(Ok(()));
+        if is_obeyed {
+            self.cells[cell].records.last_order = Some(decided);
+        }
+        Ok(is_obeyed)
     }
 
     fn achieve(&mut self, cell: usize, action: Action, state: Hard) -> Checked {
@@ -159,7 +166,9 @@ impl World {
 
     pub fn move_volumes(&mut self, from: usize) -> Checked {
         let to = (from + 1) % self.cells.len();
-        let chosen = self.volumes.iter().filter(|_| self.dice.chance(0.5));
+        // An order that names a volume of another cell is refused whole, so that is kept rare.
+        let chance = |volume: &Volume| if volume.home == from { 0.8 } else { 0.2 };
+        let chosen = self.volumes.iter().filter(|volume| self.dice.chance(chance(volume)));
         let volumes = chosen
             .map(|volume| MovingVolume {
                 born_in: self.cells[volume.born_in].origin.lineage(),

@@ -4,11 +4,13 @@ use super::Mishap;
 use super::attempt::Attempt;
 use crate::hard::Hard;
 use crate::keys::TESTBED;
+use crate::mesh::{Death, NodeId};
 use crate::world::{Checked, World, log};
 use std::fmt;
 use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_protocol::cell::Charter;
-use tallyguard_protocol::founding::{DraftError, Offer, OwnerRecords, draft_recovery};
+use tallyguard_protocol::founding::{DraftError, Offer, OwnerRecords, Recovery, draft_recovery};
+use tallyguard_protocol::ids::SeatId;
 use tallyguard_protocol::order::Halt;
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::token::Quote;
@@ -21,7 +23,11 @@ const HARSH_ATTEMPTS: usize = 4;
 pub enum Setback {
     NoPlan(DraftError),
     NotSigned,
-    Abandoned,
+    /// With the machine whose log was chosen.
+    Abandoned {
+        keeper: usize,
+    },
+    NeverOpened,
 }
 
 impl fmt::Display for Setback {
@@ -29,7 +35,8 @@ impl fmt::Display for Setback {
         match self {
             Self::NoPlan(error) => error.fmt(f),
             Self::NotSigned => f.write_str("the plan's assumption is false"),
-            Self::Abandoned => f.write_str("the owner gave it up"),
+            Self::Abandoned { .. } => f.write_str("the owner gave it up"),
+            Self::NeverOpened => f.write_str("the new identity did not open"),
         }
     }
 }
@@ -51,63 +58,67 @@ impl World {
 
     /// Tries what the runbook says, in its order. The cell is off, and stays off after an error.
     pub fn recover(&mut self, cell: usize) -> Attempted {
-        let latest = self.cells[cell].charter().clone();
+        let mut lost_keeper = None;
         for _ in 0..if self.plan.mishaps.is_empty() { 0 } else { HARSH_ATTEMPTS } {
-            let (attempt, abandons) =
-                (self.harsh_attempt(cell), self.suffers(Mishap::Abandon, 0.5));
-            if self.attempt_recovery(cell, &latest, attempt, abandons)?.is_ok() {
-                return Ok(Ok(()));
+            let (old, mut attempt) = (self.pick_charter(cell), self.harsh_attempt(cell));
+            // What an abandoned identity did matters most if the next one lacks its first log.
+            if let Some(machine) = lost_keeper.filter(|_| self.dice.chance(0.7)) {
+                attempt.answering.retain(|_, answers| *answers != machine);
+            }
+            match self.attempt_recovery(cell, &old, attempt)? {
+                Ok(()) => return Ok(Ok(())),
+                Err(Setback::Abandoned { keeper }) => lost_keeper = Some(keeper),
+                Err(_) => {}
             }
         }
+        let latest = self.cells[cell].charter().clone();
         if self.plan.liar.is_none() && self.dice.chance(0.5) {
             let attempt = self.partial_attempt(cell);
-            if self.attempt_recovery(cell, &latest, attempt, false)?.is_ok() {
+            if self.attempt_recovery(cell, &latest, attempt)?.is_ok() {
                 return Ok(Ok(()));
             }
         }
-        let mut result = self.recover_with_all(cell, &latest)?;
-        // An abandoned successor that had opened has replaced the logs with its own.
-        for successor in self.cells[cell].abandoned.clone().iter().rev() {
-            let follows =
-                successor.terms.recovery.as_ref().is_some_and(|it| it.from == latest.id());
-            if result.is_err() && follows {
-                result = self.recover_with_all(cell, successor)?;
-            }
+        self.recover_with_all(cell, &latest)
+    }
+
+    /// The current charter, or any other that an old mesh directory holds and the tools accept.
+    fn pick_charter(&mut self, cell: usize) -> Charter {
+        let current = self.cells[cell].charter().clone();
+        if !self.suffers(Mishap::UseOtherCharter, 0.4) {
+            return current;
         }
-        // An identity that died before it answered anyone may have left too few logs of its own.
-        if result.is_err()
-            && !self.cells[cell].has_served
-            && let Some(plan) = &latest.terms.recovery
-        {
-            let signed = self.cells[cell].charters.iter().chain(&self.cells[cell].abandoned);
-            let parent = signed.into_iter().find(|charter| charter.id() == plan.from);
-            result = self.recover_with_all(cell, &parent.expect("it was recovered").clone())?;
-            self.reached.extend(result.is_ok().then_some(Hard::RecoveredFromParent));
+        let picked = self.dice.one_of(&self.cells[cell].records.signed);
+        if !self.cells[cell].records.allow(&picked) {
+            self.reach(Hard::OtherCharterRefused);
+            return current;
         }
-        Ok(result)
+        // The signers vouch that no node of it still runs.
+        let running = self.running_nodes(cell).filter(|(_, it)| it.identity == Some(picked.id()));
+        let running: Vec<NodeId> = running.map(|(id, _)| id).collect();
+        running.into_iter().for_each(|id| self.end_node(id, Death::PowerLoss));
+        picked
     }
 
     fn recover_with_all(&mut self, cell: usize, old: &Charter) -> Attempted {
         let attempt = self.full_attempt(cell);
-        match self.attempt_recovery(cell, old, attempt.clone(), false)? {
+        match self.attempt_recovery(cell, old, attempt.clone())? {
             Err(Setback::NoPlan(DraftError::BetterLogElsewhere(_))) => {
-                self.attempt_recovery(cell, old, Attempt { is_pooled: true, ..attempt }, false)
+                self.attempt_recovery(cell, old, Attempt { is_pooled: true, ..attempt })
             }
             result => Ok(result),
         }
     }
 
-    fn attempt_recovery(
+    pub(super) fn attempt_recovery(
         &mut self,
         cell: usize,
         old: &Charter,
         mut attempt: Attempt,
-        abandons: bool,
     ) -> Attempted {
         log!(self, "the owner recovers cell {cell} from {:?} with {attempt:?}", old.id());
         let nodes = self.launch_recovery_nodes(cell, old, &mut attempt);
-        let offers = self.collect_offers(&nodes)?;
-        let charter = match self.draft_above_all(cell, old, &offers) {
+        let (seats, offers) = self.collect_offers(cell, Some(old.id()), &nodes)?;
+        let charter = match self.draft_plan(cell, old, &seats, &offers) {
             Ok(charter) => charter,
             Err(error) => return self.give_up_attempt(cell, Setback::NoPlan(error)),
         };
@@ -117,13 +128,16 @@ impl World {
             self.reach(Hard::SignersRefused);
             return self.give_up_attempt(cell, Setback::NotSigned);
         }
-        self.note_recovery(cell, &charter, &offers, &attempt);
-        if abandons {
+        self.audit_plan(plan);
+        self.note_recovery(cell, plan, &offers, &attempt);
+        if attempt.is_abandoned {
             self.reach(Hard::RecoveryAbandoned);
+            let keeper = self.live(cell).find(|(_, it)| it.peer.member == charter.terms.keeper);
+            let keeper = keeper.map_or(0, |(_, node)| node.place.machine);
             self.abandon(cell, charter, offers)?;
-            return Ok(Err(Setback::Abandoned));
+            return Ok(Err(Setback::Abandoned { keeper }));
         }
-        self.install(cell, charter, offers).map(Ok)
+        Ok(if self.install(cell, charter, offers)? { Ok(()) } else { Err(Setback::NeverOpened) })
     }
 
     fn give_up_attempt(&mut self, cell: usize, setback: Setback) -> Attempted {
@@ -132,41 +146,58 @@ impl World {
         Ok(Err(setback))
     }
 
-    /// Drafts at a generation above that of every identity so far, abandoned ones too.
-    fn draft_above_all(
-        &self,
+    /// Runs `recover plan`, and does without every seat that it complains of, with no second thought.
+    fn draft_plan(
+        &mut self,
         cell: usize,
         old: &Charter,
+        offered: &[SeatId],
         offers: &[Quote<Offer>],
     ) -> Result<Charter, DraftError> {
-        let signed = self.cells[cell].charters.iter().chain(&self.cells[cell].abandoned);
-        let latest = signed.map(|it| it.card.unverified().generation).max().unwrap_or(0);
-        let seats: Vec<_> = self.places(cell).map(|it| TESTBED.seat(it.machine as u16)).collect();
-        let without = seats.iter().map(|seat| seat.id).collect();
-        let owner = OwnerRecords { seats, without, ..OwnerRecords::default() };
-        draft_recovery(old, &owner, offers, latest + 1)
+        let records = &self.cells[cell].records;
+        let seats: Vec<_> =
+            self.places(cell).map(|place| TESTBED.seat(place.machine as SeatId)).collect();
+        let mut owner = OwnerRecords {
+            without: seats.iter().map(|seat| seat.id).filter(|id| !offered.contains(id)).collect(),
+            seats,
+            last_order: records.last_order,
+            activated: records.activation_receipts.contains(&old.id()),
+            abandoned: records.never_activated_after(old),
+        };
+        loop {
+            match draft_recovery(old, &owner, offers, records.generation_sent + 1) {
+                Err(DraftError::UnknownSeats(seats) | DraftError::UnlistedSeats(seats)) => {
+                    owner.without.extend(seats);
+                }
+                Err(error @ (DraftError::LacksOrder(_) | DraftError::LacksActivation)) => {
+                    self.reach(Hard::OldLogsRefused);
+                    return Err(error);
+                }
+                result => return result,
+            }
+        }
     }
 
     fn note_recovery(
         &mut self,
         cell: usize,
-        charter: &Charter,
+        plan: &Recovery,
         offers: &[Quote<Offer>],
         attempt: &Attempt,
     ) {
-        let plan = charter.terms.recovery.as_ref().expect("it is a recovery");
         let mut logs = offers.iter().flat_map(|offer| &offer.statement.unverified().logs);
+        let current = self.cells[cell].charter();
         let reached = [
-            (Hard::RecoveredAgain, self.cells[cell].charters.len() > 1),
             (Hard::Recovered, true),
+            (Hard::RecoveredAgain, current.terms.recovery.is_some()),
             (
                 Hard::RecoveredInSwap,
                 logs.any(|log| log.reach == plan.chosen && log.halves.len() > 1),
             ),
             (Hard::RecoveredWithoutAll, !plan.missing.is_empty()),
             (Hard::RecoveredDespiteLie, !attempt.shortened.is_empty()),
-            (Hard::RecoveredOnRetired, attempt.answering.iter().any(|(seat, on)| seat != on)),
-            (Hard::RecoveredWithoutSeat, attempt.answering.len() < self.places(cell).count()),
+            (Hard::RecoveredWithoutSeat, offers.len() < self.places(cell).count()),
+            (Hard::RecoveredFromOtherCharter, plan.from != current.id()),
         ];
         self.reached.extend(reached.into_iter().filter_map(|(state, is)| is.then_some(state)));
     }

@@ -5,6 +5,7 @@
 use super::attempt::Attempt;
 use crate::mesh::Process;
 use crate::world::World;
+use tallyguard_mesh::SealedLog;
 use tallyguard_protocol::founding::Recovery;
 
 impl World {
@@ -16,9 +17,9 @@ impl World {
         attempt: &Attempt,
         all_offered: bool,
     ) -> bool {
-        let is_told_one_is_enough = plan.missing.is_empty() && plan.copied.is_empty();
-        let is_true = match is_told_one_is_enough {
-            true => self.has_an_honest_holder(cell, plan, attempt),
+        let is_true = match plan.is_complete() {
+            true if attempt.lies.is_empty() => true,
+            true => self.has_honest_holders(cell, plan, attempt),
             false => plan.found.iter().all(|(_, log)| !attempt.shortened.contains(&log.member)),
         };
         // One liar is never a majority, so reading all the others is enough, whatever is said.
@@ -28,17 +29,18 @@ impl World {
         is_true || lacks_only_the_liar
     }
 
-    /// Whether some voter's host has kept every write, whether or not the recovery reached it.
-    fn has_an_honest_holder(&self, cell: usize, plan: &Recovery, attempt: &Attempt) -> bool {
+    /// Whether each write has a voter whose host kept it, whether or not the recovery reached that.
+    fn has_honest_holders(&self, cell: usize, plan: &Recovery, attempt: &Attempt) -> bool {
         let is_kept = |node: &&Process| {
             node.identity == Some(plan.from)
                 && !node.log.is_deleted()
                 && !attempt.lies.contains_key(&node.place.machine)
         };
-        self.nodes.iter().filter(is_kept).filter_map(|node| node.log.on_disk()).any(|log| {
+        let votes = |log: &SealedLog| {
             let summary = log.summary();
             summary.halves[0].iter().any(|voter| voter.member == summary.reach.member)
-                && self.holds_every_promise(cell, plan.from, &log)
-        })
+        };
+        let kept = self.nodes.iter().filter(is_kept).filter_map(|node| node.log.on_disk());
+        self.hold_every_promise(cell, plan.from, &kept.filter(votes).collect::<Vec<_>>())
     }
 }

@@ -1,6 +1,8 @@
 //! Seeds, planted bugs and scripted races. They live here because they reach inside the world.
 
-mod harsh;
 mod planted;
 mod scenarios;
 mod seeds;
+
+/// Just over 2,000 ordinary seeds, and a third as many harsh ones.
+const SEEDS: std::ops::Range<u64> = 0..2700;

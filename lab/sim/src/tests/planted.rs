@@ -1,19 +1,29 @@
 //! Each deliberate bug must be caught, and for the right reason.
 
+use super::SEEDS;
 use crate::mesh::Place;
+use crate::story::is_harsh;
 use crate::world::World;
 use crate::{keys, run};
 use tallyguard_mesh::Node;
 use tallyguard_protocol::planted::Bug;
 
-/// As many as the test of the real code runs, so that it would catch such a bug too.
-const SEEDS: u64 = 2000;
-
+/// Searches the seeds that the test of the real code runs, so that it would catch such a bug too.
 fn is_caught(bug: Bug, symptom: &str) {
+    is_caught_among(SEEDS, bug, symptom);
+}
+
+/// The usual seeds must fail. Most fail on the cause, so more may be needed to show the `harm`.
+fn is_caught_by_the_harsh_owner(bug: Bug, harm: &str) {
+    is_caught_among(SEEDS.filter(|&seed| is_harsh(seed)), bug, "");
+    is_caught_among((0..10 * SEEDS.end).filter(|&seed| is_harsh(seed)), bug, harm);
+}
+
+fn is_caught_among(mut seeds: impl Iterator<Item = u64>, bug: Bug, symptom: &str) {
     let catches = |&seed: &u64| {
         bug.plant(|| run(seed)).violation.is_some_and(|violation| violation.contains(symptom))
     };
-    let seed = (0..SEEDS).find(catches).unwrap_or_else(|| panic!("no seed caught {bug:?}"));
+    let seed = seeds.find(catches).unwrap_or_else(|| panic!("no seed caught {bug:?}"));
     assert_eq!(run(seed).violation, None, "seed {seed} fails without the bug too");
     println!("seed {seed} catches {bug:?}");
 }
@@ -56,6 +66,31 @@ fn an_unconfirmed_read_is_caught() {
 #[test]
 fn an_accepted_replay_is_caught() {
     is_caught(Bug::ReplayedReplyAccepted, "not_fenced");
+}
+
+#[test]
+fn an_export_before_the_activation_is_caught() {
+    is_caught_by_the_harsh_owner(Bug::ExportBeforeActivation, "live in two cells");
+}
+
+#[test]
+fn an_import_before_the_activation_is_caught() {
+    is_caught_by_the_harsh_owner(Bug::ImportBeforeActivation, "is in no cell");
+}
+
+#[test]
+fn deleting_logs_before_the_activation_is_caught() {
+    is_caught_by_the_harsh_owner(Bug::ForgetBeforeActivation, "cannot recover from honest disks");
+}
+
+#[test]
+fn a_plan_that_takes_retired_machines_at_their_word_is_caught() {
+    is_caught_by_the_harsh_owner(Bug::PlanTrustsAnyMachine, "stale answer");
+}
+
+#[test]
+fn a_plan_that_hides_an_absent_spare_is_caught() {
+    is_caught_by_the_harsh_owner(Bug::PlanHidesSilentSeat, "stale answer");
 }
 
 impl World {

@@ -1,12 +1,11 @@
+use super::SEEDS;
 use crate::{Hard, run, sweep};
 
 #[test]
-fn two_thousand_seeds_keep_every_promise_and_reach_every_hard_state() {
-    let summary = sweep(0..2000, |_| {});
+fn thousands_of_seeds_keep_every_promise_and_reach_every_hard_state() {
+    let summary = sweep(SEEDS, |_| {});
     assert!(summary.failures.is_empty(), "{summary}");
-    let needs_harsh_owner = Hard::FoundingAbandoned..=Hard::PowerCutAfterOrder;
-    let mut states = Hard::ALL.iter().filter(|state| !needs_harsh_owner.contains(state));
-    assert!(states.all(|state| summary.hard_states[state] > 0), "{summary}");
+    assert!(Hard::ALL.iter().all(|state| summary.hard_states[state] > 0), "{summary}");
 }
 
 #[test]
