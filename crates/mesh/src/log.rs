@@ -116,6 +116,11 @@ impl SealedLog {
         &self.summary
     }
 
+    /// What this log's entries make of `volume`, without its tips.
+    pub fn logged_standing(&self, volume: VolumeId) -> Standing {
+        self.ledger.standing(volume)
+    }
+
     /// What a recovery from this log would find for `volume`.
     pub fn standing(&self, volume: VolumeId) -> Standing {
         let raised = self.tips.get(volume).and_then(|tip| self.ledger.recovered(volume, tip));

@@ -19,6 +19,7 @@ macro_rules! hard_states {
 hard_states! {
     NewLeader: "A new leader took over",
     DeposedLeaderAsked: "A request reached a deposed leader that still thought it led",
+    OldVotersAsked: "A request reached a voter that served, and had missed a change of voters",
     SnapshotToMember: "A member fell so far behind that it was sent a snapshot",
     TornNodeLog: "A node died with unsynced records",
     LeaderKilledInSwap: "The leader died in the joint phase of a swap",
@@ -29,6 +30,7 @@ hard_states! {
     PermittedStop: "A voter stopped under a permit",
     SeatsChanged: "An order changed the seats or the number of voters",
     FloorRaised: "An order raised a floor",
+    RetiredProgramAsked: "A program sent a request after the receipt for the floor that retired it",
     Crippled: "A cell had to serve with a minority of its voters out for good",
     MajorityLost: "A cell lost its majority for good",
     ClosedCellAsked: "A request reached such a cell",

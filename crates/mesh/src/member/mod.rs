@@ -20,6 +20,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tallyguard_protocol::ids::{Hash, MemberId};
 use tallyguard_protocol::parcel::Notice;
+use tallyguard_protocol::planted::Bug;
 
 pub(crate) struct Member<T> {
     me: MemberId,

@@ -1,6 +1,7 @@
 //! One launch of a node, from its start to its exit.
 
 mod admin;
+mod applied;
 mod disk;
 mod founding;
 mod level;

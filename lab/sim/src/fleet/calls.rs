@@ -127,6 +127,8 @@ impl World {
     fn judge_end(&mut self, id: ProgramId, error: &Error) {
         let Program { volume, release, has_true_disk, has_booted, .. } = self.programs[id];
         let has_cause = match error.code() {
+            // A launch is never used twice here, so it must not find itself the owner already.
+            _ if matches!(error, Error::BadLaunch(_)) => false,
             Code::Unavailable | Code::Io | Code::BadRequest => true,
             Code::TooLarge | Code::MeshBehind | Code::WrongProgram => false,
             Code::Fenced => {

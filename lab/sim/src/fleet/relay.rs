@@ -77,23 +77,21 @@ impl World {
     }
 
     fn choose_node(&mut self, cell: usize) -> Option<NodeId> {
-        let leader = self.leader(cell);
-        if self.is_calm() || (leader.is_some() && !self.dice.chance(MISROUTED)) {
-            return leader;
-        }
-        let nodes = self.live_ids(cell);
-        let deposed =
-            nodes.iter().find(|&&node| self.nodes[node].notice.leads && Some(node) != leader);
-        deposed.copied().or_else(|| self.dice.any(nodes))
+        let is_misrouted = !self.is_calm() && self.dice.chance(MISROUTED);
+        let is_chosen = |&id: &NodeId| {
+            is_misrouted || (self.nodes[id].notice.leads && self.nodes[id].held.is_none())
+        };
+        let nodes: Vec<NodeId> = self.live_ids(cell).into_iter().filter(is_chosen).collect();
+        self.dice.any(nodes)
     }
 
     pub fn request(&mut self, node: NodeId, id: ProgramId, frame: Vec<u8>) {
         self.on_node(node, move |world| {
             let sessions = world.nodes[node].sessions.as_ref();
             if let Some(Ok((request, reply_to))) = sessions.map(|root| root.open_request(&frame)) {
-                let asked = world.audit_request(node, id, request);
+                let asked = world.audit_request(node, world.programs[id].volume, request);
                 world.feed(node, move |core| {
-                    core.request(request, Ticket { asked, reply_to, frame })
+                    core.request(request, Ticket { asked, program: id, reply_to, frame })
                 });
             }
         });

@@ -48,7 +48,8 @@ impl World {
 
     /// The leader of an abandoned identity may answer at the cell's addresses too.
     fn tell_leader(&mut self, cell: usize, request: AdminRequest, ticket: u64) {
-        let abandoned = self.running_nodes(cell).find(|(_, it)| it.is_abandoned && it.notice.leads);
+        let abandoned =
+            self.running_nodes(cell).find(|(_, it)| it.is_abandoned && it.leads.is_some());
         let abandoned = abandoned.map(|(id, _)| id).filter(|_| self.dice.chance(0.5));
         if let Some(leader) = abandoned.or(self.leader(cell)) {
             self.feed(leader, move |core| core.admin(request, ticket));
@@ -59,14 +60,18 @@ impl World {
     pub fn ship(&mut self, from: NodeId, addresses: &[String], request: AdminRequest) {
         let cell = addresses[0].parse().expect("the owner wrote the address");
         let ticket = self.errands.len() as u64;
-        self.note_promise(from, "exported a volume");
+        if let AdminRequest::Import(consignment) = &request {
+            self.audit_export(from, consignment.statement.unverified());
+        }
         self.errands.push(Errand::Courier(from));
         self.send(self.plan.host_weather, move |world| world.tell_leader(cell, request, ticket));
     }
 
     pub fn admin_replied(&mut self, id: NodeId, ticket: u64, reply: AdminReply) {
-        if matches!(reply, AdminReply::Receipt(_)) {
-            self.cells[self.nodes[id].place.cell].has_served = true;
+        if let AdminReply::Receipt(receipt) = &reply {
+            let cell = self.nodes[id].place.cell;
+            self.cells[cell].has_served = true;
+            self.audit_receipt(cell, receipt.statement.unverified());
             self.note_promise(id, "signed a receipt");
         }
         match (&mut self.errands[ticket as usize], reply) {

@@ -121,8 +121,8 @@ impl World {
 
     /// Of the nodes that say they lead, the one with the highest term.
     pub fn leader(&self, cell: usize) -> Option<NodeId> {
-        let leaders = self.live(cell).filter(|(_, node)| node.notice.leads);
-        leaders.max_by_key(|(_, node)| node.notice.term).map(|(id, _)| id)
+        let leaders = self.live(cell).filter(|(_, node)| node.leads.is_some());
+        leaders.max_by_key(|(_, node)| node.leads).map(|(id, _)| id)
     }
 
     pub fn view(&self, cell: usize) -> Option<CellView> {

@@ -99,10 +99,11 @@ impl World {
 
     /// Returns the last mark among the records.
     fn make_durable(&mut self, id: NodeId, records: usize) -> Option<u64> {
-        let (node, mut last_mark) = (&mut self.nodes[id], None);
-        for (mark, record) in node.log.unsynced.drain(..records) {
-            self.audit.synced(node.place, &record);
-            node.log.synced.push((self.now, record));
+        let mut last_mark = None;
+        for _ in 0..records {
+            let (mark, record) = self.nodes[id].log.unsynced.pop_front().expect("it was written");
+            self.audit_sync(id, &record);
+            self.nodes[id].log.synced.push((self.now, record));
             last_mark = mark.or(last_mark);
         }
         last_mark

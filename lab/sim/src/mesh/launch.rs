@@ -58,6 +58,7 @@ impl World {
             secret: None,
             sessions: None,
             notice: Notice::default(),
+            leads: None,
             log: Log::new(peer.member, predecessors),
             links: BTreeMap::new(),
             untold: 0,
@@ -117,7 +118,7 @@ impl World {
 
     fn note_what_is_interrupted(&mut self, id: NodeId) {
         let node = &self.nodes[id];
-        let leads = node.notice.leads;
+        let leads = node.leads.is_some();
         if node.log.in_memory().is_some_and(|log| log.summary().halves.len() > 1) {
             self.reach(if leads { Hard::LeaderKilledInSwap } else { Hard::FollowerKilledInSwap });
         }

@@ -19,6 +19,7 @@ pub type NodeId = usize;
 
 pub struct Ticket {
     pub asked: Asked,
+    pub program: usize,
     pub reply_to: ReplyTo,
     pub frame: Vec<u8>,
 }
@@ -36,6 +37,8 @@ pub struct Process {
     pub secret: Option<CellSecret>,
     pub sessions: Option<SessionRoot>,
     pub notice: Notice,
+    /// The term in which it believes that it leads.
+    pub leads: Option<u64>,
     pub log: Log,
     /// Each linked peer, and when the last thing sent to it arrives.
     pub links: BTreeMap<MemberId, (NodeId, Duration)>,
@@ -64,6 +67,10 @@ impl Clock {
 impl Process {
     pub fn is_alive(&self) -> bool {
         self.core.is_some()
+    }
+
+    pub fn running(&self) -> &Node<Ticket> {
+        self.core.as_ref().expect("it is alive")
     }
 
     pub fn status(&self) -> Option<NodeStatus> {
@@ -124,6 +131,8 @@ impl World {
         core.poll(node.clock.read(self.now), &mut outputs);
         let sleep = core.wake_in().max(Duration::from_micros(50));
         self.poll_within(id, sleep);
+        self.note_leadership(id);
+        self.audit_progress(id);
         for output in outputs {
             if self.nodes[id].is_alive() {
                 self.carry_out(id, output);
@@ -148,10 +157,10 @@ impl World {
                 self.audit_answer(id, &ticket.asked, answer);
                 let mut frame = Vec::new();
                 ticket.reply_to.seal(answer, &mut frame);
-                self.relay_reply(ticket.asked.program, frame);
+                self.relay_reply(ticket.program, frame);
             }
             Output::Busy(ticket) | Output::Redirect(ticket) => {
-                self.relay_again(ticket.asked.program, self.nodes[id].place.cell, ticket.frame);
+                self.relay_again(ticket.program, self.nodes[id].place.cell, ticket.frame);
             }
             Output::Admin { ticket, reply } => self.admin_replied(id, ticket, reply),
             Output::Ship { addresses, request } => self.ship(id, &addresses, request),
@@ -182,8 +191,15 @@ impl World {
     fn noticed(&mut self, id: NodeId, notice: Notice) {
         log!(self, "node {id}: {notice:?}");
         self.nodes[id].notice = notice;
-        if notice.leads && self.cells[self.nodes[id].place.cell].has_served {
-            self.reach(Hard::NewLeader);
+    }
+
+    fn note_leadership(&mut self, id: NodeId) {
+        let leads = self.nodes[id].running().leading_term();
+        if std::mem::replace(&mut self.nodes[id].leads, leads) != leads {
+            log!(self, "node {id} leads in term {leads:?}");
+            if leads.is_some() && self.cells[self.nodes[id].place.cell].has_served {
+                self.reach(Hard::NewLeader);
+            }
         }
     }
 }

@@ -71,6 +71,7 @@ impl World {
         log!(self, "the owner gives cell {cell} order {}: {action:?}", view.next_order);
         let order =
             Order { cell: self.cells[cell].charter().id(), sequence: view.next_order, action };
+        self.audit_order(&order);
         let decided = LastOrder { sequence: order.sequence, hash: order.hash() };
         let request = AdminRequest::Order(Box::new(keys::signer(self.release).sign(order)));
         if !self.is_calm() && self.dice.chance(0.3) {

@@ -1,0 +1,23 @@
+//! Cheap views of what a member has applied, for audits that look after every step.
+
+use super::{Node, Stage};
+use std::collections::BTreeSet;
+use tallyguard_protocol::ids::MemberId;
+
+impl<T> Node<T> {
+    /// The term in which this node believes that it leads, and so takes orders.
+    pub fn leading_term(&self) -> Option<u64> {
+        let Stage::Member(me) = &self.stage else { return None };
+        (me.consensus.leads() && !me.halted).then(|| me.consensus.term())
+    }
+
+    /// The term and index of the last entry that it has applied.
+    pub fn last_applied(&self) -> (u64, u64) {
+        self.stage.cell().map_or((0, 0), |(_, state)| (state.term, state.index))
+    }
+
+    /// The voters as of that entry, and during a swap the outgoing voters too.
+    pub fn voter_sets(&self) -> impl Iterator<Item = &BTreeSet<MemberId>> {
+        self.stage.cell().into_iter().flat_map(|(_, state)| state.roster.voter_sets())
+    }
+}

@@ -1,0 +1,94 @@
+//! Enough nodes must have synced what an answer shows.
+
+use super::records::Rank;
+use crate::mesh::NodeId;
+use crate::world::{Checked, World};
+use std::collections::{BTreeMap, BTreeSet};
+use tallyguard_mesh::LogRecord;
+use tallyguard_protocol::ids::{CellId, MemberId, VolumeId};
+use tallyguard_protocol::record::Standing;
+
+type Voters = BTreeSet<MemberId>;
+
+#[derive(Default)]
+pub struct Syncs {
+    /// The highest advance that each member has synced for a round.
+    tips: BTreeMap<(MemberId, VolumeId), Rank>,
+    /// For each identity, the last entry that any member has applied, and its sets of voters.
+    committed: BTreeMap<CellId, (u64, Vec<Voters>)>,
+}
+
+impl World {
+    pub fn audit_sync(&mut self, id: NodeId, record: &LogRecord) {
+        for &(volume, tip) in record.advances() {
+            let held = self.audit.syncs.tips.entry((self.nodes[id].peer.member, volume));
+            let held = held.or_default();
+            *held = Rank(tip.ballot.moves, tip.counter).max(*held);
+        }
+    }
+
+    /// Call after each poll, before the node's outputs are carried out.
+    pub fn audit_progress(&mut self, id: NodeId) {
+        let node = &self.nodes[id];
+        let (Some(identity), Some(core)) = (node.identity, &node.core) else { return };
+        let (index, voter_sets) = self.audit.syncs.committed.entry(identity).or_default();
+        if core.last_applied().1 > *index {
+            *index = core.last_applied().1;
+            if !core.voter_sets().eq(voter_sets.iter()) {
+                *voter_sets = core.voter_sets().cloned().collect();
+            }
+        }
+    }
+
+    /// Whether the cell has committed a change of voters that the node has not applied.
+    pub(super) fn has_old_voters(&self, id: NodeId) -> bool {
+        !self.nodes[id].running().voter_sets().eq(self.latest_voter_sets(id))
+    }
+
+    /// An ack needs a majority of each of its coordinator's sets of voters to have synced that
+    /// advance or a higher one, unless the log has it already.
+    pub(super) fn check_acceptances(&self, id: NodeId, volume: usize, acked: Standing) -> Checked {
+        let (node, volume, rank) = (&self.nodes[id], self.volumes[volume].id, Rank::of(acked));
+        let has_synced = |member| self.has_synced_tip(member, volume, rank);
+        let is_logged = || {
+            node.log.in_memory().is_some_and(|log| Rank::of(log.logged_standing(volume)) >= rank)
+        };
+        if node.running().voter_sets().all(|voters| is_majority(voters, has_synced)) || is_logged()
+        {
+            return Ok(());
+        }
+        Err(format!("an ack of {rank:?} before a majority of each set of voters had synced it"))
+    }
+
+    /// However far the node lags, every quorum of the cell's latest voters must include one whose
+    /// disk shows `standing`. A quorum needs a majority of each set, so one set's is enough here.
+    pub(super) fn check_durability(&self, id: NodeId, volume: usize, shown: Standing) -> Checked {
+        let (volume, rank) = (self.volumes[volume].id, Rank::of(shown));
+        let has_tip = |member| self.has_synced_tip(member, volume, rank);
+        // Anything but a plain advance takes a replay to find.
+        let holds = |member| {
+            let launches = self.nodes.iter().filter(|node| node.peer.member == member);
+            let mut logs = launches.filter_map(|node| node.log.on_disk());
+            has_tip(member) || logs.any(|log| Rank::of(log.standing(volume)) >= rank)
+        };
+        if self.latest_voter_sets(id).any(|voters| is_majority(voters, has_tip))
+            || self.latest_voter_sets(id).any(|voters| is_majority(voters, holds))
+        {
+            return Ok(());
+        }
+        Err(format!("an answer of {rank:?} before a majority of the latest voters had synced it"))
+    }
+
+    fn has_synced_tip(&self, member: MemberId, volume: VolumeId, rank: Rank) -> bool {
+        self.audit.syncs.tips.get(&(member, volume)).is_some_and(|&held| held >= rank)
+    }
+
+    fn latest_voter_sets(&self, id: NodeId) -> impl Iterator<Item = &Voters> {
+        let committed = self.nodes[id].identity.and_then(|it| self.audit.syncs.committed.get(&it));
+        committed.into_iter().flat_map(|(_, voter_sets)| voter_sets)
+    }
+}
+
+fn is_majority(voters: &Voters, agrees: impl Fn(MemberId) -> bool) -> bool {
+    voters.iter().filter(|&&voter| agrees(voter)).nth(voters.len() / 2).is_some()
+}

@@ -1,0 +1,28 @@
+//! Invariants that no history can show, checked on every frame that the mesh takes or gives.
+//!
+//! | Module | Checks |
+//! |---|---|
+//! | `answers` | Each answer against its request, and against what was known when that arrived |
+//! | `records` | All that cells have shown of one volume fits one history, in whatever order it came |
+//! | `durability` | Enough nodes have synced what an answer shows |
+//! | `floors` | A floor binds from its receipt on |
+//! | `cells` | Activations, recovery plans, dismissals, and where volumes end up |
+
+mod answers;
+mod cells;
+mod durability;
+mod floors;
+mod records;
+
+pub use answers::Asked;
+use std::collections::BTreeMap;
+use tallyguard_protocol::ids::CellId;
+
+#[derive(Default)]
+pub struct Audit {
+    volumes: BTreeMap<usize, records::Shown>,
+    syncs: durability::Syncs,
+    floors: floors::Floors,
+    /// The furthest term and index that an identity had applied when it told anyone anything.
+    promised: BTreeMap<CellId, (u64, u64)>,
+}
