@@ -77,7 +77,8 @@ impl World {
     }
 
     fn choose_node(&mut self, cell: usize) -> Option<NodeId> {
-        let is_misrouted = !self.is_calm() && self.dice.chance(MISROUTED);
+        let is_served = self.live(cell).any(|(_, node)| node.notice.leads);
+        let is_misrouted = !self.is_calm() && (!is_served || self.dice.chance(MISROUTED));
         let is_chosen = |&id: &NodeId| {
             is_misrouted || (self.nodes[id].notice.leads && self.nodes[id].held.is_none())
         };

@@ -143,11 +143,15 @@ impl World {
         let moves = self.cells.len() > 1 && self.dice.chance(0.8);
         let victim =
             if moves && self.dice.chance(0.4) { (cell + 1) % self.cells.len() } else { cell };
-        let delay = self.plan.hop + self.dice.up_to(4 * (self.plan.hop + self.plan.sync));
+        // A move first freezes its volumes, and takes effect in a later entry.
+        let (hop, sync) = (self.plan.hop, self.plan.sync);
+        let freezing = if moves { 3 * hop + sync + self.dice.up_to(2 * hop) } else { ms(0) };
+        let delay = freezing + hop + self.dice.up_to(4 * (hop + sync));
         self.prolong_chaos(ms(300));
         if victim == cell && self.dice.chance(0.75) {
             let from = self.nodes[leader].place.machine;
-            self.cut_where(cell, self.now + delay, |sender, _| sender == from);
+            let until = self.now + delay;
+            self.after(freezing, move |it| it.cut_where(cell, until, |sender, _| sender == from));
         }
         self.after(delay, move |world| world.blackout(victim));
         if moves {

@@ -40,7 +40,7 @@ fn an_answer_from_a_follower_or_deposed_leader_is_caught() {
 
 #[test]
 fn a_missing_fence_is_caught() {
-    is_caught(Bug::NoFence, "stale answer");
+    is_caught(Bug::NoFence, "two owners");
 }
 
 #[test]
