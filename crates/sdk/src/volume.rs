@@ -81,6 +81,13 @@ impl Volume {
         Pending::new(&self.driver, taken.map(|(value, ticket)| (Ok(value), ticket)), |_, _| ())
     }
 
+    /// For the SQLite adapter, which reads many pages under one confirmation. What `body` sees may
+    /// be stale or unacked, unless the caller keeps it from changing and confirms with `read`.
+    #[doc(hidden)]
+    pub fn read_unconfirmed<T>(&self, body: impl FnOnce(&View<'_>) -> T) -> Result<T, Error> {
+        self.driver.step(|state| state.instance.read_unconfirmed(body))
+    }
+
     /// Resolves to the write's counter.
     pub fn put(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Pending<u64> {
         self.set(key.as_ref(), Some(value.as_ref()))
@@ -138,6 +145,13 @@ impl Volume {
     fn finish(self, how: fn(&mut Instance) -> Result<Ticket, Error>) -> Pending<()> {
         let taken = self.driver.step(|state| how(&mut state.instance));
         Pending::new(&self.driver, taken.map(|ticket| (Ok(()), ticket)), |_, _| ())
+    }
+}
+
+/// Handles are equal if they are of the same instance.
+impl PartialEq for Volume {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.driver, &other.driver)
     }
 }
 

@@ -218,6 +218,11 @@ impl Instance {
         Ok((value, self.take_call(CallKind::Read)?))
     }
 
+    /// Reads now, and asks the mesh nothing.
+    pub fn read_unconfirmed<T>(&mut self, body: impl FnOnce(&View<'_>) -> T) -> Result<T, Error> {
+        Ok(body(&View::new(&self.serving()?.store)))
+    }
+
     /// Takes no more calls, and ends once the earlier ones and any checkpoint are done.
     pub fn close(&mut self) -> Result<Ticket, Error> {
         self.take_call(CallKind::Close)
