@@ -1,4 +1,4 @@
-//! Three sample enclave programs, written on the public SDK alone.
+//! The sample enclave programs, written on the public SDK and its SQLite adapter alone.
 //!
 //! Each is one function from a request to an answer. They share a loop that speaks JSON lines.
 #![forbid(unsafe_code)]
@@ -7,6 +7,7 @@ mod kv;
 mod limiter;
 mod requests;
 mod serve;
+mod sql;
 mod stored;
 mod vault;
 pub mod verifier;
@@ -16,9 +17,10 @@ use std::process::ExitCode;
 /// A program's `main`, for an enclave to run.
 pub type Entry = fn() -> ExitCode;
 
-const SAMPLES: [(&str, Entry); 3] = [
+const SAMPLES: [(&str, Entry); 4] = [
     ("kv", || serve::main(kv::answer)),
     ("limiter", || serve::main(limiter::answer)),
+    ("sql", || serve::main(sql::program())),
     ("vault", || serve::main(vault::answer)),
 ];
 

@@ -45,7 +45,9 @@ impl Answer {
     }
 }
 
-pub fn main<R: DeserializeOwned + 'static>(program: fn(&Volume, R) -> Answer) -> ExitCode {
+pub fn main<R: DeserializeOwned>(
+    program: impl FnMut(&Volume, R) -> Answer + Send + 'static,
+) -> ExitCode {
     let mut output = BufWriter::with_capacity(BUFFER, io::stdout());
     match serve(program, &mut output).and_then(|ended| output.flush().map(|()| ended)) {
         Ok(ended) => ended.map_or(0, Code::exit_code).into(),
@@ -57,8 +59,8 @@ pub fn main<R: DeserializeOwned + 'static>(program: fn(&Volume, R) -> Answer) ->
 }
 
 /// Returns the error that ended the instance, if one did.
-fn serve<R: DeserializeOwned + 'static>(
-    program: fn(&Volume, R) -> Answer,
+fn serve<R: DeserializeOwned>(
+    mut program: impl FnMut(&Volume, R) -> Answer + Send + 'static,
     output: &mut impl Write,
 ) -> io::Result<Option<Code>> {
     let volume = match pollster::block_on(tallyguard_sdk::open_in_enclave()) {
@@ -84,13 +86,14 @@ fn serve<R: DeserializeOwned + 'static>(
 }
 
 fn make_calls<R: DeserializeOwned>(
-    call: impl Fn(R) -> Answer,
+    mut call: impl FnMut(R) -> Answer,
     made: &Sender<Answer>,
     released: &Receiver<usize>,
 ) -> io::Result<()> {
     let (mut input, mut held) = (BufReader::with_capacity(BUFFER, io::stdin()), 0);
     while let Some((request, bytes)) = requests::next(&mut input)? {
-        let answer = request.map_or_else(|error| Answer::ready(Err(error)), &call).holding(bytes);
+        let answer =
+            request.map_or_else(|error| Answer::ready(Err(error)), &mut call).holding(bytes);
         held += answer.bytes;
         made.send(answer).map_err(|_| io::ErrorKind::BrokenPipe)?;
         while held > BUDGET {

@@ -21,7 +21,7 @@ use tallyguard_sdk::enclave::Dir;
 /// this command, and its exit code is this command's.
 #[derive(clap::Args)]
 pub struct Args {
-    /// `kv`, `limiter`, `vault`, or the path of your own program, such as `./counter`.
+    /// `kv`, `limiter`, `sql`, `vault`, or the path of your own program, such as `./counter`.
     #[arg(value_parser = Program::parse)]
     program: Program,
     #[command(flatten)]
@@ -107,7 +107,7 @@ impl Program {
         match tallyguard_programs::sample(text) {
             Some(_) => Ok(Self::Sample(text.into())),
             None if text.contains('/') => Ok(Self::Image(text.into())),
-            None => Err("choose kv, limiter or vault, or give a path with a `/` in it"),
+            None => Err("choose kv, limiter, sql or vault, or give a path with a `/` in it"),
         }
     }
 

@@ -18,5 +18,6 @@ mod scenarios;
 mod services;
 mod setup;
 mod signing;
+mod sql;
 mod support;
 mod upgrade;

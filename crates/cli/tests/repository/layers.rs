@@ -1,12 +1,14 @@
 //! Dependencies run one way, so that no trusted crate comes to rest on an untrusted one.
 
 use crate::{entries, read, root};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use toml::Table;
 
 /// A crate may use only those before it. The trusted ones end with `node`.
-const PRODUCT: [&str; 10] =
-    ["protocol", "enclave", "platform", "sdk", "programs", "mesh", "serve", "node", "host", "ops"];
+const PRODUCT: [&str; 12] = [
+    "protocol", "enclave", "platform", "sdk", "vfs", "sqlite", "programs", "mesh", "serve", "node",
+    "host", "ops",
+];
 
 /// What a crate is built with, which leaves out what only its tests use.
 fn dependencies(dir: &Path) -> Table {
@@ -34,7 +36,7 @@ fn each_crate_of_the_product_uses_only_those_below_it() {
 
 #[test]
 fn the_samples_use_only_the_sdk_and_the_checker_none_of_the_product() {
-    assert_eq!(siblings(&root().join("crates/programs")), ["sdk"]);
+    assert_eq!(siblings(&root().join("crates/programs")), ["sdk", "sqlite"]);
     assert_eq!(siblings(&root().join("lab/check")), [""; 0]);
 }
 
@@ -48,16 +50,34 @@ fn only_tests_turn_on_the_planted_bugs() {
 }
 
 #[test]
-fn unsafe_code_is_forbidden_outside_one_module_of_the_platform() {
+fn a_node_is_built_without_sqlite() {
+    let mut crates = vec!["node".to_owned()];
+    while let Some(name) = crates.pop() {
+        let dir = root().join("crates").join(name);
+        assert!(!dependencies(&dir).keys().any(|used| used.contains("sqlite")), "{dir:?}");
+        crates.extend(siblings(&dir));
+    }
+}
+
+/// How often the sources under `dir` name the lint, which the workspace denies to every module.
+fn mentions_of_unsafe_code(dir: &Path) -> usize {
+    let count = |path: &PathBuf| match path.is_dir() {
+        true => mentions_of_unsafe_code(path),
+        false => read(path).matches("unsafe_code").count(),
+    };
+    entries(dir).iter().map(count).sum()
+}
+
+#[test]
+fn unsafe_code_is_forbidden_outside_the_modules_that_call_c() {
     for name in PRODUCT {
-        let library = read(&root().join("crates").join(name).join("src/lib.rs"));
+        let sources = root().join("crates").join(name).join("src");
         let rule = match name {
             "platform" => "#[allow(unsafe_code)]\nmod sys;",
+            "vfs" => "#[allow(unsafe_code)]\nmod ffi;",
             _ => "#![forbid(unsafe_code)]",
         };
-        assert!(library.contains(rule), "{name} lacks {rule}");
+        assert!(read(&sources.join("lib.rs")).contains(rule), "{name} lacks {rule}");
+        assert_eq!(mentions_of_unsafe_code(&sources), 1, "{name}");
     }
-    let sources = entries(&root().join("crates/platform/src"));
-    let mentions = sources.iter().map(|file| read(file).matches("unsafe_code").count());
-    assert_eq!(mentions.sum::<usize>(), 1, "the workspace denies it to every other module");
 }

@@ -1,0 +1,152 @@
+//! The `sql` sample on real processes: its lines, takeovers and power cuts.
+
+use crate::support::{Dev, Mesh, Program, Signal, Slot, copy_files, run, signal, tallyguard};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use serde_json::{Value, json};
+use std::path::Path;
+
+fn launch(mesh: &Mesh, disk: &Path) -> Program {
+    Program::start(mesh.run_command("sql", "db", disk).args(["--timeout", "60"]))
+}
+
+fn request(sql: &str) -> Value {
+    json!({"op": "execute", "sql": sql})
+}
+
+#[track_caller]
+fn rows(program: &mut Program, sql: &str) -> Value {
+    let answer = program.call(request(sql));
+    assert_eq!(answer["ok"], true, "{sql}: {answer}");
+    answer["rows"].clone()
+}
+
+#[test]
+fn values_keep_their_types_and_a_bad_request_changes_nothing() {
+    let mesh = Dev::start(&["--nodes", "3"]);
+    let mut sql = launch(&mesh, &mesh.scratch("disk")).booted();
+    let values = json!([null, i64::MIN, 0.5, "'); drop table t; --\u{0}é", {"hex": "00ff"}]);
+    let echo = json!({"op": "execute", "sql": "select ?, ?, ?, ?, ?", "params": values});
+    assert_eq!(sql.call(echo), json!({"ok": true, "rows": [values]}));
+    assert_eq!(
+        rows(&mut sql, "select 9e999, cast(x'ff' as text)"),
+        json!([["Inf", {"hex": "ff"}]])
+    );
+
+    rows(&mut sql, "create table t (v unique)");
+    assert_eq!(rows(&mut sql, "insert into t values (1), (2) returning v;"), json!([[1], [2]]));
+    let with =
+        |params| json!({"op": "execute", "sql": "insert into t values (?)", "params": params});
+    for (bad, error) in [
+        (request("selec 1"), "bad_request"),
+        (request(""), "bad_request"),
+        (request("delete from t; delete from t"), "bad_request"),
+        (request("delete from t\0 where v = 9"), "bad_request"),
+        (request("insert into t values (3), (1)"), "bad_request"),
+        (request("insert into t values (3), (1) returning v"), "bad_request"),
+        (request("pragma locking_mode = exclusive"), "bad_request"),
+        (
+            request(&format!("vacuum into 'file:{}?vfs=unix'", mesh.scratch("leak").display())),
+            "bad_request",
+        ),
+        (request("select load_extension('libm.so.6')"), "bad_request"),
+        (request("delete from t returning zeroblob(9000000)"), "too_large"),
+        (
+            request("with recursive n as (select 1 union all select 1 from n) select * from n"),
+            "too_large",
+        ),
+        (with(json!([])), "bad_request"),
+        (with(json!([u64::MAX])), "bad_request"),
+        (with(json!([[3]])), "bad_request"),
+    ] {
+        let answer = sql.call(bad.clone());
+        assert_eq!(
+            (&answer["error"], &answer["in_doubt"]),
+            (&error.into(), &false.into()),
+            "{bad}"
+        );
+    }
+    // The end of the input rolls an open transaction back.
+    rows(&mut sql, "begin");
+    rows(&mut sql, "delete from t");
+    assert_eq!(sql.finish(), Some(0));
+    let mut sql = launch(&mesh, &mesh.scratch("disk")).booted();
+    assert_eq!(rows(&mut sql, "select v from t"), json!([[1], [2]]));
+}
+
+#[test]
+fn a_replaced_instance_answers_nothing_even_inside_a_transaction_and_an_old_disk_is_refused() {
+    let (mesh, disk) = (Dev::start(&["--nodes", "3"]), |mesh: &Dev| mesh.scratch("disk"));
+    let mut first = launch(&mesh, &disk(&mesh)).booted();
+    rows(&mut first, "create table keys as select 'secret' as v");
+    rows(&mut first, "begin");
+    assert_eq!(rows(&mut first, "select v from keys"), json!([["secret"]]));
+
+    let mut clone = launch(&mesh, &copy_files(&disk(&mesh), &mesh.scratch("copy"))).booted();
+    rows(&mut clone, "delete from keys");
+    assert_eq!(first.call(request("select v from keys"))["error"], "fenced");
+    assert_eq!(first.finish(), Some(4));
+    launch(&mesh, &disk(&mesh)).refused("stale", 5);
+}
+
+/// Each transfer is a transaction of several statements, which moves money and logs itself.
+fn transfer(number: u64, rng: &mut SmallRng) -> [Value; 5] {
+    let [from, to] = [(); 2].map(|()| rng.random_range(1..=200));
+    [
+        "begin".into(),
+        format!("update accounts set balance = balance - {number} where rowid = {from}"),
+        format!("insert into log values ({number}, randomblob({}))", 1 << rng.random_range(0..16)),
+        format!("update accounts set balance = balance + {number} where rowid = {to}"),
+        "commit".into(),
+    ]
+    .map(|sql: String| request(&sql))
+}
+
+#[test]
+fn the_database_is_intact_with_every_acked_commit_after_power_cuts_and_takeovers() {
+    const IN_FLIGHT: u64 = 40;
+    let (mut mesh, mut rng) = (Dev::start(&["--nodes", "3"]), SmallRng::seed_from_u64(1));
+    let disk = mesh.scratch("disk");
+    let mut sql = launch(&mesh, &disk).booted();
+    for statement in [
+        "create table accounts as with recursive n (i) as
+             (select 1 union all select i + 1 from n where i < 200) select 0 as balance from n",
+        "create index by_balance on accounts (balance)",
+        "create table log (number integer primary key, note)",
+    ] {
+        rows(&mut sql, statement);
+    }
+    let mut settled = 0;
+    for round in 0..9 {
+        let requests = (1..=IN_FLIGHT).flat_map(|number| transfer(settled + number, &mut rng));
+        requests.for_each(|request| assert!(sql.send(&request)));
+        let mut answers: Vec<_> =
+            (0..rng.random_range(5..50)).flat_map(|_| sql.receive()).collect();
+        match round % 3 {
+            0 => signal(sql.pid(), Signal::KILL),
+            1 => {
+                mesh.stop();
+                mesh.recover();
+            }
+            // The next launch takes over from a live instance, in its directory.
+            _ => {}
+        }
+        let mut next = launch(&mesh, &disk).booted();
+        sql.finish();
+        answers.extend(std::iter::from_fn(|| sql.receive()));
+        let acked = answers.iter().take_while(|answer| answer["ok"] == true).count() as u64 / 5;
+
+        assert_eq!(rows(&mut next, "pragma integrity_check"), json!([["ok"]]));
+        assert_eq!(rows(&mut next, "select sum(balance) from accounts"), json!([[0]]));
+        let log = rows(&mut next, "select count(*), max(number) from log");
+        let kept = log[0][0].as_u64().unwrap();
+        assert!(kept >= settled + acked && log[0][1] == kept, "{settled} + {acked}: {log}");
+        (sql, settled) = (next, kept);
+    }
+}
+
+#[test]
+fn it_holds_against_every_attack() {
+    let _slot = Slot::take();
+    assert_eq!(run(tallyguard().args(["attack", "sql", "--json"])).ok().json()["ok"], true);
+}

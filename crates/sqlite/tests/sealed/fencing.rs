@@ -1,0 +1,99 @@
+//! Every way found to make SQLite answer from its cache, tried on an instance that has been replaced.
+
+use crate::*;
+use rusqlite::OpenFlags;
+
+#[track_caller]
+fn assert_fenced(db: &Connection, sql: &str) {
+    assert_eq!(failure(db, sql).code(), Code::Fenced, "{sql}");
+}
+
+fn open_with(launch: &Launch, path: &str, flags: OpenFlags) -> rusqlite::Result<Connection> {
+    let vfs = tallyguard_sqlite::register(&launch.volume).unwrap();
+    Connection::open_with_flags_and_vfs(path, flags, vfs.name())
+}
+
+#[test]
+fn a_replaced_instance_answers_nothing_from_its_cache() {
+    // A failed constraint, and an update that matches nothing, tell of the state too.
+    for sql in ["SELECT v FROM t", "INSERT INTO t VALUES (1)", "DELETE FROM t WHERE v = 9"] {
+        let launch = Launch::new();
+        assert_eq!(one::<i64>(&launch.db, "SELECT v FROM t"), 1);
+        launch.take_over().execute_batch("DELETE FROM t").unwrap();
+        assert_fenced(&launch.db, sql);
+    }
+}
+
+#[test]
+fn a_transaction_that_was_open_at_the_takeover_cannot_commit() {
+    let launch = Launch::new();
+    launch.db.execute_batch("BEGIN; INSERT INTO t VALUES (2)").unwrap();
+    let clone = launch.take_over();
+    assert_fenced(&launch.db, "COMMIT");
+    assert_eq!(one::<i64>(&clone, "SELECT sum(v) FROM t"), 1);
+}
+
+#[test]
+fn exclusive_locking_is_refused_however_it_is_asked_for() {
+    let launch = Launch::new();
+    for sql in ["PRAGMA locking_mode = EXCLUSIVE", "PRAGMA main.\"Locking_Mode\"('exclusive')"] {
+        assert_refused(failure(&launch.db, sql), "exclusive locking");
+    }
+    // These reach another file's VFS, so they must leave the sealed one alone.
+    launch.db.execute_batch("ATTACH ':memory:' AS m; PRAGMA m.locking_mode = EXCLUSIVE").unwrap();
+    launch.db.execute_batch("PRAGMA temp.locking_mode = EXCLUSIVE").unwrap();
+    launch.db.execute_batch("UPDATE t SET v = 2; SELECT v FROM t").unwrap();
+    launch.take_over();
+    assert_fenced(&launch.db, "SELECT v FROM t");
+}
+
+#[test]
+fn a_connection_to_another_file_cannot_attach_a_sealed_one() {
+    let launch = Launch::new();
+    let vfs = tallyguard_sqlite::register(&launch.volume).unwrap();
+    let plain = Connection::open_in_memory().unwrap();
+    plain.execute_batch("PRAGMA locking_mode = EXCLUSIVE").unwrap();
+    let attach = format!("ATTACH 'file:{NAME}?vfs={}' AS sealed", vfs.name().to_str().unwrap());
+    assert_refused(failure(&plain, &attach), "no other file");
+}
+
+#[test]
+fn the_options_that_skip_locking_are_refused() {
+    let launch = Launch::new();
+    for option in ["nolock=1", "immutable=true", "mode=ro&immutable=YES"] {
+        let opened = open_with(&launch, &format!("file:{NAME}?{option}"), OpenFlags::default());
+        assert_refused(opened.unwrap_err().into(), "skip the mesh");
+    }
+}
+
+#[test]
+fn an_unfinished_query_does_not_spare_later_ones_their_confirmation() {
+    let launch = Launch::new();
+    launch.db.execute_batch("INSERT INTO t VALUES (2)").unwrap();
+    let mut unfinished = launch.db.prepare("SELECT v FROM t").unwrap();
+    let mut rows = unfinished.raw_query();
+    assert!(rows.next().unwrap().is_some());
+    assert_eq!(one::<i64>(&launch.db, "SELECT sum(v) FROM t"), 3);
+    launch.take_over();
+    assert_fenced(&launch.db, "-- a comment\nSELECT sum(v) FROM t");
+}
+
+#[test]
+fn one_connection_never_reads_under_the_lock_of_another() {
+    let launch = Launch::new();
+    let shared = OpenFlags::default() | OpenFlags::SQLITE_OPEN_SHARED_CACHE;
+    let first = open_with(&launch, NAME, shared).unwrap();
+    let second = open_with(&launch, first.path().unwrap(), shared).unwrap();
+    first.execute_batch("BEGIN; SELECT v FROM t").unwrap();
+    second.execute_batch("SELECT v FROM t; BEGIN").unwrap();
+    launch.take_over();
+    assert_fenced(&second, "SELECT v FROM t");
+}
+
+#[test]
+fn an_old_disk_is_refused() {
+    let launch = Launch::new();
+    let old = launch.disk.snapshot();
+    launch.db.execute_batch("DELETE FROM t").unwrap();
+    assert_eq!(launch.mesh.open("v", &old).unwrap_err().code(), Code::Stale);
+}

@@ -1,0 +1,61 @@
+//! What the host gets to see, and what it is left with.
+
+use crate::*;
+use rusqlite::backup::Backup;
+use rusqlite::hooks::{AuthContext, Authorization};
+
+const SECRET: &str = "a-secret-in-plain-text";
+
+fn secrets(count: usize) -> String {
+    fill(count, 16).replace("randomblob(16)", &format!("'{SECRET}' || hex(randomblob(100))"))
+}
+
+#[test]
+fn sql_cannot_copy_a_database_to_a_file_of_the_host() {
+    let (launch, dir) = (Launch::new(), tempfile::tempdir().unwrap());
+    let plain = format!("file:{}/plain?vfs=unix", dir.path().display());
+    for sql in [
+        format!("ATTACH '{plain}' AS plain"),
+        format!("ATTACH '' || '{plain}' AS plain"),
+        format!("VACUUM INTO '{plain}'"),
+        "ATTACH 'other.db' AS other".into(),
+    ] {
+        assert_refused(failure(&launch.db, &sql), "no other file");
+    }
+    assert_eq!(dir.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn a_program_that_attaches_a_file_anyway_cannot_commit_to_both() {
+    let (mut launch, dir) = (Launch::new(), tempfile::tempdir().unwrap());
+    launch.db.authorizer(Some(|_: AuthContext| Authorization::Allow)).unwrap();
+    let attach = format!("ATTACH 'file:{}/plain?vfs=unix' AS plain", dir.path().display());
+    launch.db.execute_batch(&attach).unwrap();
+    launch.db.execute_batch("BEGIN; CREATE TABLE plain.p (v); DELETE FROM t").unwrap();
+    assert_refused(failure(&launch.db, "COMMIT"), "another file");
+    assert_eq!(one::<i64>(&launch.take_over(), "SELECT count(*) FROM t"), 1);
+}
+
+#[test]
+fn what_is_deleted_leaves_the_volume() {
+    let launch = Launch::new();
+    launch.db.execute_batch(&secrets(2000)).unwrap();
+    let full = launch.stored().len();
+    launch.db.execute_batch("DELETE FROM t WHERE v <> 1").unwrap();
+    assert!(!contains(&launch.stored(), SECRET) && launch.stored().len() < full / 10);
+    assert_intact(&launch.take_over());
+}
+
+#[test]
+fn a_plain_database_in_wal_mode_is_imported_by_a_backup() {
+    let (launch, dir) = (Launch::new(), tempfile::tempdir().unwrap());
+    let plain = Connection::open(dir.path().join("plain")).unwrap();
+    plain.execute_batch("PRAGMA page_size = 1024; PRAGMA journal_mode = WAL").unwrap();
+    plain.execute_batch(&format!("CREATE TABLE t (v); {}", fill(500, 300))).unwrap();
+    let mut sealed = launch.connect();
+    Backup::new(&plain, &mut sealed).unwrap().run_to_completion(7, Duration::ZERO, None).unwrap();
+    sealed.execute_batch("INSERT INTO t VALUES (1)").unwrap();
+    let clone = launch.take_over();
+    assert_eq!(one::<i64>(&clone, "SELECT count(*) FROM t"), 501);
+    assert_intact(&clone);
+}

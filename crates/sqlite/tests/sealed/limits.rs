@@ -1,0 +1,37 @@
+//! The volume's limits are SQLite's "database or disk is full", and nothing is lost to them.
+
+use crate::*;
+
+const MIB: usize = 1 << 20;
+
+#[track_caller]
+fn assert_full(db: &Connection, sql: &str, what: &str) {
+    let error = db.execute_batch(sql).unwrap_err();
+    assert_eq!(error.sqlite_error_code(), Some(rusqlite::ErrorCode::DiskFull));
+    let error = Error::from(error);
+    assert!(error.code() == Code::TooLarge && error.to_string().contains(what), "{error}");
+}
+
+#[test]
+fn a_transaction_or_a_database_that_is_too_large_is_refused_and_the_connection_goes_on() {
+    let launch = Launch::new();
+    let db = &launch.db;
+    db.execute_batch("DROP TABLE t; CREATE TABLE t (v)").unwrap();
+    assert_full(db, &fill(1_000_000, MIB), "transaction");
+    for _ in 0..4 {
+        db.execute_batch(&fill(60, MIB)).unwrap();
+    }
+    assert_full(db, &fill(60, MIB), "database");
+    // The volume's other keys count too.
+    for key in 0..10 {
+        launch.volume.put([key], vec![1; MIB]).wait().unwrap();
+    }
+    assert_full(db, &fill(10, MIB), "volume");
+    assert_eq!(one::<i64>(db, "SELECT count(*) FROM t"), 240);
+
+    // Deleting is never too large, since freed pages are not stored.
+    db.execute_batch(&format!("DELETE FROM t; {}", fill(10, MIB))).unwrap();
+    let clone = launch.take_over();
+    assert_eq!(one::<i64>(&clone, "SELECT count(*) FROM t"), 10);
+    assert_intact(&clone);
+}

@@ -1,0 +1,52 @@
+//! A pipelined connection releases no result that the mesh has not vouched for.
+
+use crate::*;
+use tallyguard_sqlite::Pipelined;
+
+fn sum(db: &Connection) -> rusqlite::Result<i64> {
+    db.query_row("SELECT sum(v) FROM t", [], |row| row.get(0))
+}
+
+#[test]
+fn a_replaced_instance_releases_no_row_and_no_error_even_inside_a_transaction() {
+    let launch = Launch::new();
+    let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
+    db.run(|db| db.execute_batch("BEGIN")).wait().unwrap();
+    assert_eq!(db.run(sum).wait(), Ok(1));
+    launch.take_over();
+    let silent = launch.mesh.cell();
+    let (read, clash) = (db.run(sum), db.run(|db| db.execute("INSERT INTO t VALUES (1)", [])));
+    drop(silent);
+    assert_eq!(read.wait().unwrap_err().code(), Code::Fenced);
+    assert_eq!(clash.wait().unwrap_err().code(), Code::Fenced);
+}
+
+#[test]
+fn calls_do_not_wait_for_the_mesh_but_their_results_do() {
+    let launch = Launch::waiting(Duration::from_secs(1));
+    let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
+    let silent = launch.mesh.cell();
+    // This drops the statement at its first row, and with it any error from its commit.
+    let charge = "UPDATE t SET v = v + 1 RETURNING v";
+    let write = db.run(|db| db.query_row(charge, [], |row| row.get::<_, i64>(0)));
+    let read = db.run(sum);
+    assert!(write.wait().unwrap_err().in_doubt());
+    let error = read.wait().unwrap_err();
+    assert_eq!((error.code(), error.in_doubt()), (Code::Unavailable, false));
+    // Another connection must not read the commit before its ack, either.
+    assert_eq!(failure(&launch.db, "SELECT v FROM t").code(), Code::Unavailable);
+    drop(silent);
+    assert_eq!(db.run(sum).wait(), Ok(2));
+}
+
+#[test]
+fn a_commit_that_the_volume_refuses_fails_at_once() {
+    let launch = Launch::new();
+    let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
+    db.run(|db| db.execute_batch("BEGIN; DELETE FROM t")).wait().unwrap();
+    launch.volume.clone().close().wait().unwrap();
+    let mut seen = None;
+    let commit = db.run(|db| db.execute_batch("COMMIT").inspect_err(|_| seen = Some(())));
+    assert!(!commit.wait().unwrap_err().in_doubt() && seen.is_some());
+    assert_eq!(sum(&launch.take_over()), Ok(1));
+}

@@ -1,0 +1,92 @@
+//! The functions of the program's own SQLite. A copy of ours would have its own list of VFSes.
+
+use super::vfs::RawVfs;
+use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
+use std::ptr::NonNull;
+use std::sync::OnceLock;
+use tallyguard_sdk::Error;
+
+pub(super) type Connection = *mut c_void;
+pub(super) type Statement = *mut c_void;
+pub(super) type Text = *const c_char;
+type Any = *mut c_void;
+type Extension = unsafe extern "C" fn(Connection, Any, Any) -> c_int;
+type Authorizer = unsafe extern "C" fn(Any, c_int, Text, Text, Text, Text) -> c_int;
+type Tracer = unsafe extern "C" fn(c_uint, Any, Statement, Text) -> c_int;
+
+macro_rules! functions {
+    ($(fn $name:ident($($argument:ty),*) $(-> $result:ty)?;)*) => {
+        /// The functions of one copy of SQLite, version 3.14 or later.
+        #[derive(Clone, Copy)]
+        pub struct Library {
+            $(pub(super) $name: unsafe extern "C" fn($($argument),*) $(-> $result)?,)*
+        }
+
+        impl Library {
+            /// The SQLite that is linked into the program. Only a program that uses this needs one.
+            pub const LINKED: Self = {
+                unsafe extern "C" {
+                    $(fn $name($(_: $argument),*) $(-> $result)?;)*
+                }
+                Self { $($name),* }
+            };
+
+            /// Asks `find` for each function by its name.
+            ///
+            /// # Safety
+            /// Each address is of SQLite's function of that name, and stays valid for ever.
+            pub unsafe fn find(
+                mut find: impl FnMut(&CStr) -> Option<NonNull<c_void>>,
+            ) -> Result<Self, Error> {
+                let mut address_of = |name: &str| {
+                    let missing = || Error::BadRequest(format!("this SQLite has no {name}"));
+                    find(&std::ffi::CString::new(name).map_err(|_| missing())?).ok_or_else(missing)
+                };
+                Ok(Self {$(
+                    $name: unsafe {
+                        std::mem::transmute::<
+                            NonNull<c_void>,
+                            unsafe extern "C" fn($($argument),*) $(-> $result)?,
+                        >(address_of(stringify!($name))?)
+                    },
+                )*})
+            }
+        }
+    };
+}
+
+functions! {
+    fn sqlite3_auto_extension(Extension) -> c_int;
+    fn sqlite3_column_count(Statement) -> c_int;
+    fn sqlite3_exec(Connection, Text, Any, Any, Any) -> c_int;
+    fn sqlite3_file_control(Connection, Text, c_int, Any) -> c_int;
+    fn sqlite3_get_autocommit(Connection) -> c_int;
+    fn sqlite3_interrupt(Connection);
+    fn sqlite3_malloc(c_int) -> Any;
+    fn sqlite3_randomness(c_int, Any);
+    fn sqlite3_set_authorizer(Connection, Authorizer, Any) -> c_int;
+    fn sqlite3_sql(Statement) -> Text;
+    fn sqlite3_stmt_readonly(Statement) -> c_int;
+    fn sqlite3_trace_v2(Connection, c_uint, Tracer, Any) -> c_int;
+    fn sqlite3_uri_boolean(Text, Text, c_int) -> c_int;
+    fn sqlite3_vfs_find(Text) -> *mut RawVfs;
+    fn sqlite3_vfs_register(*mut RawVfs, c_int) -> c_int;
+    fn sqlite3_vfs_unregister(*mut RawVfs) -> c_int;
+}
+
+static ADOPTED: OnceLock<Library> = OnceLock::new();
+
+impl Library {
+    /// Makes this the process's SQLite, since some callbacks are not told which one calls them.
+    pub(super) fn adopt(self) -> Result<(), Error> {
+        let adopted = ADOPTED.get_or_init(|| self);
+        if std::ptr::fn_addr_eq(adopted.sqlite3_vfs_register, self.sqlite3_vfs_register) {
+            return Ok(());
+        }
+        Err(Error::BadRequest("another copy of SQLite in this process has the sealed VFS".into()))
+    }
+}
+
+pub(super) fn sqlite() -> &'static Library {
+    ADOPTED.get().expect("a library is adopted before any callback is registered")
+}

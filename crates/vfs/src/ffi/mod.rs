@@ -1,0 +1,49 @@
+//! The boundary with SQLite, and this crate's only unsafe code. It holds no logic of its own.
+//!
+//! Each callback relies on what SQLite documents of its VFS: pointers are valid for the call,
+//! strings end in a zero, and no two threads use one file or connection at once.
+
+mod connection;
+mod file;
+mod library;
+mod vfs;
+
+pub use library::Library;
+pub use vfs::Vfs;
+
+use crate::failure::{Failure, code};
+use std::ffi::{CStr, c_char, c_int};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use tallyguard_sdk::Error;
+
+/// Runs a callback's body, and gives SQLite its result code. No panic unwinds into C.
+fn result_of(body: impl FnOnce() -> Result<(), Failure>) -> c_int {
+    let panicked = |_| {
+        let bug = Error::Io("a bug made the sealed database's code panic".into());
+        Err(Failure::new(code::IOERR, Error::InDoubt(Box::new(bug))))
+    };
+    catch_unwind(AssertUnwindSafe(body))
+        .unwrap_or_else(panicked)
+        .map_or_else(|it| it.0, |()| code::OK)
+}
+
+/// # Safety
+/// `text` is null, or a C string that outlives the result.
+unsafe fn bytes_of<'a>(text: *const c_char) -> Option<&'a [u8]> {
+    (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) }.to_bytes())
+}
+
+/// Copies `text` and a zero to `buffer`, cut short if need be.
+///
+/// # Safety
+/// `buffer` has room for `size` bytes.
+unsafe fn copy_text(text: &[u8], buffer: *mut c_char, size: c_int) {
+    let Some(room) = usize::try_from(size).ok().and_then(|size| size.checked_sub(1)) else {
+        return;
+    };
+    let length = text.len().min(room);
+    unsafe {
+        buffer.copy_from_nonoverlapping(text.as_ptr().cast(), length);
+        buffer.add(length).write(0);
+    }
+}

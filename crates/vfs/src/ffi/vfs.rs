@@ -1,0 +1,262 @@
+//! `sqlite3_vfs`, its methods and its registration.
+
+use super::connection::on_open;
+use super::file::{File, RawFile};
+use super::library::{Library, Text, sqlite};
+use super::{bytes_of, copy_text, result_of};
+use crate::database::Database;
+use crate::failure::{Failure, cause_of, code};
+use crate::namespace::{MAX_PATH, Namespace, database_name, full_path, lock};
+use crate::scratch::Scratch;
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::ptr::{null, null_mut};
+use std::sync::{Arc, Mutex, Weak};
+use std::time::{Duration, SystemTime};
+use tallyguard_sdk::{Error, Volume};
+
+const OPEN_CREATE: c_int = 0x4;
+const OPEN_MAIN_DB: c_int = 0x100;
+const OPEN_SUPER_JOURNAL: c_int = 0x4000;
+const OPEN_WAL: c_int = 0x80000;
+const DAY_MS: i64 = 86_400_000;
+/// The Unix epoch, in milliseconds since the start of the Julian calendar.
+const UNIX_EPOCH_MS: i64 = 2_440_587 * DAY_MS + DAY_MS / 2;
+
+/// Every VFS that was ever registered. None is freed, as a connection may outlive its volume.
+static REGISTERED: Mutex<Vec<&'static Registration>> = Mutex::new(Vec::new());
+
+struct Registration {
+    name: CString,
+    namespace: Weak<Namespace>,
+}
+
+/// A volume's VFS. Its databases can be opened while this, or a connection to one of them, lives.
+#[derive(Clone)]
+pub struct Vfs {
+    name: &'static CStr,
+    namespace: Arc<Namespace>,
+}
+
+impl Vfs {
+    /// Registers a VFS for `volume`, or finds the one that it has. A process's first is `tallyguard`.
+    pub fn register(library: Library, volume: &Volume) -> Result<Self, Error> {
+        library.adopt()?;
+        let mut registered = lock(&REGISTERED);
+        let live = |it: &&'static Registration| {
+            Some(Self { name: &it.name, namespace: it.namespace.upgrade()? })
+        };
+        if let Some(vfs) =
+            registered.iter().filter_map(live).find(|it| it.namespace.volume == *volume)
+        {
+            return Ok(vfs);
+        }
+        let name = match registered.len() {
+            0 => c"tallyguard".into(),
+            earlier => CString::new(format!("tallyguard-{}", earlier + 1)).expect("it has no zero"),
+        };
+        let namespace = Arc::new(Namespace::new(volume.clone()));
+        let registration =
+            Box::leak(Box::new(Registration { name, namespace: Arc::downgrade(&namespace) }));
+        let raw = Box::leak(Box::new(RawVfs::new(registration)));
+        // SAFETY: what these are given lives for ever.
+        unsafe {
+            check((library.sqlite3_auto_extension)(on_open))?;
+            check((library.sqlite3_vfs_register)(raw, 0))?;
+            if registered.is_empty() {
+                reseed(library)?;
+            }
+        }
+        registered.push(registration);
+        Ok(Self { name: &registration.name, namespace })
+    }
+
+    /// What to give `sqlite3_open_v2`, or to put after `vfs=` in a URI.
+    pub fn name(&self) -> &'static CStr {
+        self.name
+    }
+
+    /// Makes connections use this VFS unless they name another.
+    pub fn make_default(&self) -> Result<(), Error> {
+        let sqlite = sqlite();
+        // SAFETY: the name is a C string, and SQLite takes back the VFS that it has just found.
+        check(unsafe {
+            (sqlite.sqlite3_vfs_register)((sqlite.sqlite3_vfs_find)(self.name.as_ptr()), 1)
+        })
+    }
+
+    /// Removes a database from the volume, if it is there. No connection may have it open.
+    pub fn delete(&self, name: &[u8]) -> Result<(), Error> {
+        let deleted = database_name(name).map_or(Ok(()), |name| self.namespace.delete(name));
+        deleted.map_err(|failure| cause_of(failure.0).expect("a failed deletion has a cause"))
+    }
+}
+
+fn check(result: c_int) -> Result<(), Error> {
+    match result {
+        code::OK => Ok(()),
+        _ => Err(Error::Io(format!("SQLite refused the sealed VFS, with result code {result}"))),
+    }
+}
+
+/// SQLite seeds `random()` from the default VFS, which falls back on the host's clock if it cannot
+/// open `/dev/urandom`. So for a moment the default is a copy of itself with our randomness.
+unsafe fn reseed(sqlite: Library) -> Result<(), Error> {
+    unsafe {
+        let default = (sqlite.sqlite3_vfs_find)(null());
+        // A later version would promise more fields than the copy has.
+        let copy =
+            RawVfs { version: 1, next: null_mut(), randomness: Some(randomness), ..*default };
+        let copy = Box::leak(Box::new(copy));
+        check((sqlite.sqlite3_vfs_register)(copy, 1))?;
+        (sqlite.sqlite3_randomness)(0, null_mut());
+        (sqlite.sqlite3_randomness)(1, [0_u8].as_mut_ptr().cast());
+        check((sqlite.sqlite3_vfs_unregister)(copy))
+    }
+}
+
+/// Version 1 of `sqlite3_vfs`.
+#[repr(C)]
+#[derive(Clone, Copy)]
+pub(super) struct RawVfs {
+    version: c_int,
+    file_size: c_int,
+    max_path: c_int,
+    next: *mut RawVfs,
+    name: Text,
+    /// In ours, a [`Registration`].
+    app_data: *const c_void,
+    open: Option<unsafe extern "C" fn(*mut RawVfs, Text, *mut RawFile, c_int, *mut c_int) -> c_int>,
+    delete: Option<unsafe extern "C" fn(*mut RawVfs, Text, c_int) -> c_int>,
+    access: Option<unsafe extern "C" fn(*mut RawVfs, Text, c_int, *mut c_int) -> c_int>,
+    full_pathname: Option<unsafe extern "C" fn(*mut RawVfs, Text, c_int, *mut c_char) -> c_int>,
+    dl_open: Option<extern "C" fn(*mut RawVfs, Text) -> *mut c_void>,
+    dl_error: Option<unsafe extern "C" fn(*mut RawVfs, c_int, *mut c_char)>,
+    /// These two are called only on a library that has been opened.
+    dl_sym: *const c_void,
+    dl_close: *const c_void,
+    randomness: Option<unsafe extern "C" fn(*mut RawVfs, c_int, *mut u8) -> c_int>,
+    sleep: Option<extern "C" fn(*mut RawVfs, c_int) -> c_int>,
+    current_time: Option<unsafe extern "C" fn(*mut RawVfs, *mut f64) -> c_int>,
+    get_last_error: *const c_void,
+}
+
+impl RawVfs {
+    fn new(registration: &'static Registration) -> Self {
+        Self {
+            version: 1,
+            file_size: size_of::<RawFile>() as c_int,
+            max_path: MAX_PATH as c_int,
+            next: null_mut(),
+            name: registration.name.as_ptr(),
+            app_data: std::ptr::from_ref(registration).cast(),
+            open: Some(open),
+            delete: Some(delete),
+            access: Some(access),
+            full_pathname: Some(full_pathname),
+            dl_open: Some(dl_open),
+            dl_error: Some(dl_error),
+            dl_sym: null(),
+            dl_close: null(),
+            randomness: Some(randomness),
+            sleep: Some(sleep),
+            current_time: Some(current_time),
+            get_last_error: null(),
+        }
+    }
+}
+
+unsafe fn namespace(vfs: *mut RawVfs) -> Result<Arc<Namespace>, Failure> {
+    let namespace = unsafe { &*(*vfs).app_data.cast::<Registration>() }.namespace.upgrade();
+    namespace.ok_or_else(|| Failure::new(code::CANTOPEN, Error::Closed))
+}
+
+unsafe extern "C" fn open(
+    vfs: *mut RawVfs,
+    path: Text,
+    raw: *mut RawFile,
+    flags: c_int,
+    granted: *mut c_int,
+) -> c_int {
+    unsafe { raw.write(RawFile::CLOSED) };
+    result_of(|| {
+        let file = if flags & OPEN_MAIN_DB != 0 && !path.is_null() {
+            File::Database(unsafe { open_database(vfs, path, flags) }?)
+        } else if flags & (OPEN_SUPER_JOURNAL | OPEN_WAL) != 0 {
+            // With a super-journal, SQLite ignores the result of the step that commits.
+            let why = "a transaction on a sealed database cannot write to another file as well";
+            return Err(Failure::refusal(code::CANTOPEN, why));
+        } else {
+            File::Scratch(Scratch::default())
+        };
+        unsafe { raw.write(RawFile::new(file)) };
+        if !granted.is_null() {
+            unsafe { granted.write(flags) };
+        }
+        Ok(())
+    })
+}
+
+unsafe fn open_database(vfs: *mut RawVfs, path: Text, flags: c_int) -> Result<Database, Failure> {
+    let is_set =
+        |option: &CStr| unsafe { (sqlite().sqlite3_uri_boolean)(path, option.as_ptr(), 0) } != 0;
+    if is_set(c"nolock") || is_set(c"immutable") {
+        let why = "a sealed database refuses nolock and immutable, which skip the mesh";
+        return Err(Failure::refusal(code::CANTOPEN, why));
+    }
+    let name = unsafe { bytes_of(path) }.and_then(database_name).ok_or(Failure(code::CANTOPEN))?;
+    Database::open(unsafe { namespace(vfs) }?, name, flags & OPEN_CREATE != 0)
+}
+
+/// A journal has gone once it is closed.
+unsafe extern "C" fn delete(vfs: *mut RawVfs, path: Text, _: c_int) -> c_int {
+    let name = unsafe { bytes_of(path) }.and_then(database_name);
+    result_of(|| name.map_or(Ok(()), |name| unsafe { namespace(vfs) }?.delete(name)))
+}
+
+unsafe extern "C" fn access(vfs: *mut RawVfs, path: Text, _: c_int, found: *mut c_int) -> c_int {
+    let name = unsafe { bytes_of(path) }.and_then(database_name);
+    result_of(|| {
+        let exists = name.map_or(Ok(false), |name| unsafe { namespace(vfs) }?.exists(name))?;
+        unsafe { found.write(exists.into()) };
+        Ok(())
+    })
+}
+
+unsafe extern "C" fn full_pathname(
+    _: *mut RawVfs,
+    path: Text,
+    size: c_int,
+    into: *mut c_char,
+) -> c_int {
+    result_of(|| {
+        let full = full_path(unsafe { bytes_of(path) }.unwrap_or_default())?;
+        unsafe { copy_text(&full, into, size) };
+        Ok(())
+    })
+}
+
+extern "C" fn dl_open(_: *mut RawVfs, _: Text) -> *mut c_void {
+    null_mut()
+}
+
+unsafe extern "C" fn dl_error(_: *mut RawVfs, size: c_int, into: *mut c_char) {
+    unsafe { copy_text(b"a sealed database loads no code from the host's files", into, size) };
+}
+
+unsafe extern "C" fn randomness(_: *mut RawVfs, length: c_int, into: *mut u8) -> c_int {
+    let buffer = unsafe { std::slice::from_raw_parts_mut(into.cast(), length as usize) };
+    // SQLite ignores the result, and going on with a known seed would be worse than stopping.
+    getrandom::fill_uninit(buffer).map_or_else(|_| std::process::abort(), |_| length)
+}
+
+extern "C" fn sleep(_: *mut RawVfs, microseconds: c_int) -> c_int {
+    std::thread::sleep(Duration::from_micros(microseconds.max(0) as u64));
+    microseconds
+}
+
+unsafe extern "C" fn current_time(_: *mut RawVfs, days: *mut f64) -> c_int {
+    let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
+    // SQLite rounds down to a millisecond, so aim at the middle of this one.
+    unsafe { days.write(((UNIX_EPOCH_MS + since_epoch) as f64 + 0.5) / DAY_MS as f64) };
+    code::OK
+}

@@ -1,0 +1,33 @@
+//! The SQL that a sealed database refuses, because it would get round the mesh.
+
+/// Why a pragma is refused, if it is.
+pub fn refused_pragma(name: &[u8], value: &[u8]) -> Option<&'static str> {
+    let is = |pragma: &str| name.eq_ignore_ascii_case(pragma.as_bytes());
+    // SQLite takes any beginning of a journal mode's name for that mode.
+    let means_off = !value.is_empty() && b"off".starts_with(&value.to_ascii_lowercase());
+    if is("locking_mode") && value.eq_ignore_ascii_case(b"exclusive") {
+        Some("a sealed database refuses exclusive locking, whose reads the mesh could not confirm")
+    } else if is("journal_mode") && means_off {
+        Some("a sealed database needs its journal, which is in memory, to undo a failed statement")
+    } else if is("count_changes") {
+        Some("a sealed database refuses count_changes, whose row would come before the ack")
+    } else {
+        None
+    }
+}
+
+/// Whether `ATTACH` may open `file`, which is `None` if it is not a literal. `VACUUM` attaches `''`.
+pub fn may_attach(file: Option<&[u8]>) -> bool {
+    matches!(file, Some(b"" | b":memory:"))
+}
+
+pub const ATTACH_REFUSED: &str =
+    "a sealed database shares a connection with no other file; open a connection for each";
+
+/// Tells `RETURNING` from the pragmas that also both write and return rows.
+pub fn has_returning(sql: &[u8]) -> bool {
+    sql.windows(b"returning".len()).any(|word| word.eq_ignore_ascii_case(b"returning"))
+}
+
+pub const RETURNING_REFUSED: &str = "RETURNING gives its rows before the write is acked; \
+    put the statement between BEGIN and COMMIT, and use the rows after that";

@@ -1,0 +1,87 @@
+//! How a database lies in the volume's keys. Numbers are big-endian, so that blocks sort in order.
+//!
+//! ```text
+//! "sqlite/" name 0              version: u8 = 1, length: u64, commits: u64
+//! "sqlite/" name 0 index: u32   that block of the file, unless it is all zeros
+//! ```
+
+use crate::block::BLOCK;
+use tallyguard_sdk::{Error, Transaction, View};
+
+const PREFIX: &[u8] = b"sqlite/";
+const VERSION: u8 = 1;
+
+/// What the volume records about a database beside its blocks.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Header {
+    pub length: u64,
+    /// Zero if the database does not exist.
+    pub commits: u64,
+}
+
+/// The keys of one database.
+pub struct Keys {
+    /// The header's key, and then room for a block's index.
+    key: Vec<u8>,
+}
+
+impl Keys {
+    pub fn new(name: &[u8]) -> Self {
+        Self { key: [PREFIX, name, &[0], &0_u32.to_be_bytes()].concat() }
+    }
+
+    fn of_header(&self) -> &[u8] {
+        &self.key[..self.key.len() - size_of::<u32>()]
+    }
+
+    fn of_block(&mut self, index: u64) -> &[u8] {
+        let index = u32::try_from(index).expect("a database's length is limited");
+        *self.key.last_chunk_mut().expect("the key ends with an index") = index.to_be_bytes();
+        &self.key
+    }
+
+    pub fn header(&self, view: &View<'_>) -> Result<Header, Error> {
+        match view.get(self.of_header()) {
+            None => Ok(Header::default()),
+            Some([VERSION, numbers @ ..]) if let ([length, commits], []) = numbers.as_chunks() => {
+                let [length, commits] = [*length, *commits].map(u64::from_be_bytes);
+                Ok(Header { length, commits })
+            }
+            Some(_) => Err(unreadable()),
+        }
+    }
+
+    pub fn block<'v>(&mut self, view: &'v View<'_>, index: u64) -> Result<&'v [u8], Error> {
+        let block = view.get(self.of_block(index)).unwrap_or(&[0; BLOCK]);
+        if block.len() == BLOCK { Ok(block) } else { Err(unreadable()) }
+    }
+
+    pub fn set_header(&self, tx: &mut Transaction<'_>, header: Header) -> Result<(), Error> {
+        let numbers = [header.length, header.commits].map(u64::to_be_bytes);
+        tx.put(self.of_header(), [&[VERSION], numbers.as_flattened()].concat())
+    }
+
+    /// `None` stands for a block of zeros.
+    pub fn set_block(
+        &mut self,
+        tx: &mut Transaction<'_>,
+        index: u64,
+        block: Option<&[u8]>,
+    ) -> Result<(), Error> {
+        match block {
+            Some(block) => tx.put(self.of_block(index), block),
+            None => tx.delete(self.of_block(index)),
+        }
+    }
+
+    pub fn delete_all(&self, tx: &mut Transaction<'_>) -> Result<(), Error> {
+        let keys: Vec<_> = tx.scan(self.of_header()).map(|(key, _)| key.to_vec()).collect();
+        keys.into_iter().try_for_each(|key| tx.delete(key))
+    }
+}
+
+fn unreadable() -> Error {
+    let why =
+        "the volume's keys under \"sqlite/\" were written by a newer release, or not by SQLite";
+    Error::BadRequest(why.into())
+}
