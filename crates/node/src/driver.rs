@@ -68,6 +68,7 @@ impl Driver {
             self.clerk.serve(&mut self.node, &mut self.doors);
 
             self.node.poll(now - started, &mut outputs);
+            self.doors.last_round = self.node.last_round();
             for output in outputs.drain(..) {
                 if let Some(reason) = self.carry_out(output)? {
                     self.doors.drain();

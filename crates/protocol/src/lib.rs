@@ -28,6 +28,7 @@ pub mod signed;
 pub mod status;
 #[cfg(feature = "testbed")]
 pub mod testbed;
+pub mod timing;
 pub mod token;
 pub mod transfer;
 pub mod wire;

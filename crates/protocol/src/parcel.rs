@@ -16,7 +16,7 @@ pub const MAX_ADMIN: usize = 256 << 10;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[repr(u8)]
 pub enum Kind {
-    /// A [`crate::frame::Request`], for the leader.
+    /// A [`crate::frame::Request`], for any voter.
     Request,
     /// A [`crate::frame::Reply`].
     Reply,
@@ -36,10 +36,12 @@ pub enum Kind {
     Admin,
     /// A [`crate::admin::AdminReply`].
     AdminReply,
+    /// A [`crate::timing::Timing`] for the reply that follows. Sent only to those who ask.
+    Timing,
 }
 
 impl Kind {
-    const ALL: [Self; 10] = [
+    const ALL: [Self; 11] = [
         Self::Request,
         Self::Reply,
         Self::Hello,
@@ -50,12 +52,13 @@ impl Kind {
         Self::Notice,
         Self::Admin,
         Self::AdminReply,
+        Self::Timing,
     ];
 
     pub fn max_body(self) -> usize {
         match self {
             Self::Busy | Self::Redirect | Self::Probe => 0,
-            Self::Request | Self::Reply | Self::Notice => MAX_FRAME,
+            Self::Request | Self::Reply | Self::Notice | Self::Timing => MAX_FRAME,
             Self::Hello | Self::Welcome => MAX_HANDSHAKE,
             Self::Admin | Self::AdminReply => MAX_ADMIN,
         }

@@ -6,6 +6,7 @@
 //! [`report`].
 #![forbid(unsafe_code)]
 
+pub mod breakdown;
 mod conductor;
 mod cores;
 mod fleet;

@@ -41,6 +41,8 @@ pub struct Options {
     /// Leave the run's files there, the nodes' logs among them.
     pub keep: bool,
     pub trace_syncs: bool,
+    /// Ask relays and nodes where each write spent its time.
+    pub breakdown: bool,
     pub host_disk: HostDisk,
     pub disk_threads: NonZero<usize>,
     pub history: Option<PathBuf>,

@@ -1,5 +1,6 @@
 //! The figures of a run, and whether it passed.
 
+use crate::breakdown;
 use crate::results::{HostDisk, Results, Tally};
 use crate::waits::Waits;
 use serde::Serialize;
@@ -17,6 +18,8 @@ pub struct Report {
     pub floor: Floor,
     /// How late the fleet made its calls. It is part of each wait, and no fault of the mesh.
     pub fleet_late_p99_ms: f64,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub breakdown: Vec<breakdown::Row>,
     pub host_disk: HostDisk,
     pub violations: u64,
     pub unbootable: u64,
@@ -123,6 +126,7 @@ impl Report {
             hedges: Hedges { by_agents: fleet.hedges, by_gateways: mesh.hedges },
             floor: Floor { p50_ms: floor.quantile_ms(0.5), p99_ms: floor.quantile_ms(0.99) },
             fleet_late_p99_ms: fleet.late.quantile_ms(0.99),
+            breakdown: fleet.breakdown.rows(),
             host_disk: results.host_disk,
             violations: fleet.violations.count,
             unbootable: fleet.unbootable.count,
@@ -187,6 +191,7 @@ impl fmt::Display for Report {
         writeln!(f, "floor   p50 {p50_ms} ms, p99 {p99_ms} ms; host disks were {disks}")?;
         writeln!(f, "fleet   p99 {} ms late in making its calls", self.fleet_late_p99_ms)?;
         write!(f, "checks  {} violations, {} unbootable", self.violations, self.unbootable)?;
-        self.failures.iter().try_for_each(|failure| write!(f, "\nFAILED  {failure}"))
+        self.failures.iter().try_for_each(|failure| write!(f, "\nFAILED  {failure}"))?;
+        breakdown::write_table(&self.breakdown, f)
     }
 }

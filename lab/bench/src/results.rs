@@ -1,5 +1,6 @@
 //! What a run measured, in a form that threads and machines can add together.
 
+use crate::breakdown::Breakdown;
 use crate::waits::Waits;
 use crate::workload::Seconds;
 use anyhow::{Context, ensure};
@@ -66,6 +67,8 @@ pub struct FleetResults {
     /// Requests that agents hedged.
     #[serde(default)]
     pub hedges: u64,
+    #[serde(default)]
+    pub breakdown: Breakdown,
 }
 
 /// The calls of one kind that were meant for the measured time.
@@ -211,6 +214,7 @@ impl FleetResults {
         self.boots.storm = self.boots.storm.max(other.boots.storm);
         self.fenced += other.fenced;
         self.hedges += other.hedges;
+        self.breakdown.merge(other.breakdown);
         self.late.merge(&other.late);
         self.violations.merge(other.violations);
         self.unbootable.merge(other.unbootable);

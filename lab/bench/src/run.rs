@@ -49,6 +49,7 @@ fn prepare_and_play(plan: &Plan, options: &Options) -> Result<Results> {
         part: options.part(),
         run: running.map_or("volume", |running| &running.name),
         disks: Disks { syncs: floor.syncs, real: options.real_disks(scratch.path())? },
+        breakdown: options.breakdown,
         history,
         journal,
         clock: Clock::after(past.iter().flatten().map(|event| event.at).max().unwrap_or_default()),

@@ -8,6 +8,7 @@ use tallyguard_protocol::handshake::{Greeter, Greeting};
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
 use tallyguard_protocol::record::{Command, Record, Standing};
+use tallyguard_protocol::timing::Timing;
 use tallyguard_protocol::wire;
 
 static GREETER: LazyLock<Greeter> = LazyLock::new(|| {
@@ -29,6 +30,7 @@ pub const PARCELS: Target = Target {
         while let Ok(Some(parcel)) = Parcel::read(&mut unread) {
             assert!(parcel.body.len() <= parcel.kind.max_body());
             let _ = wire::PARCEL.decode::<Notice>(parcel.body);
+            let _ = wire::PARCEL.decode::<Timing>(parcel.body);
             parcel.write(&mut rewritten);
         }
         assert_eq!([&rewritten, unread].concat(), bytes);

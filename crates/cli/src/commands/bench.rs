@@ -99,6 +99,9 @@ struct MachineArgs {
     /// Have each node note when it synced what, on the history's clock.
     #[arg(long, requires = "keep")]
     trace_syncs: bool,
+    /// Report where the slowest writes spent their time. This costs relays and nodes some CPU.
+    #[arg(long)]
+    breakdown: bool,
     /// With 0, hosts go straight to the nodes. [default: by the load]
     #[arg(long, value_name = "N")]
     gateways: Option<u8>,
@@ -233,6 +236,7 @@ impl MachineArgs {
             dir,
             keep,
             trace_syncs: self.trace_syncs,
+            breakdown: self.breakdown,
             host_disk,
             disk_threads,
             history: None,

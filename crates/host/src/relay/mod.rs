@@ -14,18 +14,21 @@ mod pace;
 mod path;
 mod routes;
 mod table;
+mod timings;
 mod upstream;
 
 pub(crate) use table::weight;
 pub use table::{CELL_ROOM, CLIENT_ROOM};
 pub use upstream::Role;
 
+use foldhash::HashSet;
 use path::Sent;
 use routes::{NO_CELL, Routes};
 use std::time::{Duration, Instant};
 use table::{Attempt, Entry, Refusal, Table};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
+use tallyguard_protocol::timing::TIMINGS_WANTED;
 use tallyguard_protocol::wire::{self, Malformed};
 use upstream::QUIET_WHILE_OWING;
 
@@ -95,6 +98,7 @@ pub struct Relay {
     ejected: Vec<(Route, LinkId)>,
     /// The last tick came late.
     was_paused: bool,
+    timed_clients: HashSet<ClientId>,
 }
 
 impl Relay {
@@ -109,6 +113,7 @@ impl Relay {
             patient_until: now,
             ejected: Vec::new(),
             was_paused: false,
+            timed_clients: HashSet::default(),
         }
     }
 
@@ -162,7 +167,12 @@ impl Relay {
     ) -> Result<(), Violation> {
         match parcel.kind {
             Kind::Request | Kind::Hello => self.admit(client, parcel, now, out),
-            Kind::Probe => self.notify(client, parcel.tag, out),
+            Kind::Probe => {
+                self.notify(client, parcel.tag, out);
+                if self.set_timed(client, parcel.route == TIMINGS_WANTED) {
+                    self.routes.probe_all(|_| true, now, out);
+                }
+            }
             kind => return Err(Violation::Unexpected(kind)),
         }
         Ok(())
@@ -170,6 +180,7 @@ impl Relay {
 
     /// Forgets the client's parcels. Its number may then be used again.
     pub fn client_left(&mut self, client: ClientId) {
+        self.set_timed(client, false);
         for slot in self.table.slots_of(client) {
             self.remove(slot);
         }
@@ -190,6 +201,10 @@ impl Relay {
                     self.wake_at = now;
                 }
                 self.note(link, parcel.route, wire::PARCEL.decode(parcel.body)?, now);
+            }
+            Kind::Timing => {
+                self.routes.links[link].timing =
+                    Some((parcel.tag, wire::PARCEL.decode(parcel.body)?));
             }
             Kind::Reply | Kind::Welcome => self.take_answer(slot, link, parcel, now, out),
             Kind::Busy | Kind::Redirect => {
@@ -315,6 +330,7 @@ impl Relay {
         let Some(slot) = slot else { return };
         if parcel.kind == Kind::Reply {
             self.judge(slot, from, now, out);
+            self.send_timing(slot, from, now, out);
         }
         self.counts.answered += 1;
         self.answer(slot, parcel.kind, parcel.body, out);

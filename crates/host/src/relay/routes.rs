@@ -20,6 +20,8 @@ pub(super) struct Routes {
     pub links: Vec<Upstream>,
     /// Every cell that an upstream has ever named.
     pub cells: Vec<Cell>,
+    /// What probes carry as their route, which says whether timings are wanted.
+    pub probe_route: Route,
     /// The cells in the settings that no node has named yet.
     unnamed: Vec<usize>,
     holding: Holding,
@@ -36,6 +38,7 @@ impl Routes {
         Self {
             links: roles.iter().copied().map(Upstream::new).collect(),
             cells: Vec::new(),
+            probe_route: NO_CELL,
             unnamed: roles.iter().filter_map(cell_of).collect(),
             holding: Holding::new(seed, now),
             next_greeter: seed as usize,
@@ -183,10 +186,10 @@ impl Routes {
         for (id, link) in self.links.iter_mut().enumerate() {
             link.review(now);
             match link.due(now) {
-                Some(Due::Dial) => dial(id, link, now, out),
+                Some(Due::Dial) => dial(id, link, self.probe_route, now, out),
                 Some(Due::Probe) => {
                     doubt |= link.role == Role::Gateway && link.owed > 0;
-                    probe(id, link, now, out);
+                    probe(id, link, self.probe_route, now, out);
                 }
                 Some(Due::PassOver) => self.changed = true,
                 Some(Due::HangUp) => hopeless.push(id),
@@ -205,7 +208,7 @@ impl Routes {
         let wanted = self.holding.wanted(&self.links, now);
         for ((id, link), wanted) in self.links.iter_mut().enumerate().zip(wanted) {
             if wanted && link.is_unused() {
-                dial(id, link, now, out);
+                dial(id, link, self.probe_route, now, out);
             } else if !wanted && !link.is_unused() && link.owed == 0 {
                 out.hang_up(id);
                 link.release();
@@ -239,7 +242,7 @@ impl Routes {
         self.probe_all(|role| role != Role::Gateway, now, out);
     }
 
-    fn probe_all(&mut self, wanted: impl Fn(Role) -> bool, now: Instant, out: &mut impl Links) {
+    pub fn probe_all(&mut self, wanted: impl Fn(Role) -> bool, now: Instant, out: &mut impl Links) {
         for id in 0..self.links.len() {
             if wanted(self.links[id].role) {
                 self.probe(id, now, out);
@@ -250,17 +253,17 @@ impl Routes {
     /// Does nothing if the link is closed, or has a probe to answer already.
     pub fn probe(&mut self, id: LinkId, now: Instant, out: &mut impl Links) {
         if self.links[id].can_be_probed() {
-            probe(id, &mut self.links[id], now, out);
+            probe(id, &mut self.links[id], self.probe_route, now, out);
         }
     }
 }
 
-fn dial(id: LinkId, link: &mut Upstream, now: Instant, out: &mut impl Links) {
+fn dial(id: LinkId, link: &mut Upstream, route: Route, now: Instant, out: &mut impl Links) {
     out.dial(id);
-    probe(id, link, now, out);
+    probe(id, link, route, now, out);
 }
 
-fn probe(id: LinkId, link: &mut Upstream, now: Instant, out: &mut impl Links) {
+fn probe(id: LinkId, link: &mut Upstream, route: Route, now: Instant, out: &mut impl Links) {
     let tag = link.probed(now);
-    out.send_up(id, Parcel { kind: Kind::Probe, route: NO_CELL, tag, body: &[] });
+    out.send_up(id, Parcel { kind: Kind::Probe, route, tag, body: &[] });
 }

@@ -5,6 +5,7 @@ use super::pace::Pace;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::parcel::Notice;
+use tallyguard_protocol::timing::Timing;
 
 /// A link that owes answers is probed after this much quiet.
 pub(super) const QUIET_WHILE_OWING: Duration = Duration::from_millis(40);
@@ -54,6 +55,8 @@ pub(super) struct Upstream {
     pub owed: u32,
     pub distance: Distance,
     pub pace: Pace,
+    /// The last that it sent, with the tag of the reply that it is for.
+    pub timing: Option<(u64, Timing)>,
     state: State,
     notices: Vec<(Route, Notice)>,
     /// Dials that have failed since it last spoke.
@@ -70,6 +73,7 @@ impl Upstream {
             owed: 0,
             distance: Distance::default(),
             pace: Pace::default(),
+            timing: None,
             state: State::Unused,
             notices: Vec::new(),
             failures: 0,

@@ -32,7 +32,7 @@ pub(crate) struct Member<T> {
     ledger: Ledger,
     tips: Tips,
     /// Each with the mark that it waits for, and its coordinator.
-    unsynced_votes: VecDeque<(u64, MemberId, Vote)>,
+    unsynced_votes: VecDeque<(u64, Duration, MemberId, Vote)>,
     pub coordinator: Coordinator<T>,
     effects: Vec<Effect<T>>,
     serves: bool,

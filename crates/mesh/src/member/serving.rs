@@ -13,6 +13,7 @@ use tallyguard_protocol::frame::{Answer, Request};
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::Command;
+use tallyguard_protocol::timing::RoundTiming;
 
 impl<T> Member<T> {
     pub fn request(&mut self, request: Request, ticket: T, out: &mut Vec<Output<T>>) {
@@ -24,6 +25,10 @@ impl<T> Member<T> {
         } else {
             out.push(Output::Redirect(ticket));
         }
+    }
+
+    pub fn last_round(&self) -> RoundTiming {
+        self.coordinator.last_round_timing
     }
 
     pub(super) fn coordinate(&mut self, waiter: Waiter<T>) {
@@ -40,7 +45,7 @@ impl<T> Member<T> {
             Accepted { vote, to_sync: None } => self.send_vote(from, vote, out),
             Accepted { vote, to_sync: Some(tips) } => {
                 let mark = self.consensus.write_tips(tips, now, out);
-                self.unsynced_votes.push_back((mark, from, vote));
+                self.unsynced_votes.push_back((mark, now, from, vote));
             }
         }
     }
@@ -73,8 +78,10 @@ impl<T> Member<T> {
     /// Sends the votes that the disk now stands behind, and moves every request on.
     pub(super) fn serve(&mut self, now: Duration, out: &mut Vec<Output<T>>) {
         let synced = self.consensus.synced_mark();
-        while let Some((_, to, vote)) = self.unsynced_votes.pop_front_if(|held| held.0 <= synced) {
-            self.send_vote(to, vote, out);
+        while let Some((_, since, to, vote)) =
+            self.unsynced_votes.pop_front_if(|held| held.0 <= synced)
+        {
+            self.send_vote(to, Vote { sync: (now - since).into(), ..vote }, out);
         }
         let state = self.ledger.state();
         let situation = (self.consensus.leader(), self.consensus.term(), state.rules.index);

@@ -33,6 +33,7 @@ use tallyguard_protocol::order::Receipt;
 use tallyguard_protocol::parcel::Notice;
 use tallyguard_protocol::signed::Untrusted;
 use tallyguard_protocol::status::RestartObstacle;
+use tallyguard_protocol::timing::RoundTiming;
 use tallyguard_protocol::token::Credentials;
 use tallyguard_protocol::transfer::FromCell;
 
@@ -279,6 +280,11 @@ impl<T> Node<T> {
     /// Whether more requests would only join a round that is not yet due, and so need no poll.
     pub fn is_gathering(&self) -> bool {
         matches!(&self.stage, Stage::Member(me) if me.is_gathering())
+    }
+
+    /// How long the round behind the latest acks of advances took.
+    pub fn last_round(&self) -> RoundTiming {
+        if let Stage::Member(me) = &self.stage { me.last_round() } else { RoundTiming::default() }
     }
 
     fn pulse_to(&self, peer: MemberId) -> Output<T> {

@@ -7,9 +7,10 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_protocol::ids::VolumeId;
+use tallyguard_protocol::timing::Micros;
 
 /// A voter's answer to a round. Positions count the items of its question.
-#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Vote {
     pub round: u64,
     /// The voter's rules index as it voted. If that is ahead of the coordinator's, the vote may
@@ -19,6 +20,8 @@ pub(crate) struct Vote {
     pub refused: Vec<u32>,
     /// What the voter holds for the items of a lookup.
     pub tips: Vec<(u32, Tip)>,
+    /// How long it waited for the voter's disk. This is only reported.
+    pub sync: Micros,
 }
 
 pub(crate) struct Accepted {
@@ -29,7 +32,7 @@ pub(crate) struct Accepted {
 
 pub(crate) fn accept(round: &Round, ledger: &Ledger, tips: &mut Tips, now: Duration) -> Accepted {
     let rules_index = ledger.state().rules.index;
-    let mut vote = Vote { round: round.number, rules_index, refused: Vec::new(), tips: Vec::new() };
+    let mut vote = Vote { round: round.number, rules_index, ..Vote::default() };
     let mut to_sync = None;
     match &round.question {
         Question::Store(advances) => {

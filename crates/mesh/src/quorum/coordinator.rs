@@ -14,6 +14,7 @@ use tallyguard_protocol::frame::{Answer, Request};
 use tallyguard_protocol::ids::{Hash, MemberId, VolumeId};
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::{Command, Record, Standing};
+use tallyguard_protocol::timing::RoundTiming;
 
 /// More unanswered requests than this are shed.
 const MAX_UNANSWERED: usize = 1 << 17;
@@ -79,6 +80,8 @@ pub(crate) struct Coordinator<T> {
     behind_a_freeze: (Vec<Waiter<T>>, u64),
     last_round: u64,
     unanswered: usize,
+    /// Of the last round of advances.
+    pub last_round_timing: RoundTiming,
 }
 
 impl<T> Coordinator<T> {
@@ -91,6 +94,7 @@ impl<T> Coordinator<T> {
             behind_a_freeze: (Vec::new(), 0),
             last_round: 0,
             unanswered: 0,
+            last_round_timing: RoundTiming::default(),
         }
     }
 
@@ -130,6 +134,7 @@ impl<T> Coordinator<T> {
     ) {
         let state = ledger.state();
         while let Some(round) = self.advances.take_decided(state) {
+            self.last_round_timing = round.timing(now);
             self.ack(round, |(_, tip)| tip.ballot, ledger, tips, effects);
         }
         while let Some(round) = self.confirmations.take_decided(state) {

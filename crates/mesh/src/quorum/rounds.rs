@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_protocol::ids::{MemberId, VolumeId};
 use tallyguard_protocol::planted::Bug;
+use tallyguard_protocol::timing::RoundTiming;
 
 /// The most requests in one round.
 const MAX_ITEMS: usize = 2048;
@@ -61,6 +62,11 @@ impl<I: Copy, W> Decided<I, W> {
         verdicts.into_iter().zip(waiters)
     }
 
+    pub fn timing(&self, now: Duration) -> RoundTiming {
+        let sync = self.0.votes.last().map(|(_, vote)| vote.sync).unwrap_or_default();
+        RoundTiming { total: (now - self.0.began).into(), sync }
+    }
+
     /// Counts again, for the assertion behind every ack.
     pub fn has_majority_in(&self, state: &State) -> bool {
         self.0.has_majority_in(state)
@@ -73,6 +79,7 @@ struct Open<I, W> {
     items: Arc<Vec<I>>,
     waiters: Vec<W>,
     votes: Vec<(MemberId, Vote)>,
+    began: Duration,
     sent: Duration,
     resend_after: Duration,
 }
@@ -136,6 +143,7 @@ impl<I, W> Rounds<I, W> {
                 items,
                 waiters,
                 votes: Vec::new(),
+                began: now,
                 sent: now,
                 resend_after: Duration::ZERO,
             });

@@ -41,6 +41,7 @@ pub struct Link {
     pub socket: Socket,
     /// The start of a parcel that has not all arrived.
     pub partial: Vec<u8>,
+    pub wants_timings: bool,
     last_useful: Instant,
     savings: u32,
     /// It is in `turns` or `resting`.
@@ -106,6 +107,7 @@ impl Links {
             id,
             socket,
             partial: Vec::new(),
+            wants_timings: false,
             last_useful: now,
             savings: 0,
             queued: false,

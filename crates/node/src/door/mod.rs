@@ -31,6 +31,7 @@ use tallyguard_protocol::frame::{Answer, SessionRoot};
 use tallyguard_protocol::handshake::Greeter;
 use tallyguard_protocol::ids::{MachineTag, Route};
 use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
+use tallyguard_protocol::timing::RoundTiming;
 use worker::Worker;
 
 /// Machines are budgeted under this many numbers. Their tags are attested, so none picks its own.
@@ -84,9 +85,14 @@ struct Admission {
 }
 
 enum Letter {
+    /// For the outcomes that follow.
+    Round(RoundTiming),
     Outcome(Ticket, Outcome),
     Greeted(Greeted),
-    AdminReply { to: Sender, reply: AdminReply },
+    AdminReply {
+        to: Sender,
+        reply: AdminReply,
+    },
     Link(TcpStream),
     Notice(Notice),
     Admitted(Admission),
@@ -113,6 +119,8 @@ pub struct Doors {
     handles: Vec<Handle>,
     outboxes: Vec<Vec<Letter>>,
     greeters: Greeters,
+    /// Reported with the next responses, on links that ask.
+    pub last_round: RoundTiming,
 }
 
 impl Doors {
@@ -131,14 +139,16 @@ impl Doors {
             let links = Links::new(capacity, handle.load.clone());
             let desk = Desk::new(door, route, inbox.mailbox.clone(), metrics.clone());
             let (core, metrics) = (core.clone(), metrics.clone());
-            let worker = Worker { inbox, core, metrics, links, desk };
+            let worker =
+                Worker { inbox, core, metrics, links, desk, round: RoundTiming::default() };
             spawn_vital("door", move || worker.run())?;
             handles.push(handle);
         }
         let doors = handles.clone();
         spawn("door listener", move || deal_links(&listener, &doors, capacity))?;
         let outboxes = handles.iter().map(|_| Vec::new()).collect();
-        Ok(Self { handles, outboxes, greeters: Greeters::start(sizes.greeters, metrics.clone())? })
+        let greeters = Greeters::start(sizes.greeters, metrics.clone())?;
+        Ok(Self { handles, outboxes, greeters, last_round: RoundTiming::default() })
     }
 
     pub fn admit(&mut self, sessions: SessionRoot, greeter: Greeter) {
@@ -151,7 +161,11 @@ impl Doors {
     }
 
     pub fn respond(&mut self, ticket: Ticket, outcome: Outcome) {
-        self.outboxes[usize::from(ticket.door)].push(Letter::Outcome(ticket, outcome));
+        let outbox = &mut self.outboxes[usize::from(ticket.door)];
+        if !matches!(outbox.last(), Some(Letter::Outcome(..))) {
+            outbox.push(Letter::Round(self.last_round));
+        }
+        outbox.push(Letter::Outcome(ticket, outcome));
     }
 
     pub fn reply_to_admin(&mut self, door: u16, to: Sender, reply: AdminReply) {

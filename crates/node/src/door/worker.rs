@@ -2,7 +2,7 @@
 
 use super::desk::Desk;
 use super::links::{LinkId, Links};
-use super::{Letter, Sender};
+use super::{Letter, Outcome, Sender};
 use crate::driver::Input;
 use crate::mailbox::{Inbox, Mailbox, Urgency};
 use crate::monitor::Metrics;
@@ -10,6 +10,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 use tallyguard_protocol::parcel::{Kind, Parcel};
+use tallyguard_protocol::timing::{RoundTiming, TIMINGS_WANTED, Timing};
 use tallyguard_protocol::wire;
 
 /// The most that a link may say before the others get their turn.
@@ -23,6 +24,7 @@ pub struct Worker {
     pub metrics: Arc<Metrics>,
     pub links: Links,
     pub desk: Desk,
+    pub round: RoundTiming,
 }
 
 impl Worker {
@@ -61,6 +63,9 @@ impl Worker {
         loop {
             match Parcel::read(&mut unread) {
                 Ok(Some(parcel)) => {
+                    if parcel.kind == Kind::Probe {
+                        link.wants_timings = parcel.route == TIMINGS_WANTED;
+                    }
                     let from = Sender { link: id, route: parcel.route, tag: parcel.tag };
                     useful += u32::from(self.desk.take(parcel, from, now, &mut link.socket.unsent));
                 }
@@ -82,7 +87,7 @@ impl Worker {
 
     /// One sample for each batch of answers costs next to nothing, and errs on the slow side.
     fn time_oldest(&self, letters: &[Letter], now: Instant) {
-        if let Some(Letter::Outcome(ticket, _)) = letters.first() {
+        if let [Letter::Round(_), Letter::Outcome(ticket, _), ..] = letters {
             let (_, arrived) = self.desk.holder(*ticket);
             self.metrics.commit_seconds.observe((now - arrived).as_secs_f64());
         }
@@ -90,10 +95,24 @@ impl Worker {
 
     fn open(&mut self, letter: Letter, now: Instant) {
         match letter {
+            Letter::Round(round) => self.round = round,
             Letter::Outcome(ticket, outcome) => {
-                let (to, _) = self.desk.holder(ticket);
-                let out = self.links.touch(to.link).map(|link| &mut link.socket.unsent);
-                self.desk.finish_request(ticket, outcome, out);
+                let (to, arrived) = self.desk.holder(ticket);
+                let mut link = self.links.touch(to.link);
+                if let (Some(link), Outcome::Answer(_)) = (&mut link, outcome)
+                    && link.wants_timings
+                {
+                    let node = (now - arrived).into();
+                    let timing = Timing { node, round: self.round, relays: [None; 2] };
+                    Parcel::write_with(
+                        Kind::Timing,
+                        to.route,
+                        to.tag,
+                        &mut link.socket.unsent,
+                        |out| wire::PARCEL.encode_into(&timing, out),
+                    );
+                }
+                self.desk.finish_request(ticket, outcome, link.map(|it| &mut it.socket.unsent));
             }
             Letter::Greeted(greeted) => {
                 self.desk.hellos.finish(&greeted);

@@ -71,7 +71,7 @@ impl Program {
         port.post(Event::Woken);
         self.instances.push(Instance {
             address,
-            client: cx.network.connect(self.host, address),
+            client: cx.network.connect(cx.setup, self.host, address),
             waker: Arc::new(port).into(),
             life: Life::Booting(Box::new(Booting { launch, opening })),
             inbox: None,

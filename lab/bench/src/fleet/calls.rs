@@ -61,7 +61,7 @@ impl OpenCall {
 impl Program {
     /// Takes one arrival of the workload's traffic.
     pub fn arrive(&mut self, at: Duration, ask: Ask, cx: &mut Context) {
-        let intent = Intent { at, is_write: !matches!(ask, Ask::Get { .. }) };
+        let intent = Intent { at, late: cx.now - at, is_write: !matches!(ask, Ask::Get { .. }) };
         let fate = match self.owner_index() {
             None if self.trouble.is_some() => Fate::Failed,
             // This thread is so far behind that the program has given up already.
@@ -183,6 +183,9 @@ impl Program {
             Origin::Traffic(intent) => (intent, fate),
         };
         cx.score.record(self.host, intent, fate, cx.now);
+        if let Some(timing) = self.timing.filter(|_| fate == Fate::Acked && intent.is_write) {
+            cx.score.record_timing(intent, timing, cx.now);
+        }
     }
 
     fn host_flooded_since(&self, since: Duration, cx: &Context) -> bool {

@@ -36,6 +36,7 @@ pub struct Setup<'a> {
     /// What the volumes' names start with.
     pub run: &'a str,
     pub disks: Disks,
+    pub breakdown: bool,
     /// The file, and how many volumes there are for each that it records.
     pub history: Option<(SharedFile, usize)>,
     pub journal: Option<Journal>,

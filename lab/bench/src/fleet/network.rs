@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use tallyguard_adversary::net::{Captured, Meddler, Mischief};
 use tallyguard_host::Agents;
 use tallyguard_protocol::parcel::{Kind, Parcel};
+use tallyguard_protocol::timing::TIMINGS_WANTED;
 use tallyguard_protocol::token::Machine;
 
 /// How many parcels each flooding host keeps to replay.
@@ -95,8 +96,13 @@ impl Network {
         self.agents.counts().map(|counts| counts.hedged).sum()
     }
 
-    pub fn connect(&mut self, host: usize, address: Address) -> Client {
-        Client { host, number: self.hosts[host].clients.insert(address) }
+    pub fn connect(&mut self, setup: &Setup, host: usize, address: Address) -> Client {
+        let client = Client { host, number: self.hosts[host].clients.insert(address) };
+        if setup.breakdown {
+            let probe = Parcel { kind: Kind::Probe, route: TIMINGS_WANTED, tag: 0, body: &[] };
+            self.give_to_agent(client, probe, Instant::now());
+        }
+        client
     }
 
     pub fn disconnect(&mut self, client: Client) {

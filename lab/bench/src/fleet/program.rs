@@ -12,6 +12,9 @@ use crate::witness::{self, What};
 use std::collections::VecDeque;
 use std::task::Waker;
 use tallyguard_adversary::disk::Snapshot;
+use tallyguard_protocol::parcel::Kind;
+use tallyguard_protocol::timing::Timing;
+use tallyguard_protocol::wire;
 use tallyguard_sdk::{Inbox, Volume};
 
 pub struct Program {
@@ -40,6 +43,8 @@ pub struct Program {
     pub kept: Snapshot,
     /// Why it has no owner, if that is not the workload's doing.
     pub trouble: Option<String>,
+    /// Of the reply that is being delivered.
+    pub timing: Option<Timing>,
 }
 
 pub struct Instance {
@@ -84,6 +89,7 @@ impl Program {
             errand_failed: false,
             kept: Snapshot::default(),
             trouble: None,
+            timing: None,
         }
     }
 
@@ -113,8 +119,16 @@ impl Program {
             }
             (_, Event::Attached(inbox)) => it.inbox = Some(inbox),
             (_, Event::Send(parcel)) => cx.network.send(cx.setup, it.client, parcel, cx.now),
+            (_, Event::Receive(parcel)) if parcel.kind == Kind::Timing => {
+                self.timing = wire::PARCEL.decode(parcel.parcel().body).ok();
+            }
             (_, Event::Receive(parcel)) => {
-                it.inbox.iter().for_each(|to| to.receive(parcel.parcel()))
+                it.inbox.iter().for_each(|to| to.receive(parcel.parcel()));
+                if self.timing.is_some() {
+                    // Its acks are counted before the next reply comes with another timing.
+                    self.handle(instance, Event::Woken, cx);
+                    self.timing = None;
+                }
             }
             (_, Event::WantsTick) => cx.timers.set_tick(cx.now, it.address),
             (_, Event::Tick) => it.inbox.iter().for_each(Inbox::tick),

@@ -1,9 +1,11 @@
 //! Counts a shard's calls and their waits.
 
+use crate::breakdown::Spent;
 use crate::results::{FleetResults, Tally};
 use crate::waits::Waits;
 use std::ops::Range;
 use std::time::Duration;
+use tallyguard_protocol::timing::Timing;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Fate {
@@ -17,6 +19,8 @@ pub enum Fate {
 pub struct Intent {
     /// When it should have been made.
     pub at: Duration,
+    /// How long after that it was made.
+    pub late: Duration,
     pub is_write: bool,
 }
 
@@ -67,6 +71,12 @@ impl Score {
         self.by_host[host][usize::from(intent.is_write)].record(wait);
     }
 
+    pub fn record_timing(&mut self, intent: Intent, timing: Timing, now: Duration) {
+        if let Some(offset) = intent.at.checked_sub(self.measured.start) {
+            self.results.breakdown.record(offset, Spent::of(now - intent.at, intent.late, timing));
+        }
+    }
+
     pub fn finish(mut self) -> FleetResults {
         for is_write in [false, true] {
             let p99s =
@@ -101,7 +111,8 @@ mod tests {
             (1, 2000, Fate::Failed, 2001),
             (1, 2000, Fate::Acked, 2600),
         ] {
-            score.record(host, Intent { at: millis(at), is_write: true }, fate, millis(now));
+            let intent = Intent { at: millis(at), late: Duration::ZERO, is_write: true };
+            score.record(host, intent, fate, millis(now));
         }
         let expect = [("writes.failed".into(), 1.0), ("writes.skipped".into(), 1.0)].into();
         let (fleet, duration_s) = (score.finish(), Seconds(millis(2000)));

@@ -1,6 +1,7 @@
 //! `tallyguard bench`, on small fleets. Each run's history also goes through `tallyguard check`.
 
 mod audit;
+mod breakdown;
 mod node_faults;
 mod program_faults;
 mod running;
@@ -110,6 +111,13 @@ impl Report {
     fn get(&self, name: &str) -> f64 {
         let found = name.split('.').fold(&self.0, |within, key| &within[key]);
         found.as_f64().unwrap_or_else(|| panic!("no {name} in {}", self.0))
+    }
+
+    /// The mean milliseconds that some `writes` spent in one stage of the breakdown.
+    fn spent(&self, writes: &str, stage: &str) -> f64 {
+        let rows = self.0["breakdown"].as_array().unwrap();
+        let row = rows.iter().find(|row| row["writes"] == writes).unwrap();
+        row["stages_ms"][stage].as_f64().unwrap()
     }
 
     /// Boots that succeeded, boots that were refused, and instances that were fenced.

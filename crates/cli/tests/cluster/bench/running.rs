@@ -22,12 +22,14 @@ fn the_parts_of_a_fleet_merge_into_the_whole() {
     let (dev, bench) = (Dev::start(&[]), Bench::new(&with_faults(&[crash])));
     let mesh: &Mesh = &dev;
     in_parallel(0..3, |part| {
-        let flags = format!("--part {part}/3 --results part-{part} --history history-{part}");
+        let flags =
+            format!("--part {part}/3 --results part-{part} --history history-{part} --breakdown");
         run(&mut against(mesh, &bench, &flags.split(' ').collect::<Vec<_>>())).ok();
     });
     let merge = |parts: &[&str]| run(bench.tallyguard(&["bench", "merge", "--json"]).args(parts));
     let report = Report(merge(&["part-2", "part-0", "part-1"]).ok().json());
     assert_eq!((report.arrivals(), report.boots()), (ARRIVALS, [9, 0, 0]));
+    assert!(report.spent("all", "sync") > 0.0);
     bench.check(&["history-0", "history-1", "history-2"]);
     merge(&["part-0", "part-2"]).fails(2, "parts [1] are missing");
     merge(&["part-0", "part-1", "part-1"]).fails(2, "given twice");
