@@ -26,8 +26,8 @@ the head. `tests/volume/forgery.rs` forges files with the true key. Format 1 is 
 - **Removal waits for that record's ack**, and for the file's sync. From then on every head descends from it, so whoever needs the older files
   can use the checkpoint instead, whenever the removal happens.
 - **It cannot reach a successor's files.** The list holds what was there before this instance's claim and what it made itself, and only what sorts before the checkpoint.
-- **A boot removes nothing.** It is tempting to clear away a half-written checkpoint. But its paused writer could then wake, finish the unlinked file, and
-  remove the logs that the successor booted from.
+- **A boot removed nothing, at first.** A half-written checkpoint's paused writer could wake, finish the unlinked file, and
+  remove the logs that the successor booted from. [Crash loops](#crash-loops-and-full-disks) showed what that caution costs.
 
 Files can vanish while the head stands still, so a failed boot looks again at the listing too.
 
@@ -72,3 +72,20 @@ In place was the shorter code, and was expected to win because the profile was f
 In three runs of format 2, which also hashes the checkpoint, the target is met from a cold cache (0.6 to 1.4 times). From a warm one it is borderline with a short log (1.2 to 2.3), and
 **missed with a long log**: 2.8, 3.7 and 5.3 times with small values, and 0.8 to 2.5 with 64 KiB values. Keeping the log to a quarter of the data should come near it, but each byte would be written five times instead of twice, to save 0.3 s of a boot. That was not built.
 The benchmark's keys differ in their first eight bytes, which the sort uses; keys with a long common prefix will boot more slowly.
+
+## Crash loops and full disks
+
+In release 0.1 only a finished checkpoint removed anything. A 200 MiB volume whose launches each died during a checkpoint held 2,500 MiB after 50 launches, and on a full disk each launch
+filled whatever room had been added. It also removed files by name, so a volume that was started in another's directory deleted the other's only log.
+
+| Option | Verdict |
+|---|---|
+| Remove every unfinished checkpoint at boot | Unsafe while its fingerprint may be on the chain: the paused writer can still finish it and remove the logs |
+| Lock the directory | A successor must be able to take over from a paused instance that holds the lock |
+| **Record the fingerprint only once the file is whole** | Chosen. A checkpoint that the chain does not name can never be acked once its writer is fenced, so the successor may remove it |
+
+A small checkpoint is still recorded at once, to spare an empty write, unless the boot found such a one unfinished. Logs could still grow without end if no checkpoint ever finished, so writes now
+wait for the checkpoint once the other files hold twice the live data. A file is removed only if its header opens with the volume's key.
+
+With the same crash loop, the directory held between 200 and 251 MiB at every tenth of 60 launches. With 40 MiB of live data on a 100 MiB disk, checkpoints fail for lack of room, each launch still boots, reads and
+deletes, and the directory stays at 64 MiB. At 120 MiB the next launch finishes its checkpoint and leaves 39 MiB.

@@ -153,6 +153,16 @@ impl Dir {
         }
     }
 
+    /// Cuts `name` down to `length`, if it is still the file `id` and is longer.
+    pub fn shorten(&self, name: &str, id: FileId, length: u64) -> io::Result<()> {
+        let file = rustix::fs::openat(self, plain(name)?, WARY | OFlags::WRONLY, Mode::empty())?;
+        let (found, found_length) = look_up(&file, Path::new(""))?;
+        if found == id && found_length > length {
+            rustix::fs::ftruncate(file, length)?;
+        }
+        Ok(())
+    }
+
     /// The names in the directory, sorted. Those that are not UTF-8 are not ours, and are left out.
     pub fn list(&self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();

@@ -89,6 +89,8 @@ pub enum BadDisk {
     Stale,
     Forked,
     Corrupt,
+    /// The disk is sound, and proves that the mesh has lost writes.
+    MeshBehind,
 }
 
 impl Command {

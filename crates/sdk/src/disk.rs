@@ -21,10 +21,11 @@ pub enum DiskOp {
     Read { file: FileName, offset: u64, length: usize },
     /// Writes at the end of the file's data, and syncs.
     /// At offset 0 it creates the file, and syncs the directory too.
+    /// It should fail with `NotFound` if the next boot would no longer find the volume's files.
     Append { file: FileName, offset: u64, bytes: Vec<u8> },
     /// Syncs those of the files that exist, and the directory.
     Sync(Vec<FileName>),
-    /// Gives back any zeros that the disk wrote ahead of the file's data. Needs no sync.
+    /// Cuts off a log's zeros, or records that were never acked. It saves room and nothing else.
     Trim { file: FileName, length: u64 },
     /// Removes those of the files that exist. Needs no sync.
     Remove(Vec<FileName>),

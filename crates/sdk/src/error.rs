@@ -133,6 +133,10 @@ impl Error {
         if in_doubt { Self::InDoubt(Box::new(self)) } else { self }
     }
 
+    pub(crate) fn wrong_disk_reply() -> Self {
+        Self::Io("the volume's disk answered what was not asked".into())
+    }
+
     pub(crate) fn disk(error: io::Error) -> Self {
         Self::Io(format!("the volume's disk failed: {error}"))
     }

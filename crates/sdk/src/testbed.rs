@@ -57,7 +57,10 @@ impl Files {
                 self.0.entry(file).and_modify(|held| held.extend(bytes));
             }
             DiskOp::Remove(files) => self.0.retain(|file, _| !files.contains(file)),
-            DiskOp::Sync(_) | DiskOp::Trim { .. } => {}
+            DiskOp::Trim { file, length } => {
+                self.0.entry(file).and_modify(|held| held.truncate(length as usize));
+            }
+            DiskOp::Sync(_) => {}
         }
         Ok(DiskReply::Done)
     }

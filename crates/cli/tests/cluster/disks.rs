@@ -112,7 +112,9 @@ fn a_history_from_a_second_founding_is_a_fork() {
     owner.put("a", "true");
 
     mesh.kv("notes", &written_on_twin("notes")).refused("forked", 5);
-    mesh.kv("unknown", &written_on_twin("unknown")).refused("wrong_mesh", 5);
+    // These files are what a recovery that had lost the whole volume would meet, too.
+    mesh.kv("unknown", &written_on_twin("unknown")).refused("mesh_behind", 5);
+    mesh.kv("never-seen", &mesh.scratch("unknown")).refused("wrong_mesh", 5);
     assert_eq!(owner.get("a").unwrap(), "true");
 }
 

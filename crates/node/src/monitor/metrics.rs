@@ -25,7 +25,7 @@ pub struct Metrics {
     unknown_volume: Counter,
     not_attested: Counter,
     /// In the order of [`BadDisk`].
-    bad_disks: [Counter; 4],
+    bad_disks: [Counter; 5],
 
     pub shed_requests: Counter,
     pub shed_repeats: Counter,
@@ -98,7 +98,7 @@ impl Metrics {
             moved: refused("moved"),
             unknown_volume: refused("unknown_volume"),
             not_attested: refused("not_attested"),
-            bad_disks: ["missing", "stale", "forked", "corrupt"].map(&refused),
+            bad_disks: ["missing", "stale", "forked", "corrupt", "mesh_behind"].map(&refused),
             shed_requests: shed("request"),
             shed_repeats: shed("repeat"),
             shed_hellos: shed("handshake"),

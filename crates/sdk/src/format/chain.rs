@@ -20,30 +20,48 @@ pub(crate) fn counter_of(digest: Digest) -> u64 {
 pub(crate) struct Trailer {
     /// Of the checkpoint that this record's log starts from.
     pub fingerprint: Option<Hash>,
+    /// The last of this instance's writes that had been acked when the record was sealed.
+    pub acked: Option<u64>,
     /// Of the record's last write.
     pub counter: u64,
 }
 
+const HAS_FINGERPRINT: u8 = 1;
+/// Version 2 of the format never sets this.
+const HAS_ACKED: u8 = 2;
+
 impl Trailer {
     /// Its length when there is no fingerprint.
-    pub const SHORT_LEN: usize = 1 + COUNTER_LEN;
+    pub const USUAL_LEN: usize = 1 + 2 * COUNTER_LEN;
 
     pub fn append_to(&self, record: &mut Vec<u8>) {
         record.extend(self.fingerprint.iter().flat_map(|hash| hash.0));
-        record.push(self.fingerprint.is_some().into());
+        record.extend(self.acked.iter().flat_map(|acked| acked.to_le_bytes()));
+        let flags = self.fingerprint.map_or(0, |_| HAS_FINGERPRINT);
+        record.push(flags | self.acked.map_or(0, |_| HAS_ACKED));
         record.extend_from_slice(&self.counter.to_le_bytes());
     }
 
     /// A record's entries and trailer.
     pub fn split_off(record: &[u8]) -> Option<(&[u8], Self)> {
         let (rest, counter) = record.split_last_chunk()?;
-        let (entries, fingerprint) = match rest.split_last()? {
-            (0, entries) => (entries, None),
-            (1, rest) => rest.split_last_chunk().map(|(it, hash)| (it, Some(Hash(*hash))))?,
-            _ => return None,
+        let (flags, rest) = rest.split_last()?;
+        let (rest, acked) = split_last_if(flags & HAS_ACKED != 0, rest)?;
+        let (entries, fingerprint) = split_last_if(flags & HAS_FINGERPRINT != 0, rest)?;
+        let trailer = Self {
+            fingerprint: fingerprint.map(Hash),
+            acked: acked.map(u64::from_le_bytes),
+            counter: u64::from_le_bytes(*counter),
         };
-        Some((entries, Self { fingerprint, counter: u64::from_le_bytes(*counter) }))
+        (flags & !(HAS_ACKED | HAS_FINGERPRINT) == 0).then_some((entries, trailer))
     }
+}
+
+fn split_last_if<const N: usize>(present: bool, bytes: &[u8]) -> Option<(&[u8], Option<[u8; N]>)> {
+    if !present {
+        return Some((bytes, None));
+    }
+    bytes.split_last_chunk().map(|(rest, field)| (rest, Some(*field)))
 }
 
 /// Hashes a checkpoint: the digest whose state it holds, and then its blocks.

@@ -3,7 +3,7 @@
 
 use std::cmp::Ordering;
 
-const HEADER_LEN: usize = 6;
+pub(crate) const HEADER_LEN: usize = 6;
 /// In place of a value's length.
 const DELETED: u32 = u32::MAX;
 

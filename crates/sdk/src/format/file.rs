@@ -12,7 +12,8 @@ use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use tallyguard_protocol::ids::Digest;
 
 const MAGIC: &[u8; 7] = b"TGUARD\n";
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
+const OLDEST_VERSION: u8 = 2;
 const SALT_LEN: usize = 32;
 const PREAMBLE_LEN: usize = MAGIC.len() + 1 + SALT_LEN;
 /// A block's length and that length's complement, so that damage is not taken for a cut.
@@ -20,6 +21,8 @@ const FRAMING_LEN: usize = 8;
 const TAG_LEN: usize = 16;
 /// The preamble and the first block.
 pub(crate) const HEADER_LEN: usize = PREAMBLE_LEN + FRAMING_LEN + size_of::<Digest>() + TAG_LEN;
+/// The header, and the framing of the block after it.
+pub(crate) const WHOLE_HEADER_PROOF_LEN: usize = HEADER_LEN + FRAMING_LEN;
 /// A record holds one transaction of any size, after a few small ones.
 const MAX_BLOCK: usize = MAX_TRANSACTION + (4 << 20);
 
@@ -31,8 +34,29 @@ pub(crate) enum Damage {
     /// The data has ended, in space that the disk wrote ahead.
     #[error("has zeros in place of a block")]
     Zeros,
-    #[error("has format version {0}, but this release reads version {VERSION}")]
+    #[error(
+        "has format version {0}, but this release reads versions {OLDEST_VERSION} to {VERSION}"
+    )]
     Version(u8),
+}
+
+/// Whether a file's header was written whole, by any volume. A file's first write also holds its
+/// second block, so a write that was torn inside the header leaves no framing after it.
+pub(crate) fn has_whole_header(start: &[u8]) -> bool {
+    let framing = start.get(HEADER_LEN..).and_then(<[u8]>::first_chunk);
+    start.starts_with(MAGIC) && framing.is_some_and(|framing| block_length(framing).is_ok())
+}
+
+fn block_length(framing: &[u8; FRAMING_LEN]) -> Result<usize, Damage> {
+    let framing = u64::from_le_bytes(*framing);
+    let (length, complement) = (framing as u32, (framing >> 32) as u32);
+    if framing == 0 {
+        Err(Damage::Zeros)
+    } else if length != !complement || length as usize > MAX_BLOCK {
+        Err(Damage::Unsealed)
+    } else {
+        Ok(length as usize)
+    }
 }
 
 struct Cipher {
@@ -120,6 +144,10 @@ impl Writer {
         DiskOp::Append { file: self.file, offset, bytes }
     }
 
+    pub fn flushed_bytes(&self) -> usize {
+        self.length as usize
+    }
+
     pub fn trim(self) -> DiskOp {
         DiskOp::Trim { file: self.file, length: self.length }
     }
@@ -131,6 +159,7 @@ pub(crate) struct Reader {
     buffer: Wiped,
     /// How much of the buffer has been opened.
     opened: usize,
+    position: u64,
 }
 
 impl Reader {
@@ -143,15 +172,21 @@ impl Reader {
         let Some(start) = start.first_chunk::<HEADER_LEN>() else { return Ok(None) };
         let (preamble, header) = start.split_at(PREAMBLE_LEN);
         match preamble.strip_prefix(MAGIC) {
-            Some([VERSION, ..]) => {}
+            Some([OLDEST_VERSION..=VERSION, ..]) => {}
             Some([version, ..]) => return Err(Damage::Version(*version)),
             _ if *start == [0; HEADER_LEN] => return Ok(None),
             _ => return Err(Damage::Unsealed),
         }
         let cipher = Cipher::new(keys, file, preamble);
-        let mut reader = Self { cipher, buffer: Wiped(header.to_vec()), opened: 0 };
+        let (buffer, position) = (Wiped(header.to_vec()), PREAMBLE_LEN as u64);
+        let mut reader = Self { cipher, buffer, opened: 0, position };
         let digest = reader.next_block()?.and_then(|digest| digest.try_into().ok());
         Ok(Some((reader, Digest(digest.ok_or(Damage::Unsealed)?))))
+    }
+
+    /// Where in the file the last block that was opened ends.
+    pub fn position(&self) -> u64 {
+        self.position
     }
 
     /// Takes the file's next bytes.
@@ -170,16 +205,11 @@ impl Reader {
         let Some((framing, rest)) = rest.split_first_chunk_mut::<FRAMING_LEN>() else {
             return Ok(None);
         };
-        let framing = u64::from_le_bytes(*framing);
-        let (length, complement) = (framing as u32, (framing >> 32) as u32);
-        if framing == 0 {
-            return Err(Damage::Zeros);
-        }
-        if length != !complement || length as usize > MAX_BLOCK {
-            return Err(Damage::Unsealed);
-        }
-        let Some(sealed) = rest.get_mut(..length as usize + TAG_LEN) else { return Ok(None) };
+        let Some(sealed) = rest.get_mut(..block_length(framing)? + TAG_LEN) else {
+            return Ok(None);
+        };
         self.opened += FRAMING_LEN + sealed.len();
+        self.position += (FRAMING_LEN + sealed.len()) as u64;
         let nonce = self.cipher.next_nonce();
         match self.cipher.key.open_in_place(nonce, Aad::empty(), sealed) {
             Ok(plaintext) => Ok(Some(plaintext)),

@@ -98,6 +98,7 @@ impl Channel {
             Error::Alarm { reason: Refusal::Stale, .. } => BadDisk::Stale,
             Error::Alarm { reason: Refusal::Forked, .. } => BadDisk::Forked,
             Error::Alarm { reason: Refusal::Corrupt, .. } => BadDisk::Corrupt,
+            Error::Alarm { reason: Refusal::MeshBehind, .. } => BadDisk::MeshBehind,
             _ => return,
         };
         self.ask(Command::Alarm(why), true, out);

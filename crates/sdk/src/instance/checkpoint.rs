@@ -3,6 +3,10 @@
 //! It becomes part of the chain when a record carries its fingerprint. What it replaces goes only
 //! once it is synced *and* that record is acked. From then on every head descends from the record,
 //! so no instance, even a successor in this directory, can need the older files.
+//!
+//! A checkpoint that no record names is of no use to anyone, and the next launch removes it. So the
+//! fingerprint waits until the file is whole, and crashes cannot pile up checkpoints. A small one is
+//! recorded at once instead, with the write that started it, which spares an empty write.
 
 use crate::disk::{DiskOp, FileName};
 use crate::format::Keys;
@@ -20,21 +24,35 @@ pub(super) struct Checkpoint {
     writer: Option<Writer>,
     unsealed: std::vec::IntoIter<Page>,
     fingerprint: Fingerprint,
+    pub flushed_bytes: usize,
+    /// Its first piece has been synced, so the file with its name is this instance's.
+    exists: bool,
+    may_be_recorded: bool,
     /// The counter of the record that carries the fingerprint.
     recorded_at: Option<u64>,
 }
 
 impl Checkpoint {
-    /// `pages` are the state at `digest`. A small state has its fingerprint at once.
-    pub fn new(keys: &Keys, file: FileName, digest: Digest, pages: Vec<Page>) -> Self {
+    /// `pages` are the state at `digest`. A `cautious` one waits to be whole, however small.
+    pub fn new(
+        keys: &Keys,
+        file: FileName,
+        digest: Digest,
+        pages: Vec<Page>,
+        cautious: bool,
+    ) -> Self {
         let mut checkpoint = Self {
             file,
             writer: Some(Writer::create(keys, file, digest)),
             unsealed: pages.into_iter(),
             fingerprint: Fingerprint::new(digest),
+            flushed_bytes: 0,
+            exists: false,
+            may_be_recorded: false,
             recorded_at: None,
         };
         checkpoint.seal_piece();
+        checkpoint.may_be_recorded = checkpoint.unsealed.len() == 0 && !cautious;
         checkpoint
     }
 
@@ -60,14 +78,26 @@ impl Checkpoint {
 
     /// The next append, if any.
     pub fn next_piece(&mut self) -> Option<DiskOp> {
-        let append = self.writer.as_mut()?.flush();
+        let writer = self.writer.as_mut()?;
+        let append = writer.flush();
+        self.flushed_bytes = writer.flushed_bytes();
         self.writer.take_if(|_| self.unsealed.len() == 0);
         self.seal_piece();
         Some(append)
     }
 
+    pub fn piece_synced(&mut self) {
+        self.exists = true;
+        self.may_be_recorded |= self.writer.is_none();
+    }
+
+    /// Whether there is a file, and no record names it.
+    pub fn is_disposable(&self) -> bool {
+        self.exists && self.recorded_at.is_none()
+    }
+
     pub fn awaits_record(&self) -> bool {
-        self.unsealed.len() == 0 && self.recorded_at.is_none()
+        self.may_be_recorded && self.recorded_at.is_none()
     }
 
     /// The fingerprint, if the record that ends at `counter` is the one to carry it.

@@ -2,11 +2,13 @@
 //!
 //! It walks back from the head, through each log's header, to a whole checkpoint or the empty
 //! volume, and then replays those logs. Each is read only as far as the next one starts, so what
-//! an instance wrote after its last ack, torn or whole, is never looked at. A checkpoint is
+//! an instance wrote after its last ack, torn or whole, is never applied. A checkpoint is
 //! believed only if a record on the way to the head carries its fingerprint; else the walk goes on
 //! past it.
 
-use super::replay::{Loaded, Replay};
+use super::cursor::Cursor;
+use super::replay::{Loaded, Replay, Source};
+use super::witness::Witness;
 use crate::disk::{DiskOp, FileKind, FileName};
 use crate::format::Keys;
 use crate::format::chain::{Fingerprint, counter_of};
@@ -14,8 +16,7 @@ use crate::format::file::{Damage, HEADER_LEN, Reader};
 use crate::limits::MAX_LIVE;
 use crate::{Error, Refusal};
 use tallyguard_protocol::ids::Digest;
-
-const READ_BYTES: usize = 1 << 20;
+use tallyguard_protocol::record::Record;
 
 pub(super) enum Step {
     /// Give what this reads to [`Loader::resume`].
@@ -31,38 +32,20 @@ struct Stretch {
     to: Digest,
 }
 
-/// A file that is being read through.
-struct Cursor {
-    file: FileName,
-    reader: Reader,
-    offset: u64,
-}
-
-impl Cursor {
-    fn new(file: FileName, reader: Reader) -> Box<Self> {
-        Box::new(Self { file, reader, offset: HEADER_LEN as u64 })
-    }
-
-    /// Takes what was read, and returns whether the file may have more.
-    fn feed(&mut self, bytes: Vec<u8>) -> bool {
-        let more = bytes.len() >= READ_BYTES;
-        self.offset += bytes.len() as u64;
-        self.reader.feed(&bytes);
-        more
-    }
-}
-
 /// What the outstanding read is for.
 enum Reading {
     Header(FileName),
     Checkpoint(Box<Cursor>, Box<Fingerprint>),
     Log(Box<Cursor>, Digest),
+    /// The rest of the last log, past the head. Its records tell what had been acked.
+    Tail(Box<Cursor>),
     /// The first file past a head that was not reached. It only names the refusal.
     Beyond(FileName),
 }
 
 pub(super) struct Loader {
-    head: Digest,
+    head: Record,
+    pub witness: Witness,
     /// The files that the walk back has not yet passed, oldest first.
     earlier: Vec<FileName>,
     beyond: Option<FileName>,
@@ -76,11 +59,17 @@ pub(super) struct Loader {
 
 impl Loader {
     /// `files` must be sorted.
-    pub fn start(keys: &Keys, head: Digest, files: &[FileName]) -> (Self, Result<Step, Error>) {
+    pub fn start(
+        keys: &Keys,
+        head: Record,
+        files: &[FileName],
+        witness: Witness,
+    ) -> (Self, Result<Step, Error>) {
         let (earlier, later) =
-            files.split_at(files.partition_point(|file| file.counter <= counter_of(head)));
+            files.split_at(files.partition_point(|file| file.counter <= counter_of(head.digest)));
         let mut loader = Self {
             head,
+            witness,
             earlier: earlier.to_vec(),
             beyond: later.first().copied(),
             stretches: Vec::new(),
@@ -88,7 +77,7 @@ impl Loader {
             unreplayed: 0,
             replay: Replay::default(),
         };
-        let step = if files.is_empty() && head != Digest::EMPTY {
+        let step = if files.is_empty() && head.digest != Digest::EMPTY {
             Err(Refusal::Missing
                 .because("the mesh knows this volume, but the disk has no sealed files"))
         } else {
@@ -102,10 +91,15 @@ impl Loader {
             Reading::Header(file) => self.take_header(keys, file, bytes),
             Reading::Checkpoint(cursor, hash) => self.restore(keys, cursor, hash, bytes),
             Reading::Log(cursor, to) => self.replay(keys, cursor, to, bytes),
+            Reading::Tail(mut cursor) => {
+                cursor.feed(bytes);
+                self.read_tail(keys, cursor)
+            }
             Reading::Beyond(file) => Err(match Reader::open(keys, file, &bytes) {
                 Ok(Some((_, from)))
                     if file.kind == FileKind::Checkpoint
-                        || counter_of(from) < counter_of(self.head) =>
+                        && self.witness.check(&self.head).is_ok()
+                        || counter_of(from) < counter_of(self.head.digest) =>
                 {
                     self.forked()
                 }
@@ -116,17 +110,21 @@ impl Loader {
     }
 
     fn read(&mut self, reading: Reading) -> Result<Step, Error> {
-        let (file, offset, length) = match &reading {
-            Reading::Header(file) | Reading::Beyond(file) => (*file, 0, HEADER_LEN),
-            Reading::Checkpoint(at, _) | Reading::Log(at, _) => (at.file, at.offset, READ_BYTES),
+        let read = match &reading {
+            &Reading::Header(file) | &Reading::Beyond(file) => {
+                DiskOp::Read { file, offset: 0, length: HEADER_LEN }
+            }
+            Reading::Checkpoint(cursor, _) | Reading::Log(cursor, _) | Reading::Tail(cursor) => {
+                cursor.next_read()
+            }
         };
         self.reading = Some(reading);
-        Ok(Step::Read(DiskOp::Read { file, offset, length }))
+        Ok(Step::Read(read))
     }
 
     /// The digest that the walk back has yet to account for.
     fn wanted(&self) -> Digest {
-        self.stretches.last().map_or(self.head, |stretch| stretch.from)
+        self.stretches.last().map_or(self.head.digest, |stretch| stretch.from)
     }
 
     fn walk_back(&mut self, keys: &Keys) -> Result<Step, Error> {
@@ -175,7 +173,7 @@ impl Loader {
         mut fingerprint: Box<Fingerprint>,
         bytes: Vec<u8>,
     ) -> Result<Step, Error> {
-        let more = cursor.feed(bytes);
+        cursor.feed(bytes);
         while self.replay.loaded.store.live_bytes() <= MAX_LIVE
             && let Ok(block) = cursor.reader.next_block()
         {
@@ -183,14 +181,17 @@ impl Loader {
                 Some([]) => {
                     self.replay.reached = self.wanted();
                     self.replay.unproven = Some(fingerprint.finish());
-                    self.replay.loaded.sources.push(cursor.file);
+                    let (file, length) = (cursor.file, cursor.reader.position());
+                    self.replay.loaded.sources.push(Source { file, length, has_tail: false });
                     return self.next_log(keys);
                 }
                 Some(run) => {
                     fingerprint.add(run);
                     self.replay.loaded.store.restore(run);
                 }
-                None if more => return self.read(Reading::Checkpoint(cursor, fingerprint)),
+                None if cursor.may_have_more => {
+                    return self.read(Reading::Checkpoint(cursor, fingerprint));
+                }
                 None => break,
             }
         }
@@ -203,7 +204,6 @@ impl Loader {
         let Stretch { file, ref header, from, to } = self.stretches[next];
         match Reader::open(keys, file, header) {
             Ok(Some((reader, _))) if from == self.replay.reached => {
-                self.replay.loaded.sources.push(file);
                 self.read(Reading::Log(Cursor::new(file, reader), to))
             }
             _ => Err(corrupt(file, "does not continue the files before it")),
@@ -217,22 +217,40 @@ impl Loader {
         to: Digest,
         bytes: Vec<u8>,
     ) -> Result<Step, Error> {
-        let (file, more) = (cursor.file, cursor.feed(bytes));
+        let file = cursor.file;
+        cursor.feed(bytes);
         while counter_of(self.replay.reached) < counter_of(to) {
             match cursor.reader.next_block() {
-                Ok(Some(record)) => self.replay.apply(keys, record),
-                Ok(None) if more => return self.read(Reading::Log(cursor, to)),
+                Ok(Some(record)) => {
+                    self.witness.note_record(record);
+                    self.replay.apply(keys, file, record)
+                }
+                Ok(None) if cursor.may_have_more => return self.read(Reading::Log(cursor, to)),
                 Ok(None) | Err(Damage::Zeros) => break,
                 Err(damage) => Err(damage),
             }
             .map_err(|damage| corrupt(file, damage))?;
         }
-        self.next_log(keys)
+        let (length, has_tail) = (cursor.reader.position(), cursor.has_unopened_bytes());
+        self.replay.loaded.sources.push(Source { file, length, has_tail });
+        if self.replay.reached == self.head.digest {
+            self.read_tail(keys, cursor)
+        } else {
+            self.next_log(keys)
+        }
+    }
+
+    fn read_tail(&mut self, keys: &Keys, mut cursor: Box<Cursor>) -> Result<Step, Error> {
+        if self.witness.note_records(&mut cursor) {
+            self.read(Reading::Tail(cursor))
+        } else {
+            self.next_log(keys)
+        }
     }
 
     fn conclude(&mut self, keys: &Keys) -> Result<Step, Error> {
-        let at_head = self.replay.reached == self.head;
-        let (reached, head) = (counter_of(self.replay.reached), counter_of(self.head));
+        let at_head = self.replay.reached == self.head.digest;
+        let (reached, head) = (counter_of(self.replay.reached), counter_of(self.head.digest));
         match self.beyond {
             _ if at_head && self.replay.unproven.is_some() => self.walk_back(keys),
             _ if at_head => Ok(Step::Done(std::mem::take(&mut self.replay).finish())),
@@ -248,11 +266,11 @@ impl Loader {
     fn forked(&self) -> Error {
         Refusal::Forked.because(format_args!(
             "the disk holds another history than the one that the mesh acked at counter {}",
-            counter_of(self.head)
+            counter_of(self.head.digest)
         ))
     }
 }
 
-fn corrupt(file: FileName, why: impl std::fmt::Display) -> Error {
+pub(super) fn corrupt(file: FileName, why: impl std::fmt::Display) -> Error {
     Refusal::Corrupt.because(format_args!("the volume's file {file} {why}"))
 }

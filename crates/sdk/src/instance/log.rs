@@ -1,9 +1,13 @@
 //! The owner's files: writes queue up, and each batch becomes one sealed record and one sync.
 
 use super::boot::Verified;
+use super::budget::Budget;
 use super::checkpoint::Checkpoint;
+use super::survey::Survey;
+use super::witness::Witness;
 use super::{Output, Outputs};
-use crate::disk::{DiskOp, FileKind, FileName, Lane};
+use crate::Error;
+use crate::disk::{DiskOp, DiskReply, FileKind, FileName, Lane};
 use crate::format::Keys;
 use crate::format::chain::Trailer;
 use crate::format::entry::Entry;
@@ -16,12 +20,6 @@ use tallyguard_protocol::record::WINDOW;
 /// A batch takes no more writes once it has this many bytes, or this many writes.
 const BATCH_BYTES: usize = 1 << 20;
 const BATCH_WRITES: u64 = WINDOW / 4;
-/// A checkpoint costs a few syncs, so a busy volume waits for one record for each this many
-/// bytes of [`crate::Options::checkpoint_after`], unless its log is already far past that.
-const BYTES_A_RECORD: usize = 128;
-const FAR_PAST: usize = 256;
-/// Each launch that writes adds a log. Past this many files, a checkpoint sweeps them up.
-const MAX_LOOSE_FILES: usize = 8;
 
 /// Writes that are in memory and not yet sealed.
 struct Batch {
@@ -39,44 +37,73 @@ impl Batch {
     }
 }
 
+/// What a lane's outstanding operation is for.
+enum Task {
+    /// The first record of this log.
+    NewLog(FileName),
+    Record,
+    Piece,
+    /// Looking for another volume's files.
+    Listing,
+    Surveying(Box<Survey>),
+    Tidying,
+}
+
 pub(super) struct Log {
     keys: Keys,
+    epoch: u64,
     backlog: VecDeque<Batch>,
     backlog_bytes: usize,
     /// The digest of the last record that was sealed.
     tip: Digest,
     /// None until the first write after the claim.
     writer: Option<Writer>,
-    /// Those that were there before the claim and those made since: never a successor's.
+    /// The volume's own that the head needs or may need: never a successor's.
     files: Vec<FileName>,
-    bytes_since_snapshot: usize,
-    records_since_snapshot: usize,
-    checkpoint_after: usize,
+    /// The volume's own that no head can ever need. They go before anything more is written.
+    dead: Vec<FileName>,
+    /// These cut off what earlier instances wrote past their last acks.
+    trims: Vec<DiskOp>,
+    budget: Budget,
+    bytes_before_last_write: usize,
     /// From the snapshot until the files that it replaces are let go.
     checkpointing: bool,
     checkpoint: Option<Box<Checkpoint>>,
-    main_busy: bool,
-    background_busy: bool,
+    /// An earlier launch recorded a checkpoint and did not finish it.
+    inherited_unfinished: bool,
+    /// The volume had no files at its boot, so another may have booted in this directory too.
+    may_be_shared: bool,
+    /// A log that exists, and that no advance has named.
+    unannounced: Option<FileName>,
+    main: Option<Task>,
+    background: Option<Task>,
 }
 
 impl Log {
     pub fn new(keys: Keys, boot: &mut Verified, checkpoint_after: usize) -> Self {
-        let mut files = std::mem::take(&mut boot.files);
-        files.retain(|file| file.counter < boot.record.epoch);
+        let (loaded, epoch) = (&boot.loaded, boot.record.epoch);
+        let earlier = boot.own_files.iter().filter(|file| file.counter < epoch);
+        let (files, dead) = earlier.partition(|file| loaded.may_need(**file));
+        let stored_bytes = loaded.sources.iter().map(|source| source.length as usize).sum();
         Self {
             keys,
+            epoch,
             backlog: VecDeque::new(),
             backlog_bytes: 0,
             tip: boot.record.digest,
             writer: None,
             files,
-            bytes_since_snapshot: boot.loaded.log_bytes,
-            records_since_snapshot: 0,
-            checkpoint_after,
+            dead,
+            trims: loaded.trims().collect(),
+            budget: Budget::new(checkpoint_after, stored_bytes, loaded.log_bytes),
+            bytes_before_last_write: 0,
             checkpointing: false,
             checkpoint: None,
-            main_busy: false,
-            background_busy: false,
+            inherited_unfinished: !loaded.unfinished.is_empty(),
+            may_be_shared: loaded.sources.is_empty(),
+            unannounced: None,
+            main: None,
+            background: None,
         }
     }
 
@@ -89,7 +116,11 @@ impl Log {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.backlog.is_empty() && !(self.main_busy || self.background_busy || self.checkpointing)
+        self.backlog.is_empty() && !self.checkpointing && self.disk_is_idle()
+    }
+
+    fn disk_is_idle(&self) -> bool {
+        self.main.is_none() && self.background.is_none()
     }
 
     /// Queues write `counter`, which `store` does not show yet.
@@ -100,109 +131,204 @@ impl Log {
         store: &Store,
     ) {
         let length: usize = entries.clone().map(|entry| entry.encoded_len()).sum();
-        let snapshot = self.checkpoint_is_due(store).then(|| {
+        // The empty write that ends one checkpoint must not hide deletions that call for the next.
+        if length > 0 || !self.checkpointing {
+            self.bytes_before_last_write = store.encoded_bytes();
+        }
+        let is_due = !self.checkpointing
+            && self.budget.checkpoint_is_due(store, self.files.len(), self.backlog_bytes);
+        let snapshot = is_due.then(|| {
             self.checkpointing = true;
-            (self.bytes_since_snapshot, self.records_since_snapshot) = (0, 0);
+            self.budget.bytes_since_snapshot = 0;
+            self.budget.records_since_snapshot = 0;
             store.snapshot()
         });
         let open = self.backlog.pop_back_if(|batch| batch.is_open() && snapshot.is_none());
         let mut batch = open.unwrap_or_else(|| {
-            self.records_since_snapshot += 1;
-            let block = Block::with_capacity(length + Trailer::SHORT_LEN);
+            self.budget.records_since_snapshot += 1;
+            let block = Block::with_capacity(length + Trailer::USUAL_LEN);
             Batch { first: counter, last: counter, block, snapshot }
         });
         batch.last = counter;
         entries.for_each(|entry| entry.append_to(batch.block.buffer()));
         self.backlog_bytes += length;
-        self.bytes_since_snapshot += length;
+        self.budget.bytes_since_snapshot += length;
         self.backlog.push_back(batch);
     }
 
-    fn checkpoint_is_due(&self, store: &Store) -> bool {
-        let (bytes, floor) = (self.bytes_since_snapshot, self.checkpoint_after);
-        let outgrown = bytes > store.live_bytes().max(floor);
-        let worth_it =
-            self.records_since_snapshot >= floor / BYTES_A_RECORD || bytes / FAR_PAST > floor;
-        !self.checkpointing && (outgrown && worth_it || self.files.len() > MAX_LOOSE_FILES)
-    }
-
     /// Starts what the disk is free for.
-    pub fn drive(&mut self, acked: u64, out: &mut Outputs) {
-        // A claim jumps over one window, so a counter past it could label two states.
-        let within_window = |batch: &mut Batch| batch.last <= acked + WINDOW;
-        if !self.main_busy
-            && let Some(batch) = self.backlog.pop_front_if(within_window)
-        {
-            let append = self.seal(batch);
-            self.submit(Lane::Main, append, out);
+    pub fn drive(&mut self, acked: u64, store: &Store, out: &mut Outputs) {
+        if self.main.is_none() && !self.backlog.is_empty() {
+            if !self.dead.is_empty() {
+                let remove = DiskOp::Remove(std::mem::take(&mut self.dead));
+                self.submit(Lane::Main, Task::Tidying, remove, out);
+            } else if let Some(batch) = self.next_batch(acked, store) {
+                let (task, append) = self.seal(batch, acked);
+                self.submit(Lane::Main, task, append, out);
+            }
         }
-        if !self.background_busy
-            && let Some(op) = self.continue_checkpoint(acked)
-        {
-            self.submit(Lane::Background, op, out);
+        // An instance that only reads changes nothing on the disk.
+        let writes = self.writer.is_some() || self.checkpointing;
+        if self.background.is_none() && writes {
+            let trim = self.trims.pop().map(|trim| (Task::Tidying, trim));
+            if let Some((task, op)) = trim.or_else(|| self.continue_checkpoint(acked)) {
+                self.submit(Lane::Background, task, op, out);
+            }
         }
     }
 
-    fn seal(&mut self, Batch { first, last, mut block, snapshot }: Batch) -> DiskOp {
-        self.backlog_bytes -= block.plaintext().len();
-        let log = FileName { counter: first, kind: FileKind::Log };
-        if let Some(pages) = snapshot {
-            let checkpoint = Checkpoint::new(&self.keys, log.its_checkpoint(), self.tip, pages);
-            self.files.push(checkpoint.file);
-            (self.checkpoint, self.writer) = (Some(Box::new(checkpoint)), None);
+    /// Starts the checkpoint that the oldest batch brings, and takes that batch if it need not wait.
+    fn next_batch(&mut self, acked: u64, store: &Store) -> Option<Batch> {
+        // A claim jumps over one window, so a counter past it could label two states.
+        let batch = self.backlog.front_mut().filter(|batch| batch.last <= acked + WINDOW)?;
+        if let Some(pages) = batch.snapshot.take() {
+            let file = FileName { counter: batch.first, kind: FileKind::Log }.its_checkpoint();
+            let cautious = std::mem::take(&mut self.inherited_unfinished);
+            let checkpoint = Checkpoint::new(&self.keys, file, self.tip, pages, cautious);
+            self.files.push(file);
+            self.checkpoint = Some(Box::new(checkpoint));
+            self.writer = None;
         }
+        let may_go = self.checkpoint.as_ref().is_none_or(|checkpoint| {
+            checkpoint.awaits_record()
+                || self.budget.has_room(store, self.files.len(), batch.block.plaintext().len())
+        });
+        self.backlog.pop_front_if(|_| may_go)
+    }
+
+    fn seal(&mut self, Batch { first, last, mut block, .. }: Batch, acked: u64) -> (Task, DiskOp) {
+        self.backlog_bytes -= block.plaintext().len();
+        let mut task = Task::Record;
         let writer = self.writer.get_or_insert_with(|| {
+            let log = FileName { counter: first, kind: FileKind::Log };
+            task = Task::NewLog(log);
             self.files.push(log);
             Writer::create(&self.keys, log, self.tip)
         });
         let fingerprint = self.checkpoint.as_mut().and_then(|it| it.record_at(last));
-        Trailer { fingerprint, counter: last }.append_to(block.buffer());
+        let acked = (acked > self.epoch).then_some(acked);
+        Trailer { fingerprint, acked, counter: last }.append_to(block.buffer());
         self.tip = self.keys.extend(self.tip, last, block.plaintext());
         writer.seal(block);
-        writer.flush()
+        let before = writer.flushed_bytes();
+        let append = writer.flush();
+        self.budget.stored_bytes += writer.flushed_bytes() - before;
+        (task, append)
     }
 
-    /// Whether a checkpoint's fingerprint is ready, and no write is queued that could carry it.
-    pub fn wants_a_record(&self) -> bool {
-        self.backlog.is_empty() && self.checkpoint.as_ref().is_some_and(|it| it.awaits_record())
+    /// Whether an empty write is needed, since none is queued: to carry a checkpoint's fingerprint,
+    /// or to start the checkpoint that gives back the room of what was deleted.
+    pub fn wants_a_record(&self, store: &Store) -> bool {
+        let has_shrunk = store.encoded_bytes() < self.bytes_before_last_write;
+        let can_shrink = !self.checkpointing && has_shrunk && self.budget.is_nearly_full(store, 0);
+        self.backlog.is_empty()
+            && (can_shrink || self.checkpoint.as_ref().is_some_and(|it| it.awaits_record()))
     }
 
-    fn continue_checkpoint(&mut self, acked: u64) -> Option<DiskOp> {
-        self.checkpoint.as_mut()?.next_piece().or_else(|| {
-            let file = self.checkpoint.take_if(|it| it.is_acked(acked))?.file;
-            self.checkpointing = false;
-            Some(DiskOp::Remove(self.files.extract_if(.., |old| *old < file).collect()))
-        })
+    fn continue_checkpoint(&mut self, acked: u64) -> Option<(Task, DiskOp)> {
+        if let Some(piece) = self.checkpoint.as_mut()?.next_piece() {
+            return Some((Task::Piece, piece));
+        }
+        let done = self.checkpoint.take_if(|it| it.is_acked(acked))?;
+        self.checkpointing = false;
+        self.budget.stored_bytes =
+            done.flushed_bytes + self.writer.as_ref().map_or(0, Writer::flushed_bytes);
+        let replaced = self.files.extract_if(.., |old| *old < done.file).collect();
+        Some((Task::Tidying, DiskOp::Remove(replaced)))
     }
 
     /// Tidies the open log, if there is one. The log must be idle.
     pub fn close(&mut self, out: &mut Outputs) {
         if let Some(writer) = self.writer.take() {
-            self.submit(Lane::Background, writer.trim(), out);
+            self.submit(Lane::Background, Task::Tidying, writer.trim(), out);
         }
     }
 
     /// Removes the files of a destroyed volume. The log must be idle.
     pub fn remove_all(&mut self, out: &mut Outputs) {
         self.writer = None;
-        let files = std::mem::take(&mut self.files);
-        self.submit(Lane::Background, DiskOp::Remove(files), out);
+        let files = self.files.drain(..).chain(self.dead.drain(..)).collect();
+        self.submit(Lane::Background, Task::Tidying, DiskOp::Remove(files), out);
     }
 
-    fn submit(&mut self, lane: Lane, op: DiskOp, out: &mut Outputs) {
-        *self.busy(lane) = true;
+    /// After a failure, removes what this instance made in vain. Returns whether that is done.
+    pub fn abandon(&mut self, out: &mut Outputs) -> bool {
+        if self.disk_is_idle() {
+            let checkpoint = self.checkpoint.take().filter(|it| it.is_disposable());
+            let files = checkpoint.map(|it| it.file).into_iter().chain(self.unannounced.take());
+            let files: Vec<_> = files.collect();
+            if !files.is_empty() {
+                self.submit(Lane::Background, Task::Tidying, DiskOp::Remove(files), out);
+            }
+        }
+        self.disk_is_idle()
+    }
+
+    fn submit(&mut self, lane: Lane, task: Task, op: DiskOp, out: &mut Outputs) {
+        *self.task(lane) = Some(task);
         out.push_back(Output::Disk(lane, op));
     }
 
-    /// Returns whether `lane` had an operation outstanding.
-    pub fn disk_done(&mut self, lane: Lane) -> bool {
-        std::mem::take(self.busy(lane))
+    pub fn disk_failed(&mut self, lane: Lane) {
+        *self.task(lane) = None;
     }
 
-    fn busy(&mut self, lane: Lane) -> &mut bool {
+    /// Returns whether the tip has just become durable, so that it may be advanced to.
+    pub fn disk_done(
+        &mut self,
+        lane: Lane,
+        reply: DiskReply,
+        out: &mut Outputs,
+    ) -> Result<bool, Error> {
+        match (self.task(lane).take(), reply) {
+            (Some(Task::NewLog(log)), _) => {
+                self.unannounced = Some(log);
+                // Each of two volumes writes before it looks, so at least one sees the other.
+                let must_look = std::mem::take(&mut self.may_be_shared);
+                if must_look {
+                    self.submit(lane, Task::Listing, DiskOp::List, out);
+                }
+                Ok(!must_look)
+            }
+            (Some(Task::Record), _) => Ok(true),
+            (Some(Task::Piece), _) => {
+                self.checkpoint.iter_mut().for_each(|checkpoint| checkpoint.piece_synced());
+                Ok(false)
+            }
+            (Some(Task::Listing), DiskReply::Files(mut files)) => {
+                files.retain(|file| !self.files.contains(file));
+                self.continue_survey(Survey::new(files, u64::MAX, Witness::default()), out)
+            }
+            (Some(Task::Surveying(mut survey)), DiskReply::Bytes(bytes)) => {
+                survey.take(&self.keys, bytes);
+                self.continue_survey(survey, out)
+            }
+            (Some(Task::Listing | Task::Surveying(_)), _) => Err(Error::wrong_disk_reply()),
+            (Some(Task::Tidying) | None, _) => Ok(false),
+        }
+    }
+
+    fn continue_survey(
+        &mut self,
+        mut survey: Box<Survey>,
+        out: &mut Outputs,
+    ) -> Result<bool, Error> {
+        let Some(read) = survey.next_read() else {
+            return survey.findings.check_unshared().map(|()| true);
+        };
+        self.submit(Lane::Main, Task::Surveying(survey), read, out);
+        Ok(false)
+    }
+
+    /// The tip is about to be named in an advance, so its log must stay.
+    pub fn announce(&mut self) {
+        self.unannounced = None;
+    }
+
+    fn task(&mut self, lane: Lane) -> &mut Option<Task> {
         match lane {
-            Lane::Main => &mut self.main_busy,
-            Lane::Background => &mut self.background_busy,
+            Lane::Main => &mut self.main,
+            Lane::Background => &mut self.background,
         }
     }
 }

@@ -4,13 +4,18 @@
 //! After any call that takes `&mut self`, carry out what [`Instance::next_output`] yields.
 
 mod boot;
+mod budget;
 mod channel;
 mod checkpoint;
+mod cursor;
 mod load;
 mod log;
 mod owner;
 mod replay;
+mod survey;
+mod takeover;
 mod ticket;
+mod witness;
 
 pub use ticket::Ticket;
 
@@ -147,7 +152,7 @@ impl Instance {
         let Self { phase, channel, marks, outputs, .. } = self;
         let result = match (phase, heard) {
             (Phase::Booting(boot, _), Some(heard)) => {
-                boot.hear(heard, channel, outputs).map(|verified| self.finish_boot(verified))
+                boot.hear(heard, channel).map(|verified| self.finish_boot(verified))
             }
             (Phase::Owning(owner), Some(heard)) => owner.hear(heard, marks, channel, outputs),
             _ => Ok(()),
@@ -165,12 +170,12 @@ impl Instance {
         let Self { phase, channel, marks, outputs, .. } = self;
         let result = match (phase, result) {
             (Phase::Ended(_), _) => return,
-            (_, Err(error)) => Err(Error::disk(error)),
+            (Phase::Booting(..), Err(error)) => Err(Error::disk(error)),
             (Phase::Booting(boot, keys), Ok(reply)) => {
                 boot.disk_done(reply, keys, channel, outputs).map(|done| self.finish_boot(done))
             }
-            (Phase::Owning(owner), Ok(_)) => {
-                owner.disk_done(lane, marks);
+            (Phase::Owning(owner), result) => {
+                owner.disk_done(lane, result, marks, channel, outputs);
                 Ok(())
             }
         };
@@ -191,7 +196,11 @@ impl Instance {
         self.channel.tick();
         let result = match &mut self.phase {
             Phase::Booting(boot, _) => boot.tick(self.timeout_ticks),
-            _ => Ok(()),
+            Phase::Owning(owner) => {
+                owner.tick();
+                Ok(())
+            }
+            Phase::Ended(_) => Ok(()),
         };
         self.drive(result);
     }
@@ -298,10 +307,13 @@ impl Instance {
                 boot.drive(channel, outputs);
                 None
             }
-            Phase::Owning(owner) => {
-                marks.finished = owner.drive(marks, channel, outputs);
-                marks.finished.then(|| if marks.destroyed { destroyed() } else { Error::Closed })
-            }
+            Phase::Owning(owner) => match owner.drive(marks, channel, outputs) {
+                Ok(finished) => {
+                    marks.finished = finished;
+                    finished.then(|| if marks.destroyed { destroyed() } else { Error::Closed })
+                }
+                Err(failure) => Some(failure),
+            },
             Phase::Ended(_) => None,
         });
         if let Some(error) = end {

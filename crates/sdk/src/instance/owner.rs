@@ -5,16 +5,29 @@ use super::boot::Verified;
 use super::channel::{Channel, Heard};
 use super::log::Log;
 use super::ticket::Marks;
-use crate::disk::Lane;
+use crate::disk::{DiskResult, Lane};
 use crate::format::Keys;
 use crate::format::chain::counter_of;
 use crate::store::Store;
 use crate::transaction::Changes;
 use crate::{Error, Refusal};
 use std::collections::VecDeque;
+use std::io::ErrorKind;
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::Command;
+
+/// How long an owner whose disk has failed waits to tidy up, and to hear from the mesh.
+const FAILURE_TICKS: u32 = 20;
+
+/// Why an owner is about to end. It seals and advances nothing more.
+struct Failure {
+    error: Error,
+    /// Files vanish when a successor cleans up, too. Then the truth is "fenced", and a supervisor
+    /// must not start this program again. So the answer to this request, or a later one, decides.
+    unconfirmed: Option<u64>,
+    ticks_left: u32,
+}
 
 /// Where an owner is headed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -41,6 +54,7 @@ pub(super) struct Owner {
     advanced: u64,
     /// Some call waits for the answer to this request or a later one.
     demanded: Option<u64>,
+    failure: Option<Box<Failure>>,
 }
 
 impl Owner {
@@ -53,6 +67,7 @@ impl Owner {
             synced: VecDeque::new(),
             advanced: boot.record.counter,
             demanded: None,
+            failure: None,
         }
     }
 
@@ -76,16 +91,37 @@ impl Owner {
     }
 
     pub fn is_waiting(&self) -> bool {
-        self.demanded.is_some() || self.course != Course::Serve
+        self.demanded.is_some() || self.course != Course::Serve || self.failure.is_some()
+    }
+
+    pub fn tick(&mut self) {
+        if let Some(failure) = &mut self.failure {
+            failure.ticks_left = failure.ticks_left.saturating_sub(1);
+        }
     }
 
     /// Starts whatever can start. Returns whether the owner has run its course.
-    pub fn drive(&mut self, marks: &mut Marks, channel: &mut Channel, out: &mut Outputs) -> bool {
-        self.log.drive(marks.acked, out);
-        if self.log.wants_a_record() {
+    pub fn drive(
+        &mut self,
+        marks: &mut Marks,
+        channel: &mut Channel,
+        out: &mut Outputs,
+    ) -> Result<bool, Error> {
+        let Some(failure) = &mut self.failure else { return Ok(self.work(marks, channel, out)) };
+        failure.unconfirmed.take_if(|serial| marks.confirmed >= Some(*serial));
+        if let Some(serial) = failure.unconfirmed {
+            channel.ask(Command::Head, channel.next_serial() == serial, out);
+        }
+        let is_over = self.log.abandon(out) && failure.unconfirmed.is_none();
+        if is_over || failure.ticks_left == 0 { Err(failure.error.clone()) } else { Ok(false) }
+    }
+
+    fn work(&mut self, marks: &mut Marks, channel: &mut Channel, out: &mut Outputs) -> bool {
+        self.log.drive(marks.acked, &self.store, out);
+        if self.log.wants_a_record(&self.store) {
             self.write(&Changes::default());
             self.demand_confirmation(channel.next_serial());
-            self.log.drive(marks.acked, out);
+            self.log.drive(marks.acked, &self.store, out);
         }
         marks.sealed = counter_of(self.log.tip());
         if Bug::AdvanceBeforeLocalSync.is_planted() {
@@ -128,13 +164,31 @@ impl Owner {
         }
     }
 
-    pub fn disk_done(&mut self, lane: Lane, marks: &Marks) {
-        if self.log.disk_done(lane) && lane == Lane::Main {
-            self.note_synced(marks);
+    pub fn disk_done(
+        &mut self,
+        lane: Lane,
+        result: DiskResult,
+        marks: &Marks,
+        channel: &Channel,
+        out: &mut Outputs,
+    ) {
+        let vanished = result.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound);
+        let result = result.map_err(Error::disk).inspect_err(|_| self.log.disk_failed(lane));
+        match result.and_then(|reply| self.log.disk_done(lane, reply, out)) {
+            _ if self.failure.is_some() => {}
+            Ok(true) => self.note_synced(marks),
+            Ok(false) => {}
+            Err(error) => {
+                let must_ask = vanished && self.course != Course::Tidy;
+                let unconfirmed = must_ask.then(|| channel.next_serial());
+                self.failure =
+                    Some(Box::new(Failure { error, unconfirmed, ticks_left: FAILURE_TICKS }));
+            }
         }
     }
 
     fn note_synced(&mut self, marks: &Marks) {
+        self.log.announce();
         let tip = self.log.tip();
         if counter_of(tip) > marks.acked && self.synced.back() != Some(&tip) {
             self.synced.push_back(tip);

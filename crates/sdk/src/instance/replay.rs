@@ -1,6 +1,6 @@
 //! A state being rebuilt from a checkpoint's blocks and the records after it.
 
-use crate::disk::FileName;
+use crate::disk::{DiskOp, FileName};
 use crate::format::Keys;
 use crate::format::chain::Trailer;
 use crate::format::entry::Entries;
@@ -18,10 +18,34 @@ const MERGE_ENTRIES: usize = 1 << 21;
 #[derive(Default)]
 pub(super) struct Loaded {
     pub store: Store,
-    /// The files that it came from.
-    pub sources: Vec<FileName>,
+    /// The files that it came from, in order.
+    pub sources: Vec<Source>,
+    /// Later checkpoints that the chain records, and that were not whole. The instance that wrote
+    /// one may only be paused: it can still finish it, and then remove the files before it.
+    pub unfinished: Vec<FileName>,
     /// How much was replayed after the checkpoint.
     pub log_bytes: usize,
+}
+
+pub(super) struct Source {
+    pub file: FileName,
+    /// How much of it the state came from.
+    pub length: u64,
+    /// Zeros, or records that were never acked, follow that.
+    pub has_tail: bool,
+}
+
+impl Loaded {
+    /// Whether any head that descends from this state can need `file`.
+    pub fn may_need(&self, file: FileName) -> bool {
+        self.sources.binary_search_by_key(&file, |source| source.file).is_ok()
+            || self.unfinished.contains(&file)
+    }
+
+    pub fn trims(&self) -> impl Iterator<Item = DiskOp> {
+        let with_tails = self.sources.iter().filter(|source| source.has_tail);
+        with_tails.map(|&Source { file, length, .. }| DiskOp::Trim { file, length })
+    }
 }
 
 pub(super) struct Replay {
@@ -49,10 +73,14 @@ impl Default for Replay {
 }
 
 impl Replay {
-    pub fn apply(&mut self, keys: &Keys, record: &[u8]) -> Result<(), Damage> {
+    pub fn apply(&mut self, keys: &Keys, log: FileName, record: &[u8]) -> Result<(), Damage> {
         let (entries, trailer) = Trailer::split_off(record).ok_or(Damage::Unsealed)?;
         self.reached = keys.extend(self.reached, trailer.counter, record);
-        self.unproven.take_if(|hash| Some(*hash) == trailer.fingerprint);
+        if let Some(recorded) = trailer.fingerprint
+            && self.unproven.take_if(|hash| *hash == recorded).is_none()
+        {
+            self.loaded.unfinished.push(log.its_checkpoint());
+        }
         self.loaded.log_bytes += record.len();
         self.unmerged.records.push(Wiped(entries.to_vec()));
         self.unmerged.bytes += entries.len();

@@ -1,9 +1,12 @@
 //! The real disk and link, and how a program in an enclave comes by them.
 
 mod dir_disk;
+mod directory;
+mod needed;
 mod tcp_link;
 
-pub use dir_disk::{DirDisk, Directory, DiskThreads};
+pub use dir_disk::{DirDisk, DiskThreads};
+pub use directory::Directory;
 pub use tcp_link::TcpLink;
 
 use crate::driver::Driver;

@@ -7,7 +7,7 @@ mod page;
 
 pub(crate) use page::Page;
 
-use crate::format::entry::{Entries, Entry, overlay};
+use crate::format::entry::{self, Entries, Entry, overlay};
 use crate::wiped::Wiped;
 use page::{Lead, PAGE_BYTES, lead_of, paginate};
 
@@ -32,6 +32,11 @@ impl Store {
     /// The sum of its keys and values.
     pub fn live_bytes(&self) -> usize {
         self.live_bytes
+    }
+
+    /// What its entries take in a checkpoint.
+    pub fn encoded_bytes(&self) -> usize {
+        self.live_bytes + self.keys * entry::HEADER_LEN
     }
 
     /// The only page that can hold `key`.

@@ -8,7 +8,7 @@ use tallyguard_sdk::testbed::Files;
 use tallyguard_sdk::{Code, FileKind, FileName};
 
 /// Seals a file as `docs/volume-format.md` describes, with the true key.
-fn seal(rig: &Rig, file: FileName, digest: Digest, blocks: &[&[u8]]) -> Vec<u8> {
+pub fn seal(rig: &Rig, file: FileName, digest: Digest, blocks: &[&[u8]]) -> Vec<u8> {
     let mut bytes = [&b"TGUARD\n\x02"[..], &[9; 32]].concat();
     let context = [&bytes, file.to_string().as_bytes()].concat();
     let key = rig.sealing_key.derive("tallyguard volume files", &VOLUME.0);
@@ -23,7 +23,7 @@ fn seal(rig: &Rig, file: FileName, digest: Digest, blocks: &[&[u8]]) -> Vec<u8> 
     bytes
 }
 
-fn entry(key: &str, value: &str) -> Vec<u8> {
+pub fn entry(key: &str, value: &str) -> Vec<u8> {
     let (key_len, value_len) = (key.len() as u16, value.len() as u32);
     [&key_len.to_le_bytes()[..], &value_len.to_le_bytes(), key.as_bytes(), value.as_bytes()]
         .concat()

@@ -1,5 +1,6 @@
 //! The real directory and the real socket, against an agent that answers from a mesh in memory.
 
+use std::fs;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
@@ -7,7 +8,7 @@ use tallyguard_protocol::parcel::Parcel;
 use tallyguard_sdk::blocking::{self, Volume};
 use tallyguard_sdk::enclave::{Dir, Enclave};
 use tallyguard_sdk::testbed::MemoryMesh;
-use tallyguard_sdk::{Code, HostSettings};
+use tallyguard_sdk::{Code, Directory, DiskOp, FileKind, FileName, HostSettings};
 
 /// Answers `quota` parcels on each connection, and then sends half of a parcel and hangs up.
 fn agent(mesh: &MemoryMesh, quota: usize) -> SocketAddr {
@@ -53,7 +54,7 @@ fn files(dir: &Path) -> Vec<PathBuf> {
 fn a_volume_survives_restarts_on_a_real_directory_and_leaves_other_files_alone() {
     let (mesh, dir) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
     let (agent, notes) = (agent(&mesh, usize::MAX), dir.path().join("notes.log"));
-    std::fs::write(&notes, "the host's own").unwrap();
+    fs::write(&notes, "the host's own").unwrap();
     let open = || Volume::open_in(enclave(&mesh, agent, dir.path())).unwrap();
     for round in 0..4_u8 {
         let volume = open();
@@ -79,7 +80,7 @@ fn a_closed_log_has_no_padding_and_a_link_in_its_place_is_not_followed() {
     volume.close().unwrap();
     assert_eq!(log.metadata().unwrap().len(), 137);
 
-    std::fs::rename(log, dir.path().join("elsewhere")).unwrap();
+    fs::rename(log, dir.path().join("elsewhere")).unwrap();
     std::os::unix::fs::symlink("elsewhere", log).unwrap();
     let refused = Volume::open_in(enclave(&mesh, agent, dir.path())).unwrap_err();
     assert_eq!(refused.code(), Code::Corrupt);
@@ -91,10 +92,10 @@ fn a_huge_file_is_read_no_further_than_the_head() {
     let agent = agent(&mesh, usize::MAX);
     let open = || Volume::open_in(enclave(&mesh, agent, dir.path()));
     open().unwrap().put("a", "1").unwrap();
-    let log = std::fs::File::options().write(true).open(&files(dir.path())[0]).unwrap();
+    let log = fs::File::options().write(true).open(&files(dir.path())[0]).unwrap();
     log.set_len(1 << 40).unwrap();
     open().unwrap().put("a", "2").unwrap();
-    std::fs::remove_file(&files(dir.path())[1]).unwrap();
+    fs::remove_file(&files(dir.path())[1]).unwrap();
     assert_eq!(open().unwrap_err().code(), Code::Stale);
 }
 
@@ -119,4 +120,78 @@ fn bad_settings_are_named() {
         assert_eq!(error.code(), Code::BadRequest);
         assert!(error.to_string().contains(cause), "{error}");
     }
+}
+
+type Backup = Vec<(PathBuf, Vec<u8>)>;
+type Mishap = fn(&Path, &Backup);
+
+/// What can happen to a running volume's directory, and what the error then says.
+const MISHAPS: [(&str, Mishap); 7] = [
+    ("deleted", |dir, _| fs::remove_dir_all(dir).unwrap()),
+    ("moved", |dir, _| fs::rename(dir, dir.with_extension("old")).unwrap()),
+    ("replaced", |dir, old| {
+        fs::remove_dir_all(dir).and_then(|()| fs::create_dir(dir)).unwrap();
+        old.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    }),
+    ("deleted", |dir, _| fs::remove_file(&files(dir)[0]).unwrap()),
+    ("deleted", |dir, _| fs::remove_file(&files(dir)[1]).unwrap()),
+    ("cut short", |dir, _| fs::write(&files(dir)[0], "").unwrap()),
+    ("overwritten", |_, old| fs::write(&old[1].0, &old[1].1).unwrap()),
+];
+
+/// A running volume with an earlier launch's log and its own, and a copy from one write ago.
+fn with_two_logs(mesh: &MemoryMesh, dir: &Path) -> (Volume, Backup) {
+    fs::create_dir(dir).unwrap();
+    let open = || Volume::open_in(enclave(mesh, agent(mesh, usize::MAX), dir)).unwrap();
+    open().put("a", "1").unwrap();
+    let volume = open();
+    volume.put("a", "2").unwrap();
+    let old = files(dir).into_iter().map(|path| (path.clone(), fs::read(path).unwrap())).collect();
+    volume.put("a", "3").unwrap();
+    (volume, old)
+}
+
+#[test]
+fn no_write_is_acked_once_the_next_boot_would_not_find_the_files() {
+    for (said, mishap) in MISHAPS {
+        let (mesh, scratch) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
+        let dir = scratch.path().join("volume");
+        let (volume, old) = with_two_logs(&mesh, &dir);
+        let head = mesh.cell().volumes.clone();
+        mishap(&dir, &old);
+        let error = volume.put("a", "4").unwrap_err();
+        assert_eq!((error.code(), error.is_fatal()), (Code::Io, true));
+        assert!(error.to_string().contains(said), "{error}");
+        assert_eq!(mesh.cell().volumes, head);
+    }
+}
+
+#[test]
+fn an_instance_whose_files_went_after_a_takeover_is_told_that_it_is_fenced() {
+    let (mesh, scratch) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
+    let dir = scratch.path().join("volume");
+    let (old, _) = with_two_logs(&mesh, &dir);
+    let new = Volume::open_in(enclave(&mesh, agent(&mesh, usize::MAX), &dir)).unwrap();
+    new.put("a", "4").unwrap();
+    fs::remove_dir_all(&dir).unwrap();
+    assert_eq!(old.put("a", "late").unwrap_err().code(), Code::Fenced);
+}
+
+#[test]
+fn an_owner_goes_on_when_its_predecessor_wakes_and_finishes_a_checkpoint() {
+    let dir = tempfile::tempdir().unwrap();
+    let [old, new] = [(); 2].map(|()| Directory::new(Dir::at(dir.path()).unwrap()));
+    let log = |counter| FileName { counter, kind: FileKind::Log };
+    let append = |file, offset| DiskOp::Append { file, offset, bytes: vec![1; 100] };
+    old.perform(append(log(10), 0)).unwrap();
+    old.perform(append(log(20), 0)).unwrap();
+    new.perform(DiskOp::Sync(vec![log(10), log(20)])).unwrap();
+    new.perform(append(log(30), 0)).unwrap();
+
+    let checkpoint = FileName { counter: 19, kind: FileKind::Checkpoint };
+    old.perform(append(checkpoint, 0)).unwrap();
+    old.perform(DiskOp::Remove(vec![log(10)])).unwrap();
+    new.perform(append(log(30), 100)).unwrap();
+    fs::remove_file(dir.path().join(checkpoint.to_string())).unwrap();
+    assert!(new.perform(append(log(30), 200)).is_err());
 }

@@ -121,15 +121,22 @@ fn the_disk_of_a_fenced_instance_that_wrote_on_is_stale() {
 #[test]
 fn a_mesh_that_does_not_know_the_volume_does_not_start_it_over_sealed_files() {
     let mut rig = Rig::new(0);
-    assert_eq!(rig.boot_on(written(Rig::new(0), "v").0.files(0)), Err(Code::WrongMesh));
+    let mut other = Rig::new(0);
+    other.sealing_key = Secret::from_bytes([2; 32]);
+    assert_eq!(rig.boot_on(written(other, "v").0.files(0)), Err(Code::WrongMesh));
+    assert_eq!(rig.boot_on(written(Rig::new(0), "v").0.files(0)), Err(Code::MeshBehind));
     assert_eq!(rig.cells[0].volumes.values().next(), Some(&Standing::Unknown));
 }
 
 #[test]
-fn a_volume_that_was_never_written_boots_empty_whatever_the_disk_holds() {
+fn a_volume_whose_only_write_was_never_acked_boots_empty() {
     let mut rig = Rig::new(0);
-    rig.boot(0).unwrap();
-    let program = rig.boot_on(written(Rig::new(0), "v").0.files(0)).unwrap();
+    let first = rig.boot(0).unwrap();
+    rig.start_put(first, "a", "in doubt");
+    while rig.step_where(Event::is_disk) {}
+    rig.programs[first].paused = true;
+    assert_eq!(rig.files(0).0.len(), 1);
+    let program = rig.boot(0).unwrap();
     assert_eq!(rig.content(program).unwrap(), content(&[]));
 }
 
@@ -247,7 +254,7 @@ proptest! {
 }
 
 #[test]
-fn a_volume_that_starts_among_foreign_files_never_boots_on_a_wrong_state() {
+fn a_volume_that_is_given_foreign_files_never_boots_on_a_wrong_state() {
     let mut other = Rig::new(0);
     other.sealing_key = Secret::from_bytes([2; 32]);
     let strays = [other, Rig::new(1)].map(|rig| written(rig, "stray").0.files(0));
@@ -255,11 +262,15 @@ fn a_volume_that_starts_among_foreign_files_never_boots_on_a_wrong_state() {
         let mut rig = Rig::new(writes);
         rig.boot(0).unwrap();
         let disk = rig.add_disk(files.clone());
+        assert_eq!(rig.boot(disk).unwrap_err().exit_code(), 5);
+        rig.disks[disk].visible.0.clear();
         let program = rig.boot(disk).unwrap();
+        rig.disks[disk].visible = files.clone();
         let mut acked = content(&[]);
         for value in (0..writes).map(|number| number.to_string().repeat(40)) {
             // A stray file may hold the name that the write needs. Nothing is acked then.
-            if rig.put(program, "key", &value).is_ok() {
+            let is_alive = rig.instance(program).ended().is_none();
+            if is_alive && rig.put(program, "key", &value).is_ok() {
                 acked = content(&[("key", &value)]);
             }
         }

@@ -7,6 +7,7 @@ mod logs;
 mod power_cuts;
 mod seats;
 mod signatures;
+mod witness;
 
 use crate::support::{Load, Local, Mesh, Outcome, Signal, Written, run, signal};
 use serde_json::Value;

@@ -39,7 +39,7 @@ impl CachedDisk {
         self.durable.0.retain(|file, _| self.visible.0.contains_key(file) || rng.random());
         for (file, bytes) in &self.visible.0 {
             let synced = self.durable.0.get(file).map_or(0, Vec::len);
-            if synced == bytes.len() || rng.random_ratio(1, 4) {
+            if synced >= bytes.len() || rng.random_ratio(1, 4) {
                 continue;
             }
             let mut left = bytes.clone();

@@ -11,10 +11,10 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 use std::time::Duration;
 use tallyguard_protocol::cell::CellRef;
-use tallyguard_protocol::frame::Caller;
-use tallyguard_protocol::ids::{MachineTag, OwnerId, ProgramId, Route, VolumeId};
+use tallyguard_protocol::frame::{Answer, Caller};
+use tallyguard_protocol::ids::{Digest, MachineTag, OwnerId, ProgramId, Route, VolumeId};
 use tallyguard_protocol::keys::Secret;
-use tallyguard_protocol::record::{Record, Sender, Standing};
+use tallyguard_protocol::record::{Command, Record, Sender, Standing};
 use tallyguard_protocol::testbed::Testbed;
 use tallyguard_sdk::instance::{Instance, Launch, Output, Purpose, Ticket};
 use tallyguard_sdk::testbed::{Files, MemoryCell};
@@ -59,6 +59,8 @@ pub struct Rig {
     pub pinned: usize,
     /// The share of frames that is lost, and the share that is repeated.
     pub loss: f64,
+    /// Tell an owner as little as a node may: its request's own counter, or for a read a low one.
+    pub terse_replies: bool,
 }
 
 impl Rig {
@@ -77,6 +79,7 @@ impl Rig {
             sealing_key: Secret::from_bytes([1; 32]),
             pinned: 0,
             loss: 0.0,
+            terse_replies: false,
         }
     }
 
@@ -166,7 +169,11 @@ impl Rig {
             }
             Event::Request(route, frame) => {
                 let at = cell_at(route).unwrap();
-                program.events.extend(self.cells[at].apply(&frame).map(Event::Reply));
+                let mut reply = self.cells[at].apply(&frame);
+                if self.terse_replies {
+                    reply = terse_reply(&self.cells[at], &frame, &mut self.rng).or(reply);
+                }
+                program.events.extend(reply.map(Event::Reply));
                 if self.rng.random_bool(self.loss) {
                     program.events.push(Event::Request(route, frame.clone()));
                 }
@@ -267,6 +274,21 @@ impl Rig {
         }
         self.disks[disk].cut_power(&mut self.rng);
     }
+}
+
+fn terse_reply(cell: &MemoryCell, frame: &[u8], rng: &mut StdRng) -> Option<Vec<u8>> {
+    let (request, reply_to) = cell.sessions.open_request(frame).ok()?;
+    let Standing::Live(record) = cell.volumes[&VOLUME] else { return None };
+    let (counter, digest) = match request.command {
+        _ if record.owner != Some(request.caller.sender.owner) => return None,
+        Command::Advance { counter, digest } => (counter, digest),
+        Command::Head if rng.random() => (record.epoch, Digest(rng.random())),
+        _ => return None,
+    };
+    let mut reply = Vec::new();
+    reply_to
+        .seal(Answer::Standing(Standing::Live(Record { counter, digest, ..record })), &mut reply);
+    Some(reply)
 }
 
 impl Program {

@@ -1,0 +1,63 @@
+//! How much disk a volume may use: when a checkpoint is due, and when writes must wait for one.
+//!
+//! The files peak just before a checkpoint ends: all that it replaces, and itself. Keeping the
+//! first under twice the live data keeps the directory under three times.
+
+use crate::store::Store;
+
+/// A checkpoint costs a few syncs, so a busy volume waits for one record for each this many
+/// bytes of [`crate::Options::checkpoint_after`], unless its log is already far past that.
+const BYTES_A_RECORD: usize = 128;
+const FAR_PAST: usize = 256;
+/// Each launch that writes adds a log. Past this many files, a checkpoint sweeps them up.
+const LOOSE_FILES: usize = 8;
+/// Only launches that keep dying before their checkpoints end can leave this many.
+const MAX_FILES: usize = 2 * LOOSE_FILES;
+/// The least that can be written during a checkpoint before writes wait for it.
+const HEADROOM: usize = 8 << 20;
+/// Kept free for the zeros ahead of two logs, and the batch that ends a checkpoint.
+const MARGIN: usize = 4 << 20;
+
+pub(super) struct Budget {
+    checkpoint_after: usize,
+    /// The last whole checkpoint, and every log since.
+    pub stored_bytes: usize,
+    /// These two count writes as they are queued.
+    pub bytes_since_snapshot: usize,
+    pub records_since_snapshot: usize,
+}
+
+impl Budget {
+    pub fn new(checkpoint_after: usize, stored_bytes: usize, log_bytes: usize) -> Self {
+        Self {
+            checkpoint_after,
+            stored_bytes,
+            bytes_since_snapshot: log_bytes,
+            records_since_snapshot: 0,
+        }
+    }
+
+    pub fn checkpoint_is_due(&self, store: &Store, files: usize, backlog_bytes: usize) -> bool {
+        let (bytes, floor) = (self.bytes_since_snapshot, self.checkpoint_after);
+        let outgrown = bytes > store.live_bytes().max(floor);
+        let worth_it =
+            self.records_since_snapshot >= floor / BYTES_A_RECORD || bytes / FAR_PAST > floor;
+        outgrown && worth_it || self.is_nearly_full(store, backlog_bytes) || files > LOOSE_FILES
+    }
+
+    pub fn is_nearly_full(&self, store: &Store, backlog_bytes: usize) -> bool {
+        let headroom = HEADROOM.max(store.encoded_bytes() / 4);
+        self.stored_bytes + backlog_bytes + headroom > self.limit(store)
+    }
+
+    /// Whether `bytes` more may be logged while a checkpoint is being written.
+    pub fn has_room(&self, store: &Store, files: usize, bytes: usize) -> bool {
+        self.stored_bytes + bytes <= self.limit(store) && files <= MAX_FILES
+    }
+
+    fn limit(&self, store: &Store) -> usize {
+        let live = store.encoded_bytes();
+        let least_log = self.checkpoint_after.saturating_mul(FAR_PAST).max(HEADROOM);
+        live.saturating_add(live.saturating_sub(MARGIN).max(least_log.saturating_add(HEADROOM)))
+    }
+}

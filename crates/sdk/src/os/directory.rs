@@ -1,0 +1,187 @@
+//! A volume's disk operations, as system calls on a real directory.
+
+use super::needed::NeededFiles;
+use crate::{DiskOp, DiskReply, DiskResult, FileKind, FileName};
+use std::fs::File;
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
+use std::sync::{Mutex, MutexGuard};
+use tallyguard_enclave::Dir;
+
+/// A log is filled with zeros this far ahead, more as it grows. A sync then has no size or
+/// extent to record, and takes half as long.
+const LEAST_AHEAD: u64 = 48 << 10;
+const MOST_AHEAD: u64 = 1 << 20;
+
+/// Carries out one volume's disk operations, blocking, for a [`crate::Disk`] with threads of its own.
+pub struct Directory {
+    dir: Dir,
+    log: Mutex<Option<Growing>>,
+    checkpoint: Mutex<Option<Growing>>,
+    needed: Mutex<NeededFiles>,
+}
+
+/// A file that this instance created. It appends to no other.
+struct Growing {
+    name: FileName,
+    file: File,
+    /// With the zeros.
+    length: u64,
+    /// The end of the last append, which is a block's tag.
+    last_bytes: Option<[u8; 16]>,
+}
+
+impl Directory {
+    pub fn new(dir: Dir) -> Self {
+        Self { dir, log: Mutex::new(None), checkpoint: Mutex::new(None), needed: Mutex::default() }
+    }
+
+    pub fn perform(&self, op: DiskOp) -> DiskResult {
+        match op {
+            DiskOp::List => {
+                self.dir.check_in_place()?;
+                let names = self.dir.list()?;
+                let files = names.iter().filter_map(|name| FileName::parse(name));
+                return Ok(DiskReply::Files(files.collect()));
+            }
+            DiskOp::Read { file, offset, length } => {
+                return self.read(file, offset, length).map(DiskReply::Bytes).map_err(about(file));
+            }
+            DiskOp::Append { file, offset, bytes } => {
+                let appended = self.append(file, offset, &bytes).map_err(about(file));
+                // A directory that is gone explains a failure best.
+                self.needed().check(&self.dir).and(appended)?;
+            }
+            DiskOp::Sync(files) => {
+                *self.needed() = NeededFiles::default();
+                files.into_iter().try_for_each(|file| self.sync(file).map_err(about(file)))?;
+                self.dir.sync()?;
+            }
+            DiskOp::Trim { file, length } => self.trim(file, length).map_err(about(file))?,
+            DiskOp::Remove(files) => {
+                *self.slot(FileKind::Checkpoint) = None;
+                // What is to replace the files must still be there.
+                self.needed().check(&self.dir)?;
+                self.needed().forget(&files);
+                files.into_iter().try_for_each(|file| self.remove(file).map_err(about(file)))?;
+            }
+        }
+        Ok(DiskReply::Done)
+    }
+
+    fn slot(&self, kind: FileKind) -> MutexGuard<'_, Option<Growing>> {
+        let slot = if kind == FileKind::Log { &self.log } else { &self.checkpoint };
+        slot.lock().expect("no disk operation panics")
+    }
+
+    fn needed(&self) -> MutexGuard<'_, NeededFiles> {
+        self.needed.lock().expect("no disk operation panics")
+    }
+
+    /// None if the name is gone, or is a link or some other trap: it holds nothing sealed.
+    fn open(&self, name: FileName) -> io::Result<Option<File>> {
+        match self.dir.open(&name.to_string()) {
+            Err(it) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) => {
+                Ok(None)
+            }
+            opened => opened.map(Some),
+        }
+    }
+
+    fn read(&self, name: FileName, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::with_capacity(length);
+        if let Some(mut file) = self.open(name)? {
+            file.seek(SeekFrom::Start(offset))?;
+            file.take(length as u64).read_to_end(&mut bytes)?;
+        }
+        Ok(bytes)
+    }
+
+    fn append(&self, name: FileName, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut slot = self.slot(name.kind);
+        if offset == 0 {
+            *slot = Some(Growing { name, file: self.create(name)?, length: 0, last_bytes: None });
+        }
+        let growing = slot.as_mut().filter(|open| open.name == name).ok_or(ErrorKind::NotFound)?;
+        if let Err(error) = growing.write(offset, bytes) {
+            // With no header, no later launch could prove the file its own and remove it.
+            if offset == 0 {
+                self.remove(name)?;
+            }
+            return Err(error);
+        }
+        growing.file.sync_data()?;
+        if offset == 0 {
+            self.dir.sync()?;
+        }
+        growing.check_unchanged_before(offset)?;
+        growing.last_bytes = bytes.last_chunk().copied();
+        self.needed().note_append(name, &growing.file, offset + bytes.len() as u64)
+    }
+
+    fn create(&self, name: FileName) -> io::Result<File> {
+        self.dir.create(&name.to_string()).map_err(|error| match error.kind() {
+            ErrorKind::AlreadyExists => io::Error::new(
+                error.kind(),
+                "the name is taken; give each volume a directory of its own",
+            ),
+            _ => error,
+        })
+    }
+
+    fn sync(&self, name: FileName) -> io::Result<()> {
+        let Some(file) = self.open(name)? else { return Ok(()) };
+        file.sync_data()?;
+        self.needed().inherit(name, &file)
+    }
+
+    fn trim(&self, name: FileName, length: u64) -> io::Result<()> {
+        let Some(id) = self.needed().id_of(name) else { return Ok(()) };
+        match self.dir.shorten(&name.to_string(), id, length) {
+            // A restored file may be read-only, and a successor may have removed it.
+            Err(it) if matches!(it.kind(), ErrorKind::PermissionDenied | ErrorKind::NotFound) => {
+                Ok(())
+            }
+            shortened => shortened,
+        }
+    }
+
+    fn remove(&self, name: FileName) -> io::Result<()> {
+        match self.dir.remove(&name.to_string()) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed,
+        }
+    }
+}
+
+impl Growing {
+    fn write(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset)?;
+        let end = offset + bytes.len() as u64;
+        if self.name.kind == FileKind::Log && end > self.length {
+            let ahead = end.clamp(LEAST_AHEAD, MOST_AHEAD);
+            self.length = end + ahead;
+            // The zeros only save time, so a disk with no room for them goes without.
+            if self.file.write_all_at(&vec![0; ahead as usize], end).is_err() {
+                self.file.set_len(end)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Copying a backup over a file keeps its identity, and with the zeros perhaps its length.
+    fn check_unchanged_before(&self, offset: u64) -> io::Result<()> {
+        let Some(expected) = self.last_bytes else { return Ok(()) };
+        let mut found = [0; 16];
+        self.file.read_at(&mut found, offset - expected.len() as u64)?;
+        if found == expected {
+            Ok(())
+        } else {
+            Err(io::Error::new(ErrorKind::NotFound, "something else has overwritten the file"))
+        }
+    }
+}
+
+fn about(file: FileName) -> impl Fn(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{file}: {error}"))
+}

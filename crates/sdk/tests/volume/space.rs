@@ -1,0 +1,140 @@
+//! A volume's files stay within three times its live data, however its launches end.
+
+use crate::rig::{Event, Rig};
+use rand::Rng;
+use std::io::ErrorKind;
+use tallyguard_sdk::{Code, DiskOp, FileKind, Lane, Options, Transaction};
+
+const VALUE_BYTES: usize = 256 << 10;
+/// Enough that the allowance for small volumes plays no part.
+const KEYS: usize = 96;
+const LIVE_BYTES: usize = KEYS * VALUE_BYTES;
+
+fn stored_bytes(rig: &Rig) -> usize {
+    rig.disks[0].visible.0.values().map(Vec::len).sum()
+}
+
+fn filled() -> (Rig, usize) {
+    let mut rig = Rig::new(0);
+    rig.options = Options::default();
+    let (program, value) = (rig.boot(0).unwrap(), "x".repeat(VALUE_BYTES));
+    (0..KEYS).for_each(|key| _ = rig.start_put(program, &key.to_string(), &value));
+    rig.settle();
+    (rig, program)
+}
+
+fn is_checkpoint_write(event: &Event) -> bool {
+    let Event::Write(_, DiskOp::Append { file, .. }) = event else { return false };
+    file.kind == FileKind::Checkpoint
+}
+
+#[test]
+fn launches_that_die_before_any_checkpoint_ends_pile_up_nothing() {
+    for (value_bytes, writes) in [(1, 1), (VALUE_BYTES, 12)] {
+        let (mut rig, _) = filled();
+        let (value, mut acked) = ("y".repeat(value_bytes), 0);
+        for _ in 0..24 {
+            rig.programs.clear();
+            let program = rig.boot(0).unwrap();
+            let mut pieces_left = rig.rng.random_range(1..40);
+            let tickets: Vec<_> =
+                (0..writes).map(|_| rig.start_put(program, "0", &value)).collect();
+            while rig.step_where(|event| !is_checkpoint_write(event))
+                || pieces_left > 0 && (pieces_left -= 1, rig.step()).1
+            {
+                assert!(stored_bytes(&rig) <= 3 * LIVE_BYTES);
+                assert!(rig.disks[0].visible.0.len() <= 17);
+            }
+            acked += tickets.iter().filter_map(|it| rig.instance(program).outcome(it)).count();
+        }
+        assert!((8..24 * writes).contains(&acked), "{acked} writes were acked");
+        rig.programs.clear();
+        let survivor = rig.boot(0).unwrap();
+        rig.put(survivor, "0", "last").unwrap();
+        rig.settle();
+        // Its checkpoint holds the state from before that write.
+        let live_bytes = LIVE_BYTES - VALUE_BYTES + value_bytes;
+        assert!(stored_bytes(&rig) < live_bytes + 4096, "{}", stored_bytes(&rig));
+        assert_eq!(rig.disks[0].visible.0.len(), 2);
+    }
+}
+
+#[test]
+fn a_small_volumes_unfinished_checkpoints_do_not_pile_up_either() {
+    let mut rig = Rig::new(0);
+    for launch in 0..60 {
+        rig.programs.clear();
+        let program = rig.boot(0).unwrap();
+        rig.start_put(program, "key", &launch.to_string().repeat(300));
+        let is_last_step = |event: &Event| {
+            matches!(event, Event::Sync(Lane::Background, DiskOp::Append { .. }, _))
+        };
+        while rig.step_where(|event| !is_last_step(event)) {}
+        for (file, bytes) in &mut rig.disks[0].visible.0 {
+            bytes.truncate(if file.kind == FileKind::Checkpoint { 150 } else { usize::MAX });
+        }
+        let checkpoints = rig.files(0).0.into_keys().filter(|it| it.kind == FileKind::Checkpoint);
+        assert!(checkpoints.count() <= 2 && rig.files(0).0.len() <= 17);
+    }
+}
+
+#[test]
+fn a_checkpoint_that_finds_the_disk_full_is_removed() {
+    let (mut rig, mut program) = filled();
+    let (value, room, mut failures) = ("y".repeat(VALUE_BYTES), 9 * LIVE_BYTES / 4, 0);
+    for _ in 0..KEYS {
+        let ticket = rig.start_put(program, "0", &value);
+        while rig.step_where(|event| !is_checkpoint_write(event))
+            || stored_bytes(&rig) < room && rig.step()
+        {}
+        if rig.programs[program].events.pop().is_some() {
+            rig.instance(program).disk_done(Lane::Background, Err(ErrorKind::StorageFull.into()));
+            rig.settle();
+            assert_eq!(rig.instance(program).ended().unwrap().code(), Code::Io);
+            assert!(stored_bytes(&rig) <= 2 * LIVE_BYTES && rig.disks[0].visible.0.len() <= 16);
+            rig.programs.clear();
+            (program, failures) = (rig.boot(0).unwrap(), failures + 1);
+        } else {
+            rig.wait(program, ticket).unwrap();
+        }
+    }
+    assert!(failures >= 20, "{failures}");
+    assert_eq!(rig.content(program).unwrap().len(), KEYS);
+    rig.put(program, "0", "once there is room").unwrap();
+}
+
+#[test]
+fn writes_that_were_sealed_and_never_acked_are_cut_off() {
+    let (mut rig, _) = filled();
+    let value = "y".repeat(VALUE_BYTES);
+    for _ in 0..6 {
+        rig.programs.clear();
+        let program = rig.boot(0).unwrap();
+        rig.put(program, "small", "acked").unwrap();
+        rig.settle();
+        assert!(stored_bytes(&rig) < LIVE_BYTES + VALUE_BYTES);
+        (0..20).for_each(|_| _ = rig.start_put(program, "0", &value));
+        while rig.step_where(Event::is_disk) {}
+    }
+}
+
+#[test]
+fn deleting_most_of_a_volume_gives_its_room_back() {
+    let (mut rig, program) = filled();
+    for key in 0..KEYS {
+        let ticket = rig.instance(program).transact(|tx| tx.delete(key.to_string())).unwrap().1;
+        rig.wait(program, ticket).unwrap();
+        rig.settle();
+    }
+    assert!(stored_bytes(&rig) <= 8 << 20, "{}", stored_bytes(&rig));
+}
+
+#[test]
+fn one_transaction_that_deletes_everything_gives_the_room_back_too() {
+    let (mut rig, program) = filled();
+    let delete_all = |tx: &mut Transaction| (0..KEYS).try_for_each(|it| tx.delete(it.to_string()));
+    let ticket = rig.instance(program).transact(delete_all).unwrap().1;
+    rig.wait(program, ticket).unwrap();
+    rig.settle();
+    assert!(stored_bytes(&rig) <= 4096, "{}", stored_bytes(&rig));
+}

@@ -1,0 +1,87 @@
+//! A takeover from a current copy ends however fast the owner writes. No other copy disturbs it.
+
+use crate::rig::{Rig, content};
+use rand::Rng;
+use std::collections::VecDeque;
+use tallyguard_sdk::instance::Purpose;
+use tallyguard_sdk::testbed::Files;
+use tallyguard_sdk::{Code, FileKind};
+
+/// The owner has a write acked between any two steps of the claimant, so every plain claim loses.
+/// `copy` sees the owner's files after each, and keeps the claimant's directory up to date.
+/// Returns how the claimant's boot ended, and whether the owner was fenced.
+fn race(seed: u64, mut copy: impl FnMut(Files, &mut Files)) -> (Result<(), Code>, bool) {
+    let mut rig = Rig::new(seed);
+    rig.options.checkpoint_after = rig.rng.random_range(2000..20_000);
+    let owner = rig.boot(0).unwrap();
+    let mut acked = String::new();
+    (0..300).for_each(|_| assert!(rig.put(owner, "key", &"0".repeat(100)).is_ok()));
+    rig.put(owner, "key", &acked).unwrap();
+    rig.settle();
+    let disk = rig.copy_disk(0);
+    let claimant = rig.launch(disk, Purpose::Serve);
+    for value in (0..).map(|number: u32| number.to_string()) {
+        if rig.instance(claimant).booted().is_some() {
+            break;
+        }
+        rig.programs[claimant].paused = true;
+        if rig.instance(owner).ended().is_none() && rig.put(owner, "key", &value).is_ok() {
+            acked = value;
+        }
+        rig.settle();
+        copy(rig.files(0), &mut rig.disks[disk].visible);
+        rig.programs[claimant].paused = false;
+        rig.step_or_tick();
+    }
+    let booted = rig.finish_boot(claimant).map(drop).map_err(|error| error.code());
+    if booted.is_ok() {
+        assert_eq!(rig.content(claimant).unwrap(), content(&[("key", &acked)]));
+    }
+    (booted, rig.instance(owner).ended().is_some() || rig.content(owner).is_err())
+}
+
+#[test]
+fn a_claimant_in_the_owners_directory_wins() {
+    for seed in 0..100 {
+        assert_eq!(race(seed, |owners, own| *own = owners), (Ok(()), true), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_claimant_on_a_copy_that_keeps_up_with_a_lag_wins() {
+    for seed in 0..100 {
+        let mut in_transit = VecDeque::new();
+        let lagging = |owners, own: &mut Files| {
+            in_transit.push_back(owners);
+            if in_transit.len() > 1 + seed as usize % 25 {
+                *own = in_transit.pop_front().unwrap();
+            }
+        };
+        assert_eq!(race(seed, lagging), (Ok(()), true), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_copy_that_was_current_once_is_stale_and_fences_nobody() {
+    for (seed, copies) in (0..20).flat_map(|seed| (0..8).map(move |copies| (seed, copies))) {
+        let mut copied = 0;
+        let stopping = |owners, own: &mut Files| {
+            copied += 1;
+            if copied <= copies {
+                *own = owners;
+            }
+        };
+        assert_eq!(race(seed, stopping), (Err(Code::Stale), false), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_copy_that_keeps_up_but_lacks_a_file_fences_nobody() {
+    for seed in 0..100 {
+        let (booted, fenced) = race(seed, |mut owners, own| {
+            owners.0.retain(|file, _| file.kind == FileKind::Log);
+            *own = owners;
+        });
+        assert!(booted.is_err() && !fenced, "seed {seed}: {booted:?}");
+    }
+}
