@@ -14,6 +14,7 @@ use std::path::Path;
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::Charter;
+use tallyguard_protocol::disk::DiskFault;
 use tallyguard_protocol::founding::{DraftError, Offer, OwnerRecords, Reach, draft_recovery};
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_protocol::order::Halt;
@@ -30,20 +31,28 @@ pub fn draft_halt(cell: &Cell) -> Result<ForRoots<Halt>> {
     Ok(ForRoots { authority: cell.authority.clone(), statement })
 }
 
-/// Sends a signed halt order to every seat. Each is returned with why it did not halt, if so.
-pub fn halt(
-    cell: &Cell,
-    order: Signed<Halt>,
-    timeout: Duration,
-) -> Result<Vec<(SeatId, Option<String>)>> {
+/// What a seat says of a halt order. Its host can fake any of it.
+pub enum Halting {
+    Done,
+    /// It takes no more part, but its memory has yet to reach its disk.
+    InMemory(DiskFault),
+    Unconfirmed(String),
+}
+
+/// Sends a signed halt order to every seat.
+pub fn halt(cell: &Cell, order: Signed<Halt>, timeout: Duration) -> Result<Vec<(SeatId, Halting)>> {
     let verified = cell.authority.verify(&order);
     let halt = verified.map_err(|error| invalid!("{error}; run `tallyguard root sign` on it"))?;
     if halt.cell != recoverable(cell)?.id() {
         return Err(invalid!("the halt order is for another identity than cell {}'s", cell.name));
     }
     let replies = cell.ask_all(&AdminRequest::Halt(order), timeout);
-    let problem = |reply| (!matches!(reply, Ok(AdminReply::Done))).then(|| complaint(&reply));
-    Ok(replies.into_iter().map(|(seat, reply)| (seat.id, problem(reply))).collect())
+    let outcome = |reply| match reply {
+        Ok(AdminReply::Done) => Halting::Done,
+        Ok(AdminReply::HaltedInMemory(fault)) => Halting::InMemory(fault),
+        other => Halting::Unconfirmed(complaint(&other)),
+    };
+    Ok(replies.into_iter().map(|(seat, reply)| (seat.id, outcome(reply))).collect())
 }
 
 /// The cell's charter, unless its rules forbid recovery or another identity has replaced it.

@@ -2,6 +2,7 @@
 
 use crate::activation::SignedActivation;
 use crate::cell::Charter;
+use crate::disk::DiskFault;
 use crate::founding::Offer;
 use crate::ids::{Hash, MemberId, ProgramId, VolumeId};
 use crate::order::{Halt, Receipt, SignedOrder};
@@ -45,6 +46,8 @@ pub enum AdminReply {
     NotLeader,
     Refused(String),
     Review(Box<FromCell<Review>>),
+    /// The node has halted, but its memory is not on its disk. It exits once it is.
+    HaltedInMemory(DiskFault),
 }
 
 /// A volume's standing at some moment after the nonce arrived.

@@ -23,17 +23,22 @@ impl DiskFault {
             Self::Lost => "lost",
         }
     }
-}
 
-impl std::fmt::Display for DiskFault {
-    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        f.write_str(match self {
+    /// A clause about the node.
+    pub fn describe(self) -> &'static str {
+        match self {
             Self::Hung => {
                 "its disk is hung or slow, and has not finished a write for over a second"
             }
             Self::Full => "its disk is full",
             Self::Failing => "its disk refuses writes",
             Self::Lost => "its data directory, or a log file in it, was deleted or replaced",
-        })
+        }
+    }
+}
+
+impl std::fmt::Display for DiskFault {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str(self.describe())
     }
 }

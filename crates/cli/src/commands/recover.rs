@@ -9,9 +9,12 @@ use std::time::Duration;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::keys::ForRoots;
+use tallyguard_ops::recovery::Halting;
 use tallyguard_ops::recovery::{self, FoundLog, Survey};
 use tallyguard_ops::{install, signing};
 use tallyguard_protocol::ids::SeatId;
+use tallyguard_sdk::Code;
+use tallyguard_serve::logging;
 
 /// Reopen a cell whose majority has restarted, under a new identity.
 ///
@@ -89,16 +92,33 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
 
 fn halt(cell: &Cell, file: &Path, timeout: Duration, output: Output) -> anyhow::Result<()> {
     let seats = recovery::halt(cell, ForRoots::load(file)?.statement, timeout)?;
-    let lines = seats.iter().map(|(seat, problem)| match problem {
-        None => format!("seat {seat} says that it has halted; its log in the plan is the proof"),
-        Some(problem) => format!("seat {seat} did not confirm, so make sure it is off: {problem}"),
-    });
-    let report = |(seat, problem): &(_, Option<String>)| {
-        let halted = problem.is_none();
-        json!({"seat": seat, "halted": halted, "problem": problem})
-    };
-    let seats_json: Vec<_> = seats.iter().map(report).collect();
-    Ok(output.print(&json!({"seats": seats_json}), lines.collect::<Vec<_>>().join("\n"))?)
+    let (mut lines, mut reports, mut in_memory) = (Vec::new(), Vec::new(), Vec::new());
+    for (seat, halting) in seats {
+        let (line, problem) = match halting {
+            Halting::Done => {
+                ("says that it has halted; its log in the plan is the proof".into(), None)
+            }
+            Halting::InMemory(fault) => {
+                in_memory.push(seat);
+                let line = format!(
+                    "has halted, but its memory is NOT on its disk: {fault}. Leave it running and \
+                     mend the disk; it then exits by itself"
+                );
+                (line.clone(), Some(line))
+            }
+            Halting::Unconfirmed(why) => {
+                (format!("did not confirm, so make sure it is off: {why}"), Some(why))
+            }
+        };
+        lines.push(format!("seat {seat} {line}"));
+        reports.push(json!({"seat": seat, "halted": problem.is_none(), "problem": problem}));
+    }
+    output.print(&json!({"seats": reports}), lines.join("\n"))?;
+    if in_memory.is_empty() {
+        return Ok(());
+    }
+    logging::say(format_args!("error: seats {in_memory:?} have yet to write out their memory"));
+    Err(Exit(Code::Unavailable.exit_code()).into())
 }
 
 fn print_survey(cell: &Cell, survey: &Survey, dry_run: bool, output: Output) -> anyhow::Result<()> {

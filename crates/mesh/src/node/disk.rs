@@ -29,13 +29,8 @@ impl<T> Node<T> {
         if fault == DiskFault::Hung && self.now - since < HALT_PATIENCE {
             return;
         }
-        self.out.extend(self.halt_tickets.drain(..).map(|ticket| {
-            let why = format!(
-                "the node has halted, but its memory has NOT reached its disk: {fault}. Leave it \
-                 running and mend the disk; it exits by itself once the write is done"
-            );
-            Output::Admin { ticket, reply: AdminReply::Refused(why) }
-        }));
+        let reply = |ticket| Output::Admin { ticket, reply: AdminReply::HaltedInMemory(fault) };
+        self.out.extend(self.halt_tickets.drain(..).map(reply));
     }
 
     /// Lets go of the logs of earlier launches that the cell has dropped. This does not wait for

@@ -3,6 +3,7 @@
 mod abandoned;
 mod copies;
 mod cut_off;
+mod disks;
 mod logs;
 mod power_cuts;
 mod seats;

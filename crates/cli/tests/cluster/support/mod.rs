@@ -6,6 +6,7 @@ mod process;
 mod program;
 pub mod rehearsal;
 mod slots;
+mod small_disk;
 
 pub use load::{Load, Written};
 pub use mesh::{Dev, Local, Mesh};
@@ -13,6 +14,7 @@ pub use process::{Outcome, Process, descendants, is_alive, is_stopped, run, sign
 pub use program::Program;
 pub use rustix::process::Signal;
 pub use slots::Slot;
+pub use small_disk::SmallDisk;
 
 use std::fs;
 use std::path::{Path, PathBuf};

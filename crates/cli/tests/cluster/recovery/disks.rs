@@ -1,0 +1,111 @@
+//! Recoveries after the nodes' disks have failed them, or have filled with old logs.
+
+use super::{assert_kept, load};
+use crate::support::{Local, Signal, copy_files, eventually, run, signal, tallyguard};
+use serde_json::Value;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::time::Duration;
+use tallyguard_ops::local::CellPlan;
+use tallyguard_protocol::disk::DiskFault;
+
+fn three_nodes() -> Local {
+    Local::start(|options| options.cells = vec![CellPlan::new(3, 0)])
+}
+
+fn set_mode(dir: &Path, mode: u32) {
+    fs::set_permissions(dir, Permissions::from_mode(mode)).unwrap();
+}
+
+fn logs_on(seat: usize, plan: &Value) -> Vec<&Value> {
+    plan["logs"].as_array().unwrap().iter().filter(|log| log["on_seat"] == seat).collect()
+}
+
+#[test]
+fn writes_acked_after_every_log_was_deleted_survive_a_power_cut() {
+    let mesh = three_nodes();
+    let load = load(&mesh);
+    for seat in 0..3 {
+        let files: Vec<_> = fs::read_dir(mesh.disk(seat)).unwrap().flatten().collect();
+        files.iter().for_each(|file| drop(fs::remove_file(file.path())));
+    }
+    load.progress(50);
+    let written = mesh.cut_power_under(load);
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    assert_kept(&mesh, &written);
+}
+
+#[test]
+fn a_halt_says_whose_memory_is_not_on_a_disk_and_finishes_once_there_is_one() {
+    let mesh = three_nodes();
+    let (nodes, written) = (mesh.local.nodes(), load(&mesh).stop_unharmed());
+    for (seat, node) in nodes.iter().enumerate() {
+        let unwritable = mesh.scratch(&format!("unwritable-{seat}"));
+        fs::create_dir(&unwritable).unwrap();
+        set_mode(&unwritable, 0o555);
+        fs::rename(mesh.disk(seat), mesh.scratch(&format!("lost-{seat}"))).unwrap();
+        std::os::unix::fs::symlink(unwritable, mesh.disk(seat)).unwrap();
+        let fault = || node.status(Duration::from_secs(1)).ok()?.disk;
+        eventually("its disk fails", || fault().filter(|&it| it == DiskFault::Failing));
+    }
+
+    run(&mut mesh.command(&["recover", "draft-halt", "halt.json"])).ok();
+    for root in [1, 2] {
+        let key = mesh.local.keys().dir.join(format!("root-{root}.key"));
+        let mut sign = tallyguard();
+        run(sign.args(["root", "sign", "--yes", "--key"]).arg(key).arg(mesh.scratch("halt.json")))
+            .ok();
+    }
+    let halt = run(&mut mesh.command(&["recover", "halt", "halt.json"]));
+    let said = halt.fails(3, "seats [0, 1, 2]").stdout;
+    assert_eq!(said.matches("its disk refuses writes").count(), 3, "{said}");
+    assert!(said.contains("Leave it running") && !said.contains("make sure it is off"), "{said}");
+
+    for (seat, node) in nodes.iter().enumerate() {
+        assert!(node.pid().is_some());
+        set_mode(&mesh.disk(seat), 0o755);
+        eventually("it exits", || node.pid().is_none().then_some(()));
+        assert_eq!(node.crashes(), 0);
+    }
+    let plan = mesh.plan().ok().json();
+    assert!((0..3).all(|seat| logs_on(seat, &plan)[0]["halted"] == true), "{plan:#}");
+    mesh.sign_and_apply();
+    assert_kept(&mesh, &written);
+}
+
+#[test]
+fn the_voters_log_is_found_in_a_pile_on_a_disk_that_is_read_only() {
+    const LAUNCHES: usize = 70;
+    let mesh = three_nodes();
+    let (node, load, pile) = (&mesh.local.nodes()[0], load(&mesh), mesh.scratch("pile"));
+    for _ in 0..LAUNCHES {
+        // Its checkpoint is enough to make a log.
+        signal(node.pid().unwrap(), Signal::STOP);
+        copy_files(&mesh.disk(0), &pile);
+        let paths = fs::read_dir(&pile).unwrap().map(|file| file.unwrap().path());
+        paths
+            .filter(|it| it.extension().unwrap() == "log")
+            .for_each(|it| fs::remove_file(it).unwrap());
+        node.start().unwrap();
+        let member = node.status(Duration::from_secs(60)).unwrap().member.to_string();
+        mesh.status_when("the new member votes", |status| {
+            status["healthy"] == true && status["nodes"][0]["member"] == member
+        });
+    }
+    let voter = mesh.status()["nodes"][0]["member"].clone();
+    load.progress(20);
+    let written = mesh.cut_power_under(load);
+    copy_files(&mesh.disk(0), &pile);
+    copy_files(&pile, &mesh.disk(0));
+
+    set_mode(&mesh.disk(0), 0o555);
+    let plan = mesh.plan().ok().json();
+    set_mode(&mesh.disk(0), 0o755);
+    let offered = logs_on(0, &plan);
+    assert!(offered.len() == 16 && offered.iter().any(|log| log["member"] == voter), "{plan:#}");
+    mesh.sign_and_apply();
+    assert_kept(&mesh, &written);
+    eventually("the pile is gone", || (fs::read_dir(mesh.disk(0)).ok()?.count() < 6).then_some(()));
+}
