@@ -24,6 +24,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Formats that can change](format-versions.md) | How does a release change its formats and still open what was stored? |
 | Node | [Acks behind a sync](acks-behind-sync.md) | What does durability cost? |
 | | [The log](node-log.md) | How is it laid out, to sync quickly and resist its host? |
+| | [What can end several nodes at once](shared-faults.md) | Why does a full disk, or a log that nobody reads, no longer close a cell? |
 | | [Threads](node-threads.md) | Where does a write's CPU time go? |
 | | [Fairness](node-fairness.md) | How are honest hosts served beside a flood? |
 | | [Probes that are safe to obey](safe-probes.md) | When may a rollout stop the next node? |

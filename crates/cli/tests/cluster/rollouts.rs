@@ -2,7 +2,7 @@
 
 use crate::node::{http_get, metric};
 use crate::support::rehearsal::Rehearsal;
-use crate::support::{Load, Local, PATIENCE, Signal, descendants, eventually, is_stopped, signal};
+use crate::support::{Load, Local, PATIENCE, Signal, descendants, eventually, freeze, signal};
 use std::os::unix::net::UnixDatagram;
 use std::time::Instant;
 use tallyguard_node::settings::Knob;
@@ -136,10 +136,7 @@ fn a_voter_that_has_just_frozen_is_in_no_later_answer() {
         let leader = mesh.leader();
         let (asked, frozen) = (&nodes[leader], nodes[(leader + 1) % 3].pid().unwrap());
         eventually("the cell can spare a voter", || can_spare_one(asked).then_some(()));
-        signal(frozen, Signal::STOP);
-        while !is_stopped(frozen) {
-            std::thread::yield_now();
-        }
+        freeze(frozen);
         assert!(!can_spare_one(asked));
         signal(frozen, Signal::CONT);
     }

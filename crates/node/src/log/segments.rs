@@ -10,18 +10,20 @@ use super::names::{FileKind, FileName};
 use crate::threads::spawn;
 use std::fs::File;
 use std::io;
-use std::sync::mpsc::{Receiver, SyncSender, TrySendError, sync_channel};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::JoinHandle;
 use tallyguard_enclave::Dir;
 
 pub const SEGMENT_SIZE: u64 = 8 << 20;
 /// The most spent segments that wait to be used again.
-const MAX_SPENT: usize = 16;
+pub const MAX_SPENT: usize = 16;
 const FILL_STEP: usize = 256 << 10;
 
 pub struct Segment {
     pub name: FileName,
-    pub file: File,
+    /// None once it is too old to be used again. A large cell has more segments than a node may
+    /// have open files.
+    pub file: Option<File>,
     pub cipher: FileCipher,
     pub fingerprint: Fingerprint,
 }
@@ -29,16 +31,14 @@ pub struct Segment {
 /// Takes back segments that a checkpoint has replaced.
 pub struct Recycler {
     dir: Dir,
-    spent: SyncSender<Segment>,
+    spent: SyncSender<(FileName, File)>,
 }
 
 impl Recycler {
-    pub fn recycle(&self, segment: Segment) -> io::Result<()> {
-        match self.spent.try_send(segment) {
-            Ok(()) => Ok(()),
-            Err(TrySendError::Full(segment) | TrySendError::Disconnected(segment)) => {
-                self.dir.remove(&segment.name.to_string())
-            }
+    pub fn recycle(&self, Segment { name, file, .. }: Segment) -> io::Result<()> {
+        match file.map(|file| self.spent.try_send((name, file))) {
+            Some(Ok(())) => Ok(()),
+            _ => self.dir.remove(&name.to_string()),
         }
     }
 }
@@ -67,8 +67,9 @@ impl Stock {
                 }
             };
             // They hold nothing that counts, and the next checkpoint may need their room.
-            for segment in unused.into_iter().chain(to_reuse.try_iter()) {
-                dir.remove(&segment.name.to_string()).ok();
+            let unused = unused.map(|segment| segment.name);
+            for name in unused.into_iter().chain(to_reuse.try_iter().map(|(name, _)| name)) {
+                dir.remove(&name.to_string()).ok();
             }
             number
         })?;
@@ -86,14 +87,19 @@ impl Stock {
     }
 }
 
-fn prepare(dir: &Dir, keys: &LogKeys, number: u64, spent: Option<Segment>) -> io::Result<Segment> {
+fn prepare(
+    dir: &Dir,
+    keys: &LogKeys,
+    number: u64,
+    spent: Option<(FileName, File)>,
+) -> io::Result<Segment> {
     let name = keys.name(FileKind::Segment, number);
     let file = match spent {
         Some(spent) => reuse(dir, spent, name)?,
         None => create(dir, name)?,
     };
     let fingerprint = Fingerprint::new(name, &file, SEGMENT_SIZE)?;
-    Ok(Segment { name, file, cipher: keys.cipher(name), fingerprint })
+    Ok(Segment { name, file: Some(file), cipher: keys.cipher(name), fingerprint })
 }
 
 fn create(dir: &Dir, name: FileName) -> io::Result<File> {
@@ -102,10 +108,10 @@ fn create(dir: &Dir, name: FileName) -> io::Result<File> {
     create_file(dir, name, zeros, GENTLE_PAUSE)
 }
 
-fn reuse(dir: &Dir, spent: Segment, name: FileName) -> io::Result<File> {
-    dir.rename(&spent.name.to_string(), &name.to_string())?;
+fn reuse(dir: &Dir, (old_name, file): (FileName, File), name: FileName) -> io::Result<File> {
+    dir.rename(&old_name.to_string(), &name.to_string())?;
     // One huge frame may have stretched it.
-    spent.file.set_len(SEGMENT_SIZE)?;
+    file.set_len(SEGMENT_SIZE)?;
     dir.sync()?;
-    Ok(spent.file)
+    Ok(file)
 }

@@ -1,5 +1,5 @@
 use super::blocks::BLOCK;
-use super::segments::SEGMENT_SIZE;
+use super::segments::{MAX_SPENT, SEGMENT_SIZE};
 use super::*;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -145,6 +145,19 @@ fn checkpoints_bound_the_disk_and_reused_segments_bring_nothing_back() {
         assert_eq!(log.read(), [log.last - 1, log.last]);
     }
     assert!(FileName::list(&log.dir).unwrap().len() <= 7, "a mark, a checkpoint and five segments");
+}
+
+#[test]
+fn a_long_log_keeps_few_files_open_and_a_checkpoint_clears_them_all() {
+    let mut log = Written::honest();
+    log.append(2 * MAX_SPENT as u64, SEGMENT_SIZE as usize / 2);
+    let open = fs::read_dir("/proc/self/fd").unwrap().flatten();
+    let open = open.filter_map(|file| fs::read_link(file.path()).ok());
+    let open = open.filter(|path| path.parent() == Some(log.scratch.path())).count();
+    assert!((1..=MAX_SPENT + 2).contains(&open), "{open} files are open");
+    assert_eq!(log.read(), numbers(0..=log.last));
+    log.replace();
+    assert!(FileName::list(&log.dir).unwrap().len() <= MAX_SPENT + 4);
 }
 
 #[test]

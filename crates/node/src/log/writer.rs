@@ -7,7 +7,7 @@ use super::blocks::Fingerprint;
 use super::checkpoints::{self, Checkpoint, Checkpointer};
 use super::format::{Frame, LogKeys, Position};
 use super::names::{FileKind, FileName};
-use super::segments::{SEGMENT_SIZE, Segment, Stock};
+use super::segments::{MAX_SPENT, SEGMENT_SIZE, Segment, Stock};
 use serde::Serialize;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -163,6 +163,9 @@ impl<R: Serialize + Send + 'static> Writer<R> {
     pub fn take_segment(&mut self) -> io::Result<()> {
         let segment = self.stock.next()?;
         (self.next.segment, self.next.offset) = (segment.name.number, 0);
+        if let Some(old) = self.segments.iter_mut().nth_back(MAX_SPENT) {
+            old.file = None;
+        }
         self.segments.push(segment);
         Ok(())
     }
@@ -177,7 +180,9 @@ impl<R: Serialize + Send + 'static> Writer<R> {
         if self.next.offset > 0 && self.next.offset + size > SEGMENT_SIZE {
             self.take_segment()?;
         }
-        let Segment { file, cipher, .. } = self.segments.last().expect("a run starts with one");
+        let Some(Segment { file: Some(file), cipher, .. }) = self.segments.last() else {
+            unreachable!("a run starts with a segment, and its last is open")
+        };
         file.write_all_at(self.frame.seal(cipher, self.next.frame), self.next.offset)?;
         file.sync_data()?;
         self.next.offset += size;

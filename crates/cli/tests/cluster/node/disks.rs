@@ -2,7 +2,7 @@
 
 use super::{http_get, metric};
 use crate::support::{
-    Load, Local, Program, Signal, SmallDisk, copy_files, eventually, run, signal,
+    Load, Local, Program, Signal, SmallDisk, copy_files, eventually, freeze, run, signal,
 };
 use serde_json::json;
 use std::collections::BTreeSet;
@@ -190,7 +190,7 @@ fn a_directory_in_use_is_refused_and_another_machines_logs_are_never_deleted() {
 
     // As when a directory has served one machine after another, or a log is copied in.
     let (predecessor, stranger) = (members_in(&guest.data_dir), member(owner));
-    signal(owner.pid().unwrap(), Signal::STOP);
+    freeze(owner.pid().unwrap());
     copy_files(&owner.data_dir, &guest.data_dir);
     signal(owner.pid().unwrap(), Signal::CONT);
     let strangers = || log_files(&guest.data_dir).into_iter().filter(|it| it.member == stranger);
@@ -237,7 +237,7 @@ fn launches_that_die_before_their_swap_do_not_pile_up() {
         // never counts, so it writes a log but cannot take the seat.
         let others = || mesh.local.nodes()[1..].iter().map(|other| other.pid().unwrap());
         node.kill();
-        others().for_each(|pid| signal(pid, Signal::STOP));
+        others().for_each(freeze);
         node.start().unwrap();
         let turned = logged(node, "has set a delay");
         node.turn(Knob { sync_delay_ms: 3_600_000 }).unwrap();

@@ -1,7 +1,7 @@
 //! Recoveries after the nodes' disks have failed them, or have filled with old logs.
 
 use super::{assert_kept, load};
-use crate::support::{Local, Signal, copy_files, eventually, run, signal, tallyguard};
+use crate::support::{Local, copy_files, eventually, freeze, run, tallyguard};
 use serde_json::Value;
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
@@ -82,7 +82,7 @@ fn the_voters_log_is_found_in_a_pile_on_a_disk_that_is_read_only() {
     let (node, load, pile) = (&mesh.local.nodes()[0], load(&mesh), mesh.scratch("pile"));
     for _ in 0..LAUNCHES {
         // Its checkpoint is enough to make a log.
-        signal(node.pid().unwrap(), Signal::STOP);
+        freeze(node.pid().unwrap());
         copy_files(&mesh.disk(0), &pile);
         let paths = fs::read_dir(&pile).unwrap().map(|file| file.unwrap().path());
         paths

@@ -10,7 +10,7 @@ mod small_disk;
 
 pub use load::{Load, Written};
 pub use mesh::{Dev, Local, Mesh};
-pub use process::{Outcome, Process, descendants, is_alive, is_stopped, run, signal, tallyguard};
+pub use process::{Outcome, Process, descendants, freeze, is_alive, run, signal, tallyguard};
 pub use program::Program;
 pub use rustix::process::Signal;
 pub use slots::Slot;

@@ -124,8 +124,15 @@ pub fn is_alive(pid: u32) -> bool {
     stat(pid).is_some_and(|(state, _)| !"ZX".contains(state))
 }
 
-pub fn is_stopped(pid: u32) -> bool {
-    stat(pid).is_some_and(|(state, _)| state == 'T')
+/// Returns once every thread of the process has stopped, which the signal alone does not wait for.
+pub fn freeze(pid: u32) {
+    signal(pid, Signal::STOP);
+    for thread in fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten() {
+        let thread = thread.file_name().to_str().unwrap().parse().unwrap();
+        while stat(thread).is_some_and(|(state, _)| state != 'T') {
+            std::thread::yield_now();
+        }
+    }
 }
 
 pub fn descendants(of: u32) -> Vec<u32> {
