@@ -40,7 +40,7 @@ mod steward;
 mod view;
 mod volume_map;
 
-pub use consensus::Retention;
+pub use consensus::{Retention, SNAPSHOT_WINDOW};
 pub use log::{LogRecord, SealedLog};
 pub use message::PeerMessage;
 pub use node::{Node, RollCall, Start};

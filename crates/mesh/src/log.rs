@@ -32,6 +32,12 @@ impl LogRecord {
         matches!(self.0, Content::Checkpoint { .. })
     }
 
+    /// How many volumes it holds, if it is a checkpoint.
+    pub fn checkpoint_volumes(&self) -> Option<u64> {
+        let Content::Checkpoint { state, .. } = &self.0 else { return None };
+        Some(state.volumes())
+    }
+
     /// The advances that it adds to the log, for audits of what a sync covered.
     pub fn advances(&self) -> &[(VolumeId, Tip)] {
         match &self.0 {

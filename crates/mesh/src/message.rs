@@ -1,10 +1,10 @@
 //! What nodes send each other over their attested links.
 
-use crate::consensus::RaftMessage;
+use crate::consensus::{RaftMessage, SnapshotAck, SnapshotPart};
 use crate::output::Output;
 use crate::presence::Pulse;
 use crate::quorum::{Round, Tips, Vote};
-use crate::state::{State, Submission};
+use crate::state::Submission;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tallyguard_protocol::ids::MemberId;
@@ -26,10 +26,8 @@ pub(crate) enum Message {
         admitted: u64,
     },
     Raft(RaftMessage),
-    Snapshot {
-        term: u64,
-        state: Box<State>,
-    },
+    Snapshot(SnapshotPart),
+    SnapshotAck(SnapshotAck),
     Round(Round),
     Vote(Vote),
     /// For the leader to propose.
@@ -41,9 +39,9 @@ pub(crate) enum Message {
 }
 
 impl PeerMessage {
-    /// It may hold something of every volume, so encoding it takes a while.
+    /// It may hold thousands of volumes, so encoding it takes a while.
     pub fn is_bulky(&self) -> bool {
-        matches!(self.0, Message::Snapshot { .. } | Message::Tips(_))
+        matches!(self.0, Message::Snapshot(_) | Message::Tips(_))
     }
 }
 

@@ -15,8 +15,10 @@ use tallyguard_protocol::ids::MemberId;
 const NEWCOMER_AFTER: Duration = Duration::from_millis(500);
 /// A seat that is unwell for this long gives its vote to a spare. A restart takes much less.
 const SPARE_AFTER: Duration = Duration::from_secs(3);
-/// A linked learner gets this long to catch up.
+/// A linked learner gets this long to catch up, and longer for each volume that it must fetch and
+/// write to its disk. That allows for 4 MB a second.
 const LEARNER_PATIENCE: Duration = Duration::from_secs(10);
+const PATIENCE_PER_VOLUME: Duration = Duration::from_micros(30);
 /// A swap waits this long for other joiners, so that they go in together.
 const GATHER: Duration = Duration::from_millis(250);
 
@@ -116,7 +118,7 @@ impl Steward<'_> {
         let is_useless = |learner: &&Holder| {
             let member = learner.peer.member;
             let patience = if self.presence.pulse(member).is_some() {
-                LEARNER_PATIENCE
+                LEARNER_PATIENCE + PATIENCE_PER_VOLUME * self.state.volumes() as u32
             } else {
                 NEWCOMER_AFTER
             };

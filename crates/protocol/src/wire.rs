@@ -69,10 +69,9 @@ impl Format {
         bytes
     }
 
-    /// Appends the encoding of `value` to `out`.
-    pub fn encode_into<T: Serialize + ?Sized>(self, value: &T, out: &mut Vec<u8>) {
-        out.push(self.version);
-        postcard::to_io(value, out).expect("our types encode, and a Vec accepts every write");
+    /// Appends the encoding of `value` to `out`, which must accept every write, as a `Vec` does.
+    pub fn encode_into<T: Serialize + ?Sized>(self, value: &T, out: &mut impl std::io::Write) {
+        postcard::to_io(&(self.version, value), out).expect("our types encode");
     }
 
     /// Decodes exactly one message. Memory grows with the input's length, not with what it claims.

@@ -2,17 +2,22 @@
 
 mod election;
 mod ready;
+mod snapshots;
 mod store;
 mod translate;
 mod unsynced;
 
 pub use ready::Retention;
+pub use snapshots::SNAPSHOT_WINDOW;
+pub(crate) use snapshots::{SnapshotAck, SnapshotPart};
 pub(crate) use translate::RaftMessage;
 
 use crate::state::{Body, Change, Entry, Roster, State};
 use election::Election;
 use raft::eraftpb::{Message, MessageType};
-use raft::{INVALID_ID, RawNode, StateRole};
+use raft::{INVALID_ID, RawNode, SnapshotStatus, StateRole};
+use snapshots::{Incoming, Outgoing, Received};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use store::Store;
 use tallyguard_protocol::ids::MemberId;
@@ -35,6 +40,8 @@ pub(crate) struct Consensus {
     node: RawNode<Store>,
     election: Election,
     unsynced: Unsynced,
+    outgoing_snapshots: BTreeMap<MemberId, Outgoing>,
+    incoming_snapshot: Incoming,
     /// The state that belongs to the snapshot that the library has just accepted.
     restored: Option<Box<State>>,
     /// See [`unsynced::Release::settled`].
@@ -67,6 +74,8 @@ impl Consensus {
                 .expect("the configuration is valid"),
             election: Election::new(me),
             unsynced: Unsynced::default(),
+            outgoing_snapshots: BTreeMap::new(),
+            incoming_snapshot: Incoming::default(),
             restored: None,
             settled: 0,
             logged: 0,
@@ -114,13 +123,35 @@ impl Consensus {
         }
     }
 
-    pub fn receive_snapshot(&mut self, from: MemberId, term: u64, state: Box<State>) {
-        if !self.unsynced.is_full() && !self.unsynced.is_choked() {
-            self.step(from, snapshot_message(term, &state));
-            if self.node.snap().is_some_and(|accepted| accepted.get_metadata().index == state.index)
-            {
-                self.restored = Some(state);
+    pub fn receive_snapshot(&mut self, from: MemberId, part: SnapshotPart) -> Option<SnapshotAck> {
+        if self.disk_is_backed_up() {
+            return None;
+        }
+        match self.incoming_snapshot.receive(part) {
+            Received::Nothing => {}
+            Received::Part(ack) => return Some(ack),
+            Received::Whole { term, state } => {
+                self.step(from, snapshot_message(term, &state));
+                let accepted = self.node.snap().map(|snapshot| snapshot.get_metadata().index);
+                if accepted == Some(state.index) {
+                    self.restored = Some(state);
+                }
             }
+        }
+        None
+    }
+
+    pub fn receive_snapshot_ack(&mut self, from: MemberId, ack: SnapshotAck) {
+        if let Some(snapshot) = self.outgoing_snapshots.get_mut(&from) {
+            snapshot.hear(ack);
+        }
+    }
+
+    /// The library then finds out what the member lacks, and asks for a new snapshot.
+    fn abandon_snapshots(&mut self, mut is_abandoned: impl FnMut(MemberId, &mut Outgoing) -> bool) {
+        let abandoned = self.outgoing_snapshots.extract_if(.., |&to, it| is_abandoned(to, it));
+        for (to, _) in abandoned {
+            self.node.report_snapshot(raft_id(to), SnapshotStatus::Failure);
         }
     }
 
@@ -135,6 +166,7 @@ impl Consensus {
     }
 
     pub fn lost_link(&mut self, member: MemberId) {
+        self.abandon_snapshots(|to, _| to == member);
         self.node.report_unreachable(raft_id(member));
         self.forget_leader(member);
     }
@@ -149,6 +181,9 @@ impl Consensus {
 
     pub fn tick(&mut self) {
         self.node.tick();
+        self.incoming_snapshot.tick();
+        let leads = self.leads();
+        self.abandon_snapshots(|_, snapshot| !leads || !snapshot.tick());
         let raft = &mut self.node.raft;
         if raft.state == StateRole::Leader {
             if raft.election_elapsed >= HANDOVER_TICKS {

@@ -1,29 +1,31 @@
 //! Turning the library's pending work into writes and messages, in a safe order.
 
+use super::snapshots;
 use super::store::Store;
-use super::translate::{entry_from_raft, member_id};
+use super::translate::{entry_from_raft, member_id, raft_id};
 use super::{Consensus, RaftMessage};
 use crate::log::{Content, LogRecord};
 use crate::message::Message as Outgoing;
 use crate::output::Output;
 use crate::quorum::Tips;
 use crate::state::{Entry, Ledger, State, Tip};
-use raft::SnapshotStatus;
 use raft::eraftpb::{Message, MessageType};
+use raft::{ProgressState, SnapshotStatus};
 use std::sync::Arc;
 use std::time::Duration;
-use tallyguard_protocol::ids::VolumeId;
+use tallyguard_protocol::ids::{MemberId, VolumeId};
 use tallyguard_protocol::planted::Bug;
 
-/// A little over what one volume adds to a checkpoint.
-const ROW_WEIGHT: usize = 96;
+/// A little over what a live volume adds to a checkpoint.
+const ROW_WEIGHT: usize = 128;
 /// The least that one sync takes on disk.
 const DISK_BLOCK: usize = 4096;
 
 /// How much log a member keeps. No limit bears on safety.
 #[derive(Debug, Clone, Copy)]
 pub struct Retention {
-    /// Bytes of entries in memory. A follower further behind takes a snapshot.
+    /// Bytes of entries in memory. For a linked member that lacks older ones, the leader keeps up
+    /// to a snapshot's worth more.
     pub in_memory: usize,
     /// Bytes of entries on disk between checkpoints, unless the state is large enough to need more.
     pub on_disk: usize,
@@ -94,6 +96,7 @@ impl Consensus {
                 .into_iter()
                 .for_each(|message| self.send(message, ledger.state(), out));
         }
+        self.send_snapshot_parts(out);
         let applied = self.node.store().applied.min(self.node.raft.raft_log.persisted);
         if applied > self.node.raft.raft_log.applied {
             self.node.advance_apply_to(applied);
@@ -142,15 +145,23 @@ impl Consensus {
     fn send<T>(&mut self, message: Message, state: &State, out: &mut Vec<Output<T>>) {
         let Some(to) = member_id(message.to) else { return };
         if message.msg_type == MessageType::MsgSnapshot {
-            // The library never resends a snapshot that it thinks is on its way. Told that this one
-            // arrived, it probes next, and so finds out if it did not.
-            self.node.report_snapshot(message.to, SnapshotStatus::Finish);
-            out.push(
-                Outgoing::Snapshot { term: message.term, state: Box::new(state.clone()) }.to(to),
-            );
+            self.outgoing_snapshots.insert(to, snapshots::Outgoing::new(message.term, state));
         } else if let Some(message) = RaftMessage::from_raft(message) {
             out.push(Outgoing::Raft(message).to(to));
         }
+    }
+
+    fn send_snapshot_parts<T>(&mut self, out: &mut Vec<Output<T>>) {
+        self.outgoing_snapshots.retain(|&to, snapshot| {
+            let parts = std::iter::from_fn(|| snapshot.next_part());
+            out.extend(parts.map(|part| Outgoing::Snapshot(part).to(to)));
+            if snapshot.is_sent() {
+                // The library never resends a snapshot that it thinks is on its way. Told that this
+                // one arrived, it probes next, and so finds out if it did not.
+                self.node.report_snapshot(raft_id(to), SnapshotStatus::Finish);
+            }
+            !snapshot.is_sent()
+        });
     }
 
     fn write_entries<T>(&mut self, entries: Vec<Entry>, now: Duration, out: &mut Vec<Output<T>>) {
@@ -205,13 +216,31 @@ impl Consensus {
         state: &State,
         tips: &Tips,
         retention: Retention,
+        is_linked: impl Fn(MemberId) -> bool,
         out: &mut Vec<Output<T>>,
     ) {
         let handed_out = self.node.raft.raft_log.applied;
-        self.node.mut_store().trim(handed_out, retention.in_memory);
+        let unwanted =
+            self.replicated_to_all(is_linked).map_or(handed_out, |at| at.min(handed_out));
+        let snapshot = state.volumes() as usize * ROW_WEIGHT;
+        self.node.mut_store().trim(unwanted, retention.in_memory);
+        self.node.mut_store().trim(handed_out, retention.in_memory + snapshot);
         if self.logged as u64 > retention.disk_use(state.volumes(), tips.len() as u64).1 {
             out.push(Output::Compact(LogRecord(self.checkpoint(state, tips, false))));
         }
+    }
+
+    /// The last entry that each linked member has, or will have from the snapshot that it is being
+    /// sent. Without the later ones, a member could be behind again after every snapshot.
+    fn replicated_to_all(&self, is_linked: impl Fn(MemberId) -> bool) -> Option<u64> {
+        let members = self.node.raft.prs().iter().filter(|_| self.leads());
+        let linked = members.filter(|&(&id, _)| member_id(id).is_some_and(&is_linked));
+        let reaches = linked.map(|(_, progress)| match progress.state {
+            ProgressState::Snapshot => progress.pending_snapshot,
+            ProgressState::Probe => progress.next_idx - 1,
+            ProgressState::Replicate => progress.matched,
+        });
+        reaches.filter(|reach| reach + 1 >= self.node.raft.raft_log.first_index()).min()
     }
 
     fn checkpoint(&mut self, state: &State, tips: &Tips, halted: bool) -> Content {

@@ -6,6 +6,9 @@ use raft::eraftpb::{self, HardState, Snapshot};
 use raft::{Error, GetEntriesContext, RaftState, StorageError};
 use std::collections::VecDeque;
 
+/// The most that one call frees, so that it takes little time.
+const TRIM_STEP: usize = 4 << 20;
+
 pub(super) struct Store {
     initial: RaftState,
     /// The index and term of the entry before the first.
@@ -45,6 +48,7 @@ impl Store {
 
     /// Drops old entries down to `kept_weight`, but none after `up_to`.
     pub fn trim(&mut self, up_to: u64, kept_weight: usize) {
+        let kept_weight = kept_weight.max(self.weight.saturating_sub(TRIM_STEP));
         while self.weight > kept_weight
             && let Some(entry) = self.entries.pop_front_if(|entry| entry.index <= up_to)
         {

@@ -159,7 +159,8 @@ impl<T> Member<T> {
             // The leader goes first, so that the others mostly find their tips folded.
             let idle = retention.idle_tip * if self.consensus.leads() { 1 } else { 2 };
             self.coordinator.sweep(&self.ledger, &mut self.tips, now, idle);
-            self.consensus.trim(self.ledger.state(), &self.tips, retention, out);
+            let is_linked = |member| presence.is_linked(member);
+            self.consensus.trim(self.ledger.state(), &self.tips, retention, is_linked, out);
         }
         let roster = &self.ledger.state().roster;
         self.consensus.watch_leader(now, |consensus| {

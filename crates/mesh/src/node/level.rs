@@ -17,7 +17,7 @@ impl<T> Node<T> {
             Message::Raft(message) if !message.entries.is_empty() => {
                 message.entries.iter().all(|entry| entry.is_readable_at(level))
             }
-            Message::Snapshot { state, .. } => state.level <= level,
+            Message::Snapshot(part) => part.level().is_none_or(|needed| needed <= level),
             _ => return true,
         };
         self.has_met_unreadable |= !is_readable;

@@ -196,7 +196,11 @@ impl<T> Node<T> {
             }
             _ if !self.presence.is_insider(from) => {}
             Message::Raft(message) => me.consensus.receive(from, message),
-            Message::Snapshot { term, state } => me.consensus.receive_snapshot(from, term, state),
+            Message::Snapshot(part) => {
+                let ack = me.consensus.receive_snapshot(from, part);
+                self.out.extend(ack.map(|ack| Message::SnapshotAck(ack).to(from)));
+            }
+            Message::SnapshotAck(ack) => me.consensus.receive_snapshot_ack(from, ack),
             Message::Dismiss { admitted } if admitted == me.admitted => {
                 self.exit(ExitReason::Replaced)
             }

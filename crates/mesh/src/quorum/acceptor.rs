@@ -36,6 +36,8 @@ pub(crate) fn accept(round: &Round, ledger: &Ledger, tips: &mut Tips, now: Durat
     let mut to_sync = None;
     match &round.question {
         Question::Store(advances) => {
+            ledger.state().rows.prefetch(advances.iter().map(|&(volume, _)| volume));
+            tips.prefetch(advances.iter().map(|&(volume, _)| volume));
             vote.refused = refusals(ledger, advances.iter().map(|(id, tip)| (*id, tip.ballot)));
             let accepted = without(advances, &vote.refused);
             accepted.iter().for_each(|&(volume, tip)| tips.raise(volume, tip, now));

@@ -18,7 +18,7 @@ const MAX_SCANNED: usize = 2048;
 const RESEND: Duration = Duration::from_millis(50);
 /// The search for idle tips is slow on purpose: prompt folding would load the leader with writes.
 const SWEEP_PERIOD: Duration = Duration::from_millis(50);
-const SWEEP_PARTS: usize = 6;
+const SWEEP_PARTS: usize = 2;
 
 #[derive(Debug, Clone)]
 struct InFlight<T> {

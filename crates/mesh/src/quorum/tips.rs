@@ -28,12 +28,14 @@ impl Tips {
 
     /// Keeps whichever is higher: `tip`, or the one that is held.
     pub fn raise(&mut self, volume: VolumeId, tip: Tip, now: Duration) {
-        let raised = Held { tip, raised_ms: now.as_millis() as u32 };
-        match self.0.get_mut(volume) {
-            Some(held) if tip > held.tip => *held = raised,
-            Some(_) => {}
-            None => self.0.insert(volume, raised),
+        if self.0.get(volume).is_none_or(|held| tip > held.tip) {
+            self.0.insert(volume, Held { tip, raised_ms: now.as_millis() as u32 });
         }
+    }
+
+    /// See [`VolumeMap::prefetch`].
+    pub fn prefetch(&self, volumes: impl Iterator<Item = VolumeId>) {
+        self.0.prefetch(volumes);
     }
 
     pub fn len(&self) -> usize {
@@ -55,6 +57,7 @@ impl Tips {
 
     /// The tips in one part that could still raise a record.
     pub fn unfolded(&self, part: usize, ledger: &Ledger) -> impl Iterator<Item = (VolumeId, Tip)> {
+        ledger.state().rows.prefetch(self.0.shard(part).map(|(volume, _)| volume));
         let tips = self.0.shard(part).map(|(volume, held)| (volume, held.tip));
         tips.filter(|&(volume, tip)| !ledger.is_past(volume, tip))
     }
@@ -70,17 +73,12 @@ impl Tips {
         now: Duration,
         idle: Duration,
     ) -> Vec<(VolumeId, Tip)> {
-        let (mut spent, mut resting) = (Vec::new(), Vec::new());
-        for (volume, &Held { tip, raised_ms }) in self.0.shard(part) {
-            let age = (now.as_millis() as u32).wrapping_sub(raised_ms);
-            if ledger.is_past(volume, tip) {
-                spent.push(volume);
-            } else if u128::from(age) >= idle.as_millis() {
-                resting.push((volume, tip));
-            }
-        }
-        spent.into_iter().for_each(|volume| self.0.remove(volume));
-        resting
+        ledger.state().rows.prefetch(self.0.shard(part).map(|(volume, _)| volume));
+        self.0.remove_from_shard(part, |volume, held| ledger.is_past(volume, held.tip));
+        let age = |held: &Held| (now.as_millis() as u32).wrapping_sub(held.raised_ms);
+        let resting =
+            self.0.shard(part).filter(|(_, held)| u128::from(age(held)) >= idle.as_millis());
+        resting.map(|(volume, held)| (volume, held.tip)).collect()
     }
 
     /// The same for the same tips, in whatever order they came.

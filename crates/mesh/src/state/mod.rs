@@ -13,7 +13,6 @@ mod roster;
 mod row;
 mod rules;
 mod submission;
-mod table;
 mod tip;
 
 pub(crate) use entry::{Body, Entry};
@@ -26,6 +25,7 @@ pub(crate) use row::{Operation, Row};
 pub(crate) use submission::{Progress, Submission};
 pub use tip::{Ballot, Tip};
 
+use crate::volume_map::VolumeMap;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -58,7 +58,7 @@ pub(crate) struct State {
     progress: BTreeMap<MemberId, Progress>,
     last_order: Option<orders::LastOrder>,
     activations: activation::Activations,
-    rows: table::Rows,
+    pub rows: VolumeMap<Row>,
 }
 
 impl State {
@@ -80,7 +80,7 @@ impl State {
             progress: BTreeMap::new(),
             last_order: None,
             activations: activation::Activations::default(),
-            rows: table::Rows::default(),
+            rows: VolumeMap::default(),
         }
     }
 
@@ -90,11 +90,11 @@ impl State {
         generation: u16,
         founders: impl Iterator<Item = (SeatId, Peer)>,
     ) -> Self {
-        for standing in self.rows.standings_mut() {
-            if let Standing::Live(record) = standing {
+        self.rows.change_all(|row| {
+            if let Standing::Live(record) = &mut row.standing {
                 record.owner = None;
             }
-        }
+        });
         self.activations.active = false;
         // What was frozen was never answered, so it is dropped. The owner can give an order again.
         self.freezes = freezes::Freezes::default();
@@ -118,7 +118,7 @@ impl State {
     }
 
     pub fn volumes(&self) -> u64 {
-        self.rows.len()
+        self.rows.len() as u64
     }
 
     pub fn next_order(&self) -> u64 {
@@ -148,12 +148,11 @@ impl State {
 #[derive(Debug, Clone)]
 pub(crate) struct Ledger {
     state: State,
-    index: table::Index,
 }
 
 impl Ledger {
     pub fn new(state: State) -> Self {
-        Self { index: table::Index::new(&state.rows), state }
+        Self { state }
     }
 
     pub fn state(&self) -> &State {
@@ -169,7 +168,7 @@ impl Ledger {
     }
 
     pub fn row(&self, volume: VolumeId) -> &Row {
-        self.index.get(&self.state.rows, volume)
+        self.state.rows.get(volume).unwrap_or(&Row::UNKNOWN)
     }
 
     /// What the sender of `request` is told, once its entry has been applied.
@@ -249,6 +248,6 @@ impl Ledger {
         if !matches!(row.standing, Standing::Live(_)) {
             self.state.imports.conflicts.remove(&volume);
         }
-        self.index.set(&mut self.state.rows, volume, row);
+        self.state.rows.insert(volume, row);
     }
 }

@@ -46,7 +46,7 @@ impl Ledger {
             return;
         }
         self.state.progress.insert(*member, *progress);
-        self.index.prefetch(&self.state.rows, tips.iter().map(|&(volume, _)| volume));
+        self.state.rows.prefetch(tips.iter().map(|&(volume, _)| volume));
         tips.iter().for_each(|&(volume, tip)| self.fold(volume, tip));
         operations.iter().for_each(|operation| self.begin(operation));
     }

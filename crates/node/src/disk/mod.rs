@@ -27,6 +27,8 @@ use tallyguard_protocol::token::Credentials;
 
 /// A disk that finishes no write for this long is named as hung.
 const HUNG: Duration = Duration::from_secs(1);
+/// A checkpoint gets this much longer for each volume, which allows for 25 MB a second.
+const CHECKPOINT_PER_VOLUME: Duration = Duration::from_micros(5);
 /// A longer gap between turns means that this process was not running, not that its disk wasn't.
 const LONGEST_STEP: Duration = Duration::from_millis(20);
 const SIZING_PERIOD: Duration = Duration::from_secs(1);
@@ -56,6 +58,8 @@ pub struct Disk {
     batch: Vec<Job<LogRecord>>,
     issued: u64,
     synced: u64,
+    /// The mark of the last checkpoint that the log waits for, and how long that may take.
+    checkpoint: (u64, Duration),
     /// How long the disk has had work and finished none.
     waited: Duration,
     last_turn: Instant,
@@ -98,6 +102,7 @@ impl Disk {
             batch: Vec::new(),
             issued: 0,
             synced: 0,
+            checkpoint: (0, Duration::ZERO),
             waited: Duration::ZERO,
             last_turn: Instant::now(),
             next_sizing: Instant::now(),
@@ -135,9 +140,12 @@ impl Disk {
 
     pub fn write(&mut self, mark: u64, record: LogRecord) {
         self.issued = mark;
-        self.batch.push(match record.is_checkpoint() {
-            true => Job::Replace { mark, record },
-            false => Job::Append { mark, record },
+        self.batch.push(match record.checkpoint_volumes() {
+            Some(volumes) => {
+                self.checkpoint = (mark, CHECKPOINT_PER_VOLUME * volumes as u32);
+                Job::Replace { mark, record }
+            }
+            None => Job::Append { mark, record },
         });
     }
 
@@ -209,22 +217,25 @@ impl Disk {
     }
 
     fn show_fault<T>(&mut self, node: &mut Node<T>) {
-        let hung = (self.waited > HUNG).then_some(DiskFault::Hung);
+        let (checkpoint, extra) = self.checkpoint;
+        let limit = if self.synced < checkpoint { HUNG + extra } else { HUNG };
+        let hung = (self.waited > limit).then_some(DiskFault::Hung);
         let fault = self.failure.as_ref().map(fault_of).or(hung);
         if std::mem::replace(&mut self.shown, fault) == fault {
             return;
         }
         node.set_disk_fault(fault);
         self.metrics.disk.show_fault(fault);
-        let (dir, error) = (self.dir.path(), self.failure.as_ref().map(tracing::field::display));
+        let (dir, error) =
+            (self.dir.path().display(), self.failure.as_ref().map(tracing::field::display));
         match fault {
             Some(fault) => tracing::error!(
-                ?dir,
+                %dir,
                 error,
                 "the node acks nothing, because {fault}; it keeps its memory and resumes by \
                  itself once the directory takes writes, so mend that and do not restart it"
             ),
-            None => tracing::info!(?dir, "the disk holds the node's whole log again"),
+            None => tracing::info!(%dir, "the disk holds the node's whole log again"),
         }
     }
 }

@@ -11,29 +11,28 @@ use tallyguard_enclave::{Dir, FileId};
 pub const BLOCK: usize = 4096;
 
 /// Between the steps of a big write, so that the log's own syncs seldom queue behind one.
-pub const GENTLE_PAUSE: Duration = Duration::from_micros(500);
+const GENTLE_PAUSE: Duration = Duration::from_micros(500);
 
-/// Makes a file of `steps`, each of whole blocks, and syncs it and its name.
+/// Makes a file that `fill` writes whole blocks to, and syncs it and its name.
 /// A failure leaves nothing behind to fill the disk.
-pub fn create_file<'a>(
+pub fn create_file(
     dir: &Dir,
     name: FileName,
-    steps: impl Iterator<Item = &'a [u8]>,
-    pause: Duration,
+    fill: impl FnOnce(&File) -> io::Result<()>,
 ) -> io::Result<File> {
-    let mut file = dir.create(&name.to_string())?;
+    let file = dir.create(&name.to_string())?;
     // A file system that has no direct I/O refuses, and the file then works through the cache.
     fcntl_setfl(&file, OFlags::DIRECT).ok();
-    let fill = || {
-        for step in steps {
-            file.write_all(step)?;
-            std::thread::sleep(pause);
-        }
-        file.sync_data()?;
-        dir.sync()
-    };
-    fill().inspect_err(|_| drop(dir.remove(&name.to_string())))?;
+    let written = fill(&file).and_then(|()| file.sync_data()).and_then(|()| dir.sync());
+    written.inspect_err(|_| drop(dir.remove(&name.to_string())))?;
     Ok(file)
+}
+
+/// One step of a big write that nothing waits for.
+pub fn write_gently(mut file: &File, step: &[u8]) -> io::Result<()> {
+    file.write_all(step)?;
+    std::thread::sleep(GENTLE_PAUSE);
+    Ok(())
 }
 
 /// A file that the log rests on. Syncs go on succeeding after it is deleted, so it must be checked.

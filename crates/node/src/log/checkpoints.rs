@@ -1,17 +1,21 @@
 //! Writes checkpoints in the background, and then clears away what they replace.
 
-use super::blocks::{Fingerprint, GENTLE_PAUSE, create_file};
-use super::format::{Frame, LogKeys, Position};
+use super::blocks::{Fingerprint, create_file, write_gently};
+use super::format::{FileCipher, Frame, LogKeys, Piece, Position};
 use super::names::FileKind;
 use super::segments::{Recycler, Segment};
 use crate::threads::spawn;
+use bytes::BytesMut;
 use serde::Serialize;
-use std::io;
+use std::fs::File;
+use std::io::{self, Write};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::JoinHandle;
-use std::time::Duration;
 use tallyguard_enclave::Dir;
+use tallyguard_protocol::wire;
 
+/// A checkpoint is encoded, sealed and written this much at a time, so it takes little memory.
+pub const PIECE_SIZE: usize = 4 << 20;
 const WRITE_STEP: usize = 64 << 10;
 
 pub struct Checkpoint<R> {
@@ -93,7 +97,8 @@ impl<R: Serialize + Send + 'static> Checkpointer<R> {
     }
 }
 
-/// The file is one frame, so a reader can tell a whole one from a part without a temporary name.
+/// The last frame says that it is, so a reader can tell a whole file from a part without a
+/// temporary name.
 pub fn write(
     dir: &Dir,
     keys: &LogKeys,
@@ -101,13 +106,62 @@ pub fn write(
     contents: impl Serialize,
     awaited: bool,
 ) -> io::Result<Fingerprint> {
-    let (name, mut frame) = (keys.name(FileKind::Checkpoint, number), Frame::default());
-    let size = frame.fill(&contents);
-    drop(contents);
-    let blocks = frame.seal(&keys.cipher(name), 0);
-    let file = match awaited {
-        true => create_file(dir, name, [blocks].into_iter(), Duration::ZERO)?,
-        false => create_file(dir, name, blocks.chunks(WRITE_STEP), GENTLE_PAUSE)?,
-    };
-    Fingerprint::new(name, &file, size)
+    let name = keys.name(FileKind::Checkpoint, number);
+    let file = create_file(dir, name, |file| {
+        let (cipher, (frame, pending)) = (keys.cipher(name), Default::default());
+        let mut pieces =
+            Pieces { file, cipher, awaited, frame, number: 0, pending, outcome: Ok(()) };
+        wire::NODE_LOG.encode_into(&contents, &mut pieces);
+        pieces.write_pending(true);
+        pieces.outcome
+    })?;
+    Fingerprint::new(name, &file, file.metadata()?.len())
+}
+
+/// Cuts an encoding into frames. The encoder would lose an error, so this keeps the first, and
+/// discards all that comes after it.
+struct Pieces<'a> {
+    file: &'a File,
+    cipher: FileCipher,
+    awaited: bool,
+    frame: Frame,
+    number: u64,
+    pending: BytesMut,
+    outcome: io::Result<()>,
+}
+
+impl Pieces<'_> {
+    #[cold]
+    fn write_pending(&mut self, is_last: bool) {
+        let bytes = self.pending.split().freeze();
+        if self.outcome.is_ok() {
+            self.frame.fill(&Piece { is_last, bytes });
+            let blocks = self.frame.seal(&self.cipher, self.number);
+            self.number += 1;
+            self.outcome = match self.awaited {
+                true => self.file.write_all(blocks),
+                false => blocks.chunks(WRITE_STEP).try_for_each(|it| write_gently(self.file, it)),
+            };
+        }
+    }
+}
+
+impl Write for Pieces<'_> {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        if self.pending.len() >= PIECE_SIZE {
+            self.write_pending(false);
+        }
+        self.pending.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }

@@ -5,6 +5,7 @@
 
 use super::blocks::{BLOCK, Blocks};
 use super::names::{CellLabel, FileKind, FileName};
+use bytes::Bytes;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,13 @@ pub struct Position {
     pub offset: u64,
     /// Counts through all of a member's segments, so that none can lose its end unnoticed.
     pub frame: u64,
+}
+
+/// What one frame of a checkpoint holds. All its pieces together are one encoding.
+#[derive(Serialize, Deserialize)]
+pub struct Piece {
+    pub is_last: bool,
+    pub bytes: Bytes,
 }
 
 /// The keys to one member's log of one cell.

@@ -1,7 +1,7 @@
 //! Reads logs for a recovery. Whatever the host has done to the files, the result is a state that
 //! the member really held at some time, or nothing.
 
-use super::format::{LogKeys, NoFrame, Position};
+use super::format::{LogKeys, NoFrame, Piece, Position};
 use super::names::{CellLabel, FileKind, FileName};
 use serde::de::DeserializeOwned;
 use std::collections::{BTreeMap, BTreeSet};
@@ -60,13 +60,28 @@ impl Files<'_> {
         number: u64,
     ) -> Option<Result<(Position, R), Malformed>> {
         let name = self.keys.name(FileKind::Checkpoint, number);
-        match self.frame(name, 0, 0) {
-            Ok((contents, _)) => Some(Ok(contents)),
+        match self.checkpoint_contents(name) {
+            Ok(contents) => Some(Ok(contents)),
             Err(NoFrame::Content(why)) => Some(Err(why)),
             Err(why) => {
                 tracing::warn!(file = %name, %why, "passed over a checkpoint");
                 None
             }
+        }
+    }
+
+    fn checkpoint_contents<T: DeserializeOwned>(&self, name: FileName) -> Result<T, NoFrame> {
+        if self.format.version == 1 {
+            return self.frame(name, 0, 0).map(|(contents, _)| contents);
+        }
+        let (mut encoding, mut offset, mut number) = (Vec::new(), 0, 0);
+        loop {
+            let (Piece { is_last, bytes }, size) = self.frame(name, offset, number)?;
+            encoding.extend_from_slice(&bytes);
+            if is_last {
+                return Ok(self.format.decode(&encoding)?);
+            }
+            (offset, number) = (offset + size, number + 1);
         }
     }
 

@@ -4,7 +4,7 @@
 //! So a new segment is filled with zeros, and a spent one is renamed and used again: its old frames
 //! do not open under its new name's key.
 
-use super::blocks::{Blocks, Fingerprint, GENTLE_PAUSE, create_file};
+use super::blocks::{Blocks, Fingerprint, create_file, write_gently};
 use super::format::{FileCipher, LogKeys};
 use super::names::{FileKind, FileName};
 use crate::threads::spawn;
@@ -104,8 +104,8 @@ fn prepare(
 
 fn create(dir: &Dir, name: FileName) -> io::Result<File> {
     let mut blocks = Blocks::default();
-    let zeros = std::iter::repeat_n(&*blocks.zeroed(FILL_STEP), SEGMENT_SIZE as usize / FILL_STEP);
-    create_file(dir, name, zeros, GENTLE_PAUSE)
+    let (zeros, steps) = (blocks.zeroed(FILL_STEP), SEGMENT_SIZE as usize / FILL_STEP);
+    create_file(dir, name, |file| (0..steps).try_for_each(|_| write_gently(file, zeros)))
 }
 
 fn reuse(dir: &Dir, (old_name, file): (FileName, File), name: FileName) -> io::Result<File> {

@@ -1,4 +1,5 @@
 use super::blocks::BLOCK;
+use super::checkpoints::PIECE_SIZE;
 use super::segments::{MAX_SPENT, SEGMENT_SIZE};
 use super::*;
 use proptest::prelude::*;
@@ -170,6 +171,23 @@ fn a_background_checkpoint_keeps_the_records_that_shared_its_group() {
         std::thread::yield_now();
     }
     assert_eq!(log.read(), [1, 2]);
+}
+
+#[test]
+fn a_checkpoint_of_many_frames_counts_only_when_it_is_whole_and_in_order() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (dir, keys) = (Dir::at(scratch.path()).unwrap(), keys(1, &card(1, 0, 1), MEMBER));
+    let state = vec!["x".repeat(PIECE_SIZE); 3];
+    writer::Opening::write(&dir, &keys, &mut Default::default(), &state).unwrap();
+    let path = scratch.path().join(keys.name(FileKind::Checkpoint, 0).to_string());
+    let (whole, frame) = (fs::read(&path).unwrap(), PIECE_SIZE + BLOCK);
+    let frames: Vec<_> = whole.chunks(frame).collect();
+    assert_eq!(frames.len(), 3);
+    for order in [&[0, 1, 2][..], &[0], &[0, 1], &[0, 2], &[1, 0, 2], &[2]] {
+        fs::write(&path, order.iter().map(|&at| frames[at]).collect::<Vec<_>>().concat()).unwrap();
+        let held = read::<Vec<String>>(&dir, &keys, &[0].into(), NODE_LOG).next();
+        assert!(held.map(Result::unwrap).as_ref() == (order == [0, 1, 2]).then_some(&state));
+    }
 }
 
 #[test]

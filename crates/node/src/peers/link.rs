@@ -1,5 +1,5 @@
 //! Messages over a [`Channel`], in order. Big ones are coded on another thread, and pass in slices,
-//! so a whole state in transit does not hold up the core.
+//! so a snapshot in transit does not hold up the core.
 
 use super::channel::Channel;
 use crate::driver::Input;
@@ -12,16 +12,18 @@ use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Instant;
+use tallyguard_mesh::SNAPSHOT_WINDOW;
 use tallyguard_protocol::wire::{self, Malformed};
 
 const LENGTH_LEN: usize = size_of::<u32>();
-/// Enough for the state of some millions of volumes.
+/// Enough for a tip of every volume, which a recovery may have to send.
 const MAX_MESSAGE: usize = 1 << 30;
 /// The most bytes that one flush encrypts, and that the core's thread decodes as one message.
 const SLICE: usize = 256 << 10;
 /// A peer that lets more than this pile up loses its link, and catches up later.
 const MAX_BACKLOG: usize = 16 << 20;
-const MAX_BULKY_BACKLOG: usize = 2;
+/// A snapshot that was given up may still be queued ahead of the next.
+const MAX_BULKY_BACKLOG: usize = 2 * SNAPSHOT_WINDOW;
 
 enum Outgoing {
     Small(Vec<u8>),

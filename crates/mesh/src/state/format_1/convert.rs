@@ -6,7 +6,6 @@ use crate::state::imports::Imports;
 use crate::state::moves::Shipment;
 use crate::state::orders::LastOrder;
 use crate::state::policy::Floors;
-use crate::state::table::Rows;
 use crate::state::{Holder, Ledger, Peer, Roster, Row, State};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -37,7 +36,7 @@ pub fn ledger(old: stored::State) -> Ledger {
         last_order: old.last_order.map(last_order),
         // An identity of that release acted from its first commit.
         activations: Activations { active: true, signed: Vec::new() },
-        rows: Rows::default(),
+        rows: Default::default(),
     });
     for (volume, old) in old.rows {
         let exported = match old {

@@ -1,0 +1,123 @@
+//! A map from volumes in which no step takes long, however large it is: not growing, not taking a
+//! snapshot, and not changing it while a snapshot is in use.
+
+mod shard;
+mod table;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use shard::Shard;
+
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use tallyguard_protocol::ids::VolumeId;
+
+/// The mean size of a shard, and so of what one change can cost in copying or rehashing.
+const SHARD_ROWS: usize = 512;
+
+/// Linear hashing over shards, which the low bits of an id pick. A clone shares its shards.
+#[derive(Debug, Clone)]
+pub(crate) struct VolumeMap<V> {
+    shards: Vec<Shard<V>>,
+    len: usize,
+}
+
+impl<V> Default for VolumeMap<V> {
+    fn default() -> Self {
+        Self { shards: vec![Shard::new(Vec::new())], len: 0 }
+    }
+}
+
+impl<V> VolumeMap<V> {
+    /// Puts together all that [`Self::into_shards`] gave, which is at least one.
+    pub fn from_shards(shards: Vec<Shard<V>>) -> Option<Self> {
+        (!shards.is_empty()).then(|| Self { len: shards.iter().map(Shard::len).sum(), shards })
+    }
+
+    pub fn into_shards(self) -> Vec<Shard<V>> {
+        self.shards
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn get(&self, volume: VolumeId) -> Option<&V> {
+        self.shards[self.shard_of(volume)].get(volume)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (VolumeId, &V)> {
+        self.shards.iter().flat_map(Shard::iter)
+    }
+
+    pub fn shard_count(&self) -> usize {
+        self.shards.len()
+    }
+
+    pub fn shard(&self, number: usize) -> impl Iterator<Item = (VolumeId, &V)> {
+        self.shards[number].iter()
+    }
+
+    fn shard_of(&self, volume: VolumeId) -> usize {
+        shard_among(self.shards.len(), volume)
+    }
+}
+
+impl<V: Clone> VolumeMap<V> {
+    pub fn insert(&mut self, volume: VolumeId, value: V) {
+        let number = self.shard_of(volume);
+        self.len += usize::from(self.shards[number].insert(volume, value));
+        if self.len > self.shards.len() * SHARD_ROWS {
+            self.split();
+        }
+    }
+
+    pub fn remove_from_shard(&mut self, number: usize, is_removed: impl Fn(VolumeId, &V) -> bool) {
+        let shard = &mut self.shards[number];
+        self.len -= shard.len();
+        shard.rebuild(|rows| rows.retain(|(volume, value)| !is_removed(*volume, value)));
+        self.len += shard.len();
+    }
+
+    pub fn change_all(&mut self, change: impl Fn(&mut V)) {
+        for shard in &mut self.shards {
+            shard.rebuild(|rows| rows.iter_mut().for_each(|(_, value)| change(value)));
+        }
+    }
+
+    /// Pulls these volumes' rows into the cache. In a large map each lookup misses it three times.
+    /// In loops this short the processor overlaps the misses, which it cannot do amid other work.
+    pub fn prefetch(&self, volumes: impl Iterator<Item = VolumeId>) {
+        let guess = |volume| self.shards[self.shard_of(volume)].guess(volume);
+        for row in volumes.filter_map(guess).collect::<Vec<_>>() {
+            std::hint::black_box(row.clone());
+        }
+    }
+
+    /// Adds a shard, which takes about half of the volumes of one other.
+    fn split(&mut self) {
+        let new = self.shards.len();
+        let moves = |(volume, _): &mut (VolumeId, V)| shard_among(new + 1, *volume) == new;
+        let source = &mut self.shards[new - (1 << new.ilog2())];
+        let moved = source.rebuild(|rows| rows.extract_if(.., moves).collect());
+        self.shards.push(Shard::new(moved));
+    }
+}
+
+fn shard_among(shards: usize, volume: VolumeId) -> usize {
+    let mask = shards.next_power_of_two() - 1;
+    let number = u128::from_le_bytes(volume.0) as usize & mask;
+    if number < shards { number } else { number & (mask >> 1) }
+}
+
+impl<V: Serialize> Serialize for VolumeMap<V> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        self.shards.serialize(to)
+    }
+}
+
+impl<'de, V: Deserialize<'de>> Deserialize<'de> for VolumeMap<V> {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        Self::from_shards(Vec::deserialize(from)?).ok_or_else(|| D::Error::custom("no shard"))
+    }
+}

@@ -1,0 +1,100 @@
+use super::*;
+use proptest::prelude::*;
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use tallyguard_protocol::ids::Lineage;
+use tallyguard_protocol::wire;
+
+fn volume(number: usize) -> VolumeId {
+    VolumeId::new(Lineage([0; 32]), &number.to_string())
+}
+
+#[derive(Debug, Clone)]
+enum Step {
+    Write { first: usize, count: usize },
+    RemoveOdd { shard: usize },
+    Snapshot,
+    DropSnapshot(usize),
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    let write = |(first, count)| Step::Write { first, count };
+    prop_oneof![
+        2 => (0..3000usize, 1..600usize).prop_map(write),
+        4 => (0..3000usize, 1..10usize).prop_map(write),
+        1 => any::<usize>().prop_map(|shard| Step::RemoveOdd { shard }),
+        3 => Just(Step::Snapshot),
+        2 => any::<usize>().prop_map(Step::DropSnapshot),
+    ]
+}
+
+fn assert_same(map: &VolumeMap<usize>, model: &BTreeMap<VolumeId, usize>) {
+    let decoded: VolumeMap<usize> = wire::NODE_LOG.decode(&wire::NODE_LOG.encode(map)).unwrap();
+    for map in [map, &decoded] {
+        assert_eq!((map.len(), map.iter().count()), (model.len(), model.len()));
+        assert!(map.iter().all(|(volume, value)| model.get(&volume) == Some(value)));
+        assert!(model.iter().all(|(&volume, value)| map.get(volume) == Some(value)));
+    }
+}
+
+proptest! {
+    #[test]
+    fn it_and_each_snapshot_agree_with_a_plain_map(steps in prop::collection::vec(step(), 1..60)) {
+        let (mut map, mut model, mut snapshots) = (VolumeMap::default(), BTreeMap::new(), vec![]);
+        for (value, step) in steps.into_iter().enumerate() {
+            match step {
+                Step::Write { first, count } => (first..first + count).for_each(|number| {
+                    map.insert(volume(number), value);
+                    model.insert(volume(number), value);
+                }),
+                Step::RemoveOdd { shard } => {
+                    let shard = shard % map.shard_count();
+                    model.retain(|&volume, value| map.shard_of(volume) != shard || *value % 2 == 0);
+                    map.remove_from_shard(shard, |_, value| value % 2 == 1);
+                }
+                Step::Snapshot => snapshots.push((map.clone(), model.clone())),
+                Step::DropSnapshot(_) if snapshots.is_empty() => {}
+                Step::DropSnapshot(at) => {
+                    let (map, model) = snapshots.remove(at % snapshots.len());
+                    assert_same(&map, &model);
+                }
+            }
+        }
+        assert_same(&map, &model);
+        snapshots.iter().for_each(|(map, model)| assert_same(map, model));
+    }
+}
+
+/// Counts its copies.
+#[derive(Default)]
+struct Counted(Rc<Cell<usize>>);
+
+impl Clone for Counted {
+    fn clone(&self) -> Self {
+        self.0.set(self.0.get() + 1);
+        Self(self.0.clone())
+    }
+}
+
+#[test]
+fn shards_stay_small_and_writes_beside_two_snapshots_copy_no_row_and_leave_none_behind() {
+    const VOLUMES: usize = 50_000;
+    let (mut map, Counted(copies)) = (VolumeMap::default(), Counted::default());
+    let write_all = |map: &mut VolumeMap<_>| {
+        (0..VOLUMES).for_each(|number| map.insert(volume(number), Counted(copies.clone())));
+    };
+    let rows_in_memory = || Rc::strong_count(&copies) - 1;
+    write_all(&mut map);
+    assert!(map.shards.iter().all(|shard| shard.len() < 3 * SHARD_ROWS));
+
+    let snapshots = [(); 2].map(|()| {
+        let snapshot = map.clone();
+        write_all(&mut map);
+        snapshot
+    });
+    assert_eq!((copies.get(), rows_in_memory()), (0, 3 * VOLUMES));
+    drop(snapshots);
+    (0..2).for_each(|_| write_all(&mut map));
+    assert_eq!((copies.get(), rows_in_memory()), (0, VOLUMES));
+}
