@@ -84,7 +84,9 @@ fn classify(error: &anyhow::Error) -> (u8, Option<Code>) {
 pub fn code_of_launch(error: &LaunchError) -> Code {
     match error {
         LaunchError::NoPlatform(_) | LaunchError::NoAnswer(_) => Code::Unavailable,
-        LaunchError::Untrusted(_) | LaunchError::WrongImage { .. } => Code::NotAttested,
+        LaunchError::Untrusted(_)
+        | LaunchError::WrongImage { .. }
+        | LaunchError::WrongFile { .. } => Code::NotAttested,
         LaunchError::Io(_) => Code::Io,
     }
 }

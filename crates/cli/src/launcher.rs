@@ -4,7 +4,7 @@ use crate::args::MachineArg;
 use crate::failure::{Failure, code_of_launch};
 use anyhow::Result;
 use std::os::fd::BorrowedFd;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::local::ProgramHost;
@@ -36,11 +36,19 @@ impl Launcher {
         &self,
         manifest: &SignedManifest,
         image: &Path,
+        files: &[PathBuf],
         dir: &Path,
         stdio: [BorrowedFd; 3],
     ) -> Result<Running> {
-        let launch =
-            Launch { manifest, image, dir, settings: &self.settings, stdio, timeout: self.timeout };
+        let launch = Launch {
+            manifest,
+            image,
+            files,
+            dir,
+            settings: &self.settings,
+            stdio,
+            timeout: self.timeout,
+        };
         Ok(tallyguard_platform::launch(self.machine, launch).map_err(explain)?)
     }
 }

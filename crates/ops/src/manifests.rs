@@ -15,7 +15,9 @@ use std::path::{Path, PathBuf};
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::cell::{CellRef, Origin};
 use tallyguard_protocol::ids::Hash;
-use tallyguard_protocol::manifest::{Manifest, Program, Role, SignedManifest};
+use tallyguard_protocol::manifest::{
+    MAX_FILES, Manifest, MeasuredFile, Program, Role, SignedManifest,
+};
 use tallyguard_serve::logging::say;
 
 /// The longest name of a volume or a program, in bytes.
@@ -37,22 +39,24 @@ pub struct Release {
     pub program: String,
     pub image: Hash,
     pub args: Vec<String>,
+    /// See [`measure_files`].
+    pub files: Vec<MeasuredFile>,
     pub security_version: u32,
 }
 
 impl Release {
     /// The manifest for a volume of `born_in`'s lineage, pinned to `cell`.
     pub fn manifest(&self, volume: &str, born_in: Origin, cell: CellRef) -> Manifest {
+        let program = Program { name: self.program.clone(), volume: volume.into(), cell };
         Manifest {
             image: self.image,
             args: self.args.clone(),
             security_version: self.security_version,
             origin: born_in,
-            role: Role::Program(Program {
-                name: self.program.clone(),
-                volume: volume.into(),
-                cell,
-            }),
+            role: match &self.files[..] {
+                [] => Role::Program(program),
+                files => Role::ProgramWithFiles(program, files.to_vec()),
+            },
         }
     }
 }
@@ -88,6 +92,24 @@ pub fn measure(image: &Path) -> Result<Hash> {
     let hash = hash.map_err(|error| invalid!("cannot read {image:?}: {error}"))?;
     check_executable(image).map_err(|why| invalid!("{image:?} cannot be an image: {why}"))?;
     Ok(hash)
+}
+
+/// The further files of a program that has these arguments. Each is named by its path as given.
+pub fn measure_files(paths: &[PathBuf], args: &[String]) -> Result<Vec<MeasuredFile>> {
+    if paths.len() > MAX_FILES {
+        return Err(invalid!("a manifest names at most {MAX_FILES} files; put them in an archive"));
+    }
+    let measure = |path: &PathBuf| {
+        // An argument that spelled it another way would run the host's copy, unmeasured.
+        let name = args.iter().find(|arg| path.as_os_str() == arg.as_str()).ok_or_else(|| {
+            invalid!("{path:?} must also be one of the program's arguments, spelled the same way")
+        })?;
+        check_name(name)?;
+        let hash = tallyguard_platform::measure(path);
+        let hash = hash.map_err(|error| invalid!("cannot read {path:?}: {error}"))?;
+        Ok(MeasuredFile { name: name.clone(), hash })
+    };
+    paths.iter().map(measure).collect()
 }
 
 /// Signs a `tallyguard` binary to run as a node of `cell`.

@@ -98,6 +98,7 @@ impl NodeJob {
         let launch = Launch {
             manifest: &manifest,
             image,
+            files: &[],
             dir,
             settings: &settings,
             stdio,

@@ -1,6 +1,6 @@
 //! The host's side: asking for a launch, and steering the process that results.
 
-use crate::messages::{Exited, Handle, LaunchError, Reply, Request, address};
+use crate::messages::{Exited, FurtherFile, Handle, LaunchError, Reply, Request, address};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, socket_with};
@@ -11,13 +11,13 @@ use std::net::Shutdown;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::ExitStatusExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 use tallyguard_enclave::{Dir, channel};
 use tallyguard_protocol::ids::PublicKey;
-use tallyguard_protocol::manifest::SignedManifest;
+use tallyguard_protocol::manifest::{MAX_FILES, SignedManifest};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 /// As good as for ever, and safe to add to the clock.
@@ -30,6 +30,8 @@ const EXIT_STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Launch<'a> {
     pub manifest: &'a SignedManifest,
     pub image: &'a Path,
+    /// The further files that the manifest names, in its order.
+    pub files: &'a [PathBuf],
     /// Must exist. The enclave writes there with the caller's rights, so the caller owns the files.
     pub dir: &'a Path,
     /// Passed to the enclave unread.
@@ -45,12 +47,19 @@ pub fn launch(machine: PublicKey, launch: Launch) -> Result<Running, LaunchError
     let cannot_open = |path: &Path, why| LaunchError::Io(format!("cannot open {path:?}: {why}"));
     let image = File::open(launch.image).map_err(|why| cannot_open(launch.image, why))?;
     let dir = Dir::at(launch.dir).map_err(|why| cannot_open(launch.dir, why))?;
+    let (named, given) = (launch.manifest.unverified().files().len(), launch.files.len());
+    if named != given || named > MAX_FILES {
+        let why = format!("the manifest names {named} further files, and {given} were given");
+        return Err(LaunchError::Io(format!("{why}; a launch takes at most {MAX_FILES}")));
+    }
+    let open = |path: &PathBuf| File::open(path).map_err(|why| cannot_open(path, why));
+    let further = launch.files.iter().map(open).collect::<Result<Vec<_>, _>>()?;
     let request = Request { manifest: launch.manifest.clone(), settings: launch.settings.to_vec() };
     let [stdin, stdout, stderr] = launch.stdio;
     let files = [image.as_fd(), dir.as_fd(), stdin, stdout, stderr];
     let deadline = Instant::now() + launch.timeout.min(LONGEST_TIMEOUT);
     loop {
-        match ask(machine, &request, &files, deadline) {
+        match ask(machine, &request, &files, &further, deadline) {
             Ok(outcome) => return outcome,
             // A platform hangs up when it is crowded, and when it stops.
             Err(error) if channel::is_hang_up(&error) => std::thread::sleep(RETRY_PAUSE),
@@ -83,6 +92,7 @@ fn ask(
     machine: PublicKey,
     request: &Request,
     files: &[BorrowedFd],
+    further: &[File],
     deadline: Instant,
 ) -> io::Result<Result<Running, LaunchError>> {
     // Files that wait in a stopped platform's queue stay open, and whoever reads our output would
@@ -90,6 +100,7 @@ fn ask(
     knock(machine, deadline)?;
     let platform = connect(machine, deadline)?;
     channel::send(&platform, request, files)?;
+    FurtherFile::send_all(&platform, further)?;
     let pid = match channel::receive(&platform)? {
         (Reply::Ok(pid), []) => pid,
         (Reply::Err(refusal), []) => return Ok(Err(refusal)),

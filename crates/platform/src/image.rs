@@ -67,8 +67,11 @@ pub(crate) fn seal(image: &File, mode: u32) -> io::Result<File> {
 }
 
 /// The images that were launched last, so that a relaunch reads and hashes nothing.
-#[derive(Default)]
-pub(crate) struct Images(Mutex<VecDeque<Measured>>);
+pub(crate) struct Images {
+    cache: Mutex<VecDeque<Measured>>,
+    /// Of the sealed copies.
+    mode: u32,
+}
 
 struct Measured {
     hash: Hash,
@@ -84,17 +87,26 @@ fn stamp(file: &File) -> io::Result<Stamp> {
 }
 
 impl Images {
+    /// The kernel closes a process to debuggers from its first instruction if its image cannot be
+    /// read, which leaves no moment before the enclave shields itself.
+    pub fn executable() -> Self {
+        Self { cache: Mutex::default(), mode: 0o111 }
+    }
+
+    /// For a manifest's further files, which the enclave opens for itself.
+    pub fn readable() -> Self {
+        Self { cache: Mutex::default(), mode: 0o444 }
+    }
+
     /// A sealed copy of `offered`, if that is the image that was `signed`.
     pub fn admit(&self, offered: &File, signed: Hash) -> Result<Arc<File>, LaunchError> {
         let source = stamp(offered)?;
         // Held while measuring, so that a storm of launches measures each image once.
-        let mut cache = self.0.lock().expect("measuring does not panic");
+        let mut cache = self.cache.lock().expect("measuring does not panic");
         if let Some(hit) = cache.iter().find(|it| (it.hash, it.source) == (signed, source)) {
             return Ok(hit.sealed.clone());
         }
-        // The kernel closes a process to debuggers from its first instruction if its image cannot
-        // be read, which leaves no moment before the enclave shields itself.
-        let sealed = Arc::new(seal(offered, 0o111)?);
+        let sealed = Arc::new(seal(offered, self.mode)?);
         // The copy is measured, not the host's file, which can change at any time.
         let found = hash(&*sealed)?;
         if found != signed {
@@ -115,7 +127,7 @@ mod tests {
     fn only_the_signed_bytes_are_admitted_and_they_stay_fixed() {
         let source = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&source, "genuine").unwrap();
-        let (images, signed) = (Images::default(), measure(source.path()).unwrap());
+        let (images, signed) = (Images::executable(), measure(source.path()).unwrap());
         assert_eq!(signed, Hash::of_image(b"genuine"));
         let admit = || images.admit(&source.reopen().unwrap(), signed);
         let sealed = admit().unwrap();

@@ -1,9 +1,12 @@
 //! What a host and its platform say to each other. Each connection carries one launch.
 
 use serde::{Deserialize, Serialize};
+use std::fs::File;
 use std::io;
+use std::os::fd::AsFd;
+use tallyguard_enclave::channel;
 use tallyguard_protocol::ids::{Hash, PublicKey};
-use tallyguard_protocol::manifest::SignedManifest;
+use tallyguard_protocol::manifest::{MAX_FILES, SignedManifest};
 
 /// An abstract address has no path to be too long, hidden in a private directory, or left behind.
 pub fn address(machine: PublicKey) -> String {
@@ -11,10 +14,28 @@ pub fn address(machine: PublicKey) -> String {
 }
 
 /// Comes with five open files: the image, the directory and the three standard streams.
+/// One [`FurtherFile`] follows for each file that the manifest names.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Request {
     pub manifest: SignedManifest,
     pub settings: Vec<u8>,
+}
+
+/// Comes with one open file.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FurtherFile;
+
+impl FurtherFile {
+    pub fn send_all(socket: impl AsFd, files: &[impl AsFd]) -> io::Result<()> {
+        files.iter().try_for_each(|file| channel::send(&socket, &Self, &[file.as_fd()]))
+    }
+
+    pub fn receive_all(socket: impl AsFd, count: usize) -> io::Result<Vec<File>> {
+        if count > MAX_FILES {
+            return Err(io::Error::other("the manifest names too many files"));
+        }
+        (0..count).map(|_| channel::receive(&socket).map(|(Self, [file])| file.into())).collect()
+    }
 }
 
 /// The enclave's process id. After `Ok` come [`Handle`] and, in the end, [`Exited`].
@@ -41,6 +62,8 @@ pub enum LaunchError {
     Io(String),
     #[error("the platform of machine {0:.16} does not answer; it may be stopped or overloaded")]
     NoAnswer(PublicKey),
+    #[error("the platform refused the launch: {name:?} hashes to {found:.16}, not {signed:.16}")]
+    WrongFile { name: String, signed: Hash, found: Hash },
 }
 
 impl From<io::Error> for LaunchError {

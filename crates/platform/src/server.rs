@@ -3,7 +3,7 @@
 use crate::admission::{Place, Unread};
 use crate::image::Images;
 use crate::isolation::Isolation;
-use crate::messages::{LaunchError, Reply, Request, address};
+use crate::messages::{FurtherFile, LaunchError, Reply, Request, address};
 use crate::secrets::MachineSecrets;
 use crate::shim::{Job, OnExit, Shim};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -20,6 +20,7 @@ use tallyguard_enclave::stand_in::{Handover, Shielded, shield_memory};
 use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::keys::Secret;
+use tallyguard_protocol::manifest::MeasuredFile;
 use tallyguard_protocol::signed::Untrusted;
 use tallyguard_protocol::token::Machine;
 
@@ -35,12 +36,14 @@ pub struct Server {
     authority: Authority,
     machine: Machine,
     images: Images,
+    further_files: Images,
 }
 
 /// A launch that has passed every check.
 struct Approved {
     job: Job,
     image: Arc<File>,
+    further: Vec<Arc<File>>,
     handover: Handover,
 }
 
@@ -60,7 +63,8 @@ impl Server {
             isolation,
             authority: secrets.authority.clone(),
             machine: secrets.into_machine(),
-            images: Images::default(),
+            images: Images::executable(),
+            further_files: Images::readable(),
         })
     }
 
@@ -94,9 +98,10 @@ impl Server {
     /// The thread stays until the shim has gone: it must reap it, and may be what it dies with.
     fn attend(&self, host: Arc<UnixStream>, place: Place, on_exit: OnExit) -> io::Result<()> {
         host.set_read_timeout(Some(REQUEST_TIMEOUT))?;
-        let (request, [image, files @ ..]): (_, [OwnedFd; 5]) = channel::receive(&host)?;
+        let (request, [image, files @ ..]): (Request, [OwnedFd; 5]) = channel::receive(&host)?;
+        let further = FurtherFile::receive_all(&host, request.manifest.unverified().files().len())?;
         drop(place);
-        let approved = self.approve(request, &File::from(image));
+        let approved = self.approve(request, &File::from(image), &further);
         match approved.and_then(|approved| Ok((approved, Shim::spawn(on_exit)?))) {
             Ok((approved, shim)) => {
                 let started = approved.start(&shim, host, files);
@@ -109,7 +114,12 @@ impl Server {
         }
     }
 
-    fn approve(&self, request: Request, image: &File) -> Result<Approved, LaunchError> {
+    fn approve(
+        &self,
+        request: Request,
+        image: &File,
+        further: &[File],
+    ) -> Result<Approved, LaunchError> {
         let Request { manifest, settings } = request;
         let untrusted = |why: Untrusted| LaunchError::Untrusted(why.to_string());
         if manifest.unverified().origin.authority != self.authority {
@@ -117,10 +127,22 @@ impl Server {
         }
         let credentials = self.machine.issue(manifest, Secret::random()).map_err(untrusted)?;
         let manifest = credentials.identity().manifest;
+        let admit = |(signed, offered)| self.admit_further(signed, offered);
+        let file_names = manifest.files().iter().map(|file| file.name.clone()).collect();
         Ok(Approved {
             image: self.images.admit(image, manifest.image)?,
-            job: Job { isolation: self.isolation, args: manifest.args.clone() },
+            further: manifest.files().iter().zip(further).map(admit).collect::<Result<_, _>>()?,
+            job: Job { isolation: self.isolation, args: manifest.args.clone(), file_names },
             handover: Handover { credentials, settings },
+        })
+    }
+
+    fn admit_further(&self, file: &MeasuredFile, offered: &File) -> Result<Arc<File>, LaunchError> {
+        self.further_files.admit(offered, file.hash).map_err(|error| match error {
+            LaunchError::WrongImage { signed, found } => {
+                LaunchError::WrongFile { name: file.name.clone(), signed, found }
+            }
+            other => other,
         })
     }
 }
@@ -138,7 +160,7 @@ impl Approved {
             stdout.as_fd(),
             stderr.as_fd(),
         ];
-        shim.start(&self.job, files)?;
+        shim.start(&self.job, files, &self.further)?;
         drop((host, its_end, stdout, stderr));
         let (Shielded, []) = channel::receive(&enclave)?;
         channel::send(&enclave, &self.handover, &[dir.as_fd(), stdin.as_fd()])

@@ -4,15 +4,16 @@
 //! duties outside the platform, the platform can crash, stop or be upgraded while enclaves run on.
 
 use crate::isolation::Isolation;
-use crate::messages::{Exited, Handle, Reply};
+use crate::messages::{Exited, FurtherFile, Handle, Reply};
 use crate::sys::{self, Step};
 use crate::{OWN_IMAGE, ignore_stray_signals};
 use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{Pid, PidfdFlags, getpid, pidfd_open};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Child, Command, ExitCode, Stdio};
@@ -36,6 +37,8 @@ pub enum OnExit {
 pub(crate) struct Job {
     pub isolation: Isolation,
     pub args: Vec<String>,
+    /// A [`FurtherFile`] follows for each.
+    pub file_names: Vec<String>,
 }
 
 /// The host's socket, the measured image, the directory, and the enclave's three standard streams.
@@ -65,8 +68,14 @@ impl Shim {
     }
 
     /// Returns once the host has been told that its enclave runs.
-    pub fn start(&self, job: &Job, files: Files<BorrowedFd>) -> io::Result<()> {
+    pub fn start(
+        &self,
+        job: &Job,
+        files: Files<BorrowedFd>,
+        further: &[Arc<File>],
+    ) -> io::Result<()> {
         channel::send(&self.socket, job, &files)?;
+        FurtherFile::send_all(&self.socket, further)?;
         channel::receive(&self.socket).map(|(Started, [])| ())
     }
 
@@ -87,8 +96,9 @@ fn run() -> io::Result<()> {
     ignore_stray_signals(&[])?;
     rustix::thread::set_name(c"tallyguard-shim")?;
     let (job, [host, files @ ..]): (Job, Files<OwnedFd>) = channel::receive(io::stdin())?;
+    let further = FurtherFile::receive_all(io::stdin(), job.file_names.len())?;
     let host = UnixStream::from(host);
-    let mut enclave = match spawn(&job, &host, files) {
+    let mut enclave = match spawn(&job, &host, files, further) {
         Ok(enclave) => enclave,
         Err(error) => return channel::send(&host, &Reply::Err(error.into()), &[]),
     };
@@ -99,10 +109,21 @@ fn run() -> io::Result<()> {
     channel::send(&host, &Exited(status.into_raw()), &[])
 }
 
-fn spawn(job: &Job, host: &UnixStream, files: [OwnedFd; 5]) -> io::Result<Child> {
+fn spawn(
+    job: &Job,
+    host: &UnixStream,
+    files: [OwnedFd; 5],
+    further: Vec<File>,
+) -> io::Result<Child> {
     let [image, dir, stdin, stdout, stderr] = files;
     let mut command = sys::command_for(Arc::new(File::from(image)));
-    command.args(&job.args).stdin(stdin).stdout(stdout).stderr(stderr);
+    // The enclave inherits the sealed copies, and reaches them by paths that no host can change.
+    further.iter().try_for_each(|file| fcntl_setfd(file, FdFlags::empty()))?;
+    let substitute = |arg: &String| match job.file_names.iter().position(|name| name == arg) {
+        Some(at) => format!("/proc/self/fd/{}", further[at].as_raw_fd()),
+        None => arg.clone(),
+    };
+    command.args(job.args.iter().map(substitute)).stdin(stdin).stdout(stdout).stderr(stderr);
     job.isolation.prepare(&mut command, host, &dir)?;
     command.spawn()
 }

@@ -25,6 +25,22 @@ pub struct Manifest {
 pub enum Role {
     Node,
     Program(Program),
+    /// A kind of its own, so that a manifest without files keeps its bytes and its signature, and
+    /// so that a platform which would not measure the files cannot read the manifest.
+    ProgramWithFiles(Program, Vec<MeasuredFile>),
+}
+
+/// No manifest names more files. Their names and hashes must fit in a handshake.
+pub const MAX_FILES: usize = 8;
+
+/// A file that a launch runs beside its image, such as an interpreter's script.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MeasuredFile {
+    /// The platform replaces each argument that equals this with the path of its own copy.
+    pub name: String,
+    /// See [`Hash::of_image`].
+    pub hash: Hash,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,8 +62,15 @@ pub type SignedManifest = Delegated<Manifest>;
 impl Manifest {
     pub fn program(&self) -> Result<&Program, Untrusted> {
         match &self.role {
-            Role::Program(program) => Ok(program),
+            Role::Program(program) | Role::ProgramWithFiles(program, _) => Ok(program),
             Role::Node => Err(Untrusted::Role("a program")),
+        }
+    }
+
+    pub fn files(&self) -> &[MeasuredFile] {
+        match &self.role {
+            Role::ProgramWithFiles(_, files) => files,
+            Role::Node | Role::Program(_) => &[],
         }
     }
 

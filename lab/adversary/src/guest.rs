@@ -24,14 +24,22 @@ pub const LONG_WAIT: Duration = Duration::from_secs(60);
 #[derive(Debug, Clone)]
 pub struct Program {
     pub image: PathBuf,
+    pub files: Vec<PathBuf>,
     pub release: Release,
 }
 
 impl Program {
     pub fn new(image: &Path, args: Vec<String>) -> Result<Self> {
         let (program, hash) = ("guest".into(), manifests::measure(image)?);
-        let release = Release { program, image: hash, args, security_version: 1 };
-        Ok(Self { image: image.into(), release })
+        let release =
+            Release { program, image: hash, args, files: Vec::new(), security_version: 1 };
+        Ok(Self { image: image.into(), files: Vec::new(), release })
+    }
+
+    /// The same program, with the further files that its arguments name.
+    pub fn with_files(mut self, files: Vec<PathBuf>) -> Result<Self> {
+        self.release.files = manifests::measure_files(&files, &self.release.args)?;
+        Ok(Self { files, ..self })
     }
 
     /// A sample or a control, in the `tallyguard` binary at `image`.
@@ -45,6 +53,7 @@ impl Program {
 pub struct Guest {
     pub settings: HostSettings,
     image: PathBuf,
+    files: Vec<PathBuf>,
     manifest: SignedManifest,
     machine: PublicKey,
     home: PathBuf,
@@ -61,6 +70,7 @@ impl Guest {
         Ok(Self {
             settings: HostSettings { agent: mesh.agent(), timeout_s: None },
             image: program.image.clone(),
+            files: program.files.clone(),
             manifest: mesh.signer().sign(manifest),
             machine: ProgramHost::of(mesh.dir())?.machine,
             home,
@@ -96,6 +106,7 @@ impl Guest {
         let launch = Launch {
             manifest: &self.manifest,
             image: &self.image,
+            files: &self.files,
             dir,
             settings: &serde_json::to_vec(&self.settings)?,
             stdio: [its_stdin.as_fd(), its_stdout.as_fd(), log.as_fd()],

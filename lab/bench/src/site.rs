@@ -53,7 +53,8 @@ impl Site {
             .context("the mesh's config has no usable addresses")?;
         // These programs live in this process, so there is no image to measure.
         let (program, image) = ("bench".into(), Hash::of_image(b"bench"));
-        let release = Release { program, image, args: Vec::new(), security_version: 1 };
+        let release =
+            Release { program, image, args: Vec::new(), files: Vec::new(), security_version: 1 };
         Ok(Self {
             cells,
             gateways,

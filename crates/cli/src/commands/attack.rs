@@ -23,6 +23,9 @@ pub struct Args {
     /// A TOML file that says how to write to your program, and how to probe its state.
     #[arg(long, value_name = "FILE")]
     script: Option<PathBuf>,
+    /// A further file that your program runs, such as a script. Name it among the arguments too.
+    #[arg(long = "file", value_name = "FILE", requires = "script")]
+    files: Vec<PathBuf>,
     /// Play only these attacks.
     #[arg(long, value_name = "ATTACK", value_delimiter = ',', value_parser = attack_names())]
     only: Vec<String>,
@@ -68,7 +71,8 @@ impl Args {
         if let Some(path) = &self.script {
             let script = Script::parse(&read_text(path)?);
             let script = script.map_err(|error| Failure::usage(format!("{path:?}: {error}")))?;
-            return Ok((Program::new(&self.program, self.args.clone())?, script));
+            let program = Program::new(&self.program, self.args.clone())?;
+            return Ok((program.with_files(self.files.clone())?, script));
         }
         let name = self.program.to_string_lossy();
         let script = Script::built_in(&name).ok_or_else(|| {

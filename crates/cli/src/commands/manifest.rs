@@ -32,6 +32,9 @@ enum Verb {
     Program {
         #[command(flatten)]
         image: Image,
+        /// A further file that the program runs, such as a script. Name it among the arguments too.
+        #[arg(long = "file", value_name = "FILE")]
+        files: Vec<PathBuf>,
         /// The name that all of the program's releases share.
         #[arg(long)]
         name: String,
@@ -73,10 +76,11 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
             manifests::write_node(&out, &manifest)?;
             (1, hash, out)
         }
-        Verb::Program { image, name, volumes, new, verifier, out, args } => {
+        Verb::Program { image, files, name, volumes, new, verifier, out, args } => {
             let (hash, security_version) =
                 (manifests::measure(&image.path)?, image.security_version);
-            let release = Release { program: name, image: hash, args, security_version };
+            let files = manifests::measure_files(&files, &args)?;
+            let release = Release { program: name, image: hash, args, files, security_version };
             let hints = Hints { new, cell, only_verifies: verifier, earlier_manifests: Some(&out) };
             let signed =
                 manifests::sign_programs(&mesh, &signer, &release, &volumes.read()?, hints)?;

@@ -24,6 +24,11 @@ pub struct Args {
     /// `kv`, `limiter`, `sql`, `vault`, or the path of your own program, such as `./counter`.
     #[arg(value_parser = Program::parse)]
     program: Program,
+    /// A further file that the program runs, such as a script. Name it among the arguments too.
+    ///
+    /// With --manifest, give every file in the manifest's order, or none to use its paths.
+    #[arg(long = "file", value_name = "FILE")]
+    files: Vec<PathBuf>,
     #[command(flatten)]
     mesh: MeshArg,
     /// The volume to open. A `dev` mesh signs a manifest for it with its throwaway key.
@@ -41,6 +46,9 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", env = "TALLYGUARD_TIMEOUT")]
     #[arg(default_value = "10", value_parser = seconds)]
     timeout: Duration,
+    /// Your program's arguments, for a `dev` mesh to sign. A manifest brings its own.
+    #[arg(last = true, conflicts_with = "manifest")]
+    args: Vec<String>,
 }
 
 #[derive(Clone)]
@@ -66,12 +74,14 @@ fn launch(args: &Args) -> Result<Running> {
     let launcher = Launcher::new(&mesh, &args.machine, args.timeout)?;
     let manifest = match (&args.manifest, &args.volume) {
         (Some(path), volume) => load(path, &args.program, volume.as_deref())?,
-        (None, volume) => sign(&mesh, &args.program, volume.clone().unwrap_or_default())?,
+        (None, volume) => sign(&mesh, args, volume.clone().unwrap_or_default())?,
     };
     Dir::create_at(&args.disk).with_context(|| format!("cannot use {:?} as a disk", args.disk))?;
     let (stdin, stdout, stderr) = (io::stdin(), io::stdout(), io::stderr());
     let stdio = [stdin.as_fd(), stdout.as_fd(), stderr.as_fd()];
-    launcher.launch(&manifest, args.program.image(), &args.disk, stdio)
+    let signed_paths = manifest.unverified().files().iter().map(|file| PathBuf::from(&file.name));
+    let files = if args.files.is_empty() { signed_paths.collect() } else { args.files.clone() };
+    launcher.launch(&manifest, args.program.image(), &files, &args.disk, stdio)
 }
 
 /// Reads a manifest, which must agree with the command line.
@@ -91,13 +101,13 @@ fn load(path: &Path, program: &Program, volume: Option<&str>) -> Result<SignedMa
     }
 }
 
-fn sign(mesh: &MeshDir, program: &Program, volume: String) -> Result<SignedManifest> {
+fn sign(mesh: &MeshDir, args: &Args, volume: String) -> Result<SignedManifest> {
     if !Throwaway::is_in(&mesh.path) {
         let why =
             "only a `dev` mesh signs as it launches; sign a manifest, and name it with --manifest";
         return Err(Failure::usage(why).into());
     }
-    let release = program.release()?;
+    let release = args.program.release(&args.args, &args.files)?;
     let hints = manifests::Hints { new: true, ..Default::default() };
     Ok(manifests::sign_programs(mesh, &mesh.signer(None)?, &release, &[volume], hints)?.remove(0))
 }
@@ -118,13 +128,17 @@ impl Program {
         }
     }
 
-    fn release(&self) -> Result<Release> {
+    fn release(&self, args: &[String], files: &[PathBuf]) -> Result<Release> {
         match self {
+            Self::Sample(name) if !args.is_empty() || !files.is_empty() => {
+                Err(Failure::usage(format!("{name} takes no arguments and no files")).into())
+            }
             Self::Sample(name) => sample_release(name, self.image()),
             Self::Image(path) => Ok(Release {
                 program: path.file_name().unwrap_or_default().to_string_lossy().into(),
                 image: manifests::measure(path)?,
-                args: Vec::new(),
+                args: args.to_vec(),
+                files: manifests::measure_files(files, args)?,
                 security_version: 1,
             }),
         }

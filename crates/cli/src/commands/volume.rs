@@ -94,7 +94,7 @@ fn verify(mesh: &MeshDir, args: &Verify, timeout: Duration, output: Output) -> a
     let manifest = verifier(mesh, args, timeout)?;
     let ((no_input, _), (answer, its_stdout), stderr) = (io::pipe()?, io::pipe()?, io::stderr());
     let stdio = [no_input.as_fd(), its_stdout.as_fd(), stderr.as_fd()];
-    let enclave = launcher.launch(&manifest, Path::new(OWN_IMAGE), &args.disk, stdio)?;
+    let enclave = launcher.launch(&manifest, Path::new(OWN_IMAGE), &[], &args.disk, stdio)?;
     drop(its_stdout);
     let answer: Value = serde_json::from_reader(answer).context("the verifier gave no answer")?;
     enclave.wait()?;

@@ -7,6 +7,7 @@ mod dev;
 mod diagnoses;
 mod directories;
 mod disks;
+mod further_files;
 mod launches;
 mod middleman;
 mod node;

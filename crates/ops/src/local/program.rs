@@ -34,6 +34,7 @@ pub fn sample_release(program: &str, image: &Path) -> Result<Release> {
         program: program.into(),
         image: manifests::measure(image)?,
         args: vec!["enclave".into(), program.into()],
+        files: Vec::new(),
         security_version: 1,
     })
 }

@@ -116,6 +116,7 @@ impl Guest {
             Launch {
                 manifest,
                 image,
+                files: &[],
                 dir,
                 settings: b"hello",
                 stdio,

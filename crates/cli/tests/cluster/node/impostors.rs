@@ -90,6 +90,7 @@ fn a_true_node_on_a_machine_with_no_seat_links_but_is_never_admitted() {
     let launch = Launch {
         manifest: &SignedManifest::load(&nodes[0].job().manifest).unwrap(),
         image: BINARY.as_ref(),
+        files: &[],
         dir: &dir,
         settings: &settings.to_json(),
         stdio: [null.as_fd(), its_output.as_fd(), log.as_fd()],
