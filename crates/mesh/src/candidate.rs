@@ -5,7 +5,6 @@ use crate::log::SealedLog;
 use crate::quorum::Tips;
 use crate::state::{Ledger, Peer, State};
 use std::sync::Arc;
-use std::time::Duration;
 use tallyguard_protocol::cell::{Charter, Seated};
 use tallyguard_protocol::founding::{LaterIdentity, Offer, redraft};
 use tallyguard_protocol::ids::{Hash, PublicKey};
@@ -68,14 +67,13 @@ impl Candidate {
             .iter()
             .map(|founder| (founder.seat, founder_peer(founder, offers)));
         let plan = charter.terms.recovery.as_ref().and_then(|plan| plan.detail.as_ref());
-        let mut keeper = Keeper {
-            secret: self.secret.clone(),
+        let mut keeper = Keeper::new(
+            self.secret.clone(),
             inherited,
-            generation: card.generation,
-            founders: founders.collect(),
-            awaited: plan.map(|plan| plan.tips.clone()).unwrap_or_default(),
-            ask_at: Duration::ZERO,
-        };
+            card.generation,
+            founders.collect(),
+            plan.map(|plan| plan.tips.clone()).unwrap_or_default(),
+        );
         keeper.take_tips(me.key.member_id(), &self.tips());
         Ok(Some(keeper))
     }

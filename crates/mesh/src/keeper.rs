@@ -16,20 +16,41 @@ use tallyguard_protocol::keys::CellSecret;
 const ASK_AGAIN: Duration = Duration::from_secs(5);
 
 pub(crate) struct Keeper {
-    pub secret: CellSecret,
-    pub inherited: Ledger,
-    pub generation: u16,
-    pub founders: Vec<(SeatId, Peer)>,
+    secret: CellSecret,
+    inherited: Ledger,
+    generation: u16,
+    founders: Vec<(SeatId, Peer)>,
     /// The hash of each log's tips that has yet to come, and the node that holds them.
-    pub awaited: BTreeSet<(MemberId, Hash)>,
-    pub ask_at: Duration,
+    awaited: BTreeSet<(MemberId, Hash)>,
+    /// The highest for each volume so far. Only that one may be folded: a tip whose claim the chosen
+    /// log lacks leaves a record with no owner, which a second tip of that ballot would not raise.
+    tips: Tips,
+    ask_at: Duration,
 }
 
 impl Keeper {
-    /// Folds those of `logs` that are the ones in the plan.
+    pub fn new(
+        secret: CellSecret,
+        inherited: Ledger,
+        generation: u16,
+        founders: Vec<(SeatId, Peer)>,
+        awaited: BTreeSet<(MemberId, Hash)>,
+    ) -> Self {
+        Self {
+            secret,
+            inherited,
+            generation,
+            founders,
+            awaited,
+            tips: Tips::default(),
+            ask_at: Duration::ZERO,
+        }
+    }
+
+    /// Keeps those of `logs` that are the ones in the plan.
     pub fn take_tips(&mut self, from: MemberId, logs: &[Tips]) {
         for tips in logs.iter().filter(|tips| self.awaited.remove(&(from, tips.hash()))) {
-            tips.iter().for_each(|(volume, tip)| self.inherited.fold_recovered(volume, tip));
+            tips.iter().for_each(|(volume, tip)| self.tips.raise(volume, tip, Duration::ZERO));
         }
     }
 
@@ -51,8 +72,9 @@ impl Keeper {
         self.awaited.is_empty()
     }
 
-    pub fn first_state(self) -> (CellSecret, State) {
+    pub fn first_state(mut self) -> (CellSecret, State) {
         assert!(self.is_ready(), "a recovery keeps the tips of every log that it read");
+        self.tips.iter().for_each(|(volume, tip)| self.inherited.fold_recovered(volume, tip));
         let state = self.inherited.into_state().found(self.generation, self.founders.into_iter());
         (self.secret, state)
     }

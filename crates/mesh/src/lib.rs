@@ -30,6 +30,8 @@ mod keeper;
 mod log;
 mod member;
 mod message;
+#[cfg(test)]
+mod model;
 mod node;
 mod output;
 mod petitions;

@@ -58,7 +58,7 @@ impl Petitions {
             if (flight.index, flight.term) == (entry.index, entry.term) {
                 flight.outcome = Some(outcome.clone());
             }
-            let reply = flight.outcome.as_ref().and_then(|outcome| match flight.owed {
+            let reply = flight.outcome.as_mut().and_then(|outcome| match flight.owed {
                 Owed::Review { nonce } => {
                     let view = cell_view(state, presence);
                     Some(AdminReply::Review(cell.sign(Review {

@@ -65,8 +65,7 @@ impl Steward<'_> {
             return None;
         }
         if roster.is_swapping() {
-            // Until the outgoing voters have drained their tips, an acked write may be theirs alone.
-            return (!self.state.rules.is_draining()).then_some(Step::Change(Change::EndSwap));
+            return self.state.may_end_swap().then_some(Step::Change(Change::EndSwap));
         }
         let change = self.eviction().or_else(|| self.admission()).map(Step::Change);
         change.or_else(|| self.swap()).or_else(|| self.higher_level())

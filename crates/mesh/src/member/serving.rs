@@ -9,18 +9,13 @@ use crate::state::{Body, Submission};
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, Inspection};
-use tallyguard_protocol::frame::{Answer, Request};
+use tallyguard_protocol::frame::Request;
 use tallyguard_protocol::ids::MemberId;
-use tallyguard_protocol::planted::Bug;
-use tallyguard_protocol::record::Command;
 use tallyguard_protocol::timing::RoundTiming;
 
 impl<T> Member<T> {
     pub fn request(&mut self, request: Request, ticket: T, out: &mut Vec<Output<T>>) {
-        if Bug::HeadWithoutRound.is_planted() && request.command == Command::Head {
-            let answer = Answer::Standing(self.ledger.standing(request.caller.volume));
-            out.push(Output::Answer { ticket, answer });
-        } else if self.serves {
+        if self.serves {
             self.coordinate(Waiter::Program(request, ticket));
         } else {
             out.push(Output::Redirect(ticket));

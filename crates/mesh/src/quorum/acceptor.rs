@@ -38,12 +38,13 @@ pub(crate) fn accept(round: &Round, ledger: &Ledger, tips: &mut Tips, now: Durat
         Question::Store(advances) => {
             ledger.state().rows.prefetch(advances.iter().map(|&(volume, _)| volume));
             tips.prefetch(advances.iter().map(|&(volume, _)| volume));
-            vote.refused = refusals(ledger, advances.iter().map(|(id, tip)| (*id, tip.ballot)));
+            let ballots = advances.iter().map(|(volume, tip)| (*volume, tip.ballot));
+            vote.refused = refusals(round, ledger, ballots);
             let accepted = without(advances, &vote.refused);
             accepted.iter().for_each(|&(volume, tip)| tips.raise(volume, tip, now));
             to_sync = Some(accepted);
         }
-        Question::Confirm(owners) => vote.refused = refusals(ledger, owners.iter().copied()),
+        Question::Confirm(owners) => vote.refused = refusals(round, ledger, owners.iter().copied()),
         Question::Lookup(volumes) => {
             let held = |(position, &volume)| Some((position, tips.get(volume)?));
             vote.tips = (0..).zip(volumes.iter()).filter_map(held).collect();
@@ -52,9 +53,14 @@ pub(crate) fn accept(round: &Round, ledger: &Ledger, tips: &mut Tips, now: Durat
     Accepted { vote, to_sync }
 }
 
-fn refusals(ledger: &Ledger, ballots: impl Iterator<Item = (VolumeId, Ballot)>) -> Vec<u32> {
-    let refused =
-        (0..).zip(ballots).filter(|&(_, (volume, ballot))| ledger.shuts_out(volume, ballot));
+fn refusals(
+    round: &Round,
+    ledger: &Ledger,
+    ballots: impl Iterator<Item = (VolumeId, Ballot)>,
+) -> Vec<u32> {
+    let refused = (0..)
+        .zip(ballots)
+        .filter(|&(_, (volume, ballot))| ledger.shuts_out(volume, ballot, round.settled));
     refused.map(|(position, _)| position).collect()
 }
 

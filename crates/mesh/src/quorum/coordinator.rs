@@ -76,7 +76,8 @@ pub(crate) struct Coordinator<T> {
     confirmations: Rounds<(VolumeId, Ballot), (Request, T)>,
     lookups: Rounds<VolumeId, Waiter<T>>,
     submitter: Submitter<T>,
-    /// They have had their entry, but their volume was frozen as of the index beside them.
+    /// They have had their entry, but their volume was frozen. Beside them is the index of the last
+    /// freeze that had been settled then.
     behind_a_freeze: (Vec<Waiter<T>>, u64),
     last_round: u64,
     unanswered: usize,
@@ -110,7 +111,7 @@ impl<T> Coordinator<T> {
         }
         self.unanswered += 1;
         match waiter {
-            Waiter::Program(request, ticket) if is_wrongly_hopeless(&request, tips) => {
+            Waiter::Program(request, ticket) if is_wrongly_answered_at_once(&request, tips) => {
                 let standing = ledger.standing(request.caller.volume);
                 self.answer(ticket, Answer::Standing(standing), effects);
             }
@@ -135,10 +136,16 @@ impl<T> Coordinator<T> {
         let state = ledger.state();
         while let Some(round) = self.advances.take_decided(state) {
             self.last_round_timing = round.timing(now);
-            self.ack(round, |(_, tip)| tip.ballot, ledger, tips, effects);
+            let is_stored = |(volume, tip): (_, Tip), record: &Record| {
+                Ballot::of(record) == tip.ballot
+                    && (record.counter == tip.counter
+                        || ledger.standing(volume) == Standing::Live(*record))
+            };
+            self.ack(round, is_stored, ledger, tips, effects);
         }
         while let Some(round) = self.confirmations.take_decided(state) {
-            self.ack(round, |(_, ballot)| ballot, ledger, tips, effects);
+            let is_confirmed = |(_, ballot), record: &Record| Ballot::of(record) == ballot;
+            self.ack(round, is_confirmed, ledger, tips, effects);
         }
         while let Some(round) = self.lookups.take_decided(state) {
             for (verdict, waiter) in round.verdicts() {
@@ -146,7 +153,8 @@ impl<T> Coordinator<T> {
             }
         }
         let mut resumed = self.submitter.take_applied(state);
-        if std::mem::replace(&mut self.behind_a_freeze.1, state.index) != state.index {
+        let settled = state.freezes.settled();
+        if std::mem::replace(&mut self.behind_a_freeze.1, settled) != settled {
             resumed.append(&mut self.behind_a_freeze.0);
         }
         resumed.into_iter().for_each(|waiter| self.resume(waiter, ledger, tips, effects));
@@ -215,19 +223,19 @@ impl<T> Coordinator<T> {
     }
 
     /// The one way out for an ack. The rules may have changed since the round began, so each request
-    /// is judged again, by what this voter has applied now.
+    /// is judged again, by what this voter has applied now. `vouches_for` says whether the votes on
+    /// an item stand behind the record that would be sent.
     fn ack<I: Copy>(
         &mut self,
         round: Decided<I, (Request, T)>,
-        ballot_of: impl Fn(I) -> Ballot,
+        vouches_for: impl Fn(I, &Record) -> bool,
         ledger: &Ledger,
         tips: &Tips,
         effects: &mut Vec<Effect<T>>,
     ) {
         assert!(round.has_majority_in(ledger.state()), "an ack has its majority");
         for (verdict, (request, ticket)) in round.verdicts() {
-            let accepted =
-                |record: &Record| !verdict.refused && Ballot::of(record) == ballot_of(verdict.item);
+            let accepted = |record: &Record| !verdict.refused && vouches_for(verdict.item, record);
             match ledger.record_to_ack(&request).filter(accepted) {
                 Some(record) => {
                     self.answer(ticket, Answer::Standing(Standing::Live(record)), effects);
@@ -272,9 +280,14 @@ impl<T> Coordinator<T> {
     }
 }
 
-/// The planted bug of refusing a claim for a tip that the log has not seen.
-fn is_wrongly_hopeless(request: &Request, tips: &Tips) -> bool {
-    Bug::ClaimRefusedOutsideLog.is_planted()
-        && matches!(request.command, Command::Claim { digest, .. }
-            if tips.get(request.caller.volume).is_some_and(|tip| tip.digest != digest))
+/// The planted bugs of reading the head with no round, and of refusing a claim for a tip that the
+/// log has not seen.
+fn is_wrongly_answered_at_once(request: &Request, tips: &Tips) -> bool {
+    match request.command {
+        Command::Head => Bug::HeadWithoutRound.is_planted(),
+        Command::Claim { digest, .. } if Bug::ClaimRefusedOutsideLog.is_planted() => {
+            tips.get(request.caller.volume).is_some_and(|tip| tip.digest != digest)
+        }
+        _ => false,
+    }
 }

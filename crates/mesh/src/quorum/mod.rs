@@ -27,5 +27,7 @@ mod tips;
 
 pub(crate) use acceptor::{Accepted, Vote, accept};
 pub(crate) use coordinator::{Coordinator, Effect, Waiter};
+#[cfg(test)]
+pub(crate) use rounds::Question;
 pub(crate) use rounds::Round;
 pub(crate) use tips::Tips;

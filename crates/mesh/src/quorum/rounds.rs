@@ -24,6 +24,8 @@ const LONGEST_RESEND: Duration = Duration::from_secs(1);
 pub(crate) struct Round {
     /// Its coordinator uses each number once.
     pub number: u64,
+    /// Its coordinator had seen every freeze up to this index settled.
+    pub settled: u64,
     pub question: Question,
 }
 
@@ -139,7 +141,11 @@ impl<I, W> Rounds<I, W> {
             self.next_start = now + PACE;
             let items = Arc::new(items);
             self.open.push(Open {
-                round: Round { number: *last_number, question: (self.question)(items.clone()) },
+                round: Round {
+                    number: *last_number,
+                    settled: state.freezes.settled(),
+                    question: (self.question)(items.clone()),
+                },
                 items,
                 waiters,
                 votes: Vec::new(),

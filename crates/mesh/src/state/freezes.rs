@@ -31,13 +31,24 @@ impl Waiting {
 pub(crate) struct Freezes {
     /// Each beside the index of its entry, in the order of the log.
     waiting: VecDeque<(u64, Waiting)>,
-    /// How many of those name each volume.
-    frozen: BTreeMap<VolumeId, u32>,
+    /// The index of the last of those that names each volume.
+    frozen: BTreeMap<VolumeId, u64>,
+    /// The index of the last one that has been settled. They are settled in order.
+    settled: u64,
 }
 
 impl Freezes {
     pub fn contains(&self, volume: VolumeId) -> bool {
         self.frozen.contains_key(&volume)
+    }
+
+    pub fn settled(&self) -> u64 {
+        self.settled
+    }
+
+    /// Whether an entry after `index` has frozen `volume`, and is not yet settled.
+    pub fn has_frozen_after(&self, index: u64, volume: VolumeId) -> bool {
+        self.frozen.get(&volume).is_some_and(|&at| at > index)
     }
 
     /// What the entries after `index` have frozen, in the order of the log.
@@ -48,16 +59,16 @@ impl Freezes {
     }
 
     pub(super) fn push(&mut self, index: u64, waiting: Waiting) {
-        waiting.volumes().iter().for_each(|&volume| *self.frozen.entry(volume).or_default() += 1);
+        self.frozen.extend(waiting.volumes().iter().map(|&volume| (volume, index)));
         self.waiting.push_back((index, waiting));
     }
 
     fn pop_through(&mut self, index: u64) -> Option<Waiting> {
-        let (_, waiting) = self.waiting.pop_front_if(|(at, _)| *at <= index)?;
-        for volume in waiting.volumes() {
-            match self.frozen.get_mut(volume) {
-                Some(count @ 2..) => *count -= 1,
-                _ => drop(self.frozen.remove(volume)),
+        let (at, waiting) = self.waiting.pop_front_if(|(at, _)| *at <= index)?;
+        self.settled = at;
+        for &volume in waiting.volumes() {
+            if !self.has_frozen_after(at, volume) {
+                self.frozen.remove(&volume);
             }
         }
         Some(waiting)

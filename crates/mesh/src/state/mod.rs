@@ -245,8 +245,14 @@ impl Ledger {
     }
 
     fn set(&mut self, volume: VolumeId, row: Row) {
-        if !matches!(row.standing, Standing::Live(_)) {
-            self.state.imports.conflicts.remove(&volume);
+        match (self.standing(volume), row.standing) {
+            (Standing::Live(old), Standing::Live(new)) => assert!(
+                new.counter > old.counter || (new.counter, new.digest) == (old.counter, old.digest),
+                "a volume's counter only rises, and labels one state"
+            ),
+            (Standing::Destroyed, new) => assert_eq!(new, Standing::Destroyed, "it is for ever"),
+            (_, Standing::Live(_)) => {}
+            _ => _ = self.state.imports.conflicts.remove(&volume),
         }
         self.state.rows.insert(volume, row);
     }

@@ -37,13 +37,15 @@ pub(crate) struct LastOrder {
 }
 
 impl State {
-    /// What to sign for `subject`, whose entry had this outcome, once it has had its whole effect.
-    pub fn final_outcome(&self, subject: Hash, at_its_entry: &Outcome) -> Option<Outcome> {
-        let outcome = match &self.last_order {
-            Some(last) if last.hash == subject => last.outcome.as_ref()?,
-            _ => at_its_entry,
-        };
-        (!self.is_closing_a_floor()).then(|| outcome.clone())
+    /// What to sign for `subject`, once it has had its whole effect.
+    ///
+    /// Call it after every entry from the subject's own on. It keeps `so_far` up to date, since a
+    /// later order may take the subject's place in the state before a floor has closed.
+    pub fn final_outcome(&self, subject: Hash, so_far: &mut Outcome) -> Option<Outcome> {
+        if let Some(last) = self.last_order.as_ref().filter(|last| last.hash == subject) {
+            *so_far = last.outcome.clone()?;
+        }
+        (!self.is_closing_a_floor()).then(|| so_far.clone())
     }
 }
 

@@ -47,6 +47,11 @@ impl State {
         self.rules.is_draining() && self.floors.retires_more_than(&self.rules.closed_floors)
     }
 
+    /// Until the outgoing voters have drained their tips, an acked write may be theirs alone.
+    pub fn may_end_swap(&self) -> bool {
+        self.roster.is_swapping() && !self.rules.is_draining()
+    }
+
     pub(super) fn finish_drain(&mut self) {
         let index = self.rules.index;
         if self.rules.is_draining() && self.majority_mark(|progress| progress.drained) >= index {

@@ -60,12 +60,13 @@ fn tense(ballot: Ballot, standing: &Standing) -> Tense<'_> {
 impl Ledger {
     /// Whether a voter must refuse the owner of `ballot`.
     ///
-    /// It accepts a ballot that it has not heard of, so that applying slowly delays no write. The
-    /// coordinator has seen that ballot unfrozen, and so past every freeze that this voter knows.
-    pub fn shuts_out(&self, volume: VolumeId, ballot: Ballot) -> bool {
+    /// Applying slowly must delay no write. So it overlooks the freezes up to `settled`, which the
+    /// coordinator has seen end. It also accepts a ballot that it has not heard of: the coordinator
+    /// has seen that ballot unfrozen, and so past every freeze that this voter knows.
+    pub fn shuts_out(&self, volume: VolumeId, ballot: Ballot, settled: u64) -> bool {
         match tense(ballot, &self.row(volume).standing) {
             Tense::Past => true,
-            Tense::Current(_) => self.state.freezes.contains(volume),
+            Tense::Current(_) => self.state.freezes.has_frozen_after(settled, volume),
             Tense::Future => false,
         }
     }
@@ -88,7 +89,7 @@ impl Ledger {
         }
     }
 
-    /// Folds a tip that a recovery found in some member's log.
+    /// Folds the highest tip that a recovery found for `volume` in any member's log.
     pub fn fold_recovered(&mut self, volume: VolumeId, tip: Tip) {
         if let Some(row) = self.recovered(volume, tip) {
             self.set(volume, row);

@@ -16,10 +16,16 @@ use tallyguard_protocol::ids::VolumeId;
 const SHARD_ROWS: usize = 512;
 
 /// Linear hashing over shards, which the low bits of an id pick. A clone shares its shards.
-#[derive(Debug, Clone)]
+#[derive(Clone)]
 pub(crate) struct VolumeMap<V> {
     shards: Vec<Shard<V>>,
     len: usize,
+}
+
+impl<V: Clone + std::fmt::Debug> std::fmt::Debug for VolumeMap<V> {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.debug_map().entries(self.iter()).finish()
+    }
 }
 
 impl<V> Default for VolumeMap<V> {

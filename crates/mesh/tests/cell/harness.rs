@@ -26,6 +26,8 @@ pub struct Running {
     pub paused: bool,
     /// It runs and sends, but nothing reaches it.
     pub deaf: bool,
+    /// Nothing from this one member reaches it.
+    pub deaf_to: Option<MemberId>,
     pub disk_stalled: bool,
     linked: bool,
     written: u64,
@@ -43,7 +45,7 @@ pub struct Cell {
     /// How many nodes have asked to delete their predecessors' logs.
     pub deletions: usize,
     answers: Vec<Answer>,
-    replies: Vec<AdminReply>,
+    pub replies: Vec<AdminReply>,
     pub shipped: Vec<(Vec<String>, AdminRequest)>,
 }
 
@@ -137,6 +139,10 @@ impl Cell {
         SealedLog::replay(member, self.disks[&(self.nodes[&member].seat, member)].clone())
     }
 
+    pub fn disk_of(&mut self, member: MemberId) -> &mut Vec<LogRecord> {
+        self.disks.get_mut(&(self.nodes[&member].seat, member)).unwrap()
+    }
+
     pub fn charter(&self) -> &Charter {
         self.charter.as_ref().unwrap()
     }
@@ -158,6 +164,7 @@ impl Cell {
             seat,
             paused: false,
             deaf: false,
+            deaf_to: None,
             disk_stalled: false,
             linked: false,
             written: 0,
@@ -241,6 +248,7 @@ impl Cell {
             }
             Output::Send { to, message } => {
                 if let Some(receiver) = self.nodes.get_mut(&to).filter(|it| !it.paused && !it.deaf)
+                    && receiver.deaf_to != Some(from)
                 {
                     receiver.node.receive(from, message);
                 }

@@ -2,6 +2,7 @@
 
 mod activation;
 mod harness;
+mod lagging;
 mod levels;
 mod membership;
 mod moves;

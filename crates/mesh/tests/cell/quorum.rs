@@ -6,17 +6,17 @@ use tallyguard_protocol::ids::{Digest, MemberId};
 use tallyguard_protocol::order::Action;
 use tallyguard_protocol::record::{Command, Record, Standing};
 
-fn next_write(record: Record) -> (Command, Record) {
+pub fn next_write(record: Record) -> (Command, Record) {
     let (counter, digest) = (record.counter + 1, Digest([record.digest.0[0] + 1; 32]));
     (Command::Advance { counter, digest }, Record { counter, digest, ..record })
 }
 
-fn live(record: Record) -> Option<Answer> {
+pub fn live(record: Record) -> Option<Answer> {
     Some(Answer::Standing(Standing::Live(record)))
 }
 
 /// Gets one more write acked by `holders` alone, the first of which coordinates it.
-fn write_to(cell: &mut Cell, holders: &[MemberId], owner: Caller, record: Record) -> Record {
+pub fn write_to(cell: &mut Cell, holders: &[MemberId], owner: Caller, record: Record) -> Record {
     let (advance, written) = next_write(record);
     cell.nodes.iter_mut().for_each(|(member, node)| node.deaf = !holders.contains(member));
     assert_eq!(cell.ask(holders[0], owner, advance), live(written));

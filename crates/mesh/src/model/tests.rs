@@ -1,0 +1,107 @@
+//! The scenarios, and the planted bugs that they must catch.
+
+use super::promises::Broken;
+use super::scenario::Call::{Claim, Destroy, Fence, Head, Read, Write};
+use super::scenario::Event::{self, EndSwap, Floor, ImportFrom, KeepProgram, MoveFrom, Swap};
+use super::scenario::Scenario;
+use super::search::search;
+use tallyguard_protocol::planted::Bug;
+
+/// Makes a function that builds each scenario, and a test that searches it.
+macro_rules! scenarios {
+    (#[$attribute:meta] mod $tests:ident; $($name:ident = $scenario:expr;)*) => {
+        $(fn $name() -> Scenario {
+            $scenario
+        })*
+
+        mod $tests {$(
+            #[test]
+            #[$attribute]
+            fn $name() {
+                println!("{} states", super::search(super::$name()).unwrap());
+            }
+        )*}
+    };
+}
+
+macro_rules! planted {
+    ($($name:ident: $bug:ident in $scenario:ident is $broken:ident;)*) => {$(
+        #[test]
+        fn $name() {
+            let found = Bug::$bug.plant(|| search($scenario()));
+            assert!(found.as_ref().is_err_and(|it| it.broken == Broken::$broken), "{found:?}");
+        }
+    )*};
+}
+
+const REPLACE_NODE_0: &[Event] = &[Swap(&[1, 2, 3]), EndSwap];
+const MOVE: &[Event] = &[MoveFrom(0), ImportFrom(0)];
+const MOVE_AND_BACK: &[Event] = &[MoveFrom(0), ImportFrom(0), MoveFrom(1), ImportFrom(1)];
+
+fn three() -> Scenario {
+    Scenario::cell(3, 0)
+}
+
+/// Three voters, and an owner with one write on its way to node 0.
+fn writing() -> Scenario {
+    three().instance(&[(Write(1), 0)])
+}
+
+/// The same, with a learner that takes node 0's place, and the write on its way to node 2.
+fn swapping() -> Scenario {
+    Scenario::cell(3, 1).script(REPLACE_NODE_0).instance(&[(Write(1), 2)])
+}
+
+scenarios! {
+    #[cfg(test)]
+    mod small;
+    claim = writing().instance(&[(Claim, 1)]);
+    boot = writing().instance(&[(Head, 1), (Claim, 1)]);
+    new_owner = three().instance(&[(Read, 0)]).instance(&[(Claim, 1), (Write(1), 1), (Write(2), 1)]);
+    hedged_claim = writing().instance(&[(Claim, 0), (Claim, 1)]);
+    hedged_write = three().instance(&[(Write(1), 0), (Write(1), 2)]).instance(&[(Claim, 1)]);
+    repeated_submission = claim().repeats(1);
+    fence = writing().instance(&[(Fence, 1), (Head, 1)]);
+    owner_destroys = three().instance(&[(Write(1), 0), (Destroy, 1)]);
+    operator_destroys = three().instance(&[(Write(1), 0), (Read, 0)]).script(&[Event::Destroy]);
+    two_freezes = writing().instance(&[(Claim, 0)]).script(&[KeepProgram]);
+    sweeps = boot().sweeps(2);
+    floor = three().instance(&[(Write(1), 0), (Read, 0)]).script(&[Floor]);
+    swap = swapping();
+    swap_then_head = swapping().instance(&[(Head, 1)]).in_turn();
+    moved = three().and_cell(1, 0).instance(&[(Write(1), 0), (Write(2), 3)]).script(MOVE);
+    moved_and_back = writing().and_cell(1, 0).script(MOVE_AND_BACK);
+}
+
+scenarios! {
+    #[ignore = "each takes minutes in a release build"]
+    mod large;
+    five_voters_claim = Scenario::cell(5, 0).instance(&[(Write(1), 0)]).instance(&[(Claim, 1)]);
+    two_claimants = writing().instance(&[(Claim, 1)]).instance(&[(Claim, 2)]);
+    two_writes_and_boot = three().instance(&[(Write(1), 0), (Write(2), 2)]).instance(&[(Head, 1), (Claim, 1)]);
+    write_read_and_boot = three().instance(&[(Write(1), 0), (Read, 2)]).instance(&[(Head, 1), (Claim, 1)]);
+    takeover = writing().instance(&[(Fence, 1), (Head, 1), (Claim, 1), (Write(1), 2)]);
+    two_heads_and_sweeps = writing().instance(&[(Head, 1)]).instance(&[(Head, 2)]).sweeps(3);
+    floor_and_boot = boot().script(&[Floor]);
+    floor_and_move = writing().and_cell(1, 0).script(&[Floor, MoveFrom(0)]).sweeps(1);
+    swap_and_head = swapping().instance(&[(Head, 1)]);
+    swap_then_claim = swapping().instance(&[(Claim, 1)]).in_turn();
+    swap_and_claim = swapping().instance(&[(Claim, 1)]);
+    read_swap_and_destroy = Scenario::cell(3, 1).script(REPLACE_NODE_0).instance(&[(Read, 0)]).script(&[Event::Destroy]);
+    swap_and_floor = swapping().script(&[Floor]);
+    move_and_claim = claim().and_cell(1, 0).script(&[MoveFrom(0), ImportFrom(0), ImportFrom(0)]);
+    move_between_threes = three().and_cell(3, 0).instance(&[(Write(1), 0), (Write(2), 3)]).script(MOVE);
+    back_with_sweeps = three().and_cell(1, 0).instance(&[(Write(1), 0), (Write(2), 1)]).script(MOVE_AND_BACK).sweeps(1);
+}
+
+planted! {
+    old_reports_settle: ReportSettlesAnyFreeze in two_freezes is LostWrite;
+    move_without_freeze: MoveWithoutFreeze in moved is LostWrite;
+    claim_refused_outside_log: ClaimRefusedOutsideLog in hedged_claim is FalseRefusal;
+    head_ignores_rules_index: HeadIgnoresRulesIndex in swap_then_head is StaleHead;
+    floor_never_closes: FloorNeverCloses in floor is RetiredWriteLanded;
+    recovery_ignores_later_ballot: RecoveryIgnoresLaterBallot in new_owner is LostDespiteHonestHolder;
+    head_without_round: HeadWithoutRound in boot is StaleHead;
+    read_without_round: HeadWithoutRound in new_owner is ServedWhenShutOut;
+    no_counter_jump: NoCounterJump in claim is CounterFellOrReused;
+}
