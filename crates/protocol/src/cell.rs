@@ -11,6 +11,8 @@ use std::collections::BTreeSet;
 pub const MAX_SEATS: usize = 16;
 /// The numbers of voters that a cell may have.
 pub const VOTER_COUNTS: [u8; 3] = [3, 5, 7];
+/// The limit on a new cell's records, and the highest that its owner may set.
+pub const MAX_VOLUMES: u64 = 16_000_000;
 const MAX_ZONE_NAME: usize = 64;
 
 /// A place for one node, bound to one machine.

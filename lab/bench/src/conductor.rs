@@ -120,8 +120,8 @@ impl Conductor<'_> {
             return Ok(Duration::ZERO);
         }
         let last = || _ = self.sleep_until(zero + during.end);
-        if kind.nodes().is_none() && kind.gateways().is_none() {
-            let (programs, hosts) = (planned.programs.len(), planned.hosts.len());
+        let (programs, hosts) = (planned.programs.len(), planned.hosts.len());
+        if kind.nodes().is_none() && programs + hosts > 0 {
             let whom = if hosts > 0 { "hosts" } else { "programs" };
             tracing::info!("{} takes {} {whom}", kind.name(), programs + hosts);
         }
@@ -129,6 +129,10 @@ impl Conductor<'_> {
             (FaultKind::HostFlood { .. }, _) => {
                 self.flood(&planned.hosts, last).map(|()| Duration::ZERO)
             }
+            (FaultKind::CellGrowth { volumes }, Some(mesh)) => mesh
+                .add_dormant(volumes, || !self.setup.signals.abort.load(Relaxed))
+                .inspect(|()| tracing::info!("each cell has grown by {volumes} volumes"))
+                .map(|()| Duration::ZERO),
             (_, Some(mesh)) => mesh.inflict(&self.setup.plan.workload, number, kind, last),
             (_, None) => Ok(Duration::ZERO),
         };

@@ -87,6 +87,11 @@ impl Options {
         };
         let has = |test: fn(&FaultKind) -> bool| workload.faults.iter().any(|it| test(&it.kind));
         require(
+            workload.mesh.dormant_volumes == 0
+                && !has(|kind| matches!(kind, FaultKind::CellGrowth { .. })),
+            "dormant volumes take the root keys, so only a mesh that the benchmark starts can have them",
+        )?;
+        require(
             !has(|kind| {
                 let is_outage = matches!(kind, FaultKind::ZoneOutage { .. });
                 is_outage || kind.nodes().is_some() || kind.gateways().is_some()

@@ -81,6 +81,10 @@ fn find_mesh(
     tracing::info!("measuring the floor, then founding the mesh");
     let floor = floor::measure(scratch, workload.mesh.nodes, Far::Echo(workload.zone_rtt()))?;
     let mesh = OwnMesh::found(workload, options, &scratch.join("mesh"), cores, fleet_cores)?;
+    if let volumes @ 1.. = workload.mesh.dormant_volumes {
+        tracing::info!("adding {volumes} dormant volumes to each cell");
+        mesh.add_dormant(volumes, || !options.stop.load(Relaxed))?;
+    }
     let site = mesh.site(workload)?;
     Ok((floor, Some(mesh), site))
 }

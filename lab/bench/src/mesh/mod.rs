@@ -1,5 +1,6 @@
 //! The mesh that the benchmark starts for itself, and whose hosts it plays.
 
+mod dormant;
 mod faults;
 mod gateways;
 mod usage;
@@ -150,7 +151,8 @@ mod tests {
 
     #[test]
     fn nodes_that_are_left_over_are_spares_of_each_cell_in_turn() {
-        let mesh = Mesh { nodes: 13, replicas: 5, zones: 3, zone_rtt_ms: Default::default() };
+        let (zone_rtt_ms, dormant_volumes) = Default::default();
+        let mesh = Mesh { nodes: 13, replicas: 5, zones: 3, zone_rtt_ms, dormant_volumes };
         assert_eq!(cells(&mesh), [vec![0, 1, 2, 3, 4, 10, 12], vec![5, 6, 7, 8, 9, 11]]);
     }
 }

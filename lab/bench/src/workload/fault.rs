@@ -62,6 +62,9 @@ pub enum FaultKind {
         count: usize,
         for_s: Seconds,
     },
+    CellGrowth {
+        volumes: usize,
+    },
     ZoneOutage {
         zone: usize,
         for_s: Seconds,
@@ -164,7 +167,7 @@ impl FaultKind {
     /// How long it lasts. Clones of a program have no end: one of them stays.
     pub fn length(&self) -> Duration {
         match *self {
-            Self::ProgramClone { .. } => Duration::ZERO,
+            Self::ProgramClone { .. } | Self::CellGrowth { .. } => Duration::ZERO,
             Self::NodeKill { for_s, .. }
             | Self::NodePause { for_s, .. }
             | Self::NodeIsolate { for_s, .. }
@@ -202,7 +205,7 @@ impl FaultKind {
         }
     }
 
-    /// How many programs or hosts it takes.
+    /// How many programs, hosts or volumes it takes.
     pub(super) fn victims_mut(&mut self) -> Option<&mut usize> {
         match self {
             Self::ZoneOutage { programs, .. }
@@ -212,6 +215,7 @@ impl FaultKind {
             | Self::ProgramClone { programs, .. }
             | Self::ProgramPause { programs, .. } => Some(programs),
             Self::HostNetwork { hosts, .. } | Self::HostFlood { hosts, .. } => Some(hosts),
+            Self::CellGrowth { volumes } => Some(volumes),
             _ => None,
         }
     }

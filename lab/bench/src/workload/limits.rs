@@ -4,7 +4,7 @@ use super::{Burst, Fault, FaultKind, Seconds, Target, Workload};
 use crate::report::Report;
 use std::fmt::Display;
 use std::ops::RangeInclusive;
-use tallyguard_protocol::cell::VOTER_COUNTS;
+use tallyguard_protocol::cell::{MAX_VOLUMES, VOTER_COUNTS};
 
 const MAX_NODES: usize = 256;
 const MAX_GATEWAYS_TAKEN: usize = 64;
@@ -86,6 +86,7 @@ fn mesh(Workload { mesh, .. }: &Workload) -> Checked {
     let possible = VOTER_COUNTS.iter().any(|&count| usize::from(count) == mesh.replicas);
     place.require("replicas", possible, format!("must be 3, 5 or 7, not {}", mesh.replicas))?;
     place.within("nodes", mesh.nodes, mesh.replicas..=MAX_NODES)?;
+    place.within("dormant_volumes", mesh.dormant_volumes, 0..=MAX_VOLUMES as usize)?;
     place.within("zones", mesh.zones, 1..=MAX_NODES)
 }
 
@@ -126,6 +127,9 @@ fn fault(place: Place, fault: &Fault, workload: &Workload) -> Checked {
         FaultKind::NodeClone { count, .. } => place.within("count", count, 1..=MAX_NODES),
         FaultKind::GatewayKill { count, .. } | FaultKind::GatewayPause { count, .. } => {
             place.within("count", count, 1..=MAX_GATEWAYS_TAKEN)
+        }
+        FaultKind::CellGrowth { volumes } => {
+            place.within("volumes", volumes, 0..=MAX_VOLUMES as usize)
         }
         FaultKind::ZoneOutage { zone, programs: count, .. } => {
             place.within("zone", zone, 0..=mesh.zones - 1).and(programs(count))

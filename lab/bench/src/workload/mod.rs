@@ -40,6 +40,9 @@ pub struct Mesh {
     pub zones: usize,
     #[serde(default)]
     pub zone_rtt_ms: Millis,
+    /// Records in each cell that no program writes to.
+    #[serde(default)]
+    pub dormant_volumes: usize,
 }
 
 #[derive(Debug, Clone, PartialEq, Deserialize)]
@@ -147,10 +150,11 @@ impl Mesh {
 }
 
 impl Workload {
-    /// Multiplies every count of programs and hosts and every rate, rounding up.
+    /// Multiplies every count of programs, hosts and volumes and every rate, rounding up.
     fn scale(&mut self, factor: f64) {
         let mut rates = vec![&mut self.traffic.writes_per_s, &mut self.traffic.reads_per_s];
-        let mut counts = vec![&mut self.fleet.programs, &mut self.fleet.hosts];
+        let mut counts =
+            vec![&mut self.fleet.programs, &mut self.fleet.hosts, &mut self.mesh.dormant_volumes];
         for burst in &mut self.bursts {
             rates.extend([&mut burst.writes_per_s, &mut burst.reads_per_s]);
             counts.push(&mut burst.programs);

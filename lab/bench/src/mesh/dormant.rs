@@ -1,0 +1,114 @@
+//! Fills a cell with live records that no program writes to, as years of use would.
+//!
+//! A real claim needs a launch and a handshake, which is too slow for millions. So these arrive as
+//! a move brings them, from a cell that exists only on paper and that the throwaway roots sign for.
+
+use super::OwnMesh;
+use crate::site;
+use anyhow::{Result, bail};
+use rand::Rng;
+use std::time::{Duration, Instant};
+use tallyguard_node::admin_client::ask;
+use tallyguard_ops::cell::Cell;
+use tallyguard_ops::in_parallel;
+use tallyguard_ops::local::Throwaway;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::ids::{Digest, Hash, Lineage, OwnerId, ProgramId};
+use tallyguard_protocol::keys::{Secret, SigningKey};
+use tallyguard_protocol::order::{Action, Destination, MAX_ORDER_VOLUMES, MovingVolume, Order};
+use tallyguard_protocol::record::Record;
+use tallyguard_protocol::signed::Signed;
+use tallyguard_protocol::transfer::{Binding, Consignment, Export, FromCell, MoveOrder};
+
+/// So that one batch is being signed while the cell takes another.
+const SOURCES: usize = 2;
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+const PATIENCE: Duration = Duration::from_secs(60);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+impl OwnMesh {
+    /// Adds `volumes` records to each cell, as fast as it takes them, while `goes_on` holds.
+    pub fn add_dormant(&self, volumes: usize, goes_on: impl Fn() -> bool + Sync) -> Result<()> {
+        let cells = self.hostile.dir().cells();
+        let lanes = cells.iter().flat_map(|cell| (0..SOURCES).map(move |lane| (cell, lane)));
+        let outcomes = in_parallel(lanes.collect::<Vec<_>>(), |(cell, lane)| {
+            let mut source = Source::new(self.hostile.keys(), cell)?;
+            let batches = (0..volumes).step_by(MAX_ORDER_VOLUMES).skip(lane).step_by(SOURCES);
+            for first in batches.take_while(|_| goes_on()) {
+                let batch = source.consign(first..volumes.min(first + MAX_ORDER_VOLUMES));
+                source.deliver(&AdminRequest::Import(Box::new(batch)))?;
+            }
+            Ok(())
+        });
+        outcomes.into_iter().collect()
+    }
+}
+
+struct Source<'a> {
+    keys: &'a Throwaway,
+    key: SigningKey,
+    card: Signed<CellCard>,
+    to: Destination,
+    leader: usize,
+}
+
+impl<'a> Source<'a> {
+    fn new(keys: &'a Throwaway, to: &Cell) -> Result<Self> {
+        let (key, lineage) = (SigningKey::new(&Secret::random()), Lineage(Hash::random().0));
+        let card = CellCard { lineage, key: key.public(), generation: 0, terms: Hash::random() };
+        let mut card = Signed::draft(card);
+        keys.sign_as_roots(&mut card);
+        let to = Destination { card: to.charter()?.card, addresses: to.client_addresses() };
+        Ok(Self { keys, key, card, to, leader: 0 })
+    }
+
+    fn consign(&self, numbers: std::ops::Range<usize>) -> FromCell<Consignment> {
+        let (card, sequence) = (self.card.unverified(), numbers.end as u64);
+        let named =
+            |number: usize| MovingVolume { born_in: card.lineage, name: number.to_string() };
+        let named: Vec<_> = numbers.map(named).collect();
+        let volumes = named.iter().map(|volume| (volume.id(), well_used())).collect();
+        let action = Action::Move { volumes: named, to: Box::new(self.to.clone()) };
+        let signed = self.keys.signer.sign(Order { cell: card.id(), sequence, action });
+        let order = MoveOrder { signed, given_to: self.card.clone() };
+        let consignment = Consignment {
+            oldest_open: order.number(),
+            order: Some(order),
+            floors: Default::default(),
+            highest_generation: None,
+            volumes,
+        };
+        FromCell { card: self.card.clone(), statement: Signed::by(consignment, &self.key) }
+    }
+
+    fn deliver(&mut self, import: &AdminRequest) -> Result<()> {
+        let (nodes, began) = (&self.to.addresses, Instant::now());
+        loop {
+            match ask(&nodes[self.leader], import, ANSWER_TIMEOUT) {
+                Ok(AdminReply::Receipt(receipt)) => {
+                    return Ok(receipt.statement.unverified().outcome.clone()?);
+                }
+                Ok(AdminReply::Refused(why)) => bail!("the cell refused dormant volumes: {why}"),
+                _ if began.elapsed() > PATIENCE => bail!("no leader takes the dormant volumes"),
+                _ => std::thread::sleep(RETRY_PAUSE),
+            }
+            self.leader = site::leader_among(&site::statuses(nodes)).unwrap_or(self.leader);
+        }
+    }
+}
+
+/// Has an owner, and counters as long as some billions of writes make them.
+fn well_used() -> Export {
+    let mut rng = rand::rng();
+    let epoch = rng.random_range(1 << 32..1 << 33);
+    let record = Record {
+        counter: epoch + rng.random_range(0..1 << 20),
+        digest: Digest(rng.random()),
+        owner: Some(OwnerId(rng.random())),
+        epoch,
+        security_version: 1,
+        moves: 1,
+    };
+    Export::Live(record, Binding { program: Some(ProgramId::new("bench")), ..Binding::default() })
+}
