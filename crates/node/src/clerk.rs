@@ -1,5 +1,5 @@
 //! Admin requests. Anyone can send them and some are costly to check, so they get a small share
-//! of the core's time.
+//! of the core's time while programs want it.
 
 use crate::door::{Doors, Sender, Ticket};
 use slab::Slab;
@@ -11,6 +11,8 @@ use tallyguard_protocol::wire;
 
 /// Each request is followed by this many times its cost of rest.
 const REST_FACTOR: u32 = 20;
+/// The same if no program has asked for anything since the last, as in a new cell that is filling.
+const IDLE_REST_FACTOR: u32 = 2;
 /// For what a request costs later, such as a log entry and a signed reply.
 const LATER_COST: Duration = Duration::from_micros(25);
 /// Requests go on until this much rest is owed, so that a few in a row do not wait.
@@ -30,6 +32,8 @@ pub struct Clerk {
     queue: VecDeque<AdminCall>,
     awaiting_reply: Slab<(u16, Sender)>,
     rest_until: Option<Instant>,
+    /// A program's request has come since the last admin request was served.
+    pub programs_are_active: bool,
 }
 
 impl Clerk {
@@ -48,7 +52,9 @@ impl Clerk {
                 Err(why) => self.reply(ticket, AdminReply::Refused(why.to_string()), doors),
             }
             let cost = started.elapsed().min(MAX_COST) + LATER_COST;
-            self.rest_until = Some(rested + cost * REST_FACTOR);
+            let is_shared = std::mem::take(&mut self.programs_are_active);
+            let factor = if is_shared { REST_FACTOR } else { IDLE_REST_FACTOR };
+            self.rest_until = Some(rested + cost * factor);
         }
     }
 

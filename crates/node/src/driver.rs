@@ -92,7 +92,10 @@ impl Driver {
 
     fn take(&mut self, input: Input) {
         match input {
-            Input::Request(request, ticket) => self.node.request(request, ticket),
+            Input::Request(request, ticket) => {
+                self.clerk.programs_are_active = true;
+                self.node.request(request, ticket)
+            }
             Input::Admin(call) => self.clerk.enqueue(call),
             Input::Disk(news) => self.disk.hear(news, &mut self.node),
             Input::RestartObstacle(obstacle) => self.node.set_restart_obstacle(obstacle),
