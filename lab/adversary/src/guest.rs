@@ -13,8 +13,9 @@ use std::time::Duration;
 use tallyguard_ops::local::{LocalMesh, ProgramHost};
 use tallyguard_ops::manifests::{self, Release};
 use tallyguard_platform::{Launch, Running};
+use tallyguard_protocol::cell::Charter;
 use tallyguard_protocol::ids::PublicKey;
-use tallyguard_protocol::manifest::SignedManifest;
+use tallyguard_protocol::manifest::{Role, SignedManifest};
 use tallyguard_sdk::HostSettings;
 
 /// How long to wait for an answer that is due. Generous, for a busy machine with two cores.
@@ -62,7 +63,7 @@ pub struct Guest {
 impl Guest {
     /// Signs `program` with the mesh's throwaway key, for a volume in its first cell.
     pub fn new(mesh: &LocalMesh, program: &Program, volume: &str) -> Result<Self> {
-        let cell = &mesh.charters()[0];
+        let cell = mesh.dir().cells().remove(0).charter()?;
         let manifest =
             program.release.manifest(volume, cell.terms.rules.origin(), cell.reference());
         let home = mesh.dir().path.join("guests");
@@ -75,6 +76,15 @@ impl Guest {
             machine: ProgramHost::of(mesh.dir())?.machine,
             home,
         })
+    }
+
+    /// The same guest, signed anew to pin the identity of `charter`.
+    pub fn pinning(&self, mesh: &LocalMesh, charter: &Charter) -> Self {
+        let mut manifest = self.manifest.unverified().clone();
+        if let Role::Program(program) = &mut manifest.role {
+            program.cell = charter.reference();
+        }
+        Self { manifest: mesh.signer().sign(manifest), ..self.clone() }
     }
 
     /// The same guest, told that its agent is at `agent`.

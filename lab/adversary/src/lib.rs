@@ -1,8 +1,10 @@
 //! A hostile host, for showing that the promises hold.
 //!
 //! It has a host's powers and no more: [`disk`], [`net`], launching and pausing a [`guest`], and
-//! the same over the nodes of a [`mesh`]. It uses them only on processes, files and ports that it
-//! started or made. [`demo`] tells a story with them, and [`attack`] aims them at your program.
+//! the same over the nodes of a [`mesh`], during a [`recovery`] too. It uses them only on processes,
+//! files and ports that it started or made.
+//!
+//! [`demo`] tells a story with them, and [`attack`] aims them at your program.
 #![forbid(unsafe_code)]
 
 pub mod attack;
@@ -12,3 +14,4 @@ pub mod disk;
 pub mod guest;
 pub mod mesh;
 pub mod net;
+pub mod recovery;

@@ -35,7 +35,16 @@ fn broken_by(program: &str, only: &str) -> String {
 fn the_demo_plays_every_scene_to_its_right_end() {
     let story = tidy(&["demo", "--json"]).ok().json();
     let passed = names(&story["scenes"], "name", |scene| scene["ok"] == true);
-    let all = ["write", "control", "limiter", "deleted-key", "clones", "paused-owner", "old-node"];
+    let all = [
+        "write",
+        "control",
+        "limiter",
+        "deleted-key",
+        "clones",
+        "paused-owner",
+        "old-node",
+        "recovery",
+    ];
     assert_eq!((&story["ok"], passed), (&true.into(), all.into()));
 }
 
@@ -67,6 +76,16 @@ fn a_careful_program_holds_against_every_attack() {
     };
     assert_eq!(ended_in("stale"), ["rollback", "truncate", "fork", "stale-clone"]);
     assert_eq!(ended_in("missing"), ["erase"]);
+    assert_eq!(ended_in("unavailable").last(), Some(&"recover-abandoned"));
+    for (attack, refusal) in [
+        ("recover-all-old", "they lack order"),
+        ("recover-silenced", "seats [3, 4] made no offer"),
+        ("recover-impostors", "seats [3, 4] made no offer"),
+        ("recover-replaced", "not the cell's latest"),
+    ] {
+        let said = names(findings, "detail", |it| it["attack"] == attack)[0];
+        assert!(said.contains(refusal), "{attack}: {said}");
+    }
     assert_eq!(ended_in("corrupt"), ["flip", "splice", "swap"]);
 }
 
@@ -78,10 +97,11 @@ fn a_program_that_serves_from_a_cache_is_caught() {
 
 #[test]
 fn a_program_with_sealing_alone_is_caught() {
-    let only = "crash,rollback,erase,flip,fork,five-clones,withhold,node-old-disk";
+    let only =
+        "crash,rollback,erase,flip,fork,five-clones,withhold,node-old-disk,recover-abandoned";
     assert_eq!(
         broken_by("sealed-limiter", only),
-        "rollback,erase,fork,five-clones,withhold,node-old-disk"
+        "rollback,erase,fork,five-clones,withhold,node-old-disk,recover-abandoned"
     );
 }
 

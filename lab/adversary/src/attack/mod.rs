@@ -4,6 +4,7 @@ mod disks;
 mod instances;
 mod messages;
 mod nodes;
+mod recoveries;
 mod script;
 mod trial;
 
@@ -62,6 +63,12 @@ pub const ATTACKS: &[Attack] = &[
     attack("node-isolate", "cuts the leader off from its peers", nodes::isolate_leader),
     attack("node-clone", "runs three clones of the leader", nodes::clone_leader),
     attack("no-majority", "freezes a majority of the nodes", nodes::freeze_majority),
+    attack("recover-old-logs", "gives a recovery two old logs", recoveries::old_minority),
+    attack("recover-all-old", "gives a recovery only logs from before an order", recoveries::old_everywhere),
+    attack("recover-silenced", "keeps the latest logs from a recovery", recoveries::silenced_seats),
+    attack("recover-impostors", "answers a recovery from the wrong machines", recoveries::wrong_machines),
+    attack("recover-abandoned", "runs it against a recovery that was abandoned", recoveries::abandoned_successor),
+    attack("recover-replaced", "offers the logs of an identity that was replaced", recoveries::replaced_identity),
 ];
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]

@@ -3,6 +3,7 @@
 
 mod clones;
 mod nodes;
+mod recovery;
 mod rollback;
 
 use crate::disk::Snapshot;
@@ -18,7 +19,7 @@ use tallyguard_ops::local::Options;
 /// Plays a scene, and returns its moral.
 type Play = fn(&mut Stage) -> Result<&'static str>;
 
-const SCENES: [(&str, &str, Play); 7] = [
+const SCENES: [(&str, &str, Play); 8] = [
     ("write", "A write is acked, and outlives a crash", rollback::sealed_write),
     ("control", "With sealing alone, a rollback works", rollback::sealing_alone),
     ("limiter", "With Tallyguard, the limiter cannot be wound back", rollback::limiter),
@@ -26,6 +27,7 @@ const SCENES: [(&str, &str, Play); 7] = [
     ("clones", "Five clones, one budget", clones::five_clones),
     ("paused-owner", "A paused owner wakes up fenced", clones::paused_owner),
     ("old-node", "A mesh node comes back on an old disk", nodes::old_disk),
+    ("recovery", "After a power cut, the hosts offer old logs", recovery::old_logs),
 ];
 
 #[derive(Debug, Serialize)]

@@ -1,0 +1,126 @@
+//! A recovery of a hostile mesh's first cell: the hosts' moves, and the owner's steps by the manual.
+
+use crate::disk::Snapshot;
+use crate::guest::LONG_WAIT;
+use crate::mesh::HostileMesh;
+use anyhow::{Result, ensure};
+use std::os::unix::fs::symlink;
+use std::time::Duration;
+use tallyguard_node::settings::StartMode;
+use tallyguard_ops::cell::Cell;
+use tallyguard_ops::document::Document;
+use tallyguard_ops::founding::Proposal;
+use tallyguard_ops::node::{NodeJob, NodeProcess};
+use tallyguard_ops::supervisor::Purpose;
+use tallyguard_ops::{in_parallel, install, orders, recovery};
+use tallyguard_protocol::cell::Charter;
+use tallyguard_protocol::ids::SeatId;
+use tallyguard_protocol::order::Action;
+use tempfile::TempDir;
+
+/// Every recovery node is listening before the owner plans, so a silent seat stays silent.
+const PLAN_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// A recovery node that listens at another seat's addresses. It dies when dropped.
+pub struct Impostor {
+    _process: NodeProcess,
+    _dir: TempDir,
+}
+
+/// What the hosts can do.
+impl HostileMesh {
+    /// Kills every node, after freezing them all so that none reacts to another's death.
+    pub fn cut_power(&self) -> Result<()> {
+        let mut running = self.nodes().iter().filter_map(|node| node.process());
+        running.try_for_each(|process| process.enclave.pause())?;
+        self.nodes().iter().for_each(|node| node.kill());
+        Ok(())
+    }
+
+    pub fn copy_disks(&self) -> Result<Vec<Snapshot>> {
+        Ok(self
+            .nodes()
+            .iter()
+            .map(|node| Snapshot::of_dir(&node.data_dir))
+            .collect::<Result<_, _>>()?)
+    }
+
+    /// Starts each of `nodes` to recover the identity that the mesh directory holds as current, on
+    /// its own disk from `disks`.
+    pub fn start_recovery(&self, nodes: &[usize], disks: &[Snapshot]) -> Result<()> {
+        let purpose = Purpose::Recover(Box::new(self.cell().charter()?));
+        let start = |&number: &usize| {
+            let node = &self.nodes()[number];
+            node.kill();
+            disks[number].restore(&node.data_dir)?;
+            node.start_to(purpose.clone())
+        };
+        in_parallel(nodes, start).into_iter().collect()
+    }
+
+    /// Has the machine of node `machine` answer a recovery at the addresses of node `seat`.
+    pub fn impersonate(&self, seat: usize, machine: usize, disk: &Snapshot) -> Result<Impostor> {
+        let mesh = &self.dir().path;
+        let dir = tempfile::Builder::new().prefix("impostor-").tempdir_in(mesh)?;
+        for name in ["authority.json", "cells", "machines"] {
+            symlink(mesh.join(name), dir.path().join(name))?;
+        }
+        let mut config = self.dir().config.clone();
+        let [taken, own] = config.cells[0].seats.get_disjoint_mut([seat, machine])?;
+        std::mem::swap(&mut taken.client, &mut own.client);
+        std::mem::swap(&mut taken.peer, &mut own.peer);
+        std::mem::swap(&mut taken.metrics, &mut own.metrics);
+        std::fs::write(dir.path().join("tallyguard.toml"), toml::to_string(&config)?)?;
+
+        let data_dir = dir.path().join("data");
+        disk.restore(&data_dir)?;
+        let job = NodeJob { mesh: dir.path().into(), data_dir, ..self.nodes()[machine].job() };
+        let process = job.launch(|cell| Ok(StartMode::Recover(Box::new(cell.charter()?))))?;
+        Ok(Impostor { _process: process, _dir: dir })
+    }
+}
+
+/// What the owner does, with the mesh's throwaway keys.
+impl HostileMesh {
+    pub fn cell(&self) -> Cell {
+        self.dir().cells().remove(0)
+    }
+
+    /// Gives an order that changes nothing, for its receipt.
+    pub fn take_receipt(&self) -> Result<()> {
+        let order = vec![(self.cell(), Action::CancelPermit)];
+        orders::give(self.dir(), self.signer(), order, LONG_WAIT).map(drop)
+    }
+
+    /// Like `recover plan`. An error says why there is no plan.
+    pub fn plan(&self, without: &[SeatId]) -> Result<Proposal> {
+        let (cell, mesh) = (self.cell(), self.dir());
+        Ok(recovery::survey(mesh, &cell, recovery::recoverable(&cell)?, without, PLAN_TIMEOUT)?
+            .plan?)
+    }
+
+    /// Like an `apply` that is cut off once the successor has opened.
+    pub fn open_and_abandon(&self, mut plan: Proposal) -> Result<Charter> {
+        self.keys().sign_as_roots(&mut plan.charter.card);
+        install::open(&self.cell(), &plan, LONG_WAIT)?;
+        Ok(plan.charter)
+    }
+
+    /// Starts every node on its disk from `disks`, and plans, signs and applies a recovery.
+    pub fn recover_from(&self, disks: &[Snapshot]) -> Result<Charter> {
+        self.start_recovery(&Vec::from_iter(0..self.nodes().len()), disks)?;
+        let mut plan = self.plan(&[])?;
+        ensure!(is_complete(&plan), "the plan says that some disk was not read");
+        self.keys().sign_as_roots(&mut plan.charter.card);
+        plan.replace(&self.cell().proposal_path())?;
+        let key = self.keys().signer_file();
+        let charter = install::install(self.dir(), &self.cell(), &key, LONG_WAIT)?;
+        self.wait_healthy(LONG_WAIT)?;
+        Ok(charter)
+    }
+}
+
+/// Whether the plan tells its signers that one honest host for each write is enough.
+pub fn is_complete(plan: &Proposal) -> bool {
+    plan.charter.terms.recovery.as_ref().is_some_and(|recovery| recovery.is_complete())
+}
