@@ -21,6 +21,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [One group](one-group.md) | Should a cell run several Raft groups? |
 | | [Recovery](recovery.md) | What opens a cell whose majority has restarted? |
 | | [An interrupted recovery](interrupted-recovery.md) | What if that is itself cut off? |
+| | [Activation](activation.md) | Why is an abandoned recovery harmless, and who vouches for the list of voters? |
 | | [Formats that can change](format-versions.md) | How does a release change its formats and still open what was stored? |
 | Node | [Acks behind a sync](acks-behind-sync.md) | What does durability cost? |
 | | [The log](node-log.md) | How is it laid out, to sync quickly and resist its host? |

@@ -17,6 +17,8 @@ successor has too few logs, and only the parent can be recovered. From outside t
   current, so it has acked nothing and may be abandoned. `dev` tries the saved ones, newest first, and never goes below the current one. A plan takes
   a generation above every saved one. The command and the flag went.
 
+That argument was wrong, because an identity can act without any program. [Activation](activation.md) mends it.
+
 ## A wrong guess
 
 At first "has opened" meant that `status` showed a leader and a majority of voters. We found by reading, and not from a failure, that this is too early: a founder counts as a voter once it holds the state

@@ -1,6 +1,7 @@
 //! The operator's pages, run command for command. Programs write throughout, and no write may fail.
 
 use crate::support::rehearsal::{Rehearsal, sections};
+use crate::support::{Signal, descendants, signal};
 use serde_json::Value;
 
 const RUNBOOKS: &str = "runbooks.md";
@@ -200,21 +201,77 @@ fn a_lost_majority_is_recovered() {
     operator.turn_to(RUNBOOKS, "Stop a node").rest();
 }
 
+/// Recovers from whatever the disks hold, and returns what the last step printed.
+fn recover(operator: &mut Rehearsal) -> String {
+    operator.turn_to(RECOVERY, "Read the logs").rest();
+    operator.turn_to(RECOVERY, "Sign and apply the plan").rest();
+    operator.turn_to(RECOVERY, "Pin the new identity").rest()
+}
+
+#[test]
+fn a_cell_is_recovered_without_a_machine() {
+    let (mut operator, _) = Rehearsal::set_up();
+    let written = operator.load().stop_unharmed();
+    operator.turn_to(RECOVERY, "Read the logs").rest();
+    let plan = operator.turn_to(RECOVERY, "If a machine is gone").rest();
+    assert_says(&plan, &["LEFT OUT", "one such copy can lose acked writes"]);
+    operator.shell("roots_sign mesh/cells/main/proposal.json; tallyguard recover apply; sign_kv 1");
+    operator.assert_kept(&written);
+}
+
 #[test]
 fn a_recovery_that_was_cut_off_is_recovered_in_turn() {
     let (mut operator, _) = Rehearsal::set_up();
     let written = operator.load().stop_unharmed();
     operator.turn_to(RECOVERY, "Read the logs").rest();
-    // The plan is applied from a copy, so the mesh directory is left as a cut would leave it.
-    operator.shell(
-        "tallyguard recover plan; roots_sign mesh/cells/main/proposal.json; cp -r mesh copy
-        tallyguard recover apply --mesh copy; tallyguard status --wait --mesh copy
-        cp copy/cells/main/charter-1.json mesh/cells/main",
-    );
+    // With no majority awake, the first `apply` gives up part of the way.
+    operator.shell("tallyguard recover plan; roots_sign mesh/cells/main/proposal.json");
+    let platforms = operator.shell("cat node-2/platform.pid node-3/platform.pid");
+    let paused: Vec<_> =
+        platforms.lines().flat_map(|pid| descendants(pid.parse().unwrap())).collect();
+    paused.iter().for_each(|&pid| signal(pid, Signal::STOP));
+    let first = operator.shell("tallyguard recover apply --timeout 1 || echo \"exit $?\"");
+    assert_says(&first, &["exit 3"]);
+    paused.iter().for_each(|&pid| signal(pid, Signal::CONT));
     operator.turn_to(RECOVERY, "If apply is cut off").rest();
-    for heading in ["Read the logs", "Sign and apply the plan", "Pin the new identity"] {
-        operator.turn_to(RECOVERY, heading).rest();
-    }
+    recover(&mut operator);
     assert_eq!(operator.status()["cells"][0]["view"]["generation"], 2);
     operator.assert_kept(&written);
+}
+
+#[test]
+fn a_recovery_from_another_copy_of_the_directory_is_recovered_in_turn() {
+    let (mut operator, _) = Rehearsal::set_up();
+    let written = operator.load().stop_unharmed();
+    operator.turn_to(RECOVERY, "Read the logs").rest();
+    let refusal = operator.shell(
+        "tallyguard recover plan; roots_sign mesh/cells/main/proposal.json; cp -r mesh copy
+        tallyguard recover apply --mesh copy; tallyguard status --wait --mesh copy
+        tallyguard recover plan 2>&1 || true",
+    );
+    assert_says(&refusal, &["is not the cell's latest"]);
+    operator.turn_to(RECOVERY, "If the mesh directory is out of date").rest();
+    recover(&mut operator);
+    assert_eq!(operator.status()["cells"][0]["view"]["generation"], 2);
+    operator.assert_kept(&written);
+}
+
+#[test]
+fn a_volume_whose_writes_a_recovery_lost_is_found_and_retired() {
+    let (mut operator, _) = Rehearsal::set_up();
+    operator.shell(
+        r#"cp -r host-1/account-1 old-volume
+        for n in 1 2 3; do cp -r node-$n/data old-$n; done
+        echo '{"op": "put", "key": "balance", "value": "0"}' | kv host-1 account-1
+        for n in 1 2 3; do stop node-$n node; rm -r node-$n/data; mv old-$n node-$n/data; done"#,
+    );
+    operator.turn_to(RECOVERY, "Read the logs").rest();
+    operator.turn_to(RECOVERY, "Sign and apply the plan").rest();
+    let boot = "kv host-1 account-1 || echo \"exit $?\"";
+    assert_says(&operator.shell(&format!("sign_kv 1; {boot}")), &["mesh_behind", "exit 5"]);
+
+    let printed = operator.turn_to(RECOVERY, "If a program reports `mesh_behind`").rest();
+    assert_says(&printed, &["refused with exit code 5"]);
+    let old = format!("rm -r host-1/account-1; mv old-volume host-1/account-1; {boot}");
+    assert_says(&operator.shell(&old), &["destroyed", "exit 5"]);
 }
