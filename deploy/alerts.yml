@@ -45,6 +45,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: The disk of {{ $labels.instance }} has less room than its log may need.
+      - alert: TallyguardCellNearlyFull
+        expr: tallyguard_volumes > 0.9 * tallyguard_volume_limit
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: The cell of {{ $labels.instance }} will soon refuse new volumes.
       - alert: TallyguardCannotRestart
         expr: tallyguard_can_restart == 0
         for: 5m

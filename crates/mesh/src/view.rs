@@ -96,6 +96,7 @@ pub(crate) fn cell_view(state: &State, presence: &Presence) -> CellView {
         generation: state.generation,
         level: state.level,
         volumes: state.volumes(),
+        volume_limit: state.volume_limit,
         moving: state
             .shipments
             .values()

@@ -63,6 +63,8 @@ pub enum Answer {
     SignerRetired,
     /// The claim is refused, because the volume belongs to another program.
     WrongProgram,
+    /// The claim is refused, because the volume is new and the cell is at its limit on records.
+    CellFull,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! The owner's orders to a cell.
 
 use crate::authority::Delegated;
-use crate::cell::{BadRules, CellCard, Seat};
+use crate::cell::{BadRules, CellCard, MAX_VOLUMES, Seat};
 use crate::ids::{CellId, Hash, Lineage, SeatId, VolumeId};
 use crate::signed::{Signed, Statement};
 use serde::{Deserialize, Serialize};
@@ -61,6 +61,8 @@ pub enum Action {
         volumes: Vec<MovingVolume>,
         program: String,
     },
+    /// Takes no new volume once the cell holds this many records.
+    VolumeLimit(u64),
 }
 
 impl Action {
@@ -141,6 +143,12 @@ pub enum OrderRefused {
     OrderUsed,
     #[error("an earlier order is still being carried out; give this one again")]
     InProgress,
+    #[error(
+        "the cell is at its limit on records, and this would add some; see `order volume-limit`"
+    )]
+    CellFull,
+    #[error("a cell holds at most {MAX_VOLUMES} records; add a cell for more")]
+    LimitTooHigh,
 }
 
 /// The roots' order that a cell's survivors write out their memory and stop, before a recovery.

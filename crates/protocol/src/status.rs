@@ -142,6 +142,7 @@ pub struct CellView {
     /// Every member's release reads entries up to this level.
     pub level: u8,
     pub volumes: u64,
+    pub volume_limit: u64,
     /// Volumes that have left and that their new cell has not yet confirmed.
     pub moving: u64,
     /// Live volumes that another cell has tried to hand over with another history.

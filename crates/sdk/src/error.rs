@@ -72,6 +72,8 @@ pub enum Refusal {
     MeshBehind,
     /// The volume belongs to another program.
     WrongProgram,
+    /// The volume is new, and its cell is at its limit on records.
+    CellFull,
 }
 
 /// The stable name of a failure, as the `error` field of JSON output shows it.
@@ -94,6 +96,7 @@ pub enum Code {
     Moved,
     MeshBehind,
     WrongProgram,
+    CellFull,
 }
 
 impl Error {
@@ -171,6 +174,7 @@ impl From<Refusal> for Code {
             Refusal::Moved => Self::Moved,
             Refusal::MeshBehind => Self::MeshBehind,
             Refusal::WrongProgram => Self::WrongProgram,
+            Refusal::CellFull => Self::CellFull,
         }
     }
 }
@@ -194,6 +198,7 @@ impl Code {
             Self::Moved => "moved",
             Self::MeshBehind => "mesh_behind",
             Self::WrongProgram => "wrong_program",
+            Self::CellFull => "cell_full",
         }
     }
 

@@ -51,6 +51,7 @@ impl Conductor<'_> {
         })?;
         let terms = terms.into_iter().zip(setup.site.terms());
         results.elections = terms.filter_map(|(then, now)| now?.checked_sub(then?)).sum();
+        results.volumes = setup.site.most_volumes();
         results.hedges = hedges() - earlier_hedges;
         setup.signals.calm.store(true, Relaxed);
         tracing::info!("rebooting every volume");

@@ -58,6 +58,7 @@ pub struct Mesh {
     pub rejoin_s: f64,
     /// Nodes that died although no fault killed them.
     pub crashes: u32,
+    pub volumes: u64,
 }
 
 /// Requests that a relay also sent on a second link.
@@ -121,6 +122,7 @@ impl Report {
                 max_rss_mib: rounded(mesh.max_rss_mib),
                 elections: mesh.elections,
                 crashes: mesh.crashes,
+                volumes: mesh.volumes,
                 rejoin_s: rounded(mesh.slowest_rejoin.as_secs_f64()),
             },
             hedges: Hedges { by_agents: fleet.hedges, by_gateways: mesh.hedges },
@@ -181,8 +183,10 @@ impl fmt::Display for Report {
             write!(f, "boots   {ok} ok, {refused} refused, p99 {p99_ms} ms, storm {storm_s} s")?;
             writeln!(f, "; {} instances fenced", self.fenced)?;
         }
-        let Mesh { cpu_us_per_write, max_rss_mib, elections, rejoin_s, crashes } = self.mesh;
-        write!(f, "mesh    {cpu_us_per_write:.1} CPU-µs a write, {max_rss_mib:.0} MiB at most, ")?;
+        let Mesh { cpu_us_per_write, max_rss_mib, elections, rejoin_s, crashes, volumes } =
+            self.mesh;
+        write!(f, "mesh    {cpu_us_per_write:.1} CPU-µs a write, ")?;
+        write!(f, "{max_rss_mib:.0} MiB at most for {volumes} records, ")?;
         writeln!(f, "{elections} elections, {crashes} crashes, slowest rejoin {rejoin_s} s")?;
         let Hedges { by_agents, by_gateways } = self.hedges;
         writeln!(f, "hedges  {by_agents} by agents, {by_gateways} by gateways")?;

@@ -107,6 +107,9 @@ pub struct MeshResults {
     /// Nodes that died although no fault killed them.
     pub crashes: u32,
     pub slowest_rejoin: Duration,
+    /// The records of the largest cell, at the end.
+    #[serde(default)]
+    pub volumes: u64,
     /// Requests that gateways hedged.
     #[serde(default)]
     pub hedges: u64,

@@ -84,6 +84,11 @@ impl Site {
         let term = |cell: &Cell| statuses(&cell.nodes).iter().flatten().map(|it| it.term).max();
         self.cells.iter().map(term).collect()
     }
+
+    pub fn most_volumes(&self) -> u64 {
+        let nodes = self.cells.iter().flat_map(|cell| statuses(&cell.nodes)).flatten();
+        nodes.filter_map(|node| node.view).map(|view| view.volumes).max().unwrap_or(0)
+    }
 }
 
 pub fn status(node: &str) -> Option<NodeStatus> {

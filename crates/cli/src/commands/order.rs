@@ -49,6 +49,8 @@ enum Verb {
     RemoveSeat { seat: SeatId },
     /// Change how many seats vote: 3, 5 or 7.
     Voters { count: u8 },
+    /// Refuse new volumes once the cell holds this many records, so that its nodes' memory lasts.
+    VolumeLimit { records: u64 },
     /// Admit no node below this security version, ever again. Upgrade every node first.
     NodeFloor { version: u32 },
     /// Serve no release of this program below this security version, ever again.
@@ -152,6 +154,7 @@ fn draft(
         }
         Verb::RemoveSeat { seat } => Action::RemoveSeat(seat),
         Verb::Voters { count } => Action::SetVoters(count),
+        Verb::VolumeLimit { records } => Action::VolumeLimit(records),
         Verb::NodeFloor { version } => Action::NodeFloor(version),
         Verb::ProgramFloor { program, version } => Action::ProgramFloor { program, version },
         Verb::SignerFloor { serial } => Action::SignerFloor(serial),

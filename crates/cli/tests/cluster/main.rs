@@ -8,6 +8,7 @@ mod diagnoses;
 mod directories;
 mod disks;
 mod further_files;
+mod growth;
 mod launches;
 mod middleman;
 mod node;

@@ -29,7 +29,7 @@ use crate::volume_map::VolumeMap;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use tallyguard_protocol::cell::GenesisRules;
+use tallyguard_protocol::cell::{GenesisRules, MAX_VOLUMES};
 use tallyguard_protocol::founding::LastOrder;
 use tallyguard_protocol::frame::{Answer, Request};
 use tallyguard_protocol::ids::{Lineage, MemberId, SeatId, VolumeId};
@@ -58,6 +58,8 @@ pub(crate) struct State {
     progress: BTreeMap<MemberId, Progress>,
     last_order: Option<orders::LastOrder>,
     activations: activation::Activations,
+    /// Every node holds every record, so without a limit they would all run out of memory together.
+    pub volume_limit: u64,
     pub rows: VolumeMap<Row>,
 }
 
@@ -80,6 +82,7 @@ impl State {
             progress: BTreeMap::new(),
             last_order: None,
             activations: activation::Activations::default(),
+            volume_limit: MAX_VOLUMES,
             rows: VolumeMap::default(),
         }
     }
@@ -177,8 +180,15 @@ impl Ledger {
         // Any program may read the head, which is how a disk is verified without a claim.
         let is_intruder = matches!(command, Command::Claim { .. } | Command::Fence { .. })
             && row.excludes(caller.program);
-        let answer =
-            if is_intruder { Answer::WrongProgram } else { Answer::Standing(row.standing) };
+        let answer = match command {
+            _ if is_intruder => Answer::WrongProgram,
+            Command::Claim { .. }
+                if caller.sender.native && !self.has_room_for([caller.volume]) =>
+            {
+                Answer::CellFull
+            }
+            _ => Answer::Standing(row.standing),
+        };
         self.state.floors.refusal(caller).unwrap_or(answer)
     }
 
@@ -210,7 +220,14 @@ impl Ledger {
     pub fn plan(&self, operation: &Operation) -> Option<Row> {
         let Operation { claimant, sender, .. } = *operation;
         let is_retired = self.state.floors.refusal_of(claimant, sender.security_version).is_some();
-        self.row(operation.volume).after(operation, self.state.generation).filter(|_| !is_retired)
+        let row = self.row(operation.volume).after(operation, self.state.generation);
+        row.filter(|_| !is_retired && self.has_room_for([operation.volume]))
+    }
+
+    /// Whether those of `volumes` that have no record yet would fit under the limit.
+    fn has_room_for(&self, volumes: impl IntoIterator<Item = VolumeId>) -> bool {
+        let new = volumes.into_iter().filter(|&volume| self.state.rows.get(volume).is_none());
+        new.count() as u64 <= self.state.volume_limit.saturating_sub(self.state.volumes())
     }
 
     /// Carries out `operation`, if it would succeed.

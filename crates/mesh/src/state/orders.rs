@@ -5,7 +5,7 @@ use super::policy::raise;
 use super::{Ledger, Row, State};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::cell::{CellCard, MAX_VOLUMES};
 use tallyguard_protocol::ids::{Hash, ProgramId, VolumeId};
 use tallyguard_protocol::order::{
     Action, MAX_ORDER_VOLUMES, MovingVolume, OrderRefused, SignedOrder,
@@ -107,11 +107,16 @@ impl Ledger {
                 Err(OrderRefused::RetiresItself)
             }
             Action::SignerFloor(serial) => raise(&mut floors.signer, serial),
+            Action::VolumeLimit(limit) if limit > MAX_VOLUMES => Err(OrderRefused::LimitTooHigh),
+            Action::VolumeLimit(limit) => {
+                self.state.volume_limit = limit;
+                Ok(())
+            }
             Action::Destroy(ref volumes) => {
-                self.plan_destroy(volumes).map(|rows| self.set_all(rows))
+                self.plan_destroy(volumes).and_then(|rows| self.set_all(rows))
             }
             Action::SetProgram { ref volumes, ref program } => {
-                self.plan_set_program(volumes, program).map(|rows| self.set_all(rows))
+                self.plan_set_program(volumes, program).and_then(|rows| self.set_all(rows))
             }
             Action::Move { .. } | Action::Resend { .. } => {
                 let move_order = MoveOrder { signed: signed.clone(), given_to: given_to.clone() };
@@ -157,8 +162,12 @@ impl Ledger {
         }
     }
 
-    fn set_all(&mut self, rows: Vec<(VolumeId, Row)>) {
+    fn set_all(&mut self, rows: Vec<(VolumeId, Row)>) -> Outcome {
+        if !self.has_room_for(rows.iter().map(|&(volume, _)| volume)) {
+            return Err(OrderRefused::CellFull);
+        }
         rows.into_iter().for_each(|(volume, row)| self.set(volume, row));
+        Ok(())
     }
 }
 

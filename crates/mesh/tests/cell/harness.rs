@@ -1,9 +1,11 @@
 //! A cell in memory, with instant links and disks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
-use tallyguard_mesh::{LEVEL, LogRecord, Node, Output, Peer, SealedLog, Start};
+use tallyguard_mesh::{
+    LEVEL, LogRecord, Node, Output, Peer, PeerMessage, Retention, SealedLog, Start,
+};
 use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::{Charter, GenesisRules};
@@ -29,8 +31,31 @@ pub struct Running {
     /// Nothing from this one member reaches it.
     pub deaf_to: Option<MemberId>,
     pub disk_stalled: bool,
+    /// How long each part of a snapshot takes to reach it. Other messages wait their turn.
+    pub time_per_part: Duration,
+    pub parts_sent: usize,
+    in_transit: VecDeque<(Duration, MemberId, PeerMessage)>,
     linked: bool,
     written: u64,
+}
+
+impl Running {
+    pub fn lose_part(&mut self, number: usize) {
+        let mut parts = self.in_transit.iter().enumerate().filter(|(_, sent)| sent.2.is_bulky());
+        self.in_transit.remove(parts.nth(number).unwrap().0);
+    }
+
+    fn send_to_it(&mut self, from: MemberId, message: PeerMessage, now: Duration) {
+        let mut arrival = self.in_transit.back().map_or(now, |last| last.0);
+        if message.is_bulky() {
+            self.parts_sent += 1;
+            arrival += self.time_per_part;
+        }
+        self.in_transit.push_back((arrival, from, message));
+        while let Some((_, from, message)) = self.in_transit.pop_front_if(|sent| sent.0 <= now) {
+            self.node.receive(from, message);
+        }
+    }
 }
 
 pub struct Cell {
@@ -41,10 +66,11 @@ pub struct Cell {
     pub now: Duration,
     /// What the next launches read.
     pub level: u8,
+    retention: Retention,
     disks: BTreeMap<(u16, MemberId), Vec<LogRecord>>,
     /// How many nodes have asked to delete their predecessors' logs.
     pub deletions: usize,
-    answers: Vec<Answer>,
+    pub answers: Vec<Answer>,
     pub replies: Vec<AdminReply>,
     pub shipped: Vec<(Vec<String>, AdminRequest)>,
 }
@@ -55,6 +81,14 @@ impl Cell {
     }
 
     pub fn found_at(level: u8, voters: u8, spares: u8) -> Self {
+        Self::new(level, Retention::default(), voters, spares)
+    }
+
+    pub fn found_with(retention: Retention, voters: u8) -> Self {
+        Self::new(LEVEL, retention, voters, 0)
+    }
+
+    fn new(level: u8, retention: Retention, voters: u8, spares: u8) -> Self {
         let keys = Testbed::new(1);
         let rules = keys.rules(voters, spares);
         let (nodes, disks, answers, replies) = Default::default();
@@ -65,6 +99,7 @@ impl Cell {
             nodes,
             now: Duration::ZERO,
             level,
+            retention,
             disks,
             deletions: 0,
             answers,
@@ -156,8 +191,10 @@ impl Cell {
         manifest.security_version = security_version;
         let credentials = Arc::new(self.keys.launch(seat.into(), manifest));
         let peer = Peer::new(&credentials.identity());
-        let node =
-            Node::new(credentials, start, self.keys.secret()).unwrap().with_level(self.level);
+        let node = Node::new(credentials, start, self.keys.secret())
+            .unwrap()
+            .with_level(self.level)
+            .with_retention(self.retention);
         let running = Running {
             node,
             peer,
@@ -166,6 +203,9 @@ impl Cell {
             deaf: false,
             deaf_to: None,
             disk_stalled: false,
+            time_per_part: Duration::ZERO,
+            parts_sent: 0,
+            in_transit: VecDeque::new(),
             linked: false,
             written: 0,
         };
@@ -250,7 +290,7 @@ impl Cell {
                 if let Some(receiver) = self.nodes.get_mut(&to).filter(|it| !it.paused && !it.deaf)
                     && receiver.deaf_to != Some(from)
                 {
-                    receiver.node.receive(from, message);
+                    receiver.send_to_it(from, message, self.now);
                 }
             }
             Output::Write { mark, record } => {

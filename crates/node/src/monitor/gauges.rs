@@ -31,7 +31,7 @@ const OF_THE_NODE: [Reading<NodeStatus>; 5] = [
     ("term", "The Raft term", |node| node.term),
     ("applied_index", "The last log entry that this node has applied", |node| node.applied),
 ];
-const OF_THE_CELL: [Reading<CellView>; 7] = [
+const OF_THE_CELL: [Reading<CellView>; 8] = [
     ("healthy", "1 if every voter is healthy and no swap is open", |cell| cell.healthy.into()),
     ("failures_tolerated", "How many more voters may fail", |cell| cell.failures_tolerated.into()),
     ("permit_open", "1 while a seat has a permit to stop", |cell| cell.permit.is_some().into()),
@@ -39,6 +39,9 @@ const OF_THE_CELL: [Reading<CellView>; 7] = [
         cell.generation.into()
     }),
     ("volumes", "Volumes that the cell has a record of", |cell| cell.volumes),
+    ("volume_limit", "With this many records the cell takes no new volume", |cell| {
+        cell.volume_limit
+    }),
     ("volumes_moving", "Volumes that their new cell has not yet confirmed", |cell| cell.moving),
     ("move_conflicts", "Live volumes that another cell also held", |cell| cell.conflicts),
 ];

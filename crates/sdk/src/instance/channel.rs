@@ -158,6 +158,10 @@ impl Channel {
             Answer::VersionTooLow { floor } => Err(too_low(floor)),
             Answer::SignerRetired => Err(Refusal::NotAttested
                 .because("the key that signed this program's manifest is retired; sign it anew")),
+            Answer::CellFull => Err(Refusal::CellFull.because(
+                "the volume is new, and its cell holds as many records as it may; have the mesh's \
+                 owner move the volume to another cell, or run `tallyguard order volume-limit`",
+            )),
             Answer::WrongProgram => Err(Refusal::WrongProgram.because(
                 "the volume belongs to another program; launch that one, or have the mesh's owner \
                  run `tallyguard order set-program`",

@@ -189,6 +189,7 @@ fn codes_have_their_published_names_and_exit_codes() {
                 "moved",
                 "mesh_behind",
                 "wrong_program",
+                "cell_full",
             ],
         ),
     ];

@@ -21,8 +21,8 @@ use tallyguard_protocol::record::Record;
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::transfer::{Binding, Consignment, Export, FromCell, MoveOrder};
 
-/// So that one batch is being signed while the cell takes another.
-const SOURCES: usize = 2;
+/// Each waits for its batch's receipt, so it takes several to keep the cell busy.
+const SOURCES: usize = 8;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);

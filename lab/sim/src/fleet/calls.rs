@@ -130,7 +130,7 @@ impl World {
             // A launch is never used twice here, so it must not find itself the owner already.
             _ if matches!(error, Error::BadLaunch(_)) => false,
             Code::Unavailable | Code::Io | Code::BadRequest => true,
-            Code::TooLarge | Code::MeshBehind | Code::WrongProgram => false,
+            Code::TooLarge | Code::MeshBehind | Code::WrongProgram | Code::CellFull => false,
             Code::Fenced => {
                 self.reach(Hard::Fenced);
                 true

@@ -21,6 +21,18 @@ fn a_killed_leader_and_a_killed_follower_rejoin_on_old_and_empty_disks() {
 }
 
 #[test]
+fn a_leader_rejoins_a_growing_cell_whose_snapshot_has_many_parts() {
+    let workload = with_faults(&[
+        r#"at_s = 0, kind = "cell-growth", volumes = 10000"#,
+        r#"at_s = 0.3, kind = "node-kill", target = "leader", for_s = 0"#,
+    ]);
+    let workload = workload.replace("zones = 3", "zones = 3\ndormant_volumes = 100000");
+    let report = Bench::new(&workload).passes(&[]);
+    assert_eq!(report.arrivals(), ARRIVALS);
+    assert_eq!(report.get("mesh.volumes"), 110_024.0);
+}
+
+#[test]
 fn a_paused_leader_is_replaced() {
     let report = play(&[r#"at_s = 0.2, kind = "node-pause", target = "leader", for_s = 3"#]);
     assert!(report.get("mesh.elections") >= 1.0);

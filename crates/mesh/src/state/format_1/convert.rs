@@ -9,6 +9,7 @@ use crate::state::policy::Floors;
 use crate::state::{Holder, Ledger, Peer, Roster, Row, State};
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use tallyguard_protocol::cell::MAX_VOLUMES;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::record::{Record, Standing};
 use tallyguard_protocol::transfer::{Binding, Consignment, Export, OrderNumber};
@@ -36,6 +37,7 @@ pub fn ledger(old: stored::State) -> Ledger {
         last_order: old.last_order.map(last_order),
         // An identity of that release acted from its first commit.
         activations: Activations { active: true, signed: Vec::new() },
+        volume_limit: MAX_VOLUMES,
         rows: Default::default(),
     });
     for (volume, old) in old.rows {
