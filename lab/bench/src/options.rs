@@ -27,7 +27,7 @@ const RATE_OF_A_GATEWAY: f64 = 70_000.0;
 const SURVIVING_GATEWAYS: usize = 2;
 /// An agent holds three gateways, and a few more while some fail or it looks for the nearest.
 const LINKS_OF_AN_AGENT: usize = 6;
-const RATE_OF_A_THREAD: f64 = 25_000.0;
+const RATE_OF_A_THREAD: f64 = 20_000.0;
 const PROGRAMS_OF_A_THREAD: usize = 2_500;
 /// Files that the process needs besides those of its hosts and programs.
 const SPARE_FILES: usize = 256;

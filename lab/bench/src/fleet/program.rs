@@ -6,12 +6,13 @@ use super::disks::Disk;
 use super::network::Client;
 use super::port::{Address, Event};
 use super::script::Step;
-use super::shard::Context;
+use super::shard::{Chore, Context};
 use super::timers::Alarm;
 use crate::witness::{self, What};
 use std::collections::VecDeque;
 use std::task::Waker;
 use tallyguard_adversary::disk::Snapshot;
+use tallyguard_adversary::net::Captured;
 use tallyguard_protocol::parcel::Kind;
 use tallyguard_protocol::timing::Timing;
 use tallyguard_protocol::wire;
@@ -122,6 +123,10 @@ impl Program {
             (_, Event::Receive(parcel)) if parcel.kind == Kind::Timing => {
                 self.timing = wire::PARCEL.decode(parcel.parcel().body).ok();
             }
+            (_, Event::Receive(parcel)) if matches!(it.life, Life::Booting(_)) => {
+                self.timing = None;
+                cx.chores.push_back(Chore::Boot(it.address, parcel));
+            }
             (_, Event::Receive(parcel)) => {
                 it.inbox.iter().for_each(|to| to.receive(parcel.parcel()));
                 if self.timing.is_some() {
@@ -145,6 +150,12 @@ impl Program {
                 self.follow_script(cx);
             }
         }
+    }
+
+    /// Does nothing if the instance has ended.
+    pub fn deliver(&self, instance: u32, parcel: &Captured) {
+        let inbox = self.index_of(instance).and_then(|index| self.instances[index].inbox.as_ref());
+        inbox.into_iter().for_each(|to| to.receive(parcel.parcel()));
     }
 
     pub fn witness(&self, index: usize, what: What, cx: &mut Context) {

@@ -19,6 +19,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
+use tallyguard_adversary::net::Captured;
 use tallyguard_sdk::Error;
 
 const BELL: Token = Token(0);
@@ -27,6 +28,12 @@ const BELL: Token = Token(0);
 const GRAIN: Duration = Duration::from_micros(100);
 /// A shard that is behind still reads its sockets after this many arrivals.
 const ARRIVALS_PER_TURN: usize = 256;
+/// Chores get this much of a turn, or one chore does. A step of a boot costs as much as 30 writes.
+const CHORES_A_TURN: Duration = Duration::from_micros(300);
+/// A shard whose turn has taken longer than this is behind, and leaves its chores.
+const LONG_TURN: Duration = Duration::from_millis(4);
+/// But never for longer than this, so that boots end under any load.
+const LONGEST_NEGLECT: Duration = Duration::from_millis(20);
 /// Boots that are not measured are paced, so that none of them times out in a queue.
 const UNMEASURED_BOOTS_AT_ONCE: usize = 128;
 
@@ -41,8 +48,18 @@ pub struct Shard<'a> {
     poll: Poll,
     /// When the last turn began.
     woke: Duration,
+    chores_done: Duration,
     events: Events,
     mail: Vec<(Address, Event)>,
+}
+
+/// Costly work for programs that boot or fail. Real programs do it on their own machines, so it
+/// must not hold up the calls of those that only share a thread with them here.
+pub enum Chore {
+    /// Gives a booting instance what has come for it.
+    Boot(Address, Captured),
+    /// Follows the script of the program in this slot.
+    Script(usize),
 }
 
 /// All of a shard that its programs act on.
@@ -55,6 +72,7 @@ pub struct Context<'a> {
     pub witness: Witness,
     pub score: Score,
     pub rng: SmallRng,
+    pub chores: VecDeque<Chore>,
     pub launches: VecDeque<Launch>,
     pub booting: usize,
     /// How many copies of disks have been made.
@@ -123,6 +141,7 @@ impl<'a> Shard<'a> {
             witness: Witness::new(history, setup.journal.clone()),
             score: Score::new(hosts.len(), workload.fleet.timeout_s.0),
             rng: workload.rng("shard", hosts[0]),
+            chores: VecDeque::new(),
             launches: VecDeque::new(),
             booting: 0,
             copies: 0,
@@ -139,6 +158,7 @@ impl<'a> Shard<'a> {
             cx,
             poll,
             woke: Duration::ZERO,
+            chores_done: Duration::ZERO,
             events: Events::with_capacity(1024),
             mail: Vec::new(),
         })
@@ -155,18 +175,44 @@ impl<'a> Shard<'a> {
                 Alarm::Instance(to, event) => {
                     self.programs[to.slot].handle(to.instance, event, &mut self.cx)
                 }
-                Alarm::Script(slot) => self.programs[slot].follow_script(&mut self.cx),
+                Alarm::Script(slot) => self.cx.chores.push_back(Chore::Script(slot)),
             }
         }
         self.deliver_mail()?;
         self.take_arrivals();
         self.deliver_mail()?;
-        // A launch takes as long as a hundred writes. One a turn leaves the others their share.
-        if self.may_launch() {
-            let launch = self.cx.launches.pop_front().expect("one waits");
-            self.programs[launch.slot].begin_boot(launch, &mut self.cx)?;
+        if self.has_chores() {
+            self.do_chores()?;
         }
         self.cx.failure.take().map_or(Ok(()), Err)
+    }
+
+    fn has_chores(&self) -> bool {
+        !self.cx.chores.is_empty() || self.may_launch()
+    }
+
+    /// Boots that are under way come before new launches.
+    fn do_chores(&mut self) -> io::Result<()> {
+        let began = self.cx.read_clock();
+        if began > self.woke + LONG_TURN && began < self.chores_done + LONGEST_NEGLECT {
+            return Ok(());
+        }
+        while self.has_chores() && self.cx.now < began + CHORES_A_TURN {
+            match self.cx.chores.pop_front() {
+                Some(Chore::Boot(to, parcel)) => {
+                    self.programs[to.slot].deliver(to.instance, &parcel)
+                }
+                Some(Chore::Script(slot)) => self.programs[slot].follow_script(&mut self.cx),
+                None => {
+                    let launch = self.cx.launches.pop_front().expect("one waits");
+                    self.programs[launch.slot].begin_boot(launch, &mut self.cx)?;
+                }
+            }
+            self.deliver_mail()?;
+            self.cx.read_clock();
+        }
+        self.chores_done = self.cx.now;
+        Ok(())
     }
 
     fn may_launch(&self) -> bool {
@@ -180,7 +226,7 @@ impl<'a> Shard<'a> {
         let due =
             [arrival, self.cx.timers.next_due(), self.cx.network.next_due(self.cx.setup, now)];
         let wait = due.into_iter().flatten().fold(limit, Duration::min).saturating_sub(now);
-        let is_idle = !wait.is_zero() && !self.may_launch();
+        let is_idle = !wait.is_zero() && !self.has_chores();
         if is_idle && wait < GRAIN {
             std::thread::sleep(wait.max((self.woke + GRAIN).saturating_sub(now)));
         } else if is_idle && self.cx.mailbox.may_sleep() {
