@@ -10,20 +10,25 @@ const EARNED_BY_AN_ANSWER: f64 = 1.0 / 20.0;
 const FADES_OVER: Duration = Duration::from_secs(4);
 /// What an idle relay's savings settle at.
 const IDLE_SAVINGS: f64 = 8.0;
+/// How much longer a relay with no savings left waits before it hedges.
+const MOST_RELUCTANCE: Duration = Duration::from_millis(40);
 
 #[derive(Debug)]
 pub(super) struct Budget {
     savings: f64,
+    /// What the savings would be, had none been spent.
+    earnings: f64,
     updated: Instant,
 }
 
 impl Budget {
     pub fn new(now: Instant) -> Self {
-        Self { savings: IDLE_SAVINGS, updated: now }
+        Self { savings: IDLE_SAVINGS, earnings: IDLE_SAVINGS, updated: now }
     }
 
     pub fn earn(&mut self) {
         self.savings += EARNED_BY_AN_ANSWER;
+        self.earnings += EARNED_BY_AN_ANSWER;
     }
 
     /// Call this at each tick.
@@ -32,6 +37,14 @@ impl Budget {
         // Unlike an exponential, this gives the same bits on every machine.
         let kept = FADES_OVER.div_duration_f64(FADES_OVER + elapsed);
         self.savings = IDLE_SAVINGS + (self.savings - IDLE_SAVINGS) * kept;
+        self.earnings = IDLE_SAVINGS + (self.earnings - IDLE_SAVINGS) * kept;
+    }
+
+    /// How much later than usual to hedge. On a jittery network this keeps some savings for the
+    /// links that have really failed.
+    pub fn reluctance(&self) -> Duration {
+        let spent = (1.0 - self.savings / self.earnings).max(0.0);
+        MOST_RELUCTANCE.mul_f64(spent * spent * spent)
     }
 
     /// Returns whether there was enough for one hedge.

@@ -6,6 +6,7 @@ use super::distance::is_near;
 use super::pace::Load;
 use super::path::Path;
 use super::upstream::{Role, Upstream};
+use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::parcel::Notice;
@@ -57,6 +58,8 @@ impl Cell {
     }
 
     /// The best link for a hedge, of those that are `eligible` and not late themselves.
+    ///
+    /// Hedges that start together go to different links, since a standby may have failed too.
     pub fn challenger(
         &self,
         links: &[Upstream],
@@ -64,7 +67,8 @@ impl Cell {
         eligible: impl Fn(&Path) -> bool,
     ) -> Option<LinkId> {
         let is_fit = |path: &Path| !path.is_suspect(now) && self.is_served_by(&links[path.link]);
-        self.best(links, now, |path| eligible(path) && is_fit(path), |path| path.outrun_at)
+        let rank = |path: &Path| (path.hedged_at.map(Reverse), path.outrun_at);
+        self.best(links, now, |path| eligible(path) && is_fit(path), rank)
     }
 
     /// Links in good standing come first, then nodes before gateways, then the nearest, then

@@ -4,12 +4,14 @@
 
 use super::path::Sent;
 use super::table::{Attempt, Table};
-use super::{LinkId, Links, Relay};
+use super::{LinkId, Links, Relay, Role};
 use std::time::{Duration, Instant};
 use tallyguard_protocol::parcel::{Kind, Parcel};
 
 /// A tick that comes later than this shows that the relay itself was held up.
 const PAUSE: Duration = Duration::from_millis(5);
+/// A gateway hedges too. This lets it get round a late node before its agents blame the gateway.
+const GATEWAYS_HEAD_START: Duration = Duration::from_millis(4);
 /// A hedge can make its new link's older requests late at once. They wait this long for their turn.
 const SOON: Duration = Duration::from_micros(100);
 
@@ -17,7 +19,7 @@ impl Relay {
     /// What held up the relay may have kept its requests from leaving, or held up the far ends too.
     /// A relay that is always late gets no such excuse, or it would never hedge.
     pub(super) fn allow_for_pause(&mut self, now: Instant) {
-        let pause = now - self.wake_at;
+        let pause = now - self.wake_at();
         if !std::mem::replace(&mut self.was_paused, pause > PAUSE) && pause > PAUSE {
             let paths = self.routes.cells.iter_mut().flat_map(|cell| &mut cell.paths);
             paths.for_each(|path| path.postpone_races(pause, now));
@@ -36,6 +38,9 @@ impl Relay {
             cell.compare_paths(&self.routes.links, now);
             for path in &mut cell.paths {
                 let (link, table) = (path.link, &self.table);
+                let is_gateway = self.routes.links[link].role == Role::Gateway;
+                path.extra_patience =
+                    cell.budget.reluctance() + GATEWAYS_HEAD_START * u32::from(is_gateway);
                 path.prune(|sent| waits_on(link, table, sent));
                 if path.deadline(now).is_some_and(|deadline| deadline <= now) {
                     late.extend(path.start_races(now, |sent| waits_on(link, table, sent)));
@@ -62,7 +67,7 @@ impl Relay {
         let Some(link) = link.filter(|_| entry.may_be_hedged() && cell.budget.spend()) else {
             return;
         };
-        cell.path(link).into_iter().for_each(|path| path.hedge_unanswered = true);
+        cell.path(link).into_iter().for_each(|path| _ = path.hedged_at.get_or_insert(now));
         self.counts.hedged += 1;
         self.routes.links[link].pace.hurry();
         let overtaken = self.recall(slot);
@@ -111,7 +116,7 @@ impl Relay {
             // If it has gone silent, all that it holds can soon be moved at no cost to the budget.
             self.routes.probe(link, now, out);
             let path = self.routes.path(route, link);
-            if path.is_some_and(|path| path.lost(sent, now)) {
+            if path.is_some_and(|path| path.lost(sent, now - winner.sent, now)) {
                 self.counts.ejections += 1;
                 self.ejected.push((route, link));
                 self.wake_at = now;

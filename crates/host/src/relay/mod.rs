@@ -91,6 +91,8 @@ pub struct Relay {
     table: Table,
     counts: Counts,
     wake_at: Instant,
+    /// When a request may be late. It is apart from `wake_at`, since most are answered in time.
+    hedge_at: Option<Instant>,
     sweep_at: Option<Instant>,
     /// Until then, parcels stay with a gateway that is alive, since it resends them itself.
     patient_until: Instant,
@@ -109,6 +111,7 @@ impl Relay {
             table: Table::new(seed),
             counts: Counts::default(),
             wake_at: now,
+            hedge_at: None,
             sweep_at: None,
             patient_until: now,
             ejected: Vec::new(),
@@ -142,7 +145,7 @@ impl Relay {
 
     /// When to call [`Self::tick`]. Any other call may bring it forward.
     pub fn wake_at(&self) -> Instant {
-        self.wake_at
+        self.hedge_at.map_or(self.wake_at, |at| at.min(self.wake_at))
     }
 
     /// Sends a new client the notices, or at least a sign of life.
@@ -233,7 +236,7 @@ impl Relay {
 
     /// Does what is due. Read the links first, or a pause of this process looks like their silence.
     pub fn tick(&mut self, now: Instant, out: &mut impl Links) {
-        if now < self.wake_at {
+        if now < self.wake_at() {
             return;
         }
         self.allow_for_pause(now);
@@ -246,8 +249,8 @@ impl Relay {
             self.sweep(now, out);
         }
         self.relieve_ejected(now, out);
-        let deadlines = self.hedge_late(now, out).into_iter().chain(self.sweep_at);
-        self.wake_at = deadlines.fold(self.routes.deadline(now), Instant::min);
+        self.hedge_at = self.hedge_late(now, out);
+        self.wake_at = self.sweep_at.into_iter().fold(self.routes.deadline(now), Instant::min);
     }
 
     fn note(&mut self, link: LinkId, route: Route, notice: Notice, now: Instant) {
@@ -309,7 +312,8 @@ impl Relay {
         self.wake_at = self.wake_at.min(now + QUIET_WHILE_OWING);
         if let (Kind::Request, Some(path)) = (entry.kind, self.routes.path(route, link)) {
             path.sent(Sent { tag, at: now });
-            self.wake_at = self.wake_at.min(now + path.patience(now));
+            let late = now + path.patience(now);
+            self.hedge_at = Some(self.hedge_at.map_or(late, |at| at.min(late)));
         }
         out.send_up(link, Parcel { kind: entry.kind, route, tag, body: &entry.body });
     }
@@ -325,6 +329,7 @@ impl Relay {
     ) {
         self.routes.links[from].served();
         if let Some(path) = self.routes.path(parcel.route, from) {
+            path.hedged_at = None;
             path.end_trial(parcel.tag, now);
         }
         let Some(slot) = slot else { return };
@@ -386,6 +391,7 @@ impl Relay {
 
     fn remove(&mut self, slot: usize) -> Entry {
         self.recall(slot);
+        self.hedge_at.take_if(|_| self.table.len() == 1);
         self.table.remove(slot)
     }
 

@@ -15,6 +15,8 @@ const FIRST_PATIENCE: Duration = Duration::from_millis(100);
 const NOISE: Duration = Duration::from_millis(1);
 /// This many races, lost in a row, eject a link. So it is also how many are started together.
 const RACES: usize = 3;
+/// One race is enough if the winner was this many times as quick.
+const DECISIVE_RATIO: u32 = 3;
 const BETWEEN_RACES: Duration = Duration::from_millis(3);
 /// A link that was late is passed over until it answers, or for this long.
 const SUSPECT_FOR: Duration = Duration::from_millis(30);
@@ -43,6 +45,8 @@ pub(super) struct Path {
     pub link: LinkId,
     /// What the quickest other link's recent answers suggest that this one's should take.
     pub rival: Option<Duration>,
+    /// Added to the time after which a request is late.
+    pub extra_patience: Duration,
     latency: Option<Latency>,
     /// The lowest mean since the link last won several races in a row.
     usual: Duration,
@@ -55,8 +59,8 @@ pub(super) struct Path {
     answered_through: Option<Instant>,
     next_races: Option<Instant>,
     suspect_until: Option<Instant>,
-    /// It has been sent a hedge, and has answered nothing since.
-    pub hedge_unanswered: bool,
+    /// When it was sent a hedge, if it has answered nothing since.
+    pub hedged_at: Option<Instant>,
     /// When it last failed to answer a hedge first. Others get the next ones.
     pub outrun_at: Option<Instant>,
     wins: usize,
@@ -72,6 +76,7 @@ impl Path {
         Self {
             link,
             rival: None,
+            extra_patience: Duration::ZERO,
             latency: None,
             usual: Duration::MAX,
             best: Duration::MAX,
@@ -79,7 +84,7 @@ impl Path {
             answered_through: None,
             next_races: None,
             suspect_until: None,
-            hedge_unanswered: false,
+            hedged_at: None,
             outrun_at: None,
             wins: 0,
             last_win: None,
@@ -92,6 +97,10 @@ impl Path {
 
     pub fn is_ejected(&self) -> bool {
         self.ejection.is_some()
+    }
+
+    pub fn reinstate(&mut self) {
+        (self.ejection, self.losses) = (None, 0);
     }
 
     pub fn is_suspect(&self, now: Instant) -> bool {
@@ -116,14 +125,14 @@ impl Path {
         match (self.latency.filter(|it| it.is_fresh(now) || self.rival.is_none()), self.rival) {
             (None, None) => FIRST_PATIENCE,
             // A hedge has waited once already, and its first link's trouble may be the standby's too.
-            (None, Some(rival)) if self.hedge_unanswered => rival + rival / 2 + NOISE,
-            (None, Some(rival)) => Latency::new(rival, now).late_after(),
+            (None, Some(rival)) if self.hedged_at.is_some() => rival + rival / 2 + NOISE,
+            (None, Some(rival)) => Latency::new(rival, now).late_after() + self.extra_patience,
             (Some(latency), rival) => {
                 let expected = rival.map_or(self.usual, |rival| rival.min(self.usual));
                 // A link that has grown slow is never late by its own mean. It gets a third of that
                 // as a head start, so it loses only to one that is much quicker.
                 let is_slow = latency.mean > expected + expected / 2 + NOISE;
-                if is_slow { latency.mean / 3 } else { latency.late_after() }
+                if is_slow { latency.mean / 3 } else { latency.late_after() + self.extra_patience }
             }
         }
     }
@@ -134,7 +143,6 @@ impl Path {
 
     /// The link has given the first answer to a request that it was sent at `sent`.
     pub fn answered(&mut self, sent: Instant, now: Instant) {
-        self.hedge_unanswered = false;
         if self.answered_through.is_some_and(|through| sent < through) {
             return;
         }
@@ -193,14 +201,14 @@ impl Path {
         }
     }
 
-    /// Another link was given a request later than `sent`, and answered it first.
+    /// Another link was given a request later than `sent`, and answered it first, in `rival_took`.
     /// Returns whether that ejects this one.
-    pub fn lost(&mut self, sent: Instant, now: Instant) -> bool {
+    pub fn lost(&mut self, sent: Instant, rival_took: Duration, now: Instant) -> bool {
         if self.is_ejected() || self.answered_through.is_some_and(|through| sent <= through) {
             return false;
         }
         (self.wins, self.losses) = (0, self.losses + 1);
-        if self.losses >= RACES {
+        if self.losses >= RACES || now - sent >= DECISIVE_RATIO * rival_took {
             let relapsed = self.probation_until.is_some_and(|until| now < until);
             self.rest = if relapsed { LONGEST_REST.min(2 * self.rest) } else { FIRST_REST };
             self.ejection = Some(Ejection { next_trial: now + self.rest, trial: None });

@@ -144,7 +144,12 @@ impl Routes {
     }
 
     pub fn heard(&mut self, link: LinkId, now: Instant) {
-        self.changed |= self.links[link].heard(now);
+        let revived = self.links[link].heard(now);
+        self.changed |= revived;
+        // Its silence explains the races that it lost. A node may also have fallen behind its peers.
+        if revived && self.links[link].role == Role::Gateway {
+            self.cells.iter_mut().filter_map(|cell| cell.path(link)).for_each(Path::reinstate);
+        }
     }
 
     pub fn note(&mut self, link: LinkId, route: Route, notice: Notice, now: Instant) {

@@ -99,6 +99,21 @@ fn no_write_waits_long_when_one_or_two_upstreams_freeze_or_slow_down() {
 }
 
 #[test]
+fn a_jittery_cell_leaves_an_agent_the_budget_to_get_round_a_frozen_gateway() {
+    let [_, mut agent, _] = relays();
+    for _ in 0..100 {
+        for (frozen, lasts) in [(true, ms(30)), (false, ms(125))] {
+            agent.ends.upstreams.iter_mut().for_each(|upstream| upstream.frozen = frozen);
+            agent.run(lasts);
+        }
+    }
+    agent.forget();
+    agent.ends.upstreams[0].frozen = true;
+    agent.run(ms(300));
+    assert!(agent.wait_at(1.0) <= ms(60), "{:?}", agent.wait_at(1.0));
+}
+
+#[test]
 fn slow_boots_condemn_nobody() {
     for mut network in relays() {
         for rate in [network.writes_per_s, 0] {
