@@ -4,6 +4,7 @@ use crate::log::LogRecord;
 use crate::message::PeerMessage;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::event::RecordedEvent;
 use tallyguard_protocol::frame::Answer;
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::keys::CellSecret;
@@ -42,6 +43,12 @@ pub enum Output<T> {
     Admin {
         ticket: u64,
         reply: AdminReply,
+    },
+    /// The cell has recorded these. Every member is told, and for one of them they were
+    /// `reported_here`.
+    Events {
+        events: Vec<RecordedEvent>,
+        reported_here: bool,
     },
     /// Offer this to another cell's nodes, and pass its receipt to [`crate::Node::delivered`].
     Ship {

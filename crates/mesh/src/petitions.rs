@@ -65,6 +65,7 @@ impl Petitions {
                         nonce,
                         leader: presence.me(),
                         view,
+                        index: state.index,
                     })))
                 }
                 Owed::Receipt { subject } => {

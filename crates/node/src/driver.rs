@@ -119,6 +119,12 @@ impl Driver {
             Output::Compact(checkpoint) => self.disk.compact(checkpoint),
             Output::ForgetPredecessors => self.disk.forget_predecessors(),
             Output::ForgetLaunches { except } => self.disk.forget_launches(except),
+            Output::Events { events, reported_here } => {
+                if reported_here {
+                    events.iter().for_each(|recorded| self.metrics.count_event(&recorded.event));
+                }
+                self.reporter.log_events(events)
+            }
             Output::Ship { addresses, request } => self.courier.ship(addresses, request),
             Output::Chartered(card) => self.enter_cell(card)?,
             Output::Admitted(secret) => self.serve_programs(&secret),

@@ -27,7 +27,7 @@ impl Document for FloorLevels {
 /// Refuses a floor that no signed manifest meets. Otherwise says what it will do, for a question.
 pub fn describe(mesh: &MeshDir, signer: &Signer, cell: &Cell, floor: &Action) -> Result<String> {
     let lineage = cell.rules()?.lineage();
-    let stranded = |is_below: &dyn Fn(&Entry) -> bool| {
+    let stranded = |is_below: &(dyn Fn(&Entry) -> bool + Sync)| {
         let count = Register::read(mesh)?.count(|it| it.home.kept_by == lineage && is_below(it))?;
         anyhow::Ok(format!("{count} of the cell's volumes have no manifest that meets it yet."))
     };

@@ -20,7 +20,7 @@ use tallyguard_protocol::ids::{PublicKey, Route, SeatId};
 pub(crate) const CONFIG: &str = "tallyguard.toml";
 pub(crate) const AUTHORITY: &str = "authority.json";
 pub(crate) const REGISTER: &str = "volumes.json";
-const MACHINES: &str = "machines";
+pub(crate) const MACHINES: &str = "machines";
 
 #[derive(Debug, Clone)]
 pub struct MeshDir {

@@ -87,7 +87,7 @@ pub(crate) fn check(mesh: &MeshDir, from: &mut Leader, action: &Action) -> Resul
 }
 
 fn check_arrived(volume: &MovingVolume, to: &Cell, timeout: Duration) -> Result<()> {
-    match Leader::of(to.clone(), timeout)?.inspect(volume.id())?.standing {
+    match Leader::of(to.clone(), timeout)?.inspect(volume.id())?.statement.unverified().standing {
         Standing::Live(_) | Standing::Destroyed => Ok(()),
         Standing::Unknown | Standing::Moved { .. } => bail!(
             "the register has volume {:?} in cell {}, which does not hold it. Either this copy of \

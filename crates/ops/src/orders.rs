@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow};
 use std::time::Duration;
 use tallyguard_node::admin_client::ask;
 use tallyguard_protocol::activation::SignedActivation;
-use tallyguard_protocol::admin::{AdminReply, AdminRequest, Inspection, Review};
+use tallyguard_protocol::admin::{AdminReply, AdminRequest, Inspection, Page, Review};
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::{CellId, Hash, SeatId, VolumeId};
@@ -142,14 +142,30 @@ impl Leader {
     }
 
     /// The volume's standing at some moment after this call began.
-    pub fn inspect(&mut self, volume: VolumeId) -> Result<Inspection> {
+    pub fn inspect(&mut self, volume: VolumeId) -> Result<FromCell<Inspection>> {
         let nonce = Hash::random();
         self.ask(&AdminRequest::Inspect { volume, nonce }, |this, reply| match reply {
             AdminReply::Inspection(signed) => this
                 .believe(signed)
                 .filter(|seen| (seen.volume, seen.nonce) == (volume, nonce))
-                .cloned(),
+                .map(|_| (**signed).clone()),
             _ => None,
+        })
+    }
+
+    /// The page that `request` asks for, from a member that has applied the entry at `index`.
+    pub(crate) fn page<T: Clone>(
+        &mut self,
+        request: &AdminRequest,
+        index: u64,
+        page_in: fn(&AdminReply) -> Option<&FromCell<Page<T>>>,
+    ) -> Result<Page<T>>
+    where
+        Page<T>: Statement,
+    {
+        self.ask(request, |this, reply| {
+            let page = this.believe(page_in(reply)?)?;
+            (page.request == request.hash() && page.index >= index).then(|| page.clone())
         })
     }
 

@@ -9,9 +9,10 @@ use anyhow::Result;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallyguard_protocol::admin::Inspection;
-use tallyguard_protocol::ids::{Lineage, ProgramId, VolumeId};
+use tallyguard_protocol::ids::{Lineage, VolumeId};
 use tallyguard_protocol::order::{Action, MovingVolume};
 use tallyguard_protocol::record::Standing;
+use tallyguard_protocol::transfer::FromCell;
 
 /// An order for this many volumes fits one admin request, even with the longest names.
 pub const PER_ORDER: usize = 512;
@@ -23,7 +24,8 @@ pub struct Located {
     pub born_in: Lineage,
     pub cell: Cell,
     pub standing: Standing,
-    pub program: Option<ProgramId>,
+    /// The cell's word on it, which has been verified.
+    pub signed: FromCell<Inspection>,
 }
 
 /// Asks the cell that the register names, and follows any moves that the register has missed.
@@ -53,11 +55,10 @@ fn follow(
     let id = VolumeId::new(born_in, name);
     let mut cell = mesh.cell_on(from.route())?;
     for _ in 0..MAX_HOPS {
-        let Inspection { standing, program, .. } =
-            Leader::of(cell.clone(), timeout)?.inspect(id)?;
-        match standing {
+        let signed = Leader::of(cell.clone(), timeout)?.inspect(id)?;
+        match signed.statement.unverified().standing {
             Standing::Moved { to, .. } => cell = mesh.cell_on(to.route)?,
-            standing => return Ok(Located { id, born_in, cell, standing, program }),
+            standing => return Ok(Located { id, born_in, cell, standing, signed }),
         }
     }
     Err(unavailable!(

@@ -3,8 +3,9 @@
 use crate::activation::SignedActivation;
 use crate::cell::Charter;
 use crate::disk::DiskFault;
+use crate::event::RecordedEvent;
 use crate::founding::Offer;
-use crate::ids::{Hash, MemberId, ProgramId, VolumeId};
+use crate::ids::{Hash, MachineTag, MemberId, ProgramId, VolumeId};
 use crate::order::{Halt, Receipt, SignedOrder};
 use crate::record::Standing;
 use crate::signed::{Signed, Statement};
@@ -33,6 +34,8 @@ pub enum AdminRequest {
     Review { nonce: Hash },
     /// The leader answers with [`AdminReply::Receipt`]. It may be repeated at any time.
     Activate(Box<SignedActivation>),
+    /// Any member answers with [`AdminReply::Events`]: the first of those numbered above `after`.
+    Events { nonce: Hash, after: u64 },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +51,7 @@ pub enum AdminReply {
     Review(Box<FromCell<Review>>),
     /// The node has halted, but its memory is not on its disk. It exits once it is.
     HaltedInMemory(DiskFault),
+    Events(Box<FromCell<Page<RecordedEvent>>>),
 }
 
 /// A volume's standing at some moment after the nonce arrived.
@@ -58,6 +62,8 @@ pub struct Inspection {
     pub standing: Standing,
     /// The program that the volume belongs to, if one is on record.
     pub program: Option<ProgramId>,
+    /// Where its last claimant ran, if that is on record.
+    pub machine: Option<MachineTag>,
 }
 
 impl Statement for Inspection {
@@ -70,8 +76,36 @@ pub struct Review {
     pub nonce: Hash,
     pub leader: MemberId,
     pub view: CellView,
+    /// The entry that the leader had applied.
+    pub index: u64,
 }
 
 impl Statement for Review {
     const KIND: &'static str = "review";
+}
+
+/// A page holds at most this many items, so that it fits one reply and holds up no write for long.
+pub const PAGE_ITEMS: usize = 2048;
+
+/// Part of a list in one member's state. It is as fresh as any [`Review`] with no higher index.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page<T> {
+    /// The hash of the request, which holds a nonce and says where the page begins.
+    pub request: Hash,
+    /// The entry that the member had applied.
+    pub index: u64,
+    /// How many items the list has ever had.
+    pub total: u64,
+    /// Fewer than [`PAGE_ITEMS`] only at the end of the list.
+    pub items: Vec<T>,
+}
+
+impl Statement for Page<RecordedEvent> {
+    const KIND: &'static str = "page of events";
+}
+
+impl AdminRequest {
+    pub fn hash(&self) -> Hash {
+        Hash::of("tallyguard admin request", self)
+    }
 }

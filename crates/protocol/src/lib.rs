@@ -13,6 +13,7 @@ pub mod admin;
 pub mod authority;
 pub mod cell;
 pub mod disk;
+pub mod event;
 pub mod floors;
 pub mod founding;
 pub mod frame;

@@ -91,6 +91,25 @@ pub enum BadDisk {
     Corrupt,
     /// The disk is sound, and proves that the mesh has lost writes.
     MeshBehind,
+    /// The disk has sealed files of a volume that the cell has never seen.
+    WrongMesh,
+    /// The sender no longer owns the volume. If only a read showed that, no node could tell.
+    Fenced,
+}
+
+impl BadDisk {
+    /// The `error` value that the program ends with.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Missing => "missing",
+            Self::Stale => "stale",
+            Self::Forked => "forked",
+            Self::Corrupt => "corrupt",
+            Self::MeshBehind => "mesh_behind",
+            Self::WrongMesh => "wrong_mesh",
+            Self::Fenced => "fenced",
+        }
+    }
 }
 
 impl Command {

@@ -63,6 +63,11 @@ impl<T: Statement> Signed<T> {
         &self.body
     }
 
+    /// For display. It has not been checked.
+    pub fn signature_by(&self, key: PublicKey) -> Option<Signature> {
+        self.signatures.iter().find(|(signer, _)| *signer == key).map(|&(_, signature)| signature)
+    }
+
     pub fn verify(&self, key: PublicKey) -> Result<&T, Untrusted> {
         match self.count_signers(&[key]) {
             0 => Err(Untrusted::Signature(T::KIND)),
@@ -74,8 +79,7 @@ impl<T: Statement> Signed<T> {
     pub fn count_signers(&self, keys: &[PublicKey]) -> usize {
         let hash = self.body.hash();
         let signed = |key: &PublicKey| {
-            let found = self.signatures.iter().find(|(signer, _)| signer == key);
-            found.is_some_and(|(_, signature)| key.signed(&hash, signature))
+            self.signature_by(*key).is_some_and(|signature| key.signed(&hash, &signature))
         };
         keys.iter()
             .enumerate()

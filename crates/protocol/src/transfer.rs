@@ -6,7 +6,7 @@
 use crate::authority::Authority;
 use crate::cell::CellCard;
 use crate::floors::FloorLevels;
-use crate::ids::{Lineage, ProgramId, VolumeId};
+use crate::ids::{Lineage, MachineTag, ProgramId, VolumeId};
 use crate::order::{MovingVolume, SignedOrder};
 use crate::record::{Record, generation_of};
 use crate::signed::{Signed, Statement, Untrusted};
@@ -60,6 +60,8 @@ pub struct Binding {
     pub program: Option<ProgramId>,
     /// The serial of the key that signed the owner's manifest.
     pub signer_serial: u32,
+    /// Where the last claimant ran.
+    pub machine: Option<MachineTag>,
 }
 
 /// A consignment whose signatures have been checked, and that keeps within the owner's order.

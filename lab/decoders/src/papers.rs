@@ -169,6 +169,7 @@ fn is_believed(request: &AdminRequest) -> bool {
         AdminRequest::Status
         | AdminRequest::Offer { .. }
         | AdminRequest::Inspect { .. }
+        | AdminRequest::Events { .. }
         | AdminRequest::Review { .. } => Some(true),
         AdminRequest::Install { charter, offers } => {
             let _ = draft_genesis(&charter.terms.rules, offers);

@@ -8,6 +8,7 @@ mod completions;
 mod config;
 mod demo;
 mod dev;
+mod events;
 mod init;
 mod machine;
 mod manifest;
@@ -33,6 +34,7 @@ pub enum Command {
     Dev(dev::Args),
     Run(run::Args),
     Status(status::Args),
+    Events(events::Args),
     Volume(volume::Args),
     Root(root::Args),
     Machine(machine::Args),
@@ -71,6 +73,7 @@ impl Command {
             Self::Dev(args) => dev::run(args, output),
             Self::Run(args) => run::run(args, output),
             Self::Status(args) => status::run(args, output),
+            Self::Events(args) => events::run(args, output),
             Self::Volume(args) => volume::run(args, output),
             Self::Root(args) => root::run(args, output),
             Self::Machine(args) => machine::run(args, output),

@@ -12,7 +12,7 @@ use tallyguard_ops::MeshDir;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::local::sample_release;
 use tallyguard_ops::manifests::Release;
-use tallyguard_ops::register::Register;
+use tallyguard_ops::names::Names;
 use tallyguard_ops::volumes::{self, Located};
 use tallyguard_platform::OWN_IMAGE;
 use tallyguard_protocol::manifest::SignedManifest;
@@ -31,7 +31,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Verb {
-    /// Show the volume's counter, digest, owner and program, as its cell signs for them now.
+    /// Show the volume's counter, digest, owner, program and machine, with its cell's signature.
     Inspect { name: String },
     /// Check that a disk holds exactly the volume's latest acked state. It exits as a boot would.
     Verify(Verify),
@@ -68,11 +68,14 @@ fn inspect(mesh: &MeshDir, found: &Located, name: &str, output: Output) -> anyho
         Standing::Destroyed => ("destroyed", json!({})),
         Standing::Unknown | Standing::Moved { .. } => ("unknown", json!({})),
     };
+    let (card, statement) = (found.signed.card.unverified(), &found.signed.statement);
     if let Standing::Live(_) = found.standing {
-        let register = Register::read(mesh)?;
-        let name = |id| register.program_named(id).map_or_else(|| id.to_string(), String::from);
-        report["program"] = json!(found.program.map(name));
+        let (names, seen) = (Names::read(mesh)?, statement.unverified());
+        report["program"] = json!(seen.program.map(|id| names.program(id)));
+        report["machine"] = json!(seen.machine.map(|id| names.machine(id)));
     }
+    report["signed_by"] = json!(card.key);
+    report["signature"] = json!(statement.signature_by(card.key));
     let mut lines =
         vec![format!("volume {name:?} ({}) is {state} in cell {}", found.id, found.cell.name)];
     let fields = report.as_object().into_iter().flatten();
@@ -83,6 +86,7 @@ fn inspect(mesh: &MeshDir, found: &Located, name: &str, output: Output) -> anyho
     }));
     (report["volume"], report["id"]) = (json!(name), json!(found.id));
     (report["cell"], report["state"]) = (json!(found.cell.name), json!(state));
+    report["statement"] = json!(found.signed);
     Ok(output.print(&report, lines.join("\n"))?)
 }
 

@@ -3,10 +3,12 @@
 mod adversary;
 mod bench;
 mod cells;
+mod dashboard;
 mod dev;
 mod diagnoses;
 mod directories;
 mod disks;
+mod events;
 mod further_files;
 mod growth;
 mod launches;

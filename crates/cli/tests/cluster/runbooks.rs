@@ -164,6 +164,30 @@ fn a_disk_is_verified_and_a_volume_retired() {
 }
 
 #[test]
+fn a_backup_is_refused_and_a_synchronous_replica_is_not() {
+    under_load(|operator| {
+        let printed = operator.turn_to(RUNBOOKS, "Why a backup is refused").next_block();
+        assert_says(&printed, &[r#""error":"stale""#, "refused with exit code 5"]);
+        assert_says(&operator.next_block(), &["account-1  kv       host-1", r#""value":"80""#]);
+
+        operator.turn_to(RUNBOOKS, "Survive a dead disk").next_block();
+        // The host dies under a running program, and a copy that lags is one write short.
+        let printed = operator.shell(
+            r#"cp -r replicated/account-1 lagging; mkfifo requests answers
+            tallyguard run kv --machine host-1 --mesh host-1/mesh --disk host-1/account-1 \
+              --manifest manifests/account-1.manifest < requests > answers &
+            exec 7> requests 8< answers
+            echo '{"op": "put", "key": "balance", "value": "60"}' >&7
+            head -n 2 <&8; kill -KILL $!; wait $! || true; exec 7>&- 8<&-
+            tallyguard volume verify account-1 --machine host-1 --disk lagging --json || true"#,
+        );
+        assert_says(&printed, &[r#""error":"stale""#]);
+        let words = ["holds the latest acked state", r#""value":"60""#, "machine           host-3"];
+        assert_says(&operator.next_block(), &words);
+    });
+}
+
+#[test]
 fn a_cell_is_added_and_volumes_move_to_it() {
     under_load(|operator| {
         operator.turn_to(RUNBOOKS, "Add a cell").rest();

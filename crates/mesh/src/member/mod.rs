@@ -196,6 +196,11 @@ impl<T> Member<T> {
                 self.consensus.write_settlement(entry.index, now, out);
             }
             let outcome = self.ledger.apply(&entry, &body);
+            let events = self.ledger.take_new_events();
+            if !events.is_empty() {
+                let reported_here = matches!(&body, Body::Submission(it) if it.member == self.me);
+                out.push(Output::Events { events, reported_here });
+            }
             self.petitions.applied(&entry, outcome, self.ledger.state(), &self.cell, presence, out);
             self.consensus.flush(&mut self.ledger, &self.tips, now, out);
         }

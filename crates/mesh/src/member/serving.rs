@@ -5,13 +5,14 @@ use crate::message::Message;
 use crate::output::Output;
 use crate::presence::Presence;
 use crate::quorum::{Accepted, Effect, Round, Vote, Waiter, accept};
-use crate::state::{Body, Submission};
+use crate::state::{Body, Row, Submission};
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, Inspection};
 use tallyguard_protocol::frame::Request;
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::timing::RoundTiming;
+use tallyguard_protocol::transfer::Binding;
 
 impl<T> Member<T> {
     pub fn request(&mut self, request: Request, ticket: T, out: &mut Vec<Output<T>>) {
@@ -99,8 +100,9 @@ impl<T> Member<T> {
         match effect {
             Effect::Answer(ticket, answer) => out.push(Output::Answer { ticket, answer }),
             Effect::Inspected { volume, nonce, ticket, row } => {
-                let (standing, program) = (row.standing, row.binding.program);
-                let signed = self.cell.sign(Inspection { volume, nonce, standing, program });
+                let Row { standing, binding: Binding { program, machine, .. }, .. } = row;
+                let signed =
+                    self.cell.sign(Inspection { volume, nonce, standing, program, machine });
                 out.push(Output::Admin { ticket, reply: AdminReply::Inspection(signed) });
             }
             Effect::Shed(Waiter::Program(_, ticket)) => out.push(Output::Busy(ticket)),

@@ -88,6 +88,7 @@ impl Logs {
             progress: Progress { submitted: 1, ..Progress::default() },
             tips: Vec::new(),
             operations: vec![(&claim).into()],
+            events: Vec::new(),
         };
         bodies.push(admit(passer_by));
         bodies.push(Body::Submission(Arc::new(submission)));

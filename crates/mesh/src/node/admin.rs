@@ -3,12 +3,14 @@
 use super::{Node, Stage};
 use crate::member::Petition;
 use crate::output::{ExitReason, Output};
-use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use crate::state::State;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest, PAGE_ITEMS, Page};
 use tallyguard_protocol::cell::Charter;
 use tallyguard_protocol::founding::{LaterIdentity, Offer};
 use tallyguard_protocol::order::Halt;
-use tallyguard_protocol::signed::{Signed, Untrusted};
+use tallyguard_protocol::signed::{Signed, Statement, Untrusted};
 use tallyguard_protocol::token::Quote;
+use tallyguard_protocol::transfer::FromCell;
 
 impl<T> Node<T> {
     /// Has a recovery node report, in its offer, that its disk holds files of these identities.
@@ -39,6 +41,11 @@ impl<T> Node<T> {
                 self.petition(Petition::Inspect { volume, nonce }, ticket)
             }
             AdminRequest::Review { nonce } => self.petition(Petition::Review { nonce }, ticket),
+            AdminRequest::Events { after, .. } => {
+                Some(self.page(&request, AdminReply::Events, |state| {
+                    (state.events.last_number(), state.events.after(after, PAGE_ITEMS))
+                }))
+            }
             AdminRequest::Activate(order) => self.petition(Petition::Activate(order), ticket),
             AdminRequest::Order(order) => self.petition(Petition::Order(order), ticket),
             AdminRequest::Import(consignment) => {
@@ -46,6 +53,26 @@ impl<T> Node<T> {
             }
         };
         self.out.extend(reply.map(|reply| Output::Admin { ticket, reply }));
+    }
+
+    /// `read` gives a list's total and some of its items. The work is done at once, and not after an
+    /// entry, so that the caller's limit on our time covers it.
+    fn page<I>(
+        &self,
+        request: &AdminRequest,
+        reply: fn(Box<FromCell<Page<I>>>) -> AdminReply,
+        read: impl FnOnce(&State) -> (u64, Vec<I>),
+    ) -> AdminReply
+    where
+        Page<I>: Statement,
+    {
+        match &self.stage {
+            Stage::Member(me) if !me.state().is_blank() => {
+                let (index, (total, items)) = (me.state().index, read(me.state()));
+                reply(me.cell.sign(Page { request: request.hash(), index, total, items }))
+            }
+            _ => AdminReply::NotLeader,
+        }
     }
 
     fn install(&mut self, charter: Charter, offers: &[Quote<Offer>]) -> AdminReply {

@@ -10,6 +10,7 @@ use super::{Tips, Vote};
 use crate::state::{Ballot, Ledger, Operation, Row, Submission, Tip};
 use std::sync::Arc;
 use std::time::Duration;
+use tallyguard_protocol::event::Event;
 use tallyguard_protocol::frame::{Answer, Request};
 use tallyguard_protocol::ids::{Hash, MemberId, VolumeId};
 use tallyguard_protocol::planted::Bug;
@@ -39,6 +40,11 @@ impl<T> Waiter<T> {
         let Self::Program(request, _) = self else { return None };
         let is_advance = matches!(request.command, Command::Advance { .. });
         (request.command.may_change_record() && !is_advance).then(|| request.into())
+    }
+
+    pub(super) fn alarm(&self) -> Option<Event> {
+        let Self::Program(request, _) = self else { return None };
+        Event::reported_in(request)
     }
 
     /// Whether its answer must show every acked write.
@@ -264,7 +270,9 @@ impl<T> Coordinator<T> {
                 }
             }
             Waiter::Program(request, ticket) => {
-                self.answer(ticket, ledger.answer(&request), effects)
+                let answer = ledger.answer(&request);
+                self.submitter.report(Event::answered(&request, &answer), ledger.state());
+                self.answer(ticket, answer, effects)
             }
             Waiter::Inspector { nonce, ticket, .. } => {
                 self.unanswered -= 1;

@@ -9,6 +9,7 @@ use crate::state::{Ledger, Progress, State, Submission, Tip};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
+use tallyguard_protocol::event::Event;
 use tallyguard_protocol::ids::{MemberId, VolumeId};
 
 /// Bounds on one submission, so that applying it holds up no round for long.
@@ -44,6 +45,8 @@ pub(super) struct Submitter<T> {
     last_number: u64,
     drain: Option<Drain>,
     idle_tips: Vec<(VolumeId, Tip)>,
+    /// Each comes of a waiter that an earlier submission held, which bounds their number.
+    events: Vec<Event>,
     swept_parts: usize,
     next_sweep: Duration,
 }
@@ -57,6 +60,7 @@ impl<T> Submitter<T> {
             last_number: 0,
             drain: None,
             idle_tips: Vec::new(),
+            events: Vec::new(),
             swept_parts: 0,
             next_sweep: Duration::ZERO,
         }
@@ -64,6 +68,11 @@ impl<T> Submitter<T> {
 
     pub fn push(&mut self, waiter: Waiter<T>, tip: Option<Tip>) {
         self.queue.push_back((waiter, tip));
+    }
+
+    /// Has the next submission carry `event`, unless it is on record.
+    pub fn report(&mut self, event: Option<Event>, state: &State) {
+        self.events.extend(event.filter(|event| !state.events.contains(event)));
     }
 
     /// Those whose entry `state` has applied. It was proposed after each of them had arrived.
@@ -117,7 +126,8 @@ impl<T> Submitter<T> {
             self.drain = None;
         }
         let owes_tips = state.freezes.after(before.reported).next().is_some();
-        if self.queue.is_empty() && self.idle_tips.is_empty() && !owes_tips && !owes_a_drain {
+        let is_idle = self.queue.is_empty() && self.idle_tips.is_empty() && self.events.is_empty();
+        if is_idle && !owes_tips && !owes_a_drain {
             return None;
         }
         self.last_number += 1;
@@ -126,11 +136,13 @@ impl<T> Submitter<T> {
             progress: Progress { submitted: self.last_number, ..before },
             tips: std::mem::take(&mut self.idle_tips),
             operations: Vec::new(),
+            events: std::mem::take(&mut self.events),
         };
         let mut waiters = Vec::new();
         for (waiter, tip) in self.queue.drain(..self.queue.len().min(MAX_WAITERS)) {
             submission.tips.extend(tip.map(|tip| (waiter.volume(), tip)));
             submission.operations.extend(waiter.operation());
+            submission.events.extend(waiter.alarm().filter(|it| !state.events.contains(it)));
             waiters.push(waiter);
         }
         report_frozen(&mut submission, state, tips);

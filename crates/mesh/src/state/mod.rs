@@ -2,6 +2,7 @@
 
 mod activation;
 mod entry;
+mod events;
 mod format_1;
 mod freezes;
 mod imports;
@@ -30,6 +31,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tallyguard_protocol::cell::{GenesisRules, MAX_VOLUMES};
+use tallyguard_protocol::event::{Event, RecordedEvent};
 use tallyguard_protocol::founding::LastOrder;
 use tallyguard_protocol::frame::{Answer, Request};
 use tallyguard_protocol::ids::{Lineage, MemberId, SeatId, VolumeId};
@@ -55,6 +57,7 @@ pub(crate) struct State {
     pub imports: imports::Imports,
     pub rules: rules::Rules,
     pub freezes: freezes::Freezes,
+    pub events: events::Events,
     progress: BTreeMap<MemberId, Progress>,
     last_order: Option<orders::LastOrder>,
     activations: activation::Activations,
@@ -79,6 +82,7 @@ impl State {
             imports: imports::Imports::default(),
             rules: rules::Rules::default(),
             freezes: freezes::Freezes::default(),
+            events: events::Events::default(),
             progress: BTreeMap::new(),
             last_order: None,
             activations: activation::Activations::default(),
@@ -151,11 +155,13 @@ impl State {
 #[derive(Debug, Clone)]
 pub(crate) struct Ledger {
     state: State,
+    /// What the last entry added to the record of events.
+    new_events: Vec<RecordedEvent>,
 }
 
 impl Ledger {
     pub fn new(state: State) -> Self {
-        Self { state }
+        Self { state, new_events: Vec::new() }
     }
 
     pub fn state(&self) -> &State {
@@ -234,13 +240,23 @@ impl Ledger {
     fn execute(&mut self, operation: &Operation) {
         if let Some(row) = self.plan(operation) {
             self.set(operation.volume, row);
+            operation.event().into_iter().for_each(|event| self.record_event(event));
         }
+    }
+
+    fn record_event(&mut self, event: Event) {
+        self.new_events.extend(self.state.events.record(event));
+    }
+
+    pub fn take_new_events(&mut self) -> Vec<RecordedEvent> {
+        std::mem::take(&mut self.new_events)
     }
 
     /// Applies the next entry, whose decoded payload is `body`. Orders and imports may fail.
     pub fn apply(&mut self, entry: &Entry, body: &Body) -> Outcome {
         assert_eq!(entry.index, self.state.index + 1, "entries are applied in order");
         (self.state.index, self.state.term) = (entry.index, entry.term);
+        self.new_events.clear();
         let outcome = self.apply_body(body);
         self.settle();
         self.state.finish_drain();

@@ -138,7 +138,7 @@ impl Ledger {
     /// An unclaimed volume gets a row too, or a manifest of the old program could claim it first.
     fn plan_set_program(&self, volumes: &[MovingVolume], program: &str) -> Planned {
         check_count(volumes)?;
-        let binding = Binding { program: Some(ProgramId::new(program)), signer_serial: 0 };
+        let binding = Binding { program: Some(ProgramId::new(program)), ..Binding::default() };
         let mut rows = Vec::new();
         for volume in volumes {
             let row = self.row(volume.id());

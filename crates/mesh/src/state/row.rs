@@ -1,8 +1,9 @@
 //! What a cell keeps for one volume, and what a program's command does to it.
 
 use serde::{Deserialize, Serialize};
-use tallyguard_protocol::frame::Request;
-use tallyguard_protocol::ids::{ProgramId, VolumeId};
+use tallyguard_protocol::event::{Event, EventKind};
+use tallyguard_protocol::frame::{Caller, Request};
+use tallyguard_protocol::ids::{MachineTag, ProgramId, VolumeId};
 use tallyguard_protocol::record::{Command, Record, Sender, Standing};
 use tallyguard_protocol::transfer::Binding;
 
@@ -21,6 +22,7 @@ pub(crate) struct Operation {
     pub sender: Sender,
     pub command: Command,
     pub claimant: Claimant,
+    pub machine: MachineTag,
 }
 
 /// What a command depends on in its sender's manifest, besides the security version.
@@ -33,14 +35,28 @@ pub(crate) struct Claimant {
 impl From<&Request> for Operation {
     fn from(&Request { caller, command, .. }: &Request) -> Self {
         let claimant = Claimant { program: caller.program, signer_serial: caller.signer_serial };
-        Self { volume: caller.volume, sender: caller.sender, command, claimant }
+        let Caller { volume, sender, machine, .. } = caller;
+        Self { volume, sender, command, claimant, machine }
+    }
+}
+
+impl Operation {
+    /// What goes on record if it succeeds.
+    pub fn event(&self) -> Option<Event> {
+        matches!(self.command, Command::Claim { .. }).then_some(Event {
+            kind: EventKind::Claimed,
+            volume: self.volume,
+            program: self.claimant.program,
+            machine: self.machine,
+            launch: self.sender.owner,
+        })
     }
 }
 
 impl Row {
     pub const UNKNOWN: Self = Self {
         standing: Standing::Unknown,
-        binding: Binding { program: None, signer_serial: 0 },
+        binding: Binding { program: None, signer_serial: 0, machine: None },
         exported: None,
     };
 
@@ -59,7 +75,9 @@ impl Row {
         let Claimant { program, signer_serial } = operation.claimant;
         let binding = match operation.command {
             _ if self.excludes(program) => return None,
-            Command::Claim { .. } => Binding { program: Some(program), signer_serial },
+            Command::Claim { .. } => {
+                Binding { program: Some(program), signer_serial, machine: Some(operation.machine) }
+            }
             _ => self.binding,
         };
         let mut standing = self.standing;

@@ -34,7 +34,7 @@ impl Rules {
 
     /// Whether the tips of this record's owner no longer count, because a floor has retired it.
     pub(super) fn has_closed_out(&self, binding: Binding, record: &Record) -> bool {
-        let Binding { program: Some(program), signer_serial } = binding else { return false };
+        let Binding { program: Some(program), signer_serial, .. } = binding else { return false };
         let owner = Claimant { program, signer_serial };
         self.closed_floors.refusal_of(owner, record.security_version).is_some()
             && !Bug::FloorNeverCloses.is_planted()

@@ -2,6 +2,7 @@
 
 use super::{Ledger, Operation, State, Tip};
 use serde::{Deserialize, Serialize};
+use tallyguard_protocol::event::Event;
 use tallyguard_protocol::ids::{MemberId, VolumeId};
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -12,6 +13,8 @@ pub(crate) struct Submission {
     pub tips: Vec<(VolumeId, Tip)>,
     /// Claims and destroys.
     pub operations: Vec<Operation>,
+    /// The refusals and fencings that the member has answered or been told of.
+    pub events: Vec<Event>,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -40,7 +43,7 @@ impl State {
 
 impl Ledger {
     pub(super) fn take_submission(&mut self, submission: &Submission) {
-        let Submission { member, progress, tips, operations } = submission;
+        let Submission { member, progress, tips, operations, events } = submission;
         let is_repeat = progress.submitted <= self.state.progress_of(*member).submitted;
         if is_repeat || !self.state.roster.members.contains_key(member) {
             return;
@@ -48,6 +51,7 @@ impl Ledger {
         self.state.progress.insert(*member, *progress);
         self.state.rows.prefetch(tips.iter().map(|&(volume, _)| volume));
         tips.iter().for_each(|&(volume, tip)| self.fold(volume, tip));
+        events.iter().for_each(|&event| self.record_event(event));
         operations.iter().for_each(|operation| self.begin(operation));
     }
 }

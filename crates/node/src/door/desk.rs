@@ -15,7 +15,6 @@ use std::time::Instant;
 use tallyguard_protocol::frame::{BadFrame, ReplyTo, Request};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
-use tallyguard_protocol::record::Command;
 use tallyguard_protocol::wire;
 
 /// What one door may have in hand. Half of each is open to anyone; see [`Shares`].
@@ -130,9 +129,6 @@ impl Desk {
         if sighting == Sighting::Later && !self.repeats.allow(&request, now) {
             from.shed(&self.metrics.shed_repeats, out);
             return false;
-        }
-        if new && let Command::Alarm(why) = request.command {
-            self.metrics.count_alarm(why);
         }
         self.requests_by_link.take(from.link.number());
         self.requests_by_machine.take(machine);

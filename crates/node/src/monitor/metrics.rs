@@ -5,8 +5,14 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
+use tallyguard_protocol::event::{Event, EventKind, Reason};
 use tallyguard_protocol::frame::{Answer, Request};
 use tallyguard_protocol::record::{BadDisk, Command, Standing};
+
+const BAD_DISKS: [BadDisk; 6] = {
+    use BadDisk::*;
+    [Missing, Stale, Forked, Corrupt, MeshBehind, WrongMesh]
+};
 
 pub struct Metrics {
     reads: Counter,
@@ -25,8 +31,8 @@ pub struct Metrics {
     moved: Counter,
     unknown_volume: Counter,
     not_attested: Counter,
-    /// In the order of [`BadDisk`].
-    bad_disks: [Counter; 5],
+    /// In the order of [`BAD_DISKS`].
+    bad_disks: [Counter; BAD_DISKS.len()],
 
     pub shed_requests: Counter,
     pub shed_repeats: Counter,
@@ -100,7 +106,7 @@ impl Metrics {
             moved: refused("moved"),
             unknown_volume: refused("unknown_volume"),
             not_attested: refused("not_attested"),
-            bad_disks: ["missing", "stale", "forked", "corrupt", "mesh_behind"].map(&refused),
+            bad_disks: BAD_DISKS.map(|why| refused(why.as_str())),
             shed_requests: shed("request"),
             shed_repeats: shed("repeat"),
             shed_hellos: shed("handshake"),
@@ -151,9 +157,12 @@ impl Metrics {
         counter.inc();
     }
 
-    /// Counted on arrival, since the program does not stay for the answer.
-    pub fn count_alarm(&self, why: BadDisk) {
-        self.bad_disks[why as usize].inc();
+    /// An alarm may reach several voters, so it is counted only by the one that got it recorded.
+    pub fn count_event(&self, event: &Event) {
+        let is_its_reason = |&why: &BadDisk| event.kind == EventKind::Refused(Reason::Disk(why));
+        if let Some(at) = BAD_DISKS.iter().position(is_its_reason) {
+            self.bad_disks[at].inc();
+        }
     }
 
     /// `attested` is none if the hello was unreadable.

@@ -1,12 +1,14 @@
 //! What the node shows of itself: metrics, probes, and log lines when its state changes.
 
 mod disk;
+mod events;
 mod gauges;
 mod metrics;
 mod probes;
 
 pub use metrics::Metrics;
 
+use events::EventLog;
 use gauges::Gauges;
 use probes::{Board, Endpoints};
 use prometheus_client::registry::Registry;
@@ -15,6 +17,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tallyguard_mesh::{Node, RollCall};
+use tallyguard_protocol::event::RecordedEvent;
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::status::{Condition, NodeStatus, SeatState};
 use tallyguard_serve::serve_monitoring;
@@ -32,6 +35,7 @@ pub struct Reporter {
     answered: u64,
     outline: Outline,
     next_review: Instant,
+    events: EventLog,
 }
 
 impl Reporter {
@@ -43,12 +47,16 @@ impl Reporter {
         let outline = outline(&status);
         let board = Arc::new(Board::new(gauges, status));
         serve_monitoring(listener, Endpoints { registry, board: board.clone() })?;
-        let next_review = Instant::now();
-        Ok((Self { board, roll_call: None, answered: 0, outline, next_review }, metrics))
+        let (next_review, events) = (Instant::now(), EventLog::start()?);
+        Ok((Self { board, roll_call: None, answered: 0, outline, next_review, events }, metrics))
     }
 
     pub fn show_links(&self, clients: usize, peers: usize) {
         self.board.gauges.show_links(clients, peers);
+    }
+
+    pub fn log_events(&self, events: Vec<RecordedEvent>) {
+        self.events.write(events);
     }
 
     pub fn update<T>(&mut self, now: Instant, node: &mut Node<T>) {

@@ -15,8 +15,8 @@ use std::sync::Arc;
 use tallyguard_protocol::ids::{Hash, Lineage};
 
 const SHARDS: &str = "volumes";
-/// How many shards are written at once. Their syncs overlap.
-const WRITERS: usize = 8;
+/// How many shards are read or written at once.
+const THREADS: usize = 8;
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -135,13 +135,20 @@ impl Files {
         Ok(())
     }
 
-    pub fn count(&self, wanted: impl Fn(&Entry) -> bool) -> Result<usize> {
-        let count = |shard: &Shard| shard.0.values().filter(|entry| wanted(entry)).count();
-        let of_shard = |number| match self.loaded.get(&number) {
-            Some(shard) => Ok(count(shard)),
-            None => load(&self.mesh, &self.index, number).map(|shard| count(&shard)),
+    /// What `pick` makes of each volume, in no order. Only a few shards are in memory at a time.
+    pub fn scan<T: Send>(&self, pick: impl Fn(&str, &Entry) -> Option<T> + Sync) -> Result<Vec<T>> {
+        let pick_from = |shard: &Shard| -> Vec<T> {
+            shard.0.iter().filter_map(|(name, entry)| pick(name, entry)).collect()
         };
-        (0..=u8::MAX).map(of_shard).sum()
+        let of_shard = |&number: &u8| match self.loaded.get(&number) {
+            Some(shard) => Ok(pick_from(shard)),
+            None => load(&self.mesh, &self.index, number).map(|shard| pick_from(&shard)),
+        };
+        let numbers = Vec::from_iter(0..=u8::MAX);
+        let shares = numbers.chunks(numbers.len() / THREADS);
+        let picked = in_parallel(shares, |share| share.iter().map(of_shard).collect::<Vec<_>>());
+        let picked = picked.into_iter().flatten().collect::<Result<Vec<_>>>()?;
+        Ok(picked.into_iter().flatten().collect())
     }
 
     pub fn save(mut self) -> Result<()> {
@@ -150,7 +157,7 @@ impl Files {
             create_dir(&self.mesh.join(SHARDS))?;
         }
         let write = |&number: &u8| self.loaded[&number].replace(&path_of(&self.mesh, number));
-        let shares = changed.chunks(changed.len().div_ceil(WRITERS).max(1));
+        let shares = changed.chunks(changed.len().div_ceil(THREADS).max(1));
         let written = in_parallel(shares, |share| share.iter().try_for_each(write));
         written.into_iter().collect::<Result<()>>()?;
         self.index.shards.extend(changed);

@@ -10,9 +10,10 @@ use crate::MeshDir;
 use anyhow::{Context, Result};
 use files::Files;
 use serde::{Deserialize, Serialize};
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::path::Path;
-use tallyguard_protocol::ids::{Lineage, ProgramId};
+use tallyguard_protocol::ids::{Lineage, VolumeId};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -77,8 +78,17 @@ impl Register {
     }
 
     /// How many volumes are `wanted`. It reads the whole register.
-    pub fn count(&self, wanted: impl Fn(&Entry) -> bool) -> Result<usize> {
-        self.0.count(wanted)
+    pub fn count(&self, wanted: impl Fn(&Entry) -> bool + Sync) -> Result<usize> {
+        Ok(self.0.scan(|_, entry| wanted(entry).then_some(()))?.len())
+    }
+
+    /// The names of those of `ids` that are registered. It reads the whole register.
+    pub fn names_of(&self, ids: &HashSet<VolumeId>) -> Result<HashMap<VolumeId, String>> {
+        let named = self.0.scan(|name, entry| {
+            let id = VolumeId::new(entry.home.born_in, name);
+            ids.contains(&id).then(|| (id, name.to_owned()))
+        })?;
+        Ok(named.into_iter().collect())
     }
 
     /// The home of a new volume: whichever of `cells` keeps the fewest.
@@ -96,10 +106,6 @@ impl Register {
     /// Each program that has been signed, with its highest security version.
     pub fn releases(&self) -> impl Iterator<Item = (&str, u32)> {
         self.0.index.programs.iter().map(|(name, &version)| (name.as_str(), version))
-    }
-
-    pub fn program_named(&self, id: ProgramId) -> Option<&str> {
-        self.releases().map(|(name, _)| name).find(|name| ProgramId::new(name) == id)
     }
 }
 

@@ -91,7 +91,7 @@ impl Channel {
         true
     }
 
-    /// Tells the cell, once, if `error` blames the disk. It is a sign of an attack.
+    /// Tells the cell, once, if `error` is a sign of an attack that it may not have seen.
     pub fn raise_alarm(&mut self, error: &Error, out: &mut Outputs) {
         let why = match error {
             Error::Alarm { reason: Refusal::Missing, .. } => BadDisk::Missing,
@@ -99,6 +99,10 @@ impl Channel {
             Error::Alarm { reason: Refusal::Forked, .. } => BadDisk::Forked,
             Error::Alarm { reason: Refusal::Corrupt, .. } => BadDisk::Corrupt,
             Error::Alarm { reason: Refusal::MeshBehind, .. } => BadDisk::MeshBehind,
+            Error::Alarm { reason: Refusal::WrongMesh, .. } if self.session.is_some() => {
+                BadDisk::WrongMesh
+            }
+            Error::Fenced => BadDisk::Fenced,
             _ => return,
         };
         self.ask(Command::Alarm(why), true, out);

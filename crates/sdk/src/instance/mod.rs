@@ -318,7 +318,8 @@ impl Instance {
         });
         if let Some(error) = end {
             outputs.clear();
-            if let (Phase::Booting(..), Purpose::Serve) = (&*phase, self.purpose) {
+            let is_booting = matches!(phase, Phase::Booting(..));
+            if self.purpose == Purpose::Serve && (is_booting || matches!(error, Error::Fenced)) {
                 channel.raise_alarm(&error, outputs);
             }
             *phase = Phase::Ended(error);

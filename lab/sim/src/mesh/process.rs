@@ -163,6 +163,7 @@ impl World {
                 self.relay_again(ticket.program, self.nodes[id].place.cell, ticket.frame);
             }
             Output::Admin { ticket, reply } => self.admin_replied(id, ticket, reply),
+            Output::Events { .. } => {}
             Output::Ship { addresses, request } => self.ship(id, &addresses, request),
             Output::ForgetPredecessors => {
                 self.audit_activated(id, "deleted its predecessors' logs");

@@ -33,6 +33,7 @@ pub fn ledger(old: stored::State) -> Ledger {
         imports: Imports::default(),
         rules: Default::default(),
         freezes: Default::default(),
+        events: Default::default(),
         progress: Default::default(),
         last_order: old.last_order.map(last_order),
         // An identity of that release acted from its first commit.

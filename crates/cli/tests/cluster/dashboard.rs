@@ -1,0 +1,182 @@
+//! The dashboard's queries and the alert rules, in a real Prometheus that scrapes a running mesh.
+
+use crate::support::rehearsal::Rehearsal;
+use crate::support::{Process, eventually, run};
+use serde_json::{Value, json};
+use std::io::{self, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::process::Command;
+use tallyguard_platform::tied_command;
+
+const DASHBOARD: &str = include_str!("../../../../deploy/grafana-dashboard.json");
+const ALERTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/alerts.yml");
+
+struct Prometheus {
+    address: SocketAddr,
+    _process: Process,
+}
+
+impl Prometheus {
+    /// Scrapes the jobs that the monitoring page describes.
+    fn start(operator: &mut Rehearsal) -> Self {
+        let [nodes, relays] = ["127.0.0.{1,2,3}:7409", "127.0.0.1:7408"].map(|addresses| {
+            json!(Vec::from_iter(operator.shell(&format!("echo {addresses}")).split_whitespace()))
+        });
+        // JSON is YAML too.
+        let config = json!({
+            "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
+            "rule_files": [ALERTS],
+            "scrape_configs": [
+                {"job_name": "tallyguard-node",
+                 "static_configs": [{"targets": nodes, "labels": {"cell": "main"}}]},
+                {"job_name": "tallyguard-relay", "static_configs": [{"targets": relays}]},
+            ],
+        });
+        std::fs::write(operator.path("prometheus.yml"), config.to_string()).unwrap();
+        let script = "exec prometheus --config.file=prometheus.yml --storage.tsdb.path=prometheus \
+                      --web.listen-address=127.0.0.1:0 --log.format=json 2>&1";
+        let mut process =
+            Process::spawn(tied_command("sh").args(["-c", script]).current_dir(operator.path("")));
+        let address = loop {
+            let line = process.read_line().expect("Prometheus takes the config and the rules");
+            eprintln!("{line}");
+            let line: Value = serde_json::from_str(&line).unwrap();
+            if line["msg"] == "Listening on" {
+                break line["address"].as_str().unwrap().parse().unwrap();
+            }
+        };
+        let prometheus = Self { address, _process: process };
+        eventually("Prometheus is ready", || prometheus.get("/-/ready").map(drop));
+        prometheus
+    }
+
+    /// None while it starts up. HTTP 1.0 keeps the body in one piece.
+    fn get(&self, path: &str) -> Option<String> {
+        let mut stream = TcpStream::connect(self.address).unwrap();
+        write!(stream, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
+        let response = io::read_to_string(stream).unwrap();
+        let (head, body) = response.split_once("\r\n\r\n").unwrap();
+        (head.split(' ').nth(1) != Some("503")).then(|| body.to_owned())
+    }
+
+    fn api(&self, path: &str) -> Value {
+        let body = self.get(&format!("/api/v1/{path}")).unwrap();
+        let mut answer: Value = serde_json::from_str(&body).unwrap();
+        assert_eq!(answer["status"], "success", "{answer}");
+        answer["data"].take()
+    }
+
+    /// Each series's legend and value, with the variables filled in as Grafana would.
+    fn series(&self, target: &Value, cell: &str) -> Vec<(String, f64)> {
+        let query = target["expr"].as_str().unwrap();
+        let query = query.replace("$cell", cell).replace("$__rate_interval", "10m");
+        let escaped: String = query.bytes().map(|byte| format!("%{byte:02X}")).collect();
+        let read = |series: &Value| {
+            let mut legend = target["legendFormat"].as_str().unwrap().to_owned();
+            for (label, value) in series["metric"].as_object().unwrap() {
+                legend = legend.replace(&format!("{{{{{label}}}}}"), value.as_str().unwrap());
+            }
+            assert!(!legend.contains("{{"), "{query} lacks a label of its legend {legend}");
+            (legend, series["value"][1].as_str().unwrap().parse().unwrap())
+        };
+        let found = self.api(&format!("query?query={escaped}"));
+        found["result"].as_array().unwrap().iter().map(read).collect()
+    }
+
+    #[track_caller]
+    fn await_panel(&self, title: &str, legend: &str, wanted: impl Fn(f64) -> bool) {
+        let (_, target) = targets().into_iter().find(|(panel, _)| panel == title).unwrap();
+        let shows = |(name, value): &(String, f64)| name == legend && wanted(*value);
+        eventually(title, || self.series(&target, ".*").iter().any(shows).then_some(()));
+    }
+
+    /// Whether or not it has yet held for long enough to fire.
+    #[track_caller]
+    fn await_alert(&self, name: &str) {
+        eventually(name, || self.alerts().iter().any(|it| it == name).then_some(()));
+    }
+
+    fn alerts(&self) -> Vec<Value> {
+        let active = self.api("alerts");
+        let name = |alert: &Value| alert["labels"]["alertname"].clone();
+        active["alerts"].as_array().unwrap().iter().map(name).collect()
+    }
+
+    fn rules(&self) -> Vec<Value> {
+        let loaded = self.api("rules");
+        let rules = |group: &Value| group["rules"].as_array().unwrap().clone();
+        loaded["groups"].as_array().unwrap().iter().flat_map(rules).collect()
+    }
+}
+
+/// Every query, beside the title of its panel.
+fn targets() -> Vec<(String, Value)> {
+    let dashboard: Value = serde_json::from_str(DASHBOARD).unwrap();
+    let panels = dashboard["panels"].as_array().unwrap().iter().filter(|it| it["type"] != "row");
+    let of_panel = |panel: &Value| {
+        let title = panel["title"].as_str().unwrap().to_owned();
+        let targets = panel["targets"].as_array().unwrap().clone();
+        targets.into_iter().map(move |target| (title.clone(), target))
+    };
+    panels.flat_map(of_panel).collect()
+}
+
+#[test]
+fn every_query_has_data_and_the_panels_and_alerts_show_an_attack_and_an_outage() {
+    if run(Command::new("sh").args(["-c", "command -v prometheus"])).code != Some(0) {
+        // The test harness would hide `eprintln!`.
+        return io::stderr().write_all(b"SKIPPED: the dashboard. Install Prometheus.\n").unwrap();
+    }
+    let (mut operator, _) = Rehearsal::set_up();
+    operator.shell("stop host-1 agent; start host-1 agent --metrics 127.0.0.1:7408");
+    let (prometheus, load) = (Prometheus::start(&mut operator), operator.load());
+
+    prometheus.await_panel("Failures tolerated", "main", |voters| voters == 1.0);
+    prometheus.await_panel("Condition", "main: open", |nodes| nodes == 3.0);
+    prometheus.await_panel("Nodes that need attention", "main", |nodes| nodes == 0.0);
+    prometheus.await_panel("Relays out of reach of a cell", "relays", |relays| relays == 0.0);
+    prometheus.await_panel("Volumes", "main", |volumes| volumes == 4.0);
+    prometheus.await_panel("Requests served", "advance", |rate| rate > 0.0);
+    assert_eq!(targets().len(), DASHBOARD.matches("\"expr\"").count());
+    for (title, target) in targets() {
+        let has_data = || prometheus.series(&target, "main").iter().any(|it| it.1.is_finite());
+        eventually(&title, || has_data().then_some(()));
+        let is_by_cell = target["expr"].as_str().unwrap().contains("$cell");
+        assert_eq!(prometheus.series(&target, "another").is_empty(), is_by_cell, "{title}");
+    }
+    assert!(DASHBOARD.contains(r#"label_values(up{job=\"tallyguard-node\"}, cell)"#));
+    let cells = prometheus.api("label/cell/values?match[]=up%7Bjob=%22tallyguard-node%22%7D");
+    assert_eq!(cells, json!(["main"]));
+    let is_sound = |rule: &Value| rule["health"] == "ok";
+    eventually("every rule has been evaluated", || {
+        prometheus.rules().iter().all(is_sound).then_some(())
+    });
+
+    // A counter's rise shows only after a sample from before it.
+    let rate_of_each = |series: Vec<(String, f64)>| (series.len() == 3).then_some(());
+    let (_, by_node) = targets().into_iter().find(|(title, _)| title == "Writes by node").unwrap();
+    eventually("each node has been scraped", || rate_of_each(prometheus.series(&by_node, "main")));
+    prometheus.await_panel("Refused boots", "stale", |boots| boots == 0.0);
+    assert!(!prometheus.alerts().contains(&json!("TallyguardBootRefused")));
+    operator.shell(
+        r#"cp -r host-1/account-1 old
+        echo '{"op": "put", "key": "balance", "value": "0"}' | kv host-1 account-1
+        rm -r host-1/account-1; mv old host-1/account-1; kv host-1 account-1 || true"#,
+    );
+    prometheus.await_panel("Refused boots", "stale", |boots| boots >= 1.0);
+    prometheus.await_alert("TallyguardBootRefused");
+
+    operator.shell("stop node-1 node; stop node-2 platform");
+    prometheus.await_panel("Nodes that need attention", "main", |nodes| nodes == 2.0);
+    prometheus.await_panel("Failures tolerated", "main", |voters| voters == 0.0);
+    for alert in ["NodeDown", "CannotRestart", "OneFailureFromClosing", "CellDegraded"] {
+        prometheus.await_alert(&format!("Tallyguard{alert}"));
+    }
+    operator.assert_kept(&load.stop_unharmed());
+
+    operator.shell("start node-2 platform; stop node-2 node; start node-1 node; start node-2 node");
+    prometheus.await_panel("Condition", "main: majority_restarted", |nodes| nodes >= 1.0);
+    prometheus.await_panel("Relays out of reach of a cell", "relays", |relays| relays == 1.0);
+    prometheus.await_alert("TallyguardCellClosed");
+    prometheus.await_alert("TallyguardNoLeader");
+}
