@@ -54,16 +54,6 @@ impl CellArg {
         let cell = mesh.cell(self.cell.as_deref())?;
         Ok((mesh, cell))
     }
-
-    /// The cell that is named, or else every one that has been founded.
-    pub fn open_all(&self) -> anyhow::Result<(MeshDir, Vec<Cell>)> {
-        let mesh = self.mesh.open()?;
-        let mut cells: Vec<Cell> = mesh.cells().into_iter().filter(Cell::is_founded).collect();
-        if self.cell.is_some() || cells.is_empty() {
-            cells = vec![mesh.cell(self.cell.as_deref())?];
-        }
-        Ok((mesh, cells))
-    }
 }
 
 #[derive(clap::Args)]

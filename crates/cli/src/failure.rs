@@ -1,7 +1,7 @@
 //! How an error becomes an exit code, and an `error` value under `--json`.
 
 use crate::output::Output;
-use serde_json::json;
+use serde_json::{Value, json};
 use std::fmt::Display;
 use std::io;
 use tallyguard_ops::manifests::WrongProgram;
@@ -46,18 +46,16 @@ pub fn report(error: &anyhow::Error, output: Output) -> u8 {
     if let Some(&Exit(exit)) = error.downcast_ref() {
         return exit;
     }
-    let (exit, code) = classify(error);
     tallyguard_serve::logging::say(format_args!("error: {error:#}"));
     if output.json {
-        print_json(code, format!("{error:#}"));
+        print_json(error);
     }
-    exit
+    classify(error).0
 }
 
 pub fn exit_on_bad_arguments(error: clap::Error) -> ! {
     if error.use_stderr() && std::env::args_os().any(|argument| argument == "--json") {
-        let failure = Failure::usage(&error);
-        print_json(Some(failure.code), failure.message);
+        print_json(&Failure::usage(&error).into());
     }
     error.exit()
 }
@@ -91,10 +89,14 @@ pub fn code_of_launch(error: &LaunchError) -> Code {
     }
 }
 
-fn print_json(code: Option<Code>, message: String) {
-    let error = code.map_or(json!("failed"), |code| json!(code));
+pub fn to_json(error: &anyhow::Error) -> Value {
+    let code = classify(error).1.map_or(json!("failed"), |code| json!(code));
+    json!({"ok": false, "error": code, "message": format!("{error:#}")})
+}
+
+fn print_json(error: &anyhow::Error) {
     // Standard error has the message already, should standard output be closed.
-    let _ = Output::new(true).print(&json!({"ok": false, "error": error, "message": message}), "");
+    let _ = Output::new(true).print(&to_json(error), "");
 }
 
 #[cfg(test)]

@@ -5,9 +5,9 @@ use crate::cell::Cell;
 use crate::orders::Leader;
 use anyhow::Result;
 use std::time::Duration;
-use tallyguard_protocol::admin::{AdminReply, AdminRequest, PAGE_ITEMS};
+use tallyguard_protocol::admin::{AdminReply, AdminRequest, ListedVolume, PAGE_ITEMS};
 use tallyguard_protocol::event::RecordedEvent;
-use tallyguard_protocol::ids::Hash;
+use tallyguard_protocol::ids::{Hash, VolumeId};
 
 pub struct CellEvents {
     /// The oldest first.
@@ -33,5 +33,35 @@ pub fn events(cell: &Cell, timeout: Duration) -> Result<CellEvents> {
         if events.len() - before < PAGE_ITEMS {
             return Ok(CellEvents { dropped: end - events.len() as u64, events });
         }
+    }
+}
+
+/// A cell's volumes, in an order that their ids fix. One that is created meanwhile may be missed.
+pub struct VolumePages {
+    leader: Leader,
+    index: u64,
+    after: Option<VolumeId>,
+    has_ended: bool,
+}
+
+impl VolumePages {
+    pub fn open(cell: &Cell, after: Option<VolumeId>, timeout: Duration) -> Result<Self> {
+        let mut leader = Leader::of(cell.clone(), timeout)?;
+        Ok(Self { index: leader.review()?.index, leader, after, has_ended: false })
+    }
+
+    /// None after the last page, which may be empty.
+    pub fn next_page(&mut self) -> Result<Option<Vec<ListedVolume>>> {
+        if self.has_ended {
+            return Ok(None);
+        }
+        let request = AdminRequest::Volumes { nonce: Hash::random(), after: self.after };
+        let page = self.leader.page(&request, self.index, |reply| match reply {
+            AdminReply::Volumes(page) => Some(page),
+            _ => None,
+        })?;
+        self.after = page.items.last().map(|listed| listed.volume);
+        self.has_ended = page.items.len() < PAGE_ITEMS;
+        Ok(Some(page.items))
     }
 }

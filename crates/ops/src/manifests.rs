@@ -154,10 +154,7 @@ fn register(
     volumes: &[String],
     hints: Hints,
 ) -> Result<Vec<Home>> {
-    let mut cells: Vec<Cell> = mesh.cells().into_iter().filter(Cell::is_founded).collect();
-    if hints.cell.is_some() || cells.is_empty() {
-        cells = vec![mesh.cell(hints.cell)?];
-    }
+    let cells = mesh.founded_cells(hints.cell)?;
     let lineage = |cell: &Cell| Ok(cell.charter()?.terms.rules.lineage());
     let lineages = cells.iter().map(lineage).collect::<Result<Vec<_>>>()?;
     // With one cell, a name has one possible birthplace, whatever the register has lost.

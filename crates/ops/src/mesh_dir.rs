@@ -75,6 +75,12 @@ impl MeshDir {
         }
     }
 
+    /// The cell of that name, or else every one that has been founded.
+    pub fn founded_cells(&self, name: Option<&str>) -> Result<Vec<Cell>> {
+        let founded: Vec<Cell> = self.cells().into_iter().filter(Cell::is_founded).collect();
+        if name.is_some() || founded.is_empty() { Ok(vec![self.cell(name)?]) } else { Ok(founded) }
+    }
+
     /// The cell whose lineage starts with `route`.
     pub fn cell_on(&self, route: Route) -> Result<Cell> {
         let mut problem =

@@ -36,6 +36,8 @@ pub enum AdminRequest {
     Activate(Box<SignedActivation>),
     /// Any member answers with [`AdminReply::Events`]: the first of those numbered above `after`.
     Events { nonce: Hash, after: u64 },
+    /// Any member answers with [`AdminReply::Volumes`]: the first of those that follow `after`.
+    Volumes { nonce: Hash, after: Option<VolumeId> },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +54,7 @@ pub enum AdminReply {
     /// The node has halted, but its memory is not on its disk. It exits once it is.
     HaltedInMemory(DiskFault),
     Events(Box<FromCell<Page<RecordedEvent>>>),
+    Volumes(Box<FromCell<Page<ListedVolume>>>),
 }
 
 /// A volume's standing at some moment after the nonce arrived.
@@ -102,6 +105,26 @@ pub struct Page<T> {
 
 impl Statement for Page<RecordedEvent> {
     const KIND: &'static str = "page of events";
+}
+
+/// What a list shows of a volume. It has no counter, since the latest is known only to a majority.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedVolume {
+    pub volume: VolumeId,
+    pub state: ListedState,
+    pub program: Option<ProgramId>,
+    pub machine: Option<MachineTag>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ListedState {
+    Live { security_version: u32 },
+    Destroyed,
+    Moved,
+}
+
+impl Statement for Page<ListedVolume> {
+    const KIND: &'static str = "page of volumes";
 }
 
 impl AdminRequest {

@@ -3,7 +3,7 @@
 
 use crate::frame::{Answer, Caller, Request};
 use crate::ids::{MachineTag, OwnerId, ProgramId, VolumeId};
-use crate::record::{BadDisk, Command, Standing};
+use crate::record::{AlarmReason, Command, Standing};
 use serde::{Deserialize, Serialize};
 
 /// The names in it were attested in the launch's handshake.
@@ -27,7 +27,7 @@ pub enum EventKind {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Reason {
     /// The program's own word, with its MAC.
-    Disk(BadDisk),
+    Reported(AlarmReason),
     Destroyed,
     VersionTooLow,
     SignerRetired,
@@ -50,8 +50,8 @@ impl Event {
     /// What a program reports of itself in `request`, if anything.
     pub fn reported_in(request: &Request) -> Option<Self> {
         let kind = match request.command {
-            Command::Alarm(BadDisk::Fenced) => EventKind::Fenced,
-            Command::Alarm(why) => EventKind::Refused(Reason::Disk(why)),
+            Command::Alarm(AlarmReason::Fenced) => EventKind::Fenced,
+            Command::Alarm(why) => EventKind::Refused(Reason::Reported(why)),
             _ => return None,
         };
         Some(Self::new(kind, &request.caller))
@@ -96,7 +96,7 @@ impl EventKind {
         Some(match self {
             Self::Claimed => return None,
             Self::Fenced => "fenced",
-            Self::Refused(Reason::Disk(why)) => why.as_str(),
+            Self::Refused(Reason::Reported(why)) => why.as_str(),
             Self::Refused(Reason::Destroyed) => "destroyed",
             Self::Refused(Reason::VersionTooLow) => "version_too_low",
             Self::Refused(Reason::SignerRetired) => "not_attested",

@@ -73,8 +73,8 @@ pub enum Command {
         digest: Digest,
     },
     Destroy,
-    /// Changes nothing. The sender refused to boot, and says why so that nodes can count it.
-    Alarm(BadDisk),
+    /// Changes nothing. The sender has ended, and says why so that the cell can record it.
+    Alarm(AlarmReason),
     /// Leaves the volume with no owner, if it is still at this epoch. The head then stays where it
     /// is, so that a claimant can catch up with an owner that was writing faster than it could claim.
     Fence {
@@ -82,9 +82,9 @@ pub enum Command {
     },
 }
 
-/// Why a disk could not show the head.
+/// What only a program can see: why its disk could not show the head, or that it was fenced.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum BadDisk {
+pub enum AlarmReason {
     Missing,
     Stale,
     Forked,
@@ -97,7 +97,7 @@ pub enum BadDisk {
     Fenced,
 }
 
-impl BadDisk {
+impl AlarmReason {
     /// The `error` value that the program ends with.
     pub fn as_str(self) -> &'static str {
         match self {

@@ -170,6 +170,7 @@ fn is_believed(request: &AdminRequest) -> bool {
         | AdminRequest::Offer { .. }
         | AdminRequest::Inspect { .. }
         | AdminRequest::Events { .. }
+        | AdminRequest::Volumes { .. }
         | AdminRequest::Review { .. } => Some(true),
         AdminRequest::Install { charter, offers } => {
             let _ = draft_genesis(&charter.terms.rules, offers);

@@ -55,7 +55,8 @@ struct NamedEvent {
 }
 
 pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
-    let (mesh, cells) = args.cell.open_all()?;
+    let mesh = args.cell.mesh.open()?;
+    let cells = mesh.founded_cells(args.cell.cell.as_deref())?;
     let (mut report, mut recorded) = (Report::default(), Vec::new());
     for cell in &cells {
         let listed = listing::events(cell, args.timeout.timeout)?;

@@ -12,6 +12,7 @@ mod events;
 mod further_files;
 mod growth;
 mod launches;
+mod listing;
 mod middleman;
 mod node;
 mod recovery;

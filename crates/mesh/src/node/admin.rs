@@ -46,6 +46,12 @@ impl<T> Node<T> {
                     (state.events.last_number(), state.events.after(after, PAGE_ITEMS))
                 }))
             }
+            AdminRequest::Volumes { after, .. } => {
+                Some(self.page(&request, AdminReply::Volumes, |state| {
+                    let rows = state.rows.after(after, PAGE_ITEMS).into_iter();
+                    (state.volumes(), rows.map(|(volume, row)| row.listed_as(volume)).collect())
+                }))
+            }
             AdminRequest::Activate(order) => self.petition(Petition::Activate(order), ticket),
             AdminRequest::Order(order) => self.petition(Petition::Order(order), ticket),
             AdminRequest::Import(consignment) => {

@@ -117,9 +117,9 @@ mod tests {
     use super::*;
     use tallyguard_protocol::event::Reason;
     use tallyguard_protocol::ids::{OwnerId, ProgramId, VolumeId};
-    use tallyguard_protocol::record::BadDisk;
+    use tallyguard_protocol::record::AlarmReason;
 
-    const STALE: EventKind = EventKind::Refused(Reason::Disk(BadDisk::Stale));
+    const STALE: EventKind = EventKind::Refused(Reason::Reported(AlarmReason::Stale));
 
     /// Records an event of a new launch.
     fn add(events: &mut Events, kind: EventKind, machine: usize, volume: usize) -> Event {
@@ -157,6 +157,7 @@ mod tests {
             add(&mut events, EventKind::Claimed, volume % 2_000, volume);
         }
         assert!(honest.iter().all(|event| events.contains(event)));
+        assert!(tallyguard_protocol::wire::LOG_ENTRY.encode(&events).len() < 3 << 20);
         assert_eq!((all(&events).len(), all(&snapshot).len()), (2 * MAX_EVENTS, honest.len()));
     }
 

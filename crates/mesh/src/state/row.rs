@@ -1,6 +1,7 @@
 //! What a cell keeps for one volume, and what a program's command does to it.
 
 use serde::{Deserialize, Serialize};
+use tallyguard_protocol::admin::{ListedState, ListedVolume};
 use tallyguard_protocol::event::{Event, EventKind};
 use tallyguard_protocol::frame::{Caller, Request};
 use tallyguard_protocol::ids::{MachineTag, ProgramId, VolumeId};
@@ -62,6 +63,18 @@ impl Row {
 
     pub fn new(standing: Standing, binding: Binding) -> Self {
         Self { standing, binding, exported: None }
+    }
+
+    pub fn listed_as(&self, volume: VolumeId) -> ListedVolume {
+        let state = match self.standing {
+            Standing::Live(Record { security_version, .. }) => {
+                ListedState::Live { security_version }
+            }
+            Standing::Destroyed => ListedState::Destroyed,
+            // A volume that is unknown has no row.
+            Standing::Moved { .. } | Standing::Unknown => ListedState::Moved,
+        };
+        ListedVolume { volume, state, program: self.binding.program, machine: self.binding.machine }
     }
 
     /// Whether the volume is live and belongs to another program than this one.

@@ -64,6 +64,25 @@ impl<V> VolumeMap<V> {
         self.shards[number].iter()
     }
 
+    /// The first `limit` rows after `cursor`, in an order that depends only on the ids. So a cursor
+    /// holds good on any member, however the map grows.
+    pub fn after(&self, cursor: Option<VolumeId>, limit: usize) -> Vec<(VolumeId, &V)> {
+        // With its bits reversed, the ids that share their low bits, and so a shard, are a range.
+        let rank = |volume: VolumeId| u128::from_le_bytes(volume.0).reverse_bits();
+        let span = u128::MAX >> self.shards.len().next_power_of_two().ilog2();
+        let mut from = cursor.map_or(Some(0), |volume| rank(volume).checked_add(1));
+        let mut page = Vec::new();
+        while let Some(first) = from.filter(|_| page.len() < limit) {
+            let (range, sorted) = (first..=first | span, page.len());
+            let shard = self.shard(self.shard_of(VolumeId(first.reverse_bits().to_le_bytes())));
+            page.extend(shard.filter(|&(volume, _)| range.contains(&rank(volume))));
+            page[sorted..].sort_by_cached_key(|&(volume, _)| rank(volume));
+            from = range.end().checked_add(1);
+        }
+        page.truncate(limit);
+        page
+    }
+
     fn shard_of(&self, volume: VolumeId) -> usize {
         shard_among(self.shards.len(), volume)
     }

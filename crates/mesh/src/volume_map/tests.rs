@@ -98,3 +98,24 @@ fn shards_stay_small_and_writes_beside_two_snapshots_copy_no_row_and_leave_none_
     (0..2).for_each(|_| write_all(&mut map));
     assert_eq!((copies.get(), rows_in_memory()), (0, VOLUMES));
 }
+
+#[test]
+fn pages_give_each_volume_once_while_the_map_grows_between_them() {
+    let id = |number: usize| VolumeId::new(Lineage([1; 32]), &number.to_string());
+    for (before, limit) in [(0, 5), (1, 1), (500, 7), (3_000, 100), (20_000, 2_048)] {
+        let (mut map, mut listed, mut cursor) = (VolumeMap::default(), Vec::new(), None);
+        (0..before).for_each(|number| map.insert(id(number), number));
+        loop {
+            let page = map.after(cursor, limit);
+            listed.extend(page.iter().map(|&(_, &number)| number));
+            if page.len() < limit {
+                break;
+            }
+            cursor = page.last().map(|&(volume, _)| volume);
+            (map.len()..map.len() + limit / 2).for_each(|number| map.insert(id(number), number));
+        }
+        listed.sort_unstable();
+        assert!(listed.is_sorted_by(|a, b| a < b), "a volume was listed twice");
+        assert!(listed.into_iter().take(before).eq(0..before));
+    }
+}

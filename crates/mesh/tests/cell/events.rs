@@ -7,7 +7,7 @@ use tallyguard_protocol::event::Event;
 use tallyguard_protocol::frame::{Caller, Request};
 use tallyguard_protocol::ids::{Hash, MachineTag, MemberId, OwnerId};
 use tallyguard_protocol::order::Action;
-use tallyguard_protocol::record::{BadDisk, Command, Sender};
+use tallyguard_protocol::record::{AlarmReason, Command, Sender};
 
 fn events_on(cell: &mut Cell, member: MemberId) -> Vec<Event> {
     let request = AdminRequest::Events { nonce: Hash::random(), after: 0 };
@@ -44,12 +44,12 @@ fn each_claim_fencing_and_refusal_is_recorded_once_however_many_voters_see_it() 
     for (caller, command) in [
         (first, Command::Head),
         (stale, Command::Head),
-        (stale, Command::Alarm(BadDisk::Stale)),
+        (stale, Command::Alarm(AlarmReason::Stale)),
         (other, claim(record)),
         (second, claim(record)),
         (second, claim(record)),
         (first, advance),
-        (first, Command::Alarm(BadDisk::Fenced)),
+        (first, Command::Alarm(AlarmReason::Fenced)),
         (old, Command::Head),
     ] {
         ask_every_voter(&mut cell, caller, command);
@@ -80,7 +80,7 @@ fn events_outlive_the_leader_every_other_member_and_a_recovery() {
     let mut cell = Cell::found(3, 0);
     cell.written_volume("a");
     let (stale, follower) = (cell.caller("a"), cell.followers()[0]);
-    let alarm = Request { caller: stale, serial: 0, command: Command::Alarm(BadDisk::Stale) };
+    let alarm = Request { caller: stale, serial: 0, command: Command::Alarm(AlarmReason::Stale) };
     cell.node(follower).node.request(alarm, ());
     let mut seat = cell.kill(cell.leader().unwrap());
     for _ in 0..3 {
@@ -104,12 +104,12 @@ fn events_outlive_the_leader_every_other_member_and_a_recovery() {
 fn a_flood_of_alarms_flushes_nothing_of_another_machine() {
     let mut cell = Cell::found(3, 0);
     let (victim, voter) = (cell.caller("a"), cell.leader().unwrap());
-    ask_every_voter(&mut cell, victim, Command::Alarm(BadDisk::Forked));
+    ask_every_voter(&mut cell, victim, Command::Alarm(AlarmReason::Forked));
     for launch in 0..40_000_u128 {
         let mut caller = Caller { machine: MachineTag([9; 8]), ..victim };
         caller.sender.owner = OwnerId(launch.to_le_bytes());
         caller.volume.0 = (launch % 500).to_le_bytes();
-        let command = Command::Alarm(BadDisk::Stale);
+        let command = Command::Alarm(AlarmReason::Stale);
         cell.node(voter).node.request(Request { caller, serial: 0, command }, ());
     }
     cell.run(1_000);

@@ -12,6 +12,8 @@ use tallyguard_mesh::Retention;
 const SECTOR: u64 = 512;
 /// A launch's mark, checkpoint and first segment.
 const FIRST_FILES: u64 = 3;
+/// The most that the record of events adds to a checkpoint.
+const EVENT_RECORD: u64 = 3 << 20;
 
 /// Fails unless a node could start a log in `dir`. It writes nothing.
 pub fn check_writable(dir: &Dir) -> io::Result<()> {
@@ -54,5 +56,5 @@ pub fn needed(retention: Retention, volumes: u64) -> u64 {
     let (checkpoint, records) = retention.disk_use(volumes, volumes);
     // Padding to whole blocks can double the records. A new checkpoint is written beside the old
     // one, and meanwhile the log goes on into more segments.
-    2 * (2 * records + 2 * checkpoint + 4 * SEGMENT_SIZE)
+    2 * (2 * records + 2 * (checkpoint + EVENT_RECORD) + 4 * SEGMENT_SIZE)
 }

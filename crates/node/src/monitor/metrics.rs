@@ -7,10 +7,10 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 use tallyguard_protocol::event::{Event, EventKind, Reason};
 use tallyguard_protocol::frame::{Answer, Request};
-use tallyguard_protocol::record::{BadDisk, Command, Standing};
+use tallyguard_protocol::record::{AlarmReason, Command, Standing};
 
-const BAD_DISKS: [BadDisk; 6] = {
-    use BadDisk::*;
+const BAD_DISKS: [AlarmReason; 6] = {
+    use AlarmReason::*;
     [Missing, Stale, Forked, Corrupt, MeshBehind, WrongMesh]
 };
 
@@ -159,7 +159,8 @@ impl Metrics {
 
     /// An alarm may reach several voters, so it is counted only by the one that got it recorded.
     pub fn count_event(&self, event: &Event) {
-        let is_its_reason = |&why: &BadDisk| event.kind == EventKind::Refused(Reason::Disk(why));
+        let is_its_reason =
+            |&why: &AlarmReason| event.kind == EventKind::Refused(Reason::Reported(why));
         if let Some(at) = BAD_DISKS.iter().position(is_its_reason) {
             self.bad_disks[at].inc();
         }

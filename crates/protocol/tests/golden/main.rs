@@ -14,7 +14,7 @@ use tallyguard_protocol::keys::{CellSecret, Secret, SigningKey};
 use tallyguard_protocol::manifest::SignedManifest;
 use tallyguard_protocol::order::{Halt, SignedOrder};
 use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
-use tallyguard_protocol::record::{BadDisk, Command, Record, Standing};
+use tallyguard_protocol::record::{AlarmReason, Command, Record, Standing};
 use tallyguard_protocol::signed::{Signed, Statement};
 use tallyguard_protocol::token::{Credentials, Enrolment, Machine};
 use tallyguard_protocol::wire;
@@ -120,10 +120,10 @@ impl Vectors {
             ("claim", Command::Claim { epoch: 16385, digest }),
             ("advance", Command::Advance { counter: 1 << 48, digest }),
             ("destroy", Command::Destroy),
-            ("missing", Command::Alarm(BadDisk::Missing)),
-            ("stale", Command::Alarm(BadDisk::Stale)),
-            ("forked", Command::Alarm(BadDisk::Forked)),
-            ("corrupt", Command::Alarm(BadDisk::Corrupt)),
+            ("missing", Command::Alarm(AlarmReason::Missing)),
+            ("stale", Command::Alarm(AlarmReason::Stale)),
+            ("forked", Command::Alarm(AlarmReason::Forked)),
+            ("corrupt", Command::Alarm(AlarmReason::Corrupt)),
         ] {
             request.clear();
             session.seal_request(300, command, &mut request);

@@ -9,7 +9,7 @@ use tallyguard_protocol::frame::{Answer, MAX_FRAME, Session};
 use tallyguard_protocol::handshake::HandshakeError;
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::planted::Bug;
-use tallyguard_protocol::record::{BadDisk, Command, Record, Sender, Standing};
+use tallyguard_protocol::record::{AlarmReason, Command, Record, Sender, Standing};
 
 /// More requests than this are not sent ahead of an answer. A later one says all they would have.
 const MAX_UNANSWERED: u64 = 16;
@@ -94,15 +94,15 @@ impl Channel {
     /// Tells the cell, once, if `error` is a sign of an attack that it may not have seen.
     pub fn raise_alarm(&mut self, error: &Error, out: &mut Outputs) {
         let why = match error {
-            Error::Alarm { reason: Refusal::Missing, .. } => BadDisk::Missing,
-            Error::Alarm { reason: Refusal::Stale, .. } => BadDisk::Stale,
-            Error::Alarm { reason: Refusal::Forked, .. } => BadDisk::Forked,
-            Error::Alarm { reason: Refusal::Corrupt, .. } => BadDisk::Corrupt,
-            Error::Alarm { reason: Refusal::MeshBehind, .. } => BadDisk::MeshBehind,
+            Error::Alarm { reason: Refusal::Missing, .. } => AlarmReason::Missing,
+            Error::Alarm { reason: Refusal::Stale, .. } => AlarmReason::Stale,
+            Error::Alarm { reason: Refusal::Forked, .. } => AlarmReason::Forked,
+            Error::Alarm { reason: Refusal::Corrupt, .. } => AlarmReason::Corrupt,
+            Error::Alarm { reason: Refusal::MeshBehind, .. } => AlarmReason::MeshBehind,
             Error::Alarm { reason: Refusal::WrongMesh, .. } if self.session.is_some() => {
-                BadDisk::WrongMesh
+                AlarmReason::WrongMesh
             }
-            Error::Fenced => BadDisk::Fenced,
+            Error::Fenced => AlarmReason::Fenced,
             _ => return,
         };
         self.ask(Command::Alarm(why), true, out);

@@ -1,3 +1,5 @@
+mod list;
+
 use crate::args::{MachineArg, MeshArg, SignerArg, TimeoutArg};
 use crate::failure::Failure;
 use crate::launcher::Launcher;
@@ -18,7 +20,7 @@ use tallyguard_platform::OWN_IMAGE;
 use tallyguard_protocol::manifest::SignedManifest;
 use tallyguard_protocol::record::Standing;
 
-/// Look at a volume without disturbing its owner. To retire or move one, see `order`.
+/// Look at volumes without disturbing their owners. To retire or move one, see `order`.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -31,8 +33,11 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Verb {
+    List(list::Args),
     /// Show the volume's counter, digest, owner, program and machine, with its cell's signature.
-    Inspect { name: String },
+    Inspect {
+        name: String,
+    },
     /// Check that a disk holds exactly the volume's latest acked state. It exits as a boot would.
     Verify(Verify),
 }
@@ -55,6 +60,7 @@ struct Verify {
 pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let (mesh, timeout) = (args.mesh.open()?, args.timeout.timeout);
     match args.verb {
+        Verb::List(args) => list::run(&mesh, args, timeout, output),
         Verb::Inspect { name } => {
             inspect(&mesh, &volumes::locate(&mesh, &name, timeout)?, &name, output)
         }

@@ -1,0 +1,192 @@
+use crate::failure::{self, Exit, Failure};
+use crate::output::Output;
+use crate::table::{or_dash, printable};
+use serde::Serialize;
+use std::io::{self, BufWriter, StdoutLock, Write};
+use std::num::NonZeroUsize;
+use std::time::Duration;
+use tallyguard_ops::MeshDir;
+use tallyguard_ops::config::Name;
+use tallyguard_ops::listing::VolumePages;
+use tallyguard_ops::names::Names;
+use tallyguard_protocol::admin::{ListedState, ListedVolume};
+use tallyguard_protocol::ids::VolumeId;
+
+/// Finding names takes a pass over the register, so this many volumes share one.
+const BATCH: usize = 1 << 20;
+
+/// List the volumes that each cell has a record of, in an order that their ids fix.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Only this cell's.
+    #[arg(long, value_name = "NAME", env = "TALLYGUARD_CELL")]
+    cell: Option<String>,
+    /// Stop after this many, and print a cursor if there are more.
+    #[arg(long, value_name = "NUMBER")]
+    limit: Option<NonZeroUsize>,
+    /// Go on from the cursor that an earlier list printed.
+    #[arg(long, value_name = "CURSOR", value_parser = cursor)]
+    after: Option<(Name, VolumeId)>,
+}
+
+fn cursor(text: &str) -> Result<(Name, VolumeId), &'static str> {
+    let parse = |(cell, id): (&str, &str)| Some((cell.parse().ok()?, id.parse().ok()?));
+    text.trim()
+        .rsplit_once(':')
+        .and_then(parse)
+        .ok_or("expected CELL:ID, as `volume list` prints it")
+}
+
+pub fn run(mesh: &MeshDir, args: Args, timeout: Duration, output: Output) -> anyhow::Result<()> {
+    let mut cells = mesh.founded_cells(args.cell.as_deref())?;
+    if let Some((name, _)) = &args.after {
+        let unknown =
+            || Failure::usage(format!("the cursor is for cell {name}, which is not listed"));
+        cells.drain(..cells.iter().position(|cell| cell.name == *name).ok_or_else(unknown)?);
+    }
+    let mut after = args.after.map(|(_, id)| id);
+    let cells =
+        cells.iter().map(|it| Ok((&it.name, VolumePages::open(it, after.take(), timeout)?)));
+    let cells = cells.collect::<anyhow::Result<Vec<_>>>()?;
+    let limit = args.limit.map_or(usize::MAX, usize::from);
+    let (mut names, mut printer) = (Names::read(mesh)?, Printer::start(output)?);
+    let listed = list(cells, limit, &mut names, &mut printer);
+    let printed = match &listed {
+        Ok(next) => printer.finish(next.as_deref()),
+        Err(error) => printer.abort(error),
+    };
+    match (listed, printed) {
+        // A reader such as `head` has had all that it wants.
+        (_, Err(error)) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        (Err(error), _) => Err(Exit(failure::report(&error, Output::new(false))).into()),
+        (Ok(_), printed) => Ok(printed?),
+    }
+}
+
+/// Returns the cursor to go on from, if there are more than `limit`.
+fn list(
+    cells: Vec<(&Name, VolumePages)>,
+    limit: usize,
+    names: &mut Names,
+    printer: &mut Printer,
+) -> anyhow::Result<Option<String>> {
+    let mut batch: Vec<(&Name, ListedVolume)> = Vec::new();
+    let mut print = |batch: &mut Vec<(&Name, ListedVolume)>| {
+        names.look_up_volumes(batch.iter().map(|(_, listed)| listed.volume))?;
+        batch
+            .drain(..)
+            .try_for_each(|(cell, listed)| printer.print(&Line::new(cell, listed, names)))
+    };
+    let mut room = limit;
+    for (cell, mut pages) in cells {
+        while let Some(page) = pages.next_page()? {
+            for listed in page {
+                if room == 0 {
+                    let next = batch.last().map(|(cell, last)| format!("{cell}:{}", last.volume));
+                    return print(&mut batch).map(|()| next);
+                }
+                if batch.len() == BATCH {
+                    print(&mut batch)?;
+                }
+                batch.push((cell, listed));
+                room -= 1;
+            }
+        }
+    }
+    print(&mut batch).map(|()| None)
+}
+
+#[derive(Serialize)]
+struct Line<'a> {
+    volume: String,
+    id: VolumeId,
+    cell: &'a Name,
+    state: &'static str,
+    program: Option<String>,
+    security_version: Option<u32>,
+    machine: Option<String>,
+}
+
+impl<'a> Line<'a> {
+    fn new(cell: &'a Name, listed: ListedVolume, names: &Names) -> Self {
+        let (state, security_version) = match listed.state {
+            ListedState::Live { security_version } => ("live", Some(security_version)),
+            ListedState::Destroyed => ("destroyed", None),
+            ListedState::Moved => ("moved", None),
+        };
+        Self {
+            volume: names.volume(listed.volume),
+            id: listed.volume,
+            cell,
+            state,
+            program: listed.program.map(|id| names.program(id)),
+            security_version,
+            machine: listed.machine.map(|id| names.machine(id)),
+        }
+    }
+}
+
+/// Prints lines as they come, since there may be millions. With `--json` they form one object.
+struct Printer {
+    out: BufWriter<StdoutLock<'static>>,
+    json: bool,
+    is_first: bool,
+}
+
+impl Printer {
+    fn start(output: Output) -> io::Result<Self> {
+        let out = BufWriter::with_capacity(64 << 10, io::stdout().lock());
+        let mut printer = Self { out, json: output.json, is_first: true };
+        match printer.json {
+            true => printer.out.write_all(br#"{"volumes":["#)?,
+            false => printer.columns(["ID", "CELL", "STATE", "PROGRAM", "MACHINE", "VOLUME"])?,
+        }
+        Ok(printer)
+    }
+
+    fn columns(
+        &mut self,
+        [id, cell, state, program, machine, volume]: [&str; 6],
+    ) -> io::Result<()> {
+        let (program, machine, volume) =
+            (printable(program), printable(machine), printable(volume));
+        writeln!(self.out, "{id:32}  {cell:8}  {state:9}  {program:12}  {machine:16}  {volume}")
+    }
+
+    fn print(&mut self, line: &Line) -> anyhow::Result<()> {
+        if !self.json {
+            let (program, machine) =
+                (or_dash(line.program.as_ref()), or_dash(line.machine.as_ref()));
+            let id = line.id.to_string();
+            return Ok(self.columns([
+                &id,
+                line.cell,
+                line.state,
+                &program,
+                &machine,
+                &line.volume,
+            ])?);
+        }
+        if !std::mem::take(&mut self.is_first) {
+            self.out.write_all(b",")?;
+        }
+        Ok(serde_json::to_writer(&mut self.out, line).map_err(io::Error::from)?)
+    }
+
+    fn finish(&mut self, next: Option<&str>) -> io::Result<()> {
+        match next {
+            next if self.json => writeln!(self.out, r#"],"next":{}}}"#, serde_json::json!(next))?,
+            Some(next) => writeln!(self.out, "there are more; go on with --after {next}")?,
+            None => {}
+        }
+        self.out.flush()
+    }
+
+    /// Ends the object that has been begun with the fields of a failure.
+    fn abort(&mut self, error: &anyhow::Error) -> io::Result<()> {
+        if self.json {
+            writeln!(self.out, "],{}", &failure::to_json(error).to_string()[1..])?;
+        }
+        self.out.flush()
+    }
+}
