@@ -142,7 +142,8 @@ fn print_survey(cell: &Cell, survey: &Survey, dry_run: bool, output: Output) -> 
             });
         }
         Err(error) => {
-            (report["error"], report["message"]) = (json!("io"), json!(error.to_string()));
+            (report["error"], report["message"]) =
+                (json!(Code::BadRequest), json!(error.to_string()));
         }
     }
     output.print(&report, text.join("\n"))?;
