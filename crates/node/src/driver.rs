@@ -17,6 +17,7 @@ use tallyguard_mesh::{ExitReason, Node, Output};
 use tallyguard_protocol::cell::CellCard;
 use tallyguard_protocol::frame::{Request, SessionRoot};
 use tallyguard_protocol::handshake::Greeter;
+use tallyguard_protocol::ids::VolumeId;
 use tallyguard_protocol::keys::CellSecret;
 use tallyguard_protocol::order::Receipt;
 use tallyguard_protocol::status::RestartObstacle;
@@ -33,6 +34,12 @@ pub enum Input {
     /// Another thread has finished coding a peer's message.
     Coded,
     Delivered(Box<FromCell<Receipt>>),
+}
+
+impl Input {
+    fn volume(&self) -> Option<VolumeId> {
+        if let Self::Request(request, _) = self { Some(request.caller.volume) } else { None }
+    }
 }
 
 /// Open, but unserved until the cell's identity is known.
@@ -64,6 +71,7 @@ impl Driver {
             let now = Instant::now();
             self.inbox.collect(&mut inputs);
             self.peers.receive(now, &mut self.node);
+            self.node.prefetch(inputs.iter().filter_map(Input::volume));
             inputs.drain(..).for_each(|input| self.take(input));
             self.clerk.serve(&mut self.node, &mut self.doors);
 

@@ -26,7 +26,7 @@ use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::cell::Charter;
 use tallyguard_protocol::disk::DiskFault;
 use tallyguard_protocol::frame::Request;
-use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::ids::{MemberId, VolumeId};
 use tallyguard_protocol::keys::{CellSecret, Secret};
 use tallyguard_protocol::manifest::Role;
 use tallyguard_protocol::order::Receipt;
@@ -214,6 +214,13 @@ impl<T> Node<T> {
             | Message::Submit(_)
             | Message::WantTips
             | Message::Tips(_) => {}
+        }
+    }
+
+    /// Makes requests for `volumes` quicker to take, by loading all their records at once.
+    pub fn prefetch(&self, volumes: impl Iterator<Item = VolumeId>) {
+        if let Stage::Member(me) = &self.stage {
+            me.state().rows.prefetch(volumes);
         }
     }
 

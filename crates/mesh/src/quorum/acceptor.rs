@@ -36,7 +36,6 @@ pub(crate) fn accept(round: &Round, ledger: &Ledger, tips: &mut Tips, now: Durat
     let mut to_sync = None;
     match &round.question {
         Question::Store(advances) => {
-            ledger.state().rows.prefetch(advances.iter().map(|&(volume, _)| volume));
             tips.prefetch(advances.iter().map(|&(volume, _)| volume));
             let ballots = advances.iter().map(|(volume, tip)| (*volume, tip.ballot));
             vote.refused = refusals(round, ledger, ballots);
@@ -56,8 +55,14 @@ pub(crate) fn accept(round: &Round, ledger: &Ledger, tips: &mut Tips, now: Durat
 fn refusals(
     round: &Round,
     ledger: &Ledger,
-    ballots: impl Iterator<Item = (VolumeId, Ballot)>,
+    ballots: impl Iterator<Item = (VolumeId, Ballot)> + Clone,
 ) -> Vec<u32> {
+    // Only a freeze shuts an owner out, and the coordinator allows for those that it has seen
+    // settled. So most rounds need no look at the records, which would cost more than all the rest.
+    if ledger.state().freezes.newest() <= round.settled {
+        return Vec::new();
+    }
+    ledger.state().rows.prefetch(ballots.clone().map(|(volume, _)| volume));
     let refused = (0..)
         .zip(ballots)
         .filter(|&(_, (volume, ballot))| ledger.shuts_out(volume, ballot, round.settled));

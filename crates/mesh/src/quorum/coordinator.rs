@@ -240,6 +240,7 @@ impl<T> Coordinator<T> {
         effects: &mut Vec<Effect<T>>,
     ) {
         assert!(round.has_majority_in(ledger.state()), "an ack has its majority");
+        ledger.state().rows.prefetch(round.waiters().iter().map(|(it, _)| it.caller.volume));
         for (verdict, (request, ticket)) in round.verdicts() {
             let accepted = |record: &Record| !verdict.refused && vouches_for(verdict.item, record);
             match ledger.record_to_ack(&request).filter(accepted) {

@@ -64,6 +64,10 @@ impl<I: Copy, W> Decided<I, W> {
         verdicts.into_iter().zip(waiters)
     }
 
+    pub fn waiters(&self) -> &[W] {
+        &self.0.waiters
+    }
+
     pub fn timing(&self, now: Duration) -> RoundTiming {
         let sync = self.0.votes.last().map(|(_, vote)| vote.sync).unwrap_or_default();
         RoundTiming { total: (now - self.0.began).into(), sync }

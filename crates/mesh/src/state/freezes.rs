@@ -46,6 +46,11 @@ impl Freezes {
         self.settled
     }
 
+    /// The index of the last entry that froze anything.
+    pub fn newest(&self) -> u64 {
+        self.waiting.back().map_or(self.settled, |&(index, _)| index)
+    }
+
     /// Whether an entry after `index` has frozen `volume`, and is not yet settled.
     pub fn has_frozen_after(&self, index: u64, volume: VolumeId) -> bool {
         self.frozen.get(&volume).is_some_and(|&at| at > index)
