@@ -22,10 +22,15 @@ struct Envelope<T> {
 pub trait Document: Serialize + DeserializeOwned {
     /// Names the document in its file and in errors.
     const FORMAT: &'static str;
-    /// What it is written as. Every earlier version must still parse.
+    /// The newest version. Every earlier version must still parse.
     const VERSION: u32 = 1;
     /// Only the file's owner may read it.
     const SECRET: bool = false;
+
+    /// What this one is written as. One that uses nothing new may stay readable by older releases.
+    fn version(&self) -> u32 {
+        Self::VERSION
+    }
 
     fn load(path: &Path) -> Result<Self> {
         let text = read_text(path).with_context(|| format!("cannot load the {}", Self::FORMAT))?;
@@ -53,7 +58,8 @@ pub trait Document: Serialize + DeserializeOwned {
     }
 
     fn to_text(&self) -> Zeroizing<String> {
-        let envelope = Envelope { format: Self::FORMAT.into(), version: Self::VERSION, body: self };
+        let envelope =
+            Envelope { format: Self::FORMAT.into(), version: self.version(), body: self };
         let json = serde_json::to_string_pretty(&envelope).expect("our maps have text keys");
         Zeroizing::new(json + "\n")
     }

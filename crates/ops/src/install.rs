@@ -42,6 +42,7 @@ pub fn install(
         None => cell.charter()?,
     };
     let signer = keys::load_signer(&cell.authority, signing_key)?;
+    keys::check_may_sign(&signer, "a cell's activation", |_| false)?;
     let predecessor = proposal.as_ref().and_then(|proposal| proposal.succeeds.as_ref());
     let records = [Succession::of_cell(cell), Succession::beside_key(signing_key, &charter)];
     Receipts::of(cell).prepare()?;

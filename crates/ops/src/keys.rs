@@ -1,15 +1,24 @@
 //! The owner's key files: roots, signing keys, and the platform root that enrols machines.
 
-use crate::document::{Document, ensure_absent, sync_parent};
+use crate::document::{Document, ensure_absent, read_text, sync_parent};
+use crate::manifests::check_name;
 use crate::{MeshDir, invalid};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use spki::der::DecodePem;
+use spki::{ObjectIdentifier, SubjectPublicKeyInfoOwned};
 use std::path::{Path, PathBuf};
 use tallyguard_platform::PlatformRoot;
 use tallyguard_protocol::authority::{Authority, Delegation, Signer};
 use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::keys::{Secret, SigningKey};
+use tallyguard_protocol::limits::{Limits, MAX_LIMITS, OrderKind};
+use tallyguard_protocol::order::Action;
 use tallyguard_protocol::signed::Signed;
+use tallyguard_protocol::wire;
+
+/// From RFC 8410.
+const ED25519: ObjectIdentifier = ObjectIdentifier::new_unwrap("1.3.101.112");
 
 /// One of the keys of which a threshold rules a mesh. It belongs offline.
 #[derive(Serialize, Deserialize)]
@@ -53,6 +62,11 @@ impl Document for Authority {
 
 impl Document for ForRoots<Delegation> {
     const FORMAT: &'static str = "delegation";
+    const VERSION: u32 = 2;
+
+    fn version(&self) -> u32 {
+        if self.statement.unverified().limits.is_some() { 2 } else { 1 }
+    }
 }
 
 impl RootKey {
@@ -69,6 +83,21 @@ impl RootKey {
 pub fn create_root(path: &Path) -> Result<PublicKey> {
     let root = RootKey::generate();
     create_pair(&root, root.key().public(), path)
+}
+
+/// Writes the public half of a root key that an outside signer holds, from a PEM file, to `path`.
+pub fn import_root(pem: &Path, path: &Path) -> Result<PublicKey> {
+    let not_ed25519 = |why: &dyn std::fmt::Display| {
+        invalid!("{pem:?} is not an Ed25519 public key that starts with BEGIN PUBLIC KEY: {why}")
+    };
+    let info = SubjectPublicKeyInfoOwned::from_pem(read_text(pem)?.trim());
+    let info = info.map_err(|why| not_ed25519(&why))?;
+    if info.algorithm.oid != ED25519 {
+        return Err(not_ed25519(&format_args!("its algorithm is {}", info.algorithm.oid)));
+    }
+    let key = info.subject_public_key.raw_bytes().try_into();
+    let key = PublicKey(key.map_err(|why| not_ed25519(&why))?);
+    key.create(path).map(|()| key)
 }
 
 /// Writes a new platform root to `path`, and its public half beside it.
@@ -94,14 +123,58 @@ pub fn delegation_path(key: &Path) -> PathBuf {
 }
 
 /// Writes a new signing key to `path`, and beside it a delegation for the roots to sign.
-pub fn create_signer(authority: &Authority, serial: u32, path: &Path) -> Result<PublicKey> {
+pub fn create_signer(
+    authority: &Authority,
+    serial: u32,
+    limits: Option<Limits>,
+    path: &Path,
+) -> Result<PublicKey> {
+    limits.iter().try_for_each(check_limits)?;
     ensure_absent(&delegation_path(path))?;
     let secret = SignerKey(Secret::random());
     let key = SigningKey::new(&secret.0).public();
     secret.create(path)?;
-    let statement = Signed::draft(Delegation { key, serial });
+    let statement = Signed::draft(Delegation { key, serial, limits });
     ForRoots { authority: authority.clone(), statement }.create(&delegation_path(path))?;
     Ok(key)
+}
+
+/// Refuses limits that are too long for a handshake, or that cannot be what was meant.
+fn check_limits(limits: &Limits) -> Result<()> {
+    let length = wire::canonical(limits).len();
+    if length > MAX_LIMITS {
+        return Err(invalid!("these limits take {length} bytes, and {MAX_LIMITS} is the most"));
+    }
+    limits.programs.iter().try_for_each(|name| check_name(name))?;
+    let needs_volumes = limits.orders.is_empty()
+        || limits.orders.iter().any(|kind| !kind.affects_the_whole_cell())
+        || !(limits.programs.is_empty() || limits.orders.contains(&OrderKind::ProgramFloor));
+    if needs_volumes && limits.volume_prefixes.is_empty() {
+        return Err(invalid!(
+            "this key would reach no volume; add --volume-prefix. An empty prefix reaches every \
+             volume, and lets the key's holder read them all, whichever programs it may sign"
+        ));
+    }
+    Ok(())
+}
+
+/// Platforms and cells refuse what is outside a key's limits. This says so before anything is done.
+pub fn check_may_sign(
+    signer: &Signer,
+    what: impl std::fmt::Display,
+    allows: impl Fn(&Limits) -> bool,
+) -> Result<()> {
+    match &signer.delegation.unverified().limits {
+        Some(limits) if !allows(limits) => {
+            Err(invalid!("this signing key cannot sign {what}; it is limited to {limits}"))
+        }
+        _ => Ok(()),
+    }
+}
+
+pub fn check_may_order(signer: &Signer, action: &Action) -> Result<()> {
+    let what = format_args!("this {} order", OrderKind::of(action).as_str());
+    check_may_sign(signer, what, |limits| limits.allow_action(action))
 }
 
 /// Loads the signing key at `path`, if `authority` has delegated to it.

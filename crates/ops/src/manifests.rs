@@ -3,6 +3,7 @@
 use crate::cell::Cell;
 use crate::document::{Document, create_dir};
 use crate::image::check_executable;
+use crate::keys::check_may_sign;
 use crate::mesh_dir::REGISTER;
 use crate::register::{Entry, Home, Register};
 use crate::waiting::in_parallel;
@@ -31,6 +32,11 @@ const VERIFIER_ARGS: [&str; 2] = ["enclave", "verify"];
 
 impl Document for SignedManifest {
     const FORMAT: &'static str = "manifest";
+    const VERSION: u32 = 2;
+
+    fn version(&self) -> u32 {
+        if self.has_limited_signer() { 2 } else { 1 }
+    }
 }
 
 /// One release of a program.
@@ -119,6 +125,7 @@ pub fn sign_node(
     image: Hash,
     security_version: u32,
 ) -> Result<SignedManifest> {
+    check_may_sign(signer, "a node's manifest", |_| false)?;
     let (args, origin) = (vec!["enclave".into(), "node".into()], cell.rules()?.origin());
     Ok(signer.sign(Manifest { image, args, security_version, origin, role: Role::Node }))
 }
@@ -132,6 +139,10 @@ pub fn sign_programs(
     hints: Hints,
 ) -> Result<Vec<SignedManifest>> {
     volumes.iter().chain([&release.program]).try_for_each(|name| check_name(name))?;
+    for volume in volumes {
+        let what = format_args!("the program {:?} for the volume {volume:?}", release.program);
+        check_may_sign(signer, what, |limits| limits.allow_launch(&release.program, volume))?;
+    }
     let homes = register(mesh, signer, release, volumes, hints)?;
     let mut pins = BTreeMap::new();
     for &home in &homes {

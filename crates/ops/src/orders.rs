@@ -5,7 +5,7 @@ use crate::document::Document;
 use crate::receipts::Receipts;
 use crate::status;
 use crate::waiting::retry;
-use crate::{MeshDir, floors, invalid, moves, unavailable, volumes};
+use crate::{MeshDir, floors, invalid, keys, moves, unavailable, volumes};
 use anyhow::{Context, Result, anyhow};
 use std::time::Duration;
 use tallyguard_node::admin_client::ask;
@@ -33,6 +33,7 @@ pub fn give(
     drafts: Vec<(Cell, Action)>,
     timeout: Duration,
 ) -> Result<Vec<Order>> {
+    drafts.iter().try_for_each(|(_, action)| keys::check_may_order(signer, action))?;
     let mut accepted = Vec::new();
     let mut drafts = drafts.into_iter().peekable();
     let mut give_all = || {

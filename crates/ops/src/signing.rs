@@ -1,16 +1,20 @@
 //! The three documents that root keys sign, and what each signature vouches for.
 
-use crate::document::{Document, format_of};
+use crate::document::{Document, create_file, format_of};
 use crate::founding::Proposal;
 use crate::invalid;
 use crate::keys::ForRoots;
 use anyhow::Result;
 use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::Read;
 use std::path::Path;
 use tallyguard_protocol::authority::{Authority, Delegation};
 use tallyguard_protocol::founding::{LastOrder, PlanDetail, Recovery};
+use tallyguard_protocol::ids::{Hash, PublicKey, Signature};
 use tallyguard_protocol::keys::SigningKey;
 use tallyguard_protocol::order::Halt;
+use tallyguard_protocol::signed::Statement;
 
 pub enum RootDocument {
     Delegation(ForRoots<Delegation>),
@@ -52,9 +56,7 @@ impl RootDocument {
 
     /// Adds a signature, in memory.
     pub fn sign(&mut self, key: &SigningKey) -> Result<()> {
-        if let Self::Proposal(proposal) = self {
-            proposal.check_release()?;
-        }
+        self.check_is_signable()?;
         if !self.authority().roots.contains(&key.public()) {
             return Err(invalid!("key {:.16} is not one of this document's roots", key.public()));
         }
@@ -64,6 +66,45 @@ impl RootDocument {
             Self::Proposal(proposal) => proposal.charter.card.sign(key),
         }
         Ok(())
+    }
+
+    /// The 32 bytes that a root signs, with plain Ed25519.
+    pub fn message(&self) -> Result<Hash> {
+        self.check_is_signable()?;
+        Ok(match self {
+            Self::Delegation(document) => document.statement.unverified().hash(),
+            Self::Halt(document) => document.statement.unverified().hash(),
+            Self::Proposal(proposal) => proposal.charter.card.unverified().hash(),
+        })
+    }
+
+    /// Writes [`Self::message`] to a new file, for an outside signer.
+    pub fn write_message(&self, path: &Path) -> Result<()> {
+        create_file(path, &self.message()?.0, false)
+    }
+
+    /// Adds the outside signer's signature at `path`, in memory, and says which root made it.
+    pub fn attach(&mut self, path: &Path) -> Result<PublicKey> {
+        self.check_is_signable()?;
+        let (signature, roots) = (read_signature(path)?, self.authority().roots.clone());
+        let root = match self {
+            Self::Delegation(document) => document.statement.attach(signature, &roots),
+            Self::Halt(document) => document.statement.attach(signature, &roots),
+            Self::Proposal(proposal) => proposal.charter.card.attach(signature, &roots),
+        };
+        root.ok_or_else(|| {
+            invalid!(
+                "{path:?} is no root's signature of this document. Sign the file that `root \
+                 request` wrote for it, with plain Ed25519 and no hash before it"
+            )
+        })
+    }
+
+    fn check_is_signable(&self) -> Result<()> {
+        match self {
+            Self::Proposal(proposal) => proposal.check_release(),
+            Self::Delegation(_) | Self::Halt(_) => Ok(()),
+        }
     }
 
     pub fn replace(&self, path: &Path) -> Result<()> {
@@ -77,14 +118,7 @@ impl RootDocument {
     /// All that a holder of a root key should read before signing.
     pub fn describe(&self) -> String {
         match self {
-            Self::Delegation(document) => {
-                let Delegation { key, serial } = document.statement.unverified();
-                format!(
-                    "A delegation to the signing key {key}, with serial {serial}.\n\
-                     Whoever holds that key can sign any program or node for any volume, and give \
-                     any order, until a cell's signer floor is raised above {serial}."
-                )
-            }
+            Self::Delegation(document) => describe_delegation(document.statement.unverified()),
             Self::Halt(document) => format!(
                 "An order to halt the cell {}.\n\
                  Every node of it that still runs writes out its memory and stops. The order never \
@@ -94,6 +128,39 @@ impl RootDocument {
             Self::Proposal(proposal) => describe_proposal(proposal),
         }
     }
+}
+
+fn read_signature(path: &Path) -> Result<Signature> {
+    let mut bytes = Vec::new();
+    let read = File::open(path).and_then(|file| file.take(65).read_to_end(&mut bytes));
+    read.map_err(|error| invalid!("cannot read {path:?}: {error}"))?;
+    bytes.try_into().map(Signature).map_err(|_| {
+        invalid!("{path:?} is not a raw Ed25519 signature of 64 bytes; decode any hex or base64")
+    })
+}
+
+fn describe_delegation(Delegation { key, serial, limits }: &Delegation) -> String {
+    let mut lines = vec![format!("A delegation to the signing key {key}, with serial {serial}.")];
+    match limits {
+        None => lines.push(
+            "Whoever holds that key can sign any program or node for any volume, and give any order."
+                .into(),
+        ),
+        Some(limits) => {
+            lines.push(format!("It is limited to {limits}."));
+            lines.push(
+                "Whoever holds that key can read and change those volumes. It signs no node and \
+                 activates no cell."
+                    .into(),
+            );
+            let wide = limits.orders.iter().filter(|kind| kind.affects_the_whole_cell());
+            lines.extend(wide.map(|kind| {
+                format!("Its {} orders can affect other volumes too.", kind.as_str())
+            }));
+        }
+    }
+    lines.push(format!("That lasts until a cell's signer floor is raised above {serial}."));
+    lines.join("\n")
 }
 
 pub fn describe_proposal(proposal: &Proposal) -> String {

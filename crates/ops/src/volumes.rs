@@ -68,9 +68,7 @@ fn follow(
 
 /// The orders that destroy these volumes for ever, each with the cell that it is for.
 pub fn retirements(mesh: &MeshDir, names: &[String]) -> Result<Vec<(Cell, Action)>> {
-    in_batches(mesh, names, None, |volumes| {
-        Action::Destroy(volumes.iter().map(MovingVolume::id).collect())
-    })
+    in_batches(mesh, names, None, |volumes| Action::DestroyNamed(volumes.to_vec()))
 }
 
 /// The orders that give these volumes to `program`, each with the cell that it is for.

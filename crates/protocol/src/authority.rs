@@ -2,6 +2,7 @@
 
 use crate::ids::PublicKey;
 use crate::keys::SigningKey;
+use crate::limits::Limits;
 use crate::signed::{Signed, Statement, Untrusted};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +39,9 @@ pub struct Delegation {
     pub key: PublicKey,
     /// Rises with each replacement, so that a cell can retire the earlier keys.
     pub serial: u32,
+    /// Left out when there are none, so that such a delegation hashes as it did in release 0.1.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub limits: Option<Limits>,
 }
 
 impl Statement for Delegation {
@@ -48,6 +52,7 @@ impl Statement for Delegation {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Delegated<T> {
+    #[serde(with = "crate::delegation_wire")]
     delegation: Signed<Delegation>,
     statement: Signed<T>,
 }
@@ -62,8 +67,18 @@ impl<T: Statement> Delegated<T> {
         self.delegation.unverified().serial
     }
 
+    pub fn has_limited_signer(&self) -> bool {
+        self.delegation.unverified().limits.is_some()
+    }
+
+    /// Platforms, cells and clients all come through here, so each of them enforces the limits.
     pub fn verify(&self, authority: &Authority) -> Result<&T, Untrusted> {
-        self.statement.verify(authority.verify(&self.delegation)?.key)
+        let Delegation { key, limits, .. } = authority.verify(&self.delegation)?;
+        let statement = self.statement.verify(*key)?;
+        if limits.as_ref().is_some_and(|limits| !statement.is_within(limits)) {
+            return Err(Untrusted::OutsideLimits(T::KIND));
+        }
+        Ok(statement)
     }
 }
 

@@ -3,6 +3,7 @@
 use crate::authority::Delegated;
 use crate::cell::{CellRef, Origin};
 use crate::ids::{Hash, VolumeId};
+use crate::limits::Limits;
 use crate::signed::{Statement, Untrusted};
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +56,10 @@ pub struct Program {
 
 impl Statement for Manifest {
     const KIND: &'static str = "manifest";
+
+    fn is_within(&self, limits: &Limits) -> bool {
+        self.program().is_ok_and(|program| limits.allow_launch(&program.name, &program.volume))
+    }
 }
 
 pub type SignedManifest = Delegated<Manifest>;

@@ -3,6 +3,7 @@
 use crate::authority::Delegated;
 use crate::cell::{BadRules, CellCard, MAX_VOLUMES, Seat};
 use crate::ids::{CellId, Hash, Lineage, SeatId, VolumeId};
+use crate::limits::Limits;
 use crate::signed::{Signed, Statement};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,10 @@ pub struct Order {
 
 impl Statement for Order {
     const KIND: &'static str = "order";
+
+    fn is_within(&self, limits: &Limits) -> bool {
+        limits.allow_action(&self.action)
+    }
 }
 
 pub type SignedOrder = Delegated<Order>;
@@ -63,6 +68,8 @@ pub enum Action {
     },
     /// Takes no new volume once the cell holds this many records.
     VolumeLimit(u64),
+    /// Like `Destroy`, but a cell can check these names against a limited key's prefixes.
+    DestroyNamed(Vec<MovingVolume>),
 }
 
 impl Action {

@@ -2,6 +2,7 @@
 
 use crate::ids::{Hash, PublicKey, Signature};
 use crate::keys::SigningKey;
+use crate::limits::Limits;
 use serde::{Deserialize, Serialize};
 
 /// Something that can be signed.
@@ -11,6 +12,11 @@ pub trait Statement: Serialize {
 
     fn hash(&self) -> Hash {
         Hash::of("tallyguard statement", &(Self::KIND, self))
+    }
+
+    /// Whether a signing key with these limits may make the statement.
+    fn is_within(&self, _: &Limits) -> bool {
+        false
     }
 }
 
@@ -31,13 +37,15 @@ pub enum Untrusted {
     BorrowedToken,
     #[error("the charter's terms are not the ones that were signed")]
     AlteredCharter,
+    #[error("the {0} is outside the limits of the key that signed it")]
+    OutsideLimits(&'static str),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Signed<T> {
-    body: T,
-    signatures: Vec<(PublicKey, Signature)>,
+    pub(crate) body: T,
+    pub(crate) signatures: Vec<(PublicKey, Signature)>,
 }
 
 impl<T: Statement> Signed<T> {
@@ -54,8 +62,20 @@ impl<T: Statement> Signed<T> {
 
     /// Adds a signature, in place of any earlier one by that key.
     pub fn sign(&mut self, key: &SigningKey) {
-        self.signatures.retain(|(signer, _)| *signer != key.public());
-        self.signatures.push((key.public(), key.sign(&self.body.hash())));
+        self.put(key.public(), key.sign(&self.body.hash()));
+    }
+
+    /// Adds an Ed25519 signature of the body's hash that was made elsewhere, if one of `keys` made it.
+    pub fn attach(&mut self, signature: Signature, keys: &[PublicKey]) -> Option<PublicKey> {
+        let hash = self.body.hash();
+        let &key = keys.iter().find(|key| key.signed(&hash, &signature))?;
+        self.put(key, signature);
+        Some(key)
+    }
+
+    fn put(&mut self, key: PublicKey, signature: Signature) {
+        self.signatures.retain(|(signer, _)| *signer != key);
+        self.signatures.push((key, signature));
     }
 
     /// The body, for display and routing. Anyone may have written it.

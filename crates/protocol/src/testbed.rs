@@ -5,7 +5,8 @@ use crate::cell::{CellRef, Charter, GenesisRules, Origin, Seat};
 use crate::founding::{Offer, draft_genesis};
 use crate::ids::Hash;
 use crate::keys::{CellSecret, Secret, SigningKey};
-use crate::manifest::{Manifest, Program, Role};
+use crate::limits::Limits;
+use crate::manifest::{Manifest, Program, Role, SignedManifest};
 use crate::signed::{Signed, Statement};
 use crate::token::{Credentials, Enrolment, Machine};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -30,9 +31,9 @@ fn key(seed: &Secret, purpose: &str, number: u64) -> SigningKey {
     SigningKey::new(&seed.derive(purpose, &number.to_le_bytes()))
 }
 
-fn signer(seed: &Secret, roots: &[SigningKey], serial: u32) -> Signer {
+fn signer(seed: &Secret, roots: &[SigningKey], serial: u32, limits: Option<Limits>) -> Signer {
     let key = key(seed, "signer", serial.into());
-    let mut delegation = Signed::draft(Delegation { key: key.public(), serial });
+    let mut delegation = Signed::draft(Delegation { key: key.public(), serial, limits });
     roots[..2].iter().for_each(|root| delegation.sign(root));
     Signer { key, delegation }
 }
@@ -46,7 +47,13 @@ impl Testbed {
             threshold: 2,
             platform_root: key(&seed, "platform root", 0).public(),
         };
-        Self { signer: signer(&seed, &roots, 1), seed, drawn: AtomicU64::new(0), roots, authority }
+        Self {
+            signer: signer(&seed, &roots, 1, None),
+            seed,
+            drawn: AtomicU64::new(0),
+            roots,
+            authority,
+        }
     }
 
     /// A different secret at each call, and the same series for the same seed.
@@ -55,7 +62,11 @@ impl Testbed {
     }
 
     pub fn signer(&self, serial: u32) -> Signer {
-        signer(&self.seed, &self.roots, serial)
+        signer(&self.seed, &self.roots, serial, None)
+    }
+
+    pub fn limited_signer(&self, limits: Limits) -> Signer {
+        signer(&self.seed, &self.roots, 1, Some(limits))
     }
 
     pub fn sign_as_roots<T: Statement>(&self, statement: &mut Signed<T>) {
@@ -113,6 +124,11 @@ impl Testbed {
     pub fn launch(&self, machine: u64, manifest: Manifest) -> Credentials {
         let issued = self.machine(machine).issue(self.signer.sign(manifest), self.secret());
         issued.expect("the testbed signed the manifest")
+    }
+
+    /// What a platform that checks nothing would hand over.
+    pub fn launch_unchecked(&self, machine: u64, signed: SignedManifest) -> Credentials {
+        self.machine(machine).issue_unchecked(signed, self.secret())
     }
 
     /// Founds a three-seat cell on paper.

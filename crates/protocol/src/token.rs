@@ -143,16 +143,18 @@ impl Machine {
             return Err(Untrusted::ForeignAuthority);
         }
         // A stranger may name their own roots here, but those hash to another lineage and key.
-        let manifest = signed.verify(authority)?;
+        signed.verify(authority)?;
+        Ok(self.issue_unchecked(signed, seed))
+    }
+
+    pub(crate) fn issue_unchecked(&self, signed: SignedManifest, seed: Secret) -> Credentials {
+        let manifest = signed.unverified();
         let volume = manifest.program().ok().map(|program| &program.volume);
         let sealed_to = crate::wire::canonical(&(manifest.origin.lineage(), volume));
         let sealing_key = self.sealing_root.derive("tallyguard sealing key", &sealed_to);
         let launch_key = LaunchKey::new(seed);
         let launch = Signed::by(Launch { manifest: signed, key: launch_key.public() }, &self.key);
-        Ok(Credentials {
-            token: Token { enrolment: self.enrolment.clone(), launch },
-            launch_key,
-            sealing_key,
-        })
+        let token = Token { enrolment: self.enrolment.clone(), launch };
+        Credentials { token, launch_key, sealing_key }
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::register::Register;
-use tallyguard_ops::{MeshDir, floors, founding, moves, orders, volumes};
+use tallyguard_ops::{MeshDir, floors, founding, keys, moves, orders, volumes};
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_protocol::order::{Action, Order, SignedOrder};
@@ -216,6 +216,7 @@ fn sign_offline(
             volumes::PER_ORDER
         ))
     })?;
+    keys::check_may_order(signer, &action)?;
     Ok(signer.sign(Order { cell: cell.charter()?.id(), sequence, action }))
 }
 

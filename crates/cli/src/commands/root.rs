@@ -28,6 +28,28 @@ enum Verb {
         #[command(flatten)]
         confirm: Confirm,
     },
+    /// Write the public half of a root key that an outside signer holds, such as an HSM, for `init`.
+    Import {
+        /// An Ed25519 public key in PEM, as `openssl pkey -pubout` writes it.
+        pem: PathBuf,
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Show a document, then write the 32 bytes that an outside signer must sign with Ed25519.
+    Request {
+        document: PathBuf,
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+        #[command(flatten)]
+        confirm: Confirm,
+    },
+    /// Check an outside signer's signature, and add it to the document.
+    Attach {
+        document: PathBuf,
+        /// The raw 64 bytes.
+        #[arg(long, value_name = "FILE")]
+        signature: PathBuf,
+    },
 }
 
 pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
@@ -47,6 +69,28 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
             confirm.ask(&document.describe(), "sign")?;
             document.replace(&path)?;
             print_tally(&document, "", output)
+        }
+        Verb::Import { pem, out } => {
+            let key = keys::import_root(&pem, &out)?;
+            let text = format!("root key {key}\nGive {out:?} to `init`.");
+            Ok(output.print(&json!({"key": key}), text)?)
+        }
+        Verb::Request { document, out, confirm } => {
+            let document = RootDocument::load(&document)?;
+            let message = document.message()?;
+            confirm.ask(&document.describe(), "sign")?;
+            document.write_message(&out)?;
+            let text = format!(
+                "{out:?} holds the bytes {message}\nSign them with Ed25519, and give the signature \
+                 to `tallyguard root attach`."
+            );
+            Ok(output.print(&json!({"message": message}), text)?)
+        }
+        Verb::Attach { document: path, signature } => {
+            let mut document = RootDocument::load(&path)?;
+            let root = document.attach(&signature)?;
+            document.replace(&path)?;
+            print_tally(&document, &format!("The signature is by the root key {root}.\n"), output)
         }
     }
 }

@@ -1,8 +1,10 @@
 use crate::args::MeshArg;
 use crate::output::Output;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::json;
 use std::path::PathBuf;
 use tallyguard_ops::keys;
+use tallyguard_protocol::limits::{Limits, OrderKind};
 
 /// Make a signing key, which signs manifests and orders on the roots' behalf.
 #[derive(clap::Args)]
@@ -16,20 +18,43 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Verb {
     /// Write a new key to FILE, and FILE.delegation for the roots to sign. Keep the two together.
+    ///
+    /// With --volume-prefix, --program or --order, the key may sign only what those allow.
     New {
         file: PathBuf,
         /// 1 for the first key, and higher for each that replaces one.
         #[arg(long, value_name = "NUMBER")]
         serial: u32,
+        /// Reach the volumes whose names start with this. It may be repeated.
+        #[arg(long = "volume-prefix", value_name = "TEXT")]
+        volume_prefixes: Vec<String>,
+        /// Sign only programs of this name. It may be repeated.
+        #[arg(long = "program", value_name = "NAME")]
+        programs: Vec<String>,
+        /// Give orders of these kinds.
+        #[arg(long = "order", value_name = "KIND", value_delimiter = ',', value_parser = kinds())]
+        orders: Vec<OrderKind>,
     },
 }
 
+fn kinds() -> impl TypedValueParser<Value = OrderKind> {
+    PossibleValuesParser::new(OrderKind::ALL.map(OrderKind::as_str)).map(|name| {
+        OrderKind::ALL.into_iter().find(|kind| kind.as_str() == name).expect("it is one of them")
+    })
+}
+
 pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
-    let Verb::New { file, serial } = args.verb;
-    let key = keys::create_signer(&args.mesh.open()?.authority, serial, &file)?;
+    let Verb::New { file, serial, volume_prefixes, programs, orders } = args.verb;
+    let limits = Limits {
+        volume_prefixes: volume_prefixes.into_iter().collect(),
+        programs: programs.into_iter().collect(),
+        orders: orders.into_iter().collect(),
+    };
+    let limits = (limits != Limits::default()).then_some(limits);
+    let key = keys::create_signer(&args.mesh.open()?.authority, serial, limits.clone(), &file)?;
     let delegation = keys::delegation_path(&file);
     Ok(output.print(
-        &json!({"key": key, "serial": serial}),
+        &json!({"key": key, "serial": serial, "limits": limits}),
         format_args!("signing key {key}\nNext, have the roots sign {delegation:?}."),
     )?)
 }

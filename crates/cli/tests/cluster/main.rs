@@ -11,6 +11,7 @@ mod disks;
 mod events;
 mod further_files;
 mod growth;
+mod keys;
 mod launches;
 mod listing;
 mod middleman;

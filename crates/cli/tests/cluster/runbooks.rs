@@ -7,7 +7,7 @@ use serde_json::Value;
 const RUNBOOKS: &str = "runbooks.md";
 const RECOVERY: &str = "recovery.md";
 
-fn under_load(steps: impl FnOnce(&mut Rehearsal)) {
+pub fn under_load(steps: impl FnOnce(&mut Rehearsal)) {
     let (mut operator, _) = Rehearsal::set_up();
     let load = operator.load();
     steps(&mut operator);
@@ -19,7 +19,7 @@ fn of_nodes(status: &Value, field: &str) -> Vec<Value> {
 }
 
 #[track_caller]
-fn assert_says(printed: &str, words: &[&str]) {
+pub fn assert_says(printed: &str, words: &[&str]) {
     assert!(words.iter().all(|words| printed.contains(words)), "{words:?} in:\n{printed}");
 }
 

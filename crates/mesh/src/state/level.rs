@@ -38,7 +38,10 @@ fn level_of(action: &Action) -> u8 {
         | Action::SignerFloor(_)
         | Action::Destroy(_)
         | Action::Move { .. } => 1,
-        Action::Resend { .. } | Action::SetProgram { .. } | Action::VolumeLimit(_) => 2,
+        Action::Resend { .. }
+        | Action::SetProgram { .. }
+        | Action::VolumeLimit(_)
+        | Action::DestroyNamed(_) => 2,
     }
 }
 

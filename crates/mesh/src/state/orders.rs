@@ -65,8 +65,11 @@ impl Ledger {
             return Err(OrderRefused::Sequence { next });
         }
         self.state.last_order = Some(LastOrder { sequence, hash, outcome: None });
-        let volumes = volumes_to_freeze(&order.action);
-        if volumes.is_empty() || Bug::MoveWithoutFreeze.is_planted() {
+        let volumes = volumes_ended_by(&order.action);
+        if volumes.is_empty()
+            || check_count(&volumes).is_err()
+            || Bug::MoveWithoutFreeze.is_planted()
+        {
             return self.complete_order(vetted);
         }
         self.state
@@ -112,9 +115,9 @@ impl Ledger {
                 self.state.volume_limit = limit;
                 Ok(())
             }
-            Action::Destroy(ref volumes) => {
-                self.plan_destroy(volumes).and_then(|rows| self.set_all(rows))
-            }
+            Action::Destroy(_) | Action::DestroyNamed(_) => self
+                .plan_destroy(&volumes_ended_by(&order.action))
+                .and_then(|rows| self.set_all(rows)),
             Action::SetProgram { ref volumes, ref program } => {
                 self.plan_set_program(volumes, program).and_then(|rows| self.set_all(rows))
             }
@@ -171,16 +174,15 @@ impl Ledger {
     }
 }
 
-/// The volumes whose owner `action` would end or send elsewhere, unless there are too many.
-fn volumes_to_freeze(action: &Action) -> Vec<VolumeId> {
-    let volumes = match action {
+/// The volumes whose owner `action` would end or send elsewhere.
+fn volumes_ended_by(action: &Action) -> Vec<VolumeId> {
+    match action {
         Action::Destroy(volumes) => volumes.clone(),
-        Action::SetProgram { volumes, .. } | Action::Move { volumes, .. } => {
-            volumes.iter().map(MovingVolume::id).collect()
-        }
+        Action::DestroyNamed(volumes)
+        | Action::SetProgram { volumes, .. }
+        | Action::Move { volumes, .. } => volumes.iter().map(MovingVolume::id).collect(),
         _ => Vec::new(),
-    };
-    if check_count(&volumes).is_ok() { volumes } else { Vec::new() }
+    }
 }
 
 /// The rows that an order would leave, or why it would be refused.

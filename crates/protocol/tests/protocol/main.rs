@@ -3,6 +3,7 @@
 mod founding;
 mod frames;
 mod handshake;
+mod limits;
 mod owner_records;
 mod record;
 mod recovery;

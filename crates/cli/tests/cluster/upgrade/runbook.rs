@@ -97,6 +97,14 @@ fn a_loaded_mesh_of_release_0_1_is_upgraded_with_nothing_lost() {
         --machine host-1 --mesh host-1/mesh --manifest manifests/account-1.manifest \
         --disk host-1/account-1"#;
     assert_says(&operator.shell(old_image), r#""value":"1""#, 1);
+    let by_a_limited_key = r#"tallyguard signer new limited.key --serial 1 --volume-prefix trial-
+        roots_sign limited.key.delegation
+        tallyguard manifest program --signing-key limited.key --name kv --image tallyguard-0.1 \
+          --security-version 1 --volume trial-1 --out manifests -- enclave kv
+        echo '{"op": "put", "key": "a", "value": "1"}' | tallyguard run ./tallyguard-0.1 \
+          --machine host-1 --mesh host-1/mesh --manifest manifests/trial-1.manifest \
+          --disk host-1/trial-1"#;
+    assert_says(&operator.shell(by_a_limited_key), r#""ok":true"#, 2);
     assert_says(&operator.rest(), r#""value":"100""#, 1);
     operator.assert_kept(&written);
 }

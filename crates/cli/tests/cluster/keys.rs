@@ -1,0 +1,149 @@
+//! The page on protecting keys, run command for command, and what a limited key's thief can do.
+
+use crate::runbooks::{assert_says, under_load};
+use crate::support::BINARY;
+use crate::support::rehearsal::{Rehearsal, sections};
+use std::io::Write;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+use tallyguard_node::admin_client::ask;
+use tallyguard_ops::MeshDir;
+use tallyguard_ops::document::Document;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::manifest::SignedManifest;
+use tallyguard_protocol::order::{Action, MovingVolume, Order};
+
+const PAGE: &str = "keys.md";
+
+#[test]
+fn every_heading_with_commands_is_rehearsed_here() {
+    for (heading, _) in sections(PAGE) {
+        assert!(include_str!("keys.rs").contains(&format!("{heading:?}")), "{heading}");
+    }
+}
+
+#[test]
+fn a_limited_key_provisions_its_own_volumes_and_platforms_and_cells_refuse_it_the_rest() {
+    under_load(|operator| {
+        let printed = operator.turn_to(PAGE, "Limit a signing key").rest();
+        assert_says(&printed, &[r#""counter":16386"#, "exit code 2", "has carried out order 1"]);
+        let retired = operator.shell("tallyguard volume inspect trial-1");
+        assert_says(&retired, &["is destroyed"]);
+
+        // A thief need not use the tools, so these are signed without their checks.
+        let mesh = MeshDir::open(&operator.path("mesh")).unwrap();
+        let stolen = mesh.signer(Some(operator.path("provisioning.key"))).unwrap();
+        let path = operator.path("manifests/account-1.manifest");
+        let manifest = SignedManifest::load(&path).unwrap().unverified().clone();
+        stolen.sign(manifest).replace(&path).unwrap();
+        let launch = operator.shell("kv host-1 account-1 2>&1 || echo \"exit $?\"");
+        assert_says(&launch, &["the platform refused", "outside the limits", "exit 5"]);
+
+        let cell = mesh.cell(None).unwrap();
+        let born_in = cell.rules().unwrap().lineage();
+        let victim = MovingVolume { born_in, name: "account-2".into() };
+        let by_id = Action::Destroy(vec![victim.id()]);
+        for action in [by_id, Action::DestroyNamed(vec![victim]), Action::SetVoters(3)] {
+            let order =
+                stolen.sign(Order { cell: cell.charter().unwrap().id(), sequence: 2, action });
+            let request = AdminRequest::Order(Box::new(order));
+            let replies = cell
+                .client_addresses()
+                .into_iter()
+                .map(|node| ask(&node, &request, Duration::from_secs(60)).unwrap());
+            let refusals = replies.filter(|reply| *reply != AdminReply::NotLeader);
+            let why = "the order is outside the limits of the key that signed it";
+            assert_eq!(Vec::from_iter(refusals), [AdminReply::Refused(why.into())]);
+        }
+    });
+}
+
+#[test]
+fn the_tools_say_why_a_limited_key_will_not_do() {
+    let (mut operator, _) = Rehearsal::set_up();
+    operator.shell(
+        "tallyguard signer new rollout.key --serial 1 --order permit,seats
+        roots_sign rollout.key.delegation
+        export TALLYGUARD_SIGNING_KEY=rollout.key
+        tallyguard order permit 1; tallyguard order cancel-permit",
+    );
+    let long = format!("signer new long.key --serial 1 --volume-prefix {}", "x".repeat(2000));
+    for (command, why) in [
+        ("order retire --volume account-1 --yes", "cannot sign this retire order"),
+        ("order node-floor 1 --yes --sequence 3 --out order", "cannot sign this node-floor order"),
+        (
+            "manifest node --image host-1/tallyguard --security-version 1 --out m",
+            "a node's manifest",
+        ),
+        ("cell install", "cannot sign a cell's activation"),
+        ("signer new any.key --serial 1 --program kv", "add --volume-prefix"),
+        ("signer new any.key --serial 1 --order move", "add --volume-prefix"),
+        ("signer new any.key --serial 1 --order everything", "possible values"),
+        (&long, "1024 is the most"),
+    ] {
+        let printed = operator.shell(&format!("tallyguard {command} 2>&1 || echo \"exit $?\""));
+        assert_says(&printed, &[why, "exit 2"]);
+    }
+}
+
+/// Founds a cell, recovers it and serves a program, with no root key in any file of Tallyguard's.
+fn rehearse_with_outside_roots(heading: &str) -> Rehearsal {
+    let mut operator = Rehearsal::with_binary(Path::new(BINARY));
+    operator.turn_to(PAGE, heading).rest();
+    operator.turn_to(PAGE, "Sign with the outside roots").rest();
+    for (heading, _) in sections("operations.md").iter().skip(1) {
+        operator.turn_to("operations.md", heading).rest();
+    }
+    let written = operator.load().stop_unharmed();
+    for (heading, _) in
+        sections("recovery.md").iter().take_while(|it| it.0 != "If a machine is gone")
+    {
+        operator.turn_to("recovery.md", heading).rest();
+    }
+    assert_eq!(operator.status()["cells"][0]["view"]["generation"], 1);
+    operator.assert_kept(&written);
+    operator
+}
+
+#[test]
+fn roots_in_an_hsm_found_halt_and_recover_a_cell() {
+    let is_installed = |tool| Command::new(tool).arg("--help").output().is_ok();
+    if !["softhsm2-util", "pkcs11-tool"].into_iter().all(is_installed) {
+        // The test harness would hide `eprintln!`.
+        let why = b"SKIPPED: roots in an HSM. Install the Debian packages softhsm2 and opensc.\n";
+        return std::io::stderr().write_all(why).unwrap();
+    }
+    rehearse_with_outside_roots("An HSM, through PKCS #11");
+}
+
+#[test]
+fn roots_in_openssl_do_too_and_a_wrong_key_or_signature_changes_nothing() {
+    let mut operator = rehearse_with_outside_roots("OpenSSL, with an encrypted key");
+    operator.shell(
+        "for key in a b; do tallyguard signer new $key.key --serial 2; done; cp a.key.delegation unsigned
+        tallyguard root request a.key.delegation --out a.message --yes
+        tallyguard root request b.key.delegation --out b.message --yes
+        outside_sign 1 b.message for-another
+        outside_key 4 stranger.pem; outside_sign 4 a.message by-a-stranger
+        outside_sign 1 a.message good; base64 good > encoded
+        openssl genpkey -algorithm x25519 | openssl pkey -pubout -out exchange.pem
+        { printf '\\xef\\xbb\\xbf'; sed 's/$/\\r/' offline/root-1.pem; echo; } > edited.pem
+        tallyguard root import edited.pem --out edited.pub; cmp edited.pub offline/root-1.key.pub",
+    );
+    for (command, why) in [
+        ("attach a.key.delegation --signature for-another", "no root's signature"),
+        ("attach a.key.delegation --signature by-a-stranger", "no root's signature"),
+        ("attach a.key.delegation --signature encoded", "64 bytes"),
+        ("request a.key.delegation --out unread", "add --yes"),
+        ("import exchange.pem --out exchange.pub", "not an Ed25519 public key"),
+        ("import root-1.pem --out private.pub", "not an Ed25519 public key"),
+    ] {
+        let printed =
+            operator.shell(&format!("tallyguard root {command} 2>&1 || echo \"exit $?\""));
+        assert_says(&printed, &[why, "exit 2"]);
+    }
+    let twice = "cmp unsigned a.key.delegation; test ! -e unread
+        for _ in 1 2; do tallyguard root attach a.key.delegation --signature good --json; done";
+    assert_eq!(operator.shell(twice).matches(r#""signatures":1"#).count(), 2);
+}

@@ -1,0 +1,141 @@
+//! What a limited signing key may sign. It never signs a node's manifest or an activation.
+
+use crate::order::{Action, MovingVolume};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// The most bytes that limits may take, encoded. They travel in every handshake.
+pub const MAX_LIMITS: usize = 1024;
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Limits {
+    /// The key reaches only the volumes whose names start with one of these.
+    ///
+    /// An empty set reaches none. A sealing key depends on the volume alone, so a limit on programs
+    /// by itself would keep no volume's data from the key's holder.
+    pub volume_prefixes: BTreeSet<String>,
+    /// The program names that it may use, or any if there are none.
+    pub programs: BTreeSet<String>,
+    pub orders: BTreeSet<OrderKind>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum OrderKind {
+    Permit,
+    Seats,
+    NodeFloor,
+    ProgramFloor,
+    SignerFloor,
+    RevokeMachine,
+    Retire,
+    Move,
+    SetProgram,
+    VolumeLimit,
+}
+
+impl OrderKind {
+    pub const ALL: [Self; 10] = [
+        Self::Permit,
+        Self::Seats,
+        Self::NodeFloor,
+        Self::ProgramFloor,
+        Self::SignerFloor,
+        Self::RevokeMachine,
+        Self::Retire,
+        Self::Move,
+        Self::SetProgram,
+        Self::VolumeLimit,
+    ];
+
+    pub fn of(action: &Action) -> Self {
+        match action {
+            Action::Permit(_) | Action::CancelPermit => Self::Permit,
+            Action::AddSeat(_) | Action::RemoveSeat(_) | Action::SetVoters(_) => Self::Seats,
+            Action::NodeFloor(_) => Self::NodeFloor,
+            Action::ProgramFloor { .. } => Self::ProgramFloor,
+            Action::SignerFloor(_) => Self::SignerFloor,
+            Action::Destroy(_) | Action::DestroyNamed(_) => Self::Retire,
+            Action::Move { .. } | Action::Resend { .. } => Self::Move,
+            Action::SetProgram { .. } => Self::SetProgram,
+            Action::VolumeLimit(_) => Self::VolumeLimit,
+        }
+    }
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Permit => "permit",
+            Self::Seats => "seats",
+            Self::NodeFloor => "node-floor",
+            Self::ProgramFloor => "program-floor",
+            Self::SignerFloor => "signer-floor",
+            Self::RevokeMachine => "revoke-machine",
+            Self::Retire => "retire",
+            Self::Move => "move",
+            Self::SetProgram => "set-program",
+            Self::VolumeLimit => "volume-limit",
+        }
+    }
+
+    /// Whether such an order can affect volumes that it does not name.
+    pub fn affects_the_whole_cell(self) -> bool {
+        !matches!(self, Self::Retire | Self::Move | Self::SetProgram)
+    }
+}
+
+impl Limits {
+    pub fn allow_launch(&self, program: &str, volume: &str) -> bool {
+        self.allow_program(program) && self.allow_volume(volume)
+    }
+
+    pub fn allow_action(&self, action: &Action) -> bool {
+        let reach = |volumes: &[MovingVolume]| volumes.iter().all(|it| self.allow_volume(&it.name));
+        let names_are_allowed = match action {
+            // An id does not show the name that it was made from.
+            Action::Destroy(_) => self.allow_volume(""),
+            Action::DestroyNamed(volumes)
+            | Action::Move { volumes, .. }
+            | Action::Resend { volumes, .. } => reach(volumes),
+            Action::SetProgram { volumes, program } => {
+                reach(volumes) && self.allow_program(program)
+            }
+            Action::ProgramFloor { program, .. } => self.allow_program(program),
+            Action::AddSeat(_)
+            | Action::RemoveSeat(_)
+            | Action::SetVoters(_)
+            | Action::Permit(_)
+            | Action::CancelPermit
+            | Action::NodeFloor(_)
+            | Action::SignerFloor(_)
+            | Action::VolumeLimit(_) => true,
+        };
+        names_are_allowed && self.orders.contains(&OrderKind::of(action))
+    }
+
+    fn allow_volume(&self, name: &str) -> bool {
+        self.volume_prefixes.iter().any(|prefix| name.starts_with(prefix))
+    }
+
+    fn allow_program(&self, name: &str) -> bool {
+        self.programs.is_empty() || self.programs.contains(name)
+    }
+}
+
+impl std::fmt::Display for Limits {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match Vec::from_iter(&self.volume_prefixes) {
+            none if none.is_empty() => write!(f, "no volume")?,
+            _ if self.allow_volume("") => write!(f, "every volume")?,
+            prefixes => write!(f, "volumes whose names start with one of {prefixes:?}")?,
+        }
+        match Vec::from_iter(&self.programs) {
+            any if any.is_empty() => write!(f, ", any program")?,
+            programs => write!(f, ", the programs {programs:?}")?,
+        }
+        match Vec::from_iter(self.orders.iter().map(|kind| kind.as_str())) {
+            none if none.is_empty() => write!(f, ", and no order"),
+            orders => write!(f, ", and the orders {orders:?}"),
+        }
+    }
+}
