@@ -69,6 +69,11 @@ impl Volume {
         self.0.attest(challenge).wait()
     }
 
+    /// Blocks until this instance has ended. See [`crate::Volume::ended`].
+    pub fn ended(&self) -> Error {
+        self.0.ended().wait()
+    }
+
     pub fn close(self) -> Result<(), Error> {
         self.0.close().wait()
     }

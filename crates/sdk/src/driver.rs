@@ -4,9 +4,9 @@
 //! the lock, steps the instance, and then carries out what it asked for with the lock released.
 
 use crate::disk::{Disk, DiskOp, DiskResult, Lane};
-use crate::instance::{Booted, Instance, Launch, Output, Purpose, Ticket};
-use crate::{Error, Link, Options, Refusal};
-use std::collections::VecDeque;
+use crate::instance::{BareInstance, Booted, CallKind, Instance, Launch, Output, Purpose, Ticket};
+use crate::{Attestation, Error, Link, Options, Pending, Refusal};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::task::{Poll, Waker};
 use tallyguard_protocol::cell::CellRef;
@@ -14,22 +14,26 @@ use tallyguard_protocol::handshake::{Greeting, HandshakeError};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::parcel::{Kind, Parcel};
-use tallyguard_protocol::token::Credentials;
+use tallyguard_protocol::token::{Credentials, Quote};
 
 pub(crate) struct Driver {
     state: Mutex<State>,
-    disk: Box<dyn Disk>,
+    /// None if the program keeps its own files.
+    disk: Option<Box<dyn Disk>>,
     link: Box<dyn Link>,
 }
 
 pub(crate) struct State {
     pub instance: Instance,
     /// Wiped when the instance ends.
-    pub credentials: Option<Arc<Credentials>>,
+    credentials: Option<Arc<Credentials>>,
     greeting: Option<Box<(CellRef, Greeting)>>,
     opener: Option<Waker>,
     /// In the order of their calls, which is the order in which they end.
     waiters: VecDeque<(Ticket, Waker)>,
+    /// Those who wait for the instance to end.
+    watchers: BTreeMap<u64, Waker>,
+    next_watcher: u64,
     tick_requested: bool,
 }
 
@@ -41,37 +45,50 @@ enum Effect {
 }
 
 impl Driver {
-    /// Starts to boot.
+    /// Starts to boot a key-value volume.
     pub fn start(
         credentials: Credentials,
         disk: impl Disk,
-        mut link: impl Link,
+        link: impl Link,
         options: Options,
         purpose: Purpose,
     ) -> Result<Arc<Self>, Error> {
-        let manifest = credentials.identity().manifest;
-        let not_a_program = |why| Refusal::NotAttested.because(why);
-        let launch = Launch {
-            volume: manifest.volume_id().map_err(not_a_program)?,
-            sealing_key: credentials.sealing_key.clone(),
-            cell: manifest.program().map_err(not_a_program)?.cell,
-            entropy: Secret::random(),
-            purpose,
-        };
+        let instance = Instance::new(launch_of(&credentials, purpose)?, options);
+        Ok(Self::join(instance, credentials, Some(Box::new(disk)), link))
+    }
+
+    /// Starts to boot a volume whose program keeps its own files.
+    pub fn start_bare(
+        credentials: Credentials,
+        link: impl Link,
+        options: Options,
+    ) -> Result<Arc<Self>, Error> {
+        let instance = Instance::without_store(launch_of(&credentials, Purpose::Serve)?, options);
+        Ok(Self::join(instance, credentials, None, link))
+    }
+
+    fn join(
+        instance: Instance,
+        credentials: Credentials,
+        disk: Option<Box<dyn Disk>>,
+        mut link: impl Link,
+    ) -> Arc<Self> {
         let state = Mutex::new(State {
-            instance: Instance::new(launch, options),
+            instance,
             credentials: Some(Arc::new(credentials)),
             greeting: None,
             opener: None,
             waiters: VecDeque::new(),
+            watchers: BTreeMap::new(),
+            next_watcher: 0,
             tick_requested: false,
         });
         let driver = Arc::new_cyclic(|driver| {
             link.attach(Inbox(driver.clone()));
-            Self { state, disk: Box::new(disk), link: Box::new(link) }
+            Self { state, disk, link: Box::new(link) }
         });
         driver.step(|_| ());
-        Ok(driver)
+        driver
     }
 
     /// A transaction's closure may panic, but it has changed nothing by then.
@@ -90,7 +107,8 @@ impl Driver {
                     self.link.send(Parcel { kind, route, tag, body: &body });
                 }
                 Effect::Disk(lane, op) => {
-                    self.disk.submit(op, Completion { driver: Arc::downgrade(self), lane });
+                    let disk = self.disk.as_ref().expect("only a store asks for its disk");
+                    disk.submit(op, Completion { driver: Arc::downgrade(self), lane });
                 }
                 Effect::RequestTick => self.link.request_tick(),
                 Effect::Wake(waker) => waker.wake(),
@@ -99,15 +117,48 @@ impl Driver {
         result
     }
 
-    pub async fn booted(&self) -> Result<Booted, Error> {
-        std::future::poll_fn(|context| self.poll_boot(context.waker())).await
+    pub fn with_bare<R>(self: &Arc<Self>, input: impl FnOnce(&mut BareInstance) -> R) -> R {
+        self.step(|state| state.instance.with_bare(input))
     }
 
-    fn poll_boot(&self, waker: &Waker) -> Poll<Result<Booted, Error>> {
-        let mut state = self.lock();
-        let booted = state.instance.booted();
-        state.opener = booted.is_none().then(|| waker.clone());
-        booted.map_or(Poll::Pending, Poll::Ready)
+    pub async fn booted(&self) -> Result<Booted, Error> {
+        self.boot_step().await.expect("a store checks its own files")
+    }
+
+    /// Blocks until the boot has ended, or has a new head for the program to check.
+    pub fn wait_for_boot_step(&self) -> Option<Result<Booted, Error>> {
+        pollster::block_on(self.boot_step())
+    }
+
+    async fn boot_step(&self) -> Option<Result<Booted, Error>> {
+        std::future::poll_fn(|context| {
+            let mut state = self.lock();
+            if state.instance.boot_needs_caller() {
+                return Poll::Ready(state.instance.booted());
+            }
+            state.opener = Some(context.waker().clone());
+            Poll::Pending
+        })
+        .await
+    }
+
+    /// Makes a call that needs nothing of the storage.
+    pub fn call(self: &Arc<Self>, kind: CallKind) -> Pending<u64> {
+        Pending::counter(self, self.step(|state| state.instance.take_call(kind)))
+    }
+
+    pub fn attest(self: &Arc<Self>, challenge: Vec<u8>) -> Pending<Quote<Attestation>> {
+        let taken = self
+            .step(|state| Ok((state.credentials()?, state.instance.take_call(CallKind::Read)?)));
+        let quote = |(credentials, ticket): (Arc<Credentials>, _)| {
+            (Ok(credentials.quote(Attestation { challenge })), ticket)
+        };
+        Pending::new(self, taken.map(quote), |_, _| ())
+    }
+
+    /// A secret that every launch on this volume derives alike.
+    pub fn derive(&self, purpose: &str, context: &[u8]) -> Result<Secret, Error> {
+        Ok(self.lock().credentials()?.sealing_key.derive(purpose, context))
     }
 
     pub fn poll_call(&self, ticket: Ticket, waker: &Waker) -> Poll<Result<u64, Error>> {
@@ -123,7 +174,38 @@ impl Driver {
     }
 }
 
+fn launch_of(credentials: &Credentials, purpose: Purpose) -> Result<Launch, Error> {
+    let manifest = credentials.identity().manifest;
+    let not_a_program = |why| Refusal::NotAttested.because(why);
+    Ok(Launch {
+        volume: manifest.volume_id().map_err(not_a_program)?,
+        sealing_key: credentials.sealing_key.clone(),
+        cell: manifest.program().map_err(not_a_program)?.cell,
+        entropy: Secret::random(),
+        purpose,
+    })
+}
+
 impl State {
+    fn credentials(&self) -> Result<Arc<Credentials>, Error> {
+        self.credentials
+            .clone()
+            .ok_or_else(|| self.instance.ended().cloned().unwrap_or(Error::Closed))
+    }
+
+    pub fn new_watcher(&mut self) -> u64 {
+        self.next_watcher += 1;
+        self.next_watcher
+    }
+
+    pub fn set_watcher(&mut self, watcher: u64, waker: Option<Waker>) {
+        match waker.filter(|_| self.instance.ended().is_none()) {
+            Some(waker) => self.watchers.insert(watcher, waker),
+            None => self.watchers.remove(&watcher),
+        };
+        self.instance.set_watched(!self.watchers.is_empty());
+    }
+
     fn effects(&mut self) -> Vec<Effect> {
         let mut effects = Vec::new();
         while let Some(output) = self.instance.next_output() {
@@ -141,9 +223,10 @@ impl State {
         }
         if self.instance.ended().is_some() {
             (self.credentials, self.greeting) = (None, None);
+            effects.extend(std::mem::take(&mut self.watchers).into_values().map(Effect::Wake));
         }
         let Self { instance, opener, waiters, .. } = self;
-        effects.extend(opener.take_if(|_| instance.booted().is_some()).map(Effect::Wake));
+        effects.extend(opener.take_if(|_| instance.boot_needs_caller()).map(Effect::Wake));
         while let Some((_, waker)) = waiters.pop_front_if(|it| instance.outcome(&it.0).is_some()) {
             effects.push(Effect::Wake(waker));
         }

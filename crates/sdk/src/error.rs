@@ -35,7 +35,21 @@ pub enum Error {
     BadLaunch(String),
     /// Mend the host, and launch again. This instance has ended.
     #[error("{0}")]
-    Io(String),
+    Io(IoFailure),
+}
+
+/// What the host's disk or operating system reported. Unlike [`io::Error`], it can be cloned.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{message}")]
+pub struct IoFailure {
+    kind: io::ErrorKind,
+    message: String,
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        Self::Io(IoFailure { kind: error.kind(), message: error.to_string() })
+    }
 }
 
 /// Why a call could not be served for now.
@@ -126,6 +140,15 @@ impl Error {
         }
     }
 
+    /// The kind of the operating system's error behind this one, such as `StorageFull`.
+    pub fn io_kind(&self) -> Option<io::ErrorKind> {
+        match self {
+            Self::InDoubt(cause) => cause.io_kind(),
+            Self::Io(failure) => Some(failure.kind),
+            _ => None,
+        }
+    }
+
     pub(crate) fn launch_reused() -> Self {
         Self::BadLaunch(
             "this launch has already opened its volume; launch the program again".into(),
@@ -136,12 +159,20 @@ impl Error {
         if in_doubt { Self::InDoubt(Box::new(self)) } else { self }
     }
 
+    pub(crate) fn destroyed() -> Self {
+        Refusal::Destroyed.because("the volume has been destroyed, for ever")
+    }
+
     pub(crate) fn wrong_disk_reply() -> Self {
-        Self::Io("the volume's disk answered what was not asked".into())
+        io::Error::other("the volume's disk answered what was not asked").into()
     }
 
     pub(crate) fn disk(error: io::Error) -> Self {
-        Self::Io(format!("the volume's disk failed: {error}"))
+        Self::io("the volume's disk failed", error)
+    }
+
+    pub(crate) fn io(what: impl fmt::Display, error: io::Error) -> Self {
+        Self::Io(IoFailure { kind: error.kind(), message: format!("{what}: {error}") })
     }
 }
 
@@ -155,7 +186,8 @@ impl From<NotAttested> for Error {
 }
 
 impl Refusal {
-    pub(crate) fn because(self, message: impl fmt::Display) -> Error {
+    /// The alarm for this reason. A program on the [bare API](crate::bare) refuses its files with it.
+    pub fn because(self, message: impl fmt::Display) -> Error {
         Error::Alarm { reason: self, message: message.to_string() }
     }
 }

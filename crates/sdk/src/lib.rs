@@ -5,9 +5,11 @@
 #![forbid(unsafe_code)]
 
 mod attest;
+pub mod bare;
 pub mod blocking;
 mod disk;
 mod driver;
+mod ending;
 mod error;
 mod format;
 pub mod instance;
@@ -25,11 +27,13 @@ mod wiped;
 pub use attest::{Attestation, BadAttestation, Expected};
 pub use disk::{Disk, DiskOp, DiskReply, DiskResult, FileKind, FileName, Lane};
 pub use driver::{Completion, Inbox};
-pub use error::{Code, Error, Refusal, Stall};
+pub use ending::Ending;
+pub use error::{Code, Error, IoFailure, Refusal, Stall};
 pub use instance::Booted;
 pub use link::{Link, TICK};
 pub use os::{
-    DirDisk, Directory, DiskThreads, HostSettings, TcpLink, open_in, open_in_enclave, verify_in,
+    DirDisk, Directory, DiskThreads, HostSettings, TcpLink, enter, open_in, open_in_enclave,
+    setting, verify_in,
 };
 pub use pending::Pending;
 pub use tallyguard_enclave as enclave;

@@ -40,6 +40,13 @@ impl<T, E: From<Error>> Pending<T, E> {
     }
 }
 
+impl Pending<u64> {
+    /// A call that resolves to its counter.
+    pub(crate) fn counter(driver: &Arc<Driver>, taken: Result<Ticket, Error>) -> Self {
+        Self::new(driver, taken.map(|ticket| (Ok(0), ticket)), |result, counter| *result = counter)
+    }
+}
+
 impl<T, E> Unpin for Pending<T, E> {}
 
 impl<T, E: From<Error>> Future for Pending<T, E> {

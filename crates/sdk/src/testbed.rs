@@ -3,11 +3,13 @@
 //! The handshake, the frames, the sealing and the record's rules are the real ones.
 
 use crate::{Completion, Disk, DiskOp, DiskReply, DiskResult, Error, FileName, Inbox, Link};
-use crate::{Options, TICK, blocking};
+use crate::{Options, TICK, bare, blocking};
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
+use std::path::Path;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex, MutexGuard};
+use tallyguard_enclave::Dir;
 use tallyguard_protocol::cell::Charter;
 use tallyguard_protocol::frame::{Answer, SessionRoot};
 use tallyguard_protocol::handshake::Greeter;
@@ -164,6 +166,14 @@ impl MemoryMesh {
     /// Launches a program on `disk`, and opens its volume.
     pub fn open(&self, volume: &str, disk: &MemoryDisk) -> Result<blocking::Volume, Error> {
         blocking::Volume::open(self.launch(volume), disk.clone(), self.link(), Options::default())
+    }
+
+    /// Launches a program that keeps its own files in the real directory `dir`.
+    ///
+    /// # Errors
+    /// [`Error::Io`] if the directory cannot be opened.
+    pub fn boot_bare(&self, volume: &str, dir: &Path) -> Result<bare::Boot, Error> {
+        bare::Boot::new(self.launch(volume), Dir::at(dir)?, self.link(), Options::default())
     }
 }
 

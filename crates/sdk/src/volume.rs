@@ -2,7 +2,9 @@
 
 use crate::driver::Driver;
 use crate::instance::{Booted, Instance, Purpose, Ticket};
-use crate::{Attestation, Committed, Disk, Error, Link, Pending, Transaction, View, limits};
+use crate::{
+    Attestation, Committed, Disk, Ending, Error, Link, Pending, Transaction, View, limits,
+};
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_protocol::token::{Credentials, Quote};
@@ -121,13 +123,27 @@ impl Volume {
     /// Proves to a client that this program, and no clone, owned the volume after `challenge`
     /// reached it. The client checks that with [`crate::Expected::verify`].
     pub fn attest(&self, challenge: impl Into<Vec<u8>>) -> Pending<Quote<Attestation>> {
-        let taken = self.driver.step(|state| {
-            let credentials = state.credentials.clone();
-            state.instance.read(|_| credentials.expect("a live instance has its credentials"))
-        });
-        let attestation = Attestation { challenge: challenge.into() };
-        let taken = taken.map(|(credentials, ticket)| (Ok(credentials.quote(attestation)), ticket));
-        Pending::new(&self.driver, taken, |_, _| ())
+        self.driver.attest(challenge.into())
+    }
+
+    /// Resolves when this instance has ended, to the error that ended it, even if no call is made.
+    ///
+    /// A program that is superseded while idle learns so in about a second, as [`Error::Fenced`], and
+    /// can free its port and wipe its own secrets. This is a courtesy and no defence: a host that cuts
+    /// the instance off from the mesh can delay it for ever, so answers still need their confirmation.
+    ///
+    /// ```
+    /// use tallyguard_sdk::Error;
+    /// use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
+    ///
+    /// let (mesh, disk) = (MemoryMesh::new(1), MemoryDisk::default());
+    /// let idle = mesh.open("keys", &disk)?;
+    /// let _successor = mesh.open("keys", &disk)?;
+    /// assert_eq!(idle.pipelined().ended().wait(), Error::Fenced);
+    /// # Ok::<(), Error>(())
+    /// ```
+    pub fn ended(&self) -> Ending {
+        Ending::new(&self.driver)
     }
 
     /// Waits for the calls and the checkpoint in flight, then wipes the keys and the state.

@@ -16,6 +16,13 @@ pub(crate) fn counter_of(digest: Digest) -> u64 {
     u64::from_le_bytes(std::array::from_fn(|at| digest.0[at]))
 }
 
+/// The digest that names write `counter` by `hash`.
+pub(crate) fn labelled(counter: u64, hash: blake3::Hash) -> Digest {
+    let mut digest = *hash.as_bytes();
+    digest[..COUNTER_LEN].copy_from_slice(&counter.to_le_bytes());
+    Digest(digest)
+}
+
 /// What follows a record's entries.
 pub(crate) struct Trailer {
     /// Of the checkpoint that this record's log starts from.
@@ -88,8 +95,6 @@ impl Keys {
     /// The digest after `record`, whose last write is `counter`.
     pub fn extend(&self, before: Digest, counter: u64, record: &[u8]) -> Digest {
         let mut hasher = blake3::Hasher::new_keyed(self.chain.expose());
-        let mut digest = *hasher.update(&before.0).update(record).finalize().as_bytes();
-        digest[..COUNTER_LEN].copy_from_slice(&counter.to_le_bytes());
-        Digest(digest)
+        labelled(counter, hasher.update(&before.0).update(record).finalize())
     }
 }

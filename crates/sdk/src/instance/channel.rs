@@ -158,7 +158,7 @@ impl Channel {
                 self.resend_soon();
                 return None;
             }
-            Answer::Standing(Standing::Destroyed) => Err(super::destroyed()),
+            Answer::Standing(Standing::Destroyed) => Err(Error::destroyed()),
             Answer::VersionTooLow { floor } => Err(too_low(floor)),
             Answer::SignerRetired => Err(Refusal::NotAttested
                 .because("the key that signed this program's manifest is retired; sign it anew")),

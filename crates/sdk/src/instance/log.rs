@@ -1,8 +1,9 @@
 //! The owner's files: writes queue up, and each batch becomes one sealed record and one sync.
 
-use super::boot::Verified;
 use super::budget::Budget;
 use super::checkpoint::Checkpoint;
+use super::ownership::Ownership;
+use super::replay::Loaded;
 use super::survey::Survey;
 use super::witness::Witness;
 use super::{Output, Outputs};
@@ -15,7 +16,7 @@ use crate::format::file::{Block, Writer};
 use crate::store::{Page, Store};
 use std::collections::VecDeque;
 use tallyguard_protocol::ids::Digest;
-use tallyguard_protocol::record::WINDOW;
+use tallyguard_protocol::record::{Record, WINDOW};
 
 /// A batch takes no more writes once it has this many bytes, or this many writes.
 const BATCH_BYTES: usize = 1 << 20;
@@ -80,9 +81,16 @@ pub(super) struct Log {
 }
 
 impl Log {
-    pub fn new(keys: Keys, boot: &mut Verified, checkpoint_after: usize) -> Self {
-        let (loaded, epoch) = (&boot.loaded, boot.record.epoch);
-        let earlier = boot.own_files.iter().filter(|file| file.counter < epoch);
+    /// `own_files` were there before the claim, and open with the volume's key.
+    pub fn new(
+        keys: Keys,
+        claimed: &Record,
+        loaded: &Loaded,
+        own_files: &[FileName],
+        checkpoint_after: usize,
+    ) -> Self {
+        let epoch = claimed.epoch;
+        let earlier = own_files.iter().filter(|file| file.counter < epoch);
         let (files, dead) = earlier.partition(|file| loaded.may_need(**file));
         let stored_bytes = loaded.sources.iter().map(|source| source.length as usize).sum();
         Self {
@@ -90,7 +98,7 @@ impl Log {
             epoch,
             backlog: VecDeque::new(),
             backlog_bytes: 0,
-            tip: boot.record.digest,
+            tip: claimed.digest,
             writer: None,
             files,
             dead,
@@ -157,12 +165,13 @@ impl Log {
     }
 
     /// Starts what the disk is free for.
-    pub fn drive(&mut self, acked: u64, store: &Store, out: &mut Outputs) {
+    pub fn drive(&mut self, ownership: &Ownership, store: &Store, out: &mut Outputs) {
+        let acked = ownership.acked();
         if self.main.is_none() && !self.backlog.is_empty() {
             if !self.dead.is_empty() {
                 let remove = DiskOp::Remove(std::mem::take(&mut self.dead));
                 self.submit(Lane::Main, Task::Tidying, remove, out);
-            } else if let Some(batch) = self.next_batch(acked, store) {
+            } else if let Some(batch) = self.next_batch(ownership.window_end(), store) {
                 let (task, append) = self.seal(batch, acked);
                 self.submit(Lane::Main, task, append, out);
             }
@@ -178,9 +187,8 @@ impl Log {
     }
 
     /// Starts the checkpoint that the oldest batch brings, and takes that batch if it need not wait.
-    fn next_batch(&mut self, acked: u64, store: &Store) -> Option<Batch> {
-        // A claim jumps over one window, so a counter past it could label two states.
-        let batch = self.backlog.front_mut().filter(|batch| batch.last <= acked + WINDOW)?;
+    fn next_batch(&mut self, window_end: u64, store: &Store) -> Option<Batch> {
+        let batch = self.backlog.front_mut().filter(|batch| batch.last <= window_end)?;
         if let Some(pages) = batch.snapshot.take() {
             let file = FileName { counter: batch.first, kind: FileKind::Log }.its_checkpoint();
             let cautious = std::mem::take(&mut self.inherited_unfinished);
@@ -247,8 +255,10 @@ impl Log {
     /// Removes the files of a destroyed volume. The log must be idle.
     pub fn remove_all(&mut self, out: &mut Outputs) {
         self.writer = None;
-        let files = self.files.drain(..).chain(self.dead.drain(..)).collect();
-        self.submit(Lane::Background, Task::Tidying, DiskOp::Remove(files), out);
+        let files: Vec<_> = self.files.drain(..).chain(self.dead.drain(..)).collect();
+        if !files.is_empty() {
+            self.submit(Lane::Background, Task::Tidying, DiskOp::Remove(files), out);
+        }
     }
 
     /// After a failure, removes what this instance made in vain. Returns whether that is done.
@@ -320,9 +330,10 @@ impl Log {
         Ok(false)
     }
 
-    /// The tip is about to be named in an advance, so its log must stay.
-    pub fn announce(&mut self) {
+    /// The tip, for an advance to name. Its log must stay from now on.
+    pub fn announce(&mut self) -> Digest {
         self.unannounced = None;
+        self.tip
     }
 
     fn task(&mut self, lane: Lane) -> &mut Option<Task> {

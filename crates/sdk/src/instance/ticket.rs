@@ -16,7 +16,7 @@ pub struct Ticket {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum CallKind {
+pub(crate) enum CallKind {
     Read,
     Write,
     Close,

@@ -11,7 +11,7 @@ use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::record::{Record, WINDOW};
 
 #[derive(Debug, Clone, Copy, Default)]
-pub(super) struct Witness {
+pub(crate) struct Witness {
     /// The last write that was surely acked.
     acked_write: u64,
     /// A counter that the mesh surely reached, by a write or by a claim.
@@ -37,12 +37,17 @@ impl Witness {
 
     pub fn note_record(&mut self, record: &[u8]) {
         let Some((_, trailer)) = Trailer::split_off(record) else { return };
-        self.acked_write = self.acked_write.max(trailer.acked.unwrap_or(0));
-        self.note_sealed(trailer.counter);
+        self.note_write(trailer.counter, trailer.acked.unwrap_or(0));
+    }
+
+    /// Takes write `counter`, which was sealed after write `acked` had been acked.
+    pub fn note_write(&mut self, counter: u64, acked: u64) {
+        self.acked_write = self.acked_write.max(acked);
+        self.note_sealed(counter);
     }
 
     /// Takes every record that `log` has been fed. Returns whether to read on.
-    pub fn note_records(&mut self, log: &mut Cursor) -> bool {
+    pub(super) fn note_records(&mut self, log: &mut Cursor) -> bool {
         loop {
             match log.reader.next_block() {
                 Ok(Some(record)) => self.note_record(record),

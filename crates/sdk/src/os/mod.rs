@@ -3,48 +3,36 @@
 mod dir_disk;
 mod directory;
 mod needed;
+mod settings;
 mod tcp_link;
 
 pub use dir_disk::{DirDisk, DiskThreads};
 pub use directory::Directory;
+pub use settings::{HostSettings, setting};
 pub use tcp_link::TcpLink;
 
 use crate::driver::Driver;
 use crate::instance::Purpose;
 use crate::{Booted, Error, Options, Volume};
-use serde::{Deserialize, Serialize};
-use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 use tallyguard_enclave::{Enclave, Platform, StandIn};
 
-/// What the host tells a program at launch, as JSON. It can slow a program, but not mislead it.
+/// Collects this launch's credentials, directory and settings from the platform.
 ///
-/// Other fields are ignored, so a program may read settings of its own from the same object.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct HostSettings {
-    /// The host's agent, or anything else that relays parcels.
-    pub agent: SocketAddr,
-    /// See [`Options::timeout`].
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub timeout_s: Option<f64>,
-}
-
-impl HostSettings {
-    fn read(json: &[u8]) -> Result<(SocketAddr, Options), Box<dyn std::error::Error>> {
-        let Self { agent, timeout_s } = serde_json::from_slice(json)?;
-        let mut options = Options::default();
-        if let Some(seconds) = timeout_s {
-            options.timeout = Duration::try_from_secs_f64(seconds)?;
-        }
-        Ok((agent, options))
-    }
+/// Only a program that reads [settings](setting) needs it. Call it first thing in `main`, before
+/// anything reads standard input, and give the result to [`open_in`].
+///
+/// # Errors
+/// The alarm [`Refusal::NotAttested`](crate::Refusal::NotAttested) if no platform launched this
+/// process, and [`Error::BadLaunch`] on a second call.
+pub fn enter() -> Result<Enclave, Error> {
+    Ok(StandIn.enter()?)
 }
 
 /// Opens the volume that this program's manifest names. Call it first thing in `main`,
 /// before anything reads standard input. A launch opens its volume only once.
 pub async fn open_in_enclave() -> Result<Volume, Error> {
-    open_in(StandIn.enter()?).await
+    open_in(enter()?).await
 }
 
 /// Like [`open_in_enclave`], for a program that has entered its enclave by itself.
@@ -58,11 +46,18 @@ pub async fn verify_in(enclave: Enclave) -> Result<Booted, Error> {
 }
 
 fn start(enclave: Enclave, purpose: Purpose) -> Result<Arc<Driver>, Error> {
-    let (agent, options) = HostSettings::read(&enclave.settings)
-        .map_err(|why| Error::BadLaunch(format!("the host's settings are not valid: {why}")))?;
-    let failed = |why| Error::Io(format!("cannot start the volume's threads: {why}"));
+    let (link, options) = connect(&enclave)?;
     // One thread for the log and one for checkpoints.
-    let disk = DiskThreads::spawn(2).map_err(failed)?.disk(enclave.dir);
-    let link = TcpLink::connect(agent).map_err(failed)?;
+    let disk = DiskThreads::spawn(2).map_err(no_threads)?.disk(enclave.dir);
     Driver::start(enclave.credentials, disk, link, options, purpose)
+}
+
+/// Connects to the agent that the host's settings name.
+pub(crate) fn connect(enclave: &Enclave) -> Result<(TcpLink, Options), Error> {
+    let (agent, options) = HostSettings::read(&enclave.settings)?;
+    Ok((TcpLink::connect(agent).map_err(no_threads)?, options))
+}
+
+fn no_threads(error: std::io::Error) -> Error {
+    Error::io("cannot start the volume's threads", error)
 }

@@ -19,7 +19,7 @@ use tallyguard_sdk::Error;
 /// Runs a callback's body, and gives SQLite its result code. No panic unwinds into C.
 fn result_of(body: impl FnOnce() -> Result<(), Failure>) -> c_int {
     let panicked = |_| {
-        let bug = Error::Io("a bug made the sealed database's code panic".into());
+        let bug = std::io::Error::other("a bug made the sealed database's code panic").into();
         Err(Failure::new(code::IOERR, Error::InDoubt(Box::new(bug))))
     };
     catch_unwind(AssertUnwindSafe(body))

@@ -94,7 +94,10 @@ impl Vfs {
 fn check(result: c_int) -> Result<(), Error> {
     match result {
         code::OK => Ok(()),
-        _ => Err(Error::Io(format!("SQLite refused the sealed VFS, with result code {result}"))),
+        _ => Err(std::io::Error::other(format!(
+            "SQLite refused the sealed VFS, with result code {result}"
+        ))
+        .into()),
     }
 }
 

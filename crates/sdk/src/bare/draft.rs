@@ -1,0 +1,190 @@
+//! One new state, from its first file to its ack.
+
+use super::files::FileKey;
+use super::{Owner, key};
+use crate::instance::CallKind;
+use crate::{Error, Pending};
+use std::fs::File;
+use std::io;
+use tallyguard_enclave::FileId;
+use tallyguard_protocol::ids::Digest;
+
+/// A state that is being written. Dropping it removes the files that it created.
+///
+/// It cannot be advanced to before it is synced:
+///
+/// ```compile_fail,E0599
+/// fn skip_the_sync(draft: tallyguard_sdk::bare::Draft) {
+///     draft.advance();
+/// }
+/// ```
+#[derive(Debug)]
+pub struct Draft {
+    owner: Owner,
+    counter: u64,
+    /// The last write that had been acked when the draft began.
+    acked_write: u64,
+    created: Vec<(FileKey, File)>,
+    included: Vec<File>,
+    retired: Vec<FileKey>,
+}
+
+/// A state that is durable on the host's disk, and that the mesh has not heard of.
+#[derive(Debug)]
+#[must_use = "the state is not saved until it is advanced to"]
+pub struct Synced {
+    draft: Draft,
+    digest: Digest,
+}
+
+impl Draft {
+    pub(super) fn new(owner: Owner, counter: u64, acked_write: u64) -> Self {
+        let (created, included, retired) = Default::default();
+        Self { owner, counter, acked_write, created, included, retired }
+    }
+
+    /// This state's counter. No other state of the volume ever has it, even one that is never acked.
+    pub fn counter(&self) -> u64 {
+        self.counter
+    }
+
+    /// Makes an empty file that belongs to this state. Later states may go on using it.
+    ///
+    /// The host can read it, so [seal](super::Key::seal) what goes in. Flush any buffer before [`Self::sync`].
+    ///
+    /// # Errors
+    /// [`Error::BadRequest`] unless `label` is new to this draft and has 1 to 64 ASCII letters, digits,
+    /// dots, dashes and underscores. [`Error::Io`] ends the instance.
+    pub fn create(&mut self, label: &str) -> Result<File, Error> {
+        let key = (self.counter, label.to_owned());
+        let file = self.owner.files.create(key.clone(), self.acked_write).map_err(|error| {
+            if error.io_kind().is_some() { self.owner.fail(error) } else { error }
+        })?;
+        let copy = file.try_clone();
+        self.created.push((key, file));
+        copy.map_err(|error| self.owner.fail(Error::disk(error)))
+    }
+
+    /// Like [`Self::create`], and retires every earlier file with this label.
+    ///
+    /// # Errors
+    /// Those of [`Self::create`].
+    pub fn replace(&mut self, label: &str) -> Result<File, Error> {
+        let file = self.create(label)?;
+        let is_replaced = |key: &FileKey| key.0 < self.counter && key.1 == label;
+        self.retired.extend(self.owner.files().into_iter().filter(is_replaced));
+        Ok(file)
+    }
+
+    /// Has [`Self::sync`] sync `file` too: a log that an earlier state of this instance created, and
+    /// that this one has appended to. Never change bytes that the last acked state needs.
+    ///
+    /// # Errors
+    /// [`Error::BadRequest`] if no earlier state has `file`. [`Error::Io`] ends the instance.
+    pub fn include(&mut self, file: &File) -> Result<(), Error> {
+        let found = FileId::of(file).and_then(|id| Ok((id, file.try_clone()?)));
+        let (id, file) = found.map_err(|error| self.owner.fail(Error::disk(error)))?;
+        if !self.owner.files.uses(id) {
+            return Err(Error::BadRequest("the file is not part of an earlier state".into()));
+        }
+        self.included.push(file);
+        Ok(())
+    }
+
+    /// Says that this state no longer needs a file. It is removed once this state is acked.
+    pub fn retire(&mut self, counter: u64, label: &str) {
+        self.retired.push((counter, label.into()));
+    }
+
+    /// Syncs the draft's files and their directory, and checks that a boot would still find them.
+    ///
+    /// `state` must cover every byte that the program will believe at its next boot: the state itself,
+    /// or a collision-resistant hash of it. The boot gives the same bytes to [`Head::verify`](super::Head::verify).
+    ///
+    /// # Errors
+    /// [`Error::BadRequest`] if the draft has no file to sync. [`Error::Io`] ends the instance, since
+    /// after a failed sync nobody knows what the disk holds.
+    pub fn sync(self, state: &[u8]) -> Result<Synced, Error> {
+        if self.created.is_empty() && self.included.is_empty() {
+            return Err(Error::BadRequest(
+                "the draft has no file to sync; create or include one".into(),
+            ));
+        }
+        self.sync_files().map_err(|error| self.owner.fail(Error::disk(error)))?;
+        self.finish(state)
+    }
+
+    /// Like [`Self::sync`], for a state that the caller has made durable somewhere else.
+    ///
+    /// The caller must then also keep the last acked state until this one is acked. If either is lost
+    /// in a crash, the volume may never boot again.
+    ///
+    /// # Errors
+    /// [`Error::Io`] if the draft has files too, and they cannot be synced.
+    pub fn assume_durable(self, state: &[u8]) -> Result<Synced, Error> {
+        if self.created.is_empty() && self.included.is_empty() {
+            self.finish(state)
+        } else {
+            self.sync(state)
+        }
+    }
+
+    fn sync_files(&self) -> io::Result<()> {
+        let files = &self.owner.files;
+        self.included.iter().try_for_each(File::sync_data)?;
+        for (key, file) in &self.created {
+            file.sync_data()?;
+            files.note_in_use(key, file)?;
+        }
+        if !self.created.is_empty() {
+            files.dir.sync()?;
+        }
+        files.check_in_place()
+    }
+
+    fn finish(self, state: &[u8]) -> Result<Synced, Error> {
+        let digest = key::digest(&self.owner.files.driver, self.counter, state)?;
+        Ok(Synced { draft: self, digest })
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        self.owner.files.remove(self.created.drain(..).map(|(key, _)| key));
+    }
+}
+
+impl Synced {
+    /// Makes this state the head, waits for the ack, and then removes the files that it retired.
+    /// Returns its counter.
+    ///
+    /// # Errors
+    /// [`Error::InDoubt`] if the mesh may have taken the state or may yet: both states' files are kept,
+    /// and the next call that succeeds, or the next boot, settles it. [`Error::BadRequest`] if a later
+    /// draft has begun, or else the error that ended the instance.
+    pub fn advance(self) -> Result<u64, Error> {
+        let owner = self.draft.owner.clone();
+        self.start_advance().wait().inspect(|_| owner.remove_retired())
+    }
+
+    /// Like [`Self::advance`], as a future, so that the next draft can begin at once. The retired files
+    /// go at a later draft, or at the close.
+    pub fn start_advance(self) -> Pending<u64> {
+        let Self { mut draft, digest } = self;
+        let driver = &draft.owner.files.driver;
+        let mut progress = draft.owner.progress();
+        let taken = driver.with_bare(|bare| {
+            bare.check_serving()?;
+            if progress.drafted != draft.counter {
+                return Err(Error::BadRequest("a later draft has taken this one's place".into()));
+            }
+            bare.ownership.advance(digest);
+            bare.take_call(CallKind::Write)
+        });
+        if taken.is_ok() {
+            draft.created.clear();
+            progress.retired.push_back((draft.counter, std::mem::take(&mut draft.retired)));
+        }
+        Pending::counter(driver, taken)
+    }
+}

@@ -1,0 +1,172 @@
+//! The handle of a launch that has won its claim.
+
+use super::files::{FileKey, Files, absent};
+use super::{Draft, Key};
+use crate::instance::CallKind;
+use crate::{Attestation, Ending, Error, Pending, Stall};
+use std::collections::VecDeque;
+use std::fs::File;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use tallyguard_protocol::record::WINDOW;
+use tallyguard_protocol::token::Quote;
+
+/// The one instance whose writes the mesh acks. Clones of a handle are the same instance.
+#[derive(Clone)]
+pub struct Owner {
+    pub(super) files: Arc<Files>,
+    progress: Arc<Mutex<Progress>>,
+    epoch: u64,
+    /// The counter of the state that the boot verified.
+    inherited: Option<u64>,
+}
+
+pub(super) struct Progress {
+    /// The counter of the last draft that was begun.
+    pub drafted: u64,
+    /// The files to remove once each of these states is acked, oldest first.
+    pub retired: VecDeque<(u64, Vec<FileKey>)>,
+}
+
+impl Owner {
+    pub(super) fn new(files: Arc<Files>, inherited: Option<u64>, epoch: u64) -> Self {
+        // The claim has settled that these states will never be acked.
+        let never_acked = |key: &FileKey| Some(key.0) > inherited && key.0 < epoch;
+        files.remove(files.keys().into_iter().filter(never_acked));
+        let progress = Progress { drafted: epoch, retired: VecDeque::new() };
+        Self { files, progress: Arc::new(Mutex::new(progress)), epoch, inherited }
+    }
+
+    /// The counter at which this instance claimed the volume. Its drafts count on from there.
+    pub fn epoch(&self) -> u64 {
+        self.epoch
+    }
+
+    /// Begins the next state. An earlier draft that has not been advanced to now never can be.
+    ///
+    /// Build it on the last state that was advanced to, even if that one is still in doubt.
+    ///
+    /// # Errors
+    /// [`Stall::Backlog`] while 16,384 states wait for their acks, [`Error::BadRequest`] once that many
+    /// drafts in a row were never advanced to, or the error that ended the instance.
+    pub fn draft(&self) -> Result<Draft, Error> {
+        self.remove_retired();
+        let mut progress = self.progress();
+        let acked = self.files.driver.with_bare(|bare| {
+            bare.check_serving()?;
+            let ownership = &bare.ownership;
+            if progress.drafted < ownership.window_end() {
+                Ok(ownership.acked())
+            } else if ownership.taken > ownership.acked() {
+                Err(Error::Unavailable(Stall::Backlog))
+            } else {
+                let why = format!("{WINDOW} drafts in a row were never advanced to; launch again");
+                Err(Error::BadRequest(why))
+            }
+        })?;
+        progress.drafted += 1;
+        let acked_write = if acked > self.epoch { acked } else { self.inherited.unwrap_or(0) };
+        Ok(Draft::new(self.clone(), progress.drafted, acked_write))
+    }
+
+    /// Waits until the mesh has said that this instance still owns the volume, and has acked every
+    /// state that was advanced to. Returns the counter that it has reached.
+    ///
+    /// Call it after a request arrives and before answering from the state. Without it, an instance
+    /// that was paused and superseded would answer from an old state.
+    ///
+    /// # Errors
+    /// [`Error::Fenced`] if a newer instance owns the volume, and [`Error::Unavailable`] if the mesh
+    /// did not answer in time.
+    pub fn confirm(&self) -> Result<u64, Error> {
+        self.start_confirm().wait()
+    }
+
+    /// Like [`Self::confirm`], as a future. Calls that wait together share a round trip.
+    pub fn start_confirm(&self) -> Pending<u64> {
+        self.files.driver.call(CallKind::Read)
+    }
+
+    /// The counter and label of each of the volume's files, oldest first.
+    ///
+    /// After a crash this may list files that an acked state had retired. Retire them again.
+    pub fn files(&self) -> Vec<(u64, String)> {
+        self.files.keys()
+    }
+
+    /// Opens, for reading, the file that the draft of state `counter` created as `label`.
+    /// The host can change it at any time, so check what is read against the state.
+    ///
+    /// # Errors
+    /// If it is absent: [`Error::Fenced`] if there is a successor, which may have removed it, and
+    /// else the alarm [`Refusal::Corrupt`](crate::Refusal::Corrupt).
+    pub fn open(&self, counter: u64, label: &str) -> Result<File, Error> {
+        match self.files.open(&(counter, label.into()))? {
+            Some(file) => Ok(file),
+            None => self.confirm().and(Err(absent(counter, label))),
+        }
+    }
+
+    /// The same key as [`Head::key`](super::Head::key).
+    ///
+    /// # Errors
+    /// The error that ended the instance, if it has ended.
+    pub fn key(&self, purpose: &str) -> Result<Key, Error> {
+        Key::new(&self.files.driver, purpose)
+    }
+
+    /// See [`Volume::attest`](crate::Volume::attest).
+    ///
+    /// # Errors
+    /// Those of [`Self::confirm`].
+    pub fn attest(&self, challenge: impl Into<Vec<u8>>) -> Result<Quote<Attestation>, Error> {
+        self.files.driver.attest(challenge.into()).wait()
+    }
+
+    /// See [`Volume::ended`](crate::Volume::ended).
+    pub fn ended(&self) -> Ending {
+        Ending::new(&self.files.driver)
+    }
+
+    /// Waits for the calls in flight, removes the files that they retired, and wipes the keys.
+    ///
+    /// # Errors
+    /// Those of [`Self::confirm`], if a call was in flight. Nothing acked depends on a close.
+    pub fn close(self) -> Result<(), Error> {
+        let closed = self.files.driver.call(CallKind::Close).wait();
+        self.remove_retired();
+        closed.map(drop)
+    }
+
+    /// Retires the volume for ever, and removes its files. No copy of them will boot again.
+    ///
+    /// # Errors
+    /// Those of [`Self::confirm`], inside [`Error::InDoubt`] if the request may have been sent.
+    pub fn destroy(self) -> Result<(), Error> {
+        self.files.driver.call(CallKind::Destroy).wait()?;
+        self.files.remove(self.files.keys());
+        Ok(())
+    }
+
+    pub(super) fn progress(&self) -> MutexGuard<'_, Progress> {
+        self.progress.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Every later head descends from an acked state, so no instance can need what that retired.
+    pub(super) fn remove_retired(&self) {
+        let acked = self.files.driver.with_bare(|bare| bare.ownership.acked());
+        let next = || self.progress().retired.pop_front_if(|(counter, _)| *counter <= acked);
+        std::iter::from_fn(next).for_each(|(_, files)| self.files.remove(files));
+    }
+
+    /// Ends the instance over a failed disk, and returns what it ended with.
+    pub(super) fn fail(&self, error: Error) -> Error {
+        self.files.driver.with_bare(|bare| bare.storage_failed(error));
+        self.ended().wait()
+    }
+}
+
+impl std::fmt::Debug for Owner {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.debug_struct("Owner").field("epoch", &self.epoch).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,51 @@
+//! Waiting to be told that an instance has ended.
+
+use crate::Error;
+use crate::driver::Driver;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+/// The future of [`Volume::ended`](crate::Volume::ended). It resolves to the error that ended the instance.
+///
+/// From its first poll until it is dropped, an idle instance asks the mesh once a second whether it
+/// still owns the volume.
+#[must_use = "nothing is watched until this is polled"]
+pub struct Ending {
+    driver: Arc<Driver>,
+    watcher: u64,
+}
+
+impl Ending {
+    pub(crate) fn new(driver: &Arc<Driver>) -> Self {
+        Self { driver: driver.clone(), watcher: driver.step(|state| state.new_watcher()) }
+    }
+
+    /// Blocks this thread until the instance ends.
+    pub fn wait(self) -> Error {
+        pollster::block_on(self)
+    }
+}
+
+impl Future for Ending {
+    type Output = Error;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Error> {
+        self.driver.step(|state| {
+            state.set_watcher(self.watcher, Some(context.waker().clone()));
+            state.instance.ended().cloned().map_or(Poll::Pending, Poll::Ready)
+        })
+    }
+}
+
+impl Drop for Ending {
+    fn drop(&mut self) {
+        self.driver.step(|state| state.set_watcher(self.watcher, None));
+    }
+}
+
+impl std::fmt::Debug for Ending {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.debug_struct("Ending").finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,203 @@
+//! Winning a volume: ask for the head, let the storage be checked against it, and claim.
+//!
+//! Storage that cannot show the head never claims, so it cannot disturb the live owner.
+
+use super::channel::{Channel, Heard, too_low};
+use super::takeover::Takeover;
+use super::witness::Witness;
+use super::{Outputs, Purpose};
+use crate::{Code, Error, Stall};
+use tallyguard_protocol::record::{Command, Record};
+
+/// How often a boot starts again because another instance changed the volume under it.
+const MAX_ATTEMPTS: u32 = 16;
+
+enum Stage {
+    /// Only an answer to request `since`, or a later one, will do. None until it is asked.
+    Asking {
+        command: Command,
+        since: Option<u64>,
+    },
+    /// The storage may be a copy that lags behind a live owner's.
+    Pausing {
+        ticks: u32,
+    },
+    Checking,
+    Verified,
+}
+
+pub(crate) struct Claimant {
+    purpose: Purpose,
+    stage: Stage,
+    head: Record,
+    /// What every check so far has found the storage to prove.
+    pub witness: Witness,
+    takeover: Takeover,
+    attempts: u32,
+    /// Ticks in which the storage did nothing. A large volume on a slow disk must still boot.
+    idle_ticks: u64,
+    storage_worked: bool,
+    /// The listing was the same before the head was asked for as after.
+    files_steady: bool,
+    /// Why the last attempt failed. An owner may have changed the files or the head under it, so it
+    /// stands only once another look shows that this was not the cause.
+    refusal: Option<Error>,
+    /// A verification that succeeds if the next head has all the acks that the storage proves.
+    provisional: Option<Record>,
+}
+
+impl Claimant {
+    pub(super) fn new(purpose: Purpose) -> Self {
+        Self {
+            purpose,
+            stage: Stage::Asking { command: Command::Head, since: None },
+            head: Record::UNBORN,
+            witness: Witness::default(),
+            takeover: Takeover::default(),
+            attempts: 1,
+            idle_ticks: 0,
+            storage_worked: false,
+            files_steady: false,
+            refusal: None,
+            provisional: None,
+        }
+    }
+
+    /// Whether a head has been read that the storage has not been checked against.
+    pub fn has_new_head(&self) -> bool {
+        matches!(self.stage, Stage::Pausing { ticks: 0 })
+    }
+
+    pub fn is_checking(&self) -> bool {
+        matches!(self.stage, Stage::Checking)
+    }
+
+    /// Gives each new head once. Answer with [`Self::note_listing`], and then [`Self::judge`].
+    pub fn begin_check(&mut self) -> Option<Record> {
+        self.has_new_head().then(|| {
+            self.stage = Stage::Checking;
+            self.head
+        })
+    }
+
+    pub fn note_progress(&mut self) {
+        self.storage_worked = true;
+    }
+
+    /// Fails with the last attempt's refusal if the storage lists the same files as it did then.
+    pub fn note_listing(&mut self, is_unchanged: bool) -> Result<(), Error> {
+        self.files_steady = self.attempts > 1 && is_unchanged;
+        self.refusal.take().filter(|_| self.files_steady).map_or(Ok(()), Err)
+    }
+
+    /// Ends a check. Returns whether to sync what was checked, and then call [`Self::claim`].
+    pub fn judge(&mut self, checked: Result<(), Error>) -> Result<bool, Error> {
+        let refused = checked.as_ref().err().map(Error::code);
+        self.takeover.note_disk(self.witness.sealed, matches!(refused, None | Some(Code::Stale)));
+        // Another history says nothing about what this mesh has acked.
+        let ahead = self.witness.check(&self.head).err().filter(|_| refused != Some(Code::Forked));
+        if checked.is_ok() && self.purpose == Purpose::Verify {
+            self.provisional = Some(self.head);
+        }
+        match (ahead.or(checked.err()), self.purpose) {
+            (Some(refusal), _) => self.start_again(Some(refusal))?,
+            (None, Purpose::Verify) => self.stage = Stage::Verified,
+            (None, Purpose::Serve) => return Ok(true),
+        }
+        Ok(false)
+    }
+
+    pub fn claim(&mut self) {
+        let Record { epoch, digest, .. } = self.head;
+        self.stage = Stage::Asking { command: Command::Claim { epoch, digest }, since: None };
+    }
+
+    /// The head, once a verification has ended well.
+    pub(super) fn verified(&self) -> Option<Record> {
+        self.provisional.filter(|_| matches!(self.stage, Stage::Verified))
+    }
+
+    pub(super) fn send(&mut self, channel: &mut Channel, out: &mut Outputs) {
+        if let Stage::Asking { command, since } = &mut self.stage {
+            let is_news = *since.get_or_insert(channel.next_serial()) == channel.next_serial();
+            channel.ask(*command, is_news, out);
+        }
+    }
+
+    pub(super) fn tick(&mut self, timeout_ticks: u64) -> Result<(), Error> {
+        if let Stage::Pausing { ticks } = &mut self.stage {
+            *ticks = ticks.saturating_sub(1);
+            return Ok(());
+        }
+        self.idle_ticks += u64::from(!std::mem::take(&mut self.storage_worked));
+        if self.idle_ticks < timeout_ticks.max(1) {
+            Ok(())
+        } else {
+            Err(Error::Unavailable(Stall::Timeout))
+        }
+    }
+
+    /// Returns the record once it shows that this launch has won its claim.
+    pub(super) fn hear(
+        &mut self,
+        heard: Heard,
+        channel: &Channel,
+    ) -> Result<Option<Record>, Error> {
+        let command = match self.stage {
+            Stage::Asking { command, since: Some(since) } if heard.serial >= since => command,
+            _ => return Ok(None),
+        };
+        let record = heard.record?;
+        if !matches!(command, Command::Claim { .. }) {
+            self.take_head(record, channel)?;
+        } else if !channel.owns(&record) {
+            self.start_again(None)?;
+        } else if (record.digest, record.counter) == (self.head.digest, record.epoch) {
+            return Ok(Some(record));
+        } else {
+            return Err(Error::launch_reused());
+        }
+        Ok(None)
+    }
+
+    fn take_head(&mut self, head: Record, channel: &Channel) -> Result<(), Error> {
+        if channel.owns(&head) {
+            return Err(Error::launch_reused());
+        }
+        if channel.sender().is_some_and(|me| me.security_version < head.security_version) {
+            return Err(too_low(head.security_version));
+        }
+        // This head is newer than all that the storage showed, so no live owner explains a gap now.
+        if self.refusal.take_if(|refusal| refusal.code() == Code::MeshBehind).is_some() {
+            self.witness.check(&head)?;
+        }
+        self.takeover.note_head(&head);
+        let pause = self.refusal.as_ref().and_then(|_| self.takeover.pause());
+        let moved = (head.digest, head.epoch == 0) != (self.head.digest, self.head.epoch == 0);
+        if pause.is_some() || moved && !self.files_steady {
+            self.refusal = None;
+        }
+        self.head = head;
+        self.stage = match self.provisional {
+            Some(_) => Stage::Verified,
+            None => Stage::Pausing { ticks: pause.unwrap_or(0) },
+        };
+        Ok(())
+    }
+
+    fn start_again(&mut self, refusal: Option<Error>) -> Result<(), Error> {
+        if self.attempts == MAX_ATTEMPTS {
+            return Err(Error::Unavailable(Stall::Contested));
+        }
+        self.attempts += 1;
+        let mut command = Command::Head;
+        if self.purpose == Purpose::Serve && self.takeover.decide_to_fence(&self.head) {
+            command = Command::Fence { epoch: self.head.epoch };
+            // Having stopped the owner, this boot must not give up for the attempts that it cost.
+            self.attempts = self.attempts.min(MAX_ATTEMPTS / 2);
+        }
+        self.stage = Stage::Asking { command, since: None };
+        self.refusal = refusal;
+        Ok(())
+    }
+}

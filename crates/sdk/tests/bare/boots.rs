@@ -1,0 +1,117 @@
+use crate::{Site, files, load, save, stage};
+use std::fs;
+use tallyguard_protocol::record::Standing;
+use tallyguard_sdk::{Code, Error};
+
+#[test]
+fn a_wrong_disk_is_refused_with_its_reason_and_the_owner_goes_on() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    save(&owner, "old").unwrap();
+    site.copy("disk", "old");
+    save(&owner, "new").unwrap();
+    ["flipped", "swapped", "renamed"].iter().for_each(|copy| site.copy("disk", copy));
+    let only_file = |dir| files(&site.dir(dir)).remove(0);
+    let mut bytes = fs::read(only_file("flipped")).unwrap();
+    bytes[34] ^= 1;
+    fs::write(only_file("flipped"), bytes).unwrap();
+    // The old note opens with the volume's key, so only the head can give it away.
+    fs::copy(only_file("old"), only_file("swapped")).unwrap();
+    fs::rename(only_file("renamed"), only_file("renamed").with_extension("other")).unwrap();
+
+    for (dir, reason) in [
+        ("old", Code::Stale),
+        ("empty", Code::Missing),
+        ("flipped", Code::Corrupt),
+        ("swapped", Code::Corrupt),
+        ("renamed", Code::Missing),
+    ] {
+        let before = files(&site.dir(dir));
+        assert_eq!(site.open(dir).unwrap_err().code(), reason, "{dir}");
+        assert_eq!(files(&site.dir(dir)), before);
+        owner.confirm().unwrap();
+    }
+}
+
+#[test]
+fn a_program_cannot_start_empty_or_claim_with_an_old_proof_once_a_state_is_acked() {
+    let site = Site::new();
+    let mut early = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+    let empty_head = early.head().unwrap();
+    let (owner, _) = site.open("disk").unwrap();
+    save(&owner, "note").unwrap();
+
+    assert!(early.claim(empty_head.verify_empty()).unwrap().is_none());
+    assert_eq!(early.head().unwrap().verify_empty().unwrap_err().code(), Code::Missing);
+    assert_eq!(early.claim(empty_head.verify_empty()).unwrap_err().code(), Code::BadRequest);
+    owner.confirm().unwrap();
+}
+
+#[test]
+fn a_boot_whose_file_is_replaced_under_it_looks_again_and_raises_no_alarm() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    save(&owner, "first").unwrap();
+    let mut looks = 0;
+    let opened = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap().open(|head| {
+        looks += 1;
+        if looks == 1 {
+            save(&owner, "second").unwrap();
+        }
+        load(head)
+    });
+    assert_eq!((opened.unwrap().1.as_str(), looks), ("second", 2));
+}
+
+#[test]
+fn a_takeover_ends_though_the_owner_writes_before_every_claim() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    let mut acked = 0;
+    save(&owner, "0").unwrap();
+    let opened = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap().open(|head| {
+        let loaded = load(head);
+        acked += u32::from(save(&owner, &(acked + 1).to_string()).is_ok());
+        loaded
+    });
+    assert_eq!(opened.unwrap().1, acked.to_string());
+    assert_eq!(owner.confirm(), Err(Error::Fenced));
+}
+
+#[test]
+fn a_disk_that_proves_a_later_ack_or_claim_shows_that_the_mesh_is_behind() {
+    let site = Site::new();
+    let mut records = vec![site.mesh.cell().volumes.clone()];
+    for notes in [&["1", "2"][..], &["3"]] {
+        let (owner, _) = site.open("disk").unwrap();
+        for note in notes {
+            save(&owner, note).unwrap();
+            records.push(site.mesh.cell().volumes.clone());
+        }
+    }
+    let latest = records.pop().unwrap();
+    for lost in records {
+        site.mesh.cell().volumes = lost;
+        assert_eq!(site.open("disk").unwrap_err().code(), Code::MeshBehind);
+    }
+    site.mesh.cell().volumes = latest;
+    assert_eq!(site.open("disk").unwrap().1, "3");
+}
+
+#[test]
+fn volumes_in_one_directory_remove_only_their_own_files() {
+    let site = Site::new();
+    let (other, _) = site.mesh.boot_bare("other", &site.dir("disk")).unwrap().open(load).unwrap();
+    save(&other, "precious").unwrap();
+    let theirs = files(&site.dir("disk"));
+
+    std::mem::forget(stage(&site.open("disk").unwrap().0, "never acked").unwrap());
+    let (owner, note) = site.open("disk").unwrap();
+    assert_eq!((note.as_str(), files(&site.dir("disk"))), ("", theirs.clone()));
+    assert_ne!(owner.key("note").unwrap().expose(), other.key("note").unwrap().expose());
+    save(&owner, "own").unwrap();
+    owner.destroy().unwrap();
+    assert_eq!(files(&site.dir("disk")), theirs);
+    assert_eq!(site.open("disk").unwrap_err().code(), Code::Destroyed);
+    assert!(site.mesh.cell().volumes.values().any(|it| *it == Standing::Destroyed));
+}

@@ -1,0 +1,151 @@
+use crate::{Site, files, load, save, stage};
+use std::fs;
+use std::io::Write;
+use std::time::Duration;
+use tallyguard_protocol::record::WINDOW;
+use tallyguard_sdk::bare::Boot;
+use tallyguard_sdk::enclave::Dir;
+use tallyguard_sdk::{Code, Error, Options, Stall};
+
+#[test]
+fn the_old_state_stays_until_the_new_one_is_acked() {
+    let site = Site::new();
+    let options = Options { timeout: Duration::from_secs(2), ..Options::default() };
+    let dir = Dir::at(site.dir("disk")).unwrap();
+    let boot = Boot::new(site.mesh.launch("notes"), dir, site.mesh.link(), options);
+    let (owner, _) = boot.unwrap().open(load).unwrap();
+    save(&owner, "old").unwrap();
+
+    let silent_mesh = site.mesh.cell();
+    assert!(save(&owner, "new").unwrap_err().in_doubt());
+    drop(owner.draft().unwrap());
+    assert_eq!(files(&site.dir("disk")).len(), 2);
+    drop(silent_mesh);
+    owner.close().unwrap();
+    assert_eq!(files(&site.dir("disk")).len(), 1);
+    assert_eq!(site.open("disk").unwrap().1, "new");
+}
+
+#[test]
+fn no_counter_is_given_out_past_the_window_and_a_successor_starts_beyond_it() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    let start = || Ok::<_, Error>(owner.draft()?.assume_durable(b"")?.start_advance());
+    let silent_mesh = site.mesh.cell();
+    let mut advances: Vec<_> = (0..WINDOW).map(|_| start().unwrap()).collect();
+    assert_eq!(owner.draft().unwrap_err(), Error::Unavailable(Stall::Backlog));
+    drop(silent_mesh);
+    assert_eq!(advances.pop().unwrap().wait(), Ok(owner.epoch() + WINDOW));
+
+    let last = (0..WINDOW).map(|_| owner.draft().unwrap().counter()).max().unwrap();
+    assert_eq!(owner.draft().unwrap_err().code(), Code::BadRequest);
+    let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+    assert!(boot.open(|head| Ok((head.verify(b"")?, ()))).unwrap().0.epoch() > last);
+}
+
+#[test]
+fn a_draft_that_is_dropped_superseded_or_empty_changes_nothing() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    save(&owner, "kept").unwrap();
+    let before = files(&site.dir("disk"));
+
+    let superseded = stage(&owner, "superseded").unwrap();
+    drop(stage(&owner, "dropped").unwrap());
+    assert_eq!(superseded.advance().unwrap_err().code(), Code::BadRequest);
+    let mut draft = owner.draft().unwrap();
+    for label in ["", "../outside", "é", &"x".repeat(65)] {
+        assert_eq!(draft.create(label).unwrap_err().code(), Code::BadRequest);
+    }
+    let stranger = tempfile::tempfile().unwrap();
+    assert_eq!(draft.include(&stranger).unwrap_err().code(), Code::BadRequest);
+    assert_eq!(draft.sync(b"no files").unwrap_err().code(), Code::BadRequest);
+    owner.close().unwrap();
+    assert_eq!(files(&site.dir("disk")), before);
+    assert_eq!(site.open("disk").unwrap().1, "kept");
+}
+
+#[test]
+fn later_states_can_append_to_a_log_that_this_instance_created() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    let mut first = owner.draft().unwrap();
+    let mut log = first.create("log").unwrap();
+    let created_at = first.sync(b"").unwrap().advance().unwrap();
+    let mut second = owner.draft().unwrap();
+    log.write_all(b"entry").unwrap();
+    second.include(&log).unwrap();
+    second.sync(b"entry").unwrap().advance().unwrap();
+
+    let opened = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap().open(|head| {
+        let mut log = head.open(created_at, "log")?;
+        assert!(log.write_all(b"a successor only reads").is_err());
+        Ok((head.verify(std::io::read_to_string(log)?.as_bytes())?, ()))
+    });
+    opened.unwrap();
+}
+
+#[test]
+fn a_superseded_instance_can_neither_write_nor_read_nor_derive_keys() {
+    let site = Site::new();
+    for successors_dir in ["disk", "copy"] {
+        let (old, _) = site.open("disk").unwrap();
+        save(&old, "shared").unwrap();
+        let in_flight = stage(&old, "late").unwrap();
+        let half_written = old.draft().map(|mut draft| (draft.create("note"), draft).1).unwrap();
+        site.copy("disk", "copy");
+        let (_new, note) = site.open(successors_dir).unwrap();
+        assert_eq!(note, "shared");
+
+        drop(in_flight);
+        let refused = half_written.sync(b"late").and_then(|synced| synced.advance());
+        assert_eq!(refused.unwrap_err().code(), Code::Fenced);
+        assert_eq!(old.confirm(), Err(Error::Fenced));
+        assert_eq!(old.key("note").unwrap_err(), Error::Fenced);
+        assert_eq!(old.attest("nonce").unwrap_err(), Error::Fenced);
+    }
+}
+
+#[test]
+fn an_idle_owner_is_told_that_it_is_fenced() {
+    let site = Site::new();
+    let (old, _) = site.open("disk").unwrap();
+    let watcher = std::thread::spawn(move || old.ended().wait());
+    let _new = site.open("disk").unwrap();
+    assert_eq!(watcher.join().unwrap(), Error::Fenced);
+}
+
+#[test]
+fn nothing_is_acked_once_the_directory_or_a_file_in_use_has_gone() {
+    for whole_directory in [false, true] {
+        let site = Site::new();
+        let (owner, _) = site.open("disk").unwrap();
+        save(&owner, "acked").unwrap();
+        let (head, dir) = (site.mesh.cell().volumes.clone(), site.dir("disk"));
+        if whole_directory {
+            fs::rename(&dir, dir.with_extension("moved")).unwrap();
+        } else {
+            fs::remove_file(&files(&dir)[0]).unwrap();
+        }
+        let error = save(&owner, "lost").unwrap_err();
+        assert!(error.to_string().contains("has been deleted"), "{error}");
+        assert_eq!(owner.confirm(), Err(error));
+        assert_eq!(site.mesh.cell().volumes, head);
+    }
+}
+
+#[test]
+fn sealing_hides_the_plaintext_never_repeats_and_opens_only_whole_and_with_its_key() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    let [key, other] = ["a", "b"].map(|purpose| owner.key(purpose).unwrap());
+    let sealed = key.seal(b"a secret");
+    assert!(sealed != key.seal(b"a secret") && !sealed.windows(6).any(|it| it == b"secret"));
+    assert_eq!(*key.open(&sealed).unwrap(), b"a secret");
+    assert!(other.open(&sealed).is_err());
+    for at in 0..sealed.len() {
+        let mut flipped = sealed.clone();
+        flipped[at] ^= 1;
+        assert!(key.open(&flipped).is_err() && key.open(&sealed[..at]).is_err());
+    }
+}
