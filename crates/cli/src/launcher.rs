@@ -3,6 +3,7 @@
 use crate::args::MachineArg;
 use crate::failure::{Failure, code_of_launch};
 use anyhow::Result;
+use serde_json::Value;
 use std::os::fd::BorrowedFd;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -19,7 +20,7 @@ const LEAST_LAUNCH_TIMEOUT: Duration = Duration::from_secs(2);
 /// The machine that a program is launched on, and what it tells the program.
 pub struct Launcher {
     machine: PublicKey,
-    settings: Vec<u8>,
+    settings: Value,
     timeout: Duration,
 }
 
@@ -29,7 +30,20 @@ impl Launcher {
         let agent = tallyguard_serve::resolve(&agent)?;
         let settings = HostSettings { agent, timeout_s: Some(timeout.as_secs_f64()) };
         let timeout = timeout.max(LEAST_LAUNCH_TIMEOUT);
-        Ok(Self { machine, settings: serde_json::to_vec(&settings)?, timeout })
+        Ok(Self { machine, settings: serde_json::to_value(settings)?, timeout })
+    }
+
+    /// Adds settings of the program's own.
+    pub fn with(mut self, settings: &[(String, String)]) -> Result<Self> {
+        for (name, value) in settings {
+            if self.settings.get(name).is_some() {
+                let why =
+                    format!("--set {name} is given twice, or is a setting that `run` makes itself");
+                return Err(Failure::usage(why).into());
+            }
+            self.settings[name] = value.as_str().into();
+        }
+        Ok(self)
     }
 
     pub fn launch(
@@ -45,7 +59,7 @@ impl Launcher {
             image,
             files,
             dir,
-            settings: &self.settings,
+            settings: &serde_json::to_vec(&self.settings)?,
             stdio,
             timeout: self.timeout,
         };

@@ -46,6 +46,9 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", env = "TALLYGUARD_TIMEOUT")]
     #[arg(default_value = "10", value_parser = seconds)]
     timeout: Duration,
+    /// A setting for the program, such as `port=8080`. It is not signed. Repeat it for more.
+    #[arg(long = "set", value_name = "NAME=VALUE", value_parser = setting)]
+    settings: Vec<(String, String)>,
     /// Your program's arguments, for a `dev` mesh to sign. A manifest brings its own.
     #[arg(last = true, conflicts_with = "manifest")]
     args: Vec<String>,
@@ -71,7 +74,7 @@ pub fn run(args: Args, _: Output) -> Result<()> {
 
 fn launch(args: &Args) -> Result<Running> {
     let mesh = args.mesh.open()?;
-    let launcher = Launcher::new(&mesh, &args.machine, args.timeout)?;
+    let launcher = Launcher::new(&mesh, &args.machine, args.timeout)?.with(&args.settings)?;
     let manifest = match (&args.manifest, &args.volume) {
         (Some(path), volume) => load(path, &args.program, volume.as_deref())?,
         (None, volume) => sign(&mesh, args, volume.clone().unwrap_or_default())?,
@@ -82,6 +85,11 @@ fn launch(args: &Args) -> Result<Running> {
     let signed_paths = manifest.unverified().files().iter().map(|file| PathBuf::from(&file.name));
     let files = if args.files.is_empty() { signed_paths.collect() } else { args.files.clone() };
     launcher.launch(&manifest, args.program.image(), &files, &args.disk, stdio)
+}
+
+fn setting(text: &str) -> Result<(String, String), &'static str> {
+    let pair = text.split_once('=').filter(|(name, _)| !name.is_empty());
+    pair.map(|(name, value)| (name.into(), value.into())).ok_or("write it as NAME=VALUE")
 }
 
 /// Reads a manifest, which must agree with the command line.
