@@ -33,6 +33,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} is down, or cannot join its cell."
+      - alert: TallyguardNodeUnreached
+        expr: tallyguard_links{kind="client"} == 0 and on (cell) max by (cell) (tallyguard_links{kind="client"}) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: Agents and gateways reach other nodes of its cell, but not {{ $labels.instance }}.
       - alert: TallyguardDiskFault
         expr: tallyguard_disk_fault == 1
         for: 30s

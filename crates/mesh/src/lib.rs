@@ -47,4 +47,5 @@ pub use log::{LogRecord, SealedLog};
 pub use message::PeerMessage;
 pub use node::{Node, RollCall, Start};
 pub use output::{ExitReason, Output};
+pub use presence::ClientTraffic;
 pub use state::{Ballot, LEVEL, LogRecordV1, Peer, Tip};

@@ -14,6 +14,15 @@ const DEAF: Duration = Duration::from_millis(100);
 /// A healthy member has applied what we had applied at least this long ago.
 const BEHIND: Duration = Duration::from_millis(500);
 
+/// How often a node's client port hears from relays or operators.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ClientTraffic {
+    Absent,
+    #[default]
+    Occasional,
+    Steady,
+}
+
 /// A node's report on itself. A stranger's, which is all defaults, asks to be admitted.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Pulse {
@@ -26,6 +35,7 @@ pub(crate) struct Pulse {
     /// Its disk shows every change of members up to this index as committed.
     pub settled: u64,
     pub syncing: bool,
+    pub clients: ClientTraffic,
     /// The highest level of entry that it reads, and the level of the cell's state that it holds.
     pub level: u8,
     pub cell_level: u8,
@@ -58,6 +68,7 @@ pub(crate) struct Presence {
     me: MemberId,
     /// The highest level of entry that this node reads.
     pub level: u8,
+    pub clients: ClientTraffic,
     own: Pulse,
     now: Duration,
     contacts: BTreeMap<MemberId, Contact>,
@@ -72,6 +83,7 @@ impl Presence {
         Self {
             me,
             level: LEVEL,
+            clients: ClientTraffic::default(),
             own: Pulse::default(),
             now: Duration::ZERO,
             contacts,
@@ -117,7 +129,8 @@ impl Presence {
     /// Completes our pulse for one recipient.
     pub fn pulse_for(&self, member: MemberId, pulse: Pulse) -> Pulse {
         let answers = self.last_report(member).asks;
-        Pulse { report: Report { answers, ..self.own.report }, level: self.level, ..pulse }
+        let report = Report { answers, ..self.own.report };
+        Pulse { report, level: self.level, clients: self.clients, ..pulse }
     }
 
     fn last_report(&self, member: MemberId) -> Report {

@@ -4,7 +4,7 @@
 //! one stopped, wherever that was.
 
 use crate::consensus::Consensus;
-use crate::presence::Presence;
+use crate::presence::{ClientTraffic, Presence};
 use crate::state::{Change, Holder, State};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -68,7 +68,19 @@ impl Steward<'_> {
             return self.state.may_end_swap().then_some(Step::Change(Change::EndSwap));
         }
         let change = self.eviction().or_else(|| self.admission()).map(Step::Change);
-        change.or_else(|| self.swap()).or_else(|| self.higher_level())
+        change
+            .or_else(|| self.swap())
+            .or_else(|| self.higher_level())
+            .or_else(|| self.hand_over_if_unreached())
+    }
+
+    /// Any voter serves programs, but operators' orders must reach the leader.
+    fn hand_over_if_unreached(&self) -> Option<Step> {
+        if self.presence.clients != ClientTraffic::Absent {
+            return None;
+        }
+        let reached = self.presence.heard().filter(|(_, it)| it.clients == ClientTraffic::Steady);
+        self.hand_over(&reached.map(|(peer, _)| peer.member).collect())
     }
 
     /// A member is one launch, so what it has once said of its level stays true.

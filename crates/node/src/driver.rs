@@ -88,6 +88,7 @@ impl Driver {
             self.peers.flush(now, &mut self.node);
             self.disk.flush();
             self.disk.review(now, &mut self.node);
+            self.node.note_client_traffic(self.doors.traffic.review(now));
             self.reporter.show_links(self.doors.link_count(), self.peers.link_count());
             self.reporter.update(now, &mut self.node);
 

@@ -5,7 +5,7 @@ use serde_json::json;
 use std::io::Read;
 use std::net::TcpStream;
 use std::process::Command;
-use tallyguard_ops::local::CellPlan;
+use tallyguard_ops::local::{CellPlan, Reserved};
 
 fn small_mesh(gateways: usize) -> Local {
     Local::start(|options| {
@@ -80,6 +80,25 @@ fn an_agent_with_more_callers_than_files_still_redials_its_nodes() {
     assert_eq!(callers.last().unwrap().read(&mut [0]).unwrap(), 0, "it was turned away");
     drop(callers);
     mesh.kv("other", &mesh.scratch("other")).booted();
+}
+
+#[test]
+fn a_leader_that_only_its_peers_can_reach_stops_no_program_and_makes_way() {
+    let mesh = small_mesh(0);
+    mesh.healthy();
+    let (leader, mut nodes) = (mesh.leader(), client_ports(&mesh));
+    let nobody_listens = Reserved::new(0).unwrap();
+    let real = std::mem::replace(&mut nodes[leader], nobody_listens.agent.to_string());
+    let config = mesh.dir.join("tallyguard.toml");
+    let text = std::fs::read_to_string(&config).unwrap();
+    std::fs::write(&config, text.replace(&real, &nodes[leader])).unwrap();
+    signal(mesh.local.agent_pid(), Signal::KILL);
+    let _agent = replace_agent(&mesh, &nodes, 1024);
+
+    write_through(&mut mesh.kv("orders", &mesh.scratch("disk")).booted(), || {});
+    assert_ne!(mesh.leader(), leader);
+    let seat = mesh.status()["nodes"][leader]["seat"].to_string();
+    run(&mut mesh.command(&["order", "permit", &seat])).ok();
 }
 
 #[test]

@@ -232,6 +232,11 @@ impl<T> Node<T> {
         }
     }
 
+    /// A leader that clients do not reach makes way for a voter that they do.
+    pub fn note_client_traffic(&mut self, traffic: crate::ClientTraffic) {
+        self.presence.clients = traffic;
+    }
+
     /// The answer to an [`Output::Ship`].
     pub fn delivered(&mut self, receipt: FromCell<Receipt>) {
         if let Stage::Member(me) = &mut self.stage {

@@ -11,6 +11,7 @@ mod repeats;
 mod shares;
 #[cfg(test)]
 mod tests;
+mod traffic;
 mod worker;
 
 use crate::driver::Input;
@@ -25,13 +26,14 @@ use std::io;
 use std::net::{TcpListener, TcpStream};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::frame::{Answer, SessionRoot};
 use tallyguard_protocol::handshake::Greeter;
 use tallyguard_protocol::ids::{MachineTag, Route};
 use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
 use tallyguard_protocol::timing::RoundTiming;
+use traffic::Traffic;
 use worker::Worker;
 
 /// Machines are budgeted under this many numbers. Their tags are attested, so none picks its own.
@@ -121,6 +123,7 @@ pub struct Doors {
     greeters: Greeters,
     /// Reported with the next responses, on links that ask.
     pub last_round: RoundTiming,
+    pub traffic: Traffic,
 }
 
 impl Doors {
@@ -132,6 +135,7 @@ impl Doors {
         metrics: &Arc<Metrics>,
     ) -> io::Result<Self> {
         let capacity = sizes.links / sizes.doors;
+        let traffic = Traffic::new(Instant::now());
         let mut handles = Vec::new();
         for door in 0..sizes.doors as u16 {
             let inbox = Inbox::new()?;
@@ -139,8 +143,9 @@ impl Doors {
             let links = Links::new(capacity, handle.load.clone());
             let desk = Desk::new(door, route, inbox.mailbox.clone(), metrics.clone());
             let (core, metrics) = (core.clone(), metrics.clone());
+            let heard = traffic.heard.clone();
             let worker =
-                Worker { inbox, core, metrics, links, desk, round: RoundTiming::default() };
+                Worker { inbox, core, metrics, links, desk, heard, round: RoundTiming::default() };
             spawn_vital("door", move || worker.run())?;
             handles.push(handle);
         }
@@ -148,7 +153,7 @@ impl Doors {
         spawn("door listener", move || deal_links(&listener, &doors, capacity))?;
         let outboxes = handles.iter().map(|_| Vec::new()).collect();
         let greeters = Greeters::start(sizes.greeters, metrics.clone())?;
-        Ok(Self { handles, outboxes, greeters, last_round: RoundTiming::default() })
+        Ok(Self { handles, outboxes, greeters, traffic, last_round: RoundTiming::default() })
     }
 
     pub fn admit(&mut self, sessions: SessionRoot, greeter: Greeter) {

@@ -8,6 +8,7 @@ use crate::mailbox::{Inbox, Mailbox, Urgency};
 use crate::monitor::Metrics;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 use tallyguard_protocol::parcel::{Kind, Parcel};
 use tallyguard_protocol::timing::{RoundTiming, TIMINGS_WANTED, Timing};
@@ -24,6 +25,7 @@ pub struct Worker {
     pub metrics: Arc<Metrics>,
     pub links: Links,
     pub desk: Desk,
+    pub heard: Arc<AtomicBool>,
     pub round: RoundTiming,
 }
 
@@ -41,6 +43,7 @@ impl Worker {
             {
                 read += length;
             }
+            self.heard.fetch_or(read > 0, Relaxed);
             self.core.post_all(&mut self.desk.admitted, Urgency::Routine);
 
             self.inbox.collect(&mut letters);
