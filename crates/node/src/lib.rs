@@ -35,5 +35,6 @@ mod threads;
 pub mod trace;
 
 pub use disk::check_writable;
+pub use door::quotas;
 pub use launch::main;
 pub use stored_logs::read_logs;

@@ -57,6 +57,13 @@ impl SigningKey {
 
 impl PublicKey {
     pub(crate) fn signed(&self, hash: &Hash, signature: &Signature) -> bool {
+        #[cfg(feature = "testbed")]
+        return crate::verified::check_once(self, hash, signature, || self.verify(hash, signature));
+        #[cfg(not(feature = "testbed"))]
+        self.verify(hash, signature)
+    }
+
+    fn verify(&self, hash: &Hash, signature: &Signature) -> bool {
         let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
         ed25519_dalek::VerifyingKey::from_bytes(&self.0)
             .is_ok_and(|key| key.verify_strict(&hash.0, &signature).is_ok())

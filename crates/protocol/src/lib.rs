@@ -34,4 +34,6 @@ pub mod testbed;
 pub mod timing;
 pub mod token;
 pub mod transfer;
+#[cfg(feature = "testbed")]
+pub mod verified;
 pub mod wire;

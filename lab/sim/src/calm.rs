@@ -25,7 +25,11 @@ impl World {
         }
         if healed {
             self.await_moves()?;
-            self.audit_homes()?;
+            // An order that never got its receipt may have frozen its volumes, and begin a move now.
+            self.run_until(PATIENCE, |world| world.audit_homes() != Ok(false))?;
+            if !self.audit_homes()? {
+                return Err("a volume is in no cell".into());
+            }
             (0..self.volumes.len()).try_for_each(|volume| self.serve_survivor(volume))?;
             if self.plan.ends_crippled {
                 (0..self.cells.len()).for_each(|cell| self.cripple_a_minority(cell));

@@ -1,4 +1,4 @@
-//! A seeded, deterministic simulator that drives the real mesh and SDK cores.
+//! A seeded, deterministic simulator that drives the real cores of the mesh, the relay and the SDK.
 //!
 //! It stands in for everything round them: clocks, links, disks, hosts and the fleet's owner. One
 //! seed draws a `plan`, and plays a spell of chaos and then a calm in which all must heal.
@@ -8,7 +8,7 @@
 //! | `story` | One seed from start to end |
 //! | `world` | Virtual time and its events |
 //! | `mesh` | Nodes, their links and their disks |
-//! | `fleet` | Programs, their hosts' relays and their disks |
+//! | `fleet` | Programs and their disks, agents, gateways and their connections |
 //! | `owner` | Founding, orders and recovery |
 //! | `faults` | What goes wrong |
 //! | `calm` | What must work again afterwards |

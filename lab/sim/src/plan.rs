@@ -5,6 +5,7 @@ use crate::faults::Fault;
 use crate::owner::{Chore, Mishap};
 use std::time::Duration;
 use tallyguard_mesh::Retention;
+use tallyguard_node::quotas::Limits;
 use tallyguard_sdk::Options;
 
 #[derive(Debug, Clone)]
@@ -13,9 +14,12 @@ pub struct Plan {
     pub voters: u8,
     pub spares: u8,
     pub volumes: usize,
+    /// With none, agents dial the nodes.
+    pub gateways: usize,
     /// Chooses among a few sets of launch keys, and so the order of the members' ids.
     pub keys: usize,
     pub retention: Retention,
+    pub limits: Limits,
     pub options: Options,
 
     pub hop: Duration,
@@ -23,6 +27,8 @@ pub struct Plan {
     /// The share of inputs after which a node is polled at once. The rest gather into bursts.
     pub prompt: f64,
     pub between_calls: Duration,
+    /// Between reads of a volume's head by others than its programs. Each folds its tip.
+    pub between_reads: Option<Duration>,
     pub peer_weather: Weather,
     pub host_weather: Weather,
 
@@ -63,11 +69,17 @@ impl Plan {
             voters,
             spares: dice.one_of(&[0, 0, 1, 2]),
             volumes: dice.within(1..4),
+            gateways: dice.one_of(&[0, 0, 0, 2, 3]),
             keys: dice.within(0..8),
             retention: Retention {
                 in_memory: dice.one_of(&[0, 1 << 10, 16 << 10, 1 << 20]),
                 on_disk: dice.one_of(&[16 << 10, 128 << 10, 1 << 20]),
                 idle_tip: ms(dice.one_of(&[0, 200, 10_000, 10_000])),
+            },
+            limits: Limits {
+                requests: dice.one_of(&[16, 1024, 1024]),
+                requests_of_a_machine: dice.one_of(&[4, 256, 256]),
+                launches: dice.one_of(&[2, 64]),
             },
             options: Options {
                 timeout: ms(dice.one_of(&[300, 1000, 10_000])),
@@ -77,6 +89,7 @@ impl Plan {
             sync: Duration::from_micros(dice.one_of(&[200, 1000, 8000])),
             prompt: dice.one_of(&[1.0, 0.8, 0.3, 0.0]),
             between_calls: ms(dice.one_of(&[10, 30, 30, 100, 400])),
+            between_reads: dice.one_of(&[None, None, Some(ms(15)), Some(ms(100))]),
             peer_weather: Weather::draw(dice),
             host_weather: Weather::draw(dice),
             chaos: ms(dice.one_of(&[600, 1500, 1500, 3000, 5000])),

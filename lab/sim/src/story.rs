@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 use tallyguard_check::Call;
+use tallyguard_protocol::verified::remember_good_signatures;
 
 /// What came of a seed. The same seed and release always give the same.
 #[derive(Debug, PartialEq, Eq)]
@@ -25,6 +26,7 @@ pub fn is_harsh(seed: u64) -> bool {
 }
 
 pub fn run(seed: u64) -> Run {
+    remember_good_signatures();
     let mut dice = Dice::new(seed);
     let plan = if is_harsh(seed) { Plan::draw_harsh(&mut dice) } else { Plan::draw(&mut dice) };
     let mut world = World::new(plan, dice);
@@ -53,6 +55,7 @@ impl World {
 
     pub fn set_up(&mut self) -> Checked {
         (0..self.plan.cells).try_for_each(|_| self.found_cell())?;
+        (0..self.plan.gateways).for_each(|_| _ = self.start_relay());
         for number in 0..self.plan.volumes {
             self.create_volume(number % self.cells.len());
         }
@@ -64,7 +67,10 @@ impl World {
 
     pub fn start_traffic(&mut self, lasting: Duration) {
         self.calm_at = self.now + lasting;
-        (0..self.volumes.len()).for_each(|volume| self.host(volume));
+        for volume in 0..self.volumes.len() {
+            self.host(volume);
+            self.keep_reading(volume);
+        }
     }
 
     fn chaos(&mut self) -> Checked {

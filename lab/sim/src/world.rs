@@ -2,13 +2,13 @@
 
 use crate::audit::Audit;
 use crate::dice::{Dice, ms};
-use crate::fleet::{Program, Volume};
+use crate::fleet::{Connection, Program, Relay, Volume};
 use crate::hard::Hard;
 use crate::mesh::{Cell, Errand, Process};
 use crate::plan::{Plan, Weather};
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tallyguard_check::Call;
 
 pub type Event = Box<dyn FnOnce(&mut World)>;
@@ -27,6 +27,7 @@ pub struct World {
     pub plan: Plan,
     pub dice: Dice,
     pub now: Duration,
+    began: Instant,
     /// No fault outlasts this.
     pub calm_at: Duration,
     pub cells: Vec<Cell>,
@@ -34,6 +35,8 @@ pub struct World {
     pub nodes: Vec<Process>,
     pub programs: Vec<Program>,
     pub volumes: Vec<Volume>,
+    pub relays: Vec<Relay>,
+    pub connections: Vec<Connection>,
     /// Admin requests, by ticket.
     pub errands: Vec<Errand>,
     /// What new launches run.
@@ -54,11 +57,14 @@ impl World {
             plan,
             dice,
             now: Duration::ZERO,
+            began: Instant::now(),
             calm_at: Duration::ZERO,
             cells: Vec::new(),
             nodes: Vec::new(),
             programs: Vec::new(),
             volumes: Vec::new(),
+            relays: Vec::new(),
+            connections: Vec::new(),
             errands: Vec::new(),
             release: 1,
             history: Vec::new(),
@@ -79,6 +85,11 @@ impl World {
 
     pub fn after(&mut self, delay: Duration, event: impl FnOnce(&mut Self) + 'static) {
         self.at(self.now + delay, event);
+    }
+
+    /// The virtual time, for code that wants an `Instant`. Only differences between these matter.
+    pub fn instant(&self) -> Instant {
+        self.began + self.now
     }
 
     pub fn events(&self) -> usize {
@@ -146,17 +157,37 @@ impl World {
         self.dice.about(self.plan.hop)
     }
 
-    /// Sends something that relays may lose, hold or repeat. `arrive` runs for each copy.
-    pub fn send(&mut self, weather: Weather, arrive: impl FnOnce(&mut Self) + Clone + 'static) {
+    /// A hop within a host, or to a gateway beside it.
+    pub fn short_hop(&mut self) -> Duration {
+        self.dice.about(self.plan.hop / 20)
+    }
+
+    /// Sends something that is `due` then, on a link whose `last` message arrives at that time.
+    /// Returns when this one does, unless the weather loses it or holds it back.
+    pub fn send_in_order(
+        &mut self,
+        weather: Weather,
+        due: Duration,
+        last: Duration,
+        arrive: impl FnOnce(&mut Self) + Clone + 'static,
+    ) -> Option<Duration> {
         let weather = if self.is_calm() { Weather::default() } else { weather };
-        if self.dice.chance(weather.repeated) {
-            let time = self.spell_end();
+        let is_late = self.dice.chance(weather.late);
+        if is_late || self.dice.chance(weather.repeated) {
+            let time = self.spell_end().max(due);
             self.at(time, arrive.clone());
         }
-        if !self.dice.chance(weather.lost) {
-            let sent = if self.dice.chance(weather.late) { self.spell_end() } else { self.now };
-            let time = sent + self.hop();
-            self.at(time, arrive);
+        if is_late || self.dice.chance(weather.lost) {
+            return None;
         }
+        let time = last.max(due);
+        self.at(time, arrive);
+        Some(time)
+    }
+
+    /// Sends something that hosts may lose, hold or repeat. `arrive` runs for each copy.
+    pub fn send(&mut self, arrive: impl FnOnce(&mut Self) + Clone + 'static) {
+        let due = self.now + self.hop();
+        self.send_in_order(self.plan.host_weather, due, due, arrive);
     }
 }

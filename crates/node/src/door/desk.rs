@@ -2,9 +2,9 @@
 
 use super::greeters::Lanes;
 use super::links::LINK_NUMBERS;
-use super::repeats::{Repeats, Sighting};
+use super::quotas::{Admitted, Limits, Quotas, Rejection};
 use super::shares::Shares;
-use super::{Admission, Letter, MACHINE_NUMBERS, Outcome, Sender, Ticket, machine_number};
+use super::{Admission, Letter, Outcome, Sender, Ticket};
 use crate::clerk::AdminCall;
 use crate::driver::Input;
 use crate::mailbox::Mailbox;
@@ -12,23 +12,17 @@ use crate::monitor::Metrics;
 use slab::Slab;
 use std::sync::Arc;
 use std::time::Instant;
-use tallyguard_protocol::frame::{BadFrame, ReplyTo, Request};
+use tallyguard_protocol::frame::BadFrame;
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
 use tallyguard_protocol::wire;
 
-/// What one door may have in hand. Half of each is open to anyone; see [`Shares`].
-/// That half takes all that relays resend after an election, since a shed write waits 100 ms more.
-const MAX_REQUESTS: usize = 128 << 10;
-/// That room is for a gateway's many machines. One alone has no use for it.
-const MAX_OF_A_MACHINE: usize = 16 << 10;
 const MAX_ADMIN_REQUESTS: usize = 16;
 
 /// A request that the core has yet to answer.
 struct Pending {
     from: Sender,
-    request: Request,
-    reply_to: ReplyTo,
+    admitted: Admitted,
     arrived: Instant,
 }
 
@@ -41,9 +35,7 @@ pub struct Desk {
     /// For the core, at the end of the round.
     pub admitted: Vec<Input>,
     pending: Slab<Pending>,
-    requests_by_link: Shares,
-    requests_by_machine: Shares,
-    repeats: Repeats,
+    quotas: Quotas,
     pub hellos: Lanes,
     admin_by_link: Shares,
 }
@@ -63,9 +55,7 @@ impl Desk {
             admission: None,
             admitted: Vec::new(),
             pending: Slab::new(),
-            requests_by_link: Shares::new(MAX_REQUESTS, LINK_NUMBERS),
-            requests_by_machine: Shares::new(MAX_REQUESTS, MACHINE_NUMBERS),
-            repeats: Repeats::new(Instant::now()),
+            quotas: Quotas::new(Limits::default(), Instant::now()),
             hellos: Lanes::new(mailbox),
             admin_by_link: Shares::new(MAX_ADMIN_REQUESTS, LINK_NUMBERS),
         }
@@ -103,38 +93,23 @@ impl Desk {
             from.respond(Kind::Redirect, &[], out);
             return false;
         };
-        // Shedding comes before the MAC where it can, so that overload is cheap.
-        if !self.requests_by_link.has_room_for(from.link.number()) {
-            from.shed(&self.metrics.shed_requests, out);
-            return false;
-        }
-        let (request, reply_to) = match admission.sessions.open_request(frame) {
-            Ok(opened) => opened,
-            Err(bad) => {
-                match bad {
-                    BadFrame::Forged => self.metrics.forged.inc(),
-                    BadFrame::Malformed(_) => self.metrics.malformed.inc(),
-                };
+        let admitted = match self.quotas.admit(frame, from.link.number(), &admission.sessions, now)
+        {
+            Ok(admitted) => admitted,
+            Err(rejection) => {
+                match rejection {
+                    Rejection::NoRoom => from.shed(&self.metrics.shed_requests, out),
+                    Rejection::TooManyRepeats => from.shed(&self.metrics.shed_repeats, out),
+                    Rejection::Bad(BadFrame::Forged) => _ = self.metrics.forged.inc(),
+                    Rejection::Bad(BadFrame::Malformed(_)) => _ = self.metrics.malformed.inc(),
+                }
                 return false;
             }
         };
-        let machine = machine_number(request.caller.machine);
-        let machines = &self.requests_by_machine;
-        if !machines.has_room_for(machine) || machines.held_by(machine) >= MAX_OF_A_MACHINE {
-            from.shed(&self.metrics.shed_requests, out);
-            return false;
-        }
-        let sighting = self.repeats.note(&request);
-        let new = sighting == Sighting::First;
-        if sighting == Sighting::Later && !self.repeats.allow(&request, now) {
-            from.shed(&self.metrics.shed_repeats, out);
-            return false;
-        }
-        self.requests_by_link.take(from.link.number());
-        self.requests_by_machine.take(machine);
-        let slot = self.pending.insert(Pending { from, request, reply_to, arrived: now }) as u32;
+        let Admitted { request, is_new, .. } = admitted;
+        let slot = self.pending.insert(Pending { from, admitted, arrived: now }) as u32;
         self.admitted.push(Input::Request(request, Ticket { door: self.door, slot }));
-        new
+        is_new
     }
 
     fn take_hello(&mut self, body: &[u8], from: Sender, out: &mut Vec<u8>) -> bool {
@@ -165,9 +140,9 @@ impl Desk {
 
     /// Frees a request's place, and appends its response to `out` if its link is still open.
     pub fn finish_request(&mut self, ticket: Ticket, outcome: Outcome, out: Option<&mut Vec<u8>>) {
-        let Pending { from, request, reply_to, .. } = self.pending.remove(ticket.slot as usize);
-        self.requests_by_link.give_back(from.link.number());
-        self.requests_by_machine.give_back(machine_number(request.caller.machine));
+        let Pending { from, admitted, .. } = self.pending.remove(ticket.slot as usize);
+        self.quotas.release(&admitted);
+        let Admitted { request, reply_to, .. } = admitted;
         let Some(out) = out else { return };
         match outcome {
             Outcome::Answer(answer) => {

@@ -7,6 +7,7 @@
 mod desk;
 mod greeters;
 mod links;
+pub mod quotas;
 mod repeats;
 mod shares;
 #[cfg(test)]

@@ -9,8 +9,6 @@ use super::machine_number;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::frame::Request;
 
-/// Launches whose recent serials are remembered. Of two in one slot, the later is kept.
-const SLOTS: usize = 1 << 17;
 const PERIOD: Duration = Duration::from_millis(10);
 /// In each period, this many repeats pass whoever sends them, and then a few for each machine.
 const COMMON_RATION: u32 = 256;
@@ -43,9 +41,9 @@ pub struct Repeats {
 }
 
 impl Repeats {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(slots: usize, now: Instant) -> Self {
         Self {
-            seen: vec![Seen::default(); SLOTS],
+            seen: vec![Seen::default(); slots],
             period_start: now,
             passed: 0,
             passed_by_machine: vec![0; super::MACHINE_NUMBERS],
@@ -55,7 +53,8 @@ impl Repeats {
     pub fn note(&mut self, request: &Request) -> Sighting {
         let owner = u128::from_le_bytes(request.caller.sender.owner.0);
         let (launch, serial) = ((owner >> 64) as u32, request.serial as u32);
-        let seen = &mut self.seen[owner as usize % SLOTS];
+        let slot = owner as usize % self.seen.len();
+        let seen = &mut self.seen[slot];
         if seen.launch != launch {
             *seen = Seen { launch, serial, once: 0, twice: 0 };
         }

@@ -183,7 +183,8 @@ fn a_flooding_machine_gets_busy_while_another_gets_in() {
 #[test]
 fn reordered_requests_and_one_copy_of_each_need_no_ration() {
     let caller = *Rig::leading().session(1).caller();
-    let mut repeats = repeats::Repeats::new(std::time::Instant::now());
+    let mut repeats =
+        repeats::Repeats::new(quotas::Limits::default().launches, std::time::Instant::now());
     // The low half of the serials wraps round on the way.
     let start = u64::from(u32::MAX) - 50;
     let mut note = |n| repeats.note(&Request { caller, serial: start + n, command: Command::Head });
@@ -195,7 +196,7 @@ fn reordered_requests_and_one_copy_of_each_need_no_ration() {
 #[test]
 fn repeats_are_rationed_by_machine_and_new_requests_are_not() {
     let (rig, now) = (Rig::leading(), std::time::Instant::now());
-    let mut repeats = repeats::Repeats::new(now);
+    let mut repeats = repeats::Repeats::new(quotas::Limits::default().launches, now);
     let [flooder, honest] = [1, 2].map(|machine| *rig.session(machine).caller());
     let request = |caller, serial| Request { caller, serial, command: Command::Head };
     let mut unrationed =

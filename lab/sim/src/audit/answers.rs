@@ -1,7 +1,7 @@
 //! Each answer is checked against its request, and against what was known when that arrived.
 
 use super::records::{Known, Rank, Shown, Tenure};
-use crate::fleet::ProgramId;
+use crate::fleet::Program;
 use crate::hard::Hard;
 use crate::mesh::NodeId;
 use crate::world::{Checked, World, log};
@@ -88,7 +88,7 @@ impl World {
 
     pub fn audit_answer(&mut self, id: NodeId, asked: &Asked, answer: Answer) {
         let Request { caller, command, .. } = asked.request;
-        let program = ProgramId::from_le_bytes(*caller.sender.owner.0.first_chunk().unwrap());
+        let program = Program::id_of(caller.sender.owner);
         log!(self, "node {id} answers {command:?} of program {program}: {answer:?}");
         self.cells[self.nodes[id].place.cell].has_served = true;
         self.note_promise(id, "answered a program");

@@ -49,12 +49,11 @@ impl World {
     /// advance or a higher one, unless the log has it already.
     pub(super) fn check_acceptances(&self, id: NodeId, volume: usize, acked: Standing) -> Checked {
         let (node, volume, rank) = (&self.nodes[id], self.volumes[volume].id, Rank::of(acked));
-        let has_synced = |member| self.has_synced_tip(member, volume, rank);
+        let is_accepted = |voters| self.majority_holds(voters, volume, rank);
         let is_logged = || {
             node.log.in_memory().is_some_and(|log| Rank::of(log.logged_standing(volume)) >= rank)
         };
-        if node.running().voter_sets().all(|voters| is_majority(voters, has_synced)) || is_logged()
-        {
+        if node.running().voter_sets().all(is_accepted) || is_logged() {
             return Ok(());
         }
         Err(format!("an ack of {rank:?} before a majority of each set of voters had synced it"))
@@ -64,23 +63,22 @@ impl World {
     /// disk shows `standing`. A quorum needs a majority of each set, so one set's is enough here.
     pub(super) fn check_durability(&self, id: NodeId, volume: usize, shown: Standing) -> Checked {
         let (volume, rank) = (self.volumes[volume].id, Rank::of(shown));
-        let has_tip = |member| self.has_synced_tip(member, volume, rank);
-        // Anything but a plain advance takes a replay to find.
-        let holds = |member| {
-            let launches = self.nodes.iter().filter(|node| node.peer.member == member);
-            let mut logs = launches.filter_map(|node| node.log.on_disk());
-            has_tip(member) || logs.any(|log| Rank::of(log.standing(volume)) >= rank)
-        };
-        if self.latest_voter_sets(id).any(|voters| is_majority(voters, has_tip))
-            || self.latest_voter_sets(id).any(|voters| is_majority(voters, holds))
-        {
+        if self.latest_voter_sets(id).any(|voters| self.majority_holds(voters, volume, rank)) {
             return Ok(());
         }
         Err(format!("an answer of {rank:?} before a majority of the latest voters had synced it"))
     }
 
-    fn has_synced_tip(&self, member: MemberId, volume: VolumeId, rank: Rank) -> bool {
-        self.audit.syncs.tips.get(&(member, volume)).is_some_and(|&held| held >= rank)
+    fn majority_holds(&self, voters: &Voters, volume: VolumeId, rank: Rank) -> bool {
+        let tips = &self.audit.syncs.tips;
+        let has_tip = |member| tips.get(&(member, volume)).is_some_and(|&held| held >= rank);
+        // What is in an entry or a checkpoint takes a replay to find.
+        let holds = |member| {
+            let launches = self.nodes.iter().filter(|node| node.peer.member == member);
+            let mut logs = launches.filter_map(|node| node.log.on_disk());
+            has_tip(member) || logs.any(|log| Rank::of(log.standing(volume)) >= rank)
+        };
+        is_majority(voters, has_tip) || is_majority(voters, holds)
     }
 
     fn latest_voter_sets(&self, id: NodeId) -> impl Iterator<Item = &Voters> {

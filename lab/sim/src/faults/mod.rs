@@ -2,26 +2,30 @@
 
 mod nodes;
 mod programs;
+mod relays;
 
 use crate::dice::ms;
 use crate::world::World;
 pub use nodes::NodeFault;
 use programs::ProgramFault;
+use relays::RelayFault;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Fault {
     Node(NodeFault),
     Program(ProgramFault),
+    Relay(RelayFault),
 }
 
 impl Fault {
-    pub const ALL: [Self; 21] = [
+    pub const ALL: [Self; 25] = [
         Self::Node(NodeFault::Kill),
         Self::Node(NodeFault::LosePower),
         Self::Node(NodeFault::Blackout),
         Self::Node(NodeFault::Pause),
         Self::Node(NodeFault::Isolate),
         Self::Node(NodeFault::Partition),
+        Self::Node(NodeFault::Lag),
         Self::Node(NodeFault::ResetLink),
         Self::Node(NodeFault::Clone),
         Self::Node(NodeFault::StallDisk),
@@ -37,6 +41,9 @@ impl Fault {
         Self::Program(ProgramFault::StallDisk),
         Self::Program(ProgramFault::FillDisk),
         Self::Program(ProgramFault::WarpClock),
+        Self::Relay(RelayFault::Restart),
+        Self::Relay(RelayFault::Pause),
+        Self::Relay(RelayFault::ResetLink),
     ];
 }
 
@@ -60,6 +67,18 @@ impl World {
         }
     }
 
+    /// May keep a voter from hearing of an order, so that it goes on by the rules before it.
+    pub fn leave_a_voter_behind(&mut self, cell: usize) {
+        if !self.is_calm()
+            && self.plan.faults.contains(&Fault::Node(NodeFault::Lag))
+            && self.dice.chance(0.6)
+            && let Some(id) = self.dice.any(self.live_ids(cell))
+        {
+            let until = (self.spell_end() + ms(200)).min(self.calm_at);
+            self.strike_node(id, NodeFault::Lag, until);
+        }
+    }
+
     fn strike(&mut self, cell: usize) {
         match self.dice.any(&self.plan.faults).copied() {
             _ if self.is_calm() => {}
@@ -75,7 +94,11 @@ impl World {
                     self.strike_program(id, fault);
                 }
             }
-            None => {}
+            Some(Fault::Relay(fault)) if !self.relays.is_empty() => {
+                let id = self.dice.within(0..self.relays.len());
+                self.strike_relay(id, fault);
+            }
+            Some(Fault::Relay(_)) | None => {}
         }
     }
 }

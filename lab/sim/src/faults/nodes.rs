@@ -17,6 +17,8 @@ pub enum NodeFault {
     Isolate,
     /// Cuts some of the directions between all machines.
     Partition,
+    /// The node hears everyone but the leader, so it serves on with a state that grows old.
+    Lag,
     ResetLink,
     Clone,
     StallDisk,
@@ -61,6 +63,11 @@ impl World {
                 });
             }
             NodeFault::Partition => self.partition(place.cell, until),
+            NodeFault::Lag => {
+                let leader = self.leader(place.cell).map(|leader| self.nodes[leader].place.machine);
+                let is_cut = |from, to| Some(from) == leader && to == place.machine;
+                self.cut_where(place.cell, until, is_cut);
+            }
             NodeFault::ResetLink => {
                 if let Some(&(peer, _)) = self.dice.any(self.nodes[id].links.values()) {
                     self.reset_link(id, peer);

@@ -44,6 +44,10 @@ pub struct Program {
 impl Program {
     pub const NAME: &str = "simulated";
 
+    pub fn id_of(owner: OwnerId) -> ProgramId {
+        u128::from_le_bytes(owner.0) as u64 as ProgramId
+    }
+
     pub fn is_alive(&self) -> bool {
         self.core.is_some()
     }
@@ -96,11 +100,17 @@ impl World {
     /// What an attested handshake with a node of `cell` would establish.
     pub fn caller(&self, id: ProgramId, cell: usize) -> Caller {
         let Program { volume, release, .. } = self.programs[id];
-        let (owner, volume) = (OwnerId((id as u128).to_le_bytes()), &self.volumes[volume]);
+        self.caller_of(volume, cell, id, release)
+    }
+
+    /// Both halves of an owner's id are its program's number, since a node's quotas use both.
+    pub fn caller_of(&self, volume: usize, cell: usize, id: ProgramId, release: u32) -> Caller {
+        let owner = OwnerId((id as u128 | (id as u128) << 64).to_le_bytes());
+        let (machine, volume) = (MachineTag((volume as u64).to_le_bytes()), &self.volumes[volume]);
         Caller {
             volume: volume.id,
             sender: Sender { owner, security_version: release, native: volume.born_in == cell },
-            machine: MachineTag([0; 8]),
+            machine,
             program: ids::ProgramId::new(Program::NAME),
             signer_serial: release,
         }
@@ -123,7 +133,9 @@ impl World {
             while let Some(output) = world.instance(id).next_output() {
                 match output {
                     Output::Greet(cell) => world.greet(id, cell),
-                    Output::Request { route, frame, .. } => world.relay_request(id, route, frame),
+                    Output::Request { route, serial, frame } => {
+                        world.send_request(id, route, serial, frame)
+                    }
                     Output::Disk(lane, op) => world.submit(id, lane, op),
                 }
             }
@@ -161,6 +173,7 @@ impl World {
     pub fn kill_program(&mut self, id: ProgramId) {
         log!(self, "program {id} ends");
         (self.programs[id].core, self.programs[id].held) = (None, None);
+        self.relays[self.volumes[self.programs[id].volume].agent].core.client_left(id);
     }
 
     /// Cuts the power of the program's host, and so of all that share its disk.

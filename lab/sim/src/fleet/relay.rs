@@ -1,106 +1,285 @@
-//! The hosts' agents: they find a leader and resend, and during the chaos they do much else.
+//! The real relay, as each volume's agent and as the gateways: the shell that feeds it and carries
+//! out what it asks.
 
-use super::ProgramId;
-use crate::dice::ms;
+use super::network::{Address, ConnectionId, Packet};
 use crate::hard::Hard;
-use crate::mesh::{NodeId, Ticket};
-use crate::world::World;
-use tallyguard_adversary::net::flip_a_bit;
-use tallyguard_protocol::cell::CellRef;
-use tallyguard_protocol::handshake::HandshakeError;
+use crate::world::{Event, World, log};
+use std::time::{Duration, Instant};
+use tallyguard_host::relay::{self, ClientId, LinkId, Links, Role, Violation};
 use tallyguard_protocol::ids::Route;
+use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
+use tallyguard_protocol::wire;
 
-const MISROUTED: f64 = 0.1;
-const CORRUPTED: f64 = 0.01;
-/// The share of returned requests that an agent sends again, rather than leave it to the program.
-const RESENT: f64 = 0.7;
+/// The gateways come first, and then the agents.
+pub type RelayId = usize;
+
+pub struct Relay {
+    pub core: relay::Relay,
+    uplinks: Vec<Uplink>,
+    /// The agents' connections to a gateway. An agent's clients are programs, by their ids.
+    pub clients: Vec<ConnectionId>,
+    /// What has piled up since it was paused.
+    held: Option<Vec<Event>>,
+    next_tick: Duration,
+}
+
+struct Uplink {
+    address: Address,
+    connection: Option<ConnectionId>,
+    /// What waits for the relay to release it.
+    gathered: Packet,
+}
+
+enum Output {
+    Dial(LinkId),
+    HangUp(LinkId),
+    Up(LinkId, Packet),
+    Down(ClientId, Packet),
+    Announce(Packet),
+}
+
+#[derive(Default)]
+pub struct Outputs(Vec<Output>);
+
+impl Links for Outputs {
+    fn dial(&mut self, link: LinkId) {
+        self.0.push(Output::Dial(link));
+    }
+
+    fn hang_up(&mut self, link: LinkId) {
+        self.0.push(Output::HangUp(link));
+    }
+
+    fn send_up(&mut self, link: LinkId, parcel: Parcel) {
+        self.0.push(Output::Up(link, Packet::of(parcel)));
+    }
+
+    fn send_down(&mut self, client: ClientId, parcel: Parcel) {
+        self.0.push(Output::Down(client, Packet::of(parcel)));
+    }
+
+    fn announce(&mut self, route: Route, notice: Notice) {
+        let body = &wire::PARCEL.encode(&notice);
+        self.0.push(Output::Announce(Packet::of(Parcel {
+            kind: Kind::Notice,
+            route,
+            tag: 0,
+            body,
+        })));
+    }
+}
 
 impl World {
-    pub fn cell_at(&self, route: Route) -> usize {
-        self.cells.iter().position(|cell| cell.route == route).expect("routes come from charters")
+    pub fn start_relay(&mut self) -> RelayId {
+        let id = self.relays.len();
+        let relay = self.new_relay(id);
+        self.relays.push(relay);
+        self.tick_relay(id);
+        id
     }
 
-    /// The handshake's outcome, without its cost.
-    pub fn greet(&mut self, id: ProgramId, pinned: CellRef) {
-        let cell = self.cell_at(pinned.route);
-        let greeters =
-            self.live(cell).filter(|(_, node)| node.notice.greets && node.held.is_none());
-        let greeters: Vec<NodeId> = greeters.map(|(node, _)| node).collect();
-        let Some(node) = self.dice.any(greeters).map(|node| &self.nodes[node]) else { return };
-        let (Some(found), Some(sessions)) = (node.identity, &node.sessions) else { return };
-        let result = match found == pinned.id {
-            true => Ok(sessions.session(self.caller(id, cell))),
-            false => Err(HandshakeError::WrongCell { pinned: pinned.id, found }),
-        };
-        self.send(self.plan.host_weather, move |world| {
-            world.drive(id, move |core| core.greeted(pinned, result));
-        });
+    /// It forgets all that it held, and reads its settings again.
+    pub fn restart_relay(&mut self, id: RelayId) {
+        log!(self, "relay {id} restarts");
+        let new = self.new_relay(id);
+        let old = std::mem::replace(&mut self.relays[id], new);
+        old.clients.into_iter().for_each(|client| self.break_connection(client));
+        old.uplinks.iter().filter_map(|it| it.connection).for_each(|it| self.disconnect(it));
+        self.tick_relay(id);
+        self.tell_programs_of_loss(id);
     }
 
-    pub fn relay_request(&mut self, id: ProgramId, route: Route, frame: Vec<u8>) {
-        if self.now >= self.programs[id].stonewalled_until {
-            return self.forward(id, self.cell_at(route), frame);
-        }
-        let replies = &self.programs[id].replies;
-        if let Some(old) = self.dice.any(replies.iter().rev().take(3)).cloned() {
-            self.reach(Hard::ReplyReplayed);
-            self.deliver(id, old);
-        }
+    /// The owner has added a machine, and lists it in the settings of each relay that dials nodes.
+    pub fn reconfigure_relays(&mut self) {
+        let dial_nodes =
+            if self.plan.gateways > 0 { self.plan.gateways } else { self.relays.len() };
+        (0..dial_nodes).for_each(|id| self.restart_relay(id));
     }
 
-    pub fn relay_again(&mut self, id: ProgramId, cell: usize, frame: Vec<u8>) {
-        if self.dice.chance(RESENT) {
-            let delay = self.dice.about(ms(20));
-            self.after(delay, move |world| world.forward(id, cell, frame));
-        }
+    pub fn pause_relay(&mut self, id: RelayId) {
+        self.relays[id].held.get_or_insert_default();
     }
 
-    pub fn relay_reply(&mut self, id: ProgramId, mut frame: Vec<u8>) {
-        self.programs[id].replies.push(frame.clone());
-        self.maybe_corrupt(&mut frame);
-        if self.now >= self.programs[id].stonewalled_until {
-            self.deliver(id, frame);
-        }
+    pub fn resume_relay(&mut self, id: RelayId) {
+        self.relays[id].held.take().into_iter().flatten().for_each(|event| event(self));
     }
 
-    fn deliver(&mut self, id: ProgramId, frame: Vec<u8>) {
-        self.send(self.plan.host_weather, move |world| {
-            world.drive(id, move |core| core.receive(&frame))
-        });
+    pub fn connections_of(&self, id: RelayId) -> Vec<ConnectionId> {
+        self.relays[id].uplinks.iter().filter_map(|uplink| uplink.connection).collect()
     }
 
-    fn forward(&mut self, id: ProgramId, cell: usize, mut frame: Vec<u8>) {
-        self.maybe_corrupt(&mut frame);
-        if let Some(node) = self.choose_node(cell) {
-            self.send(self.plan.host_weather, move |world| world.request(node, id, frame));
-        }
+    pub(super) fn agent_hears(&mut self, id: RelayId, program: ClientId, packet: Packet) {
+        self.on_relay(id, move |world| world.take_from_client(id, program, &packet));
     }
 
-    fn choose_node(&mut self, cell: usize) -> Option<NodeId> {
-        let is_served = self.live(cell).any(|(_, node)| node.notice.leads);
-        let is_misrouted = !self.is_calm() && (!is_served || self.dice.chance(MISROUTED));
-        let is_chosen = |&id: &NodeId| {
-            is_misrouted || (self.nodes[id].notice.leads && self.nodes[id].held.is_none())
-        };
-        let nodes: Vec<NodeId> = self.live_ids(cell).into_iter().filter(is_chosen).collect();
-        self.dice.any(nodes)
-    }
-
-    pub fn request(&mut self, node: NodeId, id: ProgramId, frame: Vec<u8>) {
-        self.on_node(node, move |world| {
-            let sessions = world.nodes[node].sessions.as_ref();
-            if let Some(Ok((request, reply_to))) = sessions.map(|root| root.open_request(&frame)) {
-                let asked = world.audit_request(node, world.programs[id].volume, request);
-                world.feed(node, move |core| {
-                    core.request(request, Ticket { asked, program: id, reply_to, frame })
-                });
+    pub(super) fn gateway_hears(&mut self, id: RelayId, from: ConnectionId, packet: Packet) {
+        self.on_relay(id, move |world| {
+            if world.relays[id].clients.contains(&from) {
+                world.take_from_client(id, from, &packet);
             }
         });
     }
 
-    fn maybe_corrupt(&mut self, frame: &mut [u8]) {
-        if !self.is_calm() && self.dice.chance(CORRUPTED) {
-            flip_a_bit(frame, &mut self.dice.0);
+    pub(super) fn relay_hears(&mut self, id: RelayId, link: LinkId, on: ConnectionId, got: Packet) {
+        self.on_uplink(id, link, on, move |world| {
+            world.turn(id, |core, now, out| {
+                got.parcels().try_for_each(|parcel| core.upstream_sent(link, parcel, now, out))
+            });
+        });
+    }
+
+    pub(super) fn relay_loses(&mut self, id: RelayId, link: LinkId, connection: ConnectionId) {
+        self.on_uplink(id, link, connection, move |world| {
+            world.close_uplink(id, link);
+            world.turn(id, |core, now, _| {
+                core.upstream_lost(link, now);
+                Ok(())
+            });
+        });
+    }
+
+    fn is_gateway(&self, id: RelayId) -> bool {
+        id < self.plan.gateways
+    }
+
+    fn new_relay(&mut self, id: RelayId) -> Relay {
+        let gateways = self.plan.gateways;
+        let addresses: Vec<Address> = match gateways > 0 && !self.is_gateway(id) {
+            true => (id..id + gateways).map(|turn| Address::Gateway(turn % gateways)).collect(),
+            false => (0..self.cells.len())
+                .flat_map(|cell| self.machines_where(cell, |_| true))
+                .map(Address::Machine)
+                .collect(),
+        };
+        let role = |address: &Address| match address {
+            Address::Machine(place) => Role::Node { cell: place.cell },
+            Address::Gateway(_) => Role::Gateway,
+        };
+        let roles: Vec<Role> = addresses.iter().map(role).collect();
+        let uplink = |address| Uplink { address, connection: None, gathered: Packet::default() };
+        Relay {
+            core: relay::Relay::new(&roles, self.dice.within(0..1 << 32) as u64, self.instant()),
+            uplinks: addresses.into_iter().map(uplink).collect(),
+            clients: Vec::new(),
+            held: None,
+            next_tick: Duration::MAX,
+        }
+    }
+
+    /// Runs `event` now, or when the relay wakes.
+    fn on_relay(&mut self, id: RelayId, event: impl FnOnce(&mut Self) + 'static) {
+        match &mut self.relays[id].held {
+            Some(held) => held.push(Box::new(event)),
+            None => event(self),
+        }
+    }
+
+    /// Drops `event` if the relay has closed that connection by then.
+    fn on_uplink(
+        &mut self,
+        id: RelayId,
+        link: LinkId,
+        connection: ConnectionId,
+        event: impl FnOnce(&mut Self) + 'static,
+    ) {
+        self.on_relay(id, move |world| {
+            let uplink = world.relays[id].uplinks.get(link);
+            if uplink.is_some_and(|uplink| uplink.connection == Some(connection)) {
+                event(world);
+            }
+        });
+    }
+
+    fn take_from_client(&mut self, id: RelayId, client: ClientId, packet: &Packet) {
+        self.turn(id, |core, now, out| {
+            packet.parcels().try_for_each(|parcel| core.client_sent(client, parcel, now, out))
+        });
+    }
+
+    fn tick_relay(&mut self, id: RelayId) {
+        self.turn(id, |_, _, _| Ok(()));
+    }
+
+    /// One pass of the relay's loop: an input, what is due, and the packets that may leave.
+    fn turn(
+        &mut self,
+        id: RelayId,
+        input: impl FnOnce(&mut relay::Relay, Instant, &mut Outputs) -> Result<(), Violation>,
+    ) {
+        let (now, mut outputs) = (self.instant(), Outputs::default());
+        let core = &mut self.relays[id].core;
+        let (before, taken) = (core.counts(), input(core, now, &mut outputs));
+        core.tick(now, &mut outputs);
+        let after = core.counts();
+        self.reached.extend((after.hedged > before.hedged).then_some(Hard::Hedged));
+        self.reached.extend((after.ejections > before.ejections).then_some(Hard::Ejected));
+        if let Err(violation) = taken {
+            self.violate(format!("relay {id} would close an honest link: {violation}"));
+        }
+        outputs.0.into_iter().for_each(|output| self.carry_out_for_relay(id, output));
+        let wake_at = self.flush_uplinks(id);
+        self.wake_relay_at(id, wake_at);
+    }
+
+    fn carry_out_for_relay(&mut self, id: RelayId, output: Output) {
+        match output {
+            Output::Dial(link) => {
+                let connection = self.connect(id, link, self.relays[id].uplinks[link].address);
+                let old = self.relays[id].uplinks[link].connection.replace(connection);
+                assert!(old.is_none(), "a relay dials only a closed link");
+            }
+            Output::HangUp(link) => self.close_uplink(id, link),
+            Output::Up(link, packet) => {
+                let uplink = &mut self.relays[id].uplinks[link];
+                assert!(uplink.connection.is_some(), "a relay sends only on an open link");
+                packet.parcels().for_each(|parcel| uplink.gathered.push(parcel));
+            }
+            Output::Down(client, packet) if self.is_gateway(id) => self.send_down(client, packet),
+            Output::Down(program, packet) => self.pass_to_program(program, packet),
+            Output::Announce(packet) => {
+                for client in self.relays[id].clients.clone() {
+                    self.send_down(client, packet.clone());
+                }
+            }
+        }
+    }
+
+    fn close_uplink(&mut self, id: RelayId, link: LinkId) {
+        let uplink = &mut self.relays[id].uplinks[link];
+        uplink.gathered = Packet::default();
+        if let Some(connection) = uplink.connection.take() {
+            self.disconnect(connection);
+        }
+    }
+
+    /// Returns when the relay next has something to do.
+    fn flush_uplinks(&mut self, id: RelayId) -> Instant {
+        let (now, mut wake_at) = (self.instant(), self.relays[id].core.wake_at());
+        for link in 0..self.relays[id].uplinks.len() {
+            let Relay { core, uplinks, .. } = &mut self.relays[id];
+            let Uplink { connection: Some(connection), gathered, .. } = &mut uplinks[link] else {
+                continue;
+            };
+            if !gathered.is_empty() && core.release(link, now) {
+                let (connection, packet) = (*connection, std::mem::take(gathered));
+                self.send_up(connection, packet);
+            } else if let Some(until) = core.held_until(link).filter(|_| !gathered.is_empty()) {
+                wake_at = wake_at.min(until);
+            }
+        }
+        wake_at
+    }
+
+    fn wake_relay_at(&mut self, id: RelayId, wake_at: Instant) {
+        let time = self.now + (wake_at - self.instant()).max(Duration::from_micros(50));
+        if time < self.relays[id].next_tick {
+            self.relays[id].next_tick = time;
+            self.at(time, move |world| {
+                if world.relays[id].next_tick == time {
+                    world.relays[id].next_tick = Duration::MAX;
+                    world.on_relay(id, move |world| world.tick_relay(id));
+                }
+            });
         }
     }
 }

@@ -1,16 +1,20 @@
 //! A volume, every copy of its directory, and the host that keeps a program running on it.
 
-use super::ProgramId;
+use super::{Program, ProgramId, RelayId};
 use crate::dice::ms;
 use crate::hard::Hard;
+use crate::mesh::Recipient;
 use crate::world::World;
 use std::time::Duration;
 use tallyguard_adversary::disk::{ModelDisk, Snapshot};
+use tallyguard_protocol::frame::Request;
 use tallyguard_protocol::ids::{OwnerId, VolumeId};
+use tallyguard_protocol::record::Command;
 
 pub struct Volume {
     pub name: String,
     pub id: VolumeId,
+    pub agent: RelayId,
     pub born_in: usize,
     /// The cell that the owner pins in new manifests.
     pub pinned: usize,
@@ -33,7 +37,9 @@ pub struct Volume {
 impl World {
     pub fn create_volume(&mut self, born_in: usize) -> usize {
         let name = format!("volume-{}", self.volumes.len());
+        let agent = self.start_relay();
         self.volumes.push(Volume {
+            agent,
             id: VolumeId::new(self.cells[born_in].origin.lineage(), &name),
             name,
             born_in,
@@ -93,9 +99,23 @@ impl World {
         self.after(delay, move |world| world.host(volume));
     }
 
+    /// Until the calm, asks for the volume's head as a boot would. Real boots are too few to meet
+    /// a voter in the moment that it lags. A read through any other would fold what this one missed.
+    pub fn keep_reading(&mut self, volume: usize) {
+        let Some(gap) = self.plan.between_reads.filter(|_| !self.is_calm()) else { return };
+        let cell = self.volumes[volume].home;
+        if let Some(node) = self.laggard(cell) {
+            let caller = self.caller_of(volume, cell, ProgramId::MAX, self.release);
+            let request = Request { caller, serial: 0, command: Command::Head };
+            self.on_node(node, move |world| world.pass_to_core(node, request, Recipient::Nobody));
+        }
+        let delay = self.dice.up_to(2 * gap);
+        self.after(delay, move |world| world.keep_reading(volume));
+    }
+
     /// Notes that `cell` has named `owner`, in the furthest record of its volume so far.
     pub fn owner_is(&mut self, owner: OwnerId, cell: usize) {
-        let id = u128::from_le_bytes(owner.0) as ProgramId;
+        let id = Program::id_of(owner);
         let program = &mut self.programs[id];
         let volume = &mut self.volumes[program.volume];
         let has_moved = *program.claimed_in.get_or_insert(cell) != cell;

@@ -64,7 +64,7 @@ impl World {
             self.audit_export(from, consignment.statement.unverified());
         }
         self.errands.push(Errand::Courier(from));
-        self.send(self.plan.host_weather, move |world| world.tell_leader(cell, request, ticket));
+        self.send(move |world| world.tell_leader(cell, request, ticket));
     }
 
     pub fn admin_replied(&mut self, id: NodeId, ticket: u64, reply: AdminReply) {
@@ -77,7 +77,7 @@ impl World {
         match (&mut self.errands[ticket as usize], reply) {
             (Errand::Owner(slot), reply) => *slot = Some(reply),
             (&mut Errand::Courier(sender), AdminReply::Receipt(receipt)) => {
-                self.send(self.plan.host_weather, move |world| {
+                self.send(move |world| {
                     world.feed(sender, move |core| core.delivered(*receipt));
                 });
             }

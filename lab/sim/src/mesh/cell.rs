@@ -95,6 +95,14 @@ impl World {
         &mut self.cells[place.cell].machines[place.machine]
     }
 
+    pub fn add_machine(&mut self, cell: usize) -> Place {
+        let place = Place { cell, machine: self.cells[cell].machines.len() };
+        self.cells[cell].machines.push(Machine::default());
+        self.supervise(place);
+        self.reconfigure_relays();
+        place
+    }
+
     /// The machines that the owner's config lists.
     pub fn places(&self, cell: usize) -> impl Iterator<Item = Place> + use<> {
         self.machines_where(cell, |machine| !machine.is_retired).into_iter()

@@ -1,11 +1,13 @@
 //! A node's log: what it has written, what of that is synced, and what a crash leaves.
 
-use super::{Death, NodeId, Place};
+use super::{NodeId, Place};
+use crate::dice::ms;
 use crate::hard::Hard;
 use crate::world::{World, log};
 use std::collections::VecDeque;
 use std::time::Duration;
-use tallyguard_mesh::{LogRecord, SealedLog};
+use tallyguard_mesh::{LogRecord, Node, SealedLog};
+use tallyguard_protocol::disk::DiskFault::Full;
 use tallyguard_protocol::ids::MemberId;
 
 pub struct Log {
@@ -14,6 +16,7 @@ pub struct Log {
     synced: Vec<(Duration, LogRecord)>,
     unsynced: VecDeque<(Option<u64>, LogRecord)>,
     is_syncing: bool,
+    has_lost_writes: bool,
     /// The launches whose logs were on the machine when this one started.
     predecessors: Vec<NodeId>,
     deleted_at: Option<Duration>,
@@ -22,7 +25,15 @@ pub struct Log {
 impl Log {
     pub fn new(member: MemberId, predecessors: Vec<NodeId>) -> Self {
         let (synced, unsynced) = Default::default();
-        Self { member, synced, unsynced, is_syncing: false, predecessors, deleted_at: None }
+        Self {
+            member,
+            synced,
+            unsynced,
+            is_syncing: false,
+            has_lost_writes: false,
+            predecessors,
+            deleted_at: None,
+        }
     }
 
     pub fn records(&self) -> usize {
@@ -72,11 +83,40 @@ impl Log {
 impl World {
     pub fn write(&mut self, id: NodeId, mark: Option<u64>, record: LogRecord) {
         let full_until = self.machine(self.nodes[id].place).full_until;
-        if self.now < full_until && self.try_kill(id, Death::Kill) {
-            return log!(self, "node {id} found its disk full");
+        let log = &mut self.nodes[id].log;
+        if self.now < full_until {
+            if !std::mem::replace(&mut log.has_lost_writes, true) {
+                log!(self, "node {id} finds its disk full");
+                self.nodes[id].core.as_mut().expect("it is alive").set_disk_fault(Some(Full));
+                self.rewrite_once_there_is_room(id);
+            }
+            return;
+        }
+        if log.has_lost_writes && !(record.is_checkpoint() && mark.is_some()) {
+            return;
+        }
+        if std::mem::take(&mut log.has_lost_writes) {
+            self.nodes[id].core.as_mut().expect("it is alive").set_disk_fault(None);
         }
         self.nodes[id].log.unsynced.push_back((mark, record));
         self.start_sync(id);
+    }
+
+    /// After a lost write a log takes nothing but a checkpoint, which stands for all before it.
+    fn rewrite_once_there_is_room(&mut self, id: NodeId) {
+        let full_until = self.machine(self.nodes[id].place).full_until;
+        self.at(full_until.max(self.now) + ms(2), move |world| {
+            world.on_node(id, move |world| {
+                let full_until = world.machine(world.nodes[id].place).full_until;
+                if world.nodes[id].log.has_lost_writes && world.now >= full_until {
+                    world.reach(Hard::LogRewritten);
+                    world.feed(id, Node::rewrite_log);
+                }
+                if world.nodes[id].log.has_lost_writes {
+                    world.rewrite_once_there_is_room(id);
+                }
+            });
+        });
     }
 
     fn start_sync(&mut self, id: NodeId) {

@@ -1,8 +1,8 @@
 //! How nodes start and end, and the supervisor that starts them again.
 
 use super::disk::Log;
-use super::process::{Clock, Ticket};
-use super::{NodeId, Place, Process};
+use super::process::Clock;
+use super::{NodeId, Place, Process, Ticket};
 use crate::dice::ms;
 use crate::hard::Hard;
 use crate::keys;
@@ -59,6 +59,8 @@ impl World {
             sessions: None,
             notice: Notice::default(),
             leads: None,
+            clients: Vec::new(),
+            quotas: None,
             log: Log::new(peer.member, predecessors),
             links: BTreeMap::new(),
             untold: 0,
@@ -87,6 +89,12 @@ impl World {
         (self.nodes[id].core, self.nodes[id].held) = (None, None);
         self.tear_log(id);
         self.drop_links(id, death);
+        self.nodes[id].quotas = None;
+        // After a power cut its clients hear nothing, until they give up or the machine is back.
+        let silence = if death == Death::PowerLoss { self.dice.about(ms(1500)) } else { ms(0) };
+        for client in self.nodes[id].clients.clone() {
+            self.after(silence, move |world| world.break_connection(client));
+        }
         if !self.cells[place.cell].in_owners_hands {
             self.cells[place.cell].doomed |= self.is_doomed(place.cell);
         }

@@ -3,7 +3,6 @@
 use super::{Death, NodeId};
 use crate::dice::ms;
 use crate::hard::Hard;
-use crate::plan::Weather;
 use crate::world::{World, log};
 use std::time::Duration;
 use tallyguard_mesh::PeerMessage;
@@ -68,16 +67,9 @@ impl World {
         let arrive =
             move |world: &mut Self| world.feed(to, move |core| core.receive(sender, message));
         // A pair may have two links, so a host can lose and reorder messages without breaking both.
-        let weather = if self.is_calm() { Weather::default() } else { self.plan.peer_weather };
-        let is_late = self.dice.chance(weather.late);
-        if is_late || self.dice.chance(weather.repeated) {
-            let time = self.spell_end().max(sent);
-            self.at(time, arrive.clone());
-        }
-        if !is_late && !self.dice.chance(weather.lost) {
-            let time = last.max(sent + self.hop());
+        let due = sent + self.hop();
+        if let Some(time) = self.send_in_order(self.plan.peer_weather, due, last, arrive) {
             self.nodes[from].links.insert(member, (to, time));
-            self.at(time, arrive);
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod admin;
 mod cell;
+mod clients;
 mod disk;
 mod launch;
 mod links;
@@ -9,6 +10,7 @@ mod process;
 
 pub use admin::Errand;
 pub use cell::{Cell, Place};
+pub use clients::{Recipient, Ticket};
 pub use launch::Death;
 pub use links::Cut;
-pub use process::{NodeId, Process, Ticket};
+pub use process::{NodeId, Process};

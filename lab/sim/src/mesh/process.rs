@@ -1,28 +1,22 @@
 //! One launch of a node: the shell that feeds the real core and carries out what it asks.
 
 use super::disk::Log;
-use super::{Death, Place};
-use crate::audit::Asked;
+use super::{Death, Place, Ticket};
 use crate::dice::ms;
+use crate::fleet::ConnectionId;
 use crate::hard::Hard;
 use crate::world::{Event, World, log};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallyguard_mesh::{ExitReason, Node, Output, Peer};
-use tallyguard_protocol::frame::{ReplyTo, SessionRoot};
+use tallyguard_node::quotas::Quotas;
+use tallyguard_protocol::frame::SessionRoot;
 use tallyguard_protocol::ids::{CellId, MemberId};
 use tallyguard_protocol::keys::CellSecret;
-use tallyguard_protocol::parcel::Notice;
+use tallyguard_protocol::parcel::{Kind, Notice};
 use tallyguard_protocol::status::NodeStatus;
 
 pub type NodeId = usize;
-
-pub struct Ticket {
-    pub asked: Asked,
-    pub program: usize,
-    pub reply_to: ReplyTo,
-    pub frame: Vec<u8>,
-}
 
 pub struct Process {
     pub place: Place,
@@ -39,6 +33,8 @@ pub struct Process {
     pub notice: Notice,
     /// The term in which it believes that it leads.
     pub leads: Option<u64>,
+    pub clients: Vec<ConnectionId>,
+    pub quotas: Option<Quotas>,
     pub log: Log,
     /// Each linked peer, and when the last thing sent to it arrives.
     pub links: BTreeMap<MemberId, (NodeId, Duration)>,
@@ -153,15 +149,9 @@ impl World {
             // A shell skips one while it is busy with the last.
             Output::Compact(_) if self.dice.chance(0.2) => {}
             Output::Compact(record) => self.write(id, None, record),
-            Output::Answer { ticket, answer } => {
-                self.audit_answer(id, &ticket.asked, answer);
-                let mut frame = Vec::new();
-                ticket.reply_to.seal(answer, &mut frame);
-                self.relay_reply(ticket.program, frame);
-            }
-            Output::Busy(ticket) | Output::Redirect(ticket) => {
-                self.relay_again(ticket.program, self.nodes[id].place.cell, ticket.frame);
-            }
+            Output::Answer { ticket, answer } => self.answer(id, ticket, answer),
+            Output::Busy(ticket) => self.turn_away(id, ticket, Kind::Busy),
+            Output::Redirect(ticket) => self.turn_away(id, ticket, Kind::Redirect),
             Output::Admin { ticket, reply } => self.admin_replied(id, ticket, reply),
             Output::Events { .. } => {}
             Output::Ship { addresses, request } => self.ship(id, &addresses, request),
@@ -192,6 +182,7 @@ impl World {
     fn noticed(&mut self, id: NodeId, notice: Notice) {
         log!(self, "node {id}: {notice:?}");
         self.nodes[id].notice = notice;
+        self.announce(id);
     }
 
     fn note_leadership(&mut self, id: NodeId) {

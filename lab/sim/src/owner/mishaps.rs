@@ -97,11 +97,9 @@ impl World {
 
     fn replace_machine(&mut self, old: Place) -> Checked<bool> {
         let (cell, seat) = (old.cell, old.machine as SeatId);
-        let new = Place { cell, machine: self.cells[cell].machines.len() };
+        let new = self.add_machine(cell);
         log!(self, "the owner replaces {old:?} with {new:?}");
         self.prolong_chaos(ms(1000));
-        self.cells[cell].machines.push(Default::default());
-        self.supervise(new);
         let mut added = TESTBED.seat(new.machine as SeatId);
         added.zone = TESTBED.seat(seat).zone;
         let has_left = |world: &Self| {

@@ -78,6 +78,7 @@ impl World {
             self.replay_later(cell, request.clone());
         }
         self.ambush(cell);
+        self.leave_a_voter_behind(cell);
         let outcome = match self.ask(&[leader], &request)?.remove(0) {
             Some(AdminReply::Receipt(receipt)) => {
                 Some(receipt.statement.unverified().outcome.clone())
@@ -117,13 +118,12 @@ impl World {
 
     /// The machine is a new one, or one whose seat may have been removed.
     fn add_seat(&mut self, cell: usize) -> Checked {
-        let machines = &mut self.cells[cell].machines;
+        let machines = &self.cells[cell].machines;
         let most = MAX_SEATS.min(usize::from(self.plan.voters + self.plan.spares) + 2);
         let machine =
             if machines.len() < most { machines.len() } else { self.dice.within(0..most) };
         if machine == machines.len() {
-            machines.push(Default::default());
-            self.supervise(Place { cell, machine });
+            self.add_machine(cell);
         }
         if std::mem::take(&mut self.cells[cell].machines[machine].is_retired) {
             self.supervise(Place { cell, machine });

@@ -69,6 +69,26 @@ fn an_accepted_replay_is_caught() {
 }
 
 #[test]
+fn a_report_that_settles_a_later_freeze_is_caught() {
+    is_caught(Bug::ReportSettlesAnyFreeze, "is lost");
+}
+
+#[test]
+fn a_move_without_a_freeze_is_caught() {
+    is_caught(Bug::MoveWithoutFreeze, "is lost");
+}
+
+#[test]
+fn a_claim_that_is_refused_outside_the_log_is_caught() {
+    is_caught(Bug::ClaimRefusedOutsideLog, "could still succeed");
+}
+
+#[test]
+fn a_floor_that_never_closes_is_caught() {
+    is_caught(Bug::FloorNeverCloses, "after its sender's floor");
+}
+
+#[test]
 fn an_export_before_the_activation_is_caught() {
     is_caught_by_the_harsh_owner(Bug::ExportBeforeActivation, "live in two cells");
 }

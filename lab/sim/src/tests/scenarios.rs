@@ -165,7 +165,7 @@ fn confirm_nothing(world: &mut World, old_owner: usize, nodes: &[NodeId]) -> Che
     world.resume_program(old_owner);
     for &id in nodes {
         let backlog = world.nodes[id].held.take();
-        world.request(id, old_owner, frame.clone());
+        world.request(id, old_owner, &frame);
         world.nodes[id].held = backlog;
     }
     nodes.iter().for_each(|&id| world.resume_node(id));

@@ -1,0 +1,96 @@
+//! Which requests a door lets through to the core. It has no socket or clock, so the simulator
+//! runs it too.
+
+use super::links::LINK_NUMBERS;
+use super::repeats::{Repeats, Sighting};
+use super::shares::Shares;
+use super::{MACHINE_NUMBERS, machine_number};
+use std::time::Instant;
+use tallyguard_protocol::frame::{BadFrame, ReplyTo, Request, SessionRoot};
+
+/// What one door may have in hand. No limit bears on safety.
+#[derive(Debug, Clone, Copy)]
+pub struct Limits {
+    /// Unanswered requests. Half of this room is open to anyone, and the rest is shared fairly.
+    pub requests: usize,
+    pub requests_of_a_machine: usize,
+    /// Launches whose recent serials are remembered. Of two in one slot, the later is kept.
+    pub launches: usize,
+}
+
+impl Default for Limits {
+    /// The open half takes all that relays resend when another node fails, since a shed write waits
+    /// 100 ms more. That room is for a gateway's many machines, and one alone has no use for it.
+    fn default() -> Self {
+        Self { requests: 128 << 10, requests_of_a_machine: 16 << 10, launches: 1 << 17 }
+    }
+}
+
+/// A request that holds a place until [`Quotas::release`].
+#[derive(Debug)]
+pub struct Admitted {
+    pub request: Request,
+    pub reply_to: ReplyTo,
+    /// No copy of it has come before.
+    pub is_new: bool,
+    link: usize,
+}
+
+#[derive(Debug)]
+pub enum Rejection {
+    NoRoom,
+    TooManyRepeats,
+    Bad(BadFrame),
+}
+
+pub struct Quotas {
+    limits: Limits,
+    by_link: Shares,
+    by_machine: Shares,
+    repeats: Repeats,
+}
+
+impl Quotas {
+    pub fn new(limits: Limits, now: Instant) -> Self {
+        Self {
+            limits,
+            by_link: Shares::new(limits.requests, LINK_NUMBERS),
+            by_machine: Shares::new(limits.requests, MACHINE_NUMBERS),
+            repeats: Repeats::new(limits.launches, now),
+        }
+    }
+
+    /// Checks a frame that came on the link with this number.
+    pub fn admit(
+        &mut self,
+        frame: &[u8],
+        link: usize,
+        sessions: &SessionRoot,
+        now: Instant,
+    ) -> Result<Admitted, Rejection> {
+        let link = link % LINK_NUMBERS;
+        // Shedding comes before the MAC where it can, so that overload is cheap.
+        if !self.by_link.has_room_for(link) {
+            return Err(Rejection::NoRoom);
+        }
+        let (request, reply_to) = sessions.open_request(frame).map_err(Rejection::Bad)?;
+        let machine = machine_number(request.caller.machine);
+        if !self.by_machine.has_room_for(machine)
+            || self.by_machine.held_by(machine) >= self.limits.requests_of_a_machine
+        {
+            return Err(Rejection::NoRoom);
+        }
+        let sighting = self.repeats.note(&request);
+        if sighting == Sighting::Later && !self.repeats.allow(&request, now) {
+            return Err(Rejection::TooManyRepeats);
+        }
+        self.by_link.take(link);
+        self.by_machine.take(machine);
+        Ok(Admitted { request, reply_to, is_new: sighting == Sighting::First, link })
+    }
+
+    pub fn release(&mut self, admitted: &Admitted) {
+        self.by_link.give_back(admitted.link);
+        self.by_machine.give_back(machine_number(admitted.request.caller.machine));
+    }
+}

@@ -1,0 +1,119 @@
+//! A program's host. It passes parcels to its agent and back, and during the chaos does much else.
+
+use super::network::Packet;
+use super::{ProgramId, RelayId};
+use crate::hard::Hard;
+use crate::mesh::NodeId;
+use crate::world::World;
+use tallyguard_adversary::net::flip_a_bit;
+use tallyguard_protocol::cell::CellRef;
+use tallyguard_protocol::handshake::HandshakeError;
+use tallyguard_protocol::ids::Route;
+use tallyguard_protocol::parcel::{Kind, Parcel};
+use tallyguard_protocol::wire;
+use tallyguard_sdk::instance::Instance;
+
+/// The share of requests that a host shows to a node of its own choice, as well or instead. It
+/// shows them all while no node serves.
+const MISROUTED: f64 = 0.1;
+const CORRUPTED: f64 = 0.01;
+
+impl World {
+    pub fn cell_at(&self, route: Route) -> usize {
+        self.cells.iter().position(|cell| cell.route == route).expect("routes come from charters")
+    }
+
+    /// A handshake travels like a real one, without its cost: a hello is just the pinned cell.
+    pub fn greet(&mut self, id: ProgramId, pinned: CellRef) {
+        let body = &wire::PARCEL.encode(&pinned);
+        self.pass_to_agent(id, Parcel { kind: Kind::Hello, route: pinned.route, tag: 0, body });
+    }
+
+    pub fn send_request(&mut self, id: ProgramId, route: Route, tag: u64, mut frame: Vec<u8>) {
+        if self.now < self.programs[id].stonewalled_until {
+            return self.replay_a_reply(id);
+        }
+        self.maybe_corrupt(&mut frame);
+        let cell = self.cell_at(route);
+        let is_served = self.live(cell).any(|(_, node)| node.notice.leads);
+        if !self.is_calm() && (!is_served || self.dice.chance(MISROUTED)) {
+            let laggard = self.laggard(cell).filter(|_| self.dice.chance(0.6));
+            if let Some(node) = laggard.or_else(|| self.dice.any(self.live_ids(cell))) {
+                let frame = frame.clone();
+                self.send(move |world| world.request(node, id, &frame));
+            }
+            if is_served && self.dice.chance(0.3) {
+                return;
+            }
+        }
+        self.pass_to_agent(id, Parcel { kind: Kind::Request, route, tag, body: &frame });
+    }
+
+    /// The voter that is furthest behind and still serves.
+    pub fn laggard(&self, cell: usize) -> Option<NodeId> {
+        let serving = self.live(cell).filter(|(_, node)| node.notice.leads);
+        serving.min_by_key(|(_, node)| node.running().last_applied()).map(|it| it.0)
+    }
+
+    pub(super) fn pass_to_program(&mut self, id: ProgramId, packet: Packet) {
+        for parcel in packet.parcels() {
+            match parcel.kind {
+                Kind::Reply => self.pass_reply(id, parcel.body.to_vec()),
+                Kind::Welcome => self.pass_welcome(id, parcel.body),
+                Kind::Busy => self.deliver(id, Instance::shed),
+                kind => self.violate(format!("an agent sent its program a {kind:?}")),
+            }
+        }
+    }
+
+    pub fn pass_reply(&mut self, id: ProgramId, mut frame: Vec<u8>) {
+        self.programs[id].replies.push(frame.clone());
+        self.maybe_corrupt(&mut frame);
+        if self.now >= self.programs[id].stonewalled_until {
+            self.deliver(id, move |core| core.receive(&frame));
+        }
+    }
+
+    /// Programs see their connections to this agent break.
+    pub(super) fn tell_programs_of_loss(&mut self, agent: RelayId) {
+        for volume in 0..self.volumes.len() {
+            if self.volumes[volume].agent == agent {
+                self.running(volume).into_iter().for_each(|id| self.deliver(id, Instance::shed));
+            }
+        }
+    }
+
+    fn pass_to_agent(&mut self, id: ProgramId, parcel: Parcel) {
+        self.agent_hears(self.volumes[self.programs[id].volume].agent, id, Packet::of(parcel));
+    }
+
+    fn pass_welcome(&mut self, id: ProgramId, welcome: &[u8]) {
+        let (pinned, node): (CellRef, NodeId) = wire::PARCEL.decode(welcome).expect("it is whole");
+        let node = &self.nodes[node];
+        let (found, sessions) = node.identity.zip(node.sessions.as_ref()).expect("it has greeted");
+        let result = match found == pinned.id {
+            true => Ok(sessions.session(self.caller(id, node.place.cell))),
+            false => Err(HandshakeError::WrongCell { pinned: pinned.id, found }),
+        };
+        self.deliver(id, move |core| core.greeted(pinned, result));
+    }
+
+    fn replay_a_reply(&mut self, id: ProgramId) {
+        let replies = &self.programs[id].replies;
+        if let Some(old) = self.dice.any(replies.iter().rev().take(3)).cloned() {
+            self.reach(Hard::ReplyReplayed);
+            self.deliver(id, move |core| core.receive(&old));
+        }
+    }
+
+    fn deliver(&mut self, id: ProgramId, input: impl FnOnce(&mut Instance) + Clone + 'static) {
+        let due = self.now + self.short_hop();
+        self.send_in_order(self.plan.host_weather, due, due, move |world| world.drive(id, input));
+    }
+
+    fn maybe_corrupt(&mut self, frame: &mut [u8]) {
+        if !self.is_calm() && self.dice.chance(CORRUPTED) {
+            flip_a_bit(frame, &mut self.dice.0);
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! A node's side of its clients' connections, with the real quotas in front of the core.
+
+use super::{NodeId, Place, Process};
+use crate::audit::Asked;
+use crate::fleet::{ConnectionId, Packet, ProgramId};
+use crate::hard::Hard;
+use crate::world::World;
+use tallyguard_node::quotas::{Admitted, Quotas, Rejection};
+use tallyguard_protocol::cell::CellRef;
+use tallyguard_protocol::frame::{Answer, ReplyTo, Request};
+use tallyguard_protocol::parcel::{Kind, Parcel};
+use tallyguard_protocol::wire;
+
+pub struct Ticket {
+    asked: Asked,
+    recipient: Recipient,
+}
+
+/// Where a parcel came from, and so where its response goes.
+#[derive(Clone, Copy)]
+pub struct Source {
+    connection: ConnectionId,
+    tag: u64,
+}
+
+pub enum Recipient {
+    Relay(Source, Admitted),
+    /// Its host has gone round the agent.
+    Program(ProgramId, ReplyTo),
+    /// Only the audit wants the answer.
+    Nobody,
+}
+
+impl World {
+    /// The node that holds the machine's client port: the newest that serves, if any does.
+    pub fn listener_on(&self, place: Place) -> Option<NodeId> {
+        let here = self.live(place.cell).filter(|(_, node)| node.place == place);
+        here.max_by_key(|(_, node)| node.notice.leads).map(|(id, _)| id)
+    }
+
+    pub fn node_hears(&mut self, id: NodeId, connection: ConnectionId, packet: Packet) {
+        self.on_node(id, move |world| {
+            for Parcel { kind, tag, body, .. } in packet.parcels() {
+                world.take_parcel(id, Source { connection, tag }, kind, body);
+            }
+        });
+    }
+
+    /// A node that begins to serve takes the port from any other on its machine.
+    pub fn announce(&mut self, id: NodeId) {
+        let Process { place, notice, .. } = self.nodes[id];
+        let others = self.live(place.cell).filter(|&(other, it)| other != id && it.place == place);
+        let displaced: Vec<_> = others.flat_map(|(_, node)| node.clients.clone()).collect();
+        if notice.leads {
+            displaced.into_iter().for_each(|connection| self.break_connection(connection));
+        }
+        for connection in self.nodes[id].clients.clone() {
+            self.send_notice(id, Source { connection, tag: 0 });
+        }
+    }
+
+    /// Gives a frame straight to the core, whatever the node has said that it can do.
+    pub fn request(&mut self, id: NodeId, program: ProgramId, frame: &[u8]) {
+        if let Some(Ok((request, reply_to))) =
+            self.nodes[id].sessions.as_ref().map(|root| root.open_request(frame))
+        {
+            let recipient = Recipient::Program(program, reply_to);
+            self.on_node(id, move |world| world.pass_to_core(id, request, recipient));
+        }
+    }
+
+    pub fn pass_to_core(&mut self, id: NodeId, request: Request, recipient: Recipient) {
+        let volume = self.volumes.iter().position(|volume| volume.id == request.caller.volume);
+        let asked = self.audit_request(id, volume.expect("its MAC was checked"), request);
+        self.feed(id, move |core| core.request(request, Ticket { asked, recipient }));
+    }
+
+    pub(super) fn answer(&mut self, id: NodeId, ticket: Ticket, answer: Answer) {
+        self.audit_answer(id, &ticket.asked, answer);
+        let mut frame = Vec::new();
+        match ticket.recipient {
+            Recipient::Relay(source, admitted) => {
+                admitted.reply_to.seal(answer, &mut frame);
+                self.quotas(id).release(&admitted);
+                self.respond(id, source, Kind::Reply, &frame);
+            }
+            Recipient::Program(program, reply_to) => {
+                reply_to.seal(answer, &mut frame);
+                self.pass_reply(program, frame);
+            }
+            Recipient::Nobody => {}
+        }
+    }
+
+    /// `refusal` is a "busy" or a redirect.
+    pub(super) fn turn_away(&mut self, id: NodeId, ticket: Ticket, refusal: Kind) {
+        if let Recipient::Relay(source, admitted) = ticket.recipient {
+            self.quotas(id).release(&admitted);
+            self.respond(id, source, refusal, &[]);
+        }
+    }
+
+    fn take_parcel(&mut self, id: NodeId, source: Source, kind: Kind, body: &[u8]) {
+        let node = &self.nodes[id];
+        match kind {
+            _ if !node.is_alive() => {}
+            Kind::Probe => self.send_notice(id, source),
+            Kind::Hello if node.sessions.is_some() && !node.is_abandoned => {
+                let pinned: CellRef = wire::PARCEL.decode(body).expect("it is whole");
+                self.respond(id, source, Kind::Welcome, &wire::PARCEL.encode(&(pinned, id)));
+            }
+            Kind::Request if node.notice.leads => self.take_request(id, source, body),
+            Kind::Hello | Kind::Request => self.respond(id, source, Kind::Redirect, &[]),
+            _ => self.violate(format!("a relay sent node {id} a {kind:?}")),
+        }
+    }
+
+    fn take_request(&mut self, id: NodeId, source: Source, frame: &[u8]) {
+        let (sessions, now) = (self.nodes[id].sessions.clone().expect("it serves"), self.instant());
+        match self.quotas(id).admit(frame, source.connection, &sessions, now) {
+            Ok(admitted) => {
+                self.pass_to_core(id, admitted.request, Recipient::Relay(source, admitted))
+            }
+            Err(Rejection::NoRoom | Rejection::TooManyRepeats) => {
+                self.reach(Hard::Shed);
+                self.respond(id, source, Kind::Busy, &[]);
+            }
+            Err(Rejection::Bad(_)) => {}
+        }
+    }
+
+    /// They are large, so a node gets them with its first request.
+    fn quotas(&mut self, id: NodeId) -> &mut Quotas {
+        let (limits, now) = (self.plan.limits, self.instant());
+        self.nodes[id].quotas.get_or_insert_with(|| Quotas::new(limits, now))
+    }
+
+    fn send_notice(&mut self, id: NodeId, to: Source) {
+        self.respond(id, to, Kind::Notice, &wire::PARCEL.encode(&self.nodes[id].notice));
+    }
+
+    fn respond(&mut self, id: NodeId, Source { connection, tag }: Source, kind: Kind, body: &[u8]) {
+        let route = self.cells[self.nodes[id].place.cell].route;
+        self.send_down(connection, Packet::of(Parcel { kind, route, tag, body }));
+    }
+}
