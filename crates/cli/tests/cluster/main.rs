@@ -9,6 +9,7 @@ mod diagnoses;
 mod directories;
 mod disks;
 mod events;
+mod examples;
 mod further_files;
 mod growth;
 mod keys;

@@ -1,0 +1,169 @@
+//! The SDK's examples, built as a user would and run as enclaves.
+
+use crate::support::{Dev, Outcome, Process, copy_files, run};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::net::TcpStream;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+const BLOCK: usize = 1 << 20;
+/// More than a key-value volume can hold.
+const BLOCKS: usize = 260;
+
+fn example(name: &str) -> String {
+    let mut cargo = Command::new(env!("CARGO"));
+    cargo.args([
+        "build",
+        "--locked",
+        "--message-format=json",
+        "-p",
+        "tallyguard-sdk",
+        "--example",
+        name,
+    ]);
+    let messages = run(&mut cargo).ok().stdout;
+    let executable = |line| {
+        let message: serde_json::Value = serde_json::from_str(line).unwrap();
+        message["executable"].as_str().map(str::to_owned)
+    };
+    messages.lines().find_map(executable).unwrap()
+}
+
+fn files(dir: &Path) -> BTreeSet<PathBuf> {
+    fs::read_dir(dir).unwrap().map(|file| file.unwrap().path()).collect()
+}
+
+struct SealedFile {
+    mesh: Dev,
+    image: String,
+    disk: PathBuf,
+}
+
+impl SealedFile {
+    fn new() -> Self {
+        let (image, mesh) = (example("sealed_file"), Dev::start(&["--nodes", "3"]));
+        Self { disk: mesh.scratch("disk"), mesh, image }
+    }
+
+    fn command(&self, disk: &Path) -> Command {
+        let mut command = self.mesh.run_command(&self.image, "file", disk);
+        command.args(["--timeout", "60"]);
+        command
+    }
+
+    /// Returns whether the program ran to its end.
+    fn write(&self, first_block: usize, bytes: &[u8], crash_after: &str) -> bool {
+        fs::write(self.mesh.scratch("input"), bytes).unwrap();
+        let mut command = self.command(&self.disk);
+        command.arg(format!("--set=crash_after={crash_after}"));
+        command.args(["--", "write", &first_block.to_string()]);
+        let output =
+            command.stdin(File::open(self.mesh.scratch("input")).unwrap()).output().unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() || stderr.contains("SIGABRT"), "{stderr}");
+        output.status.success()
+    }
+
+    fn read(&self) -> Vec<u8> {
+        let output =
+            self.command(&self.disk).args(["--", "read"]).stdin(Stdio::null()).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        output.stdout
+    }
+
+    fn try_read(&self, disk: &Path) -> Outcome {
+        run(self.command(disk).args(["--", "read"]))
+    }
+}
+
+/// What a power cut may leave of a file that was not synced: nothing, a part, or noise.
+fn lose_power(file: &Path, rng: &mut StdRng) {
+    let opened = File::options().write(true).open(file).unwrap();
+    let at = rng.random_range(0..=opened.metadata().unwrap().len());
+    match rng.random_range(0..3) {
+        0 => fs::remove_file(file).unwrap(),
+        1 => opened.set_len(at).unwrap(),
+        _ => opened.write_all_at(&[0xa5; 512], at).unwrap(),
+    }
+}
+
+#[test]
+fn a_sealed_file_of_260_mib_is_whole_after_a_crash_at_every_step_of_a_write() {
+    let (file, mut rng) = (SealedFile::new(), StdRng::seed_from_u64(0));
+    let mut content = vec![0; BLOCKS * BLOCK];
+    rng.fill(&mut content[..]);
+    assert!(!file.write(0, &content, "sync") && file.read().is_empty());
+    assert!(file.write(0, &content, "never"));
+
+    let unsynced = ["verify", "claim", "create", "first-block", "blocks", "index"];
+    for step in unsynced.into_iter().chain(["sync", "send", "ack"]) {
+        // The second crash comes before any launch has tidied up after the first.
+        let (mut change, before) = (vec![0; 3 * BLOCK], files(&file.disk));
+        rng.fill(&mut change[..]);
+        for _ in 0..2 {
+            assert!(!file.write(100, &change, step), "{step}");
+            if unsynced.contains(&step) {
+                files(&file.disk).difference(&before).for_each(|it| lose_power(it, &mut rng));
+            }
+        }
+        let found = file.read();
+        let place = 100 * BLOCK..103 * BLOCK;
+        if step == "ack" || step == "send" && found[place.clone()] == change {
+            content[place].copy_from_slice(&change);
+        }
+        assert!(found == content, "after {step}");
+    }
+    assert!(file.write(100, &content[100 * BLOCK..103 * BLOCK], "never"));
+    assert_eq!(files(&file.disk).len(), 3, "an index, the first blocks and the last");
+}
+
+#[test]
+fn a_sealed_file_hides_its_content_and_refuses_an_old_copy_or_an_old_block() {
+    let file = SealedFile::new();
+    file.write(0, b"old secret", "never");
+    let old = copy_files(&file.disk, &file.mesh.scratch("old"));
+    file.write(0, b"new secret", "never");
+    for path in files(&file.disk) {
+        assert!(!String::from_utf8_lossy(&fs::read(path).unwrap()).contains("secret"));
+    }
+
+    file.try_read(&old).fails(5, "stale");
+    file.try_read(&file.mesh.scratch("empty")).fails(5, "missing");
+    let spliced = copy_files(&file.disk, &file.mesh.scratch("spliced"));
+    let blocks =
+        |dir| files(dir).into_iter().find(|it| it.extension().unwrap() == "blocks").unwrap();
+    fs::copy(blocks(&old), blocks(&spliced)).unwrap();
+    assert_eq!(file.try_read(&spliced).fails(5, "corrupt").stdout, "");
+    assert_eq!(file.read(), b"new secret");
+}
+
+#[test]
+fn a_server_takes_its_address_from_its_host_and_frees_it_when_fenced_while_idle() {
+    let (image, mesh) = (example("visit_counter"), Dev::start(&["--nodes", "3"]));
+    let command = |settings: &[&str]| {
+        let mut command = mesh.run_command(&image, "visits", &mesh.scratch("disk"));
+        command.args(["--timeout", "60"]).args(settings.iter().map(|it| format!("--set={it}")));
+        command
+    };
+    let start = || {
+        let mut server = Process::spawn(&mut command(&["listen=127.0.0.1:0"]));
+        let address = server.read_line().unwrap().replace("listening on ", "");
+        (server, address)
+    };
+    let visit = |address| std::io::read_to_string(TcpStream::connect(address).unwrap()).unwrap();
+
+    let (mut old, address) = start();
+    assert_eq!(visit(address), "visit 1\n");
+    let (_new, address) = start();
+    assert_eq!(old.finish(), Some(4));
+
+    run(&mut command(&["listen=8080"])).fails(1, r#"listen is "8080""#);
+    run(&mut command(&["listen"])).fails(2, "NAME=VALUE");
+    for settings in [&["agent=127.0.0.1:0"][..], &["a=1", "a=2"]] {
+        assert_eq!(run(&mut command(settings)).code, Some(2));
+    }
+    assert_eq!(visit(address), "visit 2\n");
+}
