@@ -14,7 +14,7 @@ pub fn address(machine: PublicKey) -> String {
 }
 
 /// Comes with five open files: the image, the directory and the three standard streams.
-/// One [`FurtherFile`] follows for each file that the manifest names.
+/// One `FurtherFile` follows for each file that the manifest names.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Request {
     pub manifest: SignedManifest,

@@ -44,7 +44,7 @@ impl PlatformRoot {
     }
 }
 
-/// All that one machine's platform knows. On disk it is [`MAGIC`], then its [`wire`] encoding.
+/// All that one machine's platform knows. On disk it is `MAGIC`, then its [`wire`] encoding.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct MachineSecrets {
     /// Without this, a host could sign its own code with its own roots and run it as an enclave.

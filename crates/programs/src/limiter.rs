@@ -7,7 +7,7 @@ use crate::stored::Stored;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::num::NonZeroU32;
-use tallyguard_sdk::protocol::ids::Hash;
+use tallyguard_sdk::protocol::Hash;
 use tallyguard_sdk::{Error, Volume};
 
 #[derive(Deserialize)]

@@ -3,11 +3,11 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tallyguard_sdk::limits::MAX_KEY;
-use tallyguard_sdk::protocol::wire::Format;
 use tallyguard_sdk::{Error, Transaction, View};
 use zeroize::Zeroizing;
 
-const FORMAT: Format = Format::new("program record", 1);
+/// A record is this byte, and then its postcard encoding.
+const VERSION: u8 = 1;
 
 pub trait Stored: Serialize + DeserializeOwned {
     /// Prefixes the keys, and names the record in errors.
@@ -16,11 +16,15 @@ pub trait Stored: Serialize + DeserializeOwned {
     fn load(view: &View, name: &str) -> Result<Self, Error> {
         let refuse = |why| Error::BadRequest(format!("the {} {name:?} {why}", Self::KIND));
         let bytes = view.get(key::<Self>(name)?).ok_or_else(|| refuse("does not exist"))?;
-        FORMAT.decode(bytes).map_err(|_| refuse("was written by another program or release"))
+        match postcard::take_from_bytes(bytes) {
+            Ok(((VERSION, record), [])) => Ok(record),
+            _ => Err(refuse("was written by another program or release")),
+        }
     }
 
     fn save(&self, tx: &mut Transaction, name: &str) -> Result<(), Error> {
-        tx.put(key::<Self>(name)?, Zeroizing::new(FORMAT.encode(self)))
+        let bytes = postcard::to_stdvec(&(VERSION, self)).expect("our records encode");
+        tx.put(key::<Self>(name)?, Zeroizing::new(bytes))
     }
 
     /// Like [`Self::save`], but a name is only ever used once.

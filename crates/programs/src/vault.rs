@@ -8,8 +8,7 @@ use crate::stored::Stored;
 use ed25519_dalek::{Signer, SigningKey};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tallyguard_sdk::protocol::ids::PublicKey;
-use tallyguard_sdk::protocol::keys::Secret;
+use tallyguard_sdk::protocol::{PublicKey, Secret};
 use tallyguard_sdk::{Error, View, Volume};
 
 #[derive(Deserialize)]

@@ -22,11 +22,15 @@ impl Statement for Attestation {
 /// Whom a client means to talk to.
 #[derive(Debug, Clone, Copy)]
 pub struct Expected<'a> {
+    /// The root keys of the fleet's owner.
     pub authority: &'a Authority,
     /// The cell that the program's manifest pins.
     pub cell: CellId,
+    /// The program's name in its manifest.
     pub program: &'a str,
+    /// The volume's name.
     pub volume: &'a str,
+    /// Releases of a lower security version are not believed.
     pub min_security_version: u32,
     /// Manifests signed by an earlier signing key are not believed.
     pub min_signer_serial: u32,
@@ -34,15 +38,21 @@ pub struct Expected<'a> {
 
 /// Why a client should not believe a program.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
 pub enum BadAttestation {
+    /// A signature is wrong, or does not lead back to the owner's keys.
     #[error(transparent)]
     Untrusted(#[from] Untrusted),
+    /// The attestation is genuine, but differs from [`Expected`] in the part that this names.
     #[error("the attestation is genuine, but its {0} is not the expected one")]
     Unexpected(&'static str),
 }
 
 impl Expected<'_> {
     /// Checks an answer to `challenge`, and returns the manifest that the program runs.
+    ///
+    /// # Errors
+    /// [`BadAttestation`] if the quote is forged, answers another challenge, or is another program's.
     pub fn verify<'q>(
         &self,
         quote: &'q Quote<Attestation>,

@@ -6,20 +6,43 @@ use tallyguard_enclave::Enclave;
 use tallyguard_protocol::token::{Credentials, Quote};
 
 /// See [`crate::Volume`], whose methods these wait for. Threads that call at once share syncs.
+///
+/// ```
+/// use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
+/// use tallyguard_sdk::{Code, Error};
+///
+/// let (mesh, disk) = (MemoryMesh::new(1), MemoryDisk::default());
+/// let volume = mesh.open("keys", &disk)?;
+/// volume.put("key", "secret")?;
+/// let backup = disk.snapshot();
+/// volume.delete("key")?;
+/// assert_eq!(mesh.open("keys", &backup).unwrap_err().code(), Code::Stale);
+/// # Ok::<(), Error>(())
+/// ```
 #[derive(Debug, Clone)]
 pub struct Volume(crate::Volume);
 
 impl Volume {
     /// See [`crate::open_in_enclave`].
+    ///
+    /// # Errors
+    /// Those of [`crate::open_in_enclave`].
     pub fn open_in_enclave() -> Result<Self, Error> {
         block_on(crate::open_in_enclave()).map(Self)
     }
 
     /// See [`crate::open_in`].
+    ///
+    /// # Errors
+    /// Those of [`crate::open_in`].
     pub fn open_in(enclave: Enclave) -> Result<Self, Error> {
         block_on(crate::open_in(enclave)).map(Self)
     }
 
+    /// Boots with any disk and link. See [`crate::Volume::open`].
+    ///
+    /// # Errors
+    /// Those of [`crate::Volume::open`].
     pub fn open(
         credentials: Credentials,
         disk: impl Disk,
@@ -34,10 +57,15 @@ impl Volume {
         &self.0
     }
 
+    /// The counter at which this instance claimed the volume.
     pub fn epoch(&self) -> u64 {
         self.0.epoch()
     }
 
+    /// Applies all of `body`'s writes or none, and waits for the ack.
+    ///
+    /// # Errors
+    /// Those of [`crate::Volume::transact`].
     pub fn transact<T, E: From<Error>>(
         &self,
         body: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
@@ -45,26 +73,50 @@ impl Volume {
         self.0.transact(body).wait()
     }
 
+    /// Runs `body` on one state, and waits until the mesh has confirmed it.
+    ///
+    /// # Errors
+    /// Those of [`crate::Volume::read`].
     pub fn read<T>(&self, body: impl FnOnce(&View<'_>) -> T) -> Result<T, Error> {
         self.0.read(body).wait()
     }
 
+    /// Sets a key, and returns the write's counter once it is acked.
+    ///
+    /// # Errors
+    /// Those of [`crate::Volume::put`].
     pub fn put(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<u64, Error> {
         self.0.put(key, value).wait()
     }
 
+    /// Removes a key, and returns the write's counter once it is acked.
+    ///
+    /// # Errors
+    /// Those of [`crate::Volume::delete`].
     pub fn delete(&self, key: impl AsRef<[u8]>) -> Result<u64, Error> {
         self.0.delete(key).wait()
     }
 
+    /// A copy of a key's value, confirmed with the mesh.
+    ///
+    /// # Errors
+    /// Those of [`crate::Volume::get`].
     pub fn get(&self, key: impl AsRef<[u8]>) -> Result<Option<Vec<u8>>, Error> {
         self.0.get(key).wait()
     }
 
+    /// A copy of every key that starts with `prefix`, with its value.
+    ///
+    /// # Errors
+    /// Those of [`crate::Volume::scan`].
     pub fn scan(&self, prefix: impl AsRef<[u8]>) -> Result<Pairs, Error> {
         self.0.scan(prefix).wait()
     }
 
+    /// Proves to a client that this program owned the volume after `challenge` reached it.
+    ///
+    /// # Errors
+    /// Those of [`crate::Volume::attest`].
     pub fn attest(&self, challenge: impl Into<Vec<u8>>) -> Result<Quote<Attestation>, Error> {
         self.0.attest(challenge).wait()
     }
@@ -74,16 +126,27 @@ impl Volume {
         self.0.ended().wait()
     }
 
+    /// Waits for what is in flight, then wipes the keys and the state.
+    ///
+    /// # Errors
+    /// Those of [`crate::Volume::close`].
     pub fn close(self) -> Result<(), Error> {
         self.0.close().wait()
     }
 
+    /// Retires the volume for ever, and removes its files.
+    ///
+    /// # Errors
+    /// Those of [`crate::Volume::destroy`].
     pub fn destroy(self) -> Result<(), Error> {
         self.0.destroy().wait()
     }
 }
 
 /// See [`crate::verify`].
+///
+/// # Errors
+/// Those of [`crate::verify`].
 pub fn verify(
     credentials: Credentials,
     disk: impl Disk,
@@ -94,6 +157,9 @@ pub fn verify(
 }
 
 /// See [`crate::verify_in`].
+///
+/// # Errors
+/// Those of [`crate::verify_in`].
 pub fn verify_in(enclave: Enclave) -> Result<Booted, Error> {
     block_on(crate::verify_in(enclave))
 }

@@ -13,31 +13,56 @@ pub trait Disk: Send + Sync + 'static {
     fn submit(&self, op: DiskOp, done: crate::Completion);
 }
 
+/// One operation on a volume's directory. Unless it says otherwise, it is answered with [`DiskReply::Done`].
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum DiskOp {
     /// Answered with [`DiskReply::Files`]: every name that [`FileName::parse`] accepts.
     List,
     /// Answered with [`DiskReply::Bytes`]: short at the end of a file, empty if there is none.
-    Read { file: FileName, offset: u64, length: usize },
+    Read {
+        /// The file to read.
+        file: FileName,
+        /// Where to start.
+        offset: u64,
+        /// The most bytes to read.
+        length: usize,
+    },
     /// Writes at the end of the file's data, and syncs.
     /// At offset 0 it creates the file, and syncs the directory too.
     /// It should fail with `NotFound` if the next boot would no longer find the volume's files.
-    Append { file: FileName, offset: u64, bytes: Vec<u8> },
+    Append {
+        /// The file to write.
+        file: FileName,
+        /// The length of its data so far.
+        offset: u64,
+        /// Sealed blocks.
+        bytes: Vec<u8>,
+    },
     /// Syncs those of the files that exist, and the directory.
     Sync(Vec<FileName>),
     /// Cuts off a log's zeros, or records that were never acked. It saves room and nothing else.
-    Trim { file: FileName, length: u64 },
+    Trim {
+        /// The log to cut.
+        file: FileName,
+        /// How many bytes to keep.
+        length: u64,
+    },
     /// Removes those of the files that exist. Needs no sync.
     Remove(Vec<FileName>),
 }
 
+/// What a [`DiskOp`] that succeeds gives back.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum DiskReply {
+    /// The volume's files, in any order.
     Files(Vec<FileName>),
+    /// What was read.
     Bytes(Vec<u8>),
+    /// The operation has no result.
     Done,
 }
 
+/// How a [`DiskOp`] ended. An error ends the instance.
 pub type DiskResult = io::Result<DiskReply>;
 
 /// Tells apart the operations that can be outstanding together. Each lane has at most one.
@@ -56,12 +81,16 @@ pub enum Lane {
 pub struct FileName {
     /// Of a log's first write. A checkpoint's is one less than that of the log that it starts.
     pub counter: u64,
+    /// What the file holds.
     pub kind: FileKind,
 }
 
+/// The two kinds of a volume's files.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum FileKind {
+    /// One instance's writes, in order.
     Log,
+    /// A whole state, which replaces the files before it.
     Checkpoint,
 }
 

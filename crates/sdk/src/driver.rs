@@ -261,6 +261,7 @@ impl State {
 pub struct Inbox(Weak<Driver>);
 
 impl Inbox {
+    /// Takes a parcel from the mesh. One that is forged, repeated or late does no harm.
     pub fn receive(&self, parcel: Parcel<'_>) {
         step(&self.0, |state| match parcel.kind {
             Kind::Reply => state.instance.receive(parcel.body),
@@ -291,6 +292,7 @@ pub struct Completion {
 }
 
 impl Completion {
+    /// Reports the operation's end. The volume's next steps run on the calling thread.
     pub fn finish(self, result: DiskResult) {
         step(&self.driver, |state| state.instance.disk_done(self.lane, result));
     }

@@ -5,6 +5,19 @@ use std::{fmt, io};
 use tallyguard_enclave::NotAttested;
 
 /// Why a call failed. Unless it is [`Error::InDoubt`], the call changed nothing and never will.
+///
+/// ```
+/// use tallyguard_sdk::{Error, blocking::Volume};
+///
+/// /// Returns whether to try again. Setting a key twice does no harm, so a write in doubt may be repeated.
+/// fn save(volume: &Volume) -> Result<bool, Error> {
+///     match volume.put("colour", "red") {
+///         Ok(_) => Ok(false),
+///         Err(error) if error.is_fatal() => Err(error), // Exit with error.code().exit_code().
+///         Err(error) => Ok(error.in_doubt() || matches!(error, Error::Unavailable(_))),
+///     }
+/// }
+/// ```
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
@@ -20,10 +33,22 @@ pub enum Error {
     Fenced,
     /// Stop, and tell a person. The host or the deployment is wrong, and a retry will not help.
     #[error("{message}")]
-    Alarm { reason: Refusal, message: String },
+    Alarm {
+        /// Which check failed.
+        reason: Refusal,
+        /// What was found, for a person to read.
+        message: String,
+    },
     /// Send less. The volume goes on.
     #[error("the {what} would be {found} bytes, over the limit of {limit}")]
-    TooLarge { what: &'static str, found: usize, limit: usize },
+    TooLarge {
+        /// The key, the value, the transaction or the volume.
+        what: &'static str,
+        /// Its size in bytes.
+        found: usize,
+        /// The [limit](crate::limits) in bytes.
+        limit: usize,
+    },
     /// Mend the caller. The volume goes on.
     #[error("{0}")]
     BadRequest(String),
@@ -54,17 +79,22 @@ impl From<io::Error> for Error {
 
 /// Why a call could not be served for now.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
 pub enum Stall {
+    /// No majority of the mesh answered within [`Options::timeout`](crate::Options::timeout), or the disk did not.
     #[error("no majority of the mesh answered in time, or the disk did not")]
     Timeout,
+    /// Another instance kept changing the volume, so the boot won no claim.
     #[error("another instance kept changing the volume, so no claim was won")]
     Contested,
+    /// Too many earlier writes still wait for the disk or the mesh.
     #[error("too many earlier writes still wait for the disk or the mesh")]
     Backlog,
 }
 
 /// Why an instance may not have its volume.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+#[non_exhaustive]
 pub enum Refusal {
     /// The disk has no sealed files.
     Missing,
@@ -74,11 +104,13 @@ pub enum Refusal {
     Forked,
     /// Any other disk that cannot show the head.
     Corrupt,
+    /// The volume has been retired, for ever.
     Destroyed,
     /// The cell is not the pinned one, or has never seen the volume whose files are on the disk.
     WrongMesh,
     /// The node does not accept the program's attestation, or the program the node's.
     NotAttested,
+    /// A higher security version has claimed the volume, or the owner has raised the floor.
     VersionTooLow,
     /// The volume has moved to a cell that no longer has the identity that the move named.
     Moved,
@@ -93,27 +125,46 @@ pub enum Refusal {
 /// The stable name of a failure, as the `error` field of JSON output shows it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[non_exhaustive]
 pub enum Code {
+    /// [`Error::Io`].
     Io,
+    /// [`Error::TooLarge`].
     TooLarge,
+    /// [`Error::BadRequest`], [`Error::Closed`] or [`Error::BadLaunch`].
     BadRequest,
+    /// [`Error::Unavailable`].
     Unavailable,
+    /// [`Error::Fenced`].
     Fenced,
+    /// The alarm [`Refusal::Missing`].
     Missing,
+    /// The alarm [`Refusal::Stale`].
     Stale,
+    /// The alarm [`Refusal::Forked`].
     Forked,
+    /// The alarm [`Refusal::Corrupt`].
     Corrupt,
+    /// The alarm [`Refusal::Destroyed`].
     Destroyed,
+    /// The alarm [`Refusal::WrongMesh`].
     WrongMesh,
+    /// The alarm [`Refusal::NotAttested`].
     NotAttested,
+    /// The alarm [`Refusal::VersionTooLow`].
     VersionTooLow,
+    /// The alarm [`Refusal::Moved`].
     Moved,
+    /// The alarm [`Refusal::MeshBehind`].
     MeshBehind,
+    /// The alarm [`Refusal::WrongProgram`].
     WrongProgram,
+    /// The alarm [`Refusal::CellFull`].
     CellFull,
 }
 
 impl Error {
+    /// The error's stable name. A write in doubt has that of its cause.
     pub fn code(&self) -> Code {
         match self {
             Self::Unavailable(_) => Code::Unavailable,
@@ -212,6 +263,7 @@ impl From<Refusal> for Code {
 }
 
 impl Code {
+    /// The name as JSON shows it, such as `too_large`.
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Io => "io",

@@ -1,8 +1,33 @@
-//! A key-value volume for enclave programs, which its host can neither roll back nor fork.
+//! Sealed storage for enclave programs, which their hosts can neither roll back nor fork.
 //!
-//! Start at [`Volume`], or [`blocking::Volume`]. Beneath them, [`instance`] holds all of the logic
-//! as a state machine, and a [`Disk`] and a [`Link`] join it to the untrusted host.
+//! A program's data is its *volume*. The files stay on the untrusted host, and a *mesh* of attested
+//! nodes keeps the counter and digest of the latest state. A write is *acked* once it is on the disk and
+//! on a majority of the mesh. A launch boots on exactly the latest acked state or is refused, and it
+//! *fences* every older instance, whose calls fail from then on.
+//!
+//! ```no_run
+//! use tallyguard_sdk::blocking::Volume;
+//!
+//! let volume = Volume::open_in_enclave()?;
+//! volume.put("colour", "red")?;
+//! assert_eq!(volume.get("colour")?.as_deref(), Some(&b"red"[..]));
+//! volume.close()?;
+//! # Ok::<(), tallyguard_sdk::Error>(())
+//! ```
+//!
+//! | To | Use |
+//! |---|---|
+//! | Keep up to 256 MiB of keys and values | [`blocking::Volume`], or [`Volume`] with any executor |
+//! | Protect files of the program's own, of any size | [`bare`] |
+//! | Decide what to do about a failure | [`Error`] and its [`Code`] |
+//! | Read the host's settings, such as a port | [`enter`] and [`setting`] |
+//! | Stop as soon as a newer instance takes over | [`Volume::ended`] |
+//! | Prove the program to its clients | [`Volume::attest`] and [`Expected`] |
+//! | Test a program with no mesh | `testbed`, behind the feature of that name |
+//! | Run volumes on another disk or network | [`Volume::open`], with a [`Disk`] and a [`Link`] |
+//! | Drive a volume from a simulator | [`instance`] |
 #![forbid(unsafe_code)]
+#![warn(missing_docs, clippy::missing_errors_doc)]
 
 mod attest;
 pub mod bare;
@@ -36,10 +61,27 @@ pub use os::{
     setting, verify_in,
 };
 pub use pending::Pending;
-pub use tallyguard_enclave as enclave;
-pub use tallyguard_protocol as protocol;
 pub use transaction::{Committed, Transaction, View};
 pub use volume::{Options, Pairs, Volume, verify};
+
+/// What a program gets from the machine that it runs on.
+pub mod enclave {
+    pub use tallyguard_enclave::{Dir, Enclave, NotAttested, Platform, StandIn};
+}
+
+/// The protocol's types that appear in this crate's signatures.
+pub mod protocol {
+    pub use tallyguard_protocol::authority::Authority;
+    pub use tallyguard_protocol::cell::CellRef;
+    pub use tallyguard_protocol::frame::Session;
+    pub use tallyguard_protocol::handshake::HandshakeError;
+    pub use tallyguard_protocol::ids::{CellId, Hash, PublicKey, Route, VolumeId};
+    pub use tallyguard_protocol::keys::Secret;
+    pub use tallyguard_protocol::manifest::Manifest;
+    pub use tallyguard_protocol::parcel::{Kind, Parcel};
+    pub use tallyguard_protocol::signed::Untrusted;
+    pub use tallyguard_protocol::token::{Credentials, Quote};
+}
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/sdk.md")]

@@ -2,7 +2,9 @@
 
 use crate::Error;
 
+/// The longest key, in bytes.
 pub const MAX_KEY: usize = 1 << 10;
+/// The longest value, in bytes.
 pub const MAX_VALUE: usize = 1 << 20;
 /// The sum of a volume's keys and values.
 pub const MAX_LIVE: usize = 256 << 20;

@@ -35,6 +35,9 @@ impl<T, E: From<Error>> Pending<T, E> {
     }
 
     /// Blocks this thread until the call ends.
+    ///
+    /// # Errors
+    /// Those of the call.
     pub fn wait(self) -> Result<T, E> {
         pollster::block_on(self)
     }

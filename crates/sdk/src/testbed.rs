@@ -42,6 +42,10 @@ impl Worker {
 pub struct Files(pub BTreeMap<FileName, Vec<u8>>);
 
 impl Files {
+    /// Carries out `op` on the files in memory.
+    ///
+    /// # Errors
+    /// `AlreadyExists` if an append would create a file that is there.
     pub fn perform(&mut self, op: DiskOp) -> DiskResult {
         match op {
             DiskOp::List => return Ok(DiskReply::Files(self.0.keys().copied().collect())),
@@ -100,13 +104,17 @@ impl Disk for MemoryDisk {
 /// One cell, with no replicas and no consensus.
 #[derive(Clone)]
 pub struct MemoryCell {
+    /// The cell's identity, which manifests pin.
     pub charter: Charter,
+    /// The key from which every session's keys derive.
     pub sessions: SessionRoot,
+    /// Each volume's record. Change it to play a mesh that has lost writes.
     pub volumes: BTreeMap<VolumeId, Standing>,
     greeter: Arc<Greeter>,
 }
 
 impl MemoryCell {
+    /// Founds an empty cell under `testbed`'s keys.
     pub fn new(testbed: &Testbed) -> Self {
         let PaperCell { charter, secret, nodes } = testbed.paper_cell();
         let greeter = Arc::new(Greeter::new(&nodes[0], charter.card.unverified().clone(), &secret));
@@ -136,6 +144,7 @@ impl MemoryCell {
 /// An owner's keys and a cell, which launch programs and answer them.
 #[derive(Clone)]
 pub struct MemoryMesh {
+    /// The owner's keys and a machine.
     pub testbed: Arc<Testbed>,
     cell: Arc<Mutex<MemoryCell>>,
     worker: Worker,
@@ -159,11 +168,15 @@ impl MemoryMesh {
         self.testbed.launch_program(&self.cell().charter, volume)
     }
 
+    /// A new link to this mesh, for one volume.
     pub fn link(&self) -> MemoryLink {
         MemoryLink { mesh: self.clone(), inbox: None }
     }
 
     /// Launches a program on `disk`, and opens its volume.
+    ///
+    /// # Errors
+    /// Those of [`crate::Volume::open`].
     pub fn open(&self, volume: &str, disk: &MemoryDisk) -> Result<blocking::Volume, Error> {
         blocking::Volume::open(self.launch(volume), disk.clone(), self.link(), Options::default())
     }
@@ -177,6 +190,7 @@ impl MemoryMesh {
     }
 }
 
+/// Carries parcels to a [`MemoryMesh`], and loses none.
 pub struct MemoryLink {
     mesh: MemoryMesh,
     inbox: Option<Inbox>,

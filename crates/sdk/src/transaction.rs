@@ -24,6 +24,7 @@ pub(crate) struct Changes(BTreeMap<Vec<u8>, Option<Wiped>>);
 /// What a transaction returned, and the counter of the state that it left.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Committed<T> {
+    /// What the closure returned.
     pub value: T,
     /// The transaction's own, if it wrote anything.
     pub counter: u64,
@@ -45,6 +46,7 @@ impl<'a> View<'a> {
         Self { store, changes: Changes::default() }
     }
 
+    /// The value of `key`, if it has one.
     pub fn get(&self, key: impl AsRef<[u8]>) -> Option<&[u8]> {
         match self.changes.0.get(key.as_ref()) {
             Some(changed) => changed.as_ref().map(|value| &value[..]),
@@ -70,11 +72,18 @@ impl<'a> Transaction<'a> {
         Self(View::new(store))
     }
 
+    /// Sets `key` to `value`.
+    ///
+    /// # Errors
+    /// [`Error::TooLarge`] if either is over its [limit](crate::limits).
     pub fn put(&mut self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Result<(), Error> {
         self.set(key.as_ref(), Some(value.as_ref()))
     }
 
     /// Deleting an absent key is a write all the same.
+    ///
+    /// # Errors
+    /// [`Error::TooLarge`] if the key is over its [limit](crate::limits).
     pub fn delete(&mut self, key: impl AsRef<[u8]>) -> Result<(), Error> {
         self.set(key.as_ref(), None)
     }

@@ -33,6 +33,19 @@ impl Default for Options {
 ///
 /// Calls take effect in the order in which they are made, and any number may be in flight: those
 /// that wait together share a sync and a round trip. Clones of a handle are the same instance.
+///
+/// ```
+/// use tallyguard_sdk::{Error, Volume};
+///
+/// async fn pay_twice(volume: &Volume) -> Result<(), Error> {
+///     // Both writes are made here, in this order, and share one sync and one round trip.
+///     let (first, second) = (volume.put("entry/1", "paid"), volume.put("entry/2", "paid"));
+///     assert_eq!(first.await? + 1, second.await?);
+///     Ok(())
+/// }
+/// # let volume = tallyguard_sdk::testbed::MemoryMesh::new(1).open("ledger", &Default::default())?;
+/// # pollster::block_on(pay_twice(volume.pipelined()))
+/// ```
 #[derive(Clone)]
 pub struct Volume {
     driver: Arc<Driver>,
@@ -44,6 +57,10 @@ impl Volume {
     ///
     /// A launch opens its volume once, so this takes the credentials. If the future is dropped,
     /// the claim may still land; the next launch claims again.
+    ///
+    /// # Errors
+    /// [`Error::Alarm`] if the disk cannot show the latest state or the mesh refuses this launch,
+    /// [`Error::Unavailable`] if no claim was won in time, and [`Error::Io`] if the disk failed.
     pub async fn open(
         credentials: Credentials,
         disk: impl Disk,
@@ -68,6 +85,24 @@ impl Volume {
     /// Either result is released only once the mesh has confirmed that this instance owns the
     /// volume, and has acked every write that `body` made or saw. So `body` must not let anything
     /// out by another way. It runs under the volume's lock, and must not call the volume.
+    ///
+    /// ```
+    /// # let volume = tallyguard_sdk::testbed::MemoryMesh::new(1).open("tickets", &Default::default())?;
+    /// # let volume = volume.pipelined();
+    /// let redeem = || {
+    ///     volume.transact(|tx| {
+    ///         let is_unused = tx.get("ticket/7").is_none();
+    ///         tx.put("ticket/7", "used").map(|()| is_unused)
+    ///     })
+    /// };
+    /// assert!(redeem().wait()?.value);
+    /// assert!(!redeem().wait()?.value);
+    /// # Ok::<(), tallyguard_sdk::Error>(())
+    /// ```
+    ///
+    /// # Errors
+    /// `body`'s own, [`Error::TooLarge`] if the writes pass a [limit](crate::limits), and those of
+    /// [`Self::read`]. Once the writes may land, the cause comes inside [`Error::InDoubt`].
     pub fn transact<T, E: From<Error>>(
         &self,
         body: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
@@ -78,6 +113,10 @@ impl Volume {
     }
 
     /// Like [`Self::transact`], for a `body` that only reads.
+    ///
+    /// # Errors
+    /// [`Error::Unavailable`] if the mesh did not confirm in time. [`Error::Fenced`] if a newer instance
+    /// owns the volume, or whatever else has [ended](Self::ended) this one.
     pub fn read<T>(&self, body: impl FnOnce(&View<'_>) -> T) -> Pending<T> {
         let taken = self.driver.step(|state| state.instance.read(body));
         Pending::new(&self.driver, taken.map(|(value, ticket)| (Ok(value), ticket)), |_, _| ())
@@ -90,12 +129,18 @@ impl Volume {
         self.driver.step(|state| state.instance.read_unconfirmed(body))
     }
 
-    /// Resolves to the write's counter.
+    /// Sets `key` to `value`, and resolves to the write's counter.
+    ///
+    /// # Errors
+    /// Those of [`Self::transact`].
     pub fn put(&self, key: impl AsRef<[u8]>, value: impl AsRef<[u8]>) -> Pending<u64> {
         self.set(key.as_ref(), Some(value.as_ref()))
     }
 
-    /// Resolves to the write's counter, whether or not the key was there.
+    /// Removes `key`, and resolves to the write's counter, whether or not the key was there.
+    ///
+    /// # Errors
+    /// Those of [`Self::transact`].
     pub fn delete(&self, key: impl AsRef<[u8]>) -> Pending<u64> {
         self.set(key.as_ref(), None)
     }
@@ -107,6 +152,10 @@ impl Volume {
         Pending::new(&self.driver, taken, |result, counter| *result = counter)
     }
 
+    /// Resolves to a copy of `key`'s value, if it has one.
+    ///
+    /// # Errors
+    /// [`Error::TooLarge`] if the key is over its [limit](crate::limits), and those of [`Self::read`].
     pub fn get(&self, key: impl AsRef<[u8]>) -> Pending<Option<Vec<u8>>> {
         match limits::check_entry(key.as_ref(), None) {
             Ok(()) => self.read(|view| view.get(key).map(<[u8]>::to_vec)),
@@ -115,6 +164,9 @@ impl Volume {
     }
 
     /// Copies out every key that starts with `prefix`. To copy less, scan inside [`Self::read`].
+    ///
+    /// # Errors
+    /// Those of [`Self::read`].
     pub fn scan(&self, prefix: impl AsRef<[u8]>) -> Pending<Pairs> {
         let copy = |(key, value): (&[u8], &[u8])| (key.to_vec(), value.to_vec());
         self.read(|view| view.scan(prefix.as_ref()).map(copy).collect())
@@ -122,6 +174,9 @@ impl Volume {
 
     /// Proves to a client that this program, and no clone, owned the volume after `challenge`
     /// reached it. The client checks that with [`crate::Expected::verify`].
+    ///
+    /// # Errors
+    /// Those of [`Self::read`].
     pub fn attest(&self, challenge: impl Into<Vec<u8>>) -> Pending<Quote<Attestation>> {
         self.driver.attest(challenge.into())
     }
@@ -149,11 +204,17 @@ impl Volume {
     /// Waits for the calls and the checkpoint in flight, then wipes the keys and the state.
     ///
     /// Nothing acked depends on it: dropping every handle and future is as safe as a crash.
+    ///
+    /// # Errors
+    /// Those of [`Self::read`], and [`Error::Closed`] if another handle has closed the volume.
     pub fn close(self) -> Pending<()> {
         self.finish(Instance::close)
     }
 
     /// Retires the volume for ever, and removes its files. No copy of them will boot again.
+    ///
+    /// # Errors
+    /// Those of [`Self::close`], inside [`Error::InDoubt`] if the mesh may have got the request.
     pub fn destroy(self) -> Pending<()> {
         self.finish(Instance::destroy)
     }
@@ -180,6 +241,9 @@ impl std::fmt::Debug for Volume {
 /// Checks that a disk holds the mesh's head, and fails just as a boot on it would.
 ///
 /// It claims nothing and writes nothing, so the live owner is not disturbed.
+///
+/// # Errors
+/// Those of [`Volume::open`]. A volume that was never claimed is [`Refusal::Missing`](crate::Refusal::Missing).
 pub async fn verify(
     credentials: Credentials,
     disk: impl Disk,

@@ -15,6 +15,9 @@ pub struct DiskThreads(Sender<Job>);
 
 impl DiskThreads {
     /// A volume keeps at most two busy.
+    ///
+    /// # Errors
+    /// Fails if the operating system will not start a thread.
     pub fn spawn(count: usize) -> io::Result<Self> {
         let (jobs, queue) = mpsc::channel::<Job>();
         let queue = Arc::new(Mutex::new(queue));
@@ -30,6 +33,7 @@ impl DiskThreads {
         Ok(Self(jobs))
     }
 
+    /// A disk for the volume in `dir`, served by these threads.
     pub fn disk(&self, dir: Dir) -> DirDisk {
         DirDisk { files: Arc::new(Directory::new(dir)), threads: self.clone() }
     }

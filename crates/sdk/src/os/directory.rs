@@ -32,10 +32,16 @@ struct Growing {
 }
 
 impl Directory {
+    /// Takes the directory of one instance of one volume.
     pub fn new(dir: Dir) -> Self {
         Self { dir, log: Mutex::new(None), checkpoint: Mutex::new(None), needed: Mutex::default() }
     }
 
+    /// Carries out `op`, and returns once it is done.
+    ///
+    /// # Errors
+    /// The operating system's, with the file's name. It is `NotFound` if the directory, or a file that the
+    /// next boot needs, has been deleted, moved or replaced.
     pub fn perform(&self, op: DiskOp) -> DiskResult {
         match op {
             DiskOp::List => {

@@ -31,16 +31,25 @@ pub fn enter() -> Result<Enclave, Error> {
 
 /// Opens the volume that this program's manifest names. Call it first thing in `main`,
 /// before anything reads standard input. A launch opens its volume only once.
+///
+/// # Errors
+/// Those of [`enter`] and [`open_in`].
 pub async fn open_in_enclave() -> Result<Volume, Error> {
     open_in(enter()?).await
 }
 
 /// Like [`open_in_enclave`], for a program that has entered its enclave by itself.
+///
+/// # Errors
+/// [`Error::BadLaunch`] if the host's settings are not valid, and those of [`Volume::open`].
 pub async fn open_in(enclave: Enclave) -> Result<Volume, Error> {
     Volume::claim(start(enclave, Purpose::Serve)?).await
 }
 
 /// Like [`crate::verify`], on the enclave's own directory.
+///
+/// # Errors
+/// Those of [`open_in`].
 pub async fn verify_in(enclave: Enclave) -> Result<Booted, Error> {
     start(enclave, Purpose::Verify)?.booted().await
 }

@@ -33,6 +33,10 @@ struct Wire {
 }
 
 impl TcpLink {
+    /// Starts to connect to `agent`, and returns at once.
+    ///
+    /// # Errors
+    /// Fails if the link's thread cannot be started. An agent that is down is no error.
     pub fn connect(agent: SocketAddr) -> io::Result<Self> {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), WAKE)?;

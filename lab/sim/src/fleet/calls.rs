@@ -130,7 +130,6 @@ impl World {
             // A launch is never used twice here, so it must not find itself the owner already.
             _ if matches!(error, Error::BadLaunch(_)) => false,
             Code::Unavailable | Code::Io | Code::BadRequest => true,
-            Code::TooLarge | Code::MeshBehind | Code::WrongProgram | Code::CellFull => false,
             Code::Fenced => {
                 self.reach(Hard::Fenced);
                 true
@@ -146,6 +145,7 @@ impl World {
                 self.volumes[volume].pinned = self.volumes[volume].home;
                 !has_true_disk || self.reached.contains(&Hard::Recovered)
             }
+            _ => false,
         };
         if !has_cause {
             self.violate(format!(
