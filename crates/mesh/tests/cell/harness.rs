@@ -354,12 +354,17 @@ impl Cell {
 
     /// Asks the leader about a live volume.
     pub fn record(&mut self, caller: Caller, command: Command) -> Record {
-        if command == Command::Head {
-            // An owner is told only that it still owns. Anyone else's read raises the record first.
-            let sender = Sender { owner: OwnerId([0; 16]), ..caller.sender };
-            self.ask(self.leader().unwrap(), Caller { sender, ..caller }, command);
-        }
-        match self.ask(self.leader().unwrap(), caller, command) {
+        // An owner is told only that it still owns. Anyone else's read raises the record first.
+        let sender = Sender { owner: OwnerId([0; 16]), ..caller.sender };
+        let first_read = (command == Command::Head)
+            .then(|| self.ask(self.leader().unwrap(), Caller { sender, ..caller }, command));
+        let answer = self.ask(self.leader().unwrap(), caller, command);
+        assert_eq!(
+            first_read.unwrap_or(answer),
+            answer,
+            "the first read is as fresh as the second"
+        );
+        match answer {
             Some(Answer::Standing(Standing::Live(record))) => record,
             other => panic!("{other:?}"),
         }

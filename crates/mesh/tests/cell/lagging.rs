@@ -4,7 +4,7 @@ use crate::harness::Cell;
 use crate::programs::{claim, named};
 use crate::quorum::{live, next_write, write_to};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
-use tallyguard_protocol::frame::{Caller, Request};
+use tallyguard_protocol::frame::{Answer, Caller, Request};
 use tallyguard_protocol::ids::{Digest, VolumeId};
 use tallyguard_protocol::order::{Action, MovingVolume, Order, OrderRefused};
 use tallyguard_protocol::record::{CLAIM_JUMP, Command, Record};
@@ -35,6 +35,31 @@ fn a_voter_that_has_seen_a_freeze_but_not_its_end_holds_up_no_write() {
         cell.run(20);
         let (advance, written) = next_write(record);
         assert_eq!(cell.ask(followers[0], owner, advance), live(written));
+    }
+}
+
+#[test]
+fn a_floor_binds_a_voter_that_never_heard_of_it_though_the_leader_dies_after_its_receipt() {
+    let mut cell = Cell::found(5, 0);
+    let (outdated, record) = cell.written_volume("a");
+    let (leader, lagging) = (cell.leader().unwrap(), cell.followers()[0]);
+    cell.node(lagging).deaf_to = Some(leader);
+    cell.order(Action::ProgramFloor { program: "test".into(), version: 2 }).unwrap();
+
+    // Every other voter answers its rounds, and stores the write.
+    for command in [Command::Head, next_write(record).0] {
+        assert_eq!(cell.ask(lagging, outdated, command), None);
+    }
+    assert!(cell.node(lagging).node.status().view.unwrap().program_floors.is_empty());
+    cell.answers.clear();
+    cell.kill(leader);
+    cell.run(500);
+    assert_eq!(cell.answers, [Answer::VersionTooLow { floor: 2 }; 2]);
+
+    let mut current = cell.caller("a");
+    current.sender.security_version = 2;
+    for voter in cell.members() {
+        assert_eq!(cell.ask(voter, current, Command::Head), live(record));
     }
 }
 

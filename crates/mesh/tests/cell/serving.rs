@@ -1,10 +1,52 @@
 use crate::harness::Cell;
+use crate::programs::claim;
+use crate::quorum::{live, next_write};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::founding::DraftError;
+use tallyguard_protocol::frame::Caller;
+use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::order::Halt;
-use tallyguard_protocol::record::{Command, generation_of};
+use tallyguard_protocol::record::{Command, Record, generation_of};
 use tallyguard_protocol::signed::Signed;
-use tallyguard_protocol::status::Condition;
+use tallyguard_protocol::status::{Condition, SeatState};
+
+fn assert_answers_nothing(cell: &mut Cell, member: MemberId, owner: Caller, record: Record) {
+    let other = cell.caller("a");
+    let requests = [
+        (owner, Command::Head),
+        (other, Command::Head),
+        (other, claim(Record::UNBORN)),
+        (other, next_write(record).0),
+        (owner, next_write(record).0),
+    ];
+    for (caller, command) in requests {
+        assert_eq!(cell.ask(member, caller, command), None, "{command:?}");
+    }
+}
+
+#[test]
+fn a_spare_and_a_clone_answer_nothing() {
+    let mut cell = Cell::found(5, 1);
+    let (owner, record) = cell.written_volume("a");
+    let (spare, clone) = (cell.on_seat(5), cell.join(0, 1));
+    cell.run(500);
+    assert_eq!(cell.node(spare).node.status().state, SeatState::Spare);
+    assert_answers_nothing(&mut cell, spare, owner, record);
+    assert_answers_nothing(&mut cell, clone, owner, record);
+}
+
+#[test]
+fn no_voter_answers_from_its_own_state() {
+    for seat in 0..5 {
+        let mut cell = Cell::found(5, 0);
+        let (owner, record) = cell.written_volume("a");
+        // It still hears the others' pulses, so it has no reason to stop serving.
+        let voter = cell.on_seat(seat);
+        let others = cell.members().into_iter().filter(|&member| member != voter);
+        others.take(3).for_each(|other| cell.node(other).deaf_to = Some(voter));
+        assert_answers_nothing(&mut cell, voter, owner, record);
+    }
+}
 
 #[test]
 fn a_stalled_minority_of_disks_delays_nothing_and_a_stalled_majority_stops_every_write_and_boot() {
@@ -12,12 +54,22 @@ fn a_stalled_minority_of_disks_delays_nothing_and_a_stalled_majority_stops_every
     let (leader, followers) = (cell.leader().unwrap(), cell.followers());
     cell.node(leader).disk_stalled = true;
     cell.node(followers[0]).disk_stalled = true;
-    let (caller, record) = cell.written_volume("a");
+    let (owner, record) = cell.written_volume("a");
+    assert_eq!(cell.record(owner, Command::Head), record);
 
     cell.node(followers[1]).disk_stalled = true;
-    let advance = Command::Advance { counter: record.counter + 1, digest: record.digest };
-    assert_eq!(cell.ask(leader, caller, advance), None);
-    assert_eq!(cell.ask(leader, cell.caller("a"), Command::Head), None);
+    let (advance, written) = next_write(record);
+    for voter in cell.members() {
+        assert_eq!(cell.ask(voter, owner, advance), None);
+        assert_eq!(cell.ask(voter, cell.caller("a"), Command::Head), None);
+        assert_eq!(cell.ask(voter, cell.caller("b"), claim(Record::UNBORN)), None);
+        // A read syncs nothing, so the owner's is confirmed. It must not show the unsynced write.
+        assert_eq!(cell.ask(voter, owner, Command::Head), live(record));
+    }
+
+    cell.node(followers[1]).disk_stalled = false;
+    cell.run(100);
+    assert_eq!(cell.record(owner, Command::Head), written);
 }
 
 #[test]
