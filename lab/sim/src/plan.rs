@@ -31,6 +31,8 @@ pub struct Plan {
     pub between_reads: Option<Duration>,
     pub peer_weather: Weather,
     pub host_weather: Weather,
+    /// Programs' hosts corrupt, drop and misroute some frames, whatever the weather.
+    pub hosts_meddle: bool,
 
     pub chaos: Duration,
     pub between_faults: Duration,
@@ -92,6 +94,7 @@ impl Plan {
             between_reads: dice.one_of(&[None, None, Some(ms(15)), Some(ms(100))]),
             peer_weather: Weather::draw(dice),
             host_weather: Weather::draw(dice),
+            hosts_meddle: true,
             chaos: ms(dice.one_of(&[600, 1500, 1500, 3000, 5000])),
             between_faults: ms(dice.one_of(&[25, 80, 200, 500])),
             faults: dice.some_of(&Fault::ALL),

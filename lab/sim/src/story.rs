@@ -26,10 +26,13 @@ pub fn is_harsh(seed: u64) -> bool {
 }
 
 pub fn run(seed: u64) -> Run {
+    run_with(seed, if is_harsh(seed) { Plan::draw_harsh } else { Plan::draw })
+}
+
+pub fn run_with(seed: u64, draw: fn(&mut Dice) -> Plan) -> Run {
     remember_good_signatures();
     let mut dice = Dice::new(seed);
-    let plan = if is_harsh(seed) { Plan::draw_harsh(&mut dice) } else { Plan::draw(&mut dice) };
-    let mut world = World::new(plan, dice);
+    let mut world = World::new(draw(&mut dice), dice);
     log!(world, "seed {seed}: {:?}", world.plan);
     let played = catch_unwind(AssertUnwindSafe(|| world.play())).unwrap_or_else(|panic| {
         let text =

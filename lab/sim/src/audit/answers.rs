@@ -48,15 +48,17 @@ impl Asked {
     fn check_obedience(&self, standing: Standing) -> Checked {
         let Standing::Live(record) = standing else { return Ok(()) };
         let (owns, sender) = (self.is_by_owner_of(standing), self.request.caller.sender);
+        let may_take_over = !owns && sender.security_version >= record.security_version;
         let is_ignored = match self.request.command {
             Command::Advance { counter, .. } => owns && record.counter < counter,
             Command::Destroy => owns,
             Command::Claim { epoch, digest } => {
-                !owns
-                    && (epoch, digest) == (record.epoch, record.digest)
-                    && sender.security_version >= record.security_version
+                may_take_over && (epoch, digest) == (record.epoch, record.digest)
             }
-            Command::Fence { .. } | Command::Head | Command::Alarm(_) => false,
+            Command::Fence { epoch } => {
+                may_take_over && epoch == record.epoch && record.owner.is_some()
+            }
+            Command::Head | Command::Alarm(_) => false,
         };
         if is_ignored { Err("a refusal of what could still succeed".into()) } else { Ok(()) }
     }

@@ -36,7 +36,7 @@ impl World {
         self.maybe_corrupt(&mut frame);
         let cell = self.cell_at(route);
         let is_served = self.live(cell).any(|(_, node)| node.notice.leads);
-        if !self.is_calm() && (!is_served || self.dice.chance(MISROUTED)) {
+        if self.hosts_meddle() && (!is_served || self.dice.chance(MISROUTED)) {
             let laggard = self.laggard(cell).filter(|_| self.dice.chance(0.6));
             if let Some(node) = laggard.or_else(|| self.dice.any(self.live_ids(cell))) {
                 let frame = frame.clone();
@@ -111,8 +111,12 @@ impl World {
         self.send_in_order(self.plan.host_weather, due, due, move |world| world.drive(id, input));
     }
 
+    fn hosts_meddle(&self) -> bool {
+        self.plan.hosts_meddle && !self.is_calm()
+    }
+
     fn maybe_corrupt(&mut self, frame: &mut [u8]) {
-        if !self.is_calm() && self.dice.chance(CORRUPTED) {
+        if self.hosts_meddle() && self.dice.chance(CORRUPTED) {
             flip_a_bit(frame, &mut self.dice.0);
         }
     }

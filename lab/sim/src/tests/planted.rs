@@ -1,8 +1,12 @@
 //! Each deliberate bug must be caught, and for the right reason.
 
 use super::SEEDS;
+use crate::dice::{Dice, ms};
+use crate::faults::{Fault, NodeFault};
 use crate::mesh::Place;
-use crate::story::is_harsh;
+use crate::owner::Chore;
+use crate::plan::{Plan, Weather};
+use crate::story::{is_harsh, run_with};
 use crate::world::World;
 use crate::{keys, run};
 use tallyguard_mesh::Node;
@@ -81,6 +85,29 @@ fn a_move_without_a_freeze_is_caught() {
 #[test]
 fn a_claim_that_is_refused_outside_the_log_is_caught() {
     is_caught(Bug::ClaimRefusedOutsideLog, "could still succeed");
+}
+
+/// The usual seeds catch this about once in thousands, so these do little but change the voters
+/// while one of them lags.
+#[test]
+fn a_head_that_ignores_the_rules_index_is_caught() {
+    let draw = |dice: &mut Dice| Plan {
+        cells: 1,
+        voters: 5,
+        between_calls: ms(10),
+        between_reads: Some(ms(15)),
+        peer_weather: Weather::default(),
+        host_weather: Weather::default(),
+        faults: vec![Fault::Node(NodeFault::Lag)],
+        chores: vec![Chore::SetVoters],
+        ..Plan::draw(dice)
+    };
+    let catches = |&seed: &u64| {
+        assert_eq!(run_with(seed, draw).violation, None, "seed {seed} fails without the bug");
+        let run = Bug::HeadIgnoresRulesIndex.plant(|| run_with(seed, draw));
+        run.violation.is_some_and(|violation| violation.contains("stale answer"))
+    };
+    println!("seed {} catches it", SEEDS.into_iter().find(catches).expect("some seed catches it"));
 }
 
 #[test]

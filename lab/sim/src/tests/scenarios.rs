@@ -2,6 +2,7 @@
 
 use crate::calm::PATIENCE;
 use crate::dice::{Dice, ms};
+use crate::faults::NodeFault;
 use crate::hard::Hard;
 use crate::mesh::{Cut, Death, NodeId};
 use crate::plan::{Plan, Weather};
@@ -238,6 +239,27 @@ fn a_majority_restarts_on_its_true_disks_and_the_cell_stays_closed_and_says_why(
         world.plan.careful = false;
         world.finish()?;
         assert!(world.reached.contains(&Hard::Recovered));
+    }
+    Ok(())
+}
+
+#[test]
+fn relays_go_round_any_two_failed_nodes_and_no_call_fails() -> Checked {
+    use NodeFault::{Isolate, Kill, LosePower, Pause, StallDisk};
+    for (seed, fault) in (0..50).zip([Isolate, Kill, LosePower, Pause, StallDisk].iter().cycle()) {
+        let mut world = quiet_world(seed, ms(1500))?;
+        world.plan.hosts_meddle = false;
+        let other = world.dice.one_of(&followers(&world));
+        for id in [leader(&world), other] {
+            world.strike_node(id, *fault, world.calm_at + PATIENCE);
+        }
+        let before = world.history.len();
+        world.run_for(ms(3000))?;
+        let calls = &world.history[before..];
+        assert!(
+            calls.len() > 100 && calls.iter().all(|call| call.outcome == Outcome::Ok),
+            "seed {seed}"
+        );
     }
     Ok(())
 }
