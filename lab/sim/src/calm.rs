@@ -25,11 +25,7 @@ impl World {
         }
         if healed {
             self.await_moves()?;
-            // An order that never got its receipt may have frozen its volumes, and begin a move now.
-            self.run_until(PATIENCE, |world| world.audit_homes() != Ok(false))?;
-            if !self.audit_homes()? {
-                return Err("a volume is in no cell".into());
-            }
+            self.audit_homes()?;
             (0..self.volumes.len()).try_for_each(|volume| self.serve_survivor(volume))?;
             if self.plan.ends_crippled {
                 (0..self.cells.len()).for_each(|cell| self.cripple_a_minority(cell));
@@ -136,6 +132,10 @@ impl World {
         let are_still = |world: &Self| {
             (0..world.cells.len()).all(|cell| world.view(cell).is_some_and(|view| view.moving == 0))
         };
+        // A move that got no receipt may not show yet. A later order's receipt settles that.
+        if self.cells.len() > 1 {
+            (0..self.cells.len()).try_for_each(|cell| self.insist(cell, Action::CancelPermit))?;
+        }
         // Only a floor may hold a move up, and only until the owner has dealt with it.
         if self.cells.len() > 1 && !are_still(self) {
             self.free_moves_from_floors()?;

@@ -51,8 +51,8 @@ impl World {
             && self.audit.volumes.iter().all(is_held)
     }
 
-    /// Whether some cell is ready to serve each volume. Two must never be.
-    pub fn audit_homes(&self) -> Checked<bool> {
+    /// Once every move has ended, exactly one cell must be ready to serve each volume.
+    pub fn audit_homes(&self) -> Checked {
         let logs: Vec<_> = (0..self.cells.len()).map(|cell| self.furthest_log(cell)).collect();
         for (number, volume) in self.volumes.iter().enumerate() {
             let serves = |&cell: &usize| match logs[cell].as_ref().map(|it| it.standing(volume.id))
@@ -62,12 +62,12 @@ impl World {
                 _ => false,
             };
             match (0..logs.len()).filter(serves).count() {
-                0 if !volume.is_condemned => return Ok(false),
+                0 if !volume.is_condemned => return Err(format!("volume {number} is in no cell")),
                 0 | 1 => {}
                 _ => return Err(format!("volume {number} is live in two cells")),
             }
         }
-        Ok(true)
+        Ok(())
     }
 
     fn furthest_log(&self, cell: usize) -> Option<SealedLog> {

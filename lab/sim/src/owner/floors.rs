@@ -36,7 +36,7 @@ impl World {
         Ok(())
     }
 
-    fn insist(&mut self, cell: usize, action: Action) -> Checked {
+    pub fn insist(&mut self, cell: usize, action: Action) -> Checked {
         let deadline = self.now + PATIENCE;
         while !self.order(cell, action.clone())? {
             if self.now >= deadline {
