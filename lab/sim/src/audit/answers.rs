@@ -133,7 +133,7 @@ impl World {
             self.check_acceptances(id, volume, standing)?;
         }
         if is_news {
-            self.check_durability(id, volume, standing)?;
+            self.check_durability(id, volume, rank)?;
             self.volumes[volume].home = match standing {
                 Standing::Moved { to, .. } => self.cell_at(to.route),
                 _ => cell,

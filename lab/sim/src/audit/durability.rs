@@ -1,10 +1,11 @@
 //! Enough nodes must have synced what an answer shows.
 
-use super::records::Rank;
+use super::records::{Rank, Shown};
 use crate::mesh::NodeId;
 use crate::world::{Checked, World};
 use std::collections::{BTreeMap, BTreeSet};
 use tallyguard_mesh::LogRecord;
+use tallyguard_protocol::cell::Charter;
 use tallyguard_protocol::ids::{CellId, MemberId, VolumeId};
 use tallyguard_protocol::record::Standing;
 
@@ -35,8 +36,27 @@ impl World {
         if core.last_applied().1 > *index {
             *index = core.last_applied().1;
             if !core.voter_sets().eq(voter_sets.iter()) {
-                *voter_sets = core.voter_sets().cloned().collect();
+                let earlier = std::mem::replace(voter_sets, core.voter_sets().cloned().collect());
+                if !earlier.is_empty() {
+                    self.audit_new_voters(id);
+                }
             }
+        }
+    }
+
+    /// A change of voters must leave each acked write as safe as it was at its ack.
+    fn audit_new_voters(&mut self, id: NodeId) {
+        let cell = self.nodes[id].place.cell;
+        if self.nodes[id].identity != self.cells[cell].charter.as_ref().map(Charter::id) {
+            return;
+        }
+        let is_at_risk = |&(&volume, shown): &(&usize, &Shown)| {
+            let rank = shown.known.rank;
+            shown.homes.get(&rank.0) == Some(&cell)
+                && self.check_durability(id, volume, rank).is_err()
+        };
+        if let Some((volume, _)) = self.audit.volumes.iter().find(is_at_risk) {
+            self.violate(format!("node {id}, volume {volume}: too few new voters hold its head"));
         }
     }
 
@@ -60,9 +80,9 @@ impl World {
     }
 
     /// However far the node lags, every quorum of the cell's latest voters must include one whose
-    /// disk shows `standing`. A quorum needs a majority of each set, so one set's is enough here.
-    pub(super) fn check_durability(&self, id: NodeId, volume: usize, shown: Standing) -> Checked {
-        let (volume, rank) = (self.volumes[volume].id, Rank::of(shown));
+    /// disk shows `rank`. A quorum needs a majority of each set, so one set's is enough here.
+    pub(super) fn check_durability(&self, id: NodeId, volume: usize, rank: Rank) -> Checked {
+        let volume = self.volumes[volume].id;
         if self.latest_voter_sets(id).any(|voters| self.majority_holds(voters, volume, rank)) {
             return Ok(());
         }
