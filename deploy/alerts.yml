@@ -122,7 +122,7 @@ groups:
       - alert: TallyguardBootRefused
         expr: >-
           sum by (cell, reason) (increase(tallyguard_refused_total{
-            reason=~"not_attested|version_too_low|signer_retired|wrong_program|destroyed|stale|forked|missing|corrupt|mesh_behind|wrong_mesh"}[10m])) > 0
+            reason=~"not_attested|version_too_low|signer_retired|wrong_program|revoked|destroyed|stale|forked|missing|corrupt|mesh_behind|wrong_mesh"}[10m])) > 0
         labels: { severity: page }
         annotations:
           summary: Cell {{ $labels.cell }} refused a program ({{ $labels.reason }}). `tallyguard events` names it.

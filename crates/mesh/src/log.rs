@@ -112,6 +112,7 @@ impl SealedLog {
                 activated: state.is_active(),
                 last_order: state.last_order(),
                 retired: state.roster.retired.iter().copied().collect(),
+                revoked: state.revoked_seats().collect(),
                 tips: (tips.len() > 0).then(|| tips.hash()),
             }),
         };

@@ -108,6 +108,10 @@ impl Presence {
         self.contacts.keys().copied()
     }
 
+    pub fn peers(&self) -> impl Iterator<Item = &Peer> {
+        self.contacts.values().map(|contact| &contact.peer)
+    }
+
     pub fn is_linked(&self, member: MemberId) -> bool {
         member == self.me || self.contacts.contains_key(&member)
     }

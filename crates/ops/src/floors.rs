@@ -5,6 +5,7 @@
 use crate::cell::Cell;
 use crate::document::Document;
 use crate::founding::Proposal;
+use crate::names::Names;
 use crate::orders::Leader;
 use crate::register::{Entry, Register};
 use crate::waiting::retry;
@@ -14,6 +15,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::floors::FloorLevels;
+use tallyguard_protocol::ids::MachineTag;
 use tallyguard_protocol::order::{Action, OrderRefused};
 use tallyguard_protocol::status::{CellView, SeatState, SeatView};
 
@@ -92,7 +94,12 @@ pub fn check_running_nodes(action: &Action, view: &CellView) -> Result<()> {
 }
 
 /// Refuses a move that the destination would not take, which would leave its volumes waiting.
-pub(crate) fn check_move(from: &CellView, to: &Cell, timeout: Duration) -> Result<()> {
+pub(crate) fn check_move(
+    mesh: &MeshDir,
+    from: &CellView,
+    to: &Cell,
+    timeout: Duration,
+) -> Result<()> {
     let needed = FloorLevels::from(from);
     if needed == FloorLevels::default() {
         return Ok(());
@@ -103,6 +110,7 @@ pub(crate) fn check_move(from: &CellView, to: &Cell, timeout: Duration) -> Resul
     if missing.is_empty() {
         return Ok(());
     }
+    let names = Names::read(mesh)?;
     let command = |floor: &Action| {
         let words = match floor {
             Action::NodeFloor(version) => format!("node-floor {version}"),
@@ -110,6 +118,7 @@ pub(crate) fn check_move(from: &CellView, to: &Cell, timeout: Duration) -> Resul
             Action::ProgramFloor { program, version } => {
                 format!("program-floor {program:?} {version}")
             }
+            Action::RevokeMachine(machine) => format!("revoke-machine {}", names.machine(*machine)),
             _ => unreachable!("only floors are missing"),
         };
         format!("\n  tallyguard order {words} --cell {}", to.name)
@@ -141,6 +150,12 @@ pub fn for_new_cell(
         fleet.raise_to(&review.map(|review| FloorLevels::from(&review.view)).unwrap_or_default());
     }
     let mut nodes = proposal.offers.iter().map(|offer| offer.token.unverified());
+    if let Some(node) =
+        nodes.clone().find(|it| fleet.revoked.contains(&MachineTag::new(it.machine)))
+    {
+        let name = Names::read(mesh)?.machine(MachineTag::new(node.machine));
+        return Err(invalid!("machine {name} has been revoked, so it can found no cell"));
+    }
     if nodes.any(|it| it.manifest.security_version < fleet.node || it.signer_serial < fleet.signer)
     {
         return Err(invalid!(
@@ -170,7 +185,7 @@ pub(crate) fn record(cell: &Cell, floors: &FloorLevels) -> Result<FloorLevels> {
     highest.replace(&record_path(cell)).map(|()| highest)
 }
 
-fn recorded(cell: &Cell) -> Result<Option<FloorLevels>> {
+pub(crate) fn recorded(cell: &Cell) -> Result<Option<FloorLevels>> {
     let path = record_path(cell);
     let exists = path.try_exists().with_context(|| format!("cannot read {path:?}"))?;
     exists.then(|| FloorLevels::load(&path)).transpose()

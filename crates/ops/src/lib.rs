@@ -29,6 +29,7 @@ mod receipts;
 pub mod recovery;
 pub mod register;
 mod restart;
+pub mod revocation;
 pub mod signing;
 pub mod status;
 mod succession;

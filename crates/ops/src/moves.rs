@@ -83,7 +83,7 @@ fn destination(to: &Cell) -> Result<Box<Destination>> {
 pub(crate) fn check(mesh: &MeshDir, from: &mut Leader, action: &Action) -> Result<()> {
     let Some((_, to)) = action.as_move() else { return Ok(()) };
     let to = mesh.cell_on(to.card.unverified().lineage.route())?;
-    floors::check_move(&from.review()?.view, &to, from.timeout())
+    floors::check_move(mesh, &from.review()?.view, &to, from.timeout())
 }
 
 fn check_arrived(volume: &MovingVolume, to: &Cell, timeout: Duration) -> Result<()> {

@@ -7,7 +7,7 @@ use crate::keys::ForRoots;
 use crate::receipts::Receipts;
 use crate::succession::Succession;
 use crate::waiting::retry;
-use crate::{MeshDir, invalid, unavailable};
+use crate::{MeshDir, floors, invalid, unavailable};
 use anyhow::Result;
 use serde::Serialize;
 use std::path::Path;
@@ -16,7 +16,7 @@ use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::Charter;
 use tallyguard_protocol::disk::DiskFault;
 use tallyguard_protocol::founding::{DraftError, Offer, OwnerRecords, Reach, draft_recovery};
-use tallyguard_protocol::ids::SeatId;
+use tallyguard_protocol::ids::{MachineTag, SeatId};
 use tallyguard_protocol::order::Halt;
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::token::Quote;
@@ -109,6 +109,12 @@ pub fn survey(
         }
     });
     let mut offers = all_offers.unwrap_or_else(|_| collect());
+    // Whoever has a revoked machine's secrets can forge both its offer and its logs.
+    let revoked = floors::recorded(cell)?.unwrap_or_default().revoked;
+    offers.set_aside(|id, _| {
+        let seat = owner.seats.iter().find(|seat| seat.id == id)?;
+        revoked.contains(&MachineTag::new(seat.machine)).then(|| "its machine is revoked".into())
+    });
     let later = cell.charters_after(&old)?;
     owner.abandoned = later.iter().filter(|it| never_acted(it, &offers)).map(Charter::id).collect();
     // One host that makes up a successor must not be able to stop a recovery for ever.

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::disk::DiskFault;
-use tallyguard_protocol::ids::{CellId, MemberId, SeatId};
+use tallyguard_protocol::ids::{CellId, MachineTag, MemberId, SeatId};
 use tallyguard_protocol::status::{
     CellView, Condition, NodeStatus, RestartObstacle, SeatState, SeatView,
 };
@@ -175,7 +175,11 @@ fn report(
     let view = leader.and_then(|leader| leader.view.as_ref());
     let seen = view.and_then(|view| view.seats.iter().find(|seen| seen.seat.id == seat.id));
     let is_below_floor = |seen: &SeatView| seen.security_version < view.map(|view| view.node_floor);
+    let is_revoked = |seen: &SeatView| {
+        view.is_some_and(|view| view.revoked_machines.contains(&MachineTag::new(seen.seat.machine)))
+    };
     let (state, note) = match (answer, seen) {
+        (_, Some(seen)) if is_revoked(seen) => (SeatState::Down, Some("is on a revoked machine")),
         (None, _) => (SeatState::Down, None),
         (Some(node), _) if node.cell.is_none() => (SeatState::Joining, Some("awaits a charter")),
         (Some(node), _) if node.cell != id => (SeatState::Down, Some("runs under another charter")),

@@ -32,6 +32,7 @@ pub enum Reason {
     VersionTooLow,
     SignerRetired,
     WrongProgram,
+    MachineRevoked,
 }
 
 /// An event, with its place among all that the cell has recorded.
@@ -65,6 +66,7 @@ impl Event {
             (Answer::VersionTooLow { .. }, _) => refused(Reason::VersionTooLow),
             (Answer::SignerRetired, _) => refused(Reason::SignerRetired),
             (Answer::WrongProgram, _) => refused(Reason::WrongProgram),
+            (Answer::MachineRevoked, _) => refused(Reason::MachineRevoked),
             (Answer::Standing(Standing::Destroyed), Command::Destroy) => return None,
             (Answer::Standing(Standing::Destroyed), _) => refused(Reason::Destroyed),
             (Answer::Standing(Standing::Unknown | Standing::Moved { .. }), _) => return None,
@@ -101,6 +103,7 @@ impl EventKind {
             Self::Refused(Reason::VersionTooLow) => "version_too_low",
             Self::Refused(Reason::SignerRetired) => "not_attested",
             Self::Refused(Reason::WrongProgram) => "wrong_program",
+            Self::Refused(Reason::MachineRevoked) => "revoked",
         })
     }
 }

@@ -1,17 +1,20 @@
 //! Comparing the security floors of cells.
 
+use crate::ids::MachineTag;
 use crate::order::Action;
 use crate::status::CellView;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-/// How high each of a cell's floors stands.
+/// How high each of a cell's floors stands, and which machines it has revoked.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FloorLevels {
     pub node: u32,
     pub signer: u32,
     pub programs: BTreeMap<String, u32>,
+    #[serde(default)]
+    pub revoked: BTreeSet<MachineTag>,
 }
 
 impl FloorLevels {
@@ -24,6 +27,7 @@ impl FloorLevels {
             Action::ProgramFloor { ref program, version } => {
                 floors.programs.insert(program.clone(), version);
             }
+            Action::RevokeMachine(machine) => _ = floors.revoked.insert(machine),
             _ => return None,
         }
         Some(floors)
@@ -39,6 +43,7 @@ impl FloorLevels {
                 orders.push(Action::ProgramFloor { program: program.clone(), version });
             }
         }
+        orders.extend(other.revoked.difference(&self.revoked).copied().map(Action::RevokeMachine));
         orders
     }
 
@@ -46,6 +51,7 @@ impl FloorLevels {
     pub fn raise_to(&mut self, other: &Self) {
         self.node = self.node.max(other.node);
         self.signer = self.signer.max(other.signer);
+        self.revoked.extend(&other.revoked);
         for (program, &version) in &other.programs {
             let floor = self.programs.entry(program.clone()).or_default();
             *floor = version.max(*floor);
@@ -56,6 +62,7 @@ impl FloorLevels {
 impl From<&CellView> for FloorLevels {
     fn from(view: &CellView) -> Self {
         let programs = view.program_floors.iter().cloned().collect();
-        Self { node: view.node_floor, signer: view.signer_floor, programs }
+        let revoked = view.revoked_machines.clone();
+        Self { node: view.node_floor, signer: view.signer_floor, programs, revoked }
     }
 }

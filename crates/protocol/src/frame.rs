@@ -65,6 +65,8 @@ pub enum Answer {
     WrongProgram,
     /// The claim is refused, because the volume is new and the cell is at its limit on records.
     CellFull,
+    /// The owner has revoked the machine that this program runs on.
+    MachineRevoked,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -60,6 +60,7 @@ impl OrderKind {
             Action::Move { .. } | Action::Resend { .. } => Self::Move,
             Action::SetProgram { .. } => Self::SetProgram,
             Action::VolumeLimit(_) => Self::VolumeLimit,
+            Action::RevokeMachine(_) => Self::RevokeMachine,
         }
     }
 
@@ -108,7 +109,8 @@ impl Limits {
             | Action::CancelPermit
             | Action::NodeFloor(_)
             | Action::SignerFloor(_)
-            | Action::VolumeLimit(_) => true,
+            | Action::VolumeLimit(_)
+            | Action::RevokeMachine(_) => true,
         };
         names_are_allowed && self.orders.contains(&OrderKind::of(action))
     }

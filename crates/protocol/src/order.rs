@@ -2,13 +2,16 @@
 
 use crate::authority::Delegated;
 use crate::cell::{BadRules, CellCard, MAX_VOLUMES, Seat};
-use crate::ids::{CellId, Hash, Lineage, SeatId, VolumeId};
+use crate::floors::FloorLevels;
+use crate::ids::{CellId, Hash, Lineage, MachineTag, SeatId, VolumeId};
 use crate::limits::Limits;
 use crate::signed::{Signed, Statement};
 use serde::{Deserialize, Serialize};
 
 /// The most volumes that one order may name.
 pub const MAX_ORDER_VOLUMES: usize = 1024;
+/// The most machines that a cell can revoke. Their list travels with each status and each move.
+pub const MAX_REVOKED: usize = 4096;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -70,6 +73,8 @@ pub enum Action {
     VolumeLimit(u64),
     /// Like `Destroy`, but a cell can check these names against a limited key's prefixes.
     DestroyNamed(Vec<MovingVolume>),
+    /// Serves no program or node on this machine, ever again.
+    RevokeMachine(MachineTag),
 }
 
 impl Action {
@@ -81,8 +86,9 @@ impl Action {
         }
     }
 
+    /// A revocation counts as one: it too shuts senders out for good, and follows their volumes.
     pub fn raises_a_floor(&self) -> bool {
-        matches!(self, Self::NodeFloor(_) | Self::SignerFloor(_) | Self::ProgramFloor { .. })
+        FloorLevels::of(self).is_some()
     }
 }
 
@@ -141,7 +147,8 @@ pub enum OrderRefused {
     #[error("the move would not fit one message to the other cell; name fewer volumes")]
     TooLarge,
     #[error(
-        "the new cell has a lower floor than the old one; raise it there, and the move goes on"
+        "the new cell lacks a floor or a revocation that the old one has; give it that order, and \
+         the move goes on"
     )]
     FloorsLower,
     #[error("volume {0} is live in the new cell with another history")]
@@ -156,6 +163,15 @@ pub enum OrderRefused {
     CellFull,
     #[error("a cell holds at most {MAX_VOLUMES} records; add a cell for more")]
     LimitTooHigh,
+    #[error(
+        "without the voter on seat {0}, the cell would have no healthy majority; mend the other \
+         voters, or move that vote with `order remove-seat`, and then revoke the machine"
+    )]
+    NeedsVoter(SeatId),
+    #[error("the seat's machine has been revoked; enrol it again under a new name")]
+    MachineRevoked,
+    #[error("a cell can revoke at most {MAX_REVOKED} machines")]
+    TooManyRevoked,
 }
 
 /// The roots' order that a cell's survivors write out their memory and stop, before a recovery.

@@ -2,8 +2,9 @@
 
 use crate::cell::Seat;
 use crate::disk::DiskFault;
-use crate::ids::{CellId, Lineage, MemberId, SeatId};
+use crate::ids::{CellId, Lineage, MachineTag, MemberId, SeatId};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -151,6 +152,7 @@ pub struct CellView {
     pub node_floor: u32,
     pub signer_floor: u32,
     pub program_floors: Vec<(String, u32)>,
+    pub revoked_machines: BTreeSet<MachineTag>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

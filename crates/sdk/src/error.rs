@@ -120,6 +120,8 @@ pub enum Refusal {
     WrongProgram,
     /// The volume is new, and its cell is at its limit on records.
     CellFull,
+    /// The mesh's owner has revoked the machine that the program runs on.
+    Revoked,
 }
 
 /// The stable name of a failure, as the `error` field of JSON output shows it.
@@ -161,6 +163,8 @@ pub enum Code {
     WrongProgram,
     /// The alarm [`Refusal::CellFull`].
     CellFull,
+    /// The alarm [`Refusal::Revoked`].
+    Revoked,
 }
 
 impl Error {
@@ -258,6 +262,7 @@ impl From<Refusal> for Code {
             Refusal::MeshBehind => Self::MeshBehind,
             Refusal::WrongProgram => Self::WrongProgram,
             Refusal::CellFull => Self::CellFull,
+            Refusal::Revoked => Self::Revoked,
         }
     }
 }
@@ -283,6 +288,7 @@ impl Code {
             Self::MeshBehind => "mesh_behind",
             Self::WrongProgram => "wrong_program",
             Self::CellFull => "cell_full",
+            Self::Revoked => "revoked",
         }
     }
 

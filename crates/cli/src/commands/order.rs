@@ -5,11 +5,12 @@ use serde_json::json;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tallyguard_ops::cell::Cell;
+use tallyguard_ops::config::Name;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::register::Register;
-use tallyguard_ops::{MeshDir, floors, founding, keys, moves, orders, volumes};
+use tallyguard_ops::{MeshDir, floors, founding, keys, moves, orders, revocation, volumes};
 use tallyguard_protocol::authority::Signer;
-use tallyguard_protocol::ids::SeatId;
+use tallyguard_protocol::ids::{MachineTag, SeatId};
 use tallyguard_protocol::order::{Action, Order, SignedOrder};
 
 const SHOWN_NAMES: usize = 10;
@@ -57,6 +58,8 @@ enum Verb {
     ProgramFloor { program: String, version: u32 },
     /// Retire every signing key with a lower serial. Programs signed by one stop at once.
     SignerFloor { serial: u32 },
+    /// Serve no program or node on this machine, ever again: in every cell, or only in --cell.
+    RevokeMachine { name: Name },
     /// Destroy volumes for ever, such as one whose disk is lost. Their names cannot be used again.
     Retire {
         #[command(flatten)]
@@ -115,10 +118,24 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
             let (names, to) = (volumes.read()?, mesh.cell(Some(&to))?);
             return print_done(&moves::carry_out(&mesh, &signer, &names, &to, timeout)?, output);
         }
+        (Verb::RevokeMachine { name }, out) => {
+            let machine = MachineTag::new(mesh.machine(&name)?);
+            let cells = match out {
+                Some(_) => vec![mesh.cell(args.cell.cell.as_deref())?],
+                None => mesh.founded_cells(args.cell.cell.as_deref())?,
+            };
+            args.confirm.ask(&revocation::describe(&mesh, &name, &cells)?, "revoke")?;
+            if out.is_none() {
+                let done = revocation::carry_out(&signer, machine, &cells, timeout)?;
+                return print_done(&done, output);
+            }
+            cells.into_iter().map(|cell| (cell, Action::RevokeMachine(machine))).collect()
+        }
         (verb, _) => draft(&mesh, args.cell.cell.as_deref(), verb, &args.confirm)?,
     };
     if let [(cell, floor)] = &drafts[..]
         && floor.raises_a_floor()
+        && !matches!(floor, Action::RevokeMachine(_))
     {
         let meaning = floors::describe(&mesh, &signer, cell, floor)?;
         if args.out.is_none() {
@@ -194,7 +211,9 @@ fn draft(
             }
             return Ok(orders);
         }
-        Verb::Next | Verb::Submit { .. } => unreachable!("these sign no order"),
+        Verb::Next | Verb::Submit { .. } | Verb::RevokeMachine { .. } => {
+            unreachable!("the caller has dealt with these")
+        }
     };
     Ok(vec![(mesh.cell(cell)?, action)])
 }

@@ -87,6 +87,73 @@ fn the_tools_say_why_a_limited_key_will_not_do() {
     }
 }
 
+#[test]
+fn a_host_is_revoked_under_load_and_stays_so_in_a_new_cell_and_after_a_move() {
+    let (mut operator, _) = Rehearsal::set_up();
+    let load = operator.load();
+    load.progress(50);
+    let unasked = "tallyguard order revoke-machine host-1 2>&1 || echo \"exit $?\"
+        tallyguard order revoke-machine host-9 --yes 2>&1 || true";
+    assert_says(&operator.shell(unasked), &["add --yes", "exit 2", "host-9 is not known here"]);
+
+    let printed = operator.turn_to(PAGE, "If a host's secrets leak").next_block();
+    assert_says(&printed, &[r#""error":"revoked""#, "refused with exit code 5"]);
+    let written = load.stop();
+    let errors: Vec<_> =
+        written.iter().map(|it| it.failure.as_ref().unwrap()["error"].clone()).collect();
+    assert_eq!(errors, ["revoked"; 3]);
+    let printed = operator.next_block();
+    assert_eq!(printed.matches("revoked").count(), 4, "{printed}");
+    assert_says(&operator.rest(), &[r#""value":"100""#]);
+
+    operator.turn_to("runbooks.md", "Add a cell").rest();
+    operator.shell("tallyguard order move --to second --volumes volumes.txt; sign_kv 1");
+    assert_says(&operator.shell("kv host-1 account-2 || true"), &[r#""error":"revoked""#]);
+    operator.shell("cp -r host-1/account-* host-2");
+    operator.host = "host-2";
+    operator.assert_kept(&written);
+}
+
+#[test]
+fn a_nodes_machine_is_revoked_with_no_failed_write_and_the_cell_gets_a_new_secret() {
+    let (mut operator, _) = Rehearsal::set_up();
+    let (load, before) = (operator.load(), operator.status());
+    let spare = sections("runbooks.md").into_iter().find(|it| it.0 == "Add a spare").unwrap().1;
+    operator.shell(spare[0].strip_suffix("add_node 4 north").unwrap());
+    operator.turn_to(PAGE, "If a node's secrets leak").next_block();
+    let status = operator.status();
+    assert_eq!(status["failures_tolerated"], 1);
+    assert_eq!(status["nodes"][0]["state"], "down");
+    let written = load.stop_unharmed();
+
+    // Its offer is set aside, so it cannot be the node that makes the new secret.
+    operator.shell("stop node-1 node; start node-1 node --start recover");
+    operator.next_block();
+    assert_says(&operator.rest(), &[r#""value":"100""#]);
+    assert_ne!(operator.status()["mesh_id"], before["mesh_id"]);
+    operator.assert_kept(&written);
+}
+
+#[test]
+fn a_revocation_that_a_closed_cell_missed_holds_from_its_recovery_on() {
+    let (mut operator, _) = Rehearsal::set_up();
+    operator.turn_to("recovery.md", "Rehearse the loss").rest();
+    let printed = operator.shell(
+        "for machine in host-1 node-3; do
+          tallyguard order revoke-machine $machine --yes --timeout 0.5 2>&1 || echo \"exit $?\"
+        done
+        for machine in node-1 node-2 node-3; do stop $machine node; start $machine node --start recover; done
+        tallyguard recover plan 2>&1 || true",
+    );
+    assert_says(&printed, &["cell main MAY STILL SERVE", "exit 3", "its machine is revoked"]);
+    let printed = operator.shell(
+        "tallyguard recover plan --without 3; roots_sign mesh/cells/main/proposal.json
+        tallyguard recover apply; publish; sign_kv 1
+        kv host-1 account-1 || true; tallyguard status",
+    );
+    assert_says(&printed, &[r#""error":"revoked""#, "revoked machines 2", "on a revoked machine"]);
+}
+
 /// Founds a cell, recovers it and serves a program, with no root key in any file of Tallyguard's.
 fn rehearse_with_outside_roots(heading: &str) -> Rehearsal {
     let mut operator = Rehearsal::with_binary(Path::new(BINARY));

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use tallyguard_protocol::activation::{Activation, SignedActivation};
 use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::ids::{Hash, VolumeId};
-use tallyguard_protocol::order::{Receipt, SignedOrder};
+use tallyguard_protocol::order::{Action, Receipt, SignedOrder};
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::signed::{Statement, Untrusted};
 use tallyguard_protocol::status::Condition;
@@ -98,7 +98,13 @@ impl<T> Member<T> {
         if let Some((_, to)) = order.action.as_move() {
             self.cell.authority().verify(&to.card)?;
         }
-        let healthy = presence.cell_is_healthy(&self.state().roster);
+        let roster = &self.state().roster;
+        let healthy = match order.action {
+            Action::RevokeMachine(machine) => roster.has_majority(|voter| {
+                roster.machine_of(voter) != machine && presence.is_healthy(voter)
+            }),
+            _ => presence.cell_is_healthy(roster),
+        };
         let given_to = self.cell.charter.card.clone();
         let vetted = Vetted { signed: signed.clone(), given_to, healthy };
         Ok((Body::Order(Arc::new(vetted)), order.hash()))

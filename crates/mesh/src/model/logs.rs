@@ -113,7 +113,7 @@ impl Logs {
     /// The cell that `event` goes to and its entry, if it can happen once the logs end at `ends`.
     pub fn entry_of(&mut self, event: Event, ends: &[Id]) -> Option<(usize, Id)> {
         let (source, target) = match event {
-            Event::MoveFrom(cell) => (cell, cell),
+            Event::MoveFrom(cell) | Event::Revoke(cell) => (cell, cell),
             Event::ImportFrom(cell) => (cell, 1 - cell),
             _ => (0, 0),
         };
@@ -141,6 +141,7 @@ impl Logs {
                 return Some(Body::Import(Box::new(import)));
             }
             Event::Floor => Action::ProgramFloor { program, version: 2 },
+            Event::Revoke(_) => Action::RevokeMachine(MachineTag::new(machine_of(0))),
             Event::Destroy => Action::Destroy(vec![self.volume]),
             Event::KeepProgram => Action::SetProgram { volumes, program },
             Event::MoveFrom(_) => {

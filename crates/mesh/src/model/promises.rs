@@ -64,14 +64,16 @@ struct Instance {
     /// The epoch that it was told it had won.
     won: Option<u64>,
     was_refused: bool,
-    /// In each cell, whether the receipt for an order that shuts it out may have been signed.
-    retired: [bool; 2],
 }
 
 #[derive(Debug, Clone, Hash)]
 pub struct History {
     deliveries: Vec<Delivery>,
     instances: Vec<Instance>,
+    /// In each cell, whether an order that shuts instance 0 out has committed.
+    pub retiring: [bool; 2],
+    /// Whether its receipt may have been signed, there or in the cell that then sent the volume.
+    retired: [bool; 2],
     /// The latest state that any answer has acked or shown as the head.
     pub shown: Tip,
 }
@@ -90,6 +92,8 @@ impl History {
         Self {
             deliveries: vec![Delivery::Unsent; scenario.requests.len()],
             instances: (0..scenario.instances()).map(instance).collect(),
+            retiring: [false; 2],
+            retired: [false; 2],
             shown: Tip::of(&first),
         }
     }
@@ -128,12 +132,11 @@ impl History {
     }
 
     fn is_served(&self, number: usize, cell: usize, standing: Standing, model: &Model) -> bool {
-        owns(number, standing, model) && !self.instances[number].retired[cell]
+        owns(number, standing, model) && !self.owner_is_retired(cell, standing, model)
     }
 
     pub fn owner_is_retired(&self, cell: usize, standing: Standing, model: &Model) -> bool {
-        (self.instances.iter().enumerate())
-            .any(|(number, instance)| instance.retired[cell] && owns(number, standing, model))
+        self.retired[cell] && owns(0, standing, model)
     }
 
     /// `committed` is the volume's standing after the last entry of the cell that is asked.
@@ -200,9 +203,9 @@ impl History {
             ensure(may_move || new.digest == old.digest, Broken::RetiredWriteLanded)?;
         }
         let has_receipt = after.state().final_outcome(Hash([0; 32]), &mut Ok(())).is_some();
-        for (number, instance) in self.instances.iter_mut().enumerate() {
-            let is_named = after.state().floors.refusal(&model.logs.caller(number, cell)).is_some();
-            instance.retired[cell] |= is_named && has_receipt;
+        self.retired[cell] |= self.retiring[cell] && has_receipt;
+        if self.retired[cell] && matches!(is, Standing::Moved { .. }) {
+            self.retired[1 - cell] |= matches!(was, Standing::Live(_));
         }
         for (ticket, &(number, _, node)) in model.scenario.requests.iter().enumerate() {
             let is_served =

@@ -24,6 +24,8 @@ pub enum Event {
     EndSwap,
     /// Retires the first owner's security version, and no other instance's.
     Floor,
+    /// Revokes the first owner's machine in this cell.
+    Revoke(usize),
     Destroy,
     /// Gives the volume to the program that already has it, so it thaws with the same owner.
     KeepProgram,

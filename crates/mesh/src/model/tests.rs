@@ -2,7 +2,9 @@
 
 use super::promises::Broken;
 use super::scenario::Call::{Claim, Destroy, Fence, Head, Read, Write};
-use super::scenario::Event::{self, EndSwap, Floor, ImportFrom, KeepProgram, MoveFrom, Swap};
+use super::scenario::Event::{
+    self, EndSwap, Floor, ImportFrom, KeepProgram, MoveFrom, Revoke, Swap,
+};
 use super::scenario::Scenario;
 use super::search::search;
 use tallyguard_protocol::planted::Bug;
@@ -36,6 +38,9 @@ macro_rules! planted {
 
 const REPLACE_NODE_0: &[Event] = &[Swap(&[1, 2, 3]), EndSwap];
 const MOVE: &[Event] = &[MoveFrom(0), ImportFrom(0)];
+/// The second cell may hear of the revocation late, and must take the volume only after that.
+const REVOKE_AND_MOVE: &[Event] =
+    &[Revoke(0), MoveFrom(0), ImportFrom(0), Revoke(1), ImportFrom(0)];
 const MOVE_AND_BACK: &[Event] = &[MoveFrom(0), ImportFrom(0), MoveFrom(1), ImportFrom(1)];
 
 fn three() -> Scenario {
@@ -67,6 +72,8 @@ scenarios! {
     two_freezes = writing().instance(&[(Claim, 0)]).script(&[KeepProgram]);
     sweeps = boot().sweeps(2);
     floor = three().instance(&[(Write(1), 0), (Read, 0)]).script(&[Floor]);
+    revoked = boot().script(&[Revoke(0)]).in_turn();
+    revoked_and_moved = three().and_cell(1, 0).instance(&[(Write(1), 3)]).script(REVOKE_AND_MOVE);
     swap = swapping();
     swap_then_head = swapping().instance(&[(Head, 1)]).in_turn();
     moved = three().and_cell(1, 0).instance(&[(Write(1), 0), (Write(2), 3)]).script(MOVE);
@@ -83,6 +90,9 @@ scenarios! {
     takeover = writing().instance(&[(Fence, 1), (Head, 1), (Claim, 1), (Write(1), 2)]);
     two_heads_and_sweeps = writing().instance(&[(Head, 1)]).instance(&[(Head, 2)]).sweeps(3);
     floor_and_boot = boot().script(&[Floor]);
+    revoked_and_boot = boot().script(&[Revoke(0)]);
+    revoked_and_read = three().instance(&[(Write(1), 0), (Read, 1)]).script(&[Revoke(0)]);
+    revoked_and_both_cells = three().and_cell(1, 0).instance(&[(Write(1), 0), (Write(2), 3)]).script(REVOKE_AND_MOVE).in_turn();
     floor_and_move = writing().and_cell(1, 0).script(&[Floor, MoveFrom(0)]).sweeps(1);
     swap_and_head = swapping().instance(&[(Head, 1)]);
     swap_then_claim = swapping().instance(&[(Claim, 1)]).in_turn();
@@ -100,6 +110,7 @@ planted! {
     claim_refused_outside_log: ClaimRefusedOutsideLog in hedged_claim is FalseRefusal;
     head_ignores_rules_index: HeadIgnoresRulesIndex in swap_then_head is StaleHead;
     floor_never_closes: FloorNeverCloses in floor is RetiredWriteLanded;
+    revocation_never_closes: FloorNeverCloses in revoked is RetiredWriteLanded;
     recovery_ignores_later_ballot: RecoveryIgnoresLaterBallot in new_owner is LostDespiteHonestHolder;
     head_without_round: HeadWithoutRound in boot is StaleHead;
     read_without_round: HeadWithoutRound in new_owner is ServedWhenShutOut;

@@ -102,6 +102,7 @@ impl Model {
             {
                 let mut world = world.clone();
                 world.events_done[script] += 1;
+                world.history.retiring[cell] |= matches!(event, Event::Floor | Event::Revoke(_));
                 next.push((Step::Event(event), self.commit(world, cell, body)));
             }
         }

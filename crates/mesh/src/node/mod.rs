@@ -5,6 +5,7 @@ mod applied;
 mod disk;
 mod founding;
 mod level;
+mod revoked;
 mod stage;
 mod status;
 
@@ -150,7 +151,7 @@ impl<T> Node<T> {
 
     /// Call for the first attested link to a member.
     pub fn link_up(&mut self, peer: Peer) {
-        if peer.member != self.me.member {
+        if peer.member != self.me.member && !self.must_cut_off(&peer) {
             self.presence.link_up(peer);
             self.out.push(self.pulse_to(peer.member));
             if let Stage::Stranger(stranger) = &self.stage
@@ -282,6 +283,7 @@ impl<T> Node<T> {
         }
         self.send_pulses(out);
         out.append(&mut self.out);
+        self.cut_off_revoked(out);
     }
 
     pub fn wake_in(&self) -> Duration {

@@ -41,7 +41,8 @@ fn level_of(action: &Action) -> u8 {
         Action::Resend { .. }
         | Action::SetProgram { .. }
         | Action::VolumeLimit(_)
-        | Action::DestroyNamed(_) => 2,
+        | Action::DestroyNamed(_)
+        | Action::RevokeMachine(_) => 2,
     }
 }
 

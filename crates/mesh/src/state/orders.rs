@@ -23,7 +23,7 @@ pub(crate) struct Vetted {
     /// It keeps its signatures, which the destination of a move checks again.
     pub signed: SignedOrder,
     pub given_to: Signed<CellCard>,
-    /// The leader found every voter healthy.
+    /// The leader found every voter healthy, or for a revocation, a majority on other machines.
     pub healthy: bool,
 }
 
@@ -94,6 +94,9 @@ impl Ledger {
         let order = signed.unverified();
         let (roster, floors) = (&mut self.state.roster, &mut self.state.floors);
         match order.action {
+            Action::AddSeat(ref seat) if floors.has_revoked(seat.machine) => {
+                Err(OrderRefused::MachineRevoked)
+            }
             Action::AddSeat(ref seat) => roster.add_seat(seat),
             Action::RemoveSeat(seat) => roster.retire_seat(seat),
             Action::SetVoters(voters) => roster.want_voters(voters),
@@ -110,6 +113,7 @@ impl Ledger {
                 Err(OrderRefused::RetiresItself)
             }
             Action::SignerFloor(serial) => raise(&mut floors.signer, serial),
+            Action::RevokeMachine(machine) => self.state.revoke(machine, *healthy),
             Action::VolumeLimit(limit) if limit > MAX_VOLUMES => Err(OrderRefused::LimitTooHigh),
             Action::VolumeLimit(limit) => {
                 self.state.volume_limit = limit;

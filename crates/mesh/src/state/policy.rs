@@ -1,33 +1,43 @@
-//! The security floors that the owner has set. They only rise.
+//! The security floors that the owner has set, and the machines that it has revoked. Neither ever
+//! lets anyone back in.
 
-use super::Peer;
 use super::row::Claimant;
+use super::{Outcome, Peer, State};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::frame::{Answer, Caller};
-use tallyguard_protocol::ids::ProgramId;
-use tallyguard_protocol::order::OrderRefused;
+use tallyguard_protocol::ids::{MachineTag, ProgramId, PublicKey, SeatId};
+use tallyguard_protocol::order::{MAX_REVOKED, OrderRefused};
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Floors {
     pub node: u32,
     pub signer: u32,
     pub programs: BTreeMap<ProgramId, (String, u32)>,
+    pub revoked: BTreeSet<MachineTag>,
 }
 
 impl Floors {
     pub fn admit(&self, node: &Peer) -> bool {
-        node.security_version >= self.node && node.signer_serial >= self.signer
+        node.security_version >= self.node
+            && node.signer_serial >= self.signer
+            && !self.has_revoked(node.machine)
+    }
+
+    pub fn has_revoked(&self, machine: PublicKey) -> bool {
+        self.revoked.contains(&MachineTag::new(machine))
     }
 
     /// What a caller below a floor is told, whatever it asks.
     pub fn refusal(&self, caller: &Caller) -> Option<Answer> {
-        let claimant = Claimant { program: caller.program, signer_serial: caller.signer_serial };
-        self.refusal_of(claimant, caller.sender.security_version)
+        self.refusal_of(caller.into(), caller.sender.security_version)
     }
 
     pub fn refusal_of(&self, claimant: Claimant, security_version: u32) -> Option<Answer> {
+        if self.revoked.contains(&claimant.machine) {
+            return Some(Answer::MachineRevoked);
+        }
         if claimant.signer_serial < self.signer {
             return Some(Answer::SignerRetired);
         }
@@ -37,16 +47,51 @@ impl Floors {
 
     /// Whether these floors shut out some program that the `earlier` ones let in.
     pub fn retires_more_than(&self, earlier: &Self) -> bool {
-        self.signer != earlier.signer || self.programs != earlier.programs
+        self.signer != earlier.signer
+            || self.programs != earlier.programs
+            || self.revoked != earlier.revoked
     }
 
     pub fn levels(&self) -> FloorLevels {
         let programs = self.programs.values().cloned().collect();
-        FloorLevels { node: self.node, signer: self.signer, programs }
+        FloorLevels {
+            node: self.node,
+            signer: self.signer,
+            programs,
+            revoked: self.revoked.clone(),
+        }
     }
 
     pub fn program_mut(&mut self, name: &str) -> &mut u32 {
         &mut self.programs.entry(ProgramId::new(name)).or_insert_with(|| (name.to_owned(), 0)).1
+    }
+}
+
+impl State {
+    /// `healthy` is whether the leader saw a healthy majority on other machines.
+    pub(super) fn revoke(&mut self, machine: MachineTag, healthy: bool) -> Outcome {
+        let (roster, revoked) = (&self.roster, &mut self.floors.revoked);
+        if revoked.contains(&machine) {
+            return Ok(());
+        }
+        if revoked.len() >= MAX_REVOKED {
+            return Err(OrderRefused::TooManyRevoked);
+        }
+        let stays = |voter| {
+            roster.machine_of(voter) != machine && !revoked.contains(&roster.machine_of(voter))
+        };
+        if let Some(voter) = roster.all_voters().find(|&it| roster.machine_of(it) == machine)
+            && !(healthy && roster.has_majority(stays))
+        {
+            return Err(OrderRefused::NeedsVoter(roster.members[&voter].seat));
+        }
+        revoked.insert(machine);
+        Ok(())
+    }
+
+    pub fn revoked_seats(&self) -> impl Iterator<Item = SeatId> {
+        let seats = self.roster.seats.values();
+        seats.filter(|seat| self.floors.has_revoked(seat.machine)).map(|seat| seat.id)
     }
 }
 

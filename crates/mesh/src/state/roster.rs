@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use tallyguard_protocol::cell::{Seat, Seated, check_seats};
-use tallyguard_protocol::ids::{MemberId, PublicKey, SeatId};
+use tallyguard_protocol::ids::{MachineTag, MemberId, PublicKey, SeatId};
 use tallyguard_protocol::order::OrderRefused;
 use tallyguard_protocol::token::Identity;
 
@@ -118,6 +118,10 @@ impl Roster {
 
     pub fn learner_of(&self, seat: SeatId) -> Option<&Holder> {
         self.learners().find(|holder| holder.seat == seat)
+    }
+
+    pub fn machine_of(&self, member: MemberId) -> MachineTag {
+        MachineTag::new(self.members[&member].peer.machine)
     }
 
     pub fn seat_on(&self, machine: PublicKey) -> Option<SeatId> {

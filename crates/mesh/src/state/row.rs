@@ -23,21 +23,26 @@ pub(crate) struct Operation {
     pub sender: Sender,
     pub command: Command,
     pub claimant: Claimant,
-    pub machine: MachineTag,
 }
 
-/// What a command depends on in its sender's manifest, besides the security version.
+/// What a command depends on in its sender's token, besides the security version.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Claimant {
     pub program: ProgramId,
     pub signer_serial: u32,
+    pub machine: MachineTag,
+}
+
+impl From<&Caller> for Claimant {
+    fn from(&Caller { program, signer_serial, machine, .. }: &Caller) -> Self {
+        Self { program, signer_serial, machine }
+    }
 }
 
 impl From<&Request> for Operation {
-    fn from(&Request { caller, command, .. }: &Request) -> Self {
-        let claimant = Claimant { program: caller.program, signer_serial: caller.signer_serial };
-        let Caller { volume, sender, machine, .. } = caller;
-        Self { volume, sender, command, claimant, machine }
+    fn from(Request { caller, command, .. }: &Request) -> Self {
+        let &Caller { volume, sender, .. } = caller;
+        Self { volume, sender, command: *command, claimant: caller.into() }
     }
 }
 
@@ -48,7 +53,7 @@ impl Operation {
             kind: EventKind::Claimed,
             volume: self.volume,
             program: self.claimant.program,
-            machine: self.machine,
+            machine: self.claimant.machine,
             launch: self.sender.owner,
         })
     }
@@ -85,11 +90,11 @@ impl Row {
 
     /// The row that `operation` would leave in a cell at `generation`, or none if it would fail.
     pub fn after(&self, operation: &Operation, generation: u16) -> Option<Self> {
-        let Claimant { program, signer_serial } = operation.claimant;
+        let Claimant { program, signer_serial, machine } = operation.claimant;
         let binding = match operation.command {
             _ if self.excludes(program) => return None,
             Command::Claim { .. } => {
-                Binding { program: Some(program), signer_serial, machine: Some(operation.machine) }
+                Binding { program: Some(program), signer_serial, machine: Some(machine) }
             }
             _ => self.binding,
         };

@@ -14,7 +14,7 @@ use tallyguard_protocol::transfer::Binding;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Rules {
-    /// The last entry that began a change of voters, or raised a floor over programs.
+    /// The last entry that began a change of voters, raised a floor over programs, or revoked a machine.
     pub index: u64,
     /// The last such entry whose drain is complete.
     drained: u64,
@@ -32,10 +32,13 @@ impl Rules {
         self.drained < self.index
     }
 
-    /// Whether the tips of this record's owner no longer count, because a floor has retired it.
+    /// Whether the tips of this record's owner no longer count, because it has been shut out.
     pub(super) fn has_closed_out(&self, binding: Binding, record: &Record) -> bool {
-        let Binding { program: Some(program), signer_serial, .. } = binding else { return false };
-        let owner = Claimant { program, signer_serial };
+        let Binding { program: Some(program), signer_serial, machine: Some(machine) } = binding
+        else {
+            return false;
+        };
+        let owner = Claimant { program, signer_serial, machine };
         self.closed_floors.refusal_of(owner, record.security_version).is_some()
             && !Bug::FloorNeverCloses.is_planted()
     }

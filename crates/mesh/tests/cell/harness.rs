@@ -1,6 +1,6 @@
 //! A cell in memory, with instant links and disks.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_mesh::{
@@ -72,6 +72,8 @@ pub struct Cell {
     pub deletions: usize,
     pub answers: Vec<Answer>,
     pub replies: Vec<AdminReply>,
+    /// Each pair of which the first has sent the second a message.
+    pub sent: BTreeSet<(MemberId, MemberId)>,
     pub shipped: Vec<(Vec<String>, AdminRequest)>,
 }
 
@@ -104,6 +106,7 @@ impl Cell {
             deletions: 0,
             answers,
             replies,
+            sent: BTreeSet::new(),
             shipped: Vec::new(),
         };
         for seat in 0..voters + spares {
@@ -287,6 +290,7 @@ impl Cell {
                 }
             }
             Output::Send { to, message } => {
+                self.sent.insert((from, to));
                 if let Some(receiver) = self.nodes.get_mut(&to).filter(|it| !it.paused && !it.deaf)
                     && receiver.deaf_to != Some(from)
                 {
@@ -313,6 +317,14 @@ impl Cell {
         self.node(member).node.admin(request, 0);
         self.run(20);
         self.replies.pop().unwrap()
+    }
+
+    /// Gives the leader an order, and does not wait for its receipt.
+    pub fn give(&mut self, action: Action) -> Order {
+        let order = Order { cell: self.charter().id(), sequence: self.view().next_order, action };
+        let request = AdminRequest::Order(Box::new(self.keys.signer.sign(order.clone())));
+        self.node(self.leader().unwrap()).node.admin(request, 0);
+        order
     }
 
     pub fn send_order(&mut self, order: Order) -> Result<(), OrderRefused> {

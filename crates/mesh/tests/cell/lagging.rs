@@ -3,20 +3,12 @@
 use crate::harness::Cell;
 use crate::programs::{claim, named};
 use crate::quorum::{live, next_write, write_to};
-use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::frame::{Answer, Caller, Request};
 use tallyguard_protocol::ids::{Digest, VolumeId};
-use tallyguard_protocol::order::{Action, MovingVolume, Order, OrderRefused};
+use tallyguard_protocol::order::{Action, MovingVolume, OrderRefused};
 use tallyguard_protocol::record::{CLAIM_JUMP, Command, Record};
 use tallyguard_protocol::signed::Statement;
-
-/// Gives the leader an order, and does not wait for its receipt.
-fn give(cell: &mut Cell, action: Action) -> Order {
-    let order = Order { cell: cell.charter().id(), sequence: cell.view().next_order, action };
-    let request = AdminRequest::Order(Box::new(cell.keys.signer.sign(order.clone())));
-    cell.node(cell.leader().unwrap()).node.admin(request, 0);
-    order
-}
 
 #[test]
 fn a_voter_that_has_seen_a_freeze_but_not_its_end_holds_up_no_write() {
@@ -27,7 +19,7 @@ fn a_voter_that_has_seen_a_freeze_but_not_its_end_holds_up_no_write() {
         let lagging = followers.remove(lagging);
         let before = cell.node(lagging).node.status().applied;
         let volumes = named(&cell, &["a"]);
-        give(&mut cell, Action::SetProgram { volumes, program: "test".into() });
+        cell.give(Action::SetProgram { volumes, program: "test".into() });
         while cell.node(lagging).node.status().applied == before {
             cell.run(1);
         }
@@ -104,7 +96,7 @@ fn an_order_that_fails_while_a_floor_closes_gets_no_receipt_for_success() {
     let floor = Action::ProgramFloor { program: "other".into(), version: 2 };
     let doomed = Action::SetProgram { volumes: vec![stranger.clone()], program: "test".into() };
     let orders = [floor, doomed, Action::CancelPermit].map(|action| {
-        let order = give(&mut cell, action);
+        let order = cell.give(action);
         cell.run(8);
         order
     });

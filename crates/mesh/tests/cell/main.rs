@@ -12,4 +12,5 @@ mod orders;
 mod programs;
 mod quorum;
 mod reports;
+mod revocation;
 mod serving;

@@ -25,7 +25,7 @@ pub fn move_to(to: &Charter, volumes: Vec<MovingVolume>) -> Action {
     Action::Move { volumes, to: at(to, "right") }
 }
 
-fn abroad(caller: Caller) -> Caller {
+pub fn abroad(caller: Caller) -> Caller {
     Caller { sender: Sender { native: false, ..caller.sender }, ..caller }
 }
 

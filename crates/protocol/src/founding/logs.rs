@@ -48,6 +48,8 @@ pub struct LogDetail {
     pub last_order: Option<LastOrder>,
     /// The seats that the owner has removed. None of them can gain a vote.
     pub retired: Vec<SeatId>,
+    /// The seats whose machines the owner has revoked.
+    pub revoked: Vec<SeatId>,
     /// The hash of the advances that it holds outside its entries, if there are any.
     pub tips: Option<Hash>,
 }
@@ -55,6 +57,12 @@ pub struct LogDetail {
 impl LogSummary {
     pub(super) fn machine_of(&self, seat: SeatId) -> Option<PublicKey> {
         self.seats.iter().find(|known| known.id == seat).map(|known| known.machine)
+    }
+
+    /// The seat on `machine`, if the owner has revoked that machine.
+    pub(super) fn revoked_seat_on(&self, machine: PublicKey) -> Option<SeatId> {
+        let mut revoked = self.detail.as_ref()?.revoked.iter().copied();
+        revoked.find(|&seat| self.machine_of(seat) == Some(machine))
     }
 
     /// The newest set of voters that has a seat on `machine`.

@@ -64,6 +64,11 @@ pub enum DraftError {
     BetterLogElsewhere(MemberId),
     #[error("node {0} is below the cell's floors; start it again with a current manifest")]
     BelowFloor(MemberId),
+    #[error(
+        "the logs say that the machine of seat {0} is revoked; stop its node, and name the seat \
+         with --without"
+    )]
+    Revoked(SeatId),
     #[error("every generation has been used")]
     NoGenerationLeft,
     #[error("node {0} is not on the machine that the owner lists for the seat")]

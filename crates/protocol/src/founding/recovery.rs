@@ -88,6 +88,10 @@ pub(super) fn draft(
     if let Some(retired) = candidates.iter().find(is_retired) {
         return Err(DraftError::BelowFloor(retired.member));
     }
+    let revoked = |node: &Candidate| logs().find_map(|(_, log)| log.revoked_seat_on(node.machine));
+    if let Some(seat) = candidates.iter().find_map(revoked) {
+        return Err(DraftError::Revoked(seat));
+    }
     let (keeper, chosen, voters) = logs()
         .filter_map(|(holder, log)| Some((holder, log, log.half_seating(holder.machine)?)))
         .max_by_key(|(_, log, _)| (log.reach.rank(), log.reach.committed))

@@ -162,6 +162,9 @@ impl Channel {
             Answer::VersionTooLow { floor } => Err(too_low(floor)),
             Answer::SignerRetired => Err(Refusal::NotAttested
                 .because("the key that signed this program's manifest is retired; sign it anew")),
+            Answer::MachineRevoked => Err(Refusal::Revoked.because(
+                "the mesh's owner has revoked this machine; launch the program on another",
+            )),
             Answer::CellFull => Err(Refusal::CellFull.because(
                 "the volume is new, and its cell holds as many records as it may; have the mesh's \
                  owner move the volume to another cell, or run `tallyguard order volume-limit`",

@@ -190,6 +190,7 @@ fn codes_have_their_published_names_and_exit_codes() {
                 "mesh_behind",
                 "wrong_program",
                 "cell_full",
+                "revoked",
             ],
         ),
     ];

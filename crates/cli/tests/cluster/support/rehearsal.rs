@@ -29,6 +29,8 @@ pub struct Rehearsal {
     /// Takes the place of `127.0.0.`, so that rehearsals share no address.
     network: String,
     blocks: VecDeque<String>,
+    /// Where [`Self::load`] and [`Self::assert_kept`] launch programs.
+    pub host: &'static str,
     dir: TempDir,
     _slot: Arc<Slot>,
 }
@@ -61,7 +63,7 @@ impl Rehearsal {
             "set -eu -o pipefail; trap 'tail -n 5 */*.log >&2 || true; kill -KILL 0' EXIT",
         );
 
-        Self { shell, network, blocks: VecDeque::new(), dir, _slot }
+        Self { shell, network, blocks: VecDeque::new(), host: "host-1", dir, _slot }
     }
 
     /// Turns to a heading. Every block of the one before must have been run.
@@ -117,10 +119,11 @@ impl Rehearsal {
 
     fn kv(&self, volume: &str) -> Command {
         let mut kv = tallyguard();
-        kv.current_dir(&self.dir).args(["run", "kv", "--mesh=host-1/mesh", "--machine=host-1"]);
+        kv.current_dir(&self.dir).args(["run", "kv", "--machine", self.host]);
         kv.args([
+            format!("--mesh={}/mesh", self.host),
             format!("--manifest=manifests/{volume}.manifest"),
-            format!("--disk=host-1/{volume}"),
+            format!("--disk={}/{volume}", self.host),
         ]);
         kv
     }

@@ -28,7 +28,7 @@ pub fn ledger(old: stored::State) -> Ledger {
         // Every release that converts these logs reads this level.
         level: 2,
         roster: roster(&old.roster),
-        floors: Floors { node, signer, programs },
+        floors: Floors { node, signer, programs, revoked: Default::default() },
         shipments: shipments.map(|(sequence, old)| (sequence, Arc::new(shipment(old)))).collect(),
         imports: Imports::default(),
         rules: Default::default(),

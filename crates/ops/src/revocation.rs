@@ -1,0 +1,64 @@
+//! Shutting a machine out of every cell.
+
+use crate::cell::Cell;
+use crate::orders::Leader;
+use crate::waiting::in_parallel;
+use crate::{MeshDir, Unavailable, floors, keys};
+use anyhow::{Result, anyhow};
+use std::time::Duration;
+use tallyguard_protocol::authority::Signer;
+use tallyguard_protocol::floors::FloorLevels;
+use tallyguard_protocol::ids::MachineTag;
+use tallyguard_protocol::order::{Action, Order, OrderRefused};
+
+/// What revoking the machine of this name in `cells` would do, for a question.
+pub fn describe(mesh: &MeshDir, name: &str, cells: &[Cell]) -> Result<String> {
+    let (machine, names) = (mesh.machine(name)?, Vec::from_iter(cells.iter().map(|it| &*it.name)));
+    let mut meaning = format!(
+        "The cells {names:?} will never again serve machine {name} ({machine:.16}). Its programs \
+         stop at once."
+    );
+    for cell in cells {
+        for seat in cell.seats.iter().filter(|seat| *seat.machine == *name) {
+            meaning += &format!(" The node on seat {} of cell {} is cut off.", seat.id, cell.name);
+        }
+    }
+    Ok(meaning)
+}
+
+/// Gives all of `cells` the order at once, so that one which is down keeps no other serving.
+pub fn carry_out(
+    signer: &Signer,
+    machine: MachineTag,
+    cells: &[Cell],
+    timeout: Duration,
+) -> Result<Vec<Order>> {
+    let action = Action::RevokeMachine(machine);
+    keys::check_may_order(signer, &action)?;
+    let outcomes = in_parallel(cells, |cell| {
+        let outcome = Leader::of(cell.clone(), timeout)?.order(signer, &action);
+        // A recovery must leave the machine out, though the cell has never heard of the order.
+        if outcome.as_ref().is_err_and(|error| !error.is::<OrderRefused>()) {
+            floors::record(cell, &FloorLevels { revoked: [machine].into(), ..<_>::default() })?;
+        }
+        outcome.map(|signed| signed.unverified().clone())
+    });
+    let (mut done, mut report, mut may_pass) = (Vec::new(), Vec::new(), true);
+    for (cell, outcome) in cells.iter().zip(outcomes) {
+        match outcome {
+            Ok(order) => {
+                done.push(order);
+                report.push(format!("cell {} has revoked the machine", cell.name));
+            }
+            Err(error) => {
+                may_pass &= error.is::<Unavailable>();
+                report.push(format!("cell {} MAY STILL SERVE the machine: {error:#}", cell.name));
+            }
+        }
+    }
+    match report.join("\n") {
+        _ if done.len() == cells.len() => Ok(done),
+        report if may_pass => Err(Unavailable(report).into()),
+        report => Err(anyhow!(report)),
+    }
+}
