@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 use toml::Table;
 
 /// A crate may use only those before it. The trusted ones end with `node`.
-const PRODUCT: [&str; 12] = [
-    "protocol", "enclave", "platform", "sdk", "vfs", "sqlite", "programs", "mesh", "serve", "node",
-    "host", "ops",
+const PRODUCT: [&str; 13] = [
+    "protocol", "enclave", "platform", "sdk", "vfs", "sqlite", "c", "programs", "mesh", "serve",
+    "node", "host", "ops",
 ];
 
 /// What a crate is built with, which leaves out what only its tests use.
@@ -75,6 +75,7 @@ fn unsafe_code_is_forbidden_outside_the_modules_that_call_c() {
         let rule = match name {
             "platform" => "#[allow(unsafe_code)]\nmod sys;",
             "vfs" => "#[allow(unsafe_code)]\nmod ffi;",
+            "c" => "#![allow(unsafe_code",
             _ => "#![forbid(unsafe_code)]",
         };
         assert!(read(&sources.join("lib.rs")).contains(rule), "{name} lacks {rule}");

@@ -1,0 +1,58 @@
+"""Times calls from Python. The commands are described in run.py."""
+
+import itertools
+import sqlite3
+import sys
+from collections.abc import Callable
+from functools import partial
+from time import perf_counter_ns
+
+import tallyguard
+
+
+def timed(call: Callable[[], object]) -> int:
+    start = perf_counter_ns()
+    call()
+    return perf_counter_ns() - start
+
+
+class Worker:
+    def __init__(self) -> None:
+        self.volume = tallyguard.Volume.open()
+        self.db = sqlite3.connect(":memory:")
+        self.numbers = itertools.count(1)
+
+    def step(self, sql: str) -> None:
+        self.db.execute(sql, [next(self.numbers)] if "?" in sql else []).fetchall()
+
+    def load(self, sql: str, count: int) -> None:
+        self.db.execute("BEGIN")
+        self.db.executemany(sql, zip(itertools.islice(self.numbers, count)))
+        self.db.execute("COMMIT")
+
+    def get(self, size: int) -> None:
+        assert len(self.volume.get(b"key") or b"") == size
+
+    def obey(self, command: str, count: int, rest: str) -> list[int]:
+        call: Callable[[], object]
+        match command:
+            case "sealed" | "plain":
+                self.db.close()
+                connect = self.volume.connect if command == "sealed" else sqlite3.connect
+                self.db = connect(rest, isolation_level=None)
+                return []
+            case "load":
+                return [timed(partial(self.load, rest, count))]
+            case "sql":
+                call = partial(self.step, rest)
+            case "put":
+                call = partial(self.volume.put, b"key", b"v" * int(rest))
+            case _:
+                call = partial(self.get, int(rest))
+        return [timed(call) for _ in range(count)]
+
+
+worker = Worker()
+for line in sys.stdin:
+    command, count, rest = line.strip().split(" ", 2)
+    print(*worker.obey(command, int(count), rest), flush=True)

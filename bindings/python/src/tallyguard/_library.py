@@ -1,0 +1,149 @@
+"""The C library, as `tallyguard.h` declares it."""
+
+import ctypes
+import os
+from collections.abc import Callable
+from ctypes import POINTER, c_bool, c_char, c_char_p, c_int, c_size_t, c_uint32, c_uint64, c_void_p
+from importlib import resources
+from pathlib import Path
+from typing import Any
+
+from ._errors import Alarm, Conflict, Error, Fenced, Unavailable
+
+Data = bytes | bytearray | memoryview | str
+"""A key or a value. Text is stored as UTF-8."""
+
+_KINDS: dict[str, type[Error]] = {
+    "unavailable": Unavailable,
+    "fenced": Fenced,
+    "conflict": Conflict,
+}
+
+
+class RawError(ctypes.Structure):
+    _fields_ = (
+        ("code", c_int),
+        ("in_doubt", c_bool),
+        ("fatal", c_bool),
+        ("exit_code", ctypes.c_uint8),
+        ("name", c_char * 32),
+        ("message", c_char * 512),
+    )
+
+    def exception(self) -> Error:
+        name = self.name.decode()
+        kind = Alarm if self.exit_code == Alarm.exit_code else _KINDS.get(name, Error)
+        error = kind(self.message.decode())
+        error.code = name
+        error.in_doubt = self.in_doubt
+        error.fatal = self.fatal
+        error.exit_code = self.exit_code
+        return error
+
+
+class Bytes(ctypes.Structure):
+    _fields_ = (("data", c_void_p), ("length", c_size_t))
+
+    def copy(self) -> bytes:
+        return ctypes.string_at(self.data, self.length)
+
+    def take(self) -> bytes:
+        try:
+            return self.copy()
+        finally:
+            _library.tg_bytes_free(ctypes.byref(self))
+
+
+class Pair(ctypes.Structure):
+    _fields_ = (("key", Bytes), ("value", Bytes))
+
+
+class Pairs(ctypes.Structure):
+    _fields_ = (("items", POINTER(Pair)), ("count", c_size_t))
+
+    def take(self) -> dict[bytes, bytes]:
+        try:
+            return {pair.key.copy(): pair.value.copy() for pair in self.items[: self.count]}
+        finally:
+            _library.tg_pairs_free(ctypes.byref(self))
+
+
+class Step(ctypes.Structure):
+    _fields_ = (
+        ("kind", c_uint32),
+        ("key", c_char_p),
+        ("key_length", c_size_t),
+        ("value", c_char_p),
+        ("value_length", c_size_t),
+    )
+
+
+Finder = ctypes.CFUNCTYPE(c_void_p, c_char_p)
+
+
+def _load() -> ctypes.CDLL:
+    packaged = resources.files(__package__) / "libtallyguard.so"
+    if isinstance(packaged, Path):
+        return ctypes.CDLL(str(packaged))
+    # The package is in an archive. A copy in a temporary file would be the host's to replace.
+    # The copy stays open, because the loader knows each library by its path.
+    copy = os.memfd_create("libtallyguard.so")
+    with os.fdopen(copy, "wb", closefd=False) as file:
+        file.write(packaged.read_bytes())
+    return ctypes.CDLL(f"/proc/self/fd/{copy}")
+
+
+_library = _load()
+
+
+def function(name: str, *parameters: Any) -> Callable[..., None]:
+    """The library's function, which takes `parameters` and raises its error."""
+    raw = _library[name]
+    raw.argtypes = (*parameters, POINTER(RawError))
+
+    def call(*arguments: object) -> None:
+        error = RawError()
+        if raw(*arguments, error):
+            raise error.exception()
+
+    return call
+
+
+def ending(wait: Callable[..., None], handle: c_void_p) -> Error:
+    """The error with which `wait` always returns."""
+    try:
+        wait(handle)
+    except Error as error:
+        return error
+    raise AssertionError("an instance ends with an error")
+
+
+def releaser(name: str) -> Callable[[c_void_p], None]:
+    """One of the library's functions that free a handle."""
+    raw = _library[name]
+    raw.argtypes, raw.restype = (c_void_p,), None
+    return raw
+
+
+def as_bytes(data: Data) -> bytes:
+    if isinstance(data, bytes):
+        return data
+    # Unlike `bytes`, `memoryview` refuses a number.
+    return data.encode() if isinstance(data, str) else memoryview(data).tobytes()
+
+
+def sized(data: Data) -> tuple[bytes, int]:
+    """The two arguments that stand for `data` in C."""
+    encoded = as_bytes(data)
+    return encoded, len(encoded)
+
+
+def as_c_string(text: str) -> bytes:
+    if "\0" in text:
+        raise ValueError("a name cannot have a zero byte")
+    return text.encode()
+
+
+HANDLE = c_void_p
+DATA = (c_char_p, c_size_t)
+COUNTER = POINTER(c_uint64)

@@ -1,0 +1,208 @@
+/* Checks the C interface from inside an enclave. Its argument names the part to run. */
+#include <stdio.h>
+#include <stdlib.h>
+#include <tallyguard_sqlite.h>
+#include <unistd.h>
+
+static tg_error error;
+
+#define CHECK(condition) \
+    if (!(condition)) exit(printf("line %d: %s (%s)\n", __LINE__, #condition, error.message) > 0)
+#define OK(call) CHECK((call) == TG_OK)
+#define FAILS(expected, call) CHECK((call) == expected && error.code == expected)
+#define BAD(call) FAILS(TG_BAD_REQUEST, call)
+
+/* Lets the test act, and goes on when it sends a line. */
+static void wait_for_test(void) {
+    puts("waiting");
+    fflush(stdout);
+    CHECK(getchar() == '\n');
+}
+
+static void bad_arguments(void) {
+    tg_volume *volume, *again;
+    tg_bytes value;
+    tg_pairs pairs;
+    BAD(tg_open(NULL, &error));
+    OK(tg_open(&volume, &error));
+    BAD(tg_open(&again, &error));
+    CHECK(again == NULL);
+
+    BAD(tg_put(NULL, "k", 1, "v", 1, NULL, &error));
+    BAD(tg_put((tg_volume *)&error, "k", 1, "v", 1, NULL, &error));
+    BAD(tg_put(volume, NULL, 1, "v", 1, NULL, &error));
+    CHECK(strstr(error.message, "`key`") && !strcmp(error.name, "bad_request"));
+    BAD(tg_put(volume, "k", 1, "v", (size_t)-1, NULL, &error));
+    CHECK(tg_put(volume, "k", 1, NULL, 1, NULL, NULL) == TG_BAD_REQUEST);
+    static char large[(1 << 20) + 1];
+    FAILS(TG_TOO_LARGE, tg_put(volume, "k", 1, large, sizeof large, NULL, &error));
+    CHECK(!error.in_doubt && !error.fatal && error.exit_code == 1);
+    FAILS(TG_TOO_LARGE, tg_get(volume, large, 1025, &value, &error));
+    BAD(tg_get(volume, "k", 1, NULL, &error));
+    BAD(tg_scan(volume, NULL, 0, NULL, &error));
+    BAD(tg_attest(volume, "n", 1, NULL, &error));
+    BAD(tg_epoch(volume, NULL, &error));
+    BAD(tg_setting(NULL, &value, &error));
+    BAD(tg_setting("\xff", &value, &error));
+    BAD(tg_batch(volume, NULL, 1, NULL, NULL, &error));
+    tg_step steps[] = {{TG_PUT, "k", 1, "v", 1}, {0, "k", 1, NULL, 0}};
+    BAD(tg_batch(volume, steps, 2, NULL, NULL, &error));
+    BAD(tg_sqlite_register(volume, NULL, false, NULL, &error));
+    BAD(tg_sqlite_delete(volume, "db", &error));
+    BAD(tg_owner_confirm((tg_owner *)volume, NULL, &error));
+    tg_key_free((tg_key *)volume);
+    tg_bytes_free(NULL);
+    tg_pairs_free(NULL);
+
+    OK(tg_scan(volume, NULL, 0, &pairs, &error));
+    CHECK(pairs.count == 0);
+    tg_pairs_free(&pairs);
+    OK(tg_close(volume, &error));
+    BAD(tg_get(volume, "k", 1, &value, &error));
+    BAD(tg_close(volume, &error));
+}
+
+static tg_function no_sqlite(const char *name) {
+    return strcmp(name, "sqlite3_sql") ? tg_linked_sqlite(name) : NULL;
+}
+
+/* The test takes the volume over when this waits. */
+static void fencing(void) {
+    tg_volume *volume;
+    tg_bytes value;
+    tg_pairs pairs;
+    uint64_t epoch, counter;
+    size_t failed;
+    OK(tg_open(&volume, &error));
+    OK(tg_epoch(volume, &epoch, &error));
+    tg_step steps[] = {
+        {TG_PUT, "b", 1, "2", 1},
+        {TG_EXPECT_ABSENT, "a", 1, NULL, 0},
+        {TG_PUT, "a", 1, NULL, 0},
+        {TG_EXPECT, "b", 1, "2", 1},
+    };
+    OK(tg_batch(volume, steps, 4, &counter, NULL, &error));
+    CHECK(counter == epoch + 1);
+    steps[0].value = "3";
+    FAILS(TG_CONFLICT, tg_batch(volume, steps, 4, NULL, &failed, &error));
+    CHECK(failed == 1);
+    OK(tg_scan(volume, "", 0, &pairs, &error));
+    CHECK(pairs.count == 2 && pairs.items[0].value.data && pairs.items[0].value.length == 0);
+    CHECK(!strcmp((char *)pairs.items[1].value.data, "2"));
+    tg_pairs_free(&pairs);
+    tg_pairs_free(&pairs);
+    OK(tg_delete(volume, "b", 1, NULL, &error));
+    OK(tg_get(volume, "b", 1, &value, &error));
+    CHECK(value.data == NULL);
+
+    sqlite3 *db;
+    const char *vfs;
+    BAD(tg_sqlite_register(volume, no_sqlite, false, &vfs, &error));
+    CHECK(strstr(error.message, "sqlite3_sql"));
+    OK(tg_sqlite_register(volume, tg_linked_sqlite, false, &vfs, &error));
+    CHECK(!sqlite3_open_v2("db", &db, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE, vfs));
+    CHECK(!sqlite3_exec(db, "CREATE TABLE t AS SELECT 1; SELECT * FROM t", NULL, NULL, NULL));
+    OK(tg_sqlite_cause(sqlite3_exec(db, "SELECT * FROM absent", NULL, NULL, NULL), &error));
+
+    wait_for_test();
+    /* A conflict tells of the state, so a replaced instance must not report one. */
+    FAILS(TG_FENCED, tg_batch(volume, steps, 4, NULL, NULL, &error));
+    CHECK(error.fatal && error.exit_code == 4);
+    FAILS(TG_FENCED, tg_sqlite_cause(sqlite3_exec(db, "SELECT * FROM t", NULL, NULL, NULL), &error));
+    FAILS(TG_FENCED, tg_wait_ended(volume, &error));
+}
+
+static void take_over(void) {
+    tg_volume *volume;
+    OK(tg_open(&volume, &error));
+}
+
+/* The test freezes the mesh when this waits. */
+static void doubt(void) {
+    tg_volume *volume;
+    tg_bytes value;
+    OK(tg_open(&volume, &error));
+    wait_for_test();
+    FAILS(TG_UNAVAILABLE, tg_put(volume, "k", 1, "v", 1, NULL, &error));
+    CHECK(error.in_doubt && !error.fatal && error.exit_code == 3);
+    FAILS(TG_UNAVAILABLE, tg_get(volume, "k", 1, &value, &error));
+    CHECK(!error.in_doubt && value.data == NULL);
+}
+
+static tg_head *old_head;
+
+static int load_count(tg_head *head, void *count, tg_error *error) {
+    uint64_t counter;
+    int file;
+    tg_key *key;
+    tg_bytes state;
+    uint8_t sealed[100];
+    old_head = head;
+    if (tg_head_counter(head, &counter, error)) return error->code;
+    if (counter == 0) return tg_head_verify_empty(head, error);
+    if (tg_head_open(head, counter, "count", &file, error)) return error->code;
+    ssize_t length = read(file, sealed, sizeof sealed);
+    close(file);
+    if (length < 0) return TG_IO;
+    if (tg_head_key(head, "count", &key, error)) return error->code;
+    tg_code code = tg_key_open(key, sealed, length, &state, error);
+    if (!code) code = tg_head_verify(head, state.data, state.length, error);
+    if (!code) *(uint8_t *)count = state.data[0];
+    tg_bytes_free(&state);
+    tg_key_free(key);
+    return code;
+}
+
+/* Counts its launches in a file of its own. */
+static void bare(void) {
+    tg_owner *owner;
+    tg_draft *draft;
+    tg_synced *synced;
+    tg_key *key;
+    tg_bytes sealed;
+    tg_file files[2];
+    size_t file_count;
+    uint64_t drafted, acked;
+    uint8_t count = 0;
+    int file;
+    BAD(tg_bare_open(NULL, NULL, &owner, &error));
+    if (tg_bare_open(load_count, &count, &owner, &error)) {
+        puts(error.name);
+        exit(error.exit_code);
+    }
+    BAD(tg_head_verify_empty(old_head, &error));
+    count++;
+    OK(tg_owner_key(owner, "count", &key, &error));
+    OK(tg_key_seal(key, &count, 1, &sealed, &error));
+    OK(tg_draft_begin(owner, &draft, &drafted, &error));
+    BAD(tg_draft_create(draft, "../count", &file, &error));
+    BAD(tg_draft_include(draft, -1, &error));
+    BAD(tg_draft_include(draft, 9999, &error));
+    OK(tg_draft_replace(draft, "count", &file, &error));
+    CHECK(write(file, sealed.data, sealed.length) == (ssize_t)sealed.length && !close(file));
+    BAD(tg_advance((tg_synced *)draft, NULL, &error));
+    OK(tg_draft_sync(draft, &count, 1, &synced, &error));
+    BAD(tg_draft_create(draft, "late", &file, &error));
+    OK(tg_advance(synced, &acked, &error));
+    BAD(tg_advance(synced, NULL, &error));
+
+    OK(tg_draft_begin(owner, &draft, NULL, &error));
+    OK(tg_draft_create(draft, "abandoned", &file, &error));
+    tg_draft_free(draft);
+    BAD(tg_owner_files(owner, NULL, 2, &file_count, &error));
+    OK(tg_owner_files(owner, files, 2, &file_count, &error));
+    CHECK(acked == drafted && file_count == 1 && files[0].counter == acked);
+    OK(tg_owner_close(owner, &error));
+    printf("launch %d\n", count);
+}
+
+int main(int argc, char **argv) {
+    const char *part = argv[argc - 1];
+    if (!strcmp(part, "bad_arguments")) bad_arguments();
+    if (!strcmp(part, "fencing")) fencing();
+    if (!strcmp(part, "take_over")) take_over();
+    if (!strcmp(part, "doubt")) doubt();
+    if (!strcmp(part, "bare")) bare();
+    printf("%s passed\n", part);
+    return 0;
+}

@@ -1,0 +1,156 @@
+//! The SDK's errors as C sees them, and the guard round every call.
+
+use crate::memory::{c_text, give};
+use std::ffi::c_char;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use tallyguard_sdk::{Code, Error};
+
+/// How a call ended. From TG_MISSING on, the boot was refused: stop, and tell a person.
+#[repr(C)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum tg_code {
+    TG_OK = 0,
+    /// A condition of a batch did not hold, so the batch changed nothing.
+    TG_CONFLICT = 1,
+    /// The host's disk failed.
+    TG_IO = 2,
+    TG_TOO_LARGE = 3,
+    TG_BAD_REQUEST = 4,
+    /// No majority of the mesh answered in time. Try again.
+    TG_UNAVAILABLE = 5,
+    /// A newer instance owns the volume. Stop.
+    TG_FENCED = 6,
+    TG_MISSING = 100,
+    TG_STALE = 101,
+    TG_FORKED = 102,
+    TG_CORRUPT = 103,
+    TG_DESTROYED = 104,
+    TG_WRONG_MESH = 105,
+    TG_NOT_ATTESTED = 106,
+    TG_VERSION_TOO_LOW = 107,
+    TG_MOVED = 108,
+    TG_MESH_BEHIND = 109,
+    TG_WRONG_PROGRAM = 110,
+    TG_REVOKED = 111,
+    TG_CELL_FULL = 112,
+    /// A refusal that this header does not list. The error's `name` says which.
+    TG_REFUSED = 199,
+}
+
+/// Why a call failed. It holds no pointer, so there is nothing to free.
+#[repr(C)]
+pub struct tg_error {
+    pub code: tg_code,
+    /// The write may still land. If this is false, the call changed nothing and never will.
+    pub in_doubt: bool,
+    /// The instance has ended, and every later call will fail too.
+    pub fatal: bool,
+    /// What the program should exit with, so that its supervisor knows whether to restart it.
+    pub exit_code: u8,
+    /// The code's stable name, such as "fenced".
+    pub name: [c_char; 32],
+    /// A sentence for a person, in UTF-8.
+    pub message: [c_char; 512],
+}
+
+impl From<Code> for tg_code {
+    fn from(code: Code) -> Self {
+        match code.as_str() {
+            "io" => Self::TG_IO,
+            "too_large" => Self::TG_TOO_LARGE,
+            "bad_request" => Self::TG_BAD_REQUEST,
+            "unavailable" => Self::TG_UNAVAILABLE,
+            "fenced" => Self::TG_FENCED,
+            "missing" => Self::TG_MISSING,
+            "stale" => Self::TG_STALE,
+            "forked" => Self::TG_FORKED,
+            "corrupt" => Self::TG_CORRUPT,
+            "destroyed" => Self::TG_DESTROYED,
+            "wrong_mesh" => Self::TG_WRONG_MESH,
+            "not_attested" => Self::TG_NOT_ATTESTED,
+            "version_too_low" => Self::TG_VERSION_TOO_LOW,
+            "moved" => Self::TG_MOVED,
+            "mesh_behind" => Self::TG_MESH_BEHIND,
+            "wrong_program" => Self::TG_WRONG_PROGRAM,
+            "revoked" => Self::TG_REVOKED,
+            "cell_full" => Self::TG_CELL_FULL,
+            _ => Self::TG_REFUSED,
+        }
+    }
+}
+
+pub(crate) enum Failure {
+    Sdk(Error),
+    /// The index of the condition that did not hold.
+    Conflict(usize),
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self::Sdk(error)
+    }
+}
+
+impl From<Failure> for tg_error {
+    fn from(failure: Failure) -> Self {
+        match failure {
+            Failure::Sdk(error) => Self {
+                code: error.code().into(),
+                in_doubt: error.in_doubt(),
+                fatal: error.is_fatal(),
+                exit_code: error.code().exit_code(),
+                name: c_text(error.code().as_str()),
+                message: c_text(&error.to_string()),
+            },
+            Failure::Conflict(index) => Self {
+                code: tg_code::TG_CONFLICT,
+                in_doubt: false,
+                fatal: false,
+                exit_code: 1,
+                name: c_text("conflict"),
+                message: c_text(&format!("the condition at index {index} does not hold")),
+            },
+        }
+    }
+}
+
+pub(crate) fn bad_argument(why: impl Into<String>) -> Error {
+    Error::BadRequest(why.into())
+}
+
+/// Runs the body of an exported function, and reports how it ended. No panic unwinds into C.
+pub(crate) unsafe fn report(
+    error: *mut tg_error,
+    body: impl FnOnce() -> Result<(), Failure>,
+) -> tg_code {
+    let panicked = |_| {
+        let bug = std::io::Error::other("a bug made the Tallyguard library panic").into();
+        Err(Error::InDoubt(Box::new(bug)).into())
+    };
+    let Err(failure) = catch_unwind(AssertUnwindSafe(body)).unwrap_or_else(panicked) else {
+        return tg_code::TG_OK;
+    };
+    let details = tg_error::from(failure);
+    let code = details.code;
+    unsafe { give(error, details) };
+    code
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::mem::MaybeUninit;
+
+    #[test]
+    fn a_panic_becomes_a_fatal_error_that_is_in_doubt() {
+        let mut error = MaybeUninit::uninit();
+        assert_eq!(unsafe { report(error.as_mut_ptr(), || panic!("a bug")) }, tg_code::TG_IO);
+        let error = unsafe { error.assume_init() };
+        assert!(error.in_doubt && error.fatal);
+    }
+
+    #[test]
+    fn a_long_message_stays_a_string_of_whole_characters() {
+        assert_eq!(c_text::<5>("aé€"), b"a\xc3\xa9\0\0".map(|byte| byte as c_char));
+    }
+}

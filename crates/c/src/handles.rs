@@ -1,0 +1,66 @@
+//! A handle is a number that is never used twice, so that a stale one is an error and not a crash.
+
+use crate::error::bad_argument;
+use std::any::Any;
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use tallyguard_sdk::Error;
+
+struct Table {
+    issued: usize,
+    values: BTreeMap<usize, Arc<dyn Any + Send + Sync>>,
+}
+
+static TABLE: Mutex<Table> = Mutex::new(Table { issued: 0, values: BTreeMap::new() });
+/// The process that the handles belong to, or zero.
+static PROCESS: AtomicU32 = AtomicU32::new(0);
+
+/// What C may hold a handle to.
+pub(crate) trait Object: Any + Send + Sync {
+    const WHAT: &str;
+}
+
+/// A child of `fork` has none of the volume's threads, and may have any lock in a held state.
+pub(crate) fn check_process() -> Result<(), Error> {
+    let this = std::process::id();
+    match PROCESS.compare_exchange(0, this, Ordering::Relaxed, Ordering::Relaxed) {
+        Err(first) if first != this => {
+            Err(bad_argument("a child of fork() cannot use the volume of its parent"))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// A panic has been reported to the caller already, and is no reason to fail every later call.
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+pub(crate) fn issue<T: Object>(value: T) -> *mut T {
+    let mut table = lock(&TABLE);
+    table.issued += 1;
+    let number = table.issued;
+    table.values.insert(number, Arc::new(value));
+    std::ptr::without_provenance_mut(number)
+}
+
+pub(crate) fn get<T: Object>(handle: *const T) -> Result<Arc<T>, Error> {
+    check_process()?;
+    let value = lock(&TABLE).values.get(&handle.addr()).cloned();
+    let value = value.and_then(|value| value.downcast().ok());
+    value.ok_or_else(|| {
+        bad_argument(format!("the handle is not of {}, or has been used up", T::WHAT))
+    })
+}
+
+/// Ends the handle. Calls that are under way on other threads keep the value until they return.
+pub(crate) fn take<T: Object>(handle: *const T) -> Result<Arc<T>, Error> {
+    let value = get(handle)?;
+    lock(&TABLE).values.remove(&handle.addr());
+    Ok(value)
+}
+
+pub(crate) fn free<T: Object>(handle: *const T) {
+    let _ = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| drop(take(handle))));
+}

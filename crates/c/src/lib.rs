@@ -1,0 +1,14 @@
+//! The C library. It checks arguments and converts types; all of the logic is the SDK's.
+//!
+//! The doc comments here become `include/tallyguard.h`, whose first comment is the safety contract
+//! of every function.
+#![allow(unsafe_code, non_camel_case_types, clippy::missing_safety_doc)]
+
+mod bare;
+mod batch;
+mod error;
+mod handles;
+mod launch;
+mod memory;
+mod sqlite;
+mod volume;
