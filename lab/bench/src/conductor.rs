@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, SystemTime};
+use tallyguard_adversary::mesh::NodeDisk;
 use tallyguard_adversary::net::Flood;
 use tallyguard_serve::resolve;
 
@@ -69,7 +70,13 @@ impl Conductor<'_> {
                 next_report += SECOND;
             }
         }
-        self.mesh.map(|mesh| mesh.hostile.remember_disks()).transpose()?;
+        // A large cell's disks take long to copy.
+        let restores = |it: &PlannedFault| {
+            matches!(it.fault.kind, FaultKind::NodeKill { disk: NodeDisk::Old, .. })
+        };
+        if let Some(mesh) = self.mesh.filter(|_| setup.plan.faults.iter().any(restores)) {
+            mesh.hostile.remember_disks()?;
+        }
         let wait = self.start_at.map(|at| at.duration_since(SystemTime::now())).transpose();
         let wait = wait.context("the fleet was not ready by the common start; name a later one")?;
         Ok(*signals.start.get_or_init(|| setup.now() + wait.unwrap_or(NOTICE)))

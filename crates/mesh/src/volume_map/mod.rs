@@ -83,6 +83,13 @@ impl<V> VolumeMap<V> {
         page
     }
 
+    /// Pulls these volumes' rows into the cache. In a loop this short the processor overlaps the
+    /// misses, which it cannot do amid other work.
+    pub fn prefetch(&self, volumes: impl Iterator<Item = VolumeId>) {
+        let touched = volumes.map(|volume| self.shards[self.shard_of(volume)].touch(volume));
+        std::hint::black_box(touched.sum::<usize>());
+    }
+
     fn shard_of(&self, volume: VolumeId) -> usize {
         shard_among(self.shards.len(), volume)
     }
@@ -91,17 +98,15 @@ impl<V> VolumeMap<V> {
 impl<V: Clone> VolumeMap<V> {
     pub fn insert(&mut self, volume: VolumeId, value: V) {
         let number = self.shard_of(volume);
-        self.len += usize::from(self.shards[number].insert(volume, value));
+        self.change_shard(number, |shard| shard.insert(volume, value));
         if self.len > self.shards.len() * SHARD_ROWS {
             self.split();
         }
     }
 
     pub fn remove_from_shard(&mut self, number: usize, is_removed: impl Fn(VolumeId, &V) -> bool) {
-        let shard = &mut self.shards[number];
-        self.len -= shard.len();
-        shard.rebuild(|rows| rows.retain(|(volume, value)| !is_removed(*volume, value)));
-        self.len += shard.len();
+        let remove = |rows: &mut Vec<_>| rows.retain(|(volume, value)| !is_removed(*volume, value));
+        self.change_shard(number, |shard| shard.rebuild(remove));
     }
 
     pub fn change_all(&mut self, change: impl Fn(&mut V)) {
@@ -110,13 +115,10 @@ impl<V: Clone> VolumeMap<V> {
         }
     }
 
-    /// Pulls these volumes' rows into the cache. In a large map each lookup misses it three times.
-    /// In loops this short the processor overlaps the misses, which it cannot do amid other work.
-    pub fn prefetch(&self, volumes: impl Iterator<Item = VolumeId>) {
-        let guess = |volume| self.shards[self.shard_of(volume)].guess(volume);
-        for row in volumes.filter_map(guess).collect::<Vec<_>>() {
-            std::hint::black_box(row.clone());
-        }
+    fn change_shard(&mut self, number: usize, change: impl FnOnce(&mut Shard<V>)) {
+        self.len -= self.shards[number].len();
+        change(&mut self.shards[number]);
+        self.len += self.shards[number].len();
     }
 
     /// Adds a shard, which takes about half of the volumes of one other.

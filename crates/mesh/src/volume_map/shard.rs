@@ -7,25 +7,30 @@
 use super::table::Table;
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::collections::HashMap;
 use std::sync::Arc;
 use tallyguard_protocol::ids::VolumeId;
 
 /// How many rows one write merges into the layer below.
-const MERGE_STEP: usize = 4;
+const MERGE_STEP: usize = 3;
 /// A shard with this many layers on top is copied, which keeps lookups quick.
-const MAX_NEWER: usize = 3;
+const MAX_LAYERS: usize = 3;
+
+/// Its hasher is fixed, so that a simulation replays.
+type Layer<V> = HashMap<VolumeId, V, foldhash::fast::FixedState>;
 
 #[derive(Debug, Clone)]
 pub(crate) struct Shard<V> {
-    base: Arc<Table<V>>,
-    /// The newest is last. A row hides any of its volume in the layers before.
-    newer: Vec<Arc<Table<V>>>,
+    base: Table<V>,
+    /// The newest is last. A row hides any of its volume in the layers before, and in the base.
+    layers: Vec<Arc<Layer<V>>>,
     len: usize,
 }
 
 impl<V> Shard<V> {
     pub(super) fn new(rows: Vec<(VolumeId, V)>) -> Self {
-        Self { len: rows.len(), base: Arc::new(Table::new(rows)), newer: Vec::new() }
+        let base = Table::new(rows);
+        Self { len: base.len(), base, layers: Vec::new() }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -33,70 +38,77 @@ impl<V> Shard<V> {
     }
 
     pub(super) fn get(&self, volume: VolumeId) -> Option<&V> {
-        let newest = self.newer.iter().rev().find_map(|layer| layer.get(volume));
+        let newest = self.layers.iter().rev().find_map(|layer| layer.get(&volume));
         newest.or_else(|| self.base.get(volume))
     }
 
-    pub(super) fn guess(&self, volume: VolumeId) -> Option<&(VolumeId, V)> {
-        self.base.guess(volume)
+    pub(super) fn touch(&self, volume: VolumeId) -> usize {
+        self.base.touch(volume)
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (VolumeId, &V)> {
-        let layers = std::iter::once(&self.base).chain(&self.newer);
-        layers.enumerate().flat_map(|(depth, layer)| {
-            let above = &self.newer[depth..];
-            let rows = layer.rows().iter().map(|(volume, value)| (*volume, value));
-            rows.filter(|&(volume, _)| above.iter().all(|layer| layer.get(volume).is_none()))
+        let base = self.base.iter().filter(|&(volume, _)| !self.is_hidden(volume, 0));
+        base.chain(self.layered())
+    }
+
+    fn layered(&self) -> impl Iterator<Item = (VolumeId, &V)> {
+        self.layers.iter().enumerate().flat_map(move |(depth, layer)| {
+            let rows = layer.iter().map(|(&volume, value)| (volume, value));
+            rows.filter(move |&(volume, _)| !self.is_hidden(volume, depth + 1))
         })
+    }
+
+    fn is_hidden(&self, volume: VolumeId, from_depth: usize) -> bool {
+        self.layers[from_depth..].iter().any(|layer| layer.contains_key(&volume))
     }
 }
 
 impl<V: Clone> Shard<V> {
-    /// Returns whether the volume is new here.
-    pub(super) fn insert(&mut self, volume: VolumeId, value: V) -> bool {
+    pub(super) fn insert(&mut self, volume: VolumeId, value: V) {
         self.merge_some();
-        let is_new = match Arc::get_mut(&mut self.base).filter(|_| self.newer.is_empty()) {
-            Some(base) => base.insert(volume, value),
-            None => {
-                let is_new = self.get(volume).is_none();
-                self.unshared_top().insert(volume, value);
-                is_new
+        let is_shared = |layer: &Arc<_>| Arc::strong_count(layer) > 1;
+        if self.layers.last().map_or(self.base.is_shared(), is_shared) {
+            match self.layers.len() {
+                MAX_LAYERS => self.rebuild(|_| ()),
+                _ => self.layers.push(Arc::default()),
             }
+        }
+        let Some((top, below)) = self.layers.split_last_mut() else {
+            self.base.insert(volume, value);
+            self.len = self.base.len();
+            return;
         };
+        let is_new = Arc::make_mut(top).insert(volume, value).is_none()
+            && self.base.get(volume).is_none()
+            && !below.iter().any(|layer| layer.contains_key(&volume));
         self.len += usize::from(is_new);
-        is_new
     }
 
     /// Makes the shard afresh from what `change` leaves of its rows, which must keep their volumes.
     pub(super) fn rebuild<R>(&mut self, change: impl FnOnce(&mut Vec<(VolumeId, V)>) -> R) -> R {
-        let mut rows = match Arc::get_mut(&mut self.base).filter(|_| self.newer.is_empty()) {
-            Some(base) => std::mem::take(base).into_rows(),
-            None => self.iter().map(|(volume, value)| (volume, value.clone())).collect(),
-        };
+        let mut rows = Vec::with_capacity(self.len);
+        match self.layers.is_empty() {
+            true => rows.extend(self.base.take_rows()),
+            false => rows.extend(self.iter().map(|(volume, value)| (volume, value.clone()))),
+        }
         let outcome = change(&mut rows);
         *self = Self::new(rows);
         outcome
     }
 
-    fn unshared_top(&mut self) -> &mut Table<V> {
-        if Arc::strong_count(self.newer.last().unwrap_or(&self.base)) > 1 {
-            match self.newer.len() {
-                MAX_NEWER => self.rebuild(|_| ()),
-                _ => self.newer.push(Arc::default()),
-            }
-        }
-        Arc::make_mut(self.newer.last_mut().unwrap_or(&mut self.base))
-    }
-
     fn merge_some(&mut self) {
-        let Some((top, rest)) = self.newer.split_last_mut() else { return };
-        let below = rest.last_mut().unwrap_or(&mut self.base);
-        let (Some(below), Some(top)) = (Arc::get_mut(below), Arc::get_mut(top)) else { return };
-        for (volume, value) in std::iter::from_fn(|| top.pop()).take(MERGE_STEP) {
-            below.insert(volume, value);
+        let Some((top, below)) = self.layers.split_last_mut() else { return };
+        let Some(top) = Arc::get_mut(top) else { return };
+        let rows = top.extract_if(|_, _| true).take(MERGE_STEP);
+        match below.last_mut().map(Arc::get_mut) {
+            Some(Some(layer)) => layer.extend(rows),
+            None if !self.base.is_shared() => {
+                rows.for_each(|(volume, value)| self.base.insert(volume, value))
+            }
+            _ => return,
         }
-        if top.rows().is_empty() {
-            self.newer.pop();
+        if top.is_empty() {
+            self.layers.pop();
         }
     }
 }

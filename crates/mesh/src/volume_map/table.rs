@@ -1,78 +1,94 @@
-//! A small hash table whose rows lie side by side, so that little memory is spare.
+//! A small hash table with linear probing, which clones share.
+//!
+//! A row's place follows from its id alone. So a lookup misses the cache once, where a library's
+//! table misses it three times in a row, and the misses of many lookups can overlap.
 
-use hashbrown::HashTable;
+use std::sync::Arc;
 use tallyguard_protocol::ids::VolumeId;
 
 #[derive(Debug, Clone)]
 pub(super) struct Table<V> {
-    rows: Vec<(VolumeId, V)>,
-    /// Each row's position.
-    index: HashTable<u32>,
+    /// At least one is empty.
+    slots: Arc<[Option<(VolumeId, V)>]>,
+    len: usize,
+}
+
+/// Tables come in few sizes, so that one can use the memory that another has outgrown.
+fn slots_for(rows: usize) -> usize {
+    let least = rows + rows / 4 + 1;
+    let power = least.next_power_of_two().max(8);
+    if least <= power / 4 * 3 { power / 4 * 3 } else { power }
 }
 
 /// An id is already the hash of a name that the owner signed. Its other half picks the shard.
-fn hash(volume: VolumeId) -> u64 {
-    (u128::from_le_bytes(volume.0) >> 64) as u64
+fn home(volume: VolumeId, slots: usize) -> usize {
+    (((u128::from_le_bytes(volume.0) >> 64) * slots as u128) >> 64) as usize
 }
 
-impl<V> Default for Table<V> {
-    fn default() -> Self {
-        Self { rows: Vec::new(), index: HashTable::new() }
+/// The slot that holds `volume`, or else the empty one where it belongs.
+fn find<V>(slots: &[Option<(VolumeId, V)>], volume: VolumeId) -> usize {
+    let mut at = home(volume, slots.len());
+    while slots[at].as_ref().is_some_and(|(held, _)| *held != volume) {
+        at = if at + 1 == slots.len() { 0 } else { at + 1 };
     }
+    at
 }
 
 impl<V> Table<V> {
-    /// No volume is in `rows` twice.
-    pub fn new(mut rows: Vec<(VolumeId, V)>) -> Self {
-        rows.shrink_to_fit();
-        let mut index = HashTable::with_capacity(rows.len());
-        for (at, &(volume, _)) in (0..).zip(&rows) {
-            index.insert_unique(hash(volume), at, |&at| hash(rows[at as usize].0));
-        }
-        Self { rows, index }
+    pub fn new(rows: Vec<(VolumeId, V)>) -> Self {
+        let mut table = Self::with_room_for(rows.len());
+        table.fill(rows);
+        table
     }
 
-    pub fn rows(&self) -> &[(VolumeId, V)] {
-        &self.rows
-    }
-
-    pub fn into_rows(self) -> Vec<(VolumeId, V)> {
-        self.rows
+    pub fn len(&self) -> usize {
+        self.len
     }
 
     pub fn get(&self, volume: VolumeId) -> Option<&V> {
-        self.position(volume).map(|at| &self.rows[at].1)
+        self.slots[find(&self.slots, volume)].as_ref().map(|(_, value)| value)
     }
 
-    /// Returns whether the volume is new here.
-    pub fn insert(&mut self, volume: VolumeId, value: V) -> bool {
-        if let Some(at) = self.position(volume) {
-            self.rows[at].1 = value;
-            return false;
+    pub fn iter(&self) -> impl Iterator<Item = (VolumeId, &V)> {
+        self.slots.iter().flatten().map(|(volume, value)| (*volume, value))
+    }
+
+    pub fn is_shared(&self) -> bool {
+        Arc::strong_count(&self.slots) > 1
+    }
+
+    /// Reads the memory that a lookup or a write will want. No branch depends on what it finds.
+    pub fn touch(&self, volume: VolumeId) -> usize {
+        let first = home(volume, self.slots.len()).min(self.slots.len() - 3);
+        let held = self.slots[first..first + 3].iter().map(|slot| usize::from(slot.is_some()));
+        held.sum::<usize>() + Arc::strong_count(&self.slots)
+    }
+
+    fn with_room_for(rows: usize) -> Self {
+        Self { slots: (0..slots_for(rows)).map(|_| None).collect(), len: 0 }
+    }
+
+    fn fill(&mut self, rows: impl IntoIterator<Item = (VolumeId, V)>) {
+        let slots = Arc::get_mut(&mut self.slots).expect("only an unshared table is changed");
+        for (volume, value) in rows {
+            self.len += usize::from(slots[find(slots, volume)].replace((volume, value)).is_none());
         }
-        let Self { rows, index } = self;
-        if rows.len() == rows.capacity() {
-            // Doubling would leave up to half of a cell's memory unused.
-            rows.reserve_exact(rows.len() / 8 + 4);
+    }
+}
+
+impl<V: Clone> Table<V> {
+    /// The table must not be shared.
+    pub fn insert(&mut self, volume: VolumeId, value: V) {
+        if slots_for(self.len + 1) > self.slots.len() && self.get(volume).is_none() {
+            let mut old = std::mem::replace(self, Self::with_room_for(self.len + 1));
+            self.fill(old.take_rows());
         }
-        index.insert_unique(hash(volume), rows.len() as u32, |&at| hash(rows[at as usize].0));
-        rows.push((volume, value));
-        true
+        self.fill([(volume, value)]);
     }
 
-    pub fn pop(&mut self) -> Option<(VolumeId, V)> {
-        let (row, last) = (self.rows.pop()?, self.rows.len() as u32);
-        self.index.find_entry(hash(row.0), |&at| at == last).expect("rows are indexed").remove();
-        Some(row)
-    }
-
-    /// Reads the index but no row, so it may give another volume's row.
-    pub fn guess(&self, volume: VolumeId) -> Option<&(VolumeId, V)> {
-        self.index.find(hash(volume), |_| true).map(|&at| &self.rows[at as usize])
-    }
-
-    fn position(&self, volume: VolumeId) -> Option<usize> {
-        let found = self.index.find(hash(volume), |&at| self.rows[at as usize].0 == volume);
-        found.map(|&at| at as usize)
+    /// Leaves the table empty. It copies the rows only if they are shared.
+    pub fn take_rows(&mut self) -> impl Iterator<Item = (VolumeId, V)> {
+        self.len = 0;
+        Arc::make_mut(&mut self.slots).iter_mut().filter_map(Option::take)
     }
 }
