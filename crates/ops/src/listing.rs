@@ -9,6 +9,10 @@ use tallyguard_protocol::admin::{AdminReply, AdminRequest, ListedVolume, PAGE_IT
 use tallyguard_protocol::event::RecordedEvent;
 use tallyguard_protocol::ids::{Hash, VolumeId};
 
+/// A node rests after each page, so a long list asks the members in turn. A short one does not,
+/// since it would gain less than it could lose by waiting for a node that is frozen.
+const PAGES_FROM_ONE_NODE: usize = 32;
+
 pub struct CellEvents {
     /// The oldest first.
     pub events: Vec<RecordedEvent>,
@@ -41,13 +45,14 @@ pub struct VolumePages {
     leader: Leader,
     index: u64,
     after: Option<VolumeId>,
+    pages_read: usize,
     has_ended: bool,
 }
 
 impl VolumePages {
     pub fn open(cell: &Cell, after: Option<VolumeId>, timeout: Duration) -> Result<Self> {
         let mut leader = Leader::of(cell.clone(), timeout)?;
-        Ok(Self { index: leader.review()?.index, leader, after, has_ended: false })
+        Ok(Self { index: leader.review()?.index, leader, after, pages_read: 0, has_ended: false })
     }
 
     /// None after the last page, which may be empty.
@@ -60,6 +65,10 @@ impl VolumePages {
             AdminReply::Volumes(page) => Some(page),
             _ => None,
         })?;
+        self.pages_read += 1;
+        if self.pages_read >= PAGES_FROM_ONE_NODE {
+            self.leader.turn_to_next_seat();
+        }
         self.after = page.items.last().map(|listed| listed.volume);
         self.has_ended = page.items.len() < PAGE_ITEMS;
         Ok(Some(page.items))

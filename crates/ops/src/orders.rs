@@ -7,6 +7,7 @@ use crate::status;
 use crate::waiting::retry;
 use crate::{MeshDir, floors, invalid, keys, moves, unavailable, volumes};
 use anyhow::{Context, Result, anyhow};
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tallyguard_node::admin_client::ask;
 use tallyguard_protocol::activation::SignedActivation;
@@ -80,6 +81,8 @@ pub struct Leader {
     timeout: Duration,
     /// The index of the seat to try first.
     likely: usize,
+    /// The indexes of the seats that have failed to answer.
+    silent: BTreeSet<usize>,
 }
 
 impl Leader {
@@ -89,7 +92,7 @@ impl Leader {
     }
 
     pub(crate) fn of_identity(cell: Cell, id: CellId, timeout: Duration) -> Self {
-        Self { cell, id, timeout, likely: 0 }
+        Self { cell, id, timeout, likely: 0, silent: BTreeSet::new() }
     }
 
     pub(crate) fn timeout(&self) -> Duration {
@@ -170,6 +173,13 @@ impl Leader {
         })
     }
 
+    /// Has the next request go first to another seat, but to none that has failed to answer.
+    pub(crate) fn turn_to_next_seat(&mut self) {
+        let seats = self.cell.seats.len();
+        let mut others = (1..seats).map(|step| (self.likely + step) % seats);
+        self.likely = others.find(|seat| !self.silent.contains(seat)).unwrap_or(self.likely);
+    }
+
     fn decide(&mut self, order: &SignedOrder) -> Result<Result<(), OrderRefused>> {
         Receipts::of(&self.cell).prepare()?;
         let request = AdminRequest::Order(Box::new(order.clone()));
@@ -219,6 +229,7 @@ impl Leader {
                 if let Some(believed) = reply.as_ref().ok().and_then(|reply| accept(self, reply)) {
                     return Ok(believed);
                 }
+                self.silent.extend(reply.is_err().then_some(self.likely));
                 refused |= matches!(reply, Ok(AdminReply::Refused(_)));
                 complaints.push(format!("seat {}: {}", seat.id, complaint(&reply)));
                 self.likely = (self.likely + 1) % self.cell.seats.len();

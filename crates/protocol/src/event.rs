@@ -33,6 +33,7 @@ pub enum Reason {
     SignerRetired,
     WrongProgram,
     MachineRevoked,
+    CellFull,
 }
 
 /// An event, with its place among all that the cell has recorded.
@@ -62,7 +63,8 @@ impl Event {
     pub fn answered(request: &Request, answer: &Answer) -> Option<Self> {
         let (sender, refused) = (&request.caller.sender, EventKind::Refused);
         let kind = match (answer, request.command) {
-            (_, Command::Alarm(_)) | (Answer::CellFull, _) => return None,
+            (_, Command::Alarm(_)) => return None,
+            (Answer::CellFull, _) => refused(Reason::CellFull),
             (Answer::VersionTooLow { .. }, _) => refused(Reason::VersionTooLow),
             (Answer::SignerRetired, _) => refused(Reason::SignerRetired),
             (Answer::WrongProgram, _) => refused(Reason::WrongProgram),
@@ -104,6 +106,7 @@ impl EventKind {
             Self::Refused(Reason::SignerRetired) => "not_attested",
             Self::Refused(Reason::WrongProgram) => "wrong_program",
             Self::Refused(Reason::MachineRevoked) => "revoked",
+            Self::Refused(Reason::CellFull) => "cell_full",
         })
     }
 }

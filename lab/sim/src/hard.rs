@@ -66,6 +66,8 @@ hard_states! {
     Ejected: "A relay stopped using a link that answered later than the others",
     Shed: "A node's quotas shed a request",
     Fenced: "An instance was fenced",
+    FencingRecorded: "A cell recorded a fencing",
+    RefusalRecorded: "A cell recorded a refusal",
     ClaimLost: "A claim lost a race",
     SharedDirectory: "Two instances ran in one directory",
     BootRefused: "A boot refused an old or damaged disk",

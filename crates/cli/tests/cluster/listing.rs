@@ -1,11 +1,14 @@
 //! `volume list`, across cells, pages and failures.
 
-use crate::support::{BINARY, Local, Mesh, Process, run};
+use crate::support::{BINARY, Local, Mesh, PATIENCE, Process, run};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::process::Command;
 use tallyguard_ops::local::CellPlan;
+use tallyguard_ops::orders;
 use tallyguard_protocol::admin::PAGE_ITEMS;
+use tallyguard_protocol::ids::{Lineage, VolumeId};
+use tallyguard_protocol::order::{Action, MAX_ORDER_VOLUMES};
 
 fn list(mesh: &Mesh, flags: &[&str]) -> (Vec<Value>, Value) {
     let mut report = run(mesh.command(&["volume", "list", "--json"]).args(flags)).ok().json();
@@ -82,4 +85,21 @@ fn a_list_that_fails_part_of_the_way_is_still_one_object_and_says_why() {
         assert!(asked.read_line().unwrap().contains(r#""error":"unavailable""#));
         assert_eq!(asked.finish(), Some(3));
     }
+}
+
+#[test]
+fn a_long_list_asks_each_member_in_turn_and_passes_over_a_dead_one() {
+    let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0)]);
+    let (dir, cell) = (mesh.local.dir(), mesh.local.dir().cell(None).unwrap());
+    let id = |number: usize| VolumeId::new(Lineage([0; 32]), &number.to_string());
+    let ids: Vec<VolumeId> = (0..40 * PAGE_ITEMS).map(id).collect();
+    let retire = |batch: &[VolumeId]| (cell.clone(), Action::Destroy(batch.to_vec()));
+    let retirements = ids.chunks(MAX_ORDER_VOLUMES).map(retire).collect();
+    orders::give(dir, &dir.signer(None).unwrap(), retirements, PATIENCE).unwrap();
+    mesh.local.nodes()[(mesh.leader() + 1) % 3].kill();
+
+    let text = run(&mut mesh.command(&["volume", "list"])).ok().stdout;
+    let listed = text.lines().skip(1).map(|line| line[..32].parse().unwrap());
+    assert_eq!(text.lines().count(), 1 + ids.len());
+    assert!(listed.collect::<BTreeSet<VolumeId>>() == BTreeSet::from_iter(ids));
 }

@@ -145,3 +145,23 @@ fn a_replayed_offer_counts_as_absent_and_the_plan_says_what_is_unproven() {
         assert!(plan.contains(expected), "{plan}");
     }
 }
+
+#[test]
+fn a_replayed_page_cannot_hide_an_event_or_a_volume() {
+    let mesh = three_nodes();
+    let node = &mesh.local.dir().cell(None).unwrap().client_addresses()[0];
+    let nonce = Hash::random();
+    let [no_events, no_volumes] =
+        [AdminRequest::Events { nonce, after: 0 }, AdminRequest::Volumes { nonce, after: None }]
+            .map(|request| ask(node, &request, PATIENCE).unwrap());
+    mesh.kv("ledger", &mesh.scratch("disk")).booted();
+
+    let _middleman = Middleman::new(&mesh, move |_, _, reply| match reply {
+        AdminReply::Events(_) => no_events.clone(),
+        AdminReply::Volumes(_) => no_volumes.clone(),
+        reply => reply,
+    });
+    for line in ["events --timeout 1", "volume list --timeout 1"] {
+        command(&mesh, line).fails(3, "gave no answer");
+    }
+}

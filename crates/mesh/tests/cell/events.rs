@@ -7,7 +7,7 @@ use tallyguard_protocol::event::Event;
 use tallyguard_protocol::frame::{Caller, Request};
 use tallyguard_protocol::ids::{Hash, MachineTag, MemberId, OwnerId};
 use tallyguard_protocol::order::Action;
-use tallyguard_protocol::record::{AlarmReason, Command, Sender};
+use tallyguard_protocol::record::{AlarmReason, Command, Record, Sender};
 
 fn events_on(cell: &mut Cell, member: MemberId) -> Vec<Event> {
     let request = AdminRequest::Events { nonce: Hash::random(), after: 0 };
@@ -56,6 +56,9 @@ fn each_claim_fencing_and_refusal_is_recorded_once_however_many_voters_see_it() 
     }
     cell.order(Action::Destroy(vec![first.volume])).unwrap();
     ask_every_voter(&mut cell, second, Command::Head);
+    cell.order(Action::VolumeLimit(1)).unwrap();
+    let extra = cell.caller("b");
+    ask_every_voter(&mut cell, extra, claim(Record::UNBORN));
 
     let expected = [
         (first, "claimed", None),
@@ -65,6 +68,7 @@ fn each_claim_fencing_and_refusal_is_recorded_once_however_many_voters_see_it() 
         (first, "fenced", Some("fenced")),
         (old, "refused", Some("version_too_low")),
         (second, "refused", Some("destroyed")),
+        (extra, "refused", Some("cell_full")),
     ];
     let recorded = events(&mut cell);
     assert_eq!(recorded.len(), expected.len(), "{recorded:#?}");

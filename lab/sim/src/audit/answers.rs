@@ -132,6 +132,9 @@ impl World {
         if by_owner && matches!(asked.request.command, Command::Advance { .. }) {
             self.check_acceptances(id, volume, standing)?;
         }
+        if by_owner {
+            self.audit.events.check_claim_is_recorded(asked.request.caller.sender.owner)?;
+        }
         if is_news {
             self.check_durability(id, volume, rank)?;
             self.volumes[volume].home = match standing {

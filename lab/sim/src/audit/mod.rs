@@ -6,11 +6,13 @@
 //! | `records` | All that cells have shown of one volume fits one history, in whatever order it came |
 //! | `durability` | Enough nodes have synced what an answer shows |
 //! | `floors` | A floor binds from its receipt on |
+//! | `events` | The record of claims, fencings and refusals |
 //! | `cells` | Activations, recovery plans, dismissals, and where volumes end up |
 
 mod answers;
 mod cells;
 mod durability;
+mod events;
 mod floors;
 mod records;
 
@@ -23,6 +25,7 @@ pub struct Audit {
     volumes: BTreeMap<usize, records::Shown>,
     syncs: durability::Syncs,
     floors: floors::Floors,
+    events: events::Events,
     /// The furthest term and index that an identity had applied when it told anyone anything.
     promised: BTreeMap<CellId, (u64, u64)>,
 }

@@ -153,7 +153,9 @@ impl World {
             Output::Busy(ticket) => self.turn_away(id, ticket, Kind::Busy),
             Output::Redirect(ticket) => self.turn_away(id, ticket, Kind::Redirect),
             Output::Admin { ticket, reply } => self.admin_replied(id, ticket, reply),
-            Output::Events { .. } => {}
+            Output::Events { events, .. } => {
+                events.into_iter().for_each(|event| self.audit_event(id, event))
+            }
             Output::Ship { addresses, request } => self.ship(id, &addresses, request),
             Output::ForgetPredecessors => {
                 self.audit_activated(id, "deleted its predecessors' logs");
