@@ -7,19 +7,22 @@ use crate::node::NodeJob;
 use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tallyguard_platform::Measurer;
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::manifest::{Role, SignedManifest};
 use tallyguard_protocol::status::RestartObstacle;
 
 const PLATFORM_TIMEOUT: Duration = Duration::from_secs(2);
+/// A founding or an upgrade makes an obstacle for a moment, which is not worth a warning.
+const LOG_AFTER: Duration = Duration::from_secs(5);
 
-/// Makes the checks that a launch would, and logs each change in the result.
+/// Makes the checks that a launch would, and logs each obstacle that lasts.
 #[derive(Default)]
 pub(crate) struct RestartCheck {
     measurer: Measurer,
-    last: Option<RestartObstacle>,
+    obstructed_since: Option<Instant>,
+    logged: Option<RestartObstacle>,
 }
 
 impl RestartCheck {
@@ -31,7 +34,10 @@ impl RestartCheck {
     ) -> Option<RestartObstacle> {
         let found = self.check(job, can_join).err();
         let obstacle = found.as_ref().map(|(obstacle, _)| *obstacle);
-        if std::mem::replace(&mut self.last, obstacle) != obstacle {
+        self.obstructed_since =
+            obstacle.map(|_| self.obstructed_since.unwrap_or_else(Instant::now));
+        let is_brief = self.obstructed_since.is_some_and(|since| since.elapsed() < LOG_AFTER);
+        if !is_brief && std::mem::replace(&mut self.logged, obstacle) != obstacle {
             match found {
                 Some((obstacle, why)) => {
                     tracing::warn!(why = format!("{why:#}"), "the node {obstacle}")

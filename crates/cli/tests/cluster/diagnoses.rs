@@ -35,6 +35,8 @@ fn a_node_that_could_not_restart_is_named_before_it_crashes() {
     assert_eq!(can_restart_given(&mut operator, json!("manifest")), 0);
     let printed = operator.shell("tallyguard status");
     assert!(printed.contains("seats [1] would not come back after a crash"), "{printed}");
+    let log = || fs::read_to_string(operator.path("node-1/node.log")).unwrap();
+    eventually("the log has the details", || log().contains("signed for the image").then_some(()));
 
     for (mishap, obstacle) in [
         ("cp node.manifest node-1; rm node-1/mesh/cells/main/charter.json", "mesh_directory"),
