@@ -8,7 +8,7 @@ use crate::settings::MAX_UPSTREAMS;
 use mio::Registry;
 use mio::event::Event;
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::time::Instant;
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
@@ -26,8 +26,8 @@ struct Agent {
     touched: bool,
 }
 
-/// Hands parcels to a closure. Programs in the process have no use for notices.
-struct Callback<F>(F);
+/// Hands parcels to a closure, and keeps the notices that are for every program.
+struct Callback<F>(F, Vec<(Route, Notice)>);
 
 impl<F: FnMut(ClientId, Parcel)> Downlinks for Callback<F> {
     fn send(&mut self, client: ClientId, parcel: Parcel) {
@@ -36,7 +36,9 @@ impl<F: FnMut(ClientId, Parcel)> Downlinks for Callback<F> {
         }
     }
 
-    fn announce(&mut self, _: Route, _: Notice) {}
+    fn announce(&mut self, route: Route, notice: Notice) {
+        self.1.push((route, notice));
+    }
 }
 
 /// Each pass of the caller's loop polls until [`Self::wake_at`], gives events to [`Self::ready`],
@@ -53,6 +55,8 @@ pub struct Agents {
     touched: Vec<AgentId>,
     /// Parcels that `send` found no room for.
     refused: Vec<(AgentId, ClientId, Route, u64)>,
+    /// The latest that have not been taken.
+    notices: BTreeMap<(AgentId, Route), Notice>,
 }
 
 impl Agents {
@@ -67,6 +71,7 @@ impl Agents {
             awake: Vec::new(),
             touched: Vec::new(),
             refused: Vec::new(),
+            notices: BTreeMap::new(),
         }
     }
 
@@ -88,9 +93,10 @@ impl Agents {
         now: Instant,
     ) -> Result<(), Violation> {
         self.touch(agent);
-        let mut down = Callback(|client, busy: Parcel| {
-            self.refused.push((agent, client, busy.route, busy.tag))
-        });
+        let mut down = Callback(
+            |client, busy: Parcel| self.refused.push((agent, client, busy.route, busy.tag)),
+            Vec::new(),
+        );
         let (relay, mut wiring) = self.agents[agent].uplinked.wired(&self.registry, &mut down);
         relay.client_sent(program, parcel, now, &mut wiring)
     }
@@ -126,12 +132,20 @@ impl Agents {
             }
         }
         while let Some(id) = self.awake.pop() {
-            let mut down = Callback(|program, parcel: Parcel| deliver(id, program, parcel));
+            let mut down =
+                Callback(|program, parcel: Parcel| deliver(id, program, parcel), Vec::new());
             self.agents[id].uplinked.turn(now, &mut self.scratch, &self.registry, &mut down);
+            self.notices.extend(down.1.into_iter().map(|(route, notice)| ((id, route), notice)));
             self.agents[id].awake = false;
             self.touch(id);
         }
         self.flush(now);
+    }
+
+    /// What agents have announced to all of their programs since the last call.
+    pub fn take_notices(&mut self) -> impl Iterator<Item = (AgentId, Route, Notice)> + use<> {
+        let notices = std::mem::take(&mut self.notices).into_iter();
+        notices.map(|((agent, route), notice)| (agent, route, notice))
     }
 
     /// Writes what each agent has gathered to its sockets.

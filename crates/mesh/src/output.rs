@@ -2,6 +2,7 @@
 
 use crate::log::LogRecord;
 use crate::message::PeerMessage;
+use tallyguard_protocol::activation::SignedActivation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::CellCard;
 use tallyguard_protocol::event::RecordedEvent;
@@ -17,6 +18,8 @@ pub enum Output<T> {
     Chartered(CellCard),
     /// The node holds the cell's state, and may check frames and answer hellos.
     Admitted(CellSecret),
+    /// Show this to any program that asks.
+    Activated(Box<SignedActivation>),
     /// The routing hint has changed.
     Notice(Notice),
     /// Send this over an attested link. It may be lost.

@@ -136,6 +136,7 @@ impl Driver {
             }
             Output::Ship { addresses, request } => self.courier.ship(addresses, request),
             Output::Chartered(card) => self.enter_cell(card)?,
+            Output::Activated(activation) => self.doors.show_activation(&activation),
             Output::Admitted(secret) => self.serve_programs(&secret),
             Output::Exit(reason) => return Ok(Some(reason)),
         }

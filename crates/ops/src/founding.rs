@@ -14,7 +14,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
-use tallyguard_protocol::cell::{Charter, GenesisRules, Seat};
+use tallyguard_protocol::cell::{Charter, GenesisRules, RecoveryRule, Seat};
 use tallyguard_protocol::founding::{DraftError, Offer, check_offer, draft_genesis, redraft};
 use tallyguard_protocol::ids::{CellId, Hash, SeatId};
 use tallyguard_protocol::token::Quote;
@@ -71,7 +71,7 @@ pub fn define(
     mesh: &MeshDir,
     cell: &Cell,
     voters: u8,
-    recovery_allowed: bool,
+    recovery: RecoveryRule,
 ) -> Result<GenesisRules> {
     if exists(&cell.rules_path())? {
         return Err(invalid!("cell {} is already defined, and its rules never change", cell.name));
@@ -80,7 +80,7 @@ pub fn define(
         authority: mesh.authority.clone(),
         seats: cell.seats.iter().map(|seat| enrolled_seat(mesh, seat)).collect::<Result<_>>()?,
         voters,
-        recovery_allowed,
+        recovery,
         nonce: Hash::random(),
     };
     rules.check().map_err(|error| invalid!("cell {}: {error}", cell.name))?;

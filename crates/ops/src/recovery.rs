@@ -4,6 +4,7 @@ use crate::cell::{Cell, complaint};
 use crate::document::Document;
 use crate::founding::{Offers, Proposal, enrolled_seat};
 use crate::keys::ForRoots;
+use crate::orders::Leader;
 use crate::receipts::Receipts;
 use crate::succession::Succession;
 use crate::waiting::retry;
@@ -13,7 +14,8 @@ use serde::Serialize;
 use std::path::Path;
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
-use tallyguard_protocol::cell::Charter;
+use tallyguard_protocol::authority::Signer;
+use tallyguard_protocol::cell::{Charter, RecoveryRule};
 use tallyguard_protocol::disk::DiskFault;
 use tallyguard_protocol::founding::{DraftError, Offer, OwnerRecords, Reach, draft_recovery};
 use tallyguard_protocol::ids::{MachineTag, SeatId};
@@ -21,11 +23,14 @@ use tallyguard_protocol::order::Halt;
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::token::Quote;
 
+/// How long a cell is given to show that it still has a majority.
+const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
+
 impl Document for ForRoots<Halt> {
     const FORMAT: &'static str = "halt order";
 }
 
-/// The order for the roots to sign, if any node of the cell is still running.
+/// The order for the roots to sign, which halts even a cell that still serves.
 pub fn draft_halt(cell: &Cell) -> Result<ForRoots<Halt>> {
     let statement = Signed::draft(Halt { cell: recoverable(cell)?.id() });
     Ok(ForRoots { authority: cell.authority.clone(), statement })
@@ -46,19 +51,40 @@ pub fn halt(cell: &Cell, order: Signed<Halt>, timeout: Duration) -> Result<Vec<(
     if halt.cell != recoverable(cell)?.id() {
         return Err(invalid!("the halt order is for another identity than cell {}'s", cell.name));
     }
-    let replies = cell.ask_all(&AdminRequest::Halt(order), timeout);
+    Ok(send_halt(cell, &AdminRequest::Halt(order), timeout))
+}
+
+/// Halts the survivors of a cell that has lost its majority. This needs no root key.
+pub fn halt_survivors(
+    cell: &Cell,
+    signer: &Signer,
+    timeout: Duration,
+) -> Result<Vec<(SeatId, Halting)>> {
+    let halt = Halt { cell: recoverable(cell)?.id() };
+    // Nodes would refuse the order now, but their hosts could keep it for the next partition.
+    if Leader::of(cell.clone(), timeout.min(SIGN_OF_LIFE))?.review().is_ok() {
+        return Err(invalid!(
+            "cell {} has its majority, so only the roots can halt it; see `recover draft-halt`",
+            cell.name
+        ));
+    }
+    Ok(send_halt(cell, &AdminRequest::HaltIfClosed(Box::new(signer.sign(halt))), timeout))
+}
+
+fn send_halt(cell: &Cell, order: &AdminRequest, timeout: Duration) -> Vec<(SeatId, Halting)> {
+    let replies = cell.ask_all(order, timeout);
     let outcome = |reply| match reply {
         Ok(AdminReply::Done) => Halting::Done,
         Ok(AdminReply::HaltedInMemory(fault)) => Halting::InMemory(fault),
         other => Halting::Unconfirmed(complaint(&other)),
     };
-    Ok(replies.into_iter().map(|(seat, reply)| (seat.id, outcome(reply))).collect())
+    replies.into_iter().map(|(seat, reply)| (seat.id, outcome(reply))).collect()
 }
 
 /// The cell's charter, unless its rules forbid recovery or another identity has replaced it.
 pub fn recoverable(cell: &Cell) -> Result<Charter> {
     let charter = cell.charter()?;
-    if !charter.terms.rules.recovery_allowed {
+    if charter.terms.rules.recovery == RecoveryRule::Forbidden {
         return Err(DraftError::RecoveryForbidden.into());
     }
     Succession::of_cell(cell).check(&charter)?;

@@ -10,6 +10,7 @@ use std::fs::File;
 use std::io::Read;
 use std::path::Path;
 use tallyguard_protocol::authority::{Authority, Delegation};
+use tallyguard_protocol::cell::RecoveryRule;
 use tallyguard_protocol::founding::{LastOrder, PlanDetail, Recovery};
 use tallyguard_protocol::ids::{Hash, PublicKey, Signature};
 use tallyguard_protocol::keys::SigningKey;
@@ -167,7 +168,11 @@ pub fn describe_proposal(proposal: &Proposal) -> String {
     let (card, terms) = (proposal.charter.card.unverified(), &proposal.charter.terms);
     let Authority { roots, threshold, platform_root } = &terms.rules.authority;
     let occasion = if terms.recovery.is_some() { "The recovery of a cell" } else { "A new cell" };
-    let recoverable = if terms.rules.recovery_allowed { "allowed" } else { "forbidden for ever" };
+    let recoverable = match terms.rules.recovery {
+        RecoveryRule::Forbidden => "forbidden for ever",
+        RecoveryRule::Allowed => "allowed; programs follow a successor once it is activated",
+        RecoveryRule::WithNewManifests => "allowed; programs need new manifests for a successor",
+    };
     let mut lines = vec![
         format!("{occasion}."),
         format!("  identity       {}", card.id()),

@@ -63,7 +63,7 @@ impl Succession {
     /// Records `charter` as the one successor of its predecessor, for good.
     pub fn record(&self, charter: &Charter) -> Result<()> {
         let identity = Activation::of(charter);
-        let name = identity.succeeds.map_or("genesis".into(), |old| format!("after-{old}"));
+        let name = identity.succeeds().map_or("genesis".into(), |old| format!("after-{old}"));
         self.check(charter)?;
         self.prepare()?;
         match identity.create(&self.dir.join(format!("{name}.json"))) {

@@ -11,6 +11,7 @@ use std::io::{self, BufReader, BufWriter, Write};
 use std::pin::Pin;
 use std::process::ExitCode;
 use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, Mutex, Weak};
 use std::task::{Context, Poll, Waker};
 use tallyguard_sdk::{Code, Error, Volume};
 
@@ -73,6 +74,8 @@ fn serve<R: DeserializeOwned>(
     write_line(output, true, json!({"counter": volume.epoch(), "pid": std::process::id()}))?;
 
     let ((made, answers), (release, released)) = (mpsc::channel(), mpsc::channel());
+    let made = Arc::new(Mutex::new(made));
+    report_recovery(&volume, Arc::downgrade(&made));
     let reader = std::thread::spawn(move || {
         make_calls(|request| program(&volume, request), &made, &released).map(|()| volume)
     });
@@ -85,17 +88,31 @@ fn serve<R: DeserializeOwned>(
     Ok(ended)
 }
 
+/// Ends a program that is idle when its cell is recovered, with a last line that says why.
+fn report_recovery(volume: &Volume, made: Weak<Mutex<Sender<Answer>>>) {
+    let ending = volume.ended().without_asking();
+    std::thread::spawn(move || {
+        if let (error @ Error::Recovered, Some(made)) = (ending.wait(), made.upgrade()) {
+            // The writer may have ended already, on an answer with the same error.
+            let _ = made.lock().map(|made| made.send(Answer::ready(Err(error))));
+        }
+    });
+}
+
 fn make_calls<R: DeserializeOwned>(
     mut call: impl FnMut(R) -> Answer,
-    made: &Sender<Answer>,
+    made: &Mutex<Sender<Answer>>,
     released: &Receiver<usize>,
 ) -> io::Result<()> {
     let (mut input, mut held) = (BufReader::with_capacity(BUFFER, io::stdin()), 0);
     while let Some((request, bytes)) = requests::next(&mut input)? {
+        // Held during the call, so that no other line can pass for this request's answer.
+        let sender = made.lock().expect("no holder of the lock panics");
         let answer =
             request.map_or_else(|error| Answer::ready(Err(error)), &mut call).holding(bytes);
         held += answer.bytes;
-        made.send(answer).map_err(|_| io::ErrorKind::BrokenPipe)?;
+        sender.send(answer).map_err(|_| io::ErrorKind::BrokenPipe)?;
+        drop(sender);
         while held > BUDGET {
             held -= released.recv().map_err(|_| io::ErrorKind::BrokenPipe)?;
         }

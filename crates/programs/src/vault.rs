@@ -9,7 +9,7 @@ use ed25519_dalek::{Signer, SigningKey};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tallyguard_sdk::protocol::{PublicKey, Secret};
-use tallyguard_sdk::{Error, View, Volume};
+use tallyguard_sdk::{Error, Proof, View, Volume};
 
 #[derive(Deserialize)]
 #[serde(tag = "op", rename_all = "snake_case", deny_unknown_fields)]
@@ -86,5 +86,7 @@ fn prove_deleted(volume: &Volume, name: &str, nonce: &str) -> Result<Value, Erro
         return Err(Error::BadRequest(format!("the key {name:?} has not been deleted")));
     }
     let record = json!(["deleted", name, key.public, nonce]).to_string();
-    Ok(json!({"quote": volume.attest(record.as_bytes()).wait()?, "record": record}))
+    let Proof { quote, position } = volume.prove(record.as_bytes()).wait()?;
+    let counter = position.unverified().counter;
+    Ok(json!({"quote": quote, "position": position, "counter": counter, "record": record}))
 }

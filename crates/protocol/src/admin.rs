@@ -1,6 +1,7 @@
 //! What operators and other cells ask of a node. Each request only reads, or is signed.
 
 use crate::activation::SignedActivation;
+use crate::authority::Delegated;
 use crate::cell::Charter;
 use crate::disk::DiskFault;
 use crate::event::RecordedEvent;
@@ -38,6 +39,8 @@ pub enum AdminRequest {
     Events { nonce: Hash, after: u64 },
     /// Any member answers with [`AdminReply::Volumes`]: the first of those that follow `after`.
     Volumes { nonce: Hash, after: Option<VolumeId> },
+    /// Like [`Self::Halt`], by a signing key. A node that has a majority in reach refuses it.
+    HaltIfClosed(Box<Delegated<Halt>>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -80,6 +80,46 @@ pub fn check_seats(seats: &[&Seat], voters: u8) -> Result<(), BadRules> {
     if usable < voters { Err(BadRules::Zones) } else { Ok(()) }
 }
 
+/// What a cell allows once it has lost its majority.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self", rename_all = "snake_case")]
+pub enum RecoveryRule {
+    Forbidden,
+    /// Programs follow the activation of a successor.
+    Allowed,
+    /// Programs refuse a successor until they have manifests that pin it.
+    WithNewManifests,
+}
+
+// Release 0.1 had a boolean here. The first two variants have its bytes, and keep its JSON.
+impl Serialize for RecoveryRule {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self {
+            Self::Forbidden | Self::Allowed => serializer.serialize_bool(*self == Self::Allowed),
+            Self::WithNewManifests => Self::serialize(self, serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for RecoveryRule {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        #[serde(untagged, expecting = "true, false or \"with_new_manifests\"")]
+        enum Json {
+            IsAllowed(bool),
+            Named(#[serde(with = "RecoveryRule")] RecoveryRule),
+        }
+        if !deserializer.is_human_readable() {
+            return Self::deserialize(deserializer);
+        }
+        Ok(match Json::deserialize(deserializer)? {
+            Json::IsAllowed(false) => Self::Forbidden,
+            Json::IsAllowed(true) => Self::Allowed,
+            Json::Named(rule) => rule,
+        })
+    }
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GenesisRules {
@@ -87,7 +127,8 @@ pub struct GenesisRules {
     /// The first `voters` of these vote at first; the rest are spares.
     pub seats: Vec<Seat>,
     pub voters: u8,
-    pub recovery_allowed: bool,
+    #[serde(rename = "recovery_allowed")]
+    pub recovery: RecoveryRule,
     pub nonce: Hash,
 }
 
@@ -193,6 +234,13 @@ impl Charter {
 
     pub fn reference(&self) -> CellRef {
         self.card.unverified().reference()
+    }
+
+    /// The identities that this one was recovered from, the latest first.
+    pub fn predecessors(&self) -> Vec<CellId> {
+        let Some(plan) = &self.terms.recovery else { return Vec::new() };
+        let earlier = plan.detail.iter().flat_map(|detail| &detail.earlier);
+        std::iter::once(&plan.from).chain(earlier).copied().collect()
     }
 
     /// Such a plan was checked against nothing but the logs, and its cell needed no activation.

@@ -2,7 +2,10 @@
 //!
 //! The node keeps nothing. It need not know that a hello is fresh, since only the launch key in
 //! the hello's token can read the welcome.
+//!
+//! If a later identity than the pinned one answers, the program then asks for its activation.
 
+use crate::activation::{self, NotFollowed, Pin};
 use crate::authority::Authority;
 use crate::cell::{CellCard, CellRef};
 use crate::frame::{Caller, Session, SessionRoot};
@@ -51,6 +54,16 @@ pub enum HandshakeError {
     Refused(String),
     #[error("the mesh is cell {found}, but this program is pinned to cell {pinned}")]
     WrongCell { pinned: CellId, found: CellId },
+    /// Not a failure. Send [`Greeting::hello`] again, which now asks for the activation.
+    #[error(
+        "a later identity than the pinned one has answered, and has yet to show its activation"
+    )]
+    NeedsActivation,
+    /// The welcome may be an abandoned identity's, so start a new handshake.
+    #[error("the identity that answered is not the one that has been activated")]
+    OtherActivated,
+    #[error("the mesh is cell {found}, but this program is pinned to cell {pinned}, and {why}")]
+    NotFollowed { pinned: CellId, found: CellId, why: NotFollowed },
 }
 
 fn noise(key: &[u8; 32]) -> snow::Builder<'_> {
@@ -88,6 +101,11 @@ pub struct Greeting {
     hello: Vec<u8>,
     authority: Authority,
     pinned: CellRef,
+    signer_serial: u32,
+    /// The identity that answered, once its node has been verified.
+    card: Option<CellCard>,
+    /// What a later identity offered. It is released only by that identity's activation.
+    held: Option<Result<Session, String>>,
 }
 
 impl Greeting {
@@ -97,21 +115,56 @@ impl Greeting {
         let mut noise = Box::new(noise(&key).build_initiator().expect("the pattern has its keys"));
         let hello = write(&mut noise, &credentials.token)?;
         let authority = credentials.identity().manifest.origin.authority.clone();
-        Ok(Self { noise, hello, authority, pinned: cell })
+        let signer_serial = credentials.identity().signer_serial;
+        Ok(Self { noise, hello, authority, pinned: cell, signer_serial, card: None, held: None })
     }
 
-    /// The first message. It may be resent, to any node.
+    /// The message to send. It may be resent, to any node.
     pub fn hello(&self) -> &[u8] {
-        &self.hello
+        if self.held.is_some() { activation::QUERY } else { &self.hello }
     }
 
-    /// After [`HandshakeError::Unreadable`] this may be called again with another message.
-    /// Any other error ends the handshake.
-    pub fn finish(&mut self, welcome: &[u8]) -> Result<Session, HandshakeError> {
+    /// The identity that the session is with, once [`Self::finish`] has succeeded.
+    pub fn card(&self) -> Option<&CellCard> {
+        self.card.as_ref()
+    }
+
+    /// After [`HandshakeError::Unreadable`] or [`HandshakeError::NeedsActivation`] this may be
+    /// called again with another message. Any other error ends the handshake.
+    pub fn finish(&mut self, message: &[u8]) -> Result<Session, HandshakeError> {
+        let session = match self.card.as_ref().map(CellCard::id) {
+            Some(found) => self.take_activation(found, message)?,
+            None if message.starts_with(activation::QUERY) => {
+                return Err(HandshakeError::Unreadable);
+            }
+            None => self.take_welcome(message)?,
+        };
+        session.map_err(HandshakeError::Refused)
+    }
+
+    fn take_activation(
+        &mut self,
+        found: CellId,
+        answer: &[u8],
+    ) -> Result<Result<Session, String>, HandshakeError> {
+        let signed = activation::verify_answer(answer, &self.authority);
+        let signed = signed.ok_or(HandshakeError::Unreadable)?;
+        if signed.unverified().cell != found {
+            return Err(HandshakeError::OtherActivated);
+        }
+        let pin = Pin { cell: self.pinned.id, signer_serial: self.signer_serial };
+        let followed = signed.unverified().check_followed_from(pin, signed.signer_serial());
+        followed.map_err(|why| HandshakeError::NotFollowed { pinned: pin.cell, found, why })?;
+        self.held.take().ok_or(HandshakeError::Unreadable)
+    }
+
+    fn take_welcome(&mut self, welcome: &[u8]) -> Result<Result<Session, String>, HandshakeError> {
         let (Introduction { token, card, endorsement }, session): Welcome =
             read(&mut self.noise, welcome)?;
-        if card.id() != self.pinned.id {
-            return Err(HandshakeError::WrongCell { pinned: self.pinned.id, found: card.id() });
+        let found = card.reference();
+        let may_be_successor = found.route == self.pinned.route && card.generation > 0;
+        if found.id != self.pinned.id && !may_be_successor {
+            return Err(HandshakeError::WrongCell { pinned: self.pinned.id, found: found.id });
         }
         let origin = &token.unverified().manifest.origin;
         if origin.authority != self.authority || origin.lineage() != card.lineage {
@@ -121,7 +174,12 @@ impl Greeting {
         if endorsement.verify(card.key)?.0 != node.key {
             return Err(Untrusted::BorrowedToken.into());
         }
-        session.map_err(HandshakeError::Refused)
+        self.card = Some(card);
+        if found.id == self.pinned.id {
+            return Ok(session);
+        }
+        self.held = Some(session);
+        Err(HandshakeError::NeedsActivation)
     }
 }
 

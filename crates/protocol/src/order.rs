@@ -174,7 +174,7 @@ pub enum OrderRefused {
     TooManyRevoked,
 }
 
-/// The roots' order that a cell's survivors write out their memory and stop, before a recovery.
+/// The order that a cell's survivors write out their memory and stop, before a recovery.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Halt {

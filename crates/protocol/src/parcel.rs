@@ -6,6 +6,7 @@
 use crate::frame::MAX_FRAME;
 use crate::handshake::MAX_HANDSHAKE;
 use crate::ids::{Route, prefix};
+use crate::record::{GENERATION_SHIFT, generation_of};
 use crate::wire::{Malformed, PARCEL};
 use serde::{Deserialize, Serialize};
 
@@ -20,9 +21,9 @@ pub enum Kind {
     Request,
     /// A [`crate::frame::Reply`].
     Reply,
-    /// A handshake's first message, for any node.
+    /// A handshake's first message or an [`crate::activation::QUERY`], for any node.
     Hello,
-    /// A handshake's second message.
+    /// The answer to either.
     Welcome,
     /// No body. The tagged parcel was shed; send it again later.
     Busy,
@@ -73,6 +74,18 @@ pub struct Notice {
     /// It takes requests. Of several that say so, the highest term is the newest.
     pub leads: bool,
     pub term: u64,
+}
+
+impl Notice {
+    /// The term of a node whose identity is of this generation. Release 0.1 gave its Raft term.
+    pub fn term_of(generation: u16) -> u64 {
+        u64::from(generation) << GENERATION_SHIFT
+    }
+
+    /// A higher one than a program's own is a sign that its cell has been recovered.
+    pub fn generation(&self) -> u16 {
+        generation_of(self.term)
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -1,7 +1,7 @@
 //! A whole fleet's keys from one seed, for tests and the simulator.
 
 use crate::authority::{Authority, Delegation, Signer};
-use crate::cell::{CellRef, Charter, GenesisRules, Origin, Seat};
+use crate::cell::{CellRef, Charter, GenesisRules, Origin, RecoveryRule, Seat};
 use crate::founding::{Offer, draft_genesis};
 use crate::ids::Hash;
 use crate::keys::{CellSecret, Secret, SigningKey};
@@ -101,7 +101,7 @@ impl Testbed {
             authority: self.authority.clone(),
             seats: (0..u16::from(voters + spares)).map(|id| self.seat(id)).collect(),
             voters,
-            recovery_allowed: true,
+            recovery: RecoveryRule::Allowed,
             nonce: Hash(*self.secret().expose()),
         }
     }

@@ -2,10 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use tallyguard_protocol::authority::Authority;
-use tallyguard_protocol::ids::CellId;
+use tallyguard_protocol::ids::{CellId, Hash, Lineage};
 use tallyguard_protocol::manifest::Manifest;
-use tallyguard_protocol::signed::{Statement, Untrusted};
-use tallyguard_protocol::token::Quote;
+use tallyguard_protocol::signed::{Signed, Statement, Untrusted};
+use tallyguard_protocol::token::{Credentials, Quote};
 
 /// A program's word that it owned its volume after it had seen `challenge`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,13 +19,64 @@ impl Statement for Attestation {
     const KIND: &'static str = "attestation";
 }
 
+/// A quote, with the place in the volume's history at which it was made.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proof {
+    /// It can be checked alone, by a client of any release.
+    pub quote: Quote<Attestation>,
+    /// Signed by the same launch.
+    pub position: Signed<Position>,
+}
+
+/// A program's word on its volume's counter when it made an attestation.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Position {
+    /// The hash of the [`Attestation`].
+    pub attestation: Hash,
+    /// The last write that the program had made. The mesh has acked it.
+    pub counter: u64,
+}
+
+impl Statement for Position {
+    const KIND: &'static str = "position";
+}
+
+impl Proof {
+    pub(crate) fn new(credentials: &Credentials, attestation: Attestation, counter: u64) -> Self {
+        let position = Position { attestation: attestation.hash(), counter };
+        let position = Signed::by(position, &credentials.launch_key.signing());
+        Self { quote: credentials.quote(attestation), position }
+    }
+}
+
+/// What a client knows of a volume's cell: a [`Lineage`] or a [`CellId`].
+pub trait ExpectedCell {
+    /// Whether a program with this manifest is of that cell.
+    fn matches(&self, manifest: &Manifest) -> bool;
+}
+
+/// The lineage that the volume was born in. No recovery or move changes it.
+impl ExpectedCell for Lineage {
+    fn matches(&self, manifest: &Manifest) -> bool {
+        manifest.origin.lineage() == *self
+    }
+}
+
+/// The identity that the manifest pins. One signed after a recovery or a move pins another.
+impl ExpectedCell for CellId {
+    fn matches(&self, manifest: &Manifest) -> bool {
+        manifest.program().is_ok_and(|program| program.cell.id == *self)
+    }
+}
+
 /// Whom a client means to talk to.
 #[derive(Debug, Clone, Copy)]
-pub struct Expected<'a> {
-    /// The root keys of the fleet's owner.
+pub struct Expected<'a, Cell = CellId> {
+    /// The fleet's root keys and platform root.
     pub authority: &'a Authority,
-    /// The cell that the program's manifest pins.
-    pub cell: CellId,
+    /// See [`ExpectedCell`]. Give a [`Lineage`] unless the client must notice new manifests.
+    pub cell: Cell,
     /// The program's name in its manifest.
     pub program: &'a str,
     /// The volume's name.
@@ -48,7 +99,7 @@ pub enum BadAttestation {
     Unexpected(&'static str),
 }
 
-impl Expected<'_> {
+impl<Cell: ExpectedCell> Expected<'_, Cell> {
     /// Checks an answer to `challenge`, and returns the manifest that the program runs.
     ///
     /// # Errors
@@ -62,7 +113,7 @@ impl Expected<'_> {
         let (manifest, program) = (identity.manifest, identity.manifest.program()?);
         let checks = [
             ("challenge", attestation.challenge == challenge),
-            ("cell", program.cell.id == self.cell),
+            ("cell", self.cell.matches(manifest)),
             ("program", program.name == self.program),
             ("volume", program.volume == self.volume),
             ("security version", manifest.security_version >= self.min_security_version),
@@ -71,6 +122,19 @@ impl Expected<'_> {
         match checks.into_iter().find(|(_, holds)| !holds) {
             Some((what, _)) => Err(BadAttestation::Unexpected(what)),
             None => Ok(manifest),
+        }
+    }
+
+    /// Like [`Self::verify`], and returns the proof's counter.
+    ///
+    /// # Errors
+    /// Those of [`Self::verify`], and the same if the counter was not signed with this quote.
+    pub fn verify_proof(&self, proof: &Proof, challenge: &[u8]) -> Result<u64, BadAttestation> {
+        self.verify(&proof.quote, challenge)?;
+        let position = proof.position.verify(proof.quote.token.unverified().key.signing)?;
+        match position.attestation == proof.quote.statement.unverified().hash() {
+            true => Ok(position.counter),
+            false => Err(BadAttestation::Unexpected("position")),
         }
     }
 }

@@ -121,6 +121,14 @@ impl Volume {
         self.0.attest(challenge).wait()
     }
 
+    /// See [`crate::Volume::prove`].
+    ///
+    /// # Errors
+    /// Those of [`Self::attest`].
+    pub fn prove(&self, challenge: impl Into<Vec<u8>>) -> Result<crate::Proof, Error> {
+        self.0.prove(challenge).wait()
+    }
+
     /// Blocks until this instance has ended. See [`crate::Volume::ended`].
     pub fn ended(&self) -> Error {
         self.0.ended().wait()

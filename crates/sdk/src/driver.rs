@@ -5,7 +5,8 @@
 
 use crate::disk::{Disk, DiskOp, DiskResult, Lane};
 use crate::instance::{BareInstance, Booted, CallKind, Instance, Launch, Output, Purpose, Ticket};
-use crate::{Attestation, Error, Link, Options, Pending, Refusal};
+use crate::recovery_watch::RecoveryWatch;
+use crate::{Attestation, Error, Link, Options, Pending, Proof, Refusal};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::task::{Poll, Waker};
@@ -15,6 +16,10 @@ use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::parcel::{Kind, Parcel};
 use tallyguard_protocol::token::{Credentials, Quote};
+use tallyguard_protocol::{activation, wire};
+
+/// A relay takes two hellos with one tag for the same parcel.
+const QUERY_TAG: u64 = 1;
 
 pub(crate) struct Driver {
     state: Mutex<State>,
@@ -28,11 +33,13 @@ pub(crate) struct State {
     /// Wiped when the instance ends.
     credentials: Option<Arc<Credentials>>,
     greeting: Option<Box<(CellRef, Greeting)>>,
+    /// For the cell that the last handshake was with.
+    recovery: Option<RecoveryWatch>,
     opener: Option<Waker>,
     /// In the order of their calls, which is the order in which they end.
     waiters: VecDeque<(Ticket, Waker)>,
-    /// Those who wait for the instance to end.
-    watchers: BTreeMap<u64, Waker>,
+    /// Those who wait for the instance to end, and whether each has it ask the mesh.
+    watchers: BTreeMap<u64, (Waker, bool)>,
     next_watcher: u64,
     tick_requested: bool,
 }
@@ -77,6 +84,7 @@ impl Driver {
             instance,
             credentials: Some(Arc::new(credentials)),
             greeting: None,
+            recovery: None,
             opener: None,
             waiters: VecDeque::new(),
             watchers: BTreeMap::new(),
@@ -148,12 +156,21 @@ impl Driver {
     }
 
     pub fn attest(self: &Arc<Self>, challenge: Vec<u8>) -> Pending<Quote<Attestation>> {
+        self.sign_as_owner(|credentials, _| credentials.quote(Attestation { challenge }))
+    }
+
+    pub fn prove(self: &Arc<Self>, challenge: Vec<u8>) -> Pending<Proof> {
+        self.sign_as_owner(|launch, counter| Proof::new(launch, Attestation { challenge }, counter))
+    }
+
+    /// Releases what `sign` makes once the mesh has confirmed the owner and acked that counter.
+    fn sign_as_owner<T>(self: &Arc<Self>, sign: impl FnOnce(&Credentials, u64) -> T) -> Pending<T> {
         let taken = self
             .step(|state| Ok((state.credentials()?, state.instance.take_call(CallKind::Read)?)));
-        let quote = |(credentials, ticket): (Arc<Credentials>, _)| {
-            (Ok(credentials.quote(Attestation { challenge })), ticket)
+        let signed = |(credentials, ticket): (Arc<Credentials>, Ticket)| {
+            (Ok(sign(&credentials, ticket.counter)), ticket)
         };
-        Pending::new(self, taken.map(quote), |_, _| ())
+        Pending::new(self, taken.map(signed), |_, _| ())
     }
 
     /// A secret that every launch on this volume derives alike.
@@ -198,12 +215,12 @@ impl State {
         self.next_watcher
     }
 
-    pub fn set_watcher(&mut self, watcher: u64, waker: Option<Waker>) {
+    pub fn set_watcher(&mut self, watcher: u64, waker: Option<(Waker, bool)>) {
         match waker.filter(|_| self.instance.ended().is_none()) {
             Some(waker) => self.watchers.insert(watcher, waker),
             None => self.watchers.remove(&watcher),
         };
-        self.instance.set_watched(!self.watchers.is_empty());
+        self.instance.set_watched(self.watchers.values().any(|(_, asks)| *asks));
     }
 
     fn effects(&mut self) -> Vec<Effect> {
@@ -217,13 +234,19 @@ impl State {
                 Output::Disk(lane, op) => Some(Effect::Disk(lane, op)),
             });
         }
-        if !self.tick_requested && self.instance.wants_tick() {
+        if let Some(route) = self.recovery.as_mut().and_then(RecoveryWatch::take_query) {
+            let body = activation::QUERY.to_vec();
+            effects.push(Effect::Send { kind: Kind::Hello, route, tag: QUERY_TAG, body });
+        }
+        let watch_wants_tick = self.recovery.as_ref().is_some_and(RecoveryWatch::wants_tick);
+        if !self.tick_requested && (self.instance.wants_tick() || watch_wants_tick) {
             self.tick_requested = true;
             effects.push(Effect::RequestTick);
         }
         if self.instance.ended().is_some() {
-            (self.credentials, self.greeting) = (None, None);
-            effects.extend(std::mem::take(&mut self.watchers).into_values().map(Effect::Wake));
+            (self.credentials, self.greeting, self.recovery) = (None, None, None);
+            let watchers = std::mem::take(&mut self.watchers).into_values();
+            effects.extend(watchers.map(|(waker, _)| Effect::Wake(waker)));
         }
         let Self { instance, opener, waiters, .. } = self;
         effects.extend(opener.take_if(|_| instance.boot_needs_caller()).map(Effect::Wake));
@@ -243,15 +266,44 @@ impl State {
             self.greeting = Some(Box::new((cell, greeting)));
         }
         let body = self.greeting.as_ref()?.1.hello().to_vec();
-        Some(Effect::Send { kind: Kind::Hello, route: cell.route, tag: 0, body })
+        let tag = if body == activation::QUERY { QUERY_TAG } else { 0 };
+        Some(Effect::Send { kind: Kind::Hello, route: cell.route, tag, body })
     }
 
     fn welcome(&mut self, welcome: &[u8]) {
-        let Some((cell, greeting)) = self.greeting.as_deref_mut() else { return };
+        let Some((cell, greeting)) = self.greeting.as_deref_mut() else {
+            return self.take_activation(welcome);
+        };
         let (cell, session) = (*cell, greeting.finish(welcome));
-        if !matches!(session, Err(HandshakeError::Unreadable)) {
-            self.greeting = None;
-            self.instance.greeted(cell, session);
+        if session.is_ok() {
+            self.recovery = greeting.card().map(RecoveryWatch::new);
+            // An owner that follows a move into a successor has no claim there, but is not fenced.
+            let is_successor = greeting.card().is_some_and(|card| card.id() != cell.id);
+            if is_successor && self.instance.booted().is_some() {
+                return self.instance.cell_recovered();
+            }
+        }
+        match session {
+            Err(HandshakeError::Unreadable) => return,
+            Err(HandshakeError::NeedsActivation) => {}
+            _ => self.greeting = None,
+        }
+        self.instance.greeted(cell, session);
+    }
+
+    fn take_activation(&mut self, answer: &[u8]) {
+        let Some((watch, credentials)) = self.recovery.as_ref().zip(self.credentials.as_ref())
+        else {
+            return;
+        };
+        if watch.shows_recovery(answer, &credentials.identity().manifest.origin.authority) {
+            self.instance.cell_recovered();
+        }
+    }
+
+    fn take_notice(&mut self, parcel: Parcel<'_>) {
+        if let (Some(watch), Ok(notice)) = (&mut self.recovery, wire::PARCEL.decode(parcel.body)) {
+            watch.take_notice(parcel.route, notice);
         }
     }
 }
@@ -264,7 +316,11 @@ impl Inbox {
     /// Takes a parcel from the mesh. One that is forged, repeated or late does no harm.
     pub fn receive(&self, parcel: Parcel<'_>) {
         step(&self.0, |state| match parcel.kind {
-            Kind::Reply => state.instance.receive(parcel.body),
+            Kind::Reply => {
+                state.recovery.iter_mut().for_each(RecoveryWatch::heard_reply);
+                state.instance.receive(parcel.body);
+            }
+            Kind::Notice => state.take_notice(parcel),
             Kind::Welcome => state.welcome(parcel.body),
             Kind::Busy | Kind::Redirect => state.instance.shed(),
             _ => {}
@@ -280,6 +336,7 @@ impl Inbox {
     pub fn tick(&self) {
         step(&self.0, |state| {
             state.tick_requested = false;
+            state.recovery.iter_mut().for_each(RecoveryWatch::tick);
             state.instance.tick();
         });
     }

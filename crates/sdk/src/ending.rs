@@ -14,11 +14,23 @@ use std::task::{Context, Poll};
 pub struct Ending {
     driver: Arc<Driver>,
     watcher: u64,
+    asks: bool,
 }
 
 impl Ending {
     pub(crate) fn new(driver: &Arc<Driver>) -> Self {
-        Self { driver: driver.clone(), watcher: driver.step(|state| state.new_watcher()) }
+        Self {
+            driver: driver.clone(),
+            watcher: driver.step(|state| state.new_watcher()),
+            asks: true,
+        }
+    }
+
+    /// Sends nothing while the instance is idle. It still learns of a recovery from its relay, but
+    /// of a newer instance only at its next call.
+    pub fn without_asking(mut self) -> Self {
+        self.asks = false;
+        self
     }
 
     /// Blocks this thread until the instance ends.
@@ -32,7 +44,7 @@ impl Future for Ending {
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Error> {
         self.driver.step(|state| {
-            state.set_watcher(self.watcher, Some(context.waker().clone()));
+            state.set_watcher(self.watcher, Some((context.waker().clone(), self.asks)));
             state.instance.ended().cloned().map_or(Poll::Pending, Poll::Ready)
         })
     }

@@ -31,6 +31,9 @@ pub enum Error {
     /// Stop. This instance has wiped its keys and state.
     #[error("a newer instance owns the volume; this one must stop")]
     Fenced,
+    /// Exit, so that a supervisor launches the program again. This instance has ended.
+    #[error("the cell has been recovered under a new identity; launch the program again")]
+    Recovered,
     /// Stop, and tell a person. The host or the deployment is wrong, and a retry will not help.
     #[error("{message}")]
     Alarm {
@@ -171,7 +174,7 @@ impl Error {
     /// The error's stable name. A write in doubt has that of its cause.
     pub fn code(&self) -> Code {
         match self {
-            Self::Unavailable(_) => Code::Unavailable,
+            Self::Unavailable(_) | Self::Recovered => Code::Unavailable,
             Self::InDoubt(cause) => cause.code(),
             Self::Fenced => Code::Fenced,
             Self::Alarm { reason, .. } => (*reason).into(),

@@ -42,6 +42,7 @@ pub mod limits;
 mod link;
 mod os;
 mod pending;
+mod recovery_watch;
 mod store;
 #[cfg(feature = "testbed")]
 pub mod testbed;
@@ -49,7 +50,7 @@ mod transaction;
 mod volume;
 mod wiped;
 
-pub use attest::{Attestation, BadAttestation, Expected};
+pub use attest::{Attestation, BadAttestation, Expected, ExpectedCell, Position, Proof};
 pub use disk::{Disk, DiskOp, DiskReply, DiskResult, FileKind, FileName, Lane};
 pub use driver::{Completion, Inbox};
 pub use ending::Ending;
@@ -75,7 +76,7 @@ pub mod protocol {
     pub use tallyguard_protocol::cell::CellRef;
     pub use tallyguard_protocol::frame::Session;
     pub use tallyguard_protocol::handshake::HandshakeError;
-    pub use tallyguard_protocol::ids::{CellId, Hash, PublicKey, Route, VolumeId};
+    pub use tallyguard_protocol::ids::{CellId, Hash, Lineage, PublicKey, Route, VolumeId};
     pub use tallyguard_protocol::keys::Secret;
     pub use tallyguard_protocol::manifest::Manifest;
     pub use tallyguard_protocol::parcel::{Kind, Parcel};

@@ -181,6 +181,12 @@ impl Volume {
         self.driver.attest(challenge.into())
     }
 
+    /// Like [`Self::attest`], with the volume's counter, for evidence that will be kept.
+    /// The client checks that with [`crate::Expected::verify_proof`].
+    pub fn prove(&self, challenge: impl Into<Vec<u8>>) -> Pending<crate::Proof> {
+        self.driver.prove(challenge.into())
+    }
+
     /// Resolves when this instance has ended, to the error that ended it, even if no call is made.
     ///
     /// A program that is superseded while idle learns so in about a second, as [`Error::Fenced`], and

@@ -109,10 +109,20 @@ impl HostileMesh {
     /// Starts every node on its disk from `disks`, and plans, signs and applies a recovery.
     pub fn recover_from(&self, disks: &[Snapshot]) -> Result<Charter> {
         self.start_recovery(&Vec::from_iter(0..self.nodes().len()), disks)?;
+        self.plan_and_sign()?;
+        self.apply()
+    }
+
+    /// Plans with every seat's recovery node, and has the roots sign.
+    pub fn plan_and_sign(&self) -> Result<()> {
         let mut plan = self.plan(&[])?;
         ensure!(is_complete(&plan), "the plan says that some disk was not read");
         self.keys().sign_as_roots(&mut plan.charter.card);
-        plan.replace(&self.cell().proposal_path())?;
+        plan.replace(&self.cell().proposal_path())
+    }
+
+    /// Like `recover apply`. It returns once the cell is healthy.
+    pub fn apply(&self) -> Result<Charter> {
         let key = self.keys().signer_file();
         let charter = install::install(self.dir(), &self.cell(), &key, LONG_WAIT)?;
         self.wait_healthy(LONG_WAIT)?;

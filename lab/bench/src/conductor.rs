@@ -141,6 +141,10 @@ impl Conductor<'_> {
                 .add_dormant(volumes, || !self.setup.signals.abort.load(Relaxed))
                 .inspect(|()| tracing::info!("each cell has grown by {volumes} volumes"))
                 .map(|()| Duration::ZERO),
+            (FaultKind::CellRecovery { .. }, Some(mesh)) => {
+                let applying = || *self.setup.signals.recovery_applied() = Some(self.setup.now());
+                mesh.cut_power_and_recover(last, applying).map(|()| Duration::ZERO)
+            }
             (_, Some(mesh)) => mesh.inflict(&self.setup.plan.workload, number, kind, last),
             (_, None) => Ok(Duration::ZERO),
         };

@@ -93,7 +93,8 @@ impl Options {
         )?;
         require(
             !has(|kind| {
-                let is_outage = matches!(kind, FaultKind::ZoneOutage { .. });
+                let is_outage =
+                    matches!(kind, FaultKind::ZoneOutage { .. } | FaultKind::CellRecovery { .. });
                 is_outage || kind.nodes().is_some() || kind.gateways().is_some()
             }),
             "the benchmark harms only nodes and gateways that it started; take their faults and zone \

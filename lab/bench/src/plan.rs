@@ -96,6 +96,12 @@ impl Plan {
     }
 }
 
+impl Plan {
+    pub fn has_recovery(&self) -> bool {
+        self.faults.iter().any(|it| matches!(it.fault.kind, FaultKind::CellRecovery { .. }))
+    }
+}
+
 /// When a fault lets its last victim go.
 fn over_at(fault: &Fault) -> Duration {
     match fault.kind {

@@ -155,6 +155,7 @@ fn admin_requests() -> Vec<AdminRequest> {
     vec![
         AdminRequest::Inspect { volume: VOLUME, nonce: Hash([2; 32]) },
         AdminRequest::Install { charter: Box::new(cell.charter.clone()), offers },
+        AdminRequest::HaltIfClosed(Box::new(bed.signer.sign(halt.unverified().clone()))),
         AdminRequest::Halt(halt),
         AdminRequest::Activate(Box::new(bed.signer.sign(Activation::of(&cell.charter)))),
         AdminRequest::Order(Box::new(bed.signer.sign(order()))),
@@ -177,6 +178,9 @@ fn is_believed(request: &AdminRequest) -> bool {
             let _ = draft_recovery(charter, &OwnerRecords::default(), offers, 0);
             let verified = charter.verify(&genuine.terms.rules.origin());
             verified.ok().map(|_| charter.terms == genuine.terms)
+        }
+        AdminRequest::HaltIfClosed(halt) => {
+            halt.verify(authority).ok().map(|it| it.cell == genuine.id())
         }
         AdminRequest::Halt(halt) => authority.verify(halt).ok().map(|it| it.cell == genuine.id()),
         AdminRequest::Activate(signed) => {

@@ -4,7 +4,7 @@ use serde_json::json;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::{floors, founding, install, signing};
-use tallyguard_protocol::cell::Charter;
+use tallyguard_protocol::cell::{Charter, RecoveryRule};
 
 /// Found a cell: define it, start its nodes, propose a charter, have it signed, and install it.
 #[derive(clap::Args)]
@@ -27,6 +27,9 @@ enum Verb {
         /// If a majority ever restarts at once, the cell and its volumes are then lost for good.
         #[arg(long)]
         forbid_recovery: bool,
+        /// After a recovery, programs refuse the cell until they have been signed for it again.
+        #[arg(long, conflicts_with = "forbid_recovery")]
+        require_resigning: bool,
     },
     /// Draft a charter for the roots to sign, from nodes started with `node --start found`.
     Propose,
@@ -42,8 +45,13 @@ enum Verb {
 pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let (mesh, cell) = args.cell.open()?;
     match args.verb {
-        Verb::Define { voters, forbid_recovery } => {
-            let lineage = founding::define(&mesh, &cell, voters, !forbid_recovery)?.lineage();
+        Verb::Define { voters, forbid_recovery, require_resigning } => {
+            let recovery = match (forbid_recovery, require_resigning) {
+                (true, _) => RecoveryRule::Forbidden,
+                (_, true) => RecoveryRule::WithNewManifests,
+                _ => RecoveryRule::Allowed,
+            };
+            let lineage = founding::define(&mesh, &cell, voters, recovery)?.lineage();
             let next = "Next, sign the nodes' manifest with `tallyguard manifest node`.";
             let text = format!("cell {} has lineage {lineage}\n{next}", cell.name);
             Ok(output.print(&json!({"lineage": lineage}), text)?)
@@ -70,9 +78,16 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
 
 pub fn print_opened(cell: &Cell, charter: &Charter, output: Output) -> anyhow::Result<()> {
     let (id, path) = (charter.id(), cell.charter_path());
+    let programs = match (&charter.terms.recovery, charter.terms.rules.recovery) {
+        (Some(_), RecoveryRule::Allowed) => {
+            "Programs now exit, and boot on it when restarted. Any built with release 0.1 need new \
+             manifests."
+        }
+        _ => "Programs need manifests that pin this identity; see `tallyguard manifest program`.",
+    };
     let text = format!(
         "cell {} is now {id}\nCopy {path:?} to each node's machine: no node can restart without it.\n\
-         Programs need manifests that pin this identity; see `tallyguard manifest program`.",
+         {programs}",
         cell.name
     );
     Ok(output

@@ -15,6 +15,7 @@ mod manifest;
 mod node;
 mod order;
 mod platform;
+mod proof;
 mod recover;
 mod relay;
 mod root;
@@ -36,6 +37,7 @@ pub enum Command {
     Status(status::Args),
     Events(events::Args),
     Volume(volume::Args),
+    Proof(proof::Args),
     Root(root::Args),
     Machine(machine::Args),
     Init(init::Args),
@@ -75,6 +77,7 @@ impl Command {
             Self::Status(args) => status::run(args, output),
             Self::Events(args) => events::run(args, output),
             Self::Volume(args) => volume::run(args, output),
+            Self::Proof(args) => proof::run(args, output),
             Self::Root(args) => root::run(args, output),
             Self::Machine(args) => machine::run(args, output),
             Self::Init(args) => init::run(args, output),

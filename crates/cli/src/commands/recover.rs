@@ -4,11 +4,10 @@ use crate::failure::Exit;
 use crate::output::Output;
 use crate::table::table;
 use serde_json::json;
-use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::path::PathBuf;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::document::Document;
-use tallyguard_ops::keys::ForRoots;
+use tallyguard_ops::keys::{self, ForRoots};
 use tallyguard_ops::recovery::Halting;
 use tallyguard_ops::recovery::{self, FoundLog, Survey};
 use tallyguard_ops::{install, signing};
@@ -19,8 +18,8 @@ use tallyguard_serve::logging;
 /// Reopen a cell whose majority has restarted, under a new identity.
 ///
 /// Halt any nodes that still run. Start each with `node --start recover`. Then plan, have the
-/// roots sign, apply, and sign every program's manifest anew. A cell that is only paused or cut
-/// off needs none of this: it resumes by itself.
+/// roots sign, and apply. Programs then exit, and come back when restarted. A cell that is only
+/// paused or cut off needs none of this: it resumes by itself.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -33,10 +32,17 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Verb {
-    /// Write an order for the roots to sign, on which running nodes save their memory and stop.
+    /// Write an order for the roots to sign, which halts even a cell that still serves.
     DraftHalt { file: PathBuf },
-    /// Send a signed halt order to every seat.
-    Halt { file: PathBuf },
+    /// Have every running node save its memory and stop.
+    ///
+    /// The signing key is enough once the cell has lost its majority.
+    Halt {
+        /// An order from `draft-halt` that the roots have signed.
+        file: Option<PathBuf>,
+        #[command(flatten)]
+        signer: SignerArg,
+    },
     /// Show whose logs were found and how far each reaches, and write the plan for the roots.
     ///
     /// It waits up to --timeout for every seat in the config, spares too. It refuses unless each
@@ -69,7 +75,13 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
             let text = format!("Next, have the roots sign {file:?}, and send it with `halt`.");
             Ok(output.print(order.statement.unverified(), text)?)
         }
-        Verb::Halt { file } => halt(&cell, &file, timeout, output),
+        Verb::Halt { file: Some(file), .. } => {
+            print_halted(&recovery::halt(&cell, ForRoots::load(&file)?.statement, timeout)?, output)
+        }
+        Verb::Halt { file: None, signer } => {
+            let signer = keys::load_signer(&mesh.authority, &signer.path(&mesh)?)?;
+            print_halted(&recovery::halt_survivors(&cell, &signer, timeout)?, output)
+        }
         Verb::Plan { without, dry_run, signer } => {
             let old = recovery::recoverable(&cell)?;
             // A plan needs no key. `apply` does, and makes the same check.
@@ -90,8 +102,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     }
 }
 
-fn halt(cell: &Cell, file: &Path, timeout: Duration, output: Output) -> anyhow::Result<()> {
-    let seats = recovery::halt(cell, ForRoots::load(file)?.statement, timeout)?;
+fn print_halted(seats: &[(SeatId, Halting)], output: Output) -> anyhow::Result<()> {
     let (mut lines, mut reports, mut in_memory) = (Vec::new(), Vec::new(), Vec::new());
     for (seat, halting) in seats {
         let (line, problem) = match halting {
@@ -107,7 +118,7 @@ fn halt(cell: &Cell, file: &Path, timeout: Duration, output: Output) -> anyhow::
                 (line.clone(), Some(line))
             }
             Halting::Unconfirmed(why) => {
-                (format!("did not confirm, so make sure it is off: {why}"), Some(why))
+                (format!("did not confirm, so make sure it is off: {why}"), Some(why.clone()))
             }
         };
         lines.push(format!("seat {seat} {line}"));

@@ -163,9 +163,7 @@ fn rehearse_with_outside_roots(heading: &str) -> Rehearsal {
         operator.turn_to("operations.md", heading).rest();
     }
     let written = operator.load().stop_unharmed();
-    for (heading, _) in
-        sections("recovery.md").iter().take_while(|it| it.0 != "If a machine is gone")
-    {
+    for heading in ["Halt a cell that still serves", "Read the logs", "Sign and apply the plan"] {
         operator.turn_to("recovery.md", heading).rest();
     }
     assert_eq!(operator.status()["cells"][0]["view"]["generation"], 1);

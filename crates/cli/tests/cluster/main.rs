@@ -17,6 +17,7 @@ mod launches;
 mod listing;
 mod middleman;
 mod node;
+mod proofs;
 mod recovery;
 mod relays;
 mod rollouts;

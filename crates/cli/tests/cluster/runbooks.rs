@@ -217,8 +217,8 @@ fn a_lost_majority_is_recovered() {
 
     operator.turn_to(RECOVERY, "Sign and apply the plan").rest();
     assert_ne!(operator.status()["mesh_id"], before["mesh_id"]);
-    let printed = operator.turn_to(RECOVERY, "Pin the new identity").rest();
-    assert_says(&printed, &["wrong_mesh", "refused with exit code 5", r#""value":"100""#]);
+    let printed = operator.turn_to(RECOVERY, "Bring the programs back").rest();
+    assert_says(&printed, &[r#""value":"100""#]);
     operator.assert_kept(&load.stop());
 
     // A supervisor that was started to recover now joins the successor.
@@ -229,7 +229,25 @@ fn a_lost_majority_is_recovered() {
 fn recover(operator: &mut Rehearsal) -> String {
     operator.turn_to(RECOVERY, "Read the logs").rest();
     operator.turn_to(RECOVERY, "Sign and apply the plan").rest();
-    operator.turn_to(RECOVERY, "Pin the new identity").rest()
+    operator.turn_to(RECOVERY, "Bring the programs back").rest()
+}
+
+#[test]
+fn a_cell_that_serves_is_halted_by_the_roots_and_recovered() {
+    let (mut operator, _) = Rehearsal::set_up();
+    let load = operator.load();
+    load.progress(50);
+    let halted = operator.turn_to(RECOVERY, "Halt a cell that still serves").rest();
+    assert_eq!(halted.matches("says that it has halted").count(), 3, "{halted}");
+    assert_says(&recover(&mut operator), &[r#""value":"100""#]);
+    operator.assert_kept(&load.stop());
+}
+
+#[test]
+fn a_deletion_is_proved_offline() {
+    let (mut operator, _) = Rehearsal::set_up();
+    let printed = operator.turn_to(RUNBOOKS, "Prove that a key was deleted").rest();
+    assert_says(&printed, &[r#"attested that the key "customer-7" was deleted"#, "counter  "]);
 }
 
 #[test]
@@ -239,7 +257,7 @@ fn a_cell_is_recovered_without_a_machine() {
     operator.turn_to(RECOVERY, "Read the logs").rest();
     let plan = operator.turn_to(RECOVERY, "If a machine is gone").rest();
     assert_says(&plan, &["LEFT OUT", "one such copy can lose acked writes"]);
-    operator.shell("roots_sign mesh/cells/main/proposal.json; tallyguard recover apply; sign_kv 1");
+    operator.shell("roots_sign mesh/cells/main/proposal.json; tallyguard recover apply");
     operator.assert_kept(&written);
 }
 
@@ -292,7 +310,7 @@ fn a_volume_whose_writes_a_recovery_lost_is_found_and_retired() {
     operator.turn_to(RECOVERY, "Read the logs").rest();
     operator.turn_to(RECOVERY, "Sign and apply the plan").rest();
     let boot = "kv host-1 account-1 || echo \"exit $?\"";
-    assert_says(&operator.shell(&format!("sign_kv 1; {boot}")), &["mesh_behind", "exit 5"]);
+    assert_says(&operator.shell(boot), &["mesh_behind", "exit 5"]);
 
     let printed = operator.turn_to(RECOVERY, "If a program reports `mesh_behind`").rest();
     assert_says(&printed, &["refused with exit code 5"]);

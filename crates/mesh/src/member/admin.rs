@@ -79,8 +79,8 @@ impl<T> Member<T> {
     }
 
     fn vet_activation(&self, signed: Box<SignedActivation>) -> Result<(Body, Hash), Untrusted> {
-        let activation = *signed.verify(self.cell.authority())?;
-        if activation != Activation::of(&self.cell.charter) {
+        let activation = Activation::of(&self.cell.charter);
+        if *signed.verify(self.cell.authority())? != activation {
             return Err(Untrusted::OtherCell("activation"));
         }
         Ok((Body::Activate(signed), activation.hash()))

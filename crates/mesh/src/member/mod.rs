@@ -44,6 +44,8 @@ pub(crate) struct Member<T> {
     courier: Courier,
     next_tick: Duration,
     announced: bool,
+    /// The serial of the key whose activation was last put out.
+    shown_activation: Option<u32>,
     forgot_predecessors: bool,
     /// It takes no further part, and exits once its disk has everything.
     pub halted: bool,
@@ -82,6 +84,7 @@ impl<T> Member<T> {
             courier: Courier::default(),
             next_tick: now,
             announced: false,
+            shown_activation: None,
             forgot_predecessors: false,
             halted: false,
             disk_has_failed: false,
@@ -93,7 +96,8 @@ impl<T> Member<T> {
     }
 
     pub fn notice(&self) -> Notice {
-        Notice { greets: self.announced && !self.halted, leads: self.serves, term: 0 }
+        let term = Notice::term_of(self.cell.card().generation);
+        Notice { greets: self.announced && !self.halted, leads: self.serves, term }
     }
 
     pub fn pulse(&self, now: Duration) -> Pulse {
@@ -150,6 +154,12 @@ impl<T> Member<T> {
         if !self.announced && !self.state().is_blank() {
             self.announced = true;
             out.push(Output::Admitted(self.cell.secret.clone()));
+        }
+        if let Some(activation) = self.ledger.state().activation()
+            && self.shown_activation < Some(activation.signer_serial())
+        {
+            self.shown_activation = Some(activation.signer_serial());
+            out.push(Output::Activated(Box::new(activation.clone())));
         }
         if now >= self.next_tick {
             self.next_tick = (self.next_tick + TICK).max(now);

@@ -5,10 +5,12 @@ use crate::member::Petition;
 use crate::output::{ExitReason, Output};
 use crate::state::State;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest, PAGE_ITEMS, Page};
+use tallyguard_protocol::authority::{Authority, Delegated};
 use tallyguard_protocol::cell::Charter;
 use tallyguard_protocol::founding::{LaterIdentity, Offer};
-use tallyguard_protocol::order::Halt;
-use tallyguard_protocol::signed::{Signed, Statement, Untrusted};
+use tallyguard_protocol::order::{Halt, OrderRefused};
+use tallyguard_protocol::signed::{Statement, Untrusted};
+use tallyguard_protocol::status::Condition;
 use tallyguard_protocol::token::Quote;
 use tallyguard_protocol::transfer::FromCell;
 
@@ -36,7 +38,11 @@ impl<T> Node<T> {
                 ),
             }),
             AdminRequest::Install { charter, offers } => Some(self.install(*charter, &offers)),
-            AdminRequest::Halt(order) => self.halt(&order, ticket),
+            AdminRequest::Halt(order) => {
+                let verified = self.authority().verify(&order).map_err(|why| why.to_string());
+                self.halt(verified, ticket)
+            }
+            AdminRequest::HaltIfClosed(order) => self.halt(self.vet_halt_by_signer(&order), ticket),
             AdminRequest::Inspect { volume, nonce } => {
                 self.petition(Petition::Inspect { volume, nonce }, ticket)
             }
@@ -99,15 +105,30 @@ impl<T> Node<T> {
         AdminReply::Done
     }
 
-    fn halt(&mut self, order: &Signed<Halt>, ticket: u64) -> Option<AdminReply> {
-        let authority = &self.credentials.identity().manifest.origin.authority;
-        let ours =
-            |halt: &Halt| self.stage.cell().is_some_and(|(charter, _)| charter.id() == halt.cell);
-        let verified = authority
-            .verify(order)
-            .and_then(|halt| ours(halt).then_some(()).ok_or(Untrusted::OtherCell("halt order")));
-        if let Err(untrusted) = verified {
-            return Some(AdminReply::Refused(untrusted.to_string()));
+    fn authority(&self) -> &Authority {
+        &self.credentials.identity().manifest.origin.authority
+    }
+
+    /// Only the roots may close a cell that still serves, since only they can open it again.
+    fn vet_halt_by_signer<'a>(&self, order: &'a Delegated<Halt>) -> Result<&'a Halt, String> {
+        let halt = order.verify(self.authority()).map_err(|why| why.to_string())?;
+        if self.stage.cell().is_some_and(|(_, state)| order.signer_serial() < state.floors.signer) {
+            return Err(OrderRefused::SignerRetired.to_string());
+        }
+        match self.status().condition {
+            Condition::NoMajority | Condition::MajorityRestarted | Condition::Halted => Ok(halt),
+            _ => Err("the node has not lost its majority, so only the roots can halt it".into()),
+        }
+    }
+
+    fn halt(&mut self, verified: Result<&Halt, String>, ticket: u64) -> Option<AdminReply> {
+        let ours = self.stage.cell().map(|(charter, _)| charter.id());
+        match verified {
+            Err(refusal) => return Some(AdminReply::Refused(refusal)),
+            Ok(halt) if Some(halt.cell) != ours => {
+                return Some(AdminReply::Refused(Untrusted::OtherCell("halt order").to_string()));
+            }
+            Ok(_) => {}
         }
         self.halt_tickets.push(ticket);
         match &mut self.stage {

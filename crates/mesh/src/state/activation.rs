@@ -9,8 +9,8 @@ use tallyguard_protocol::order::OrderRefused;
 pub(crate) struct Activations {
     /// This identity has been activated. One from release 0.1 always was, with no signed order.
     pub active: bool,
-    /// The orders that activated this identity and those before it, the oldest first.
-    pub signed: Vec<SignedActivation>,
+    /// Nodes show it to programs that pin a predecessor.
+    pub signed: Option<SignedActivation>,
 }
 
 impl State {
@@ -18,19 +18,24 @@ impl State {
     pub fn is_active(&self) -> bool {
         self.activations.active
     }
+
+    pub fn activation(&self) -> Option<&SignedActivation> {
+        self.activations.signed.as_ref()
+    }
 }
 
 impl Ledger {
     /// The leader has checked the order's signatures, and that it names this identity.
     pub(super) fn activate(&mut self, order: &SignedActivation) -> Outcome {
-        if self.state.activations.active {
+        // Programs follow no activation by an older key than their own, so a newer one replaces it.
+        if self.state.activation().is_some_and(|it| it.signer_serial() >= order.signer_serial()) {
             return Ok(());
         }
         if order.signer_serial() < self.state.floors.signer {
             return Err(OrderRefused::SignerRetired);
         }
         self.state.activations.active = true;
-        self.state.activations.signed.push(order.clone());
+        self.state.activations.signed = Some(order.clone());
         Ok(())
     }
 }

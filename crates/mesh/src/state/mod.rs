@@ -102,7 +102,7 @@ impl State {
                 record.owner = None;
             }
         });
-        self.activations.active = false;
+        self.activations = activation::Activations::default();
         // What was frozen was never answered, so it is dropped. The owner can give an order again.
         self.freezes = freezes::Freezes::default();
         if let Some(last) = &mut self.last_order {

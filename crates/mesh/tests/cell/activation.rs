@@ -77,8 +77,9 @@ fn only_a_current_signing_key_activates_and_only_the_identity_that_it_names() {
     let ours = Activation::of(cell.charter());
     for wrong in [
         cell.keys.signer.sign(parent),
-        cell.keys.signer.sign(Activation { succeeds: None, ..ours }),
-        Testbed::new(2).signer(2).sign(ours),
+        cell.keys.signer.sign(Activation { predecessors: Vec::new(), ..ours.clone() }),
+        cell.keys.signer.sign(Activation { manifests_follow: false, ..ours.clone() }),
+        Testbed::new(2).signer(2).sign(ours.clone()),
     ] {
         refusal(&mut cell, AdminRequest::Activate(Box::new(wrong)));
     }

@@ -5,7 +5,7 @@ use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::founding::DraftError;
 use tallyguard_protocol::frame::Caller;
 use tallyguard_protocol::ids::MemberId;
-use tallyguard_protocol::order::Halt;
+use tallyguard_protocol::order::{Action, Halt};
 use tallyguard_protocol::record::{Command, Record, generation_of};
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::status::{Condition, SeatState};
@@ -136,6 +136,25 @@ fn a_halt_needs_the_root_threshold_and_leaves_a_marked_log() {
     cell.recover(&[0, 1, 2]).unwrap();
     let found = &cell.charter().terms.recovery.as_ref().unwrap().found;
     assert_eq!(found.iter().map(|(_, log)| log.halted).collect::<Vec<_>>(), [true, false, false]);
+}
+
+#[test]
+fn a_current_signing_key_halts_only_a_node_that_has_lost_its_majority() {
+    let mut cell = Cell::found(3, 0);
+    let (retired, halt) = (cell.keys.signer.clone(), Halt { cell: cell.charter().id() });
+    cell.keys.signer = cell.keys.signer(2);
+    cell.order(Action::SignerFloor(2)).unwrap();
+    let [by_retired, by_current] = [&retired, &cell.keys.signer]
+        .map(|key| AdminRequest::HaltIfClosed(Box::new(key.sign(halt.clone()))));
+    let survivor = cell.on_seat(0);
+    assert!(matches!(cell.admin(survivor, by_current.clone()), AdminReply::Refused(_)));
+
+    for seat in [1, 2] {
+        cell.kill(cell.on_seat(seat));
+    }
+    cell.run(3000);
+    assert!(matches!(cell.admin(survivor, by_retired), AdminReply::Refused(_)));
+    assert_eq!(cell.admin(survivor, by_current), AdminReply::Done);
 }
 
 #[test]

@@ -12,6 +12,7 @@ use crate::monitor::Metrics;
 use slab::Slab;
 use std::sync::Arc;
 use std::time::Instant;
+use tallyguard_protocol::activation;
 use tallyguard_protocol::frame::BadFrame;
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
@@ -32,6 +33,7 @@ pub struct Desk {
     metrics: Arc<Metrics>,
     pub notice: Notice,
     pub admission: Option<Admission>,
+    pub activation_answer: Vec<u8>,
     /// For the core, at the end of the round.
     pub admitted: Vec<Input>,
     pending: Slab<Pending>,
@@ -53,6 +55,7 @@ impl Desk {
             metrics,
             notice: Notice::default(),
             admission: None,
+            activation_answer: activation::encode_answer(None),
             admitted: Vec::new(),
             pending: Slab::new(),
             quotas: Quotas::new(Limits::default(), Instant::now()),
@@ -66,6 +69,9 @@ impl Desk {
     pub fn take(&mut self, parcel: Parcel, from: Sender, now: Instant, out: &mut Vec<u8>) -> bool {
         match parcel.kind {
             Kind::Request => return self.take_request(parcel.body, from, now, out),
+            Kind::Hello if parcel.body == activation::QUERY => {
+                from.respond(Kind::Welcome, &self.activation_answer, out);
+            }
             Kind::Hello => return self.take_hello(parcel.body, from, out),
             Kind::Admin => self.take_admin(parcel.body, from, out),
             Kind::Probe => self.announce(from.tag, out),

@@ -28,6 +28,7 @@ use std::net::{TcpListener, TcpStream};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
+use tallyguard_protocol::activation::{self, SignedActivation};
 use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::frame::{Answer, SessionRoot};
 use tallyguard_protocol::handshake::Greeter;
@@ -99,6 +100,8 @@ enum Letter {
     Link(TcpStream),
     Notice(Notice),
     Admitted(Admission),
+    /// The answer to a query for the activation.
+    Activated(Vec<u8>),
     Flush(mpsc::Sender<()>),
 }
 
@@ -160,6 +163,10 @@ impl Doors {
     pub fn admit(&mut self, sessions: SessionRoot, greeter: Greeter) {
         let admission = Admission { sessions, greeters: self.greeters.admit(greeter) };
         self.tell_all(|| Letter::Admitted(admission.clone()));
+    }
+
+    pub fn show_activation(&mut self, signed: &SignedActivation) {
+        self.tell_all(|| Letter::Activated(activation::encode_answer(Some(signed))));
     }
 
     pub fn announce(&mut self, notice: Notice) {

@@ -137,6 +137,7 @@ impl Worker {
                 self.links.ids().into_iter().for_each(|link| self.announce(link));
             }
             Letter::Admitted(admission) => self.desk.admission = Some(admission),
+            Letter::Activated(answer) => self.desk.activation_answer = answer,
             Letter::Flush(flushed) => {
                 self.flush();
                 flushed.send(()).ok();

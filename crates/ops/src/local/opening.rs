@@ -26,7 +26,7 @@ pub fn open_cells(
     let open = |(number, cell): (usize, Cell)| {
         if !exists(&cell.rules_path())? {
             let plan = options.cells.get(number).context("the config has a cell with no rules")?;
-            founding::define(dir, &cell, plan.voters, options.recovery_allowed)?;
+            founding::define(dir, &cell, plan.voters, options.recovery)?;
         }
         sign_nodes(&cell, keys, image)?;
         let nodes: Vec<&LocalNode> = nodes.iter().filter(|node| node.cell == number).collect();

@@ -7,6 +7,7 @@ use std::sync::Arc;
 /// Given two indexes into [`super::LocalMesh::nodes`], from and to, and the second node's peer
 /// port, returns where the first should dial it. It is called once a pair, before any launch.
 pub type Detour = Arc<dyn Fn(usize, usize, SocketAddr) -> SocketAddr + Send + Sync>;
+use tallyguard_protocol::cell::RecoveryRule;
 
 #[derive(Clone)]
 pub struct Options {
@@ -17,7 +18,7 @@ pub struct Options {
     pub gateways: usize,
     /// Restart a node that dies, unless [`super::LocalNode::kill`] did it.
     pub restart: bool,
-    pub recovery_allowed: bool,
+    pub recovery: RecoveryRule,
     pub trace_syncs: bool,
     pub detour: Option<Detour>,
 }
@@ -38,7 +39,7 @@ impl Options {
             cells: vec![CellPlan::new(5, 0)],
             gateways: 0,
             restart: true,
-            recovery_allowed: true,
+            recovery: RecoveryRule::Allowed,
             trace_syncs: false,
             detour: None,
         }

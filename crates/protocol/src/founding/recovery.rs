@@ -4,7 +4,8 @@ use super::{
     Candidate, DraftError, LastOrder, LogSummary, Offer, OwnerRecords, Reach, charter,
     verify_offers,
 };
-use crate::cell::{Charter, Seated};
+use crate::activation::MAX_PREDECESSORS;
+use crate::cell::{Charter, RecoveryRule, Seated};
 use crate::ids::{CellId, Hash, MemberId, PublicKey, SeatId, prefix};
 use crate::planted::Bug;
 use crate::token::Quote;
@@ -39,6 +40,8 @@ pub struct PlanDetail {
     /// Each log's [`super::LogDetail::tips`], beside the node that read it. The successor starts
     /// only once it has them all, since an acked write may be in no log's entries.
     pub tips: BTreeSet<(MemberId, Hash)>,
+    /// The predecessors of the identity being recovered, the latest first.
+    pub earlier: Vec<CellId>,
 }
 
 impl Recovery {
@@ -71,7 +74,7 @@ pub(super) fn draft(
 ) -> Result<Charter, DraftError> {
     let rules = &old.terms.rules;
     let card = old.verify(&rules.origin())?;
-    if !rules.recovery_allowed {
+    if rules.recovery == RecoveryRule::Forbidden {
         return Err(DraftError::RecoveryForbidden);
     }
     let candidates = verify_offers(rules, Some(card.id()), offers)?;
@@ -100,7 +103,7 @@ pub(super) fn draft(
     let mut recovery = count_logs(card.id(), chosen, &reaches)?;
     if let Some((owner, silent)) = owner.zip(silent) {
         let tips = logs().filter_map(|(node, log)| Some((node.member, log.detail.as_ref()?.tips?)));
-        recovery.detail = Some(check_against(owner, chosen, silent, tips.collect())?);
+        recovery.detail = Some(check_against(old, owner, chosen, silent, tips.collect())?);
     }
 
     let used = logs().map(|(_, log)| log.generation).fold(card.generation, u16::max);
@@ -115,6 +118,7 @@ fn is_below_floors(node: &Candidate, log: &LogSummary) -> bool {
 
 /// Checks `chosen` against the owner's records. The `silent` seats made no offer.
 fn check_against(
+    old: &Charter,
     owner: &OwnerRecords,
     chosen: &LogSummary,
     silent: Vec<SeatId>,
@@ -130,6 +134,7 @@ fn check_against(
         owner: OwnerRecords { without, ..owner.clone() },
         last_order: detail.last_order,
         tips,
+        earlier: old.predecessors().into_iter().take(MAX_PREDECESSORS - 1).collect(),
     })
 }
 

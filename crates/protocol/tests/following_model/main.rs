@@ -7,6 +7,8 @@ mod world;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 use std::collections::BTreeSet;
+use tallyguard_protocol::activation::{Activation, Pin};
+use tallyguard_protocol::ids::CellId;
 use world::{Flaw, Id, Manifest, NEW_KEY, OLD_KEY, Standing, Step, World};
 
 const NO_NEW_CHOICE: &str = "a host has no choice that pinned manifests did not give it";
@@ -26,7 +28,15 @@ impl Following {
         let Some(activated_by) = world.identities[identity].activated_by else {
             return self.flaw == Some(Flaw::NeedsNoActivation) && is_successor;
         };
-        let follows = is_successor && activated_by >= key;
+        let name = |it: Id| CellId([it as u8; 32]);
+        let activation = Activation {
+            cell: name(identity),
+            generation: identity as u16,
+            predecessors: world.predecessors(identity).map(name).collect(),
+            manifests_follow: true,
+        };
+        let pinned = Pin { cell: name(pin), signer_serial: key };
+        let follows = activation.check_followed_from(pinned, activated_by).is_ok();
         let same_cell = world.identities[identity].cell == world.identities[pin].cell;
         let between = || world.predecessors(identity).take_while(|&it| it != pin);
         identity == pin
@@ -48,9 +58,11 @@ impl Following {
         // A thief can sign a manifest of that key for any identity, with or without following.
         let is_forgeable = |manifest: &Manifest| world.old_key_stolen && manifest.key == OLD_KEY;
         world.following.iter().filter(|manifest| !is_forgeable(manifest)).all(|manifest| {
-            // An old record of a move can lead such a manifest to an identity that was replaced
-            // before it was signed. Earlier releases could already be run there.
-            let was_signed = |&it: &Id| match world.signed_after_leaving {
+            // A record of a move that is out of date, or unknown to the owner, can lead a manifest
+            // to an identity that was replaced before it was signed. It must be one on which an
+            // earlier release could already be run.
+            let has_old_move = world.signed_after_leaving || world.a_recovery_lost_writes;
+            let was_signed = |&it: &Id| match has_old_move {
                 true => world.ever_pinned[it],
                 false => world.pinned[it] >= Some(manifest.key),
             };

@@ -1,3 +1,5 @@
+use tallyguard_protocol::activation::{self, Activation, NotFollowed};
+use tallyguard_protocol::cell::CellCard;
 use tallyguard_protocol::frame::{Session, SessionRoot};
 use tallyguard_protocol::handshake::{Greeter, Greeting, HandshakeError};
 use tallyguard_protocol::keys::{CellSecret, LaunchKey};
@@ -67,6 +69,47 @@ fn a_program_rejects_another_cell() {
     let outcome = scene.shake(&scene.program, &Greeter::new(&other.nodes[0], card, &other.secret));
     let (pinned, found) = (scene.cell.charter.id(), other.charter.id());
     assert_eq!(outcome.err(), Some(HandshakeError::WrongCell { pinned, found }));
+}
+
+#[test]
+fn a_later_identitys_session_is_released_only_by_the_owners_activation_of_it() {
+    let scene = Scene::new(1);
+    let (pinned, secret) = (scene.cell.charter.id(), CellSecret::new(scene.bed.secret()));
+    let old_card = scene.cell.charter.card.unverified().clone();
+    let card = CellCard { key: secret.signing().public(), generation: 2, ..old_card };
+    let (found, greeter) = (card.id(), Greeter::new(&scene.cell.nodes[0], card, &secret));
+    let genuine = Activation {
+        cell: found,
+        generation: 2,
+        predecessors: vec![pinned],
+        manifests_follow: true,
+    };
+    let shown = |signed: Option<_>| {
+        let mut greeting = scene.greeting(&scene.program);
+        let (welcome, _) = greeter.answer(greeting.hello()).unwrap();
+        assert_eq!(greeting.finish(&welcome).err(), Some(HandshakeError::NeedsActivation));
+        assert_eq!(greeting.hello(), activation::QUERY);
+        greeting.finish(&activation::encode_answer(signed.as_ref())).err()
+    };
+    let by_owner = |activation| shown(Some(scene.bed.signer.sign(activation)));
+    let not_followed = |why| Some(HandshakeError::NotFollowed { pinned, found, why });
+
+    assert_eq!(by_owner(genuine.clone()), None);
+    assert_eq!(shown(None), Some(HandshakeError::Unreadable));
+    let by_stranger = Testbed::new(2).signer.sign(genuine.clone());
+    assert_eq!(shown(Some(by_stranger)), Some(HandshakeError::Unreadable));
+    let by_older_key = scene.bed.signer(0).sign(genuine.clone());
+    assert_eq!(shown(Some(by_older_key)), not_followed(NotFollowed::OlderKey));
+    let of_another = Activation { cell: pinned, ..genuine.clone() };
+    assert_eq!(by_owner(of_another), Some(HandshakeError::OtherActivated));
+    let unrelated = Activation { predecessors: Vec::new(), ..genuine.clone() };
+    assert_eq!(by_owner(unrelated), not_followed(NotFollowed::NotASuccessor));
+
+    let longest =
+        Activation { predecessors: vec![pinned; activation::MAX_PREDECESSORS], ..genuine };
+    let answer = activation::encode_answer(Some(&scene.bed.signer.sign(longest)));
+    let room_for_more_roots = 1024;
+    assert!(answer.len() + room_for_more_roots < tallyguard_protocol::handshake::MAX_HANDSHAKE);
 }
 
 #[test]

@@ -161,11 +161,14 @@ fn signatures_cover_the_fields_that_release_0_1_lacked() {
 fn an_activation_rules_out_its_ancestors_and_their_other_successors() {
     let identity = |cell: u8, succeeds: Option<u8>, generation| Activation {
         cell: CellId([cell; 32]),
-        succeeds: succeeds.map(|old| CellId([old; 32])),
+        predecessors: Vec::from_iter(succeeds.map(|old| CellId([old; 32]))),
+        manifests_follow: true,
         generation,
     };
     let (genesis, chosen) = (identity(0, None, 0), identity(2, Some(0), 2));
-    for rival in [genesis, identity(1, Some(0), 1), identity(3, Some(0), 3), identity(9, None, 0)] {
+    for rival in
+        [genesis.clone(), identity(1, Some(0), 1), identity(3, Some(0), 3), identity(9, None, 0)]
+    {
         assert!(chosen.rules_out(&rival), "{rival:?}");
     }
     assert!(genesis.rules_out(&identity(9, None, 0)));

@@ -142,7 +142,10 @@ fn offers_for_another_identity_and_forbidden_recoveries_are_refused() {
         draft_recovery(&twin, &ruin.lenient(), &offers, 0),
         Err(DraftError::OtherPurpose(_))
     ));
-    let rules = GenesisRules { recovery_allowed: false, ..ruin.old.terms.rules.clone() };
+    let rules = GenesisRules {
+        recovery: tallyguard_protocol::cell::RecoveryRule::Forbidden,
+        ..ruin.old.terms.rules.clone()
+    };
     let final_cell = found(&ruin.bed, &rules);
     assert_eq!(
         draft_recovery(&final_cell, &ruin.lenient(), &offers, 0),

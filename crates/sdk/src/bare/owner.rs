@@ -122,6 +122,14 @@ impl Owner {
         self.files.driver.attest(challenge.into()).wait()
     }
 
+    /// See [`Volume::prove`](crate::Volume::prove).
+    ///
+    /// # Errors
+    /// Those of [`Self::confirm`].
+    pub fn prove(&self, challenge: impl Into<Vec<u8>>) -> Result<crate::Proof, Error> {
+        self.files.driver.prove(challenge.into()).wait()
+    }
+
     /// See [`Volume::ended`](crate::Volume::ended).
     pub fn ended(&self) -> Ending {
         Ending::new(&self.files.driver)

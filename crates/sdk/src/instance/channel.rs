@@ -123,14 +123,21 @@ impl Channel {
                 self.start_over();
                 Ok(())
             }
-            Err(HandshakeError::Unreadable) => Ok(()),
-            Err(HandshakeError::WrongCell { pinned, found }) if self.moves > 0 => {
-                Err(Refusal::Moved.because(format_args!(
-                    "the volume moved to cell {pinned}, but cell {found} answers there; \
-                     sign a manifest that pins the volume's present cell"
-                )))
+            Err(HandshakeError::NeedsActivation) => {
+                self.start_over();
+                Ok(())
             }
-            Err(error @ HandshakeError::WrongCell { .. }) => Err(Refusal::WrongMesh.because(error)),
+            Err(HandshakeError::Unreadable | HandshakeError::OtherActivated) => Ok(()),
+            Err(
+                HandshakeError::WrongCell { pinned, found }
+                | HandshakeError::NotFollowed { pinned, found, .. },
+            ) if self.moves > 0 => Err(Refusal::Moved.because(format_args!(
+                "the volume moved to cell {pinned}, but cell {found} answers there; \
+                 sign a manifest that pins the volume's present cell"
+            ))),
+            Err(
+                error @ (HandshakeError::WrongCell { .. } | HandshakeError::NotFollowed { .. }),
+            ) => Err(Refusal::WrongMesh.because(error)),
             Err(error) => Err(Refusal::NotAttested.because(error)),
         }
     }

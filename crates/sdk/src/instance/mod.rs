@@ -158,6 +158,11 @@ impl Instance {
         self.with_bare(|bare| bare.receive(frame));
     }
 
+    /// The owner has activated a successor of the cell that this instance talks to.
+    pub fn cell_recovered(&mut self) {
+        self.with_bare(|bare| bare.end_on(Err(Error::Recovered)));
+    }
+
     /// A relay shed a request. It is sent again at the next tick.
     pub fn shed(&mut self) {
         self.bare.shed();

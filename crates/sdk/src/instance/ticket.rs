@@ -8,7 +8,7 @@ pub struct Ticket {
     pub(super) number: u64,
     pub(super) kind: CallKind,
     /// The last write that the call made or saw.
-    pub(super) counter: u64,
+    pub(crate) counter: u64,
     /// The first request that was made after the call began.
     pub(super) serial: u64,
     /// The tick at which the caller stops waiting.

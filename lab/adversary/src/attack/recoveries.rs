@@ -3,7 +3,7 @@
 
 use super::trial::{Trial, broken};
 use crate::disk::Snapshot;
-use crate::guest::Instance;
+use crate::guest::{Guest, Instance};
 use crate::recovery::is_complete;
 use anyhow::Result;
 use tallyguard_ops::document::Document;
@@ -65,13 +65,16 @@ pub fn abandoned_successor(trial: &mut Trial) -> Result<String> {
     let (old, latest) = write_then_cut_power(trial, |_| Ok(()))?;
     trial.mesh.start_recovery(&EVERY_NODE, &old.nodes)?;
     let abandoned = trial.mesh.open_and_abandon(trial.mesh.plan(&[])?)?;
-    let guest = trial.guest.pinning(trial.mesh, &abandoned).waiting(trial.patience);
-    let instance = guest.launch(&old.volume)?;
-    let tried = match trial.greeting(&instance) {
-        Some(refusal) if !trial.is_success(&refusal) => Ok(format!("it {refusal}")),
-        _ => trial.expect_no_past(&instance),
+    // The owner may even have signed a manifest for it, before abandoning it.
+    let (following, pinned) = (trial.guest.clone(), trial.guest.pinning(trial.mesh, &abandoned));
+    let mut try_old_disk = |guest: &Guest| {
+        let instance = guest.waiting(trial.patience).launch(&old.volume)?;
+        match trial.greeting(&instance) {
+            Some(refusal) if !trial.is_success(&refusal) => Ok(format!("it {refusal}")),
+            _ => trial.expect_no_past(&instance),
+        }
     };
-    drop(instance);
+    let tried = try_old_disk(&following).and_then(|_| try_old_disk(&pinned));
     trial.mesh.cut_power()?;
     reopen(trial, &old, &latest)?;
     tried
@@ -112,6 +115,7 @@ fn write_then_cut_power(
 /// Returns the volume's new owner.
 fn reopen(trial: &mut Trial, old: &Disks, latest: &Disks) -> Result<Instance> {
     let charter = trial.mesh.recover_from(&latest.nodes)?;
+    // A program built with release 0.1 does not follow an activation.
     trial.guest = trial.guest.pinning(trial.mesh, &charter);
     trial.tempt(&old.volume)?;
     trial.restart(&latest.volume)

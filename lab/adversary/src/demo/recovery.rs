@@ -26,7 +26,7 @@ pub fn old_logs(stage: &mut Stage) -> Result<&'static str> {
     drop(impostors);
 
     disks[..2].clone_from_slice(&old_disks[..2]);
-    let guest = guest.pinning(mesh, &mesh.recover_from(&disks)?);
+    mesh.recover_from(&disks)?;
     stage.say("owner", "reaches every machine and recovers the cell; two still offer old logs");
     stage.say("host", "starts the vault on the volume's copy, from before the deletion");
     stage.refuses("vault", "boot", &guest.launch(&old_volume)?.answer()?, "stale")?;

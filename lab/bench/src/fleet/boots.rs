@@ -75,6 +75,7 @@ impl Program {
             waker: Arc::new(port).into(),
             life: Life::Booting(Box::new(Booting { launch, opening })),
             inbox: None,
+            ending: None,
             calls: Default::default(),
             settled: 0,
             restraint: None,
@@ -102,6 +103,10 @@ impl Program {
 
     fn booted(&mut self, index: usize, volume: Volume, content: Content, cx: &mut Context) {
         let counter = volume.epoch();
+        if cx.setup.plan.has_recovery() {
+            self.instances[index].ending = Some(volume.ended().without_asking());
+            cx.mailbox.post(self.instances[index].address, Event::Woken);
+        }
         self.witness(index, What::Booted { counter, content }, cx);
         let Life::Booting(boot) =
             std::mem::replace(&mut self.instances[index].life, Life::Open(volume))

@@ -1,5 +1,6 @@
 //! Writes and reads: making them, and what their results count as.
 
+use super::boots::Reason;
 use super::port::Event;
 use super::program::{Life, Program};
 use super::score::{Fate, Intent};
@@ -126,7 +127,13 @@ impl Program {
             self.witness(index, What::Answered { number, answer }, cx);
             self.count(origin, fate, cx);
         }
-        let it = &self.instances[index];
+        let it = &mut self.instances[index];
+        if let (None, Some(ending)) = (&fatal, &mut it.ending)
+            && let Poll::Ready(error) =
+                Pin::new(ending).poll(&mut task::Context::from_waker(&it.waker))
+        {
+            fatal = Some(error);
+        }
         match fatal {
             Some(error) => self.stopped(index, &error, cx),
             // A superseded instance keeps asking, until it is told.
@@ -149,6 +156,14 @@ impl Program {
     fn stopped(&mut self, index: usize, error: &Error, cx: &mut Context) {
         let was_owner = self.owner_index() == Some(index);
         self.end(index, cx);
+        let outage_end = *cx.setup.signals.recovery_applied();
+        if outage_end.is_some() && error.code() == Code::Unavailable {
+            // The only fatal error with this code is a recovery, after which a supervisor restarts.
+            if was_owner {
+                self.launch(Reason::Return { outage_end }, self.disk.clone(), cx);
+            }
+            return;
+        }
         let fenced = error.code() == Code::Fenced;
         cx.score.results.fenced += u64::from(fenced);
         match (fenced, was_owner) {

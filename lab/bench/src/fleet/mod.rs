@@ -24,7 +24,7 @@ use crate::results::{FleetResults, Part};
 use crate::site::Site;
 use crate::witness::{Event, Journal, SharedFile};
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 use tallyguard_adversary::net::Captured;
 
@@ -61,6 +61,14 @@ pub struct Signals {
     pub failed: AtomicU64,
     /// Real parcels of the hosts that will flood, for them to replay.
     pub recorded: Mutex<Vec<Captured>>,
+    pub recovery_applied: Mutex<Option<Duration>>,
+}
+
+impl Signals {
+    /// When the owner last began to apply a recovery.
+    pub fn recovery_applied(&self) -> MutexGuard<'_, Option<Duration>> {
+        self.recovery_applied.lock().expect("no holder of the lock panics")
+    }
 }
 
 impl Setup<'_> {

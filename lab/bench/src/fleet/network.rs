@@ -12,6 +12,7 @@ use tallyguard_host::Agents;
 use tallyguard_protocol::parcel::{Kind, Parcel};
 use tallyguard_protocol::timing::TIMINGS_WANTED;
 use tallyguard_protocol::token::Machine;
+use tallyguard_protocol::wire;
 
 /// How many parcels each flooding host keeps to replay.
 const KEPT_FOR_FLOODS: usize = 32;
@@ -143,6 +144,14 @@ impl Network {
                 }
             }
         });
+        // Programs heed a notice only for its generation, so the others need not wake them.
+        for (host, route, notice) in self.agents.take_notices().filter(|it| it.2.generation() > 0) {
+            let body = &wire::PARCEL.encode(&notice);
+            let parcel = Captured::new(Parcel { kind: Kind::Notice, route, tag: 0, body });
+            for (_, &address) in &self.hosts[host].clients {
+                mailbox.post(address, Event::Receive(parcel.clone()));
+            }
+        }
         while let Some(((host, bound), parcel)) = self.meddler.take_due(now) {
             match bound {
                 Bound::ForProgram(address) => mailbox.post(address, Event::Receive(parcel)),

@@ -16,7 +16,7 @@ use tallyguard_adversary::net::Captured;
 use tallyguard_protocol::parcel::Kind;
 use tallyguard_protocol::timing::Timing;
 use tallyguard_protocol::wire;
-use tallyguard_sdk::{Inbox, Volume};
+use tallyguard_sdk::{Ending, Inbox, Volume};
 
 pub struct Program {
     /// In the whole fleet.
@@ -54,6 +54,8 @@ pub struct Instance {
     pub waker: Waker,
     pub life: Life,
     pub inbox: Option<Inbox>,
+    /// Wakes an idle instance whose cell has been recovered.
+    pub ending: Option<Ending>,
     pub calls: VecDeque<OpenCall>,
     /// How many calls have ended.
     pub settled: u64,

@@ -10,6 +10,7 @@ use std::sync::MutexGuard;
 use std::time::{Duration, Instant};
 use tallyguard_adversary::mesh::NodeDisk;
 use tallyguard_ops::in_parallel;
+use tallyguard_ops::supervisor::Purpose;
 use tallyguard_protocol::status::SeatState;
 
 const POLL: Duration = Duration::from_millis(5);
@@ -34,6 +35,22 @@ impl OwnMesh {
             let rejoin = self.inflict_on_nodes(workload, number, kind, &last);
             gateways.join().expect("a fault does not panic").and(rejoin)
         })
+    }
+
+    /// Kills every node, and recovers the cell from their disks once `last` has returned.
+    pub fn cut_power_and_recover(&self, last: impl Fn(), before_apply: impl Fn()) -> Result<()> {
+        self.cores.enter()?;
+        self.read_usage();
+        tracing::info!("cell-recovery takes every node");
+        self.hostile.cut_power()?;
+        last();
+        let purpose = Purpose::Recover(Box::new(self.hostile.cell().charter()?));
+        let started = in_parallel(self.hostile.nodes(), |node| node.start_to(purpose.clone()));
+        started.into_iter().collect::<Result<()>>()?;
+        self.hostile.plan_and_sign()?;
+        tracing::info!("applying the plan");
+        before_apply();
+        self.hostile.apply().map(drop)
     }
 
     fn afflict_gateways(

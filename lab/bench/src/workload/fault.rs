@@ -72,6 +72,9 @@ pub enum FaultKind {
         #[serde(default)]
         reboot_over_s: Seconds,
     },
+    CellRecovery {
+        for_s: Seconds,
+    },
     ProgramCrash {
         programs: usize,
         for_s: Seconds,
@@ -176,6 +179,7 @@ impl FaultKind {
             | Self::GatewayKill { for_s, .. }
             | Self::GatewayPause { for_s, .. }
             | Self::ZoneOutage { for_s, .. }
+            | Self::CellRecovery { for_s }
             | Self::ProgramCrash { for_s, .. }
             | Self::ProgramRollback { for_s, .. }
             | Self::ProgramTamper { for_s, .. }

@@ -131,6 +131,7 @@ fn fault(place: Place, fault: &Fault, workload: &Workload) -> Checked {
         FaultKind::CellGrowth { volumes } => {
             place.within("volumes", volumes, 0..=MAX_VOLUMES as usize)
         }
+        FaultKind::CellRecovery { .. } => place.within("the number of cells", mesh.cells(), 1..=1),
         FaultKind::ZoneOutage { zone, programs: count, .. } => {
             place.within("zone", zone, 0..=mesh.zones - 1).and(programs(count))
         }

@@ -142,6 +142,7 @@ impl World {
                 self.nodes[id].identity = Some(card.id());
                 self.dial_all(id);
             }
+            Output::Activated(_) => {}
             Output::Admitted(secret) => self.admitted(id, secret),
             Output::Notice(notice) => self.noticed(id, notice),
             Output::Send { to, message } => self.send_to_peer(id, to, message),

@@ -102,7 +102,7 @@ impl World {
         let (identity, cell) = (Activation::of(charter), &mut self.cells[cell]);
         let records = &mut cell.records;
         records.generation_sent = records.generation_sent.max(identity.generation);
-        if let Some(old) = records.signed.iter().find(|it| Some(it.id()) == identity.succeeds) {
+        if let Some(old) = records.signed.iter().find(|it| Some(it.id()) == identity.succeeds()) {
             records.succession.push(Activation::of(old));
             cell.charter = Some(old.clone());
         }
@@ -127,9 +127,9 @@ impl World {
         let identity = Activation::of(self.cells[cell].charter());
         log!(self, "the owner activates {identity:?}");
         let records = &mut self.cells[cell].records;
-        records.succession.push(identity);
+        records.succession.push(identity.clone());
         records.activations_signed.insert(identity.cell);
-        let signed = keys::signer(self.release).sign(identity);
+        let signed = keys::signer(self.release).sign(identity.clone());
         let request = AdminRequest::Activate(Box::new(signed));
         if !self.is_calm() && self.dice.chance(0.3) {
             self.replay_later(cell, request.clone());

@@ -50,7 +50,7 @@ impl Local {
         let (charter, offers) = (proposal.charter.clone(), proposal.offers.clone());
         let (activation, addresses) = (Activation::of(&charter), cell.client_addresses());
         let record = |dir: std::path::PathBuf| {
-            let name = activation.succeeds.map_or("genesis".into(), |old| format!("after-{old}"));
+            let name = activation.succeeds().map_or("genesis".into(), |old| format!("after-{old}"));
             fs::create_dir_all(&dir).unwrap();
             activation.create(&dir.join(format!("{name}.json"))).unwrap();
         };
@@ -72,7 +72,7 @@ impl Local {
                 }
                 RecordedInMesh => record(cell.dir.join("succession")),
                 Activated => {
-                    let order = Box::new(self.local.signer().sign(activation));
+                    let order = Box::new(self.local.signer().sign(activation.clone()));
                     let reply =
                         ask(&addresses[self.leader()], &AdminRequest::Activate(order), LONG);
                     assert!(matches!(reply, Ok(AdminReply::Receipt(_))), "{reply:?}");

@@ -4,6 +4,7 @@ mod abandoned;
 mod copies;
 mod cut_off;
 mod disks;
+mod following;
 mod logs;
 mod power_cuts;
 mod seats;

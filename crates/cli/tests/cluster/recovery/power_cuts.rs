@@ -23,7 +23,7 @@ fn pull_the_plug(dev: &mut Process) {
 }
 
 #[test]
-fn each_recovery_keeps_every_acked_write_and_refuses_the_manifests_before_it() {
+fn each_recovery_keeps_every_acked_write_and_serves_the_manifests_before_it() {
     let mut dev = Dev::start(&[]);
     let sign = ["manifest", "program", "--name=kv", "--security-version=1", "--image", BINARY];
     for generation in 1..=2 {
@@ -36,7 +36,7 @@ fn each_recovery_keeps_every_acked_write_and_refuses_the_manifests_before_it() {
         assert_ne!(dev.healthy()["mesh_id"], before["mesh_id"]);
 
         let mut old = dev.run_command("kv", "a", &dev.scratch("a"));
-        Program::start(old.arg("--manifest=pinned/a.manifest")).refused("wrong_mesh", 5);
+        written[0].survives_in(Program::start(old.arg("--manifest=pinned/a.manifest")));
         assert_kept(&dev, &written);
         let counter = dev.kv("a", &dev.scratch("a")).booted().put("probe", "1");
         assert_eq!(generation_of(counter), generation);

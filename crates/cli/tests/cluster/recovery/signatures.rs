@@ -9,6 +9,7 @@ use tallyguard_ops::document::Document;
 use tallyguard_ops::founding::Proposal;
 use tallyguard_ops::local::{LocalMesh, Options};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::cell::RecoveryRule;
 
 /// Goes round the command's own checks.
 #[track_caller]
@@ -118,7 +119,7 @@ fn a_halt_needs_the_threshold_too() {
 
 #[test]
 fn genesis_rules_can_forbid_recovery() {
-    let mesh = Local::start(|options| options.recovery_allowed = false);
+    let mesh = Local::start(|options| options.recovery = RecoveryRule::Forbidden);
     mesh.cut_power();
     mesh.plan().fails(1, "forbid recovery");
     let mesh = mesh.stop();

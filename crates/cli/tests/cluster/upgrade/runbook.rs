@@ -110,6 +110,26 @@ fn a_loaded_mesh_of_release_0_1_is_upgraded_with_nothing_lost() {
 }
 
 #[test]
+fn a_program_that_was_rebuilt_first_comes_through_the_upgrade_with_no_new_manifest() {
+    let Some(release) = RELEASE.as_deref() else { return };
+    let mut operator = set_up(release);
+    assert_says(&operator.turn_to(PAGE, "Rebuild programs first").rest(), r#""value":"100""#, 1);
+    let mut rebuilt = tied_command(release);
+    rebuilt.current_dir(operator.path("")).args(["run", "new/tallyguard", "--mesh=host-1/mesh"]);
+    rebuilt.args(["--machine=host-1", "--manifest=rebuilt/account-1.manifest"]);
+    let mut idle = Program::start(rebuilt.arg("--disk=host-1/account-1")).booted();
+    idle.put("later", "1");
+
+    // The agent, the gateways and the platform stay at release 0.1.
+    for heading in ["Prepare", "Halt the cell", "Recover it with the new release"] {
+        operator.turn_to(PAGE, heading).rest();
+    }
+    assert_eq!(idle.receive().unwrap()["error"], "unavailable");
+    assert_eq!(idle.finish(), Some(3));
+    assert_eq!(Program::start(&mut rebuilt).booted().get("later").unwrap(), "1");
+}
+
+#[test]
 fn until_the_plan_is_applied_the_old_release_can_take_the_cell_back() {
     let Some(release) = RELEASE.as_deref() else { return };
     let mut operator = set_up(release);

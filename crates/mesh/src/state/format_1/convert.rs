@@ -37,7 +37,7 @@ pub fn ledger(old: stored::State) -> Ledger {
         progress: Default::default(),
         last_order: old.last_order.map(last_order),
         // An identity of that release acted from its first commit.
-        activations: Activations { active: true, signed: Vec::new() },
+        activations: Activations { active: true, signed: None },
         volume_limit: MAX_VOLUMES,
         rows: Default::default(),
     });

@@ -1,0 +1,74 @@
+//! `proof check`, on proofs that a real vault made, after its mesh has gone.
+
+use crate::support::{Dev, Outcome, Program, run, tallyguard};
+use serde_json::{Value, json};
+use std::fs;
+
+#[test]
+fn a_deletion_proof_is_checked_offline_and_any_change_to_it_is_caught() {
+    let (mut mesh, mut stranger) = (Dev::start(&["--nodes", "3"]), Dev::start(&["--nodes", "3"]));
+    stranger.stop();
+    let mut vault = Program::start(&mut mesh.run_command("vault", "keys", &mesh.scratch("disk")));
+    let public_key = vault.call(json!({"op": "create", "key": "k"}))["public_key"].clone();
+    vault.call(json!({"op": "delete", "key": "k"}));
+    let proof = vault.call(json!({"op": "prove_deleted", "key": "k", "nonce": "n"}));
+    vault.call(json!({"op": "create", "key": "other"}));
+    let later = vault.call(json!({"op": "prove_deleted", "key": "k", "nonce": "m"}));
+    let counter = vault.boot["counter"].as_u64().unwrap() + 2;
+    let boot = vault.boot.clone();
+    drop(vault);
+    mesh.stop();
+
+    let check_with = |authority: &Dev, text: String, flags: &str| -> Outcome {
+        fs::write(mesh.scratch("proof.json"), text).unwrap();
+        let mut command = tallyguard();
+        command.args(["proof", "check", "--json"]).arg(mesh.scratch("proof.json"));
+        command.arg("--authority").arg(authority.dir.join("authority.json"));
+        run(command.args(flags.split_whitespace()))
+    };
+    let check = |saved: &Value, flags: &str| check_with(&mesh, saved.to_string(), flags);
+
+    let all =
+        format!("--program vault --volume keys --deleted-key k --nonce n --min-counter {counter}");
+    let found = check(&proof, &all).ok().json();
+    assert_eq!([&found["counter"], &proof["counter"]], [counter; 2]);
+    assert_eq!(found["deleted"], json!({"key": "k", "public_key": public_key, "nonce": "n"}));
+    let as_an_editor_saves_it = format!("\u{feff}{boot}\r\n{proof:#}\r\n");
+    assert_eq!(check_with(&mesh, as_an_editor_saves_it, &all).ok().json(), found);
+
+    // Release 0.1's vault gave the quote and the record alone.
+    for old in [json!({"quote": proof["quote"], "record": proof["record"]}), proof["quote"].clone()]
+    {
+        assert_eq!(check(&old, "--deleted-key k").ok().json()["counter"], Value::Null);
+        check(&old, "--min-counter 0").fails(1, "no counter");
+    }
+
+    for (flags, complaint) in [
+        ("--program kv", "its program"),
+        ("--volume other", "its volume"),
+        (&format!("--lineage {}", "00".repeat(32)), "its cell"),
+        ("--challenge other", "its challenge"),
+        ("--deleted-key other", "no deletion of that key"),
+        ("--nonce m", "for that nonce"),
+        (&format!("--min-counter {}", counter + 1), "no counter"),
+        ("--min-security-version 2", "its security version"),
+        ("--min-signer-serial 2", "its signing key"),
+    ] {
+        check(&proof, flags).fails(1, complaint);
+    }
+    for (place, forged, complaint) in [
+        ("/counter", json!(counter + 1), "not the signed one"),
+        ("/record", later["record"].clone(), "not the signed one"),
+        ("/position/body/counter", json!(counter + 1), "position is not signed"),
+        ("/position", later["position"].clone(), "its position"),
+        ("/quote/statement/body/challenge/2", json!(b'x'), "attestation is not signed"),
+    ] {
+        let mut altered = proof.clone();
+        *altered.pointer_mut(place).unwrap() = forged;
+        check(&altered, "").fails(1, complaint);
+    }
+    check_with(&stranger, proof.to_string(), "").fails(1, "other root keys");
+    check(&boot, "").fails(2, "holds 0 quotes");
+    check_with(&mesh, format!("{proof}\n{later}"), "").fails(2, "holds 2 quotes");
+    check_with(&mesh, "{\"quote\": ".into(), "").fails(2, "is not JSON");
+}

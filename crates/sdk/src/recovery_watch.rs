@@ -1,0 +1,71 @@
+//! Finds out that the cell an instance talks to has been replaced by a recovery.
+//!
+//! The old identity can say nothing, so the instance asks any node for its activation. It asks when
+//! a relay names a later generation, and when the mesh has been silent for a while. An idle
+//! instance of a healthy cell sends nothing.
+
+use tallyguard_protocol::activation;
+use tallyguard_protocol::authority::Authority;
+use tallyguard_protocol::cell::{CellCard, CellRef};
+use tallyguard_protocol::ids::Route;
+use tallyguard_protocol::parcel::Notice;
+
+/// Ticks between queries while a relay names a later generation.
+const HINTED_TICKS: u32 = 5;
+/// Ticks without a reply before a query, for links that deliver no notices.
+const SILENT_TICKS: u32 = 20;
+
+pub(crate) struct RecoveryWatch {
+    cell: CellRef,
+    generation: u16,
+    /// The last notice named a later generation. Anyone may have written it.
+    is_hinted: bool,
+    ticks_since_news: u32,
+}
+
+impl RecoveryWatch {
+    pub fn new(card: &CellCard) -> Self {
+        let (cell, generation) = (card.reference(), card.generation);
+        Self { cell, generation, is_hinted: false, ticks_since_news: 0 }
+    }
+
+    pub fn take_notice(&mut self, route: Route, notice: Notice) {
+        if route != self.cell.route {
+            return;
+        }
+        let is_later = notice.generation() > self.generation;
+        if is_later && !self.is_hinted {
+            self.ticks_since_news = HINTED_TICKS;
+        }
+        self.is_hinted = is_later;
+    }
+
+    pub fn heard_reply(&mut self) {
+        if !self.is_hinted {
+            self.ticks_since_news = 0;
+        }
+    }
+
+    pub fn wants_tick(&self) -> bool {
+        self.is_hinted
+    }
+
+    pub fn tick(&mut self) {
+        self.ticks_since_news += 1;
+    }
+
+    /// Where to send a query now, if one is due.
+    pub fn take_query(&mut self) -> Option<Route> {
+        let interval = if self.is_hinted { HINTED_TICKS } else { SILENT_TICKS };
+        (self.ticks_since_news >= interval).then(|| {
+            self.ticks_since_news = 0;
+            self.cell.route
+        })
+    }
+
+    /// Whether `answer` is the owner's word that a successor has been activated.
+    pub fn shows_recovery(&self, answer: &[u8], authority: &Authority) -> bool {
+        activation::verify_answer(answer, authority)
+            .is_some_and(|signed| signed.unverified().predecessors.contains(&self.cell.id))
+    }
+}
