@@ -57,9 +57,7 @@ impl Server {
         let maximum = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
         Ok(Self {
-            listener: UnixListener::bind_addr(&SocketAddr::from_abstract_name(address(
-                secrets.machine(),
-            ))?)?,
+            listener: listen(&SocketAddr::from_abstract_name(address(secrets.machine()))?)?,
             isolation,
             authority: secrets.authority.clone(),
             machine: secrets.into_machine(),
@@ -145,6 +143,19 @@ impl Server {
             other => other,
         })
     }
+}
+
+/// A platform that was just killed keeps its address until its last thread has gone.
+fn listen(address: &SocketAddr) -> io::Result<UnixListener> {
+    for _ in 0..100 {
+        match UnixListener::bind_addr(address) {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            bound => return bound,
+        }
+    }
+    UnixListener::bind_addr(address)
 }
 
 impl Approved {
