@@ -36,7 +36,8 @@ macro_rules! planted {
     )*};
 }
 
-const REPLACE_NODE_0: &[Event] = &[Swap(&[1, 2, 3]), EndSwap];
+/// The learner takes node 0's place.
+const NEW_VOTERS: Event = Swap(&[1, 2, 3]);
 const MOVE: &[Event] = &[MoveFrom(0), ImportFrom(0)];
 /// The second cell may hear of the revocation late, and must take the volume only after that.
 const REVOKE_AND_MOVE: &[Event] =
@@ -52,9 +53,13 @@ fn writing() -> Scenario {
     three().instance(&[(Write(1), 0)])
 }
 
-/// The same, with a learner that takes node 0's place, and the write on its way to node 2.
+fn learner() -> Scenario {
+    Scenario::cell(3, 1)
+}
+
+/// A whole change of voters, and a write on its way to node 2.
 fn swapping() -> Scenario {
-    Scenario::cell(3, 1).script(REPLACE_NODE_0).instance(&[(Write(1), 2)])
+    learner().script(&[NEW_VOTERS, EndSwap]).instance(&[(Write(1), 2)])
 }
 
 scenarios! {
@@ -96,9 +101,10 @@ scenarios! {
     floor_and_move = writing().and_cell(1, 0).script(&[Floor, MoveFrom(0)]).sweeps(1);
     swap_and_head = swapping().instance(&[(Head, 1)]);
     swap_then_claim = swapping().instance(&[(Claim, 1)]).in_turn();
-    swap_and_claim = swapping().instance(&[(Claim, 1)]);
-    read_swap_and_destroy = Scenario::cell(3, 1).script(REPLACE_NODE_0).instance(&[(Read, 0)]).script(&[Event::Destroy]);
-    swap_and_floor = swapping().script(&[Floor]);
+    read_and_destroy_in_swap = learner().instance(&[(Read, 0)]).script(&[NEW_VOTERS, Event::Destroy]);
+    read_and_destroy_after_swap = learner().instance(&[(Read, 1)]).script(&[NEW_VOTERS, EndSwap, Event::Destroy]);
+    floor_in_swap = learner().instance(&[(Write(1), 2)]).script(&[NEW_VOTERS, Floor]);
+    swap_in_freeze = learner().instance(&[(Write(1), 0)]).script(&[KeepProgram, NEW_VOTERS, EndSwap]);
     move_and_claim = claim().and_cell(1, 0).script(&[MoveFrom(0), ImportFrom(0), ImportFrom(0)]);
     move_between_threes = three().and_cell(3, 0).instance(&[(Write(1), 0), (Write(2), 3)]).script(MOVE);
     back_with_sweeps = three().and_cell(1, 0).instance(&[(Write(1), 0), (Write(2), 1)]).script(MOVE_AND_BACK).sweeps(1);

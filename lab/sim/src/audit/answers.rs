@@ -17,6 +17,7 @@ pub struct Asked {
     known: Known,
     is_doomed: bool,
     is_retired: bool,
+    node_is_revoked: bool,
 }
 
 impl Asked {
@@ -85,7 +86,10 @@ impl World {
             self.reach(Hard::OldVotersAsked);
         }
         self.reached.extend(is_retired.then_some(Hard::RetiredProgramAsked));
-        Asked { volume, request, known: self.shown(volume).known, is_doomed, is_retired }
+        let node_is_revoked = self.is_on_revoked_machine(id);
+        self.reached.extend(node_is_revoked.then_some(Hard::RevokedNodeAsked));
+        let known = self.shown(volume).known;
+        Asked { volume, request, known, is_doomed, is_retired, node_is_revoked }
     }
 
     pub fn audit_answer(&mut self, id: NodeId, asked: &Asked, answer: Answer) {
@@ -96,6 +100,7 @@ impl World {
         self.note_promise(id, "answered a program");
         let checked = match answer {
             _ if asked.is_doomed => Err("an answer, though its cell's majority was dead".into()),
+            _ if asked.node_is_revoked => Err("an answer from a revoked machine".into()),
             Answer::Standing(_) if asked.is_retired => {
                 Err("an answer to a program that came after its floor".into())
             }

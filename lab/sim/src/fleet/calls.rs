@@ -138,6 +138,10 @@ impl World {
                 self.reach(Hard::BootRefused);
                 !has_true_disk && !has_booted
             }
+            Code::Revoked => {
+                self.reach(Hard::ProgramRevoked);
+                self.may_be_revoked(self.programs[id].machine)
+            }
             Code::Destroyed => self.volumes[volume].is_condemned,
             Code::NotAttested | Code::VersionTooLow => release < self.release,
             Code::WrongMesh | Code::Moved => {

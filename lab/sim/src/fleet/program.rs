@@ -19,6 +19,7 @@ pub struct Program {
     pub volume: usize,
     pub disk: usize,
     pub release: u32,
+    pub machine: MachineTag,
     /// None once it is dead.
     pub core: Option<Box<Instance>>,
     /// Why it ended by itself.
@@ -68,6 +69,9 @@ impl World {
             entropy: keys::secret(&id),
             purpose: Purpose::Serve,
         };
+        // Whoever has a revoked machine's secrets goes on trying them.
+        let is_thief = !of.revoked_machines.is_empty() && !self.is_calm() && self.dice.chance(0.4);
+        let machine = if is_thief { self.dice.one_of(&of.revoked_machines) } else { of.machine };
         let has_true_disk = disk == of.true_disk;
         if self.running(volume).iter().any(|&other| self.programs[other].disk == disk) {
             self.reach(Hard::SharedDirectory);
@@ -76,6 +80,7 @@ impl World {
             volume,
             disk,
             release: self.release,
+            machine,
             core: Some(Box::new(Instance::new(launch, self.plan.options))),
             ended: None,
             booting: None,
@@ -99,18 +104,18 @@ impl World {
 
     /// What an attested handshake with a node of `cell` would establish.
     pub fn caller(&self, id: ProgramId, cell: usize) -> Caller {
-        let Program { volume, release, .. } = self.programs[id];
-        self.caller_of(volume, cell, id, release)
+        let Program { volume, release, machine, .. } = self.programs[id];
+        Caller { machine, ..self.caller_of(volume, cell, id, release) }
     }
 
     /// Both halves of an owner's id are its program's number, since a node's quotas use both.
     pub fn caller_of(&self, volume: usize, cell: usize, id: ProgramId, release: u32) -> Caller {
         let owner = OwnerId((id as u128 | (id as u128) << 64).to_le_bytes());
-        let (machine, volume) = (MachineTag((volume as u64).to_le_bytes()), &self.volumes[volume]);
+        let volume = &self.volumes[volume];
         Caller {
             volume: volume.id,
             sender: Sender { owner, security_version: release, native: volume.born_in == cell },
-            machine,
+            machine: volume.machine,
             program: ids::ProgramId::new(Program::NAME),
             signer_serial: release,
         }

@@ -3,18 +3,21 @@
 use super::{Program, ProgramId, RelayId};
 use crate::dice::ms;
 use crate::hard::Hard;
-use crate::mesh::Recipient;
+use crate::mesh::{NodeId, Recipient};
 use crate::world::World;
 use std::time::Duration;
 use tallyguard_adversary::disk::{ModelDisk, Snapshot};
 use tallyguard_protocol::frame::Request;
-use tallyguard_protocol::ids::{OwnerId, VolumeId};
+use tallyguard_protocol::ids::{MachineTag, OwnerId, VolumeId};
 use tallyguard_protocol::record::Command;
 
 pub struct Volume {
     pub name: String,
     pub id: VolumeId,
     pub agent: RelayId,
+    /// Its host's key. The host is enrolled anew each time that the owner revokes it.
+    pub machine: MachineTag,
+    pub revoked_machines: Vec<MachineTag>,
     pub born_in: usize,
     /// The cell that the owner pins in new manifests.
     pub pinned: usize,
@@ -40,6 +43,8 @@ impl World {
         let agent = self.start_relay();
         self.volumes.push(Volume {
             agent,
+            machine: MachineTag((self.volumes.len() as u64).to_le_bytes()),
+            revoked_machines: Vec::new(),
             id: VolumeId::new(self.cells[born_in].origin.lineage(), &name),
             name,
             born_in,
@@ -105,12 +110,17 @@ impl World {
         let Some(gap) = self.plan.between_reads.filter(|_| !self.is_calm()) else { return };
         let cell = self.volumes[volume].home;
         if let Some(node) = self.laggard(cell) {
-            let caller = self.caller_of(volume, cell, ProgramId::MAX, self.release);
-            let request = Request { caller, serial: 0, command: Command::Head };
-            self.on_node(node, move |world| world.pass_to_core(node, request, Recipient::Nobody));
+            self.read_head_at(node, volume);
         }
         let delay = self.dice.up_to(2 * gap);
         self.after(delay, move |world| world.keep_reading(volume));
+    }
+
+    pub fn read_head_at(&mut self, node: NodeId, volume: usize) {
+        let cell = self.nodes[node].place.cell;
+        let caller = self.caller_of(volume, cell, ProgramId::MAX, self.release);
+        let request = Request { caller, serial: 0, command: Command::Head };
+        self.on_node(node, move |world| world.pass_to_core(node, request, Recipient::Nobody));
     }
 
     /// Notes that `cell` has named `owner`, in the furthest record of its volume so far.

@@ -148,10 +148,14 @@ impl World {
             && matches!(&self.halves(cell, |_| true)[..], [voters] if voters.iter().all(|voter| self.is_alive(cell, voter.member)))
     }
 
-    /// Whether half of some set of voters is dead. Only then may a cell stay closed.
+    /// Whether half of some set of voters is dead or revoked. Only then may a cell stay closed.
     /// A learner may know that a set no longer counts, but it cannot tell the voters so.
     pub fn has_lost_majority(&self, cell: usize) -> bool {
-        let is_alive = |voter: &&Seated| self.is_alive(cell, voter.member);
+        let details =
+            self.live(cell).filter_map(|(_, node)| node.log.in_memory()?.summary().detail.clone());
+        let revoked: BTreeSet<_> = details.flat_map(|detail| detail.revoked).collect();
+        let is_alive =
+            |voter: &&Seated| self.is_alive(cell, voter.member) && !revoked.contains(&voter.seat);
         let votes = |log: &LogSummary| {
             log.halves.iter().flatten().any(|voter| voter.member == log.reach.member)
         };

@@ -7,7 +7,7 @@ use crate::keys::TESTBED;
 use crate::mesh::{Death, Place};
 use crate::world::{Checked, World, log};
 use std::time::Duration;
-use tallyguard_protocol::ids::SeatId;
+use tallyguard_protocol::ids::{MachineTag, SeatId};
 use tallyguard_protocol::order::Action;
 use tallyguard_protocol::status::{SeatState, SeatView};
 
@@ -36,10 +36,12 @@ pub enum Mishap {
     LoseMachine,
     /// A cell loses power as it takes an order, or as another cell moves volumes to it.
     CutPowerAtOrder,
+    /// Revokes a machine that is being replaced.
+    LeakSecrets,
 }
 
 impl Mishap {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Abandon,
         Self::LeaveNodesRunning,
         Self::UseOtherCharter,
@@ -49,6 +51,7 @@ impl Mishap {
         Self::ReplaceMachines,
         Self::LoseMachine,
         Self::CutPowerAtOrder,
+        Self::LeakSecrets,
     ];
 }
 
@@ -108,6 +111,7 @@ impl World {
         };
         let is_done = self.order(cell, Action::AddSeat(added))?
             && self.order(cell, Action::RemoveSeat(seat))?
+            && self.revoke_if_leaked(old)?
             && self.run_until(ms(600), has_left)?;
         if is_done {
             self.machine(old).is_retired = true;
@@ -118,6 +122,23 @@ impl World {
             }
         }
         Ok(is_done)
+    }
+
+    /// The machine is on its way out, but its node may still vote or lead. Returns whether to go on.
+    fn revoke_if_leaked(&mut self, place: Place) -> Checked<bool> {
+        // The cells share their machines' keys, so a move would take a seat from the other cell too.
+        if self.cells.len() > 1 || !self.suffers(Mishap::LeakSecrets, 0.6) {
+            return Ok(true);
+        }
+        let machine = MachineTag::new(TESTBED.seat(place.machine as SeatId).machine);
+        let is_revoked = self.order(place.cell, Action::RevokeMachine(machine))?;
+        // Relays leave such a node at once, so they would seldom find out whether it still answers.
+        for id in self.live_ids(place.cell) {
+            if self.nodes[id].place == place {
+                self.read_head_at(id, 0);
+            }
+        }
+        Ok(is_revoked)
     }
 
     fn lose_a_machine(&mut self, cell: usize) -> Checked {

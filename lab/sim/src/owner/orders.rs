@@ -22,18 +22,21 @@ pub enum Chore {
     /// Starts a new release, or retires the older ones.
     Upgrade,
     Destroy,
+    /// Revokes the machine of a program, in one cell or in all.
+    RevokeHost,
     /// Halts a cell that may be well, and recovers it.
     Drill,
 }
 
 impl Chore {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Stop,
         Self::AddSeat,
         Self::RemoveSeat,
         Self::SetVoters,
         Self::Upgrade,
         Self::Destroy,
+        Self::RevokeHost,
         Self::Drill,
     ];
 }
@@ -56,6 +59,7 @@ impl World {
             }
             Some(Chore::Upgrade) => self.upgrade(cell),
             Some(Chore::Destroy) if self.dice.chance(0.2) => self.destroy(cell),
+            Some(Chore::RevokeHost) => self.revoke_host(cell),
             Some(Chore::Drill) if !self.plan.careful && self.dice.chance(0.2) => {
                 self.shut_down(cell)
             }
@@ -152,6 +156,19 @@ impl World {
         ];
         let floor = self.dice.one_of(&floors);
         self.achieve(cell, floor, Hard::FloorRaised)
+    }
+
+    fn revoke_host(&mut self, cell: usize) -> Checked {
+        let volume = self.dice.within(0..self.volumes.len());
+        let Volume { machine, revoked_machines, .. } = &mut self.volumes[volume];
+        let revoked = *machine;
+        revoked_machines.push(revoked);
+        machine.0[4..].copy_from_slice(&(revoked_machines.len() as u32).to_le_bytes());
+        let in_all = self.dice.chance(0.7);
+        for cell in (0..self.cells.len()).filter(|&other| in_all || other == cell) {
+            self.order(cell, Action::RevokeMachine(revoked))?;
+        }
+        Ok(())
     }
 
     /// By order, or by the program that owns it.

@@ -100,12 +100,18 @@ impl World {
     }
 
     fn recover_with_all(&mut self, cell: usize, old: &Charter) -> Attempted {
-        let attempt = self.full_attempt(cell);
-        match self.attempt_recovery(cell, old, attempt.clone())? {
-            Err(Setback::NoPlan(DraftError::BetterLogElsewhere(_))) => {
-                self.attempt_recovery(cell, old, Attempt { is_pooled: true, ..attempt })
+        let mut attempt = self.full_attempt(cell);
+        loop {
+            match self.attempt_recovery(cell, old, attempt.clone())? {
+                Err(Setback::NoPlan(DraftError::BetterLogElsewhere(_))) if !attempt.is_pooled => {
+                    attempt.is_pooled = true;
+                }
+                Err(Setback::NoPlan(DraftError::Revoked(seat))) => {
+                    self.reach(Hard::RevokedOfferRefused);
+                    attempt.answering.remove(&seat.into());
+                }
+                result => return Ok(result),
             }
-            result => Ok(result),
         }
     }
 
