@@ -16,7 +16,8 @@ const LISTENER: Token = Token(MAX_UPSTREAMS);
 const STOP: Token = Token(MAX_UPSTREAMS + 1);
 const FIRST_CLIENT: usize = MAX_UPSTREAMS + 2;
 
-const UPSTREAM_READ: usize = 256 << 10;
+/// More than a turn reads from hundreds of clients, so that answers keep up with new requests.
+const UPSTREAM_READ: usize = 2 << 20;
 /// Each client gets one small read in a turn, however much it has sent.
 const CLIENT_READ: usize = 4 << 10;
 const ACCEPTS_A_TURN: usize = 16;

@@ -39,8 +39,9 @@ pub type LinkId = usize;
 
 /// The wait before a parcel on a sound link is sent again. It doubles each time.
 const FIRST_TIMEOUT: Duration = Duration::from_millis(500);
-/// So few are sent again in one sweep that timeouts cannot feed an overload.
-const TIMEOUTS_A_SWEEP: usize = 64;
+/// A sweep sends one overdue parcel again, and one more for this many answers since the last sweep.
+/// In an overload everything is overdue, at thousands of agents, so any fixed number would feed it.
+const ANSWERS_PER_TIMEOUT: u64 = 100;
 const SWEEP_EVERY: Duration = Duration::from_millis(100);
 /// How long a hint that is about to change, or that others will soon confirm, is given.
 const GRACE: Duration = Duration::from_millis(10);
@@ -94,6 +95,7 @@ pub struct Relay {
     /// When a request may be late. It is apart from `wake_at`, since most are answered in time.
     hedge_at: Option<Instant>,
     sweep_at: Option<Instant>,
+    answered_at_last_sweep: u64,
     /// Until then, parcels stay with a gateway that is alive, since it resends them itself.
     patient_until: Instant,
     /// Links that have just been ejected from a cell, and still hold its requests.
@@ -113,6 +115,7 @@ impl Relay {
             wake_at: now,
             hedge_at: None,
             sweep_at: None,
+            answered_at_last_sweep: 0,
             patient_until: now,
             ejected: Vec::new(),
             was_paused: false,
@@ -424,7 +427,9 @@ impl Relay {
             let timeout = FIRST_TIMEOUT * (1 << entry.timeouts);
             entry.latest.is_some_and(|attempt| attempt.sent + timeout <= now)
         });
-        for slot in overdue.into_iter().take(TIMEOUTS_A_SWEEP) {
+        let answers = self.counts.answered - self.answered_at_last_sweep;
+        self.answered_at_last_sweep = self.counts.answered;
+        for slot in overdue.into_iter().take(1 + (answers / ANSWERS_PER_TIMEOUT) as usize) {
             let entry = self.table.entry(slot);
             entry.timeouts += 1;
             let failed = entry.link();

@@ -150,6 +150,7 @@ fn hedges_add_little_to_an_overload() {
         network.run(ms(3000));
         let counts = network.relay.counts();
         assert!(counts.hedged <= counts.answered / 20 + 20, "{counts:?}");
+        assert!(counts.resent <= counts.answered / 100 + 30, "{counts:?}");
         assert!(network.ends.waits.len() as u64 >= 3 * capacity * 85 / 100, "{counts:?}");
     }
 }
