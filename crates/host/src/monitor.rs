@@ -94,7 +94,7 @@ impl Collector for Monitor {
         let mut family = encoder.encode_descriptor("has_leader", help, None, MetricType::Gauge)?;
         cells.iter().try_for_each(|(route, notice)| {
             let labels = [("cell", route.to_string())];
-            ConstGauge::new(u64::from(notice.leads)).encode(family.encode_family(&labels)?)
+            ConstGauge::new(u64::from(notice.serves)).encode(family.encode_family(&labels)?)
         })
     }
 }
@@ -119,7 +119,7 @@ impl Monitored for Endpoints {
     /// One cell is enough, so that its neighbour's failure takes no gateway out of service.
     fn ready(&self) -> Result<(), String> {
         self.live()?;
-        let leads = self.monitor.latest().cells.iter().any(|(_, notice)| notice.leads);
-        if leads { Ok(()) } else { Err("no node that serves requests is in reach".into()) }
+        let serves = self.monitor.latest().cells.iter().any(|(_, notice)| notice.serves);
+        if serves { Ok(()) } else { Err("no node that serves requests is in reach".into()) }
     }
 }

@@ -71,8 +71,8 @@ impl Kind {
 pub struct Notice {
     /// It answers hellos.
     pub greets: bool,
-    /// It takes requests. Of several that say so, the highest term is the newest.
-    pub leads: bool,
+    /// It takes requests. In release 0.1 only a leader does, and the highest term is the newest.
+    pub serves: bool,
     pub term: u64,
 }
 

@@ -19,7 +19,7 @@ pub const PARCELS: Target = Target {
     name: "parcels",
     samples: || {
         let (route, mut stream) = (FIXTURE.card().lineage.route(), Vec::new());
-        let notice = wire::PARCEL.encode(&Notice { greets: true, leads: true, term: 3 });
+        let notice = wire::PARCEL.encode(&Notice { greets: true, serves: true, term: 3 });
         for (kind, body) in [(Kind::Notice, &notice), (Kind::Request, &requests()[0])] {
             Parcel { kind, route, tag: 1, body }.write(&mut stream);
         }

@@ -170,8 +170,8 @@ impl Downlinks for Clients {
     }
 
     fn announce(&mut self, route: Route, notice: Notice) {
-        let Notice { greets, leads, term } = notice;
-        tracing::info!(cell = %route, greets, leads, term, "the way to a cell has changed");
+        let Notice { greets, serves, term } = notice;
+        tracing::info!(cell = %route, greets, serves, term, "the way to a cell has changed");
         let parcel =
             Parcel { kind: Kind::Notice, route, tag: 0, body: &wire::PARCEL.encode(&notice) };
         for (id, client) in &mut self.clients {

@@ -35,16 +35,16 @@ impl Cell {
     /// What the relay can offer its clients, through any of `links`.
     pub fn best_offer(&self, links: &[Upstream]) -> Notice {
         let offers = || self.paths.iter().map(|path| links[path.link].offer(self.route));
-        let term = offers().filter(|offer| offer.leads).map(|offer| offer.term).max();
+        let term = offers().filter(|offer| offer.serves).map(|offer| offer.term).max();
         let greets = offers().any(|offer| offer.greets);
-        Notice { greets, leads: term.is_some(), term: term.unwrap_or(0) }
+        Notice { greets, serves: term.is_some(), term: term.unwrap_or(0) }
     }
 
     /// Whether `link` takes the cell's requests. In a cell of release 0.1 only the leader does, and
     /// one that was deposed may not know it. Gateways hear of a term at different moments.
     pub fn is_served_by(&self, link: &Upstream) -> bool {
         let offer = link.offer(self.route);
-        offer.leads && (link.role == Role::Gateway || offer.term >= self.notice.term)
+        offer.serves && (link.role == Role::Gateway || offer.term >= self.notice.term)
     }
 
     /// The best link for a request, of those that are `eligible`.

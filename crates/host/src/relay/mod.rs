@@ -258,7 +258,7 @@ impl Relay {
 
     fn note(&mut self, link: LinkId, route: Route, notice: Notice, now: Instant) {
         let upstream = &self.routes.links[link];
-        if upstream.role == Role::Gateway && notice.leads && !upstream.offer(route).leads {
+        if upstream.role == Role::Gateway && notice.serves && !upstream.offer(route).serves {
             self.patient_until = now + GRACE;
         }
         self.routes.note(link, route, notice, now);

@@ -234,7 +234,7 @@ impl Routes {
             if old != notice {
                 out.announce(cell.route, notice);
             }
-            if old.leads && !notice.leads {
+            if old.serves && !notice.serves {
                 self.ask_around(now, out);
             }
         }

@@ -118,7 +118,7 @@ impl Upstream {
         }
         self.notices.retain(|(known, _)| *known != route);
         self.notices.push((route, notice));
-        let astray = self.notices.iter().any(|(_, notice)| !notice.leads);
+        let astray = self.notices.iter().any(|(_, notice)| !notice.serves);
         self.astray_since = self.astray_since.or(Some(now)).filter(|_| astray);
         true
     }

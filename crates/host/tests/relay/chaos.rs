@@ -103,7 +103,7 @@ impl Run {
             let (_, notice) = notices.iter().find(|it| it.0 == held.route).expect("the right cell");
             match held.kind {
                 Kind::Hello if notice.greets => Kind::Welcome,
-                Kind::Request if notice.leads => Kind::Reply,
+                Kind::Request if notice.serves => Kind::Reply,
                 _ => Kind::Redirect,
             }
         });

@@ -12,10 +12,10 @@ use tallyguard_protocol::parcel::Notice;
 
 const NORTH: Route = Route([1; 8]);
 const SOUTH: Route = Route([2; 8]);
-const FOLLOWS: Notice = Notice { greets: true, leads: false, term: 1 };
+const FOLLOWS: Notice = Notice { greets: true, serves: false, term: 1 };
 
 const fn leads(term: u64) -> Notice {
-    Notice { greets: true, leads: true, term }
+    Notice { greets: true, serves: true, term }
 }
 
 fn seeded(cases: u32) -> proptest::test_runner::Config {

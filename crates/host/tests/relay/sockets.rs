@@ -91,7 +91,7 @@ fn node(notice: Notice) -> String {
                 Kind::Probe => link.send(Kind::Notice, 0, &wire::PARCEL.encode(&notice)),
                 Kind::Hello => link.send(Kind::Welcome, tag, &body),
                 _ if body == FORGED => {}
-                _ if notice.leads => link.send(Kind::Reply, tag, &body),
+                _ if notice.serves => link.send(Kind::Reply, tag, &body),
                 _ => link.send(Kind::Redirect, tag, &[]),
             }
         }

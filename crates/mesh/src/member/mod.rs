@@ -97,7 +97,7 @@ impl<T> Member<T> {
 
     pub fn notice(&self) -> Notice {
         let term = Notice::term_of(self.cell.card().generation);
-        Notice { greets: self.announced && !self.halted, leads: self.serves, term }
+        Notice { greets: self.announced && !self.halted, serves: self.serves, term }
     }
 
     pub fn pulse(&self, now: Duration) -> Pulse {

@@ -95,7 +95,7 @@ impl Desk {
         now: Instant,
         out: &mut Vec<u8>,
     ) -> bool {
-        let Some(admission) = self.admission.as_ref().filter(|_| self.notice.leads) else {
+        let Some(admission) = self.admission.as_ref().filter(|_| self.notice.serves) else {
             from.respond(Kind::Redirect, &[], out);
             return false;
         };

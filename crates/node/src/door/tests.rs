@@ -35,7 +35,7 @@ impl Rig {
             Doors::start(listener, card.lineage.route(), sizes, &core.mailbox, &metrics).unwrap();
         let greeter = Greeter::new(&cell.nodes[0], card.clone(), &cell.secret);
         doors.admit(SessionRoot::new(&cell.secret), greeter);
-        doors.announce(Notice { greets: true, leads: true, term: 1 });
+        doors.announce(Notice { greets: true, serves: true, term: 1 });
         doors.drain();
         Self { testbed, cell, address, doors, core, metrics }
     }

@@ -151,7 +151,7 @@ impl Vectors {
     fn parcels(&mut self, papers: &Papers) {
         use Kind::*;
         let route = papers.genesis.reference().route;
-        let notice = wire::PARCEL.encode(&self::Notice { greets: true, leads: false, term: 300 });
+        let notice = wire::PARCEL.encode(&self::Notice { greets: true, serves: false, term: 300 });
         for kind in
             [Request, Reply, Hello, Welcome, Busy, Redirect, Probe, Notice, Admin, AdminReply]
         {

@@ -82,7 +82,7 @@ impl World {
         } else if self.nodes[id].leads.is_some() && self.leader(cell) != Some(id) {
             self.reach(Hard::DeposedLeaderAsked);
         }
-        if self.nodes[id].notice.leads && self.has_old_voters(id) {
+        if self.nodes[id].notice.serves && self.has_old_voters(id) {
             self.reach(Hard::OldVotersAsked);
         }
         self.reached.extend(is_retired.then_some(Hard::RetiredProgramAsked));

@@ -35,7 +35,7 @@ impl World {
         }
         self.maybe_corrupt(&mut frame);
         let cell = self.cell_at(route);
-        let is_served = self.live(cell).any(|(_, node)| node.notice.leads);
+        let is_served = self.live(cell).any(|(_, node)| node.notice.serves);
         if self.hosts_meddle() && (!is_served || self.dice.chance(MISROUTED)) {
             let laggard = self.laggard(cell).filter(|_| self.dice.chance(0.6));
             if let Some(node) = laggard.or_else(|| self.dice.any(self.live_ids(cell))) {
@@ -51,7 +51,7 @@ impl World {
 
     /// The voter that is furthest behind and still serves.
     pub fn laggard(&self, cell: usize) -> Option<NodeId> {
-        let serving = self.live(cell).filter(|(_, node)| node.notice.leads);
+        let serving = self.live(cell).filter(|(_, node)| node.notice.serves);
         serving.min_by_key(|(_, node)| node.running().last_applied()).map(|it| it.0)
     }
 

@@ -35,7 +35,7 @@ impl World {
     /// The node that holds the machine's client port: the newest that serves, if any does.
     pub fn listener_on(&self, place: Place) -> Option<NodeId> {
         let here = self.live(place.cell).filter(|(_, node)| node.place == place);
-        here.max_by_key(|(_, node)| node.notice.leads).map(|(id, _)| id)
+        here.max_by_key(|(_, node)| node.notice.serves).map(|(id, _)| id)
     }
 
     pub fn node_hears(&mut self, id: NodeId, connection: ConnectionId, packet: Packet) {
@@ -51,7 +51,7 @@ impl World {
         let Process { place, notice, .. } = self.nodes[id];
         let others = self.live(place.cell).filter(|&(other, it)| other != id && it.place == place);
         let displaced: Vec<_> = others.flat_map(|(_, node)| node.clients.clone()).collect();
-        if notice.leads {
+        if notice.serves {
             displaced.into_iter().for_each(|connection| self.break_connection(connection));
         }
         for connection in self.nodes[id].clients.clone() {
@@ -109,7 +109,7 @@ impl World {
                 let pinned: CellRef = wire::PARCEL.decode(body).expect("it is whole");
                 self.respond(id, source, Kind::Welcome, &wire::PARCEL.encode(&(pinned, id)));
             }
-            Kind::Request if node.notice.leads => self.take_request(id, source, body),
+            Kind::Request if node.notice.serves => self.take_request(id, source, body),
             Kind::Hello | Kind::Request => self.respond(id, source, Kind::Redirect, &[]),
             _ => self.violate(format!("a relay sent node {id} a {kind:?}")),
         }
