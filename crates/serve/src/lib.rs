@@ -11,5 +11,5 @@ mod monitor;
 
 pub use address::{port_of, resolve};
 pub use contain::{contain, is_contained};
-pub use listen::{accept, bind, raise_file_limit, serve_each};
+pub use listen::{accept, bind, raise_file_limit, send_at_once, serve_each};
 pub use monitor::{Monitored, serve_monitoring};

@@ -4,6 +4,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::collections::VecDeque;
 use std::io;
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::os::fd::AsFd;
 use std::sync::{Arc, Weak};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -42,10 +43,19 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     Ok(listener)
 }
 
+/// Makes a TCP socket send what it is given without waiting.
+///
+/// Our links gather their own packets. BBR, the default on some systems, would space those out and
+/// now and then allow only four in flight. Reno does neither, and every process may choose it.
+pub fn send_at_once(socket: impl AsFd) -> io::Result<()> {
+    rustix::net::sockopt::set_tcp_nodelay(&socket, true)?;
+    Ok(rustix::net::sockopt::set_tcp_congestion(&socket, "reno")?)
+}
+
 /// The next connection. A failure concerns one caller or a passing shortage, so it costs a pause.
 pub fn accept(listener: &TcpListener) -> TcpStream {
     loop {
-        match listener.accept().and_then(|(stream, _)| stream.set_nodelay(true).map(|()| stream)) {
+        match listener.accept().and_then(|(stream, _)| send_at_once(&stream).map(|()| stream)) {
             Ok(stream) => return stream,
             Err(_) => sleep(RETRY_PAUSE),
         }

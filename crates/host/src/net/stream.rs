@@ -47,7 +47,7 @@ pub(crate) struct Stream {
 
 impl Stream {
     pub fn new(mut socket: TcpStream, registry: &Registry, token: Token) -> io::Result<Self> {
-        socket.set_nodelay(true)?;
+        tallyguard_serve::send_at_once(&socket)?;
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
         Ok(Self { socket, partial: Vec::new(), unsent: Vec::new(), closing: false })
     }

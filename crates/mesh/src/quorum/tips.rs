@@ -38,6 +38,11 @@ impl Tips {
         self.0.prefetch(volumes);
     }
 
+    /// Copies all that it shares with its clones.
+    pub fn unshare(&mut self) {
+        self.0.change_all(|_| ());
+    }
+
     pub fn len(&self) -> usize {
         self.0.len()
     }

@@ -1,5 +1,6 @@
 //! Writes checkpoints in the background, and then clears away what they replace.
 
+use super::Record;
 use super::blocks::{Fingerprint, create_file, write_gently};
 use super::format::{FileCipher, Frame, LogKeys, Piece, Position};
 use super::names::FileKind;
@@ -39,7 +40,7 @@ pub struct Checkpointer<R> {
     thread: JoinHandle<()>,
 }
 
-impl<R: Serialize + Send + 'static> Checkpointer<R> {
+impl<R: Record> Checkpointer<R> {
     /// `newest` is the checkpoint that the log starts from.
     pub fn start(
         dir: Dir,
@@ -49,7 +50,8 @@ impl<R: Serialize + Send + 'static> Checkpointer<R> {
     ) -> io::Result<Self> {
         let (queue, checkpoints) = channel();
         let (finish, finished) = channel();
-        let carry_out = move |Checkpoint::<R> { number, record, resume, replaces, awaited }| {
+        let carry_out = move |Checkpoint::<R> { number, mut record, resume, replaces, awaited }| {
+            record.prepare_checkpoint();
             let written = write(&dir, &keys, number, (resume, record), awaited)?;
             dir.remove(&keys.name(FileKind::Checkpoint, number - 1).to_string())?;
             replaces.into_iter().try_for_each(|segment| recycler.recycle(segment))?;

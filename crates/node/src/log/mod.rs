@@ -22,3 +22,18 @@ pub use reader::{members, read};
 pub use segments::SEGMENT_SIZE;
 pub use thread::{Event, Log};
 pub use writer::Job;
+
+/// What a log holds.
+pub trait Record: serde::Serialize + Send + 'static {
+    /// Called in the background, before a checkpoint's slow write.
+    fn prepare_checkpoint(&mut self) {}
+}
+
+/// For tests of the format.
+impl Record for u64 {}
+
+impl Record for tallyguard_mesh::LogRecord {
+    fn prepare_checkpoint(&mut self) {
+        self.unshare_tips();
+    }
+}

@@ -18,6 +18,8 @@ use tallyguard_protocol::wire::NODE_LOG;
 /// A number, and padding. A checkpoint has the number of the last record that it sums up.
 type Record = (u64, String);
 
+impl super::Record for Record {}
+
 const MEMBER: MemberId = MemberId([7; 8]);
 
 fn card(lineage: u8, generation: u16, key: u8) -> CellCard {

@@ -2,11 +2,11 @@
 //!
 //! After an error it drops every record and asks for a checkpoint, which stands for them all.
 
+use super::Record;
 use super::format::LogKeys;
 use super::owners::Owner;
 use super::writer::{Job, Opening, Unused, Writer};
 use crate::threads::spawn;
-use serde::Serialize;
 use std::io;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
@@ -39,7 +39,7 @@ enum Letter<R> {
 /// The handle to the thread that writes one member's log. Its first job is a [`Job::Replace`].
 pub struct Log<R>(Sender<Letter<R>>);
 
-impl<R: Serialize + Send + 'static> Log<R> {
+impl<R: Record> Log<R> {
     /// `tell` runs on the log's thread, before the next group starts.
     pub fn start(
         dir: Dir,
@@ -81,7 +81,7 @@ struct Thread<R, F> {
     due: Option<Instant>,
 }
 
-impl<R: Serialize + Send + 'static, F: FnMut(Event<R>)> Thread<R, F> {
+impl<R: Record, F: FnMut(Event<R>)> Thread<R, F> {
     fn run(mut self, letters: &Receiver<Letter<R>>) {
         loop {
             let wait = self.due.map_or(Duration::MAX, |due| due - Instant::now());

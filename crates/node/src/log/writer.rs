@@ -3,6 +3,7 @@
 //! A sync that has failed says nothing of what reached the disk, and a second one may succeed
 //! without writing anything. So no file is written again after an error: the next run has its own.
 
+use super::Record;
 use super::blocks::Fingerprint;
 use super::checkpoints::{self, Checkpoint, Checkpointer};
 use super::format::{Frame, LogKeys, Position};
@@ -77,7 +78,7 @@ pub struct Writer<R> {
     checkpointer: Checkpointer<R>,
 }
 
-impl<R: Serialize + Send + 'static> Writer<R> {
+impl<R: Record> Writer<R> {
     /// It has no segment yet; see [`Self::take_segment`].
     pub fn start(
         dir: Dir,

@@ -17,6 +17,6 @@ pub fn connect(address: &str, timeout: Duration) -> io::Result<TcpStream> {
             .or_else(|_| TcpStream::connect_timeout(candidate, timeout / candidates.len() as u32));
     }
     let stream = outcome?;
-    stream.set_nodelay(true)?;
+    tallyguard_serve::send_at_once(&stream)?;
     Ok(stream)
 }
