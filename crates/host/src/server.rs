@@ -22,6 +22,9 @@ const UPSTREAM_READ: usize = 2 << 20;
 const CLIENT_READ: usize = 4 << 10;
 const ACCEPTS_A_TURN: usize = 16;
 const EVENTS_A_TURN: usize = 4096;
+/// Waking for each request costs more than relaying it, and gains nothing while a packet gathers.
+/// The kernel's timer adds up to 50 µs to this.
+const SHORTEST_BUSY_TURN: Duration = Duration::from_micros(80);
 /// The wait after a failed accept, which usually means that the machine is short of files or memory.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(250);
 /// Open files that clients cannot take: the process's own, and the monitoring port's connections.
@@ -105,6 +108,9 @@ impl Server {
                 }
             }
             self.turn(now);
+            if self.uplinked.is_gathering() {
+                thread::sleep(SHORTEST_BUSY_TURN.saturating_sub(now.elapsed()));
+            }
         }
     }
 

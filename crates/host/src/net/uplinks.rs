@@ -127,6 +127,11 @@ impl Uplinked {
         if readable.is_empty() { held.fold(self.relay.wake_at(), Instant::min) } else { now }
     }
 
+    /// Whether a packet is being held back for more requests.
+    pub fn is_gathering(&self) -> bool {
+        self.sockets.unflushed.iter().any(|&id| self.relay.held_until(id).is_some())
+    }
+
     /// Reads each ready link once, and then lets the relay do what is due.
     pub fn turn(
         &mut self,
