@@ -106,7 +106,14 @@ impl Desk {
                 match rejection {
                     Rejection::NoRoom => from.shed(&self.metrics.shed_requests, out),
                     Rejection::TooManyRepeats => from.shed(&self.metrics.shed_repeats, out),
-                    Rejection::Bad(BadFrame::Forged) => _ = self.metrics.forged.inc(),
+                    Rejection::Bad(BadFrame::Forged) => {
+                        self.metrics.forged.inc();
+                        // After a recovery, relays are full of the old identity's frames. Unanswered,
+                        // those would keep new boots out until they expire.
+                        if self.notice.generation() > 0 {
+                            from.respond(Kind::Busy, &[], out);
+                        }
+                    }
                     Rejection::Bad(BadFrame::Malformed(_)) => _ = self.metrics.malformed.inc(),
                 }
                 return false;

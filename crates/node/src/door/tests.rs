@@ -152,6 +152,18 @@ fn no_altered_frame_reaches_the_core() {
 }
 
 #[test]
+fn a_recovered_cell_turns_away_frames_that_it_cannot_check() {
+    let mut rig = Rig::leading();
+    let (mut client, mut frame) = (rig.connect(), heads(&rig.session(1), [1]));
+    rig.doors.announce(Notice { greets: true, serves: true, term: Notice::term_of(1) });
+    rig.doors.flush();
+    assert_eq!(client.receive().unwrap().0, Kind::Notice);
+    *frame.last_mut().unwrap() ^= 1;
+    assert_eq!(client.exchange(&frame), [Kind::Busy]);
+    assert!(rig.admitted().is_empty());
+}
+
+#[test]
 fn a_node_that_stops_leading_says_so_and_redirects() {
     let mut rig = Rig::leading();
     let mut client = rig.connect();

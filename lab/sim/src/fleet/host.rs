@@ -6,6 +6,7 @@ use crate::hard::Hard;
 use crate::mesh::NodeId;
 use crate::world::World;
 use tallyguard_adversary::net::flip_a_bit;
+use tallyguard_protocol::activation::{Activation, Pin};
 use tallyguard_protocol::cell::CellRef;
 use tallyguard_protocol::handshake::HandshakeError;
 use tallyguard_protocol::ids::Route;
@@ -91,11 +92,42 @@ impl World {
         let (pinned, node): (CellRef, NodeId) = wire::PARCEL.decode(welcome).expect("it is whole");
         let node = &self.nodes[node];
         let (found, sessions) = node.identity.zip(node.sessions.as_ref()).expect("it has greeted");
-        let result = match found == pinned.id {
-            true => Ok(sessions.session(self.caller(id, node.place.cell))),
-            false => Err(HandshakeError::WrongCell { pinned: pinned.id, found }),
+        let session = sessions.session(self.caller(id, node.place.cell));
+        let pin = Pin { cell: pinned.id, signer_serial: self.programs[id].release };
+        let accepted = match &node.activation {
+            _ if found == pinned.id => Ok(()),
+            // The program would ask for the activation, get none, and greet again.
+            None => Err(HandshakeError::OtherActivated),
+            Some(signed) => signed
+                .unverified()
+                .check_followed_from(pin, signed.signer_serial())
+                .map_err(|why| HandshakeError::NotFollowed { pinned: pinned.id, found, why }),
         };
+        if accepted.is_ok() {
+            self.programs[id].greeted_by = Some(found);
+        }
+        if accepted.is_ok() && found != pinned.id {
+            self.reach(Hard::FollowedActivation);
+            if self.programs[id].has_booted {
+                return self.deliver(id, Instance::cell_recovered);
+            }
+        }
+        let result = accepted.map(|()| session);
         self.deliver(id, move |core| core.greeted(pinned, result));
+    }
+
+    /// Programs of the identities that this replaces hear of it, if their hosts pass it on.
+    pub fn tell_programs_of_recovery(&mut self, activation: &Activation) {
+        for id in 0..self.programs.len() {
+            let program = &self.programs[id];
+            let is_replaced =
+                program.greeted_by.is_some_and(|it| activation.predecessors.contains(&it));
+            if program.is_alive() && is_replaced && !(self.hosts_meddle() && self.dice.chance(0.8))
+            {
+                self.reach(Hard::ToldOfRecovery);
+                self.deliver(id, Instance::cell_recovered);
+            }
+        }
     }
 
     fn replay_a_reply(&mut self, id: ProgramId) {

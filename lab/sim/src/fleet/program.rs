@@ -7,8 +7,9 @@ use crate::world::{Event, World, log};
 use std::io;
 use std::time::Duration;
 use tallyguard_adversary::disk::ModelDisk;
+use tallyguard_protocol::cell::CellRef;
 use tallyguard_protocol::frame::Caller;
-use tallyguard_protocol::ids::{self, MachineTag, OwnerId};
+use tallyguard_protocol::ids::{self, CellId, MachineTag, OwnerId};
 use tallyguard_protocol::record::Sender;
 use tallyguard_sdk::instance::{Instance, Launch, Output, Purpose};
 use tallyguard_sdk::{DiskOp, Error, FileKind, Lane, TICK};
@@ -32,6 +33,8 @@ pub struct Program {
     pub acks: u64,
     /// Its disk has been the volume's true one since it was launched.
     pub has_true_disk: bool,
+    /// The identity that its last handshake was with.
+    pub greeted_by: Option<CellId>,
     pub claimed_in: Option<usize>,
     pub appending: usize,
     pub tick: Duration,
@@ -62,10 +65,15 @@ impl World {
             "program {id} starts on disk {disk} of volume {volume}, pinned to cell {}",
             of.pinned
         );
+        // A host keeps old manifests. One of a release that is newer than the activation pins that.
+        let charter = self.cells[of.pinned].charter();
+        let old_pin = self.dice.any(charter.predecessors()).filter(|_| self.dice.chance(0.6));
+        let old_pin =
+            old_pin.filter(|_| self.cells[of.pinned].records.activating_key >= self.release);
         let launch = Launch {
             volume: of.id,
             sealing_key: keys::secret(&of.id),
-            cell: self.cells[of.pinned].charter().reference(),
+            cell: CellRef { id: old_pin.unwrap_or(charter.id()), ..charter.reference() },
             entropy: keys::secret(&id),
             purpose: Purpose::Serve,
         };
@@ -89,6 +97,7 @@ impl World {
             writes: 0,
             acks: 0,
             has_true_disk,
+            greeted_by: None,
             claimed_in: None,
             appending: 0,
             tick: TICK,

@@ -7,7 +7,7 @@ use crate::hard::Hard;
 use crate::world::World;
 use tallyguard_node::quotas::{Admitted, Quotas, Rejection};
 use tallyguard_protocol::cell::CellRef;
-use tallyguard_protocol::frame::{Answer, ReplyTo, Request};
+use tallyguard_protocol::frame::{Answer, BadFrame, ReplyTo, Request};
 use tallyguard_protocol::parcel::{Kind, Parcel};
 use tallyguard_protocol::wire;
 
@@ -105,7 +105,7 @@ impl World {
         match kind {
             _ if !node.is_alive() => {}
             Kind::Probe => self.send_notice(id, source),
-            Kind::Hello if node.sessions.is_some() && !node.is_abandoned => {
+            Kind::Hello if node.sessions.is_some() => {
                 let pinned: CellRef = wire::PARCEL.decode(body).expect("it is whole");
                 self.respond(id, source, Kind::Welcome, &wire::PARCEL.encode(&(pinned, id)));
             }
@@ -123,6 +123,9 @@ impl World {
             }
             Err(Rejection::NoRoom | Rejection::TooManyRepeats) => {
                 self.reach(Hard::Shed);
+                self.respond(id, source, Kind::Busy, &[]);
+            }
+            Err(Rejection::Bad(BadFrame::Forged)) if self.nodes[id].notice.generation() > 0 => {
                 self.respond(id, source, Kind::Busy, &[]);
             }
             Err(Rejection::Bad(_)) => {}

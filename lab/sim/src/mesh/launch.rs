@@ -55,6 +55,7 @@ impl World {
             is_abandoned: false,
             core: Some(Box::new(core.with_retention(self.plan.retention))),
             identity: None,
+            activation: None,
             secret: None,
             sessions: None,
             notice: Notice::default(),

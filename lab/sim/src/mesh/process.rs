@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tallyguard_mesh::{ExitReason, Node, Output, Peer};
 use tallyguard_node::quotas::Quotas;
+use tallyguard_protocol::activation::SignedActivation;
 use tallyguard_protocol::frame::SessionRoot;
 use tallyguard_protocol::ids::{CellId, MemberId};
 use tallyguard_protocol::keys::CellSecret;
@@ -28,6 +29,8 @@ pub struct Process {
     /// None once it is dead.
     pub core: Option<Box<Node<Ticket>>>,
     pub identity: Option<CellId>,
+    /// What it shows to programs that pin a predecessor.
+    pub activation: Option<SignedActivation>,
     pub secret: Option<CellSecret>,
     pub sessions: Option<SessionRoot>,
     pub notice: Notice,
@@ -142,7 +145,10 @@ impl World {
                 self.nodes[id].identity = Some(card.id());
                 self.dial_all(id);
             }
-            Output::Activated(_) => {}
+            Output::Activated(activation) => {
+                self.tell_programs_of_recovery(activation.unverified());
+                self.nodes[id].activation = Some(*activation);
+            }
             Output::Admitted(secret) => self.admitted(id, secret),
             Output::Notice(notice) => self.noticed(id, notice),
             Output::Send { to, message } => self.send_to_peer(id, to, message),

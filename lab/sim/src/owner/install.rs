@@ -128,6 +128,7 @@ impl World {
         log!(self, "the owner activates {identity:?}");
         let records = &mut self.cells[cell].records;
         records.succession.push(identity.clone());
+        records.activating_key = self.release;
         records.activations_signed.insert(identity.cell);
         let signed = keys::signer(self.release).sign(identity.clone());
         let request = AdminRequest::Activate(Box::new(signed));

@@ -14,6 +14,8 @@ pub struct Records {
     pub generation_sent: u16,
     /// Each identity that was recorded as its predecessor's one successor.
     pub succession: Vec<Activation>,
+    /// The serial of the key that signed the last activation.
+    pub activating_key: u32,
     /// The identities whose activation has been signed, and those that gave a receipt for it.
     pub activations_signed: BTreeSet<CellId>,
     pub activation_receipts: BTreeSet<CellId>,

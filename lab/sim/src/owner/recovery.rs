@@ -3,7 +3,7 @@
 use super::Mishap;
 use super::attempt::Attempt;
 use crate::hard::Hard;
-use crate::keys::TESTBED;
+use crate::keys::{self, TESTBED};
 use crate::mesh::{Death, NodeId};
 use crate::world::{Checked, World, log};
 use std::fmt;
@@ -48,9 +48,15 @@ impl World {
     pub fn shut_down(&mut self, cell: usize) -> Checked {
         self.cells[cell].in_owners_hands = true;
         if self.dice.chance(0.6) {
-            let mut halt = Signed::draft(Halt { cell: self.cells[cell].charter().id() });
-            TESTBED.sign_as_roots(&mut halt);
-            self.ask(&self.live_ids(cell), &AdminRequest::Halt(halt))?;
+            let halt = Halt { cell: self.cells[cell].charter().id() };
+            let order = if self.has_lost_majority(cell) {
+                AdminRequest::HaltIfClosed(Box::new(keys::signer(self.release).sign(halt)))
+            } else {
+                let mut halt = Signed::draft(halt);
+                TESTBED.sign_as_roots(&mut halt);
+                AdminRequest::Halt(halt)
+            };
+            self.ask(&self.live_ids(cell), &order)?;
         }
         self.blackout(cell);
         Ok(())
