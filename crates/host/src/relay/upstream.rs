@@ -12,6 +12,10 @@ pub(super) const QUIET_WHILE_OWING: Duration = Duration::from_millis(40);
 /// A link is passed over while a probe is this late. Probes do not wait for the mesh, so a slow
 /// disk or an election is no cause for alarm.
 const SILENT_AFTER: Duration = Duration::from_millis(100);
+/// A link that has lately been slow to speak gets twice that long, up to this. Otherwise overloaded
+/// links would be passed over in turn, and each move would double their work.
+const LONGEST_SILENCE: Duration = Duration::from_secs(1);
+const SLOWNESS_KEPT_FOR: Duration = Duration::from_secs(5);
 const HANG_UP_AFTER: Duration = Duration::from_secs(3);
 /// A gateway that answers probes but no parcel for this long is a last resort until it does.
 const USELESS_AFTER: Duration = Duration::from_millis(400);
@@ -61,6 +65,8 @@ pub(super) struct Upstream {
     notices: Vec<(Route, Notice)>,
     /// Dials that have failed since it last spoke.
     failures: u32,
+    /// The longest that it has lately taken to speak after a probe, and when that was.
+    slowness: Option<(Duration, Instant)>,
     astray_since: Option<Instant>,
     unserved_since: Option<Instant>,
     shunned_until: Option<Instant>,
@@ -77,6 +83,7 @@ impl Upstream {
             state: State::Unused,
             notices: Vec::new(),
             failures: 0,
+            slowness: None,
             astray_since: None,
             unserved_since: None,
             shunned_until: None,
@@ -126,6 +133,12 @@ impl Upstream {
     /// Returns whether the link had been given up on.
     pub fn heard(&mut self, now: Instant) -> bool {
         let revived = !self.is_responsive();
+        if let State::Probed { at } | State::Silent { probed_at: at } = self.state {
+            let took = now.saturating_duration_since(at);
+            self.slowness
+                .take_if(|&mut (most, since)| took >= most || since + SLOWNESS_KEPT_FOR <= now);
+            self.slowness.get_or_insert((took, now));
+        }
         self.state = State::Open { quiet_since: now };
         self.failures = 0;
         revived
@@ -200,7 +213,10 @@ impl Upstream {
                 self.distance.next_probe()?.min(quiet_since + QUIET_WHILE_OWING)
             }
             State::Open { .. } => self.distance.next_probe()?,
-            State::Probed { at } => at + SILENT_AFTER,
+            State::Probed { at } => {
+                let slowness = self.slowness.map_or(Duration::ZERO, |(took, _)| took);
+                at + (2 * slowness).clamp(SILENT_AFTER, LONGEST_SILENCE)
+            }
             State::Silent { probed_at } => probed_at + HANG_UP_AFTER,
         })
     }

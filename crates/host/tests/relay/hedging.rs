@@ -114,6 +114,19 @@ fn a_jittery_cell_leaves_an_agent_the_budget_to_get_round_a_frozen_gateway() {
 }
 
 #[test]
+fn overloaded_gateways_that_answer_in_bursts_are_not_taken_for_dead_again_and_again() {
+    let mut agent = Network::new(Role::Gateway, &[NEAR; 2], ms(3), 1000);
+    for turn in 0..100 {
+        agent.ends.upstreams.iter_mut().for_each(|upstream| upstream.frozen = true);
+        agent.run(ms(100));
+        agent.ends.upstreams[turn % 2].frozen = false;
+        agent.run(ms(1));
+    }
+    let counts = agent.relay.counts();
+    assert!(counts.resent + counts.hedged <= counts.answered / 10, "{counts:?}");
+}
+
+#[test]
 fn slow_boots_condemn_nobody() {
     for mut network in relays() {
         for rate in [network.writes_per_s, 0] {
