@@ -1,4 +1,4 @@
-//! Five etcd processes on loopback, which end with this value.
+//! The etcd nodes that are measured: five processes on loopback, or a cluster that is running.
 
 use crate::rpc::Client;
 use anyhow::{Context, Result, bail, ensure};
@@ -19,8 +19,11 @@ pub struct Placement {
     #[arg(long, default_value = "etcd")]
     etcd: PathBuf,
     /// The cores that the five nodes share, as taskset takes them. Run the driver on others.
-    #[arg(long, value_name = "LIST")]
-    cores: String,
+    #[arg(long, value_name = "LIST", required_unless_present = "endpoints")]
+    cores: Option<String>,
+    /// Start no nodes, and use the new, empty cluster at these client URLs. Its CPU is not counted.
+    #[arg(long, value_name = "URLS", value_delimiter = ',', conflicts_with = "cores")]
+    endpoints: Vec<String>,
     /// A directory on the disk to measure.
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     dir: PathBuf,
@@ -29,6 +32,7 @@ pub struct Placement {
     gogc: u32,
 }
 
+/// The nodes that it started end with it.
 pub struct Cluster {
     nodes: Vec<Child>,
     client_urls: Vec<String>,
@@ -43,6 +47,9 @@ fn free_urls(count: usize) -> Result<Vec<String>> {
 impl Cluster {
     pub fn start(placement: &Placement) -> Result<Self> {
         let data = TempDir::with_prefix_in("etcd-peer-", &placement.dir)?;
+        let Some(cores) = &placement.cores else {
+            return Ok(Self { nodes: Vec::new(), client_urls: placement.endpoints.clone(), data });
+        };
         let mut client_urls = free_urls(2 * NODES)?;
         let peer_urls = client_urls.split_off(NODES);
         let members = Vec::from_iter((0..NODES).map(|at| format!("node{at}={}", peer_urls[at])));
@@ -51,7 +58,7 @@ impl Cluster {
             let (name, client_url) = (format!("node{at}"), &cluster.client_urls[at]);
             // Both wrappers exec, so the child is etcd itself, and it dies if the driver is killed.
             let node = Command::new("setpriv")
-                .args(["--pdeathsig", "KILL", "taskset", "-c", &placement.cores])
+                .args(["--pdeathsig", "KILL", "taskset", "-c", cores])
                 .arg(&placement.etcd)
                 .args(["--name", &name, "--initial-cluster", &members.join(",")])
                 .args(["--listen-peer-urls", peer_url, "--initial-advertise-peer-urls", peer_url])
