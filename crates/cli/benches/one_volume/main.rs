@@ -1,8 +1,9 @@
 //! One volume on a real directory, against five real nodes and their agent.
 //!
-//! `cargo bench -p tallyguard --bench one_volume -- [blocking] [hot] [large-256] [large-65536]`.
+//! `cargo bench -p tallyguard --bench one_volume -- [blocking] [bare] [hot] [large-256] [large-65536]`.
 //! Everything is kept under `TMPDIR`, which must be on the disk that is to be measured.
 
+mod bare;
 mod site;
 mod traffic;
 
@@ -17,12 +18,13 @@ use traffic::Ledger;
 fn main() -> Result<()> {
     let mut parts: Vec<String> = std::env::args().skip(1).filter(|it| it != "--bench").collect();
     if parts.is_empty() {
-        parts = ["blocking", "hot", "large-256", "large-65536"].map(String::from).into();
+        parts = ["blocking", "bare", "hot", "large-256", "large-65536"].map(String::from).into();
     }
     let site = Site::start()?;
     show("floor", &floor::measure(site.folder(), 5, Far::Echo(Duration::ZERO))?.waits);
     parts.iter().try_for_each(|part| match (part.as_str(), part.strip_prefix("large-")) {
         ("blocking", _) => blocking(&site),
+        ("bare", _) => bare::measure(&site),
         ("hot", _) => hot(&site),
         (_, Some(value_bytes)) => large(&site, part, value_bytes.parse()?),
         _ => anyhow::bail!("there is no part called {part:?}"),

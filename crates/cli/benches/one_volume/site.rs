@@ -37,15 +37,19 @@ impl Site {
 
     /// Opens a volume in this process, just as a program in an enclave would.
     pub fn open(&self, volume: &str) -> Result<Volume> {
+        Ok(Volume::open_in(self.enclave(volume)?)?)
+    }
+
+    pub fn enclave(&self, volume: &str) -> Result<Enclave> {
         let (cell, dir) = (&self.mesh.charters()[0], self.folder().join(volume));
         std::fs::create_dir_all(&dir)?;
         let manifest = self.release.manifest(volume, cell.terms.rules.origin(), cell.reference());
         let settings = HostSettings { agent: self.mesh.agent(), timeout_s: None };
-        Ok(Volume::open_in(Enclave {
+        Ok(Enclave {
             credentials: self.machine.issue(self.mesh.signer().sign(manifest), Secret::random())?,
             settings: serde_json::to_vec(&settings)?,
             dir: Dir::at(dir)?,
-        })?)
+        })
     }
 
     fn files(&self, volume: &str) -> Result<Vec<PathBuf>> {
