@@ -5,6 +5,7 @@ use crate::volume_map::VolumeMap;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tallyguard_protocol::ids::{Hash, VolumeId};
+use tallyguard_protocol::record::Record;
 
 /// A little over what one tip adds to a record of the log.
 const TIP_WEIGHT: usize = 64;
@@ -17,6 +18,12 @@ struct Held {
     raised_ms: u32,
 }
 
+impl Default for Held {
+    fn default() -> Self {
+        Self { tip: Tip::of(&Record::UNBORN), raised_ms: 0 }
+    }
+}
+
 /// A clone is a snapshot, and is cheap.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Tips(VolumeMap<Held>);
@@ -27,10 +34,10 @@ impl Tips {
     }
 
     /// Keeps whichever is higher: `tip`, or the one that is held.
+    #[inline]
     pub fn raise(&mut self, volume: VolumeId, tip: Tip, now: Duration) {
-        if self.0.get(volume).is_none_or(|held| tip > held.tip) {
-            self.0.insert(volume, Held { tip, raised_ms: now.as_millis() as u32 });
-        }
+        let raised = Held { tip, raised_ms: now.as_millis() as u32 };
+        self.0.insert_if(volume, raised, |held| tip > held.tip);
     }
 
     /// See [`VolumeMap::prefetch`].

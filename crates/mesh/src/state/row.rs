@@ -59,6 +59,12 @@ impl Operation {
     }
 }
 
+impl Default for Row {
+    fn default() -> Self {
+        Self::UNKNOWN
+    }
+}
+
 impl Row {
     pub const UNKNOWN: Self = Self {
         standing: Standing::Unknown,

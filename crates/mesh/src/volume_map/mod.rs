@@ -10,6 +10,7 @@ pub(crate) use shard::Shard;
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::hint::black_box;
 use tallyguard_protocol::ids::VolumeId;
 
 /// The mean size of a shard, and so of what one change can cost in copying or rehashing.
@@ -28,7 +29,7 @@ impl<V: Clone + std::fmt::Debug> std::fmt::Debug for VolumeMap<V> {
     }
 }
 
-impl<V> Default for VolumeMap<V> {
+impl<V: Default> Default for VolumeMap<V> {
     fn default() -> Self {
         Self { shards: vec![Shard::new(Vec::new())], len: 0 }
     }
@@ -48,6 +49,7 @@ impl<V> VolumeMap<V> {
         self.len
     }
 
+    #[inline]
     pub fn get(&self, volume: VolumeId) -> Option<&V> {
         self.shards[self.shard_of(volume)].get(volume)
     }
@@ -83,11 +85,19 @@ impl<V> VolumeMap<V> {
         page
     }
 
-    /// Pulls these volumes' rows into the cache. In a loop this short the processor overlaps the
+    /// Pulls these volumes' rows into the cache. In loops this short the processor overlaps the
     /// misses, which it cannot do amid other work.
-    pub fn prefetch(&self, volumes: impl Iterator<Item = VolumeId>) {
-        let touched = volumes.map(|volume| self.shards[self.shard_of(volume)].touch(volume));
-        std::hint::black_box(touched.sum::<usize>());
+    pub fn prefetch(&self, volumes: impl Iterator<Item = VolumeId>)
+    where
+        V: Clone,
+    {
+        let table = |volume| (self.shards[self.shard_of(volume)].base(), volume);
+        let tables: Vec<_> = volumes.map(table).collect();
+        black_box(tables.iter().fold(0, |seen, (table, volume)| seen ^ table.touch_index(*volume)));
+        let rows: Vec<_> = tables.into_iter().map(|(table, volume)| table.guess(volume)).collect();
+        black_box(rows.iter().fold(0, |seen, (volume, _)| seen ^ volume.0[0]));
+        // A row spans two or three lines, and only a copy reads them all.
+        rows.into_iter().for_each(|row| drop(black_box(row.clone())));
     }
 
     fn shard_of(&self, volume: VolumeId) -> usize {
@@ -95,9 +105,26 @@ impl<V> VolumeMap<V> {
     }
 }
 
-impl<V: Clone> VolumeMap<V> {
+impl<V: Clone + Default> VolumeMap<V> {
     pub fn insert(&mut self, volume: VolumeId, value: V) {
+        self.insert_if(volume, value, |_| true);
+    }
+
+    /// Keeps the value that the volume has, if any, unless `is_outdated` says so of it.
+    #[inline]
+    pub fn insert_if(&mut self, volume: VolumeId, value: V, is_outdated: impl Fn(&V) -> bool) {
         let number = self.shard_of(volume);
+        if let Some(held) = self.shards[number].get_in_place(volume) {
+            if is_outdated(held) {
+                *held = value;
+            }
+        } else if self.shards[number].get(volume).is_none_or(is_outdated) {
+            self.insert_slowly(number, volume, value);
+        }
+    }
+
+    #[inline(never)]
+    fn insert_slowly(&mut self, number: usize, volume: VolumeId, value: V) {
         self.change_shard(number, |shard| shard.insert(volume, value));
         if self.len > self.shards.len() * SHARD_ROWS {
             self.split();
@@ -131,6 +158,7 @@ impl<V: Clone> VolumeMap<V> {
     }
 }
 
+#[inline]
 fn shard_among(shards: usize, volume: VolumeId) -> usize {
     let mask = shards.next_power_of_two() - 1;
     let number = u128::from_le_bytes(volume.0) as usize & mask;
@@ -143,7 +171,7 @@ impl<V: Serialize> Serialize for VolumeMap<V> {
     }
 }
 
-impl<'de, V: Deserialize<'de>> Deserialize<'de> for VolumeMap<V> {
+impl<'de, V: Deserialize<'de> + Default> Deserialize<'de> for VolumeMap<V> {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         Self::from_shards(Vec::deserialize(from)?).ok_or_else(|| D::Error::custom("no shard"))
     }

@@ -27,23 +27,35 @@ pub(crate) struct Shard<V> {
     len: usize,
 }
 
-impl<V> Shard<V> {
+impl<V: Default> Shard<V> {
     pub(super) fn new(rows: Vec<(VolumeId, V)>) -> Self {
-        let base = Table::new(rows);
-        Self { len: base.len(), base, layers: Vec::new() }
+        Self { len: rows.len(), base: Table::new(rows.into_iter()), layers: Vec::new() }
     }
+}
 
+impl<V> Shard<V> {
     pub(super) fn len(&self) -> usize {
         self.len
     }
 
+    #[inline]
     pub(super) fn get(&self, volume: VolumeId) -> Option<&V> {
+        if self.layers.is_empty() { self.base.get(volume) } else { self.get_layered(volume) }
+    }
+
+    fn get_layered(&self, volume: VolumeId) -> Option<&V> {
         let newest = self.layers.iter().rev().find_map(|layer| layer.get(&volume));
         newest.or_else(|| self.base.get(volume))
     }
 
-    pub(super) fn touch(&self, volume: VolumeId) -> usize {
-        self.base.touch(volume)
+    /// None too if a snapshot or a layer is in the way.
+    #[inline]
+    pub(super) fn get_in_place(&mut self, volume: VolumeId) -> Option<&mut V> {
+        if self.layers.is_empty() { self.base.get_mut(volume) } else { None }
+    }
+
+    pub(super) fn base(&self) -> &Table<V> {
+        &self.base
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (VolumeId, &V)> {
@@ -63,7 +75,7 @@ impl<V> Shard<V> {
     }
 }
 
-impl<V: Clone> Shard<V> {
+impl<V: Clone + Default> Shard<V> {
     pub(super) fn insert(&mut self, volume: VolumeId, value: V) {
         self.merge_some();
         let is_shared = |layer: &Arc<_>| Arc::strong_count(layer) > 1;
@@ -121,7 +133,7 @@ impl<V: Serialize> Serialize for Shard<V> {
     }
 }
 
-impl<'de, V: Deserialize<'de>> Deserialize<'de> for Shard<V> {
+impl<'de, V: Deserialize<'de> + Default> Deserialize<'de> for Shard<V> {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         Vec::deserialize(from).map(Self::new)
     }

@@ -1,94 +1,136 @@
-//! A small hash table with linear probing, which clones share.
+//! A small hash table whose rows lie side by side, and which clones share.
 //!
-//! A row's place follows from its id alone. So a lookup misses the cache once, where a library's
-//! table misses it three times in a row, and the misses of many lookups can overlap.
+//! A lookup reads one line of the index and then the row. Unlike a library's table, it lets a
+//! caller fetch each of those for many volumes at once.
 
 use std::sync::Arc;
 use tallyguard_protocol::ids::VolumeId;
 
+/// An entry of the index is a row's position above these bits of its hash.
+const TAG_BITS: u32 = 8;
+const EMPTY: u32 = u32::MAX;
+
 #[derive(Debug, Clone)]
 pub(super) struct Table<V> {
-    /// At least one is empty.
-    slots: Arc<[Option<(VolumeId, V)>]>,
+    /// Probed linearly. Its length is a power of two, and at least half of it is empty.
+    index: Arc<[u32]>,
+    /// Those from `len` on are spare, and there is at least one.
+    rows: Arc<[Row<V>]>,
     len: usize,
 }
 
-/// Tables come in few sizes, so that one can use the memory that another has outgrown.
-fn slots_for(rows: usize) -> usize {
-    let least = rows + rows / 4 + 1;
-    let power = least.next_power_of_two().max(8);
-    if least <= power / 4 * 3 { power / 4 * 3 } else { power }
-}
+type Row<V> = (VolumeId, V);
 
 /// An id is already the hash of a name that the owner signed. Its other half picks the shard.
-fn home(volume: VolumeId, slots: usize) -> usize {
-    (((u128::from_le_bytes(volume.0) >> 64) * slots as u128) >> 64) as usize
+fn hash(volume: VolumeId) -> usize {
+    (u128::from_le_bytes(volume.0) >> 64) as usize
 }
 
-/// The slot that holds `volume`, or else the empty one where it belongs.
-fn find<V>(slots: &[Option<(VolumeId, V)>], volume: VolumeId) -> usize {
-    let mut at = home(volume, slots.len());
-    while slots[at].as_ref().is_some_and(|(held, _)| *held != volume) {
-        at = if at + 1 == slots.len() { 0 } else { at + 1 };
+fn tag(volume: VolumeId) -> u8 {
+    volume.0[15]
+}
+
+fn add_to_index(index: &mut [u32], volume: VolumeId, position: usize) {
+    let (mut at, mask) = (hash(volume), index.len() - 1);
+    while index[at & mask] != EMPTY {
+        at = at.wrapping_add(1);
     }
-    at
+    index[at & mask] = (position as u32) << TAG_BITS | u32::from(tag(volume));
+}
+
+/// Up to a quarter more. There are few sizes, so that a table can use what another has outgrown.
+fn room_for(rows: usize) -> usize {
+    (rows + 2).next_multiple_of((rows.next_power_of_two() / 8).max(2))
+}
+
+impl<V: Default> Table<V> {
+    /// No volume is in `rows` twice.
+    pub fn new(rows: impl ExactSizeIterator<Item = (VolumeId, V)>) -> Self {
+        let (len, mut rows) = (rows.len(), rows.fuse());
+        let spare = || (VolumeId([0; 16]), V::default());
+        let rows: Arc<[_]> =
+            (0..room_for(len)).map(|_| rows.next().unwrap_or_else(spare)).collect();
+        let mut index = vec![EMPTY; (2 * rows.len()).next_power_of_two()];
+        (0..len).for_each(|position| add_to_index(&mut index, rows[position].0, position));
+        Self { index: index.into(), rows, len }
+    }
 }
 
 impl<V> Table<V> {
-    pub fn new(rows: Vec<(VolumeId, V)>) -> Self {
-        let mut table = Self::with_room_for(rows.len());
-        table.fill(rows);
-        table
-    }
-
     pub fn len(&self) -> usize {
         self.len
     }
 
+    #[inline]
     pub fn get(&self, volume: VolumeId) -> Option<&V> {
-        self.slots[find(&self.slots, volume)].as_ref().map(|(_, value)| value)
+        self.position(volume).map(|at| &self.rows[at].1)
+    }
+
+    /// None too if the table is shared.
+    #[inline]
+    pub fn get_mut(&mut self, volume: VolumeId) -> Option<&mut V> {
+        let at = self.position(volume)?;
+        Some(&mut Arc::get_mut(&mut self.rows)?[at].1)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (VolumeId, &V)> {
-        self.slots.iter().flatten().map(|(volume, value)| (*volume, value))
+        self.rows[..self.len].iter().map(|(volume, value)| (*volume, value))
     }
 
     pub fn is_shared(&self) -> bool {
-        Arc::strong_count(&self.slots) > 1
+        Arc::strong_count(&self.rows) > 1
     }
 
-    /// Reads the memory that a lookup or a write will want. No branch depends on what it finds.
-    pub fn touch(&self, volume: VolumeId) -> usize {
-        let first = home(volume, self.slots.len()).min(self.slots.len() - 3);
-        let held = self.slots[first..first + 3].iter().map(|slot| usize::from(slot.is_some()));
-        held.sum::<usize>() + Arc::strong_count(&self.slots)
+    /// Reads what a lookup or a write reads first. The result means nothing.
+    #[inline]
+    pub fn touch_index(&self, volume: VolumeId) -> usize {
+        self.index[hash(volume) & (self.index.len() - 1)] as usize ^ Arc::strong_count(&self.rows)
     }
 
-    fn with_room_for(rows: usize) -> Self {
-        Self { slots: (0..slots_for(rows)).map(|_| None).collect(), len: 0 }
+    /// Reads no row, so it may give another volume's.
+    #[inline]
+    pub fn guess(&self, volume: VolumeId) -> &Row<V> {
+        &self.rows[self.find(volume, |_| true).unwrap_or(0)]
     }
 
-    fn fill(&mut self, rows: impl IntoIterator<Item = (VolumeId, V)>) {
-        let slots = Arc::get_mut(&mut self.slots).expect("only an unshared table is changed");
-        for (volume, value) in rows {
-            self.len += usize::from(slots[find(slots, volume)].replace((volume, value)).is_none());
+    #[inline]
+    fn position(&self, volume: VolumeId) -> Option<usize> {
+        self.find(volume, |at| self.rows[at].0 == volume)
+    }
+
+    #[inline]
+    fn find(&self, volume: VolumeId, is_its_row: impl Fn(usize) -> bool) -> Option<usize> {
+        let mut at = hash(volume);
+        loop {
+            let entry = self.index[at & (self.index.len() - 1)];
+            let position = (entry >> TAG_BITS) as usize;
+            if entry == EMPTY {
+                return None;
+            } else if entry as u8 == tag(volume) && is_its_row(position) {
+                return Some(position);
+            }
+            at = at.wrapping_add(1);
         }
     }
 }
 
-impl<V: Clone> Table<V> {
-    /// The table must not be shared.
+/// These copy the table if it is shared.
+impl<V: Clone + Default> Table<V> {
     pub fn insert(&mut self, volume: VolumeId, value: V) {
-        if slots_for(self.len + 1) > self.slots.len() && self.get(volume).is_none() {
-            let mut old = std::mem::replace(self, Self::with_room_for(self.len + 1));
-            self.fill(old.take_rows());
-        }
-        self.fill([(volume, value)]);
+        let at = self.position(volume).unwrap_or_else(|| {
+            if self.len + 1 == self.rows.len() {
+                *self = Self::new(self.take_rows());
+            }
+            add_to_index(Arc::make_mut(&mut self.index), volume, self.len);
+            self.len += 1;
+            self.len - 1
+        });
+        Arc::make_mut(&mut self.rows)[at] = (volume, value);
     }
 
-    /// Leaves the table empty. It copies the rows only if they are shared.
-    pub fn take_rows(&mut self) -> impl Iterator<Item = (VolumeId, V)> {
-        self.len = 0;
-        Arc::make_mut(&mut self.slots).iter_mut().filter_map(Option::take)
+    /// The table is of no use afterwards.
+    pub fn take_rows(&mut self) -> impl ExactSizeIterator<Item = (VolumeId, V)> {
+        let rows = Arc::make_mut(&mut self.rows)[..self.len].iter_mut();
+        rows.map(|(volume, value)| (*volume, std::mem::take(value)))
     }
 }
