@@ -21,6 +21,7 @@
 
 mod acceptor;
 mod coordinator;
+mod drain;
 mod rounds;
 mod submitter;
 mod tips;

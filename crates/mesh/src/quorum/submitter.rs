@@ -5,6 +5,7 @@
 
 use super::Tips;
 use super::coordinator::Waiter;
+use super::drain::Drain;
 use crate::state::{Ledger, Progress, State, Submission, Tip};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,7 +16,6 @@ use tallyguard_protocol::ids::{MemberId, VolumeId};
 /// Bounds on one submission, so that applying it holds up no round for long.
 const MAX_WAITERS: usize = 1024;
 const MAX_FROZEN: usize = 2048;
-const MAX_SCANNED: usize = 2048;
 const RESEND: Duration = Duration::from_millis(50);
 /// The search for idle tips is slow on purpose: prompt folding would load the leader with writes.
 const SWEEP_PERIOD: Duration = Duration::from_millis(50);
@@ -26,14 +26,6 @@ struct InFlight<T> {
     submission: Arc<Submission>,
     waiters: Vec<Waiter<T>>,
     resend_at: Duration,
-}
-
-/// The tips that this voter held once it had applied the entry at `rules_index`.
-#[derive(Debug, Clone)]
-struct Drain {
-    rules_index: u64,
-    tips: Tips,
-    parts_done: usize,
 }
 
 #[derive(Debug, Clone)]
@@ -84,8 +76,9 @@ impl<T> Submitter<T> {
 
     /// What to send to the leader now, if anything.
     pub fn next(&mut self, ledger: &Ledger, tips: &Tips, now: Duration) -> Option<Arc<Submission>> {
+        self.review_drain(ledger.state(), tips, now);
         if self.in_flight.is_none() {
-            self.in_flight = self.compose(ledger, tips);
+            self.in_flight = self.compose(ledger, tips, now);
         }
         let flight = self.in_flight.as_mut().filter(|flight| now >= flight.resend_at)?;
         flight.resend_at = now + RESEND;
@@ -118,16 +111,25 @@ impl<T> Submitter<T> {
         in_flight.chain(self.queue.drain(..).map(|(waiter, _)| waiter))
     }
 
-    fn compose(&mut self, ledger: &Ledger, tips: &Tips) -> Option<InFlight<T>> {
+    fn review_drain(&mut self, state: &State, tips: &Tips, now: Duration) {
+        let is_owed =
+            state.rules.is_draining() && state.progress_of(self.me).drained < state.rules.index;
+        self.drain.take_if(|drain| !is_owed || drain.rules_index != state.rules.index);
+        if is_owed && self.in_flight.is_none() {
+            self.drain.get_or_insert_with(|| Drain::new(self.me, state, tips));
+        }
+        if let Some(drain) = &mut self.drain {
+            drain.copy_some(now);
+        }
+    }
+
+    fn compose(&mut self, ledger: &Ledger, tips: &Tips, now: Duration) -> Option<InFlight<T>> {
         let state = ledger.state();
         let before = state.progress_of(self.me);
-        let owes_a_drain = state.rules.is_draining() && before.drained < state.rules.index;
-        if !owes_a_drain {
-            self.drain = None;
-        }
+        let drain_is_due = self.drain.as_ref().is_some_and(|drain| drain.is_due(now));
         let owes_tips = state.freezes.after(before.reported).next().is_some();
         let is_idle = self.queue.is_empty() && self.idle_tips.is_empty() && self.events.is_empty();
-        if is_idle && !owes_tips && !owes_a_drain {
+        if is_idle && !owes_tips && !drain_is_due {
             return None;
         }
         self.last_number += 1;
@@ -146,29 +148,10 @@ impl<T> Submitter<T> {
             waiters.push(waiter);
         }
         report_frozen(&mut submission, state, tips);
-        if owes_a_drain {
-            self.continue_drain(&mut submission, ledger, tips);
+        if drain_is_due {
+            self.drain = self.drain.take().and_then(|it| it.step(&mut submission, ledger, now));
         }
         Some(InFlight { submission: Arc::new(submission), waiters, resend_at: Duration::ZERO })
-    }
-
-    fn continue_drain(&mut self, submission: &mut Submission, ledger: &Ledger, tips: &Tips) {
-        let rules_index = ledger.state().rules.index;
-        let begun = self.drain.take().filter(|drain| drain.rules_index == rules_index);
-        let mut drain =
-            begun.unwrap_or_else(|| Drain { rules_index, tips: tips.clone(), parts_done: 0 });
-        let parts = drain.tips.parts();
-        let step = (MAX_SCANNED * parts / drain.tips.len().max(1)).max(1);
-        let end = parts.min(drain.parts_done + step);
-        for done in drain.parts_done..end {
-            submission.tips.extend(drain.tips.unfolded(self.staggered(done, &drain.tips), ledger));
-        }
-        drain.parts_done = end;
-        if end == parts {
-            submission.progress.drained = rules_index;
-        } else {
-            self.drain = Some(drain);
-        }
     }
 
     /// Voters hold much the same tips. Each starts at a different part, and so finds most of them

@@ -67,6 +67,11 @@ impl Tips {
         self.0.shard_count()
     }
 
+    /// Gives this snapshot a copy of its own of one part.
+    pub fn unshare_part(&mut self, part: usize) {
+        self.0.remove_from_shard(part, |_, _| false);
+    }
+
     /// The tips in one part that could still raise a record.
     pub fn unfolded(&self, part: usize, ledger: &Ledger) -> impl Iterator<Item = (VolumeId, Tip)> {
         ledger.state().rows.prefetch(self.0.shard(part).map(|(volume, _)| volume));

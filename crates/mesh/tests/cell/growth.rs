@@ -109,7 +109,7 @@ fn a_change_of_voters_drains_tips_over_several_entries_and_acks_writes_between_t
     let (busy, record) = cell.written_volume("busy");
     let (template, written) = cell.written_volume("template");
     let owners: Vec<_> =
-        (0..20_000).map(|at| Caller { volume: numbered(&cell, at), ..template }).collect();
+        (0..80_000).map(|at| Caller { volume: numbered(&cell, at), ..template }).collect();
     let (leader, advance) = (
         cell.leader().unwrap(),
         Command::Advance { counter: written.counter, digest: written.digest },
@@ -135,7 +135,7 @@ fn a_change_of_voters_drains_tips_over_several_entries_and_acks_writes_between_t
     assert!(cell.view().swap_is_open && cell.answers.pop() == live(next));
 
     cell.run(1000);
-    assert!(cell.view().healthy && cell.node(leader).node.status().applied > began + 10);
+    assert!(cell.view().healthy && cell.node(leader).node.status().applied > began + 40);
     // The joiner never held those tips, so it has the writes from the log.
     let log = cell.log_of(joiner).unwrap().unwrap();
     assert!(owners.iter().all(|owner| log.standing(owner.volume) == Standing::Live(written)));

@@ -25,10 +25,19 @@ const MAX_BACKLOG: usize = 16 << 20;
 /// A snapshot that was given up may still be queued ahead of the next.
 const MAX_BULKY_BACKLOG: usize = 2 * SNAPSHOT_WINDOW;
 
+/// The most messages that are decoded at once, each on a thread.
+const MAX_DECODING: usize = 4;
+
 enum Outgoing {
     Small(Vec<u8>),
     Encoding(Receiver<Vec<u8>>),
     Bulky(Vec<u8>),
+}
+
+/// A big message, and the small ones that came after it.
+struct Decoding<M> {
+    decoded: Receiver<Result<M, Malformed>>,
+    followers: Vec<M>,
 }
 
 pub struct Link<M> {
@@ -38,13 +47,13 @@ pub struct Link<M> {
     /// How much of the first of `outgoing` has been encrypted.
     taken: usize,
     incoming: Vec<u8>,
-    decoding: Option<Receiver<Result<M, Malformed>>>,
+    decoding: VecDeque<Decoding<M>>,
 }
 
 impl<M: Serialize + DeserializeOwned + Send + 'static> Link<M> {
     pub fn new(channel: Channel, core: Arc<Mailbox<Input>>) -> Self {
         let (outgoing, incoming) = Default::default();
-        Self { channel, core, outgoing, taken: 0, incoming, decoding: None }
+        Self { channel, core, outgoing, taken: 0, incoming, decoding: VecDeque::new() }
     }
 
     pub fn send(&mut self, message: &M) {
@@ -103,17 +112,23 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Link<M> {
 
     /// Reads once, and delivers each message that is then complete.
     pub fn receive(&mut self, now: Instant, mut deliver: impl FnMut(M)) -> io::Result<()> {
-        if let Some(decoding) = &self.decoding {
-            let Ok(decoded) = decoding.try_recv() else { return Ok(()) };
+        while let Some(Ok(decoded)) = self.decoding.front().map(|first| first.decoded.try_recv()) {
             deliver(decoded.map_err(io::Error::other)?);
-            self.decoding = None;
-            self.deliver_complete(&mut deliver)?;
+            self.decoding
+                .pop_front()
+                .into_iter()
+                .flat_map(|it| it.followers)
+                .for_each(&mut deliver);
         }
-        if self.decoding.is_none() {
+        if self.may_read() {
             self.channel.read(&mut self.incoming, now)?;
             self.deliver_complete(&mut deliver)?;
         }
         Ok(())
+    }
+
+    fn may_read(&self) -> bool {
+        self.decoding.len() < MAX_DECODING
     }
 
     fn deliver_complete(&mut self, deliver: &mut impl FnMut(M)) -> io::Result<()> {
@@ -129,11 +144,17 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Link<M> {
             if length > SLICE {
                 let rest = self.incoming.split_off(start + length);
                 let bytes = std::mem::replace(&mut self.incoming, rest);
-                self.decoding =
-                    Some(self.in_background(move || wire::PEER_LINK.decode(&bytes[start..]))?);
-                return Ok(());
+                let decoded =
+                    self.in_background(move || wire::PEER_LINK.decode(&bytes[start..]))?;
+                self.decoding.push_back(Decoding { decoded, followers: Vec::new() });
+                consumed = 0;
+                continue;
             }
-            deliver(wire::PEER_LINK.decode(body).map_err(io::Error::other)?);
+            let message = wire::PEER_LINK.decode(body).map_err(io::Error::other)?;
+            match self.decoding.back_mut() {
+                Some(last) => last.followers.push(message),
+                None => deliver(message),
+            }
             consumed = start + length;
         }
         self.incoming.drain(..consumed);
@@ -145,7 +166,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Link<M> {
         let socket = &self.channel.socket;
         let can_send =
             matches!(self.outgoing.front(), Some(Outgoing::Small(_) | Outgoing::Bulky(_)));
-        (socket.is_readable() && self.decoding.is_none()) || (can_send && socket.unsent.is_empty())
+        (socket.is_readable() && self.may_read()) || (can_send && socket.unsent.is_empty())
     }
 
     fn in_background<T: Send + 'static>(

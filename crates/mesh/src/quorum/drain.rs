@@ -1,0 +1,92 @@
+//! Putting all of a voter's tips into the log, at a pace that leaves the rounds their time.
+//!
+//! Every member folds what any voter submits. At full speed a million tips would take all of each
+//! member's time for seconds.
+
+use super::Tips;
+use crate::state::{Ledger, State, Submission};
+use std::time::Duration;
+use tallyguard_protocol::ids::MemberId;
+
+/// About how many tips one submission looks at.
+const STEP: usize = 2048;
+/// A cell of ordinary size drains with no rest.
+const UNPACED_STEPS: usize = 24;
+/// The rest for each tip, at about four times what it costs a member.
+const REST_PER_SCAN: Duration = Duration::from_nanos(800);
+const REST_PER_FOLD: Duration = Duration::from_nanos(1600);
+const COPY_PARTS: usize = 32;
+const COPY_PERIOD: Duration = Duration::from_millis(4);
+
+#[derive(Debug, Clone)]
+pub(super) struct Drain {
+    pub rules_index: u64,
+    /// What this voter held once it had applied the entry at `rules_index`.
+    tips: Tips,
+    /// How many voters drain much the same tips. They start at evenly spaced parts, and so each
+    /// finds most of its tips folded by the others.
+    voters: usize,
+    first_part: usize,
+    parts_done: usize,
+    parts_copied: usize,
+    steps: usize,
+    next_step: Duration,
+    next_copy: Duration,
+}
+
+impl Drain {
+    pub fn new(me: MemberId, state: &State, tips: &Tips) -> Self {
+        let roster = &state.roster;
+        let stays = |voter: &&MemberId| !roster.is_swapping() || roster.outgoing.contains(voter);
+        let voters = roster.voters.iter().filter(stays).count().max(1);
+        let rank = roster.voters.range(..me).filter(stays).count();
+        Self {
+            rules_index: state.rules.index,
+            tips: tips.clone(),
+            voters,
+            first_part: tips.parts() * rank / voters,
+            parts_done: 0,
+            parts_copied: 0,
+            steps: 0,
+            next_step: Duration::ZERO,
+            next_copy: Duration::ZERO,
+        }
+    }
+
+    /// Raising a tip is slower while a snapshot shares it, so the drain soon makes its own copy.
+    pub fn copy_some(&mut self, now: Duration) {
+        if now >= self.next_copy {
+            let end = self.tips.parts().min(self.parts_copied + COPY_PARTS);
+            (self.parts_copied..end).for_each(|part| self.tips.unshare_part(part));
+            (self.parts_copied, self.next_copy) = (end, now + COPY_PERIOD);
+        }
+    }
+
+    pub fn is_due(&self, now: Duration) -> bool {
+        now >= self.next_step
+    }
+
+    /// Adds the next tips to `submission`. Returns what is left to do, if anything.
+    pub fn step(
+        mut self,
+        submission: &mut Submission,
+        ledger: &Ledger,
+        now: Duration,
+    ) -> Option<Self> {
+        let (parts, before) = (self.tips.parts(), submission.tips.len());
+        let end = parts.min(self.parts_done + (STEP * parts / self.tips.len().max(1)).max(1));
+        for done in self.parts_done..end {
+            submission.tips.extend(self.tips.unfolded((self.first_part + done) % parts, ledger));
+        }
+        if end == parts {
+            submission.progress.drained = self.rules_index;
+            return None;
+        }
+        (self.parts_done, self.steps) = (end, self.steps + 1);
+        if self.steps > UNPACED_STEPS {
+            let folds = (submission.tips.len() - before) * self.voters;
+            self.next_step = now + REST_PER_SCAN * STEP as u32 + REST_PER_FOLD * folds as u32;
+        }
+        Some(self)
+    }
+}
