@@ -1,6 +1,6 @@
 //! The SDK's examples, built as a user would and run as enclaves.
 
-use crate::support::{Dev, Outcome, Process, copy_files, run};
+use crate::support::{Dev, Load, Outcome, Process, Signal, copy_files, run, signal};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -166,4 +166,23 @@ fn a_server_takes_its_address_from_its_host_and_frees_it_when_fenced_while_idle(
         assert_eq!(run(&mut command(settings)).code, Some(2));
     }
     assert_eq!(visit(address), "visit 2\n");
+}
+
+#[test]
+fn a_sealed_file_loses_no_write_while_nodes_die_under_load() {
+    let file = SealedFile::new();
+    let mesh = &file.mesh;
+    let load =
+        Load::start(["a", "b"].map(|name| mesh.run_command("kv", name, &mesh.scratch(name))));
+    let mut content = Vec::new();
+    for block in 0..12 {
+        if block % 4 == 1 {
+            mesh.healthy();
+            signal(mesh.node_pid(block / 4), Signal::KILL);
+        }
+        content.resize((block + 1) * BLOCK, block as u8);
+        assert!(file.write(block, &content[block * BLOCK..], "never"));
+    }
+    assert!(file.read() == content);
+    load.stop_unharmed();
 }

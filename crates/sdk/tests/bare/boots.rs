@@ -115,3 +115,28 @@ fn volumes_in_one_directory_remove_only_their_own_files() {
     assert_eq!(site.open("disk").unwrap_err().code(), Code::Destroyed);
     assert!(site.mesh.cell().volumes.values().any(|it| *it == Standing::Destroyed));
 }
+
+#[test]
+fn racing_launches_in_one_directory_lose_no_ack_repeat_none_and_raise_no_alarm() {
+    let site = Site::new();
+    let race = || {
+        let mut acked = Vec::new();
+        for _ in 0..60 {
+            let counted = site.open("disk").and_then(|(owner, note)| {
+                let first = note.parse().unwrap_or(0_u32) + 1;
+                (first..first + 5).try_for_each(|count| {
+                    save(&owner, &count.to_string()).map(|counter| acked.push((counter, count)))
+                })
+            });
+            let code = counted.as_ref().err().map(Error::code);
+            assert!(matches!(code, None | Some(Code::Fenced | Code::Unavailable)), "{counted:?}");
+        }
+        acked
+    };
+    let mut acked = std::thread::scope(|threads| {
+        [(); 4].map(|()| threads.spawn(race)).map(|it| it.join().unwrap()).concat()
+    });
+    acked.sort_unstable();
+    assert!(acked.is_sorted_by(|a, b| a.0 < b.0 && a.1 < b.1), "{acked:?}");
+    assert!(site.open("disk").unwrap().1.parse::<u32>().unwrap() >= acked.last().unwrap().1);
+}
