@@ -19,6 +19,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Moves](moves.md) | How does a volume change cells with never two answering? |
 | Mesh | [The consensus library](consensus-library.md) | Which one, and which of its faults must be avoided? |
 | | [Rejoin](rejoin.md) | How does a node come back when its disk may be old? |
+| | [A cell that lives for years](large-cells.md) | What breaks at ten million records? |
 | | [One group](one-group.md) | Should a cell run several Raft groups? |
 | | [Recovery](recovery.md) | What opens a cell whose majority has restarted? |
 | | [An interrupted recovery](interrupted-recovery.md) | What if that is itself cut off? |

@@ -1,0 +1,65 @@
+# A cell that lives for years
+
+## The problem
+
+Records are never deleted, so a cell only grows. In release 0.1 a rejoin took 0.9 s at 4,000,000 records and 6.6 s at 6,000,000, and never ended at 8,000,000.
+Three ordinary restarts then closed the cell. Under load a joiner fetched snapshot after snapshot, and growth alone caused elections, with waits of up to 474 ms.
+
+Each cause was a step whose cost grew with the cell, or a limit that did not.
+
+| Cause | Now |
+|---|---|
+| One hash index, rehashed whole as it grew and rebuilt after each snapshot, on the core's thread | Linear hashing over shards of about 512 records. A snapshot's shards are indexed as they are decoded, on other threads. |
+| A snapshot was one message, of at most 1 GiB, with every heartbeat queued behind it | Parts of about 1 MB, under a window |
+| The leader kept 24 MiB of log, whoever needed more | For a linked member it keeps up to a snapshot's worth more. Beyond that another snapshot is cheaper. |
+| A learner had 10 s to catch up | It has 30 µs more for each record. |
+| A checkpoint was one frame, held in memory twice | It is sealed and written 4 MiB at a time. |
+
+The parts are made in the state machine and not in the link. So tests without sockets can slow them down and lose them, and the link's threads for large messages serve unchanged.
+
+## Writing beside a snapshot
+
+Copy-on-write pages looked sufficient, and are not. Writes fall at random, so after a clone the first few thousand touch every page. By our estimate a million tips at 400,000 writes a second
+would be copied whole within 30 ms, on all nodes at once. Smaller pages only move the cost into counting references. So a write to a shared shard goes into a small layer on top of it,
+and later writes each merge three rows back.
+
+That has a price too. With a million tips, a write costs 200 ns, 450 to 750 ns beside a snapshot, and 1,000 to 1,800 ns while large layers are merged. So whoever
+holds a snapshot of the tips for long, a checkpoint or a drain, first makes a copy of its own.
+
+## The table inside a shard
+
+Nanoseconds to raise a tip and to read a record, on a busy shared machine. Batches of 400 are drawn from a Zipf distribution of 0.8, with the L2 cache flushed between them.
+
+| Table | 40,000 volumes | 200,000 volumes | Commit |
+|---|---|---|---|
+| Dense rows, indexed by `hashbrown` | 75, 100 | 120, 158 | d1acdfe |
+| Whole rows probed linearly | 80, 97 | 111, 136 | 59e951b |
+| Dense rows and our own index; the prefetch reads both ends of a row | 68, 120 | 100, 172 | |
+| **The same; the prefetch reads every line** | 50, 70 | 65, 95 | 18db487 |
+
+The second was built for 10,000,000 records, where it cut a write's lookups from 330 ns to 215. We had measured only that size. On real machines at 2,000,000 writes a second to 40,000 volumes
+it took the core's thread from 0.53 of a core to between 0.7 and 0.9, because a hit probes about three large slots. The third assumed that the processor would fetch the line between two that were read. It does not.
+
+Tables that grow leave holes in the heap, and glibc's `malloc` walks a list of their sizes. That took 18% of the core's thread when tables grew by an eighth, and takes about 10% with four sizes to each doubling.
+mimalloc made lookups a fifth faster, but took 2,712 MiB for 10,000,000 records in place of 1,703 and decoded them in 3.8 s in place of 1.5, so it was left out. Pages of one size would leave no holes, and have not been tried.
+
+## The drain
+
+A change of voters puts every tip into the log. The first version sent the next 2,048 as soon as the last were applied. With 10,000,000 records and a million tips at 400,000 writes a second,
+the cores were 70% busy before the drain and 100% from its start. The cell fell into an overload that it had not left 35 s later, with 18 elections and almost no acks.
+Voters now start at evenly spaced shards, so that each finds most tips already folded, and rest after each step for about four times what it cost.
+
+## The limit
+
+| Option | Why not, or why |
+|---|---|
+| Each node refuses when its own memory is short | Nodes would decide one entry differently, and a host controls what memory seems free. |
+| A constant | It cannot fit both a small machine and a large one, and no quick test reaches it. |
+| **A number in the replicated state, which an order sets, under a constant** | Every member decides alike. |
+
+Imports pass the limit, since the volume has already left its old cell, and a refusal would strand it. Exports do too, since moving is the remedy for a volume that was refused.
+
+## Filling a cell for a measurement
+
+Tombstones are quick to make, but a fifth of a live record's size in a snapshot. Real claims run at about 12,000 a second on one machine, with their handshakes. So the benchmark imports live records from a cell
+that exists only on paper. That showed that an idle cell took only 30,000 moved volumes a second, because admin requests had a twentieth of the core's time even when nothing else wanted it. It now takes 135,000.
