@@ -46,3 +46,4 @@ A new file needs a sync of the directory too. A confirmation took 0.38 to 0.53 m
 
 For the key-value volume, `cargo bench -p tallyguard-sdk` was run nine times in turn with the commit before this work and before the witness and the disk budget. The median CPU time of a write went from 3.05 to 3.21 µs over 200 volumes,
 and from 7.14 to 7.26 µs over 20,000; single runs of one build differed by up to a quarter. An idle volume takes 0.3 KiB more.
+Profiles of the two builds, run side by side, differed by 2% in all. The clearest rise was in `Log::drive`, from 0.6% to 1.2% of the samples, which now also looks for files to tidy. No fix was tried: 0.2 µs is lost in a write's millisecond.
