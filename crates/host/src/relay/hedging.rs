@@ -4,14 +4,12 @@
 
 use super::path::Sent;
 use super::table::{Attempt, Table};
-use super::{LinkId, Links, Relay, Role};
+use super::{LinkId, Links, Relay};
 use std::time::{Duration, Instant};
 use tallyguard_protocol::parcel::{Kind, Parcel};
 
 /// A tick that comes later than this shows that the relay itself was held up.
 const PAUSE: Duration = Duration::from_millis(5);
-/// A gateway hedges too. This lets it get round a late node before its agents blame the gateway.
-const GATEWAYS_HEAD_START: Duration = Duration::from_millis(4);
 /// A hedge can make its new link's older requests late at once. They wait this long for their turn.
 const SOON: Duration = Duration::from_micros(100);
 
@@ -38,9 +36,7 @@ impl Relay {
             cell.compare_paths(&self.routes.links, now);
             for path in &mut cell.paths {
                 let (link, table) = (path.link, &self.table);
-                let is_gateway = self.routes.links[link].role == Role::Gateway;
-                path.extra_patience =
-                    cell.budget.reluctance() + GATEWAYS_HEAD_START * u32::from(is_gateway);
+                path.reluctance = cell.budget.reluctance();
                 path.prune(|sent| waits_on(link, table, sent));
                 if path.deadline(now).is_some_and(|deadline| deadline <= now) {
                     late.extend(path.start_races(now, |sent| waits_on(link, table, sent)));

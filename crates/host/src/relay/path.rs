@@ -4,13 +4,15 @@
 //! cell's. It only starts a race, in which a few requests are also sent elsewhere. A link that
 //! keeps losing is ejected, and returns once it has answered the copy of a request in good time.
 
-use super::LinkId;
 use super::latency::Latency;
+use super::{LinkId, Role};
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 /// The wait for an answer before any has been timed.
 const FIRST_PATIENCE: Duration = Duration::from_millis(100);
+/// A gateway hedges too. This lets it get round a late node before its agents blame the gateway.
+const GATEWAYS_HEAD_START: Duration = Duration::from_millis(4);
 /// Latencies that differ by less are not worth a race.
 const NOISE: Duration = Duration::from_millis(1);
 /// This many races, lost in a row, eject a link. So it is also how many are started together.
@@ -45,8 +47,10 @@ pub(super) struct Path {
     pub link: LinkId,
     /// What the quickest other link's recent answers suggest that this one's should take.
     pub rival: Option<Duration>,
-    /// Added to the time after which a request is late.
-    pub extra_patience: Duration,
+    /// Added to the time after which a request is late, as the budget runs low.
+    pub reluctance: Duration,
+    /// Likewise, if the far end does its own hedging.
+    head_start: Duration,
     latency: Option<Latency>,
     /// The lowest mean since the link last won several races in a row.
     usual: Duration,
@@ -72,11 +76,12 @@ pub(super) struct Path {
 }
 
 impl Path {
-    pub fn new(link: LinkId) -> Self {
+    pub fn new(link: LinkId, role: Role) -> Self {
         Self {
             link,
             rival: None,
-            extra_patience: Duration::ZERO,
+            reluctance: Duration::ZERO,
+            head_start: GATEWAYS_HEAD_START * u32::from(role == Role::Gateway),
             latency: None,
             usual: Duration::MAX,
             best: Duration::MAX,
@@ -126,13 +131,19 @@ impl Path {
             (None, None) => FIRST_PATIENCE,
             // A hedge has waited once already, and its first link's trouble may be the standby's too.
             (None, Some(rival)) if self.hedged_at.is_some() => rival + rival / 2 + NOISE,
-            (None, Some(rival)) => Latency::new(rival, now).late_after() + self.extra_patience,
+            (None, Some(rival)) => {
+                Latency::new(rival, now).late_after() + self.head_start + self.reluctance
+            }
             (Some(latency), rival) => {
                 let expected = rival.map_or(self.usual, |rival| rival.min(self.usual));
                 // A link that has grown slow is never late by its own mean. It gets a third of that
                 // as a head start, so it loses only to one that is much quicker.
                 let is_slow = latency.mean > expected + expected / 2 + NOISE;
-                if is_slow { latency.mean / 3 } else { latency.late_after() + self.extra_patience }
+                if is_slow {
+                    latency.mean / 3 + self.reluctance
+                } else {
+                    latency.late_after() + self.head_start + self.reluctance
+                }
             }
         }
     }

@@ -159,12 +159,12 @@ impl Routes {
             }
             self.cells.push(Cell::new(route, self.next_greeter % self.links.len(), now));
         }
+        let role = self.links[link].role;
         if let Some(cell) = self.cell_mut(route)
             && cell.path(link).is_none()
         {
-            cell.paths.push(Path::new(link));
+            cell.paths.push(Path::new(link, role));
         }
-        let role = self.links[link].role;
         self.unnamed.retain(|&cell| role != Role::Node { cell });
         self.changed |= self.links[link].note(route, notice, now);
     }
