@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::config::Name;
+use tallyguard_ops::image::ImageSource;
 use tallyguard_ops::{MeshDir, volume_list};
 use tallyguard_protocol::authority::Signer;
 
@@ -65,7 +66,8 @@ pub struct MachineArg {
 
 #[derive(clap::Args)]
 pub struct NodeFilesArg {
-    /// The binary that the node's manifest names [default: this one].
+    /// The image that the node's manifest names [default: the tallyguard-node beside this binary,
+    /// or this binary if the manifest names it].
     #[arg(long, value_name = "FILE", env = "TALLYGUARD_IMAGE")]
     image: Option<PathBuf>,
     /// The node's manifest [default: cells/CELL/node.manifest].
@@ -75,9 +77,11 @@ pub struct NodeFilesArg {
 
 impl NodeFilesArg {
     /// By its path, so that a new release installed there runs from the next launch.
-    pub fn image(&self, mesh: &MeshDir) -> std::io::Result<PathBuf> {
-        let named = mesh.choose_path(self.image.clone(), &mesh.config.node.image);
-        named.map_or_else(std::env::current_exe, Ok)
+    pub fn image(&self, mesh: &MeshDir) -> io::Result<ImageSource> {
+        Ok(match mesh.choose_path(self.image.clone(), &mesh.config.node.image) {
+            Some(named) => ImageSource::File(named),
+            None => ImageSource::InstalledWith(std::env::current_exe()?),
+        })
     }
 
     pub fn manifest(&self, mesh: &MeshDir) -> Option<PathBuf> {

@@ -1,6 +1,9 @@
-//! This binary is also the enclave image. A manifest's signed arguments choose what it does.
+//! This binary is also the image of the sample programs, and it can be signed as a node too.
+//! A manifest's signed arguments choose what it does.
 
 use std::process::ExitCode;
+use tallyguard_adversary::{controls, test_node};
+use tallyguard_enclave::DefaultPlatform;
 use tallyguard_platform::shim;
 
 /// What `tallyguard enclave NAME` or its shim runs. Started by hand, each finds no platform and exits.
@@ -9,11 +12,11 @@ pub fn entry() -> Option<fn() -> ExitCode> {
     match &args[..] {
         [only] if only == shim::ARGUMENT => Some(shim::main),
         [first, name] if first == "enclave" => match name.to_str()? {
-            "node" => Some(tallyguard_node::main),
+            "node" => Some(|| tallyguard_node::main(DefaultPlatform::default())),
             "verify" => Some(tallyguard_programs::verifier::main),
-            name => {
-                tallyguard_programs::sample(name).or(tallyguard_adversary::controls::entry(name))
-            }
+            name => tallyguard_programs::sample(name)
+                .or(controls::entry(name))
+                .or(test_node::entry(name)),
         },
         _ => None,
     }

@@ -1,9 +1,9 @@
 //! The inside of an enclave: all that trusted code gets from the machine it runs on.
 //!
 //! ```no_run
-//! use tallyguard_enclave::{Platform, StandIn};
+//! use tallyguard_enclave::{DefaultPlatform, Platform};
 //!
-//! let enclave = StandIn.enter()?;
+//! let enclave = DefaultPlatform::default().enter()?;
 //! println!("release {}", enclave.credentials.identity().manifest.security_version);
 //! # Ok::<(), tallyguard_enclave::NotAttested>(())
 //! ```
@@ -17,6 +17,9 @@ pub use dir::{Dir, DirLock, FileId};
 pub use stand_in::StandIn;
 
 use tallyguard_protocol::token::Credentials;
+
+/// The platform that this build's images run on. Nothing else chooses one.
+pub type DefaultPlatform = stand_in::StandIn;
 
 /// Whatever measures an enclave, vouches for it and keeps its memory from the host.
 ///

@@ -15,7 +15,7 @@ use std::sync::{Mutex, PoisonError};
 use tallyguard_protocol::token::Credentials;
 
 /// An enclave that is an ordinary process, kept from the host by the operating system.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Default)]
 pub struct StandIn;
 
 /// An enclave's word that it is ready to hold secrets.

@@ -1,7 +1,7 @@
 //! From the host's settings to a running node.
 
 use crate::courier::Courier;
-use crate::disk::{self, Disk};
+use crate::disk::{self, AfterSync, Disk};
 use crate::door::{Doors, Sizes};
 use crate::driver::{Driver, PeerPort};
 use crate::mailbox::Inbox;
@@ -13,7 +13,7 @@ use std::io::{self, Write};
 use std::net::{SocketAddr, TcpListener};
 use std::process::ExitCode;
 use std::sync::Arc;
-use tallyguard_enclave::{Enclave, NotAttested, Platform, StandIn};
+use tallyguard_enclave::{Enclave, NotAttested, Platform};
 use tallyguard_mesh::{ExitReason, Node, Start};
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::signed::Untrusted;
@@ -46,7 +46,15 @@ enum Failure {
 }
 
 /// The enclave's entry point. It logs JSON lines to standard error.
-pub fn main() -> ExitCode {
+pub fn main(platform: impl Platform) -> ExitCode {
+    main_with_hook(platform, |_| Ok(Box::new(|_| {})))
+}
+
+/// The entry point of an image for tests, which can delay or record each sync of the log.
+pub fn main_with_hook(
+    platform: impl Platform,
+    make_hook: impl FnOnce(&Enclave) -> io::Result<AfterSync>,
+) -> ExitCode {
     if logging::start(Style::Json, LevelFilter::INFO).is_err() {
         return ExitCode::FAILURE;
     }
@@ -60,7 +68,8 @@ pub fn main() -> ExitCode {
     }));
     // Or `top` would show the number of the descriptor that the platform ran.
     rustix::thread::set_name(c"tallyguard-node").ok();
-    let exit = match StandIn.enter().map_err(Failure::from).and_then(run) {
+    let enclave = platform.enter().map_err(Failure::from);
+    let exit = match enclave.and_then(|enclave| run(make_hook(&enclave)?, enclave)) {
         Ok(ExitReason::Replaced) => {
             tracing::warn!("a newer member holds this seat; start the node again to rejoin");
             ExitCode::from(EXIT_REPLACED)
@@ -78,8 +87,9 @@ pub fn main() -> ExitCode {
     exit
 }
 
-fn run(Enclave { credentials, settings, dir }: Enclave) -> Result<ExitReason, Failure> {
-    let Settings { start, listen, peers, trace_syncs } = serde_json::from_slice(&settings)?;
+fn run(after_sync: AfterSync, enclave: Enclave) -> Result<ExitReason, Failure> {
+    let Enclave { credentials, settings, dir } = enclave;
+    let Settings { start, listen, peers } = serde_json::from_slice(&settings)?;
     if peers.len() > MAX_PEER_ADDRESSES {
         return Err(Failure::TooManyPeers(peers.len()));
     }
@@ -115,13 +125,7 @@ fn run(Enclave { credentials, settings, dir }: Enclave) -> Result<ExitReason, Fa
     Driver {
         reporter,
         doors: Doors::start(client, route, sizes, mailbox, &metrics)?,
-        disk: Disk::start(
-            (dir, lock),
-            &credentials,
-            trace_syncs,
-            mailbox.clone(),
-            metrics.clone(),
-        )?,
+        disk: Disk::start((dir, lock), &credentials, after_sync, mailbox.clone(), metrics.clone())?,
         peers: Peers::new(mailbox.clone()),
         peer_port: Some(PeerPort { listener: peer, addresses: peers }),
         courier: Courier::new(mailbox.clone()),

@@ -32,9 +32,8 @@ pub mod peers;
 pub mod settings;
 mod stored_logs;
 mod threads;
-pub mod trace;
 
-pub use disk::check_writable;
+pub use disk::{AfterSync, check_writable};
 pub use door::quotas;
-pub use launch::main;
+pub use launch::{main, main_with_hook};
 pub use stored_logs::read_logs;

@@ -21,9 +21,6 @@ pub struct Settings {
     pub listen: Addresses,
     /// The peer ports of the cell's seats, as `host:port`. The node's own may be among them.
     pub peers: Vec<String>,
-    /// Records when each sync of the log finished and what it covered, for audits of the acks.
-    #[serde(default)]
-    pub trace_syncs: bool,
 }
 
 /// Why the node was started. It never falls back from one of these to another.
@@ -62,7 +59,6 @@ pub struct Listening {
 /// A message on the node's standard input, which is a Unix socket.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Instruction {
-    Turn(Knob),
     /// The next message carries the directory that now has the data directory's path.
     ChangeDirectory,
     /// What would now keep the host from launching the node again. It is only passed on.
@@ -71,13 +67,6 @@ pub enum Instruction {
 
 /// All that a node sends on that socket, once it holds its seat.
 pub const JOINED: &[u8] = b"joined\n";
-
-/// A host owns the disk's speed in any case.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Knob {
-    /// Each sync takes this much longer, until the knob is turned again.
-    pub sync_delay_ms: u64,
-}
 
 impl Settings {
     pub fn to_json(&self) -> Vec<u8> {

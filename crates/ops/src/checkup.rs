@@ -4,6 +4,7 @@ use crate::cell::Cell;
 use crate::config::Name;
 use crate::document::exists;
 use crate::founding::enrolled_seat;
+use crate::image::ImageSource;
 use crate::local::Throwaway;
 use crate::register::Register;
 use crate::restart::{check_image, signed_image};
@@ -15,7 +16,7 @@ use tallyguard_protocol::cell::{VOTER_COUNTS, check_seats};
 /// What `tallyguard node` would launch here.
 pub struct NodeFiles {
     pub machine: Option<Name>,
-    pub image: PathBuf,
+    pub image: ImageSource,
     /// In place of the one in the cell's directory.
     pub manifest: Option<PathBuf>,
 }

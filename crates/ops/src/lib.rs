@@ -14,7 +14,7 @@ pub mod document;
 mod error;
 pub mod floors;
 pub mod founding;
-mod image;
+pub mod image;
 pub mod install;
 pub mod keys;
 pub mod listing;

@@ -118,15 +118,15 @@ pub fn measure_files(paths: &[PathBuf], args: &[String]) -> Result<Vec<MeasuredF
     paths.iter().map(measure).collect()
 }
 
-/// Signs a `tallyguard` binary to run as a node of `cell`.
+/// Signs an image to run with `args` as a node of `cell`.
 pub fn sign_node(
     cell: &Cell,
     signer: &Signer,
-    image: Hash,
+    (image, args): (Hash, [&str; 2]),
     security_version: u32,
 ) -> Result<SignedManifest> {
     check_may_sign(signer, "a node's manifest", |_| false)?;
-    let (args, origin) = (vec!["enclave".into(), "node".into()], cell.rules()?.origin());
+    let (args, origin) = (args.map(String::from).into(), cell.rules()?.origin());
     Ok(signer.sign(Manifest { image, args, security_version, origin, role: Role::Node }))
 }
 

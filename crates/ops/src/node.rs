@@ -3,6 +3,7 @@
 use crate::cell::Cell;
 use crate::config::{Address, Name};
 use crate::document::Document;
+use crate::image::ImageSource;
 use crate::waiting::retry;
 use crate::{MeshDir, data_dir, unavailable};
 use anyhow::{Context, Result, anyhow};
@@ -18,10 +19,8 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 use tallyguard_enclave::{Dir, FileId, channel};
 use tallyguard_node::admin_client::ask;
-use tallyguard_node::settings::{
-    Addresses, Instruction, JOINED, Knob, Listening, Settings, StartMode,
-};
-use tallyguard_platform::{Launch, LaunchError, Running};
+use tallyguard_node::settings::{Addresses, Instruction, JOINED, Listening, Settings, StartMode};
+use tallyguard_platform::{Launch, LaunchError, Measurer, Running};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_protocol::manifest::SignedManifest;
@@ -38,13 +37,12 @@ pub struct NodeJob {
     pub mesh: PathBuf,
     pub cell: Name,
     pub seat: SeatId,
-    pub image: PathBuf,
+    pub image: ImageSource,
     pub manifest: PathBuf,
     pub data_dir: PathBuf,
     pub ports: Ports,
     /// Peers to dial somewhere else than the config says.
     pub detours: BTreeMap<SeatId, SocketAddr>,
-    pub trace_syncs: bool,
     /// Where the node logs, if not to our standard error.
     pub log: Option<PathBuf>,
 }
@@ -94,12 +92,12 @@ impl NodeJob {
         stdin.set_read_timeout(Some(DIRECTORY_CHECK_PERIOD))?;
         let log = self.open_log()?;
         let stdio = [its_stdin.as_fd(), its_stdout.as_fd(), log.as_fd()];
-        let (image, dir) = (&self.image, &self.data_dir);
+        let image = self.image.find(manifest.unverified().image, &mut Measurer::default());
         let launch = Launch {
             manifest: &manifest,
-            image,
+            image: &image,
             files: &[],
-            dir,
+            dir: &self.data_dir,
             settings: &settings,
             stdio,
             timeout: PLATFORM_PATIENCE,
@@ -139,7 +137,7 @@ impl NodeJob {
             Some(detour) => detour.to_string(),
             None => other.peer.to_string(),
         });
-        Ok(Settings { start, listen, peers: peers.collect(), trace_syncs: self.trace_syncs })
+        Ok(Settings { start, listen, peers: peers.collect() })
     }
 
     fn open_log(&self) -> io::Result<OwnedFd> {
@@ -165,10 +163,6 @@ impl NodeProcess {
             Ok(AdminReply::Status(status)) => status.readiness(),
             _ => Err("the node does not answer".into()),
         }
-    }
-
-    pub fn turn(&self, knob: Knob) -> Result<()> {
-        Ok(self.send(Instruction::Turn(knob))?)
     }
 
     fn send(&self, instruction: Instruction) -> io::Result<()> {

@@ -3,6 +3,7 @@
 
 use crate::cell::Cell;
 use crate::document::Document;
+use crate::image::ImageSource;
 use crate::node::NodeJob;
 use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
@@ -81,11 +82,12 @@ pub(crate) fn signed_image(cell: &Cell, path: &Path) -> Result<Hash> {
 pub(crate) fn check_image(
     cell: &Cell,
     manifest: &Path,
-    image: &Path,
+    image: &ImageSource,
     measurer: &mut Measurer,
 ) -> Result<()> {
     let signed = signed_image(cell, manifest)?;
-    let found = measurer.measure(image).with_context(|| format!("cannot read {image:?}"))?;
+    let image = image.find(signed, measurer);
+    let found = measurer.measure(&image).with_context(|| format!("cannot read {image:?}"))?;
     if found != signed {
         return Err(invalid!(
             "the node manifest {manifest:?} does not match the binary {image:?}, so no node can \

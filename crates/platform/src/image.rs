@@ -3,11 +3,11 @@
 use crate::messages::LaunchError;
 use rustix::fs::{MemfdFlags, Mode, SealFlags, memfd_create};
 use rustix::io::Errno;
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::fs::File;
 use std::io::{self, Read, Seek};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use tallyguard_protocol::ids::Hash;
 
@@ -24,16 +24,18 @@ pub fn measure(image: &Path) -> io::Result<Hash> {
 
 /// Measures a file again only when it has changed.
 #[derive(Default)]
-pub struct Measurer(Option<(Stamp, Hash)>);
+pub struct Measurer(HashMap<PathBuf, (Stamp, Hash)>);
 
 impl Measurer {
     pub fn measure(&mut self, image: &Path) -> io::Result<Hash> {
         let file = File::open(image)?;
         let now = stamp(&file)?;
-        match self.0 {
-            Some((then, hash)) if then == now => Ok(hash),
-            _ => Ok(self.0.insert((now, hash(contents(&file)?)?)).1),
+        if let Some((_, known)) = self.0.get(image).filter(|(then, _)| *then == now) {
+            return Ok(*known);
         }
+        let measured = hash(contents(&file)?)?;
+        self.0.insert(image.into(), (now, measured));
+        Ok(measured)
     }
 }
 

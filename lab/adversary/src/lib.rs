@@ -15,3 +15,4 @@ pub mod guest;
 pub mod mesh;
 pub mod net;
 pub mod recovery;
+pub mod test_node;

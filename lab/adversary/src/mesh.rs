@@ -2,11 +2,11 @@
 
 use crate::disk::Snapshot;
 use crate::net::{Cut, Switchboard};
+use crate::test_node::delay_syncs;
 use anyhow::{Context, Result};
 use serde::Deserialize;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
-use tallyguard_node::settings::Knob;
 use tallyguard_ops::in_parallel;
 use tallyguard_ops::local::{LocalMesh, Options};
 use tallyguard_ops::node::NodeProcess;
@@ -107,11 +107,11 @@ impl HostileMesh {
         Ok(Affliction { process, cure: |process| drop(process.enclave.resume()) })
     }
 
-    /// Makes each of the node's syncs take `delay` longer.
+    /// Makes each of the node's syncs take `delay` longer. It must be a [`crate::test_node`].
     pub fn slow_disk(&self, node: usize, delay: Duration) -> Result<Affliction> {
         let process = self.process(node)?;
-        process.turn(Knob { sync_delay_ms: delay.as_millis().try_into()? })?;
-        Ok(Affliction { process, cure: |process| drop(process.turn(Knob { sync_delay_ms: 0 })) })
+        delay_syncs(&process, delay)?;
+        Ok(Affliction { process, cure: |process| drop(delay_syncs(process, Duration::ZERO)) })
     }
 
     /// Silently cuts `group` off from the other nodes. With `one_way` it still hears them.

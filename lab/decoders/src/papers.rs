@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_enclave::channel;
 use tallyguard_mesh::{Node, Start};
-use tallyguard_node::settings::{Addresses, Instruction, Knob, Settings, StartMode};
+use tallyguard_node::settings::{Addresses, Instruction, Settings, StartMode};
 use tallyguard_platform::LaunchRequest;
 use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::admin::AdminRequest;
@@ -97,9 +97,8 @@ pub const NODE_SETTINGS: Target = Target {
             start: StartMode::Join(Box::new(FIXTURE.cell.charter.clone())),
             listen: Addresses { client: any, peer: any, metrics: any },
             peers: vec!["127.0.0.1:1".into()],
-            trace_syncs: false,
         };
-        vec![settings.to_json(), wire::LAUNCH.encode(&Instruction::Turn(Knob { sync_delay_ms: 5 }))]
+        vec![settings.to_json(), wire::LAUNCH.encode(&Instruction::ChangeDirectory)]
     },
     feed: |bytes| match serde_json::from_slice::<Settings>(bytes).map(|settings| settings.start) {
         Ok(StartMode::Found) => true,

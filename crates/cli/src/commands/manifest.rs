@@ -2,6 +2,7 @@ use crate::args::{CellArg, SignerArg, VolumesArg};
 use crate::output::Output;
 use serde_json::json;
 use std::path::PathBuf;
+use tallyguard_ops::image::NODE_ARGS;
 use tallyguard_ops::manifests::{self, Hints, Release};
 
 /// Sign what platforms may launch. This needs no network.
@@ -17,7 +18,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Verb {
-    /// Sign a tallyguard binary to run as a node of the cell.
+    /// Sign a tallyguard-node binary to run as a node of the cell.
     Node {
         #[command(flatten)]
         image: Image,
@@ -71,7 +72,8 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let (signed, image, out) = match args.verb {
         Verb::Node { image, out } => {
             let (cell, hash) = (mesh.cell(cell)?, manifests::measure(&image.path)?);
-            let manifest = manifests::sign_node(&cell, &signer, hash, image.security_version)?;
+            let manifest =
+                manifests::sign_node(&cell, &signer, (hash, NODE_ARGS), image.security_version)?;
             let out = out.unwrap_or_else(|| cell.node_manifest_path());
             manifests::write_node(&out, &manifest)?;
             (1, hash, out)

@@ -143,7 +143,6 @@ fn job(mesh: &MeshDir, args: Args) -> anyhow::Result<NodeJob> {
         data_dir,
         ports: Ports::Configured(args.bind.or(config.bind)),
         detours: Default::default(),
-        trace_syncs: false,
         log: None,
     })
 }

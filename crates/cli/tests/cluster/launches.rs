@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use tallyguard_node::settings::StartMode;
 use tallyguard_ops::document::Document;
+use tallyguard_ops::image::ImageSource;
 use tallyguard_ops::local::{LocalMesh, sample_release};
 use tallyguard_ops::node::NodeJob;
 use tallyguard_platform::LaunchError;
@@ -70,7 +71,7 @@ fn a_node_with_a_wrong_image_signer_or_mesh_never_takes_an_empty_seat() {
     };
     let refusal = |job| join(job, &mesh.local).unwrap_err().downcast::<LaunchError>().unwrap();
 
-    let altered = NodeJob { image: altered_binary(&mesh), ..seat.job() };
+    let altered = NodeJob { image: ImageSource::File(altered_binary(&mesh)), ..seat.job() };
     assert!(matches!(refusal(altered), LaunchError::WrongImage { .. }));
     let genuine = SignedManifest::load(&seat.job().manifest).unwrap().unverified().clone();
     impostor(mesh.local.signer()).sign(genuine).replace(&mesh.scratch("forged")).unwrap();

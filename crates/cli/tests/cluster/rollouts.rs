@@ -2,10 +2,11 @@
 
 use crate::node::{http_get, metric};
 use crate::support::rehearsal::Rehearsal;
-use crate::support::{Load, Local, PATIENCE, Signal, descendants, eventually, freeze, signal};
+use crate::support::{
+    Load, Local, PATIENCE, Signal, delay_syncs, descendants, eventually, freeze, signal,
+};
 use std::os::unix::net::UnixDatagram;
 use std::time::Instant;
-use tallyguard_node::settings::Knob;
 use tallyguard_ops::local::{CellPlan, LocalNode};
 use tallyguard_ops::status;
 use tallyguard_protocol::status::SeatState;
@@ -16,14 +17,14 @@ const ROUNDS: usize = 10;
 /// `may_go_on` is given the nodes that were restarted last.
 fn roll_out(may_go_on: impl Fn(&Local, &[&LocalNode]) -> bool) {
     for voters in [3, 5] {
-        let mesh = Local::start(|options| options.cells = vec![CellPlan::new(voters, 0)]);
+        let mesh = Local::with_slowable_disks(voters);
         let disk = mesh.scratch("disk");
         let mut kv = mesh.run_command("kv", "ledger", &disk);
         kv.args(["--timeout", "60"]);
         let load = Load::start([kv]);
         let mut turns = mesh.local.nodes().iter().cycle();
         // Slow disks hold each step of a swap open for long enough to be caught in it.
-        let slow_down = |node: &LocalNode| node.turn(Knob { sync_delay_ms: 15 }).unwrap();
+        let slow_down = |node: &LocalNode| delay_syncs(node, 15);
         mesh.local.nodes().iter().for_each(slow_down);
         for round in 0..ROUNDS {
             let batch: Vec<&LocalNode> = turns.by_ref().take(usize::from(voters / 2)).collect();

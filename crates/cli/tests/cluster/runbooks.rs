@@ -75,7 +75,7 @@ fn nodes_are_upgraded_and_the_old_release_is_shut_out() {
         assert_eq!(of_nodes(&operator.status(), "security_version"), [2; 3]);
 
         let downgrade = "tallyguard order permit 3; stop node-3 node
-            start node-3 node --manifest old.manifest --image host-1/tallyguard
+            start node-3 node --manifest old.manifest --image host-1/tallyguard-node
             until tallyguard status | grep 'is below the node floor'; do sleep 0.1; done
             tallyguard status --wait --timeout 2 || echo \"exit $?\"";
         assert_says(&operator.shell(downgrade), &["exit 3"]);

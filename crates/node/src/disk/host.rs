@@ -9,17 +9,12 @@ use rustix::net::SendFlags;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::Sender;
 use tallyguard_enclave::{Dir, channel};
 
-pub fn listen(
-    sync_delay_ms: Arc<AtomicU64>,
-    chores: Sender<Chore>,
-    core: Arc<Mailbox<Input>>,
-) -> io::Result<()> {
+pub fn listen(chores: Sender<Chore>, core: Arc<Mailbox<Input>>) -> io::Result<()> {
     let work = move || {
-        let Err(why) = follow(&sync_delay_ms, &chores, &core);
+        let Err(why) = follow(&chores, &core);
         if !channel::is_hang_up(&why) {
             tracing::warn!(%why, "the node takes no more instructions on standard input");
         }
@@ -27,17 +22,9 @@ pub fn listen(
     spawn("host", work).map(drop)
 }
 
-fn follow(
-    sync_delay_ms: &AtomicU64,
-    chores: &Sender<Chore>,
-    core: &Mailbox<Input>,
-) -> io::Result<Infallible> {
+fn follow(chores: &Sender<Chore>, core: &Mailbox<Input>) -> io::Result<Infallible> {
     loop {
         match channel::receive(io::stdin())? {
-            (Instruction::Turn(knob), []) => {
-                tracing::warn!(ms = knob.sync_delay_ms, "the host has set a delay for each sync");
-                sync_delay_ms.store(knob.sync_delay_ms, Ordering::Relaxed);
-            }
             (Instruction::Report(obstacle), []) => core.post(Input::RestartObstacle(obstacle)),
             (Instruction::ChangeDirectory, []) => {
                 let ((), [dir]) = channel::receive(io::stdin())?;

@@ -11,11 +11,9 @@ use crate::driver::Input;
 use crate::log::{CellLabel, Event, Job, Log, LogKeys, Owner};
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
-use crate::trace::Trace;
 use caretaker::{Caretaker, Chore};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 use tallyguard_enclave::{Dir, DirLock};
@@ -33,6 +31,9 @@ const CHECKPOINT_PER_VOLUME: Duration = Duration::from_micros(5);
 const LONGEST_STEP: Duration = Duration::from_millis(20);
 const SIZING_PERIOD: Duration = Duration::from_secs(1);
 
+/// Runs on the log's thread with the records that a sync appended, before the core hears of it.
+pub type AfterSync = Box<dyn FnMut(&[LogRecord]) + Send>;
+
 /// What the disk's threads tell the core.
 pub enum News {
     Synced(u64),
@@ -47,8 +48,8 @@ pub struct Disk {
     dir: Dir,
     owner: Owner,
     member: MemberId,
-    trace_syncs: bool,
-    sync_delay_ms: Arc<AtomicU64>,
+    /// Until the log's thread takes it.
+    after_sync: Option<AfterSync>,
     core: Arc<Mailbox<Input>>,
     metrics: Arc<Metrics>,
     chores: Sender<Chore>,
@@ -73,11 +74,11 @@ impl Disk {
     pub fn start(
         (dir, lock): (Dir, DirLock),
         credentials: &Credentials,
-        trace_syncs: bool,
+        after_sync: AfterSync,
         core: Arc<Mailbox<Input>>,
         metrics: Arc<Metrics>,
     ) -> io::Result<Self> {
-        let (me, sync_delay_ms) = (credentials.identity(), Arc::<AtomicU64>::default());
+        let me = credentials.identity();
         let owner = Owner::new(&credentials.sealing_key, me.machine);
         let chores = Caretaker {
             dir: dir.clone(),
@@ -88,13 +89,12 @@ impl Disk {
             metrics: metrics.clone(),
         }
         .start()?;
-        host::listen(sync_delay_ms.clone(), chores.clone(), core.clone())?;
+        host::listen(chores.clone(), core.clone())?;
         Ok(Self {
             dir,
             owner,
             member: me.key.member_id(),
-            trace_syncs,
-            sync_delay_ms,
+            after_sync: Some(after_sync),
             core,
             metrics,
             chores,
@@ -112,18 +112,12 @@ impl Disk {
     }
 
     pub fn open_log(&mut self, credentials: &Credentials, cell: &CellCard) -> io::Result<()> {
-        let trace = self.trace_syncs.then(|| Trace::create(&self.dir, self.member));
-        let (core, metrics, mut trace) =
-            (self.core.clone(), self.metrics.clone(), trace.transpose()?);
-        let delay_ms = self.sync_delay_ms.clone();
+        let (core, metrics) = (self.core.clone(), self.metrics.clone());
+        let mut after_sync = self.after_sync.take().expect("a launch has one log");
         let tell = move |event: Event<LogRecord>| {
             core.post(Input::Disk(match event {
                 Event::Synced { mark, started, appended } => {
-                    std::thread::sleep(Duration::from_millis(delay_ms.load(Ordering::Relaxed)));
-                    if let Some(Err(why)) = trace.as_mut().map(|trace| trace.record(appended)) {
-                        tracing::warn!(%why, "the trace of syncs ends here");
-                        trace = None;
-                    }
+                    after_sync(appended);
                     metrics.sync_seconds.observe(started.elapsed().as_secs_f64());
                     News::Synced(mark)
                 }

@@ -8,11 +8,15 @@ use super::{LocalMesh, LocalNode, Options, STARTUP_TIMEOUT, Throwaway, node_home
 use crate::cell::Cell;
 use crate::config::{Address, CellConfig, Config, RelayConfig, SeatConfig};
 use crate::document::{create_dir, replace_file};
+use crate::image::ImageSource;
 use crate::mesh_dir::CONFIG;
 use crate::node::{NodeJob, Ports};
 use crate::supervisor::Policy;
 use crate::{Invalid, MeshDir};
 use anyhow::{Context, Result};
+use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::path::PathBuf;
 use std::process::Command;
 use std::sync::{Arc, Mutex};
 use tallyguard_node::settings::Addresses;
@@ -22,10 +26,11 @@ const HOST: &str = "host";
 
 impl LocalMesh {
     pub(super) fn launch(
-        options: Options,
+        mut options: Options,
         lock: Lock,
         platforms: Option<Arc<Daemons>>,
     ) -> Result<Self> {
+        let node_image = hold_open(&mut options.node.path)?;
         let keys = Throwaway::open(&options.dir)?;
         let mut ports = Reserved::new(options.gateways)?;
         let dir = configure(&options, &mut ports)?;
@@ -41,11 +46,28 @@ impl LocalMesh {
         let charters = open_cells(&options, &dir, &keys, &nodes)?;
         let relays = relay_commands(&options, &dir, &ports)?;
         let relays = Daemons::start(relays, dir.path.join("relays.log"))?;
-        let mesh =
-            Self { nodes, relays, platforms, ports, _lock: lock, dir, options, keys, charters };
+        let mesh = Self {
+            nodes,
+            relays,
+            platforms,
+            ports,
+            _lock: lock,
+            _node_image: node_image,
+            dir,
+            options,
+            keys,
+            charters,
+        };
         mesh.wait_healthy(STARTUP_TIMEOUT)?;
         Ok(mesh)
     }
+}
+
+/// Makes `image` name the open file, so that nodes still restart after a rebuild has replaced it.
+fn hold_open(image: &mut PathBuf) -> Result<File> {
+    let file = File::open(&image).with_context(|| format!("cannot open the image {image:?}"))?;
+    *image = format!("/proc/self/fd/{}", file.as_raw_fd()).into();
+    Ok(file)
 }
 
 /// Writes the config: the seats that the directory's rules already fix, if any, on fresh ports.
@@ -152,12 +174,11 @@ fn seat_node(
         mesh: dir.path.clone(),
         cell: cell.name.clone(),
         seat: seat.id,
-        image: options.image.clone(),
+        image: ImageSource::File(options.node.path.clone()),
         manifest: cell.node_manifest_path(),
         data_dir: data_dir.clone(),
         ports: Ports::Configured(None),
         detours: Default::default(),
-        trace_syncs: options.trace_syncs,
         log: Some(log.clone()),
     };
     let metrics = seat.metrics.context("every local seat has a metrics port")?;

@@ -27,6 +27,7 @@ use crate::status::{self, MeshStatus, NodeReport};
 use crate::{MeshDir, invalid, unavailable};
 use anyhow::Result;
 use lock::Lock;
+use std::fs::File;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -45,6 +46,7 @@ pub struct LocalMesh {
     platforms: Arc<Daemons>,
     ports: Reserved,
     _lock: Lock,
+    _node_image: File,
     dir: MeshDir,
     options: Options,
     keys: Throwaway,

@@ -22,7 +22,7 @@ pub fn open_cells(
     keys: &Throwaway,
     nodes: &[LocalNode],
 ) -> Result<Vec<Charter>> {
-    let image = manifests::measure(&options.image)?;
+    let image = (manifests::measure(&options.node.path)?, options.node.args);
     let open = |(number, cell): (usize, Cell)| {
         if !exists(&cell.rules_path())? {
             let plan = options.cells.get(number).context("the config has a cell with no rules")?;
@@ -44,7 +44,7 @@ pub fn open_cells(
 }
 
 /// The binary may have been rebuilt since the last start. The security version must not fall.
-fn sign_nodes(cell: &Cell, keys: &Throwaway, image: Hash) -> Result<()> {
+fn sign_nodes(cell: &Cell, keys: &Throwaway, image: (Hash, [&str; 2])) -> Result<()> {
     let path = cell.node_manifest_path();
     let earlier = SignedManifest::load(&path);
     let version = earlier.map_or(1, |manifest| manifest.unverified().security_version);

@@ -1,25 +1,26 @@
 //! The shape of a local mesh.
 
+use crate::image::NodeImage;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use tallyguard_protocol::cell::RecoveryRule;
 
 /// Given two indexes into [`super::LocalMesh::nodes`], from and to, and the second node's peer
 /// port, returns where the first should dial it. It is called once a pair, before any launch.
 pub type Detour = Arc<dyn Fn(usize, usize, SocketAddr) -> SocketAddr + Send + Sync>;
-use tallyguard_protocol::cell::RecoveryRule;
 
 #[derive(Clone)]
 pub struct Options {
     pub dir: PathBuf,
     /// The `tallyguard` binary.
     pub image: PathBuf,
+    pub node: NodeImage,
     pub cells: Vec<CellPlan>,
     pub gateways: usize,
     /// Restart a node that dies, unless [`super::LocalNode::kill`] did it.
     pub restart: bool,
     pub recovery: RecoveryRule,
-    pub trace_syncs: bool,
     pub detour: Option<Detour>,
 }
 
@@ -33,14 +34,15 @@ pub struct CellPlan {
 impl Options {
     /// One cell of five voters, and no gateway.
     pub fn new(dir: impl Into<PathBuf>, image: impl Into<PathBuf>) -> Self {
+        let image = image.into();
         Self {
             dir: dir.into(),
-            image: image.into(),
+            node: NodeImage::installed_with(&image),
+            image,
             cells: vec![CellPlan::new(5, 0)],
             gateways: 0,
             restart: true,
             recovery: RecoveryRule::Allowed,
-            trace_syncs: false,
             detour: None,
         }
     }

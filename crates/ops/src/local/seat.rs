@@ -2,12 +2,12 @@
 
 use crate::node::{NodeJob, NodeProcess, Ports};
 use crate::supervisor::{Policy, Purpose, Supervisor};
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use tallyguard_node::admin_client::ask;
-use tallyguard_node::settings::{Addresses, Knob, StartMode};
+use tallyguard_node::settings::{Addresses, StartMode};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_protocol::status::NodeStatus;
@@ -80,11 +80,6 @@ impl LocalNode {
     /// How this node is launched, as a start for launching something else.
     pub fn job(&self) -> NodeJob {
         self.job.clone()
-    }
-
-    /// Writes to the standard input of the current launch.
-    pub fn turn(&self, knob: Knob) -> Result<()> {
-        self.process().context("the node is not running")?.turn(knob)
     }
 
     pub(super) fn signal_kill(&self) {

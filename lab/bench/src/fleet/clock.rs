@@ -1,7 +1,7 @@
 //! The one clock of a run and its history.
 
 use std::time::{Duration, Instant};
-use tallyguard_node::trace::monotonic_ns;
+use tallyguard_adversary::test_node::trace::monotonic_ns;
 
 /// The machine's monotonic clock, which the nodes' traces use too. It never reads ahead of that,
 /// unless it must go on from the clock of a run before a reboot.

@@ -10,7 +10,7 @@ pub use zones::start_proxy;
 
 use crate::cores::Cores;
 use crate::site::Site;
-use crate::workload::{FaultKind, Mesh, Workload};
+use crate::workload::{Fault, FaultKind, Mesh, Workload};
 use anyhow::Result;
 use gateways::Gateway;
 use std::path::Path;
@@ -18,7 +18,9 @@ use std::sync::Mutex;
 use std::time::Duration;
 use tallyguard_adversary::mesh::{HostileMesh, Wiring};
 use tallyguard_adversary::net::Switchboard;
+use tallyguard_adversary::test_node;
 use tallyguard_host::Upstreams;
+use tallyguard_ops::image::NodeImage;
 use tallyguard_ops::local::{CellPlan, Options, Reserved};
 use usage::Usage;
 use zones::{Destination, Zones};
@@ -46,6 +48,18 @@ fn cells(mesh: &Mesh) -> Vec<Vec<usize>> {
     (0..mesh.cells()).map(|cell| voters(cell).chain(spares(cell)).collect()).collect()
 }
 
+/// The image that operators run, unless this run needs the hooks that only a test node has.
+fn node_image(workload: &Workload, how: &crate::Options) -> NodeImage {
+    let slows_a_disk = |fault: &Fault| matches!(fault.kind, FaultKind::NodeSlowDisk { .. });
+    if how.trace_syncs {
+        test_node::traced_image(&how.image)
+    } else if workload.faults.iter().any(slows_a_disk) {
+        test_node::image(&how.image)
+    } else {
+        NodeImage::installed_with(&how.image)
+    }
+}
+
 impl OwnMesh {
     /// Moves this thread to `cores`, which the mesh's processes inherit. The proxies stand for the
     /// network, so they run on `other_cores` and take nothing from the mesh.
@@ -69,7 +83,7 @@ impl OwnMesh {
         };
         let options = Options {
             cells: cells.iter().map(plan).collect(),
-            trace_syncs: how.trace_syncs,
+            node: node_image(workload, how),
             ..Options::new(dir, &how.image)
         };
         let numbers = cells.concat();

@@ -3,7 +3,7 @@
 use super::{Bench, with_faults};
 use std::collections::HashMap;
 use std::path::Path;
-use tallyguard_node::trace;
+use tallyguard_adversary::test_node::trace;
 use tallyguard_ops::MeshDir;
 use tallyguard_protocol::ids::VolumeId;
 

@@ -2,7 +2,8 @@
 
 use super::{http_get, metric};
 use crate::support::{
-    Load, Local, Program, Signal, SmallDisk, copy_files, eventually, freeze, run, signal,
+    Load, Local, Program, Signal, SmallDisk, copy_files, delay_syncs, eventually, freeze, run,
+    signal,
 };
 use serde_json::json;
 use std::collections::BTreeSet;
@@ -13,7 +14,6 @@ use std::process::Command;
 use std::time::Duration;
 use tallyguard_enclave::Dir;
 use tallyguard_node::log::FileName;
-use tallyguard_node::settings::Knob;
 use tallyguard_ops::local::{CellPlan, LocalNode};
 use tallyguard_protocol::disk::DiskFault;
 use tallyguard_protocol::ids::MemberId;
@@ -172,9 +172,9 @@ fn nodes_whose_directories_are_deleted_or_moved_ack_nothing_until_they_have_one_
 
 #[test]
 fn a_hung_disk_is_named_and_costs_the_cell_no_write() {
-    let mesh = three_nodes();
+    let mesh = Local::with_slowable_disks(3);
     let (node, load) = (&mesh.local.nodes()[mesh.leader()], patient_load(&mesh));
-    node.turn(Knob { sync_delay_ms: 3_600_000 }).unwrap();
+    delay_syncs(node, 3_600_000);
     assert_named(&mesh, node, DiskFault::Hung);
     load.stop_unharmed();
     assert_eq!(node.crashes(), 0);
@@ -229,7 +229,7 @@ fn no_node_is_launched_on_a_directory_that_it_cannot_write() {
 
 #[test]
 fn launches_that_die_before_their_swap_do_not_pile_up() {
-    let mesh = three_nodes();
+    let mesh = Local::with_slowable_disks(3);
     let (node, load) = (&mesh.local.nodes()[0], patient_load(&mesh));
     let voter = member(node);
     for _ in 0..8 {
@@ -240,7 +240,7 @@ fn launches_that_die_before_their_swap_do_not_pile_up() {
         others().for_each(freeze);
         node.start().unwrap();
         let turned = logged(node, "has set a delay");
-        node.turn(Knob { sync_delay_ms: 3_600_000 }).unwrap();
+        delay_syncs(node, 3_600_000);
         eventually("its disk is slow", || (logged(node, "has set a delay") > turned).then_some(()));
         others().for_each(|pid| signal(pid, Signal::CONT));
         let expected = [voter, member(node)].into();

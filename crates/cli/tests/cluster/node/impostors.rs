@@ -1,7 +1,7 @@
 //! What a running node does with callers that are not its cell's nodes.
 
 use super::{metric, total};
-use crate::support::{BINARY, Local, eventually};
+use crate::support::{Local, NODE_IMAGE, eventually};
 use serde::Serialize;
 use serde_json::json;
 use std::fs::File;
@@ -82,14 +82,13 @@ fn a_true_node_on_a_machine_with_no_seat_links_but_is_never_admitted() {
         start: StartMode::Join(Box::new(mesh.local.charters()[0].clone())),
         listen: Addresses { client: free, peer: free, metrics: free },
         peers: nodes.iter().map(|node| node.addresses.peer.to_string()).collect(),
-        trace_syncs: false,
     };
     let (dir, null) = (mesh.scratch("stranger"), File::open("/dev/null").unwrap());
     std::fs::create_dir(&dir).unwrap();
     let ((output, its_output), log) = (std::io::pipe().unwrap(), tempfile::tempfile().unwrap());
     let launch = Launch {
         manifest: &SignedManifest::load(&nodes[0].job().manifest).unwrap(),
-        image: BINARY.as_ref(),
+        image: NODE_IMAGE.as_ref(),
         files: &[],
         dir: &dir,
         settings: &settings.to_json(),

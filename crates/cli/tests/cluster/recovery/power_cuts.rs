@@ -2,11 +2,10 @@
 
 use super::{assert_kept, load};
 use crate::support::{
-    BINARY, Dev, Local, Process, Program, Signal, copy_files, descendants, eventually, is_alive,
-    run, signal,
+    BINARY, Dev, Local, Process, Program, Signal, copy_files, delay_syncs, descendants, eventually,
+    is_alive, run, signal,
 };
 use std::time::Duration;
-use tallyguard_node::settings::Knob;
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::founding::Proposal;
@@ -58,7 +57,7 @@ fn a_recovered_cell_still_refuses_an_old_disk() {
 
 #[test]
 fn a_cut_at_each_step_of_a_swap_loses_nothing() {
-    let mesh = Local::start(|_| {});
+    let mesh = Local::with_slowable_disks(5);
     let nodes = mesh.local.nodes();
     let mut most_voters = 0;
     for step in ["launched", "has the state", "votes", "is settled"] {
@@ -66,7 +65,7 @@ fn a_cut_at_each_step_of_a_swap_loses_nothing() {
         let leader = mesh.leader();
         let joiner = &nodes[(leader + 1) % nodes.len()];
         // Slow disks hold each step open for long enough to cut the power in it.
-        nodes.iter().for_each(|node| node.turn(Knob { sync_delay_ms: 120 }).unwrap());
+        nodes.iter().for_each(|node| delay_syncs(node, 120));
         joiner.start().unwrap();
         eventually(step, || {
             let status = joiner.status(Duration::from_secs(5)).ok()?;

@@ -14,6 +14,7 @@ use std::time::Duration;
 use tallyguard_adversary::disk::Snapshot;
 use tallyguard_adversary::guest::{Guest, Heard, Instance, Program};
 use tallyguard_adversary::mesh::{HostileMesh, Wiring};
+use tallyguard_adversary::test_node;
 use tallyguard_node::admin_client::ask;
 use tallyguard_ops::local::{CellPlan, Options};
 use tallyguard_ops::node::NodeProcess;
@@ -41,7 +42,7 @@ impl Scene {
         let options = Options {
             cells,
             restart: false,
-            trace_syncs: true,
+            node: test_node::traced_image(BINARY),
             ..Options::new(&place.dir, BINARY)
         };
         let mesh = HostileMesh::found(options, Wiring::cuttable());

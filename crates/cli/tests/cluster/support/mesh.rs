@@ -6,7 +6,8 @@ use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
-use tallyguard_ops::local::{LocalMesh, Options};
+use tallyguard_adversary::test_node;
+use tallyguard_ops::local::{CellPlan, LocalMesh, LocalNode, Options};
 use tempfile::TempDir;
 
 /// A scratch directory with a mesh directory inside, and the commands that users aim at it.
@@ -122,10 +123,26 @@ impl Local {
         Self { local: LocalMesh::found(options).unwrap(), mesh }
     }
 
+    /// With test nodes, for [`delay_syncs`].
+    #[track_caller]
+    pub fn with_slowable_disks(voters: u8) -> Self {
+        Self::start(|options| {
+            options.cells = vec![CellPlan::new(voters, 0)];
+            options.node = test_node::image(BINARY);
+        })
+    }
+
     /// Cuts the power, and keeps the directory.
     pub fn stop(self) -> Mesh {
         self.mesh
     }
+}
+
+/// Makes each sync of the node's current launch take that much longer.
+#[track_caller]
+pub fn delay_syncs(node: &LocalNode, milliseconds: u64) {
+    let delay = std::time::Duration::from_millis(milliseconds);
+    test_node::delay_syncs(&node.process().unwrap(), delay).unwrap();
 }
 
 impl Deref for Dev {

@@ -9,7 +9,7 @@ mod slots;
 mod small_disk;
 
 pub use load::{Load, Written};
-pub use mesh::{Dev, Local, Mesh};
+pub use mesh::{Dev, Local, Mesh, delay_syncs};
 pub use process::{Outcome, Process, descendants, freeze, is_alive, run, signal, tallyguard};
 pub use program::Program;
 pub use rustix::process::Signal;
@@ -21,6 +21,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_tallyguard");
+pub const NODE_IMAGE: &str = env!("CARGO_BIN_EXE_tallyguard-node");
 /// Only a hang should reach this, so it is no claim about speed.
 pub const PATIENCE: Duration = Duration::from_secs(120);
 

@@ -1,6 +1,6 @@
 //! An audit trail of the log's syncs: one JSON line each, in `MEMBER.syncs`.
 //!
-//! It shows only what a host can read in frames. It grows without limit, so it is for tests.
+//! It shows only what a host can read in frames. It grows without limit.
 
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
@@ -36,11 +36,16 @@ pub fn read(path: impl AsRef<Path>) -> io::Result<Vec<Sync>> {
     whole_lines.map(|line| Ok(serde_json::from_str(line)?)).collect()
 }
 
-pub(crate) struct Trace(File);
+pub(super) struct Trace {
+    dir: Dir,
+    member: MemberId,
+    /// Made at the first sync, so that a node which is never admitted leaves no file.
+    file: Option<File>,
+}
 
 impl Trace {
-    pub fn create(dir: &Dir, member: MemberId) -> io::Result<Self> {
-        dir.create(&file_name(member)).map(Self)
+    pub fn new(dir: Dir, member: MemberId) -> Self {
+        Self { dir, member, file: None }
     }
 
     pub fn record(&mut self, appended: &[LogRecord]) -> io::Result<()> {
@@ -48,6 +53,10 @@ impl Trace {
         let advances = appended.iter().flat_map(LogRecord::advances);
         let advances = advances.map(|(volume, tip)| (*volume, tip.counter));
         let line = serde_json::to_string(&Sync { finished_ns, advances: advances.collect() })?;
-        self.0.write_all((line + "\n").as_bytes())
+        let file = match &mut self.file {
+            Some(file) => file,
+            empty => empty.insert(self.dir.create(&file_name(self.member))?),
+        };
+        file.write_all((line + "\n").as_bytes())
     }
 }

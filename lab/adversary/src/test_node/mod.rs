@@ -1,0 +1,84 @@
+//! A node whose syncs can be slowed down or traced, for tests and benchmarks.
+//!
+//! It is in the `tallyguard` binary and not in `tallyguard-node`. A manifest's signed arguments
+//! select it, and `manifest node` never signs those, so no host of a real mesh can reach it.
+
+pub mod trace;
+
+use anyhow::{Context, Result};
+use std::io;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::path::Path;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+use tallyguard_enclave::{DefaultPlatform, Enclave};
+use tallyguard_node::{AfterSync, main_with_hook};
+use tallyguard_ops::image::NodeImage;
+use tallyguard_ops::node::NodeProcess;
+use trace::Trace;
+
+const UNTRACED: &str = "test-node";
+const TRACED: &str = "traced-test-node";
+
+/// The test node in the binary at `tallyguard`.
+pub fn image(tallyguard: impl AsRef<Path>) -> NodeImage {
+    NodeImage::built_in(tallyguard.as_ref(), UNTRACED)
+}
+
+/// The same, and it also keeps a [`trace`] of its syncs.
+pub fn traced_image(tallyguard: impl AsRef<Path>) -> NodeImage {
+    NodeImage::built_in(tallyguard.as_ref(), TRACED)
+}
+
+/// What `tallyguard enclave NAME` runs, if `name` is a test node's.
+pub fn entry(name: &str) -> Option<fn() -> ExitCode> {
+    match name {
+        UNTRACED => Some(|| main_with_hook(DefaultPlatform::default(), |it| hook(it, false))),
+        TRACED => Some(|| main_with_hook(DefaultPlatform::default(), |it| hook(it, true))),
+        _ => None,
+    }
+}
+
+/// Makes each of this launch's syncs take `delay` longer, until the next call.
+pub fn delay_syncs(node: &NodeProcess, delay: Duration) -> Result<()> {
+    let milliseconds = u64::try_from(delay.as_millis())?;
+    UnixDatagram::unbound()?
+        .send_to_addr(&milliseconds.to_le_bytes(), &delay_address(node.enclave.pid())?)
+        .context("only the disk of a running test node can be slowed")?;
+    Ok(())
+}
+
+fn delay_address(pid: u32) -> io::Result<SocketAddr> {
+    SocketAddr::from_abstract_name(format!("tallyguard-test-node-{pid}"))
+}
+
+fn hook(enclave: &Enclave, is_traced: bool) -> io::Result<AfterSync> {
+    let delay_ms = listen_for_delays()?;
+    let member = enclave.credentials.identity().key.member_id();
+    let mut trace = is_traced.then(|| Trace::new(enclave.dir.clone(), member));
+    Ok(Box::new(move |appended| {
+        std::thread::sleep(Duration::from_millis(delay_ms.load(Ordering::Relaxed)));
+        if let Some(Err(why)) = trace.as_mut().map(|trace| trace.record(appended)) {
+            tracing::warn!(%why, "the trace of syncs ends here");
+            trace = None;
+        }
+    }))
+}
+
+fn listen_for_delays() -> io::Result<Arc<AtomicU64>> {
+    let socket = UnixDatagram::bind_addr(&delay_address(std::process::id())?)?;
+    let delay_ms = Arc::<AtomicU64>::default();
+    let shared = delay_ms.clone();
+    std::thread::Builder::new().name("sync delay".into()).spawn(move || {
+        let mut message = [0; 8];
+        while socket.recv(&mut message).is_ok() {
+            let ms = u64::from_le_bytes(message);
+            shared.store(ms, Ordering::Relaxed);
+            tracing::warn!(ms, "the host has set a delay for each sync");
+        }
+    })?;
+    Ok(delay_ms)
+}
