@@ -9,6 +9,7 @@ use crate::mailbox::{Inbox, Urgency};
 use crate::monitor::{Metrics, Reporter};
 use crate::peers::attest::Attestor;
 use crate::peers::{Connector, NewLink, Peers};
+use std::collections::VecDeque;
 use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
@@ -17,12 +18,15 @@ use tallyguard_mesh::{ExitReason, Node, Output};
 use tallyguard_protocol::cell::CellCard;
 use tallyguard_protocol::frame::{Request, SessionRoot};
 use tallyguard_protocol::handshake::Greeter;
-use tallyguard_protocol::ids::VolumeId;
 use tallyguard_protocol::keys::CellSecret;
 use tallyguard_protocol::order::Receipt;
 use tallyguard_protocol::status::RestartObstacle;
 use tallyguard_protocol::token::Credentials;
 use tallyguard_protocol::transfer::FromCell;
+
+/// The most new requests in one turn. Under overload the rest wait, so that turns stay short, peers
+/// go on hearing from this node, and the rounds that are under way come first.
+const REQUESTS_A_TURN: usize = 1024;
 
 /// What other threads tell the core.
 pub enum Input {
@@ -36,12 +40,6 @@ pub enum Input {
     Delivered(Box<FromCell<Receipt>>),
 }
 
-impl Input {
-    fn volume(&self) -> Option<VolumeId> {
-        if let Self::Request(request, _) = self { Some(request.caller.volume) } else { None }
-    }
-}
-
 /// Open, but unserved until the cell's identity is known.
 pub struct PeerPort {
     pub listener: TcpListener,
@@ -53,6 +51,8 @@ pub struct Driver {
     pub credentials: Arc<Credentials>,
     pub card: Option<CellCard>,
     pub inbox: Inbox<Input>,
+    /// Collected, but not yet given to the node. The doors' quotas bound them.
+    pub requests: VecDeque<(Request, Ticket)>,
     pub doors: Doors,
     pub peer_port: Option<PeerPort>,
     pub peers: Peers,
@@ -71,8 +71,8 @@ impl Driver {
             let now = Instant::now();
             self.inbox.collect(&mut inputs);
             self.peers.receive(now, &mut self.node);
-            self.node.prefetch(inputs.iter().filter_map(Input::volume));
             inputs.drain(..).for_each(|input| self.take(input));
+            self.start_requests();
             self.clerk.serve(&mut self.node, &mut self.doors);
 
             self.node.poll(now - started, &mut outputs);
@@ -92,7 +92,8 @@ impl Driver {
             self.reporter.show_links(self.doors.link_count(), self.peers.link_count());
             self.reporter.update(now, &mut self.node);
 
-            let sleep = if self.peers.has_work() { Duration::ZERO } else { self.node.wake_in() };
+            let has_work = self.peers.has_work() || !self.requests.is_empty();
+            let sleep = if has_work { Duration::ZERO } else { self.node.wake_in() };
             // While a batch is gathering, more requests can wait in the mailbox just as well.
             let least = if self.node.is_gathering() { Urgency::Urgent } else { Urgency::Routine };
             self.inbox.wait(Some(sleep), least)?.iter().for_each(|event| self.peers.note(event));
@@ -101,16 +102,22 @@ impl Driver {
 
     fn take(&mut self, input: Input) {
         match input {
-            Input::Request(request, ticket) => {
-                self.clerk.programs_are_active = true;
-                self.node.request(request, ticket)
-            }
+            Input::Request(request, ticket) => self.requests.push_back((request, ticket)),
             Input::Admin(call) => self.clerk.enqueue(call),
             Input::Disk(news) => self.disk.hear(news, &mut self.node),
             Input::RestartObstacle(obstacle) => self.node.set_restart_obstacle(obstacle),
             Input::Linked(link) => self.peers.add(*link, self.inbox.registry(), &mut self.node),
             Input::Coded => {}
             Input::Delivered(receipt) => self.node.delivered(*receipt),
+        }
+    }
+
+    fn start_requests(&mut self) {
+        let count = self.requests.len().min(REQUESTS_A_TURN);
+        self.clerk.programs_are_active |= count > 0;
+        self.node.prefetch(self.requests.range(..count).map(|(request, _)| request.caller.volume));
+        for (request, ticket) in self.requests.drain(..count) {
+            self.node.request(request, ticket);
         }
     }
 

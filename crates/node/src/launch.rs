@@ -134,6 +134,7 @@ fn run(after_sync: AfterSync, enclave: Enclave) -> Result<ExitReason, Failure> {
         node,
         credentials,
         inbox,
+        requests: Default::default(),
         metrics,
     }
     .run()
