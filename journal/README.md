@@ -41,6 +41,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [A local mesh](local-mesh.md) | How do `dev`, `demo`, `bench` and the tests start one? |
 | Checks | [The simulator](simulator.md) | What did a million seeds find? |
 | | [A harsh owner for the simulator](harsh-owner.md) | Why did a million clean seeds miss four rollbacks? |
+| | [Simulating quorum writes](simulating-quorum-writes.md) | How is an answer audited when no log orders the writes? |
 | | [The adversarial host](adversarial-host.md) | How do we know that an attack bites? |
 | | [The benchmark's checks](benchmark-checks.md) | How is every answer checked at full load? |
 | | [The code against its design](rule-audit.md) | What did a model that did not write it find? |

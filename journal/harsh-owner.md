@@ -21,5 +21,21 @@ Hosts show old backups, and retired machines answer at the new seats' addresses.
 The rows sort failures by their message and by what the run had been through. The stories of seeds 1694, 240, 2395, 4301, 4423 and 1249 were read, and match their rows.
 Another 2.1 seeds in a thousand failed with other messages. In half of those the cell could not be recovered at all, after an abandoned successor had deleted logs.
 
-To repeat this, check out the commit that added this file and run `cargo test --release -p tallyguard-sim --lib harsh -- --ignored --nocapture`.
-The counts were taken on the mesh and SDK of 7d0a667 itself, and that commit, which has none of the fixes, gives the same ones.
+Those counts were taken on the mesh and SDK of 7d0a667 itself. Commit 6124ac0 added this owner and has none of the fixes, but other changes before it send each seed
+another way. There `cargo test -p tallyguard-sim --lib harsh -- --ignored --nocapture` finds all four in the same 10,000 seeds:
+
+| Fault | Seeds that fail | First seeds |
+|---|---:|---|
+| An abandoned recovery exports a volume | 2 | 3828, 3954 |
+| Retired machines answer a recovery | 37 | 86, 219, 290 |
+| The plan never names a voter that was left out | 12 | 813, 3051, 3152 |
+| An abandoned recovery signs for an import | 12 | 938, 1652, 2933 |
+
+## With the fixes
+
+Every fourth seed now has this owner, and it follows the new manual. Each of the four faults is a planted bug that the tests must catch by its harm, and so is
+deleting logs before the activation. The export is the rarest, so the audit also fails a run on the cause: an identity that does anything before its activation.
+That shows within the first two hundred seeds, where the harm takes up to about two thousand.
+
+With quorum writes a move first freezes its volumes, and takes effect in a later entry. The power cut still came at the order's own entry, and so the export's harm
+showed in none of 6,750 harsh seeds. It now comes at the last entry.
