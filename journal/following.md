@@ -21,7 +21,7 @@ The pin was there for a reason: it is what kept a host from running a program ag
 
 We wrote [the model](../crates/protocol/tests/following_model) first. It has one volume, two cells, two moves, two signing keys of which the older may be stolen, recoveries from any old log,
 and hosts that keep every identity running. Each step is played with a manifest that follows, and with pinned manifests that the owner signs again after each recovery.
-It asks whether the first can boot on an identity where the second cannot. The second and third options above fail in it, as does the first, and so do two more flaws:
+It asks whether the first can boot on an identity where the second cannot. It has 316,335 states with two recoveries, and 10,157,314 with three. The second and third options above fail in it, as does the first, and so do two more flaws:
 
 - **Following any activation.** A stolen old key could activate an abandoned identity, and programs signed by the new key would go there. A client that distrusts the old key would still believe them.
   So a program follows only a key at least as new as its own manifest's, and `recover apply` can be repeated with a newer key.
@@ -51,6 +51,24 @@ Nodes now put their generation there. A program asks only when that is above its
 
 It exits rather than claiming again in place, because an instance wins one claim and writes in doubt are settled by a boot. The exit code is 3, since supervisors do not restart after 4 or 5.
 An owner that follows a move into a recovered cell finds a record with no owner. That used to read as "fenced", which would have left it stopped.
+
+## How long the fleet takes
+
+`workloads/recovery.toml` cuts the power under 40,000 volumes, recovers the cell and restarts each program as it exits. The target was 10 s from the start of `recover apply` to the last boot.
+All of these runs shared 32 cores with other work, which kept the load average between 70 and 130. Every run kept every promise and left every volume bootable.
+
+| Build | Last boot, in each run | Boots that timed out once |
+|---|---|---|
+| No recovery: the same 40,000 programs reboot after a zone outage | 10.5 s | 0 |
+| Nodes ignore frames that they cannot check | 17.9 s | 7,242 |
+| A recovered cell answers them with "busy", at a load of 70 to 100 | 16.6, 7.1, 8.3, 6.7, 16.2 s | 95, 0, 0, 0, 147 |
+| The same, at a load of 110 to 130 | 24.9, 12.0, 15.0 s | 749, 0, 154 |
+
+In the first recovery, programs had exited within 2 s but almost none booted for 7 s. The old identity's frames fail their MAC, so the new nodes dropped them, and relays keep an unanswered frame for 5 s.
+With an answer, boots begin within 2 to 3 s.
+
+What is left is CPU time. In the run of 7.1 s, the fleet's threads used about 55 s and the five nodes' handshakes 26 s. In the run of 16.2 s the handshakes were over after 9 s. The fleet's threads then
+ran for 3 s and waited 11 s for a core in each second, and the benchmark puts off boots while it is behind with its traffic. The figure for a quiet machine is still to be taken.
 
 ## One meeting
 
