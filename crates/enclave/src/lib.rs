@@ -18,13 +18,13 @@ pub use stand_in::StandIn;
 
 use tallyguard_protocol::token::Credentials;
 
-/// The platform that this build's images run on. Nothing else chooses one.
+/// The platform that this build's images run on. No other code names one, so a port changes this line.
 pub type DefaultPlatform = stand_in::StandIn;
 
 /// Whatever measures an enclave, vouches for it and keeps its memory from the host.
 ///
-/// On SGX, SEV-SNP or Nitro, `enter` would make the launch key inside the enclave, bind it to a
-/// hardware report, and trade that report for the token and the sealing key.
+/// Only the stand-in implements it. A port to hardware needs more than this trait, as
+/// `docs/porting.md` explains.
 pub trait Platform {
     /// Collects this launch's credentials. Call it once, from the main thread, before anything
     /// reads standard input.

@@ -1,12 +1,12 @@
 //! Carries the records of moving volumes to their new cell, and brings back its receipt.
 
-use crate::admin_client::ask;
 use crate::driver::Input;
 use crate::mailbox::Mailbox;
 use crate::threads::spawn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
+use tallyguard_control::admin_client::ask;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_serve::contain;
 

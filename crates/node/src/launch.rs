@@ -7,12 +7,15 @@ use crate::driver::{Driver, PeerPort};
 use crate::mailbox::Inbox;
 use crate::monitor::Reporter;
 use crate::peers::Peers;
-use crate::settings::{Addresses, EXIT_HALTED, EXIT_REPLACED, Listening, Settings, StartMode};
 use crate::stored_logs;
 use std::io::{self, Write};
 use std::net::{SocketAddr, TcpListener};
 use std::process::ExitCode;
 use std::sync::Arc;
+use tallyguard_control::data_dir::check_writable;
+use tallyguard_control::settings::{
+    Addresses, EXIT_HALTED, EXIT_REPLACED, Listening, Settings, StartMode,
+};
 use tallyguard_enclave::{Enclave, NotAttested, Platform};
 use tallyguard_mesh::{ExitReason, Node, Start};
 use tallyguard_protocol::keys::Secret;
@@ -95,7 +98,7 @@ fn run(after_sync: AfterSync, enclave: Enclave) -> Result<ExitReason, Failure> {
     }
     let credentials = Arc::new(credentials);
     let lock = disk::lock(&dir)?;
-    match (disk::check_writable(&dir), &start) {
+    match (check_writable(&dir), &start) {
         // Its logs may be the ones that the recovery needs.
         (Err(why), StartMode::Recover(_)) => {
             tracing::warn!(%why, "the node can only offer its logs")

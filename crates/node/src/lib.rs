@@ -17,7 +17,6 @@
 //! | `monitor` | Metrics, probes and the account of the node's state in its logs |
 #![forbid(unsafe_code)]
 
-pub mod admin_client;
 mod clerk;
 mod courier;
 mod disk;
@@ -29,11 +28,10 @@ mod mailbox;
 mod monitor;
 mod net;
 pub mod peers;
-pub mod settings;
 mod stored_logs;
 mod threads;
 
-pub use disk::{AfterSync, check_writable};
+pub use disk::AfterSync;
 pub use door::quotas;
 pub use launch::{main, main_with_hook};
 pub use stored_logs::read_logs;

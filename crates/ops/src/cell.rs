@@ -7,7 +7,7 @@ use crate::waiting::in_parallel;
 use anyhow::Result;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use tallyguard_node::admin_client::{AdminError, ask};
+use tallyguard_control::admin_client::{AdminError, ask};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::cell::{Charter, GenesisRules};

@@ -5,7 +5,6 @@ use crate::config::Name;
 use crate::document::exists;
 use crate::founding::enrolled_seat;
 use crate::image::ImageSource;
-use crate::local::Throwaway;
 use crate::register::Register;
 use crate::restart::{check_image, signed_image};
 use crate::{MeshDir, invalid};
@@ -16,6 +15,8 @@ use tallyguard_protocol::cell::{VOTER_COUNTS, check_seats};
 /// What `tallyguard node` would launch here.
 pub struct NodeFiles {
     pub machine: Option<Name>,
+    /// As in a `dev` mesh, whose machines are all this one.
+    pub runs_every_seat: bool,
     pub image: ImageSource,
     /// In place of the one in the cell's directory.
     pub manifest: Option<PathBuf>,
@@ -65,8 +66,7 @@ fn check_cell(mesh: &MeshDir, cell: &Cell) -> Result<String> {
 fn check_node(mesh: &MeshDir, cell: &Cell, node: &NodeFiles) -> Result<()> {
     let manifest = node.manifest.clone().unwrap_or_else(|| cell.node_manifest_path());
     let runs_a_node = match &node.machine {
-        // A `dev` mesh runs the nodes of all its machines here.
-        Some(machine) if !Throwaway::is_in(&mesh.path) => {
+        Some(machine) if !node.runs_every_seat => {
             cell.is_founded() && cell.seats.iter().any(|seat| seat.machine == *machine)
         }
         // Of several cells, one manifest can be for only one.

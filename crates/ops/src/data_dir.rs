@@ -5,8 +5,8 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::time::Duration;
+use tallyguard_control::data_dir::check_writable;
 use tallyguard_enclave::Dir;
-use tallyguard_node::check_writable;
 
 const ROOM_CHECK_PERIOD: Duration = Duration::from_millis(250);
 

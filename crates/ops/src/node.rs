@@ -17,9 +17,11 @@ use std::path::PathBuf;
 use std::process::ExitStatus;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
+use tallyguard_control::admin_client::ask;
+use tallyguard_control::settings::{
+    Addresses, Instruction, JOINED, Listening, Settings, StartMode,
+};
 use tallyguard_enclave::{Dir, FileId, channel};
-use tallyguard_node::admin_client::ask;
-use tallyguard_node::settings::{Addresses, Instruction, JOINED, Listening, Settings, StartMode};
 use tallyguard_platform::{Launch, LaunchError, Measurer, Running};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::SeatId;
@@ -84,7 +86,7 @@ impl NodeJob {
         let opened = data_dir::open(&self.data_dir)?;
         // A recovery needs the logs on a disk that takes no more writes, too.
         if !matches!(settings.start, StartMode::Recover(_)) {
-            tallyguard_node::check_writable(&opened)?;
+            tallyguard_control::data_dir::check_writable(&opened)?;
         }
         let (given, settings) = (Mutex::new(FileId::of(&opened)?), settings.to_json());
 

@@ -9,7 +9,7 @@ use crate::{MeshDir, floors, invalid, keys, moves, unavailable, volumes};
 use anyhow::{Context, Result, anyhow};
 use std::collections::BTreeSet;
 use std::time::Duration;
-use tallyguard_node::admin_client::ask;
+use tallyguard_control::admin_client::ask;
 use tallyguard_protocol::activation::SignedActivation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest, Inspection, Page, Review};
 use tallyguard_protocol::authority::Signer;

@@ -3,7 +3,7 @@
 use crate::cell::Cell;
 use crate::config::{Address, Name, SeatConfig};
 use crate::waiting::{in_parallel, retry};
-use crate::{MeshDir, local, unavailable};
+use crate::{MeshDir, unavailable};
 use anyhow::Result;
 use serde::Serialize;
 use std::net::SocketAddr;
@@ -68,10 +68,7 @@ pub struct NodeReport {
 }
 
 pub fn of_mesh(mesh: &MeshDir) -> Result<MeshStatus> {
-    let mut cells = in_parallel(&mesh.cells(), of_cell).into_iter().collect::<Result<Vec<_>>>()?;
-    for node in cells.iter_mut().flat_map(|cell| &mut cell.nodes) {
-        local::describe(mesh, node);
-    }
+    let cells = in_parallel(&mesh.cells(), of_cell).into_iter().collect::<Result<Vec<_>>>()?;
     Ok(MeshStatus {
         mesh_id: cells.first().and_then(|cell| cell.id),
         healthy: !cells.is_empty() && cells.iter().all(|cell| cell.healthy),

@@ -13,7 +13,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
-use tallyguard_node::settings::{EXIT_HALTED, EXIT_REPLACED, StartMode};
+use tallyguard_control::settings::{EXIT_HALTED, EXIT_REPLACED, StartMode};
 use tallyguard_protocol::cell::Charter;
 use tallyguard_protocol::ids::CellId;
 

@@ -3,11 +3,10 @@
 use crate::serve::{boot_failure, write_line};
 use serde_json::json;
 use std::process::ExitCode;
-use tallyguard_sdk::enclave::{Platform, StandIn};
-use tallyguard_sdk::{Code, Error, blocking};
+use tallyguard_sdk::{Code, blocking};
 
 pub fn main() -> ExitCode {
-    let verified = StandIn.enter().map_err(Error::from).and_then(blocking::verify_in);
+    let verified = tallyguard_sdk::enter().and_then(blocking::verify_in);
     let (line, exit) = match &verified {
         Ok(found) => (json!(found), 0),
         Err(error) => (boot_failure(error), error.code().exit_code()),

@@ -67,7 +67,7 @@ pub use volume::{Options, Pairs, Volume, verify};
 
 /// What a program gets from the machine that it runs on.
 pub mod enclave {
-    pub use tallyguard_enclave::{Dir, Enclave, NotAttested, Platform, StandIn};
+    pub use tallyguard_enclave::{DefaultPlatform, Dir, Enclave, NotAttested, Platform, StandIn};
 }
 
 /// The protocol's types that appear in this crate's signatures.

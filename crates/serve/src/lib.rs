@@ -4,12 +4,14 @@
 #![forbid(unsafe_code)]
 
 mod address;
+mod connect;
 mod contain;
 mod listen;
 pub mod logging;
 mod monitor;
 
 pub use address::{port_of, resolve};
+pub use connect::connect;
 pub use contain::{contain, is_contained};
 pub use listen::{accept, bind, raise_file_limit, send_at_once, serve_each};
 pub use monitor::{Monitored, serve_monitoring};

@@ -6,7 +6,7 @@ use crate::mesh::HostileMesh;
 use anyhow::{Result, ensure};
 use std::os::unix::fs::symlink;
 use std::time::Duration;
-use tallyguard_node::settings::StartMode;
+use tallyguard_control::settings::StartMode;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::founding::Proposal;

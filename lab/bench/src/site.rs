@@ -2,8 +2,8 @@
 
 use anyhow::{Context, Result, ensure};
 use std::time::Duration;
+use tallyguard_control::admin_client::ask;
 use tallyguard_host::Upstreams;
-use tallyguard_node::admin_client::ask;
 use tallyguard_ops::manifests::Release;
 use tallyguard_ops::{MeshDir, in_parallel};
 use tallyguard_platform::PlatformRoot;

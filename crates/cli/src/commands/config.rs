@@ -2,6 +2,7 @@ use crate::args::{MachineArg, MeshArg, NodeFilesArg};
 use crate::output::Output;
 use serde_json::json;
 use tallyguard_ops::checkup::{self, NodeFiles};
+use tallyguard_ops::local::Throwaway;
 
 /// Check tallyguard.toml and the documents beside it.
 #[derive(clap::Args)]
@@ -30,6 +31,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let mesh = args.mesh.open()?;
     let node = NodeFiles {
         machine: machine.machine.or_else(|| mesh.config.machine.clone()),
+        runs_every_seat: Throwaway::is_in(&mesh.path),
         image: node.image(&mesh)?,
         manifest: node.manifest(&mesh),
     };

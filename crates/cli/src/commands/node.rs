@@ -9,7 +9,7 @@ use std::io;
 use std::net::IpAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
-use tallyguard_node::settings::EXIT_HALTED;
+use tallyguard_control::settings::EXIT_HALTED;
 use tallyguard_ops::config::Name;
 use tallyguard_ops::node::{NodeJob, Ports};
 use tallyguard_ops::supervisor::{Policy, Purpose, Supervisor};

@@ -1,6 +1,7 @@
 use crate::args::{MeshArg, TimeoutArg};
 use crate::output::Output;
 use crate::table::{or_dash, table};
+use tallyguard_ops::local::{Throwaway, with_local_details};
 use tallyguard_ops::status::{self, CellStatus, NodeReport};
 use tallyguard_protocol::status::{CellView, SeatState};
 
@@ -18,10 +19,13 @@ pub struct Args {
 
 pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let mesh = args.mesh.open()?;
-    let status = match args.wait {
+    let mut status = match args.wait {
         true => status::when_healthy(&mesh, args.timeout.timeout)?,
         false => status::of_mesh(&mesh)?,
     };
+    if Throwaway::is_in(&mesh.path) {
+        status = with_local_details(&mesh, status);
+    }
     let cells: Vec<String> = status.cells.iter().map(describe).collect();
     let text = if cells.is_empty() { "the config has no cell".into() } else { cells.join("\n\n") };
     Ok(output.print(&status, text)?)

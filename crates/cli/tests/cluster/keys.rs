@@ -7,7 +7,7 @@ use std::io::Write;
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
-use tallyguard_node::admin_client::ask;
+use tallyguard_control::admin_client::ask;
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::document::Document;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};

@@ -9,7 +9,7 @@ use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use tallyguard_node::settings::StartMode;
+use tallyguard_control::settings::StartMode;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::image::ImageSource;
 use tallyguard_ops::local::{LocalMesh, sample_release};

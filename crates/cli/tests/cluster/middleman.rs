@@ -4,7 +4,7 @@ use crate::support::{Local, Outcome, PATIENCE, run};
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
-use tallyguard_node::admin_client::ask;
+use tallyguard_control::admin_client::ask;
 use tallyguard_ops::local::CellPlan;
 use tallyguard_ops::supervisor::Purpose;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};

@@ -10,6 +10,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
+use tallyguard_control::data_dir;
 use tallyguard_enclave::{Dir, DirLock, FileId};
 
 const PERIOD: Duration = Duration::from_secs(1);
@@ -77,7 +78,7 @@ impl Caretaker {
 
     fn measure(&self) {
         let disk = &self.metrics.disk;
-        disk.free_bytes.set(room::free(&self.dir).unwrap_or(0) as i64);
+        disk.free_bytes.set(data_dir::free(&self.dir).unwrap_or(0) as i64);
         disk.used_bytes.set(room::used(&self.dir).unwrap_or(0) as i64);
     }
 

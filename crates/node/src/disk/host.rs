@@ -3,13 +3,13 @@
 use super::caretaker::Chore;
 use crate::driver::Input;
 use crate::mailbox::Mailbox;
-use crate::settings::{Instruction, JOINED};
 use crate::threads::spawn;
 use rustix::net::SendFlags;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
+use tallyguard_control::settings::{Instruction, JOINED};
 use tallyguard_enclave::{Dir, channel};
 
 pub fn listen(chores: Sender<Chore>, core: Arc<Mailbox<Input>>) -> io::Result<()> {

@@ -5,7 +5,6 @@ mod host;
 mod room;
 
 pub use caretaker::lock;
-pub use room::check_writable;
 
 use crate::driver::Input;
 use crate::log::{CellLabel, Event, Job, Log, LogKeys, Owner};

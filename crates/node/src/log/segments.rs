@@ -12,9 +12,9 @@ use std::fs::File;
 use std::io;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::JoinHandle;
+pub use tallyguard_control::data_dir::SEGMENT_SIZE;
 use tallyguard_enclave::Dir;
 
-pub const SEGMENT_SIZE: u64 = 8 << 20;
 /// The most spent segments that wait to be used again.
 pub const MAX_SPENT: usize = 16;
 const FILL_STEP: usize = 256 << 10;

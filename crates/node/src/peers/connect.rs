@@ -2,7 +2,6 @@
 
 use super::attest::{Attested, Attestor, Rejection};
 use crate::monitor::Metrics;
-use crate::net;
 use crate::threads::spawn;
 use std::io;
 use std::net::{TcpListener, TcpStream};
@@ -84,7 +83,7 @@ impl Connector {
     }
 
     fn dial(&self, address: &str) -> Result<(TcpStream, Attested), Rejection> {
-        let stream = net::connect(address, PATIENCE)?;
+        let stream = tallyguard_serve::connect(address, PATIENCE)?;
         let attested = self.attestor.initiate(patient(&stream)?)?;
         Ok((stream, attested))
     }

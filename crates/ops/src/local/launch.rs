@@ -19,7 +19,7 @@ use std::os::fd::AsRawFd;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::{Arc, Mutex};
-use tallyguard_node::settings::Addresses;
+use tallyguard_control::settings::Addresses;
 use tallyguard_platform::{host_command, tied_command};
 
 const HOST: &str = "host";

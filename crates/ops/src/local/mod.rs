@@ -124,11 +124,11 @@ impl LocalMesh {
     }
 
     pub fn status(&self) -> Result<MeshStatus> {
-        status::of_mesh(&self.dir)
+        Ok(with_local_details(&self.dir, status::of_mesh(&self.dir)?))
     }
 
     pub fn wait_healthy(&self, timeout: Duration) -> Result<MeshStatus> {
-        status::when_healthy(&self.dir, timeout)
+        Ok(with_local_details(&self.dir, status::when_healthy(&self.dir, timeout)?))
     }
 }
 
@@ -149,8 +149,14 @@ fn node_home(mesh: &Path, cell: &str, seat: u16) -> PathBuf {
     mesh.join("nodes").join(format!("{cell}-{seat}"))
 }
 
-/// Adds what only a local mesh knows of its node.
-pub(crate) fn describe(mesh: &MeshDir, node: &mut NodeReport) {
+/// Adds what only a local mesh knows of its nodes: their processes and data directories.
+pub fn with_local_details(mesh: &MeshDir, mut status: MeshStatus) -> MeshStatus {
+    let by_cell = status.cells.iter_mut().flat_map(|cell| &mut cell.nodes);
+    by_cell.chain(&mut status.nodes).for_each(|node| describe(mesh, node));
+    status
+}
+
+fn describe(mesh: &MeshDir, node: &mut NodeReport) {
     let home = node_home(&mesh.path, &node.cell, node.seat);
     if !home.exists() {
         return;

@@ -15,18 +15,19 @@ use crate::driver::Driver;
 use crate::instance::Purpose;
 use crate::{Booted, Error, Options, Volume};
 use std::sync::Arc;
-use tallyguard_enclave::{Enclave, Platform, StandIn};
+use tallyguard_enclave::{DefaultPlatform, Enclave, Platform};
 
 /// Collects this launch's credentials, directory and settings from the platform.
 ///
 /// Only a program that reads [settings](setting) needs it. Call it first thing in `main`, before
-/// anything reads standard input, and give the result to [`open_in`].
+/// anything reads standard input, and give the result to [`open_in`]. On a platform of your own,
+/// call its [`Platform::enter`] instead.
 ///
 /// # Errors
 /// The alarm [`Refusal::NotAttested`](crate::Refusal::NotAttested) if no platform launched this
 /// process, and [`Error::BadLaunch`] on a second call.
 pub fn enter() -> Result<Enclave, Error> {
-    Ok(StandIn.enter()?)
+    Ok(DefaultPlatform::default().enter()?)
 }
 
 /// Opens the volume that this program's manifest names. Call it first thing in `main`,

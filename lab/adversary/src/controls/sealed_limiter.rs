@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::io::{ErrorKind, Read, Write};
-use tallyguard_enclave::{Dir, Platform, StandIn};
+use tallyguard_enclave::{DefaultPlatform, Dir, Platform};
 use tallyguard_protocol::wire::Format;
 
 const FORMAT: Format = Format::new("accounts", 1);
@@ -36,7 +36,7 @@ pub struct Limiter {
 
 impl Limiter {
     pub fn boot() -> Result<Self> {
-        let enclave = StandIn.enter()?;
+        let enclave = DefaultPlatform::default().enter()?;
         let key = enclave.credentials.sealing_key.derive("tallyguard sealed limiter", &[]);
         let key = UnboundKey::new(&AES_256_GCM, key.expose()).expect("the key has 256 bits");
         let key = LessSafeKey::new(key);

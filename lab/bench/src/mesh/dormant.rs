@@ -8,7 +8,7 @@ use crate::site;
 use anyhow::{Result, bail};
 use rand::Rng;
 use std::time::{Duration, Instant};
-use tallyguard_node::admin_client::ask;
+use tallyguard_control::admin_client::ask;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::in_parallel;
 use tallyguard_ops::local::Throwaway;

@@ -2,7 +2,7 @@
 
 use crate::support::{BINARY, Local, Program, Signal, run, signal};
 use std::time::Duration;
-use tallyguard_node::admin_client::ask;
+use tallyguard_control::admin_client::ask;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::local::CellPlan;
 use tallyguard_protocol::admin::AdminRequest;

@@ -4,7 +4,7 @@ use super::{assert_kept, load, three_nodes};
 use crate::support::{BINARY, Local, Program, run};
 use std::fs;
 use std::time::Duration;
-use tallyguard_node::admin_client::ask;
+use tallyguard_control::admin_client::ask;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::founding::Proposal;
 use tallyguard_ops::install;

@@ -7,8 +7,8 @@ use std::time::Duration;
 use tallyguard_adversary::disk::Snapshot;
 use tallyguard_adversary::mesh::Affliction;
 use tallyguard_adversary::net::{Cut, Switchboard};
+use tallyguard_control::settings::StartMode;
 use tallyguard_host::{RelaySettings, RunningRelay, Server};
-use tallyguard_node::settings::StartMode;
 use tallyguard_ops::node::{NodeJob, NodeProcess, Ports};
 use tallyguard_protocol::status::SeatState;
 

@@ -5,7 +5,7 @@ use super::{Scene, VIGIL, assert_unserved, create, get, get_line, put, refusal, 
 use crate::support::{Program, run};
 use tallyguard_adversary::disk::Snapshot;
 use tallyguard_adversary::mesh::NodeDisk;
-use tallyguard_node::settings::StartMode;
+use tallyguard_control::settings::StartMode;
 use tallyguard_ops::local::LocalMesh;
 use tallyguard_ops::node::{NodeJob, NodeProcess, Ports};
 

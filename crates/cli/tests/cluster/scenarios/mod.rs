@@ -15,7 +15,7 @@ use tallyguard_adversary::disk::Snapshot;
 use tallyguard_adversary::guest::{Guest, Heard, Instance, Program};
 use tallyguard_adversary::mesh::{HostileMesh, Wiring};
 use tallyguard_adversary::test_node;
-use tallyguard_node::admin_client::ask;
+use tallyguard_control::admin_client::ask;
 use tallyguard_ops::local::{CellPlan, Options};
 use tallyguard_ops::node::NodeProcess;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};

@@ -2,7 +2,6 @@
 //!
 //! The channel is not authenticated. Verify the signatures in a reply before relying on it.
 
-use crate::net::connect;
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
@@ -10,6 +9,7 @@ use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::parcel::{Kind, MAX_ADMIN, Parcel};
 use tallyguard_protocol::wire::{self, Format, Malformed};
+use tallyguard_serve::connect;
 
 /// How long to wait before repeating a request that the node shed.
 const BUSY_PAUSE: Duration = Duration::from_millis(20);

@@ -1,0 +1,38 @@
+//! Whether a directory has room for a node's log. The host checks before a launch, and so does the node.
+
+use rustix::fs::{Access, AtFlags, Mode, accessat, fstat, fstatvfs};
+use rustix::io::Errno;
+use rustix::process::geteuid;
+use std::io::{self, ErrorKind};
+use tallyguard_enclave::Dir;
+
+pub const SEGMENT_SIZE: u64 = 8 << 20;
+/// A launch's mark, checkpoint and first segment.
+const FIRST_FILES: u64 = 3;
+
+/// Fails unless a node could start a log in `dir`. It writes nothing.
+pub fn check_writable(dir: &Dir) -> io::Result<()> {
+    let explain = |why: io::Error| {
+        let message = format!("cannot write to the data directory {:?}: {why}", dir.path());
+        io::Error::new(why.kind(), message)
+    };
+    accessat(dir, ".", Access::WRITE_OK | Access::EXEC_OK, AtFlags::EACCESS)
+        .map_err(|why| explain(why.into()))?;
+    // Root may write anywhere, but the enclaves that it launches have only the owner's rights.
+    if geteuid().is_root() && !Mode::from_raw_mode(fstat(dir)?.st_mode).contains(Mode::WUSR) {
+        return Err(explain(Errno::ACCESS.into()));
+    }
+    let disk = fstatvfs(dir)?;
+    // A file system that sets no limit reports a total of zero.
+    let lacks_bytes = disk.f_blocks > 0 && free(dir)? <= SEGMENT_SIZE;
+    if lacks_bytes || (disk.f_files > 0 && disk.f_favail < FIRST_FILES) {
+        return Err(explain(io::Error::new(ErrorKind::StorageFull, "its disk is full")));
+    }
+    Ok(())
+}
+
+/// The bytes that are left on the disk that holds `dir`.
+pub fn free(dir: &Dir) -> io::Result<u64> {
+    let disk = fstatvfs(dir)?;
+    Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+}

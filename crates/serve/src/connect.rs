@@ -1,0 +1,18 @@
+//! Dialling a node.
+
+use std::io;
+use std::net::{TcpStream, ToSocketAddrs};
+use std::time::Duration;
+
+/// Connects to the first of a name's addresses that answers. They share `timeout`.
+pub fn connect(address: &str, timeout: Duration) -> io::Result<TcpStream> {
+    let candidates: Vec<_> = address.to_socket_addrs()?.collect();
+    let mut outcome = Err(io::Error::new(io::ErrorKind::NotFound, "the name has no address"));
+    for candidate in &candidates {
+        outcome = outcome
+            .or_else(|_| TcpStream::connect_timeout(candidate, timeout / candidates.len() as u32));
+    }
+    let stream = outcome?;
+    crate::send_at_once(&stream)?;
+    Ok(stream)
+}
