@@ -49,7 +49,7 @@ The last loses a write only if more goes wrong afterwards. The audit now checks 
 
 ## What the seeds found
 
-No seed showed a fault of the product. The model and a reading of the code had found three before the long runs began. Every failure was the simulator's own:
+No seed showed a lost write, a stale answer or a stall that was the product's doing. The model and a reading of the code had found three before the long runs began. These failures were the simulator's own:
 
 | The check said | The truth |
 |---|---|
@@ -66,3 +66,8 @@ No million has been run on quorum writes yet.
 |---|---|---:|
 | 3307f6c | 0 to 80,000 and 500,000 to 540,000 | 0 |
 | 6973688 | 1,000,000 to 1,070,000 and 1,500,000 to 1,570,000 | 0 |
+| 18db487 | 2,000,000 to 2,060,000 and 2,500,000 to 2,560,000 | 3 |
+
+Those three are seeds 2059579, 2542067 and 2554615, and are open. The owner revokes a machine in every cell, one of which is not yet activated. The mesh obeys floors and
+revocations before an activation on purpose, and signs a receipt, while the audit allows such an identity no receipt at all. No write was lost in them. But if that identity
+is then abandoned, its receipt binds nobody, and the simulator does not yet check that the successor gets the order again.
