@@ -55,20 +55,22 @@ An owner that follows a move into a recovered cell finds a record with no owner.
 ## How long the fleet takes
 
 `workloads/recovery.toml` cuts the power under 40,000 volumes, recovers the cell and restarts each program as it exits. The target was 10 s from the start of `recover apply` to the last boot.
-All of these runs shared 32 cores with other work, which kept the load average between 70 and 130. Every run kept every promise and left every volume bootable.
+All of these runs shared 32 cores with other work, which kept the load average between 60 and 130. Every run kept every promise and left every volume bootable.
 
 | Build | Last boot, in each run | Boots that timed out once |
 |---|---|---|
 | No recovery: the same 40,000 programs reboot after a zone outage | 10.5 s | 0 |
 | Nodes ignore frames that they cannot check | 17.9 s | 7,242 |
 | A recovered cell answers them with "busy", at a load of 70 to 100 | 16.6, 7.1, 8.3, 6.7, 16.2 s | 95, 0, 0, 0, 147 |
+| The same, at a load of 60 to 80 | 6.4, 7.5, 9.7 s | 0, 0, 0 |
 | The same, at a load of 110 to 130 | 24.9, 12.0, 15.0 s | 749, 0, 154 |
 
 In the first recovery, programs had exited within 2 s but almost none booted for 7 s. The old identity's frames fail their MAC, so the new nodes dropped them, and relays keep an unanswered frame for 5 s.
 With an answer, boots begin within 2 to 3 s.
 
 What is left is CPU time. In the run of 7.1 s, the fleet's threads used about 55 s and the five nodes' handshakes 26 s. In the run of 16.2 s the handshakes were over after 9 s. The fleet's threads then
-ran for 3 s and waited 11 s for a core in each second, and the benchmark puts off boots while it is behind with its traffic. The figure for a quiet machine is still to be taken.
+ran for 3 s and waited 11 s for a core in each second, and the benchmark puts off boots while it is behind with its traffic.
+These hosts' disks are modelled, because real ones need more open files than one process could have. With real disks and 8,000 volumes, the last boot came after 4.4 s.
 
 ## One meeting
 
