@@ -5,7 +5,7 @@ use crate::log::SealedLog;
 use crate::quorum::Tips;
 use crate::state::{Ledger, Peer, State};
 use std::sync::Arc;
-use tallyguard_protocol::cell::{Charter, Seated};
+use tallyguard_protocol::cell::{Seated, VerifiedCharter};
 use tallyguard_protocol::founding::{LaterIdentity, Offer, redraft};
 use tallyguard_protocol::ids::{Hash, PublicKey};
 use tallyguard_protocol::keys::CellSecret;
@@ -16,7 +16,7 @@ pub(crate) struct Candidate {
     /// Becomes the cell's if this node is the keeper.
     pub secret: CellSecret,
     /// The identity to recover, and its logs on this machine.
-    pub old: Option<Charter>,
+    pub old: Option<VerifiedCharter>,
     pub logs: Vec<SealedLog>,
     pub later: Vec<LaterIdentity>,
 }
@@ -26,7 +26,7 @@ impl Candidate {
         self.credentials.quote(Offer {
             nonce,
             cell_key: self.secret.signing().public(),
-            recovering: self.old.as_ref().map(Charter::id),
+            recovering: self.old.as_ref().map(|old| old.id()),
             logs: self.logs.iter().map(|log| log.summary.clone()).collect(),
             later: self.later.clone(),
         })
@@ -36,15 +36,14 @@ impl Candidate {
     /// If it makes this node the keeper, returns what it needs for that.
     pub fn accept(
         &self,
-        charter: &Charter,
+        charter: &VerifiedCharter,
         offers: &[Quote<Offer>],
     ) -> Result<Option<Keeper>, Box<dyn std::error::Error>> {
         let me = self.credentials.identity();
-        let card = charter.verify(&me.manifest.origin)?;
         if charter.is_recovery_by_release_0_1() {
             return Err("the plan was not checked against the owner's records; plan again".into());
         }
-        let draft = redraft(charter, self.old.as_ref(), offers)?;
+        let draft = redraft(charter, self.old.as_deref(), offers)?;
         let has_ours = offers.iter().any(|offer| offer.token.unverified().key == me.key);
         if draft.id() != charter.id() || !has_ours {
             return Err(
@@ -70,7 +69,7 @@ impl Candidate {
         let mut keeper = Keeper::new(
             self.secret.clone(),
             inherited,
-            card.generation,
+            charter.card().generation,
             founders.collect(),
             plan.map(|plan| plan.tips.clone()).unwrap_or_default(),
         );

@@ -23,6 +23,7 @@
 //! | `log` | What goes to disk, and how a recovery reads it |
 #![forbid(unsafe_code)]
 
+mod attested;
 mod candidate;
 mod consensus;
 mod courier;
@@ -42,6 +43,7 @@ mod steward;
 mod view;
 mod volume_map;
 
+pub use attested::AttestedPeer;
 pub use consensus::{Retention, SNAPSHOT_WINDOW};
 pub use log::{LogRecord, SealedLog};
 pub use message::PeerMessage;

@@ -194,6 +194,8 @@ impl Steward<'_> {
             choices.iter_mut().find(|choice| choice.seat.id == seat)?.member = self.me;
             voters = best(&choices, Some(self.me))?;
         }
+        let seats: BTreeSet<_> = voters.iter().map(|voter| roster.members[voter].seat).collect();
+        assert_eq!(seats.len(), voters.len(), "a seat has at most one vote");
         (voters != roster.voters).then_some(Step::Change(Change::BeginSwap(voters)))
     }
 

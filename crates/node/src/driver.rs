@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tallyguard_mesh::{ExitReason, Node, Output};
 use tallyguard_protocol::cell::CellCard;
-use tallyguard_protocol::frame::{Request, SessionRoot};
+use tallyguard_protocol::frame::{AuthenticatedRequest, SessionRoot};
 use tallyguard_protocol::handshake::Greeter;
 use tallyguard_protocol::keys::CellSecret;
 use tallyguard_protocol::order::Receipt;
@@ -30,7 +30,7 @@ const REQUESTS_A_TURN: usize = 1024;
 
 /// What other threads tell the core.
 pub enum Input {
-    Request(Request, Ticket),
+    Request(AuthenticatedRequest, Ticket),
     Admin(AdminCall),
     Disk(News),
     RestartObstacle(Option<RestartObstacle>),
@@ -52,7 +52,7 @@ pub struct Driver {
     pub card: Option<CellCard>,
     pub inbox: Inbox<Input>,
     /// Collected, but not yet given to the node. The doors' quotas bound them.
-    pub requests: VecDeque<(Request, Ticket)>,
+    pub requests: VecDeque<(AuthenticatedRequest, Ticket)>,
     pub doors: Doors,
     pub peer_port: Option<PeerPort>,
     pub peers: Peers,

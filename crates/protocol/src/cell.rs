@@ -6,6 +6,7 @@ use crate::ids::{CellId, Hash, Lineage, MemberId, PublicKey, Route, SeatId};
 use crate::signed::{Signed, Statement, Untrusted};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use std::ops::Deref;
 
 /// The most seats in a cell, spares included.
 pub const MAX_SEATS: usize = 16;
@@ -263,5 +264,29 @@ impl Charter {
             return Err(Untrusted::OtherCell("charter"));
         }
         origin.authority.verify(&self.card)
+    }
+
+    /// Like [`Self::verify`], for a charter that is kept.
+    pub fn into_verified(self, origin: &Origin) -> Result<VerifiedCharter, Untrusted> {
+        self.verify(origin)?;
+        Ok(VerifiedCharter(self))
+    }
+}
+
+/// A charter that has passed [`Charter::verify`].
+#[derive(Debug, Clone)]
+pub struct VerifiedCharter(Charter);
+
+impl VerifiedCharter {
+    pub fn card(&self) -> &CellCard {
+        self.0.card.unverified()
+    }
+}
+
+impl Deref for VerifiedCharter {
+    type Target = Charter;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
     }
 }

@@ -7,9 +7,10 @@ use crate::ids::{Lineage, Mac, MachineTag, ProgramId, VolumeId, prefix};
 use crate::keys::{CellSecret, Secret};
 use crate::record::{Command, Sender, Standing};
 use crate::signed::Untrusted;
-use crate::token::Identity;
+use crate::token::AttestedLaunch;
 use crate::wire::{self, Malformed};
 use serde::{Deserialize, Serialize};
+use std::ops::Deref;
 
 /// No request or reply is longer.
 pub const MAX_FRAME: usize = 192;
@@ -27,7 +28,7 @@ pub struct Caller {
 
 impl Caller {
     /// The caller that `program` is to a cell of `lineage`.
-    pub fn new(program: &Identity, lineage: Lineage) -> Result<Self, Untrusted> {
+    pub fn new(program: &AttestedLaunch, lineage: Lineage) -> Result<Self, Untrusted> {
         let manifest = program.manifest;
         Ok(Self {
             volume: manifest.volume_id()?,
@@ -49,6 +50,25 @@ pub struct Request {
     /// Never repeats within a launch, whose keys are its own, so it is the request's nonce.
     pub serial: u64,
     pub command: Command,
+}
+
+/// A request whose MAC has been checked. Only [`SessionRoot::open_request`] makes one.
+///
+/// ```compile_fail,E0423
+/// # use tallyguard_protocol::frame::{AuthenticatedRequest, Request};
+/// fn skip_the_check(request: Request) -> AuthenticatedRequest {
+///     AuthenticatedRequest(request)
+/// }
+/// ```
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct AuthenticatedRequest(Request);
+
+impl Deref for AuthenticatedRequest {
+    type Target = Request;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
 }
 
 /// What the mesh said, after a log entry that it proposed once the request had arrived.
@@ -138,12 +158,13 @@ impl SessionRoot {
         Session { caller, request_key: key(0), reply_key: key(32) }
     }
 
-    pub fn open_request(&self, frame: &[u8]) -> Result<(Request, ReplyTo), BadFrame> {
+    pub fn open_request(&self, frame: &[u8]) -> Result<(AuthenticatedRequest, ReplyTo), BadFrame> {
         let (body, mac) = split(frame)?;
         let request: Request = wire::FRAME.decode(body)?;
         let Session { request_key, reply_key, .. } = self.session(request.caller);
         check(&request_key, body, mac)?;
-        Ok((request, ReplyTo { key: reply_key, serial: request.serial, request: mac }))
+        let reply_to = ReplyTo { key: reply_key, serial: request.serial, request: mac };
+        Ok((AuthenticatedRequest(request), reply_to))
     }
 }
 

@@ -1,6 +1,7 @@
 //! Deliberate faults, so that tests can show that the checks notice them.
 //!
-//! Without the `planted-bugs` feature, which only tests turn on, none of this reaches a binary.
+//! They need both the `planted-bugs` feature and debug assertions. The feature alone is not
+//! enough, because `cargo test --release` turns it on for the binaries in `target/release` too.
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Bug {
@@ -31,11 +32,14 @@ thread_local!(static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::
 #[cfg(feature = "planted-bugs")]
 impl Bug {
     pub fn is_planted(self) -> bool {
-        PLANTED.get() == Some(self)
+        cfg!(debug_assertions) && PLANTED.get() == Some(self)
     }
 
     /// Runs `test` with this bug active on the current thread.
     pub fn plant<R>(self, test: impl FnOnce() -> R) -> R {
+        if !cfg!(debug_assertions) {
+            panic!("planted bugs need debug assertions");
+        }
         let before = PLANTED.replace(Some(self));
         let result = test();
         PLANTED.set(before);

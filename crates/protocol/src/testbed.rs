@@ -3,6 +3,7 @@
 use crate::authority::{Authority, Delegation, Signer};
 use crate::cell::{CellRef, Charter, GenesisRules, Origin, RecoveryRule, Seat};
 use crate::founding::{Offer, draft_genesis};
+use crate::frame::{AuthenticatedRequest, Request, SessionRoot};
 use crate::ids::Hash;
 use crate::keys::{CellSecret, Secret, SigningKey};
 use crate::limits::Limits;
@@ -157,4 +158,12 @@ impl Testbed {
             Self::program_manifest(cell.terms.rules.origin(), cell.reference(), volume),
         )
     }
+}
+
+/// `request`, as it would come out of a frame with a good MAC.
+pub fn authenticated(request: Request) -> AuthenticatedRequest {
+    let sessions = SessionRoot::new(&CellSecret::new(Secret::from_bytes([0; 32])));
+    let mut frame = Vec::new();
+    sessions.session(request.caller).seal_request(request.serial, request.command, &mut frame);
+    sessions.open_request(&frame).unwrap().0
 }

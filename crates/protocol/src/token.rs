@@ -7,6 +7,7 @@ use crate::keys::{LaunchKey, LaunchPublic, Secret, SigningKey};
 use crate::manifest::{Manifest, Role, SignedManifest};
 use crate::signed::{Signed, Statement, Untrusted};
 use serde::{Deserialize, Serialize};
+use std::ops::Deref;
 
 /// The platform root's word that a key belongs to a genuine machine.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,7 +37,7 @@ pub struct Token {
     launch: Signed<Launch>,
 }
 
-/// What a token says.
+/// What a token says, whether or not it is true.
 #[derive(Debug, Clone, Copy)]
 pub struct Identity<'a> {
     pub manifest: &'a Manifest,
@@ -44,6 +45,14 @@ pub struct Identity<'a> {
     pub machine: PublicKey,
     pub key: LaunchPublic,
 }
+
+/// What a token says, once its signatures have been checked. Anyone may have presented it.
+#[derive(Debug, Clone, Copy)]
+pub struct VerifiedToken<'a>(Identity<'a>);
+
+/// A verified token whose presenter holds its launch key, and so is that launch.
+#[derive(Debug, Clone, Copy)]
+pub struct AttestedLaunch<'a>(Identity<'a>);
 
 impl Token {
     /// For an enclave's own token, which its platform handed over, and for display.
@@ -58,17 +67,17 @@ impl Token {
     }
 
     /// Checks both chains: platform root to machine to launch, and root keys to signer to manifest.
-    pub fn verify(&self, authority: &Authority) -> Result<Identity<'_>, Untrusted> {
+    pub fn verify(&self, authority: &Authority) -> Result<VerifiedToken<'_>, Untrusted> {
         if self.unverified().manifest.origin.authority != *authority {
             return Err(Untrusted::ForeignAuthority);
         }
         let machine = self.enrolment.verify(authority.platform_root)?.machine;
         self.launch.verify(machine)?.manifest.verify(authority)?;
-        Ok(self.unverified())
+        Ok(VerifiedToken(self.unverified()))
     }
 
     /// Checks the token of a node of `origin`'s lineage.
-    pub fn verify_node(&self, origin: &Origin) -> Result<Identity<'_>, Untrusted> {
+    pub fn verify_node(&self, origin: &Origin) -> Result<VerifiedToken<'_>, Untrusted> {
         let identity = self.verify(&origin.authority)?;
         if identity.manifest.role != Role::Node {
             return Err(Untrusted::Role("a node"));
@@ -80,14 +89,30 @@ impl Token {
     }
 }
 
-impl Identity<'_> {
+impl<'a> VerifiedToken<'a> {
     /// Checks that the other end of a Noise handshake is this very launch.
-    pub fn holds(self, remote_static: Option<&[u8]>) -> Result<Self, Untrusted> {
+    pub fn holds(self, remote_static: Option<&[u8]>) -> Result<AttestedLaunch<'a>, Untrusted> {
         if remote_static == Some(&self.key.exchange.0) {
-            Ok(self)
+            Ok(AttestedLaunch(self.0))
         } else {
             Err(Untrusted::BorrowedToken)
         }
+    }
+}
+
+impl<'a> Deref for VerifiedToken<'a> {
+    type Target = Identity<'a>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl<'a> Deref for AttestedLaunch<'a> {
+    type Target = Identity<'a>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
     }
 }
 
@@ -105,6 +130,11 @@ impl Credentials {
         self.token.unverified()
     }
 
+    /// This launch, which needs no handshake to know that it holds its own key.
+    pub fn attested(&self) -> AttestedLaunch<'_> {
+        AttestedLaunch(self.identity())
+    }
+
     pub fn quote<T: Statement>(&self, body: T) -> Quote<T> {
         Quote { token: self.token.clone(), statement: Signed::by(body, &self.launch_key.signing()) }
     }
@@ -118,7 +148,7 @@ pub struct Quote<T> {
 }
 
 impl<T: Statement> Quote<T> {
-    pub fn verify(&self, authority: &Authority) -> Result<(Identity<'_>, &T), Untrusted> {
+    pub fn verify(&self, authority: &Authority) -> Result<(VerifiedToken<'_>, &T), Untrusted> {
         let identity = self.token.verify(authority)?;
         Ok((identity, self.statement.verify(identity.key.signing)?))
     }

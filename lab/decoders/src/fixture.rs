@@ -21,7 +21,7 @@ pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
     let cell = bed.paper_cell();
     let (program, sessions) =
         (bed.launch_program(&cell.charter, "keys"), SessionRoot::new(&cell.secret));
-    let caller = Caller::new(&program.identity(), cell.charter.terms.rules.lineage()).unwrap();
+    let caller = Caller::new(&program.attested(), cell.charter.terms.rules.lineage()).unwrap();
     Fixture { session: sessions.session(caller), bed, cell, sessions, program }
 });
 

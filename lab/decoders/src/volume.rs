@@ -63,7 +63,7 @@ fn launch(cell: &MemoryCell, number: u8) -> Instance {
     };
     let mut instance =
         Instance::new(launch, Options { checkpoint_after: 100, ..Options::default() });
-    let mut caller = Caller::new(&FIXTURE.program.identity(), FIXTURE.card().lineage).unwrap();
+    let mut caller = Caller::new(&FIXTURE.program.attested(), FIXTURE.card().lineage).unwrap();
     caller.sender.owner.0 = [number; 16];
     instance.greeted(cell.charter.reference(), Ok(cell.sessions.session(caller)));
     instance

@@ -1,30 +1,26 @@
 //! What an admitted node holds of its cell's identity.
 
 use tallyguard_protocol::authority::Authority;
-use tallyguard_protocol::cell::{CellCard, Charter};
+use tallyguard_protocol::cell::{CellCard, VerifiedCharter};
 use tallyguard_protocol::keys::{CellSecret, SigningKey};
 use tallyguard_protocol::signed::{Signed, Statement};
 use tallyguard_protocol::transfer::FromCell;
 
 pub(crate) struct Cell {
-    pub charter: Charter,
+    pub charter: VerifiedCharter,
     pub secret: CellSecret,
     key: SigningKey,
 }
 
 impl Cell {
-    /// None unless `secret` is the one that the verified `charter` names.
-    pub fn new(charter: &Charter, secret: CellSecret) -> Option<Self> {
+    /// None unless `secret` is the one that `charter` names.
+    pub fn new(charter: &VerifiedCharter, secret: CellSecret) -> Option<Self> {
         let key = secret.signing();
-        (key.public() == charter.card.unverified().key).then(|| Self {
-            charter: charter.clone(),
-            secret,
-            key,
-        })
+        (key.public() == charter.card().key).then(|| Self { charter: charter.clone(), secret, key })
     }
 
     pub fn card(&self) -> &CellCard {
-        self.charter.card.unverified()
+        self.charter.card()
     }
 
     pub fn authority(&self) -> &Authority {

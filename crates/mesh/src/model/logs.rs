@@ -48,7 +48,11 @@ impl Logs {
     pub fn new(scenario: &Scenario) -> Self {
         let keys = Testbed::new(1);
         let papers = scenario.cells.iter().map(|_| keys.paper_cell());
-        let cells: Vec<_> = papers.map(|it| Cell::new(&it.charter, it.secret).unwrap()).collect();
+        let cells = papers.map(|paper| {
+            let origin = paper.charter.terms.rules.origin();
+            Cell::new(&paper.charter.into_verified(&origin).unwrap(), paper.secret).unwrap()
+        });
+        let cells: Vec<_> = cells.collect();
         let name = MovingVolume { born_in: cells[0].card().lineage, name: "volume".into() };
         let (bodies, ledgers, after_entry, entry_of_event) = Default::default();
         Self { keys, cells, volume: name.id(), name, bodies, ledgers, after_entry, entry_of_event }

@@ -29,6 +29,7 @@ macro_rules! scenarios {
 macro_rules! planted {
     ($($name:ident: $bug:ident in $scenario:ident is $broken:ident;)*) => {$(
         #[test]
+        #[cfg_attr(not(debug_assertions), ignore = "planted bugs need debug assertions")]
         fn $name() {
             let found = Bug::$bug.plant(|| search($scenario()));
             assert!(found.as_ref().is_err_and(|it| it.broken == Broken::$broken), "{found:?}");

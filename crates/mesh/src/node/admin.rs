@@ -96,6 +96,10 @@ impl<T> Node<T> {
                 AdminReply::Refused("the node has another charter".into())
             };
         };
+        let charter = match charter.into_verified(&self.credentials.identity().manifest.origin) {
+            Ok(charter) => charter,
+            Err(reason) => return AdminReply::Refused(reason.to_string()),
+        };
         let keeper = match candidate.accept(&charter, offers) {
             Ok(keeper) => keeper,
             Err(reason) => return AdminReply::Refused(reason.to_string()),

@@ -11,6 +11,7 @@ mod status;
 
 pub use status::RollCall;
 
+use crate::AttestedPeer;
 use crate::candidate::Candidate;
 use crate::consensus::Retention;
 use crate::log::SealedLog;
@@ -26,7 +27,7 @@ use std::time::Duration;
 use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::cell::Charter;
 use tallyguard_protocol::disk::DiskFault;
-use tallyguard_protocol::frame::Request;
+use tallyguard_protocol::frame::AuthenticatedRequest;
 use tallyguard_protocol::ids::{MemberId, VolumeId};
 use tallyguard_protocol::keys::{CellSecret, Secret};
 use tallyguard_protocol::manifest::Role;
@@ -88,9 +89,7 @@ impl<T> Node<T> {
         if identity.manifest.role != Role::Node {
             return Err(Untrusted::Role("a node"));
         }
-        if let Start::Join(charter) | Start::Recover { old: charter, .. } = &start {
-            charter.verify(&identity.manifest.origin)?;
-        }
+        let origin = &identity.manifest.origin;
         let (me, mut out) = (Peer::new(&identity), Vec::new());
         let secret = CellSecret::new(entropy);
         let candidate = |old, logs| {
@@ -104,8 +103,12 @@ impl<T> Node<T> {
         };
         let stage = match start {
             Start::Found => Stage::Candidate(candidate(None, Vec::new())),
-            Start::Recover { old, logs } => Stage::Candidate(candidate(Some(old), logs)),
-            Start::Join(charter) => Stage::stranger(charter, Vec::new(), None, &mut out),
+            Start::Recover { old, logs } => {
+                Stage::Candidate(candidate(Some(old.into_verified(origin)?), logs))
+            }
+            Start::Join(charter) => {
+                Stage::stranger(charter.into_verified(origin)?, Vec::new(), None, &mut out)
+            }
         };
         Ok(Self {
             credentials,
@@ -149,10 +152,10 @@ impl<T> Node<T> {
         node
     }
 
-    /// Call for the first attested link to a member.
-    pub fn link_up(&mut self, peer: Peer) {
+    /// Call for the first link to a member.
+    pub fn link_up(&mut self, peer: AttestedPeer) {
         if peer.member != self.me.member && !self.must_cut_off(&peer) {
-            self.presence.link_up(peer);
+            self.presence.link_up(*peer);
             self.out.push(self.pulse_to(peer.member));
             if let Stage::Stranger(stranger) = &self.stage
                 && let Some(keeper) = &stranger.keeper
@@ -225,10 +228,9 @@ impl<T> Node<T> {
         }
     }
 
-    /// The request's MAC has been checked.
-    pub fn request(&mut self, request: Request, ticket: T) {
+    pub fn request(&mut self, request: AuthenticatedRequest, ticket: T) {
         match &mut self.stage {
-            Stage::Member(me) => me.request(request, ticket, &mut self.out),
+            Stage::Member(me) => me.request(*request, ticket, &mut self.out),
             _ => self.out.push(Output::Redirect(ticket)),
         }
     }

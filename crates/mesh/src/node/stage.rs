@@ -6,7 +6,7 @@ use crate::member::Member;
 use crate::output::Output;
 use crate::quorum::Tips;
 use crate::state::State;
-use tallyguard_protocol::cell::Charter;
+use tallyguard_protocol::cell::{Charter, VerifiedCharter};
 
 pub(super) enum Stage<T> {
     Candidate(Box<Candidate>),
@@ -16,7 +16,7 @@ pub(super) enum Stage<T> {
 
 /// A node that knows its cell, and waits for the cell to know it.
 pub(super) struct Stranger {
-    pub charter: Charter,
+    pub charter: VerifiedCharter,
     /// It has only the genesis seats.
     pub state: State,
     /// What it read for the recovery that made this identity, which the keeper needs.
@@ -26,12 +26,12 @@ pub(super) struct Stranger {
 
 impl<T> Stage<T> {
     pub fn stranger(
-        charter: Charter,
+        charter: VerifiedCharter,
         recovered_tips: Vec<Tips>,
         keeper: Option<Keeper>,
         out: &mut Vec<Output<T>>,
     ) -> Self {
-        out.push(Output::Chartered(charter.card.unverified().clone()));
+        out.push(Output::Chartered(charter.card().clone()));
         let state = State::blank(&charter.terms.rules);
         Self::Stranger(Box::new(Stranger { charter, state, recovered_tips, keeper }))
     }

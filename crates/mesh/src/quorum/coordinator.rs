@@ -245,6 +245,7 @@ impl<T> Coordinator<T> {
             let accepted = |record: &Record| !verdict.refused && vouches_for(verdict.item, record);
             match ledger.record_to_ack(&request).filter(accepted) {
                 Some(record) => {
+                    assert_may_ack(&request, &record, ledger);
                     self.answer(ticket, Answer::Standing(Standing::Live(record)), effects);
                 }
                 None => self.send_through_log(Waiter::Program(request, ticket), tips),
@@ -286,6 +287,16 @@ impl<T> Coordinator<T> {
     fn answer(&mut self, ticket: T, answer: Answer, effects: &mut Vec<Effect<T>>) {
         self.unanswered -= 1;
         effects.push(Effect::Answer(ticket, answer));
+    }
+}
+
+fn assert_may_ack(Request { caller, .. }: &Request, record: &Record, ledger: &Ledger) {
+    let Standing::Live(applied) = ledger.standing(caller.volume) else {
+        panic!("only a live volume gets an ack")
+    };
+    if !Bug::NoFence.is_planted() {
+        assert_eq!(applied.owner, Some(caller.sender.owner), "only the owner gets an ack");
+        assert!(record.counter >= applied.counter, "an ack is never behind the log");
     }
 }
 

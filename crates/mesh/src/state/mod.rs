@@ -6,6 +6,7 @@ mod events;
 mod format_1;
 mod freezes;
 mod imports;
+mod invariants;
 mod level;
 mod moves;
 mod orders;
@@ -140,6 +141,7 @@ impl State {
         if matches!(change, Change::BeginSwap(_)) {
             self.rules.index = self.index;
         }
+        invariants::assert_members_may_change(&self.roster, change);
         self.roster.apply(change, self.index);
         self.progress.retain(|member, _| self.roster.members.contains_key(member));
     }
@@ -278,14 +280,10 @@ impl Ledger {
     }
 
     fn set(&mut self, volume: VolumeId, row: Row) {
-        match (self.standing(volume), row.standing) {
-            (Standing::Live(old), Standing::Live(new)) => assert!(
-                new.counter > old.counter || (new.counter, new.digest) == (old.counter, old.digest),
-                "a volume's counter only rises, and labels one state"
-            ),
-            (Standing::Destroyed, new) => assert_eq!(new, Standing::Destroyed, "it is for ever"),
-            (_, Standing::Live(_)) => {}
-            _ => _ = self.state.imports.conflicts.remove(&volume),
+        let old = self.standing(volume);
+        invariants::assert_volume_may_change(old, row.standing);
+        if old != Standing::Destroyed && !matches!(row.standing, Standing::Live(_)) {
+            self.state.imports.conflicts.remove(&volume);
         }
         self.state.rows.insert(volume, row);
     }

@@ -17,7 +17,7 @@ pub struct Peer {
 }
 
 impl Peer {
-    pub fn new(node: &Identity) -> Self {
+    pub(crate) fn new(node: &Identity) -> Self {
         Self {
             member: node.key.member_id(),
             machine: node.machine,

@@ -8,6 +8,7 @@ use tallyguard_protocol::frame::{Caller, Request};
 use tallyguard_protocol::ids::{Hash, MachineTag, MemberId, OwnerId};
 use tallyguard_protocol::order::Action;
 use tallyguard_protocol::record::{AlarmReason, Command, Record, Sender};
+use tallyguard_protocol::testbed::authenticated;
 
 fn events_on(cell: &mut Cell, member: MemberId) -> Vec<Event> {
     let request = AdminRequest::Events { nonce: Hash::random(), after: 0 };
@@ -28,7 +29,7 @@ fn events(cell: &mut Cell) -> Vec<Event> {
 
 fn ask_every_voter(cell: &mut Cell, caller: Caller, command: Command) {
     for member in cell.members() {
-        cell.node(member).node.request(Request { caller, serial: 0, command }, ());
+        cell.node(member).node.request(authenticated(Request { caller, serial: 0, command }), ());
     }
     cell.run(50);
 }
@@ -85,7 +86,7 @@ fn events_outlive_the_leader_every_other_member_and_a_recovery() {
     cell.written_volume("a");
     let (stale, follower) = (cell.caller("a"), cell.followers()[0]);
     let alarm = Request { caller: stale, serial: 0, command: Command::Alarm(AlarmReason::Stale) };
-    cell.node(follower).node.request(alarm, ());
+    cell.node(follower).node.request(authenticated(alarm), ());
     let mut seat = cell.kill(cell.leader().unwrap());
     for _ in 0..3 {
         cell.join(seat, 1);
@@ -114,7 +115,7 @@ fn a_flood_of_alarms_flushes_nothing_of_another_machine() {
         caller.sender.owner = OwnerId(launch.to_le_bytes());
         caller.volume.0 = (launch % 500).to_le_bytes();
         let command = Command::Alarm(AlarmReason::Stale);
-        cell.node(voter).node.request(Request { caller, serial: 0, command }, ());
+        cell.node(voter).node.request(authenticated(Request { caller, serial: 0, command }), ());
     }
     cell.run(1_000);
     let recorded = events(&mut cell);

@@ -12,6 +12,7 @@ use tallyguard_protocol::ids::{MemberId, VolumeId};
 use tallyguard_protocol::order::{Action, MAX_ORDER_VOLUMES, OrderRefused};
 use tallyguard_protocol::record::{Command, Record, Standing};
 use tallyguard_protocol::status::SeatState;
+use tallyguard_protocol::testbed::authenticated;
 
 fn numbered(cell: &Cell, number: u64) -> VolumeId {
     VolumeId::new(cell.rules.lineage(), &number.to_string())
@@ -116,7 +117,9 @@ fn a_change_of_voters_drains_tips_over_several_entries_and_acks_writes_between_t
     );
     for command in [claim(Record::UNBORN), advance] {
         for &caller in &owners {
-            cell.node(leader).node.request(Request { caller, serial: 0, command }, ());
+            cell.node(leader)
+                .node
+                .request(authenticated(Request { caller, serial: 0, command }), ());
         }
         cell.run(200);
     }
@@ -127,7 +130,9 @@ fn a_change_of_voters_drains_tips_over_several_entries_and_acks_writes_between_t
         cell.run(1);
     }
     let (began, (advance, next)) = (cell.node(leader).node.status().applied, next_write(record));
-    cell.node(leader).node.request(Request { caller: busy, serial: 0, command: advance }, ());
+    cell.node(leader)
+        .node
+        .request(authenticated(Request { caller: busy, serial: 0, command: advance }), ());
     cell.answers.clear();
     while cell.answers.is_empty() {
         cell.run(1);

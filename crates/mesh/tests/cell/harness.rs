@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_mesh::{
-    LEVEL, LogRecord, Node, Output, Peer, PeerMessage, Retention, SealedLog, Start,
+    AttestedPeer, LEVEL, LogRecord, Node, Output, PeerMessage, Retention, SealedLog, Start,
 };
 use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
@@ -17,13 +17,13 @@ use tallyguard_protocol::ids::{Digest, Hash, MemberId, OwnerId};
 use tallyguard_protocol::order::{Action, Order, OrderRefused};
 use tallyguard_protocol::record::{Command, Record, Sender, Standing};
 use tallyguard_protocol::status::CellView;
-use tallyguard_protocol::testbed::Testbed;
+use tallyguard_protocol::testbed::{Testbed, authenticated};
 use tallyguard_protocol::token::Quote;
 use tallyguard_protocol::wire::Malformed;
 
 pub struct Running {
     pub node: Node<()>,
-    pub peer: Peer,
+    pub peer: AttestedPeer,
     pub seat: u16,
     pub paused: bool,
     /// It runs and sends, but nothing reaches it.
@@ -193,7 +193,9 @@ impl Cell {
         let mut manifest = Testbed::node_manifest(self.rules.origin());
         manifest.security_version = security_version;
         let credentials = Arc::new(self.keys.launch(seat.into(), manifest));
-        let peer = Peer::new(&credentials.identity());
+        let (identity, token) = (credentials.identity(), &credentials.token);
+        let exchange_key = Some(&identity.key.exchange.0[..]);
+        let peer = AttestedPeer::attest(token, &identity.manifest.origin, exchange_key).unwrap();
         let node = Node::new(credentials, start, self.keys.secret())
             .unwrap()
             .with_level(self.level)
@@ -276,7 +278,7 @@ impl Cell {
     fn carry_out(&mut self, from: MemberId, output: Output<()>) {
         match output {
             Output::Chartered(_) => {
-                let peers: Vec<Peer> = self
+                let peers: Vec<AttestedPeer> = self
                     .nodes
                     .values()
                     .filter(|other| other.linked)
@@ -351,7 +353,7 @@ impl Cell {
     /// A new launch of a program on `volume`.
     pub fn caller(&self, volume: &str) -> Caller {
         Caller::new(
-            &self.keys.launch_program(self.charter(), volume).identity(),
+            &self.keys.launch_program(self.charter(), volume).attested(),
             self.rules.lineage(),
         )
         .unwrap()
@@ -359,7 +361,7 @@ impl Cell {
 
     pub fn ask(&mut self, member: MemberId, caller: Caller, command: Command) -> Option<Answer> {
         self.answers.clear();
-        self.node(member).node.request(Request { caller, serial: 0, command }, ());
+        self.node(member).node.request(authenticated(Request { caller, serial: 0, command }), ());
         self.run(20);
         self.answers.pop()
     }

@@ -9,6 +9,7 @@ use tallyguard_protocol::ids::{Digest, VolumeId};
 use tallyguard_protocol::order::{Action, MovingVolume, OrderRefused};
 use tallyguard_protocol::record::{CLAIM_JUMP, Command, Record};
 use tallyguard_protocol::signed::Statement;
+use tallyguard_protocol::testbed::authenticated;
 
 #[test]
 fn a_voter_that_has_seen_a_freeze_but_not_its_end_holds_up_no_write() {
@@ -88,7 +89,7 @@ fn an_order_that_fails_while_a_floor_closes_gets_no_receipt_for_success() {
         for number in 0..30_000 {
             let volume = VolumeId::new(cell.rules.lineage(), &number.to_string());
             let request = Request { caller: Caller { volume, ..program }, serial: 0, command };
-            cell.node(leader).node.request(request, ());
+            cell.node(leader).node.request(authenticated(request), ());
         }
         cell.run(200);
     }

@@ -181,6 +181,7 @@ impl Disk {
     pub fn hear<T>(&mut self, news: News, node: &mut Node<T>) {
         match news {
             News::Synced(mark) => {
+                assert!(mark <= self.issued, "a sync covers only what was written before it");
                 (self.synced, self.waited) = (mark, Duration::ZERO);
                 node.synced(mark);
             }

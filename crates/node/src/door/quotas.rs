@@ -6,7 +6,7 @@ use super::repeats::{Repeats, Sighting};
 use super::shares::Shares;
 use super::{MACHINE_NUMBERS, machine_number};
 use std::time::Instant;
-use tallyguard_protocol::frame::{BadFrame, ReplyTo, Request, SessionRoot};
+use tallyguard_protocol::frame::{AuthenticatedRequest, BadFrame, ReplyTo, SessionRoot};
 
 /// What one door may have in hand. No limit bears on safety.
 #[derive(Debug, Clone, Copy)]
@@ -29,7 +29,7 @@ impl Default for Limits {
 /// A request that holds a place until [`Quotas::release`].
 #[derive(Debug)]
 pub struct Admitted {
-    pub request: Request,
+    pub request: AuthenticatedRequest,
     pub reply_to: ReplyTo,
     /// No copy of it has come before.
     pub is_new: bool,

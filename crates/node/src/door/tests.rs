@@ -51,7 +51,7 @@ impl Rig {
     fn session(&self, number: u8) -> Session {
         let program = self.testbed.launch_program(&self.cell.charter, "volume");
         let mut caller =
-            Caller::new(&program.identity(), self.cell.charter.terms.rules.lineage()).unwrap();
+            Caller::new(&program.attested(), self.cell.charter.terms.rules.lineage()).unwrap();
         (caller.machine, caller.sender.owner) = (MachineTag([number; 8]), OwnerId([number; 16]));
         SessionRoot::new(&self.cell.secret).session(caller)
     }
@@ -62,7 +62,7 @@ impl Rig {
         let mut inputs = Vec::new();
         self.core.collect(&mut inputs);
         let request = |input| match input {
-            Input::Request(request, ticket) => Some((request, ticket)),
+            Input::Request(request, ticket) => Some((*request, ticket)),
             _ => None,
         };
         inputs.into_iter().filter_map(request).collect()

@@ -5,7 +5,7 @@
 use snow::{HandshakeState, TransportState};
 use std::io::{self, Read, Write};
 use std::sync::Arc;
-use tallyguard_mesh::Peer;
+use tallyguard_mesh::AttestedPeer;
 use tallyguard_protocol::handshake::MAX_HANDSHAKE;
 use tallyguard_protocol::ids::CellId;
 use tallyguard_protocol::signed::Untrusted;
@@ -39,7 +39,7 @@ impl From<Malformed> for Rejection {
 
 /// The other end of a link, and the keys shared with it.
 pub struct Attested {
-    pub peer: Peer,
+    pub peer: AttestedPeer,
     pub noise: TransportState,
 }
 
@@ -83,10 +83,10 @@ impl Attestor {
         &self,
         noise: &mut HandshakeState,
         stream: &mut impl Read,
-    ) -> Result<Peer, Rejection> {
+    ) -> Result<AttestedPeer, Rejection> {
         let token: Token = wire::PEER_LINK.decode(&receive(noise, stream)?)?;
         let origin = &self.credentials.identity().manifest.origin;
-        Ok(Peer::new(&token.verify_node(origin)?.holds(noise.get_remote_static())?))
+        Ok(AttestedPeer::attest(&token, origin, noise.get_remote_static())?)
     }
 }
 

@@ -22,7 +22,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::Instant;
-use tallyguard_mesh::{Node, Peer, PeerMessage};
+use tallyguard_mesh::{AttestedPeer, Node, Peer, PeerMessage};
 use tallyguard_protocol::ids::MemberId;
 
 /// Any host can launch nodes that attest. Links that this node dials are outside these limits, so
@@ -32,7 +32,7 @@ const MAX_ACCEPTED_FROM_A_MACHINE: usize = 12;
 
 struct PeerLink {
     token: Token,
-    peer: Peer,
+    peer: AttestedPeer,
     link: Link<PeerMessage>,
     dialler: Option<Sender<()>>,
 }

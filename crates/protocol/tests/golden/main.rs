@@ -55,7 +55,7 @@ impl Papers {
 
     fn caller(&self) -> Caller {
         let lineage = self.genesis.terms.rules.lineage();
-        Caller::new(&self.launch(&self.program).identity(), lineage).unwrap()
+        Caller::new(&self.launch(&self.program).attested(), lineage).unwrap()
     }
 }
 

@@ -233,7 +233,7 @@ mod tests {
         let paper = testbed.paper_cell();
         let (cell, node) = (paper.charter.reference(), SessionRoot::new(&paper.secret));
         let program = testbed.launch_program(&paper.charter, "volume");
-        let caller = Caller::new(&program.identity(), paper.charter.terms.rules.lineage()).unwrap();
+        let caller = Caller::new(&program.attested(), paper.charter.terms.rules.lineage()).unwrap();
         let (mut channel, mut out) = (Channel::new(cell, &testbed.secret()), Outputs::new());
         channel.greeted(cell, Ok(node.session(caller))).unwrap();
         assert!(

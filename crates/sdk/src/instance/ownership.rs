@@ -55,6 +55,7 @@ pub(crate) struct Ownership {
 
 impl Ownership {
     pub(super) fn begin(&mut self, epoch: u64) {
+        assert_eq!(self.marks.acked, 0, "an instance wins at most one claim");
         (self.marks.acked, self.taken, self.advanced) = (epoch, epoch, epoch);
     }
 

@@ -45,6 +45,7 @@ fn stale_read_is_served() -> bool {
 }
 
 #[test]
+#[cfg_attr(not(debug_assertions), ignore = "planted bugs need debug assertions")]
 fn held_and_replayed_replies_confirm_no_later_read() {
     assert!(!stale_read_is_served());
     assert!(Bug::ReplayedReplyAccepted.plant(stale_read_is_served));

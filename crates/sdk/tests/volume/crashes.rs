@@ -63,6 +63,7 @@ fn power_is_cut_at_every_step_of_a_checkpoint_of_many_pieces() {
 }
 
 #[test]
+#[cfg_attr(not(debug_assertions), ignore = "planted bugs need debug assertions")]
 fn the_power_cuts_catch_an_advance_that_does_not_wait_for_the_sync() {
     let caught = |steps| catch_unwind(|| cut_twice(0, steps, 0)).is_err();
     assert!(Bug::AdvanceBeforeLocalSync.plant(|| (0..100).any(caught)));

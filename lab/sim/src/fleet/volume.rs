@@ -10,6 +10,7 @@ use tallyguard_adversary::disk::{ModelDisk, Snapshot};
 use tallyguard_protocol::frame::Request;
 use tallyguard_protocol::ids::{MachineTag, OwnerId, VolumeId};
 use tallyguard_protocol::record::Command;
+use tallyguard_protocol::testbed::authenticated;
 
 pub struct Volume {
     pub name: String,
@@ -119,7 +120,7 @@ impl World {
     pub fn read_head_at(&mut self, node: NodeId, volume: usize) {
         let cell = self.nodes[node].place.cell;
         let caller = self.caller_of(volume, cell, ProgramId::MAX, self.release);
-        let request = Request { caller, serial: 0, command: Command::Head };
+        let request = authenticated(Request { caller, serial: 0, command: Command::Head });
         self.on_node(node, move |world| world.pass_to_core(node, request, Recipient::Nobody));
     }
 

@@ -7,7 +7,7 @@ use crate::hard::Hard;
 use crate::world::World;
 use tallyguard_node::quotas::{Admitted, Quotas, Rejection};
 use tallyguard_protocol::cell::CellRef;
-use tallyguard_protocol::frame::{Answer, BadFrame, ReplyTo, Request};
+use tallyguard_protocol::frame::{Answer, AuthenticatedRequest, BadFrame, ReplyTo};
 use tallyguard_protocol::parcel::{Kind, Parcel};
 use tallyguard_protocol::wire;
 
@@ -69,9 +69,14 @@ impl World {
         }
     }
 
-    pub fn pass_to_core(&mut self, id: NodeId, request: Request, recipient: Recipient) {
+    pub fn pass_to_core(
+        &mut self,
+        id: NodeId,
+        request: AuthenticatedRequest,
+        recipient: Recipient,
+    ) {
         let volume = self.volumes.iter().position(|volume| volume.id == request.caller.volume);
-        let asked = self.audit_request(id, volume.expect("its MAC was checked"), request);
+        let asked = self.audit_request(id, volume.expect("its MAC was checked"), *request);
         self.feed(id, move |core| core.request(request, Ticket { asked, recipient }));
     }
 

@@ -9,7 +9,7 @@ use crate::keys;
 use crate::world::{World, log};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tallyguard_mesh::{Node, Peer, Start};
+use tallyguard_mesh::{AttestedPeer, Node, Start};
 use tallyguard_protocol::parcel::Notice;
 
 /// Keeps the sets of launch keys apart.
@@ -30,12 +30,15 @@ impl World {
         self.run_core(place, peer, core)
     }
 
-    pub fn new_core(&mut self, place: Place, start: Start) -> (Peer, Node<Ticket>) {
+    pub fn new_core(&mut self, place: Place, start: Start) -> (AttestedPeer, Node<Ticket>) {
         self.machine(place).launches += 1;
         let number = self.launch_number(place);
         let credentials =
             keys::node(&self.cells[place.cell].origin, place.machine, self.release, number);
-        let peer = Peer::new(&credentials.identity());
+        let (identity, token) = (credentials.identity(), &credentials.token);
+        let exchange_key = Some(&identity.key.exchange.0[..]);
+        let peer = AttestedPeer::attest(token, &identity.manifest.origin, exchange_key)
+            .expect("the node is genuine");
         let core = Node::new(credentials, start, keys::secret(&peer.member));
         (peer, core.expect("the node's papers are in order"))
     }
@@ -44,7 +47,7 @@ impl World {
         self.plan.keys * LAUNCHES_IN_A_SET + self.machine(place).launches
     }
 
-    pub fn run_core(&mut self, place: Place, peer: Peer, core: Node<Ticket>) -> NodeId {
+    pub fn run_core(&mut self, place: Place, peer: AttestedPeer, core: Node<Ticket>) -> NodeId {
         let id = self.nodes.len();
         log!(self, "node {id} starts on {place:?} as {}", peer.member);
         let predecessors = self.logs_on(place).collect();

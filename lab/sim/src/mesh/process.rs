@@ -8,7 +8,7 @@ use crate::hard::Hard;
 use crate::world::{Event, World, log};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tallyguard_mesh::{ExitReason, Node, Output, Peer};
+use tallyguard_mesh::{AttestedPeer, ExitReason, Node, Output};
 use tallyguard_node::quotas::Quotas;
 use tallyguard_protocol::activation::SignedActivation;
 use tallyguard_protocol::frame::SessionRoot;
@@ -21,7 +21,7 @@ pub type NodeId = usize;
 
 pub struct Process {
     pub place: Place,
-    pub peer: Peer,
+    pub peer: AttestedPeer,
     /// It was launched beside another on its machine.
     pub is_clone: bool,
     /// The owner has given up its identity, and does not know that it still runs.

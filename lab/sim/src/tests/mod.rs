@@ -1,5 +1,7 @@
 //! Seeds, planted bugs and scripted races. They live here because they reach inside the world.
 
+// Planted bugs need debug assertions.
+#[cfg(debug_assertions)]
 mod planted;
 mod scenarios;
 mod seeds;

@@ -85,6 +85,7 @@ fn every_order_of_events_keeps_the_promises() {
 }
 
 #[test]
+#[cfg_attr(not(debug_assertions), ignore = "planted bugs need debug assertions")]
 fn the_model_catches_planted_bugs() {
     let caught_by = [
         (Bug::NoFence, FENCES),

@@ -1,0 +1,86 @@
+//! What the promises need of every change to the state. These are asserted in release builds too:
+//! a node that stops is replaced, but a wrong answer cannot be taken back.
+
+use super::{Ballot, Change, Roster};
+use tallyguard_protocol::planted::Bug;
+use tallyguard_protocol::record::{Record, Standing, WINDOW};
+
+pub(super) fn assert_volume_may_change(old: Standing, new: Standing) {
+    match (old, new) {
+        (Standing::Live(old), Standing::Live(new)) => assert_record_may_change(&old, &new),
+        (Standing::Destroyed, new) => assert_eq!(new, old, "a destroyed volume stays destroyed"),
+        (Standing::Moved { moves, .. }, Standing::Live(new)) => {
+            assert!(new.moves > moves, "a volume returns only by a later move")
+        }
+        (_, new) => assert_ne!(new, Standing::Unknown, "a cell never forgets a volume"),
+    }
+}
+
+fn assert_record_may_change(old: &Record, new: &Record) {
+    assert!(
+        new.counter > old.counter || (new.counter, new.digest) == (old.counter, old.digest),
+        "a volume's counter only rises, and labels one state"
+    );
+    assert!(Ballot::of(new) >= Ballot::of(old), "an earlier owner's ballot never returns");
+    assert!(new.security_version >= old.security_version, "a security version never falls");
+    if new.owner.is_some() && new.owner != old.owner {
+        assert_eq!(new.digest, old.digest, "a new owner starts from the head");
+        assert!(
+            new.epoch > old.counter + WINDOW || Bug::NoCounterJump.is_planted(),
+            "a claim skips every counter that the last owner could have used"
+        );
+    }
+}
+
+pub(super) fn assert_members_may_change(roster: &Roster, change: &Change) {
+    match change {
+        Change::Admit { peer, .. } => {
+            assert!(!roster.votes(peer.member), "a voter is not admitted again")
+        }
+        Change::Evict(member) => assert!(!roster.votes(*member), "only a swap removes a voter"),
+        Change::BeginSwap(voters) => {
+            assert!(!roster.is_swapping(), "one swap ends before the next begins");
+            let is_member = |voter| roster.members.contains_key(voter);
+            assert!(voters.iter().all(is_member), "only an admitted member becomes a voter");
+        }
+        Change::EndSwap => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::panic::catch_unwind;
+    use tallyguard_protocol::ids::{Digest, OwnerId};
+
+    #[test]
+    fn each_change_that_would_break_a_promise_stops_the_node() {
+        let owner = |byte| Some(OwnerId([byte; _]));
+        let old = Record {
+            counter: 100,
+            epoch: 90,
+            owner: owner(1),
+            security_version: 2,
+            ..Record::UNBORN
+        };
+        let epoch = old.counter + WINDOW + 1;
+        let (claimed, other) =
+            (Record { counter: epoch, epoch, owner: owner(2), ..old }, Digest([7; 32]));
+        let is_allowed = |old, new| catch_unwind(|| assert_volume_may_change(old, new)).is_ok();
+        for new in [Record { counter: 101, digest: other, ..old }, claimed] {
+            assert!(is_allowed(Standing::Live(old), Standing::Live(new)), "{new:?}");
+        }
+        for new in [
+            Record { counter: 99, ..old },
+            Record { digest: other, ..old },
+            Record { epoch: 89, ..old },
+            Record { security_version: 1, ..old },
+            Record { digest: other, ..claimed },
+            Record { counter: epoch - 1, epoch: epoch - 1, ..claimed },
+        ] {
+            assert!(!is_allowed(Standing::Live(old), Standing::Live(new)), "{new:?}");
+        }
+        assert!(!is_allowed(Standing::Live(old), Standing::Unknown));
+        assert!(!is_allowed(Standing::Destroyed, Standing::Live(old)));
+    }
+}
