@@ -3,12 +3,13 @@
 //! This is how the volume's own transactions work. It saves the round trip before each statement,
 //! and lets commits share syncs.
 
+use crate::contents::Sent;
 use crate::namespace::lock;
 use std::cell::RefCell;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
-use tallyguard_sdk::{Committed, Error, Pending, Volume};
+use tallyguard_sdk::{Error, Volume};
 
 thread_local! {
     static OPENING: RefCell<Option<Arc<Commits>>> = const { RefCell::new(None) };
@@ -16,12 +17,7 @@ thread_local! {
 
 /// The commits that a connection has made since its caller last asked.
 #[derive(Default)]
-pub(crate) struct Commits(Mutex<Vec<Commit>>);
-
-pub(crate) struct Commit {
-    pub ack: Pending<Committed<()>>,
-    pub bytes: usize,
-}
+pub(crate) struct Commits(Mutex<Vec<Sent>>);
 
 impl Commits {
     /// For the database that this thread is opening, if it is to be deferred.
@@ -29,7 +25,7 @@ impl Commits {
         OPENING.take()
     }
 
-    pub fn push(&self, commit: Commit) {
+    pub fn push(&self, commit: Sent) {
         lock(&self.0).push(commit);
     }
 }

@@ -8,8 +8,10 @@
 //! - Journals and temporary files stay in the enclave's memory.
 
 mod block;
+mod contents;
 mod database;
 mod deferred;
+mod draft;
 mod failure;
 #[allow(unsafe_code)]
 mod ffi;

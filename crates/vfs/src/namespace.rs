@@ -35,7 +35,7 @@ impl Namespace {
 
     pub fn exists(&self, name: &[u8]) -> Result<bool, Failure> {
         let header = self.volume.read(|view| Keys::new(name).header(view)).wait().flatten();
-        Ok(header.map_err(Failure::reading)?.commits > 0)
+        Ok(header.map_err(Failure::reading)?.length > 0)
     }
 
     /// Removes a database, unless some connection has it open.

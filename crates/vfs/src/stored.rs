@@ -1,7 +1,7 @@
 //! How a database lies in the volume's keys. Numbers are big-endian, so that blocks sort in order.
 //!
 //! ```text
-//! "sqlite/" name 0              version: u8 = 1, length: u64, commits: u64
+//! "sqlite/" name 0              version: u8 = 1, length: u64, blocks: u64, writes: u64
 //! "sqlite/" name 0 index: u32   that block of the file, unless it is all zeros
 //! ```
 
@@ -14,9 +14,12 @@ const VERSION: u8 = 1;
 /// What the volume records about a database beside its blocks.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Header {
+    /// Of the committed file. Zero if the database does not exist.
     pub length: u64,
-    /// Zero if the database does not exist.
-    pub commits: u64,
+    /// No block from this index on is stored. Those past the length belong to no commit.
+    pub blocks: u64,
+    /// How many writes the volume has taken for this database.
+    pub writes: u64,
 }
 
 /// The keys of one database.
@@ -43,9 +46,11 @@ impl Keys {
     pub fn header(&self, view: &View<'_>) -> Result<Header, Error> {
         match view.get(self.of_header()) {
             None => Ok(Header::default()),
-            Some([VERSION, numbers @ ..]) if let ([length, commits], []) = numbers.as_chunks() => {
-                let [length, commits] = [*length, *commits].map(u64::from_be_bytes);
-                Ok(Header { length, commits })
+            Some([VERSION, numbers @ ..])
+                if let ([length, blocks, writes], []) = numbers.as_chunks() =>
+            {
+                let [length, blocks, writes] = [*length, *blocks, *writes].map(u64::from_be_bytes);
+                Ok(Header { length, blocks, writes })
             }
             Some(_) => Err(unreadable()),
         }
@@ -57,7 +62,7 @@ impl Keys {
     }
 
     pub fn set_header(&self, tx: &mut Transaction<'_>, header: Header) -> Result<(), Error> {
-        let numbers = [header.length, header.commits].map(u64::to_be_bytes);
+        let numbers = [header.length, header.blocks, header.writes].map(u64::to_be_bytes);
         tx.put(self.of_header(), [&[VERSION], numbers.as_flattened()].concat())
     }
 

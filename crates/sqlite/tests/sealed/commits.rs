@@ -29,6 +29,27 @@ fn only_commits_are_written_whatever_the_journal_and_sync_settings() {
 }
 
 #[test]
+fn blocks_that_were_sent_ahead_of_a_commit_that_never_came_are_unseen_and_then_removed() {
+    let launch = Launch::new();
+    let (before, small) = (launch.counter(), launch.stored().len());
+    launch.db.execute_batch(&format!("BEGIN; {}", fill(10_000, 500))).unwrap();
+    assert!(launch.counter() > before && launch.stored().len() > 4 << 20);
+
+    let clone = launch.mesh.open("v", &launch.disk.snapshot()).unwrap();
+    let db = tallyguard_sqlite::open(clone.pipelined(), NAME).unwrap();
+    assert_eq!(one::<i64>(&db, "SELECT count(*) FROM t"), 1);
+    assert_intact(&db);
+    // Pages of zeros are not stored, so an old block in their place would show through.
+    db.execute_batch("INSERT INTO t VALUES (zeroblob(100000))").unwrap();
+    assert!(one::<bool>(
+        &tallyguard_sqlite::open(clone.pipelined(), NAME).unwrap(),
+        "SELECT max(v) = zeroblob(100000) FROM t"
+    ));
+    let stored: usize = clone.scan("").unwrap().iter().map(|(_, value)| value.len()).sum();
+    assert!(stored < small + 250_000, "{stored}");
+}
+
+#[test]
 fn a_commit_in_doubt_ends_its_connection_and_the_next_one_sees_how_it_ended() {
     let launch = Launch::waiting(Duration::from_secs(1));
     launch.db.execute_batch("BEGIN; INSERT INTO t VALUES (2)").unwrap();
@@ -140,6 +161,6 @@ fn a_bad_name_or_a_newer_layout_is_refused() {
     for name in ["", ":memory:", "file:a?vfs=unix", "a-journal", "a-wal", &"n".repeat(256)] {
         assert_refused(tallyguard_sqlite::open(&launch.volume, name).unwrap_err(), "name");
     }
-    launch.volume.put("sqlite/test.db\0", [2; 17]).wait().unwrap();
+    launch.volume.put("sqlite/test.db\0", [2; 25]).wait().unwrap();
     assert_refused(failure(&launch.db, "SELECT * FROM t"), "a newer release");
 }

@@ -41,7 +41,8 @@ fn after_a_power_cut_the_database_is_intact_and_holds_every_acked_commit() {
         let sealed = tallyguard_sqlite::open(volume.pipelined(), NAME).unwrap();
         let acked = Connection::open_in_memory().unwrap();
         let mut rng = SmallRng::seed_from_u64(7);
-        let changes = (0..30).map(|_| random_change(&mut rng));
+        let large = "INSERT INTO r (v) VALUES (printf('%.*c', 2500000, 'y'))".to_owned();
+        let changes = (0..30).map(|_| random_change(&mut rng)).chain([large]);
         let mut statements = [format!("BEGIN; {SCHEMA}; COMMIT")].into_iter().chain(changes);
         let cut =
             statements.find_map(|sql| match sealed.execute_batch(&sql).map_err(Error::from) {

@@ -17,11 +17,12 @@ fn a_transaction_or_a_database_that_is_too_large_is_refused_and_the_connection_g
     let launch = Launch::new();
     let db = &launch.db;
     db.execute_batch("DROP TABLE t; CREATE TABLE t (v)").unwrap();
-    assert_full(db, &fill(1_000_000, MIB), "transaction");
-    for _ in 0..4 {
-        db.execute_batch(&fill(60, MIB)).unwrap();
-    }
-    assert_full(db, &fill(60, MIB), "database");
+    let empty = launch.stored().len();
+    assert_full(db, &fill(1_000_000, MIB), "over the limit");
+    assert_eq!(launch.stored().len(), empty);
+    // What a transaction appends has no limit of its own, unlike what it overwrites.
+    db.execute_batch(&fill(240, MIB)).unwrap();
+    assert_full(db, "UPDATE t SET v = randomblob(length(v))", "transaction");
     // The volume's other keys count too.
     for key in 0..10 {
         launch.volume.put([key], vec![1; MIB]).wait().unwrap();

@@ -31,7 +31,12 @@ fn random_statement(rng: &mut SmallRng) -> String {
         1 => format!("PRAGMA auto_vacuum = {}; VACUUM", rng.random_range(0..3)),
         2 => format!("PRAGMA incremental_vacuum; PRAGMA cache_size = {}", rng.random_range(1..50)),
         3 => format!("PRAGMA secure_delete = {}", rng.random_range(0..2)),
-        4..10 => control.choose(rng).unwrap().to_string(),
+        // This is enough for blocks to be sent ahead of the commit.
+        4 => format!(
+            "REPLACE INTO r VALUES (-1, 0.5, printf('%.*c', {}, 'y'))",
+            rng.random_range(1..2_000_000)
+        ),
+        5..11 => control.choose(rng).unwrap().to_string(),
         _ => random_change(rng),
     }
 }

@@ -86,7 +86,7 @@ static METHODS: Methods = Methods {
 impl File {
     fn length(&self) -> u64 {
         match self {
-            Self::Database(database) => database.length(),
+            Self::Database(database) => database.contents.length(),
             Self::Scratch(scratch) => scratch.length(),
         }
     }
@@ -112,7 +112,9 @@ unsafe extern "C" fn read(raw: *mut RawFile, into: *mut u8, length: c_int, offse
     };
     result_of(|| {
         match file {
-            File::Database(database) => database.read(offset, buffer)?,
+            File::Database(database) => {
+                database.contents.read(offset, buffer).map_err(Failure::reading)?
+            }
             File::Scratch(scratch) => scratch.read(offset, buffer),
         }
         let is_whole = offset + length as u64 <= file.length();
@@ -128,14 +130,18 @@ unsafe extern "C" fn write(
 ) -> c_int {
     let bytes = unsafe { std::slice::from_raw_parts(from, length as usize) };
     result_of(|| match unsafe { open(raw) } {
-        File::Database(database) => database.write(offset as u64, bytes),
+        File::Database(database) => {
+            database.contents.write(offset as u64, bytes).map_err(Failure::writing)
+        }
         File::Scratch(scratch) => scratch.write(offset as u64, bytes),
     })
 }
 
 unsafe extern "C" fn truncate(raw: *mut RawFile, length: i64) -> c_int {
     result_of(|| match unsafe { open(raw) } {
-        File::Database(database) => database.resize(length as u64),
+        File::Database(database) => {
+            database.contents.resize(length as u64).map_err(Failure::writing)
+        }
         File::Scratch(scratch) => scratch.resize(length as u64),
     })
 }

@@ -1,0 +1,249 @@
+//! The bytes of a sealed database, as one connection sees them.
+//!
+//! Writes are buffered, and a commit makes them one write to the volume. So the volume only ever
+//! shows committed states, whatever SQLite's journal and sync settings are.
+//!
+//! A large transaction sends the blocks that it appends ahead of its commit, so that they are sealed
+//! and synced while SQLite works. They lie past the committed length, where no reader looks, until
+//! the commit moves that length. The volume keeps its writes in order, so the commit's ack covers them.
+
+use crate::block::{BLOCK, Block, blocks_in, is_zero, pieces};
+use crate::draft::{Blocks, Draft};
+use crate::stored::{Header, Keys};
+use std::collections::VecDeque;
+use tallyguard_sdk::limits::{MAX_LIVE, MAX_TRANSACTION};
+use tallyguard_sdk::{Committed, Error, Pending, Volume};
+
+/// This leaves room in the volume's transaction for the blocks' keys.
+const MAX_DRAFT: usize = MAX_TRANSACTION / 16 * 15;
+/// How far a file grows before its new blocks are sent ahead.
+const SEND_AHEAD_BYTES: u64 = 1 << 20;
+/// A transaction waits for the disk and the mesh once it has this many such writes in flight.
+const MAX_SENT_AHEAD: usize = 16;
+
+pub type Ack = Pending<Committed<()>>;
+
+/// A write that the volume has taken.
+pub struct Sent {
+    pub ack: Ack,
+    pub bytes: usize,
+}
+
+pub struct Contents {
+    volume: Volume,
+    keys: Keys,
+    /// As the volume has it. Only the holder of the exclusive lock changes it.
+    header: Header,
+    draft: Draft,
+    length: u64,
+    /// Whether the stored blocks past the committed length are this transaction's.
+    is_writing: bool,
+    sent_ahead: VecDeque<Ack>,
+    /// Why one of this transaction's changes failed. It can then only be rolled back.
+    failure: Option<Error>,
+}
+
+impl Contents {
+    pub fn new(volume: Volume, name: &[u8]) -> Self {
+        Self {
+            volume,
+            keys: Keys::new(name),
+            header: Header::default(),
+            draft: Draft::default(),
+            length: 0,
+            is_writing: false,
+            sent_ahead: VecDeque::new(),
+            failure: None,
+        }
+    }
+
+    /// Catches up with other connections' commits.
+    pub fn refresh(&mut self) -> Result<(), Error> {
+        self.header = self.volume.read_unconfirmed(|view| self.keys.header(view))??;
+        self.length = self.header.length;
+        Ok(())
+    }
+
+    pub fn length(&self) -> u64 {
+        self.length
+    }
+
+    fn committed_blocks(&self) -> u64 {
+        blocks_in(self.header.length)
+    }
+
+    /// Bytes past the end read as zeros.
+    pub fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<(), Error> {
+        for piece in pieces(offset, buffer.len()) {
+            let copy =
+                |block: &[u8]| buffer[piece.in_buffer].copy_from_slice(&block[piece.in_block]);
+            match self.draft.get(piece.index) {
+                Some(block) => copy(block),
+                None => self.with_stored(piece.index, copy)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn with_stored<T>(&mut self, index: u64, take: impl FnOnce(&[u8]) -> T) -> Result<T, Error> {
+        let end = if self.is_writing { self.header.blocks } else { self.committed_blocks() };
+        if index >= end {
+            return Ok(take(&[0; BLOCK]));
+        }
+        self.volume.read_unconfirmed(|view| self.keys.block(view, index).map(take))?
+    }
+
+    pub fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<(), Error> {
+        let length = self.length.max(offset + bytes.len() as u64);
+        self.change(length, |contents| {
+            contents.stage_bytes(offset, bytes)?;
+            contents.send_ahead_if_due()
+        })
+    }
+
+    /// What is cut off becomes zeros, and so leaves the volume.
+    pub fn resize(&mut self, length: u64) -> Result<(), Error> {
+        let mut cut = pieces(length, self.length.saturating_sub(length) as usize);
+        self.change(length, |contents| {
+            cut.try_for_each(|piece| {
+                let offset = length + piece.in_buffer.start as u64;
+                contents.stage_bytes(offset, &[0; BLOCK][piece.in_block])
+            })
+        })
+    }
+
+    fn change(
+        &mut self,
+        length: u64,
+        body: impl FnOnce(&mut Self) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        self.failure.clone().map_or(Ok(()), Err)?;
+        let is_first = !std::mem::replace(&mut self.is_writing, true);
+        let outcome = check("database", length as usize, MAX_LIVE).and_then(|()| {
+            if is_first {
+                // An instance that crashed may have left some.
+                self.remove_uncommitted()?;
+            }
+            self.length = length;
+            body(self)
+        });
+        outcome.inspect_err(|error| self.failure = Some(error.clone()))
+    }
+
+    fn stage_bytes(&mut self, offset: u64, bytes: &[u8]) -> Result<(), Error> {
+        for piece in pieces(offset, bytes.len()) {
+            let part = &bytes[piece.in_buffer];
+            let block = if part.len() == BLOCK {
+                Block::copy_of(part)
+            } else {
+                let mut block = Block::zeroed();
+                self.read(piece.index * BLOCK as u64, &mut block)?;
+                block[piece.in_block].copy_from_slice(part);
+                block
+            };
+            if self.with_stored(piece.index, |stored| *stored == *block)? {
+                self.draft.remove(piece.index);
+            } else {
+                self.draft.insert(piece.index, Some(block).filter(|block| !is_zero(block)));
+            }
+        }
+        Ok(())
+    }
+
+    fn send_ahead_if_due(&mut self) -> Result<(), Error> {
+        // A block that is changed again waits for the commit if it can, or an index that SQLite
+        // keeps spilling would be sealed over and over.
+        if self.draft.bytes() > MAX_DRAFT {
+            self.send_ahead(self.committed_blocks())?;
+        } else if self.length >= self.header.blocks * BLOCK as u64 + SEND_AHEAD_BYTES {
+            self.send_ahead(self.header.blocks)?;
+        }
+        check("transaction", self.draft.bytes(), MAX_DRAFT)
+    }
+
+    fn send_ahead(&mut self, first: u64) -> Result<(), Error> {
+        if self.sent_ahead.len() >= MAX_SENT_AHEAD {
+            // This write is no commit, so nothing that a caller can see is in doubt.
+            let oldest = self.sent_ahead.pop_front().expect("there are some");
+            oldest.wait().map_err(|error| match error {
+                Error::InDoubt(cause) => *cause,
+                other => other,
+            })?;
+        }
+        // The first block stays for the commit, which may have to amend it.
+        let (blocks, end) = (self.draft.split_off(first.max(1)), blocks_in(self.length));
+        let ack = self.send(self.header.length, end.max(self.header.blocks), blocks)?;
+        self.sent_ahead.push_back(ack);
+        Ok(())
+    }
+
+    /// Hands the transaction to the volume, if it has changed anything.
+    pub fn commit(&mut self) -> Result<Option<Sent>, Error> {
+        self.failure.clone().map_or(Ok(()), Err)?;
+        if self.draft.is_empty() && self.length == self.header.length {
+            return Ok(None);
+        }
+        let (bytes, mut blocks) = (self.draft.bytes(), self.draft.split_off(0));
+        if let Some(Some(first)) = blocks.get_mut(&0) {
+            leave_wal_mode(first);
+        }
+        let ack = self.send(self.length, blocks_in(self.length), blocks)?;
+        Ok(Some(Sent { ack, bytes }))
+    }
+
+    /// Drops whatever was not committed.
+    pub fn end_transaction(&mut self) {
+        if std::mem::take(&mut self.is_writing) {
+            // If this fails, the next writer removes them.
+            let _ = self.remove_uncommitted();
+            (self.draft, self.length) = (Draft::default(), self.header.length);
+            self.sent_ahead.clear();
+            self.failure = None;
+        }
+    }
+
+    fn remove_uncommitted(&mut self) -> Result<(), Error> {
+        let uncommitted = self.committed_blocks()..self.header.blocks;
+        if uncommitted.is_empty() {
+            return Ok(());
+        }
+        let zeros = uncommitted.map(|index| (index, None)).collect();
+        self.send(self.header.length, self.committed_blocks(), zeros).map(drop)
+    }
+
+    /// Makes one write to the volume. An error means that the volume did not take it.
+    fn send(&mut self, length: u64, end: u64, blocks: Blocks) -> Result<Ack, Error> {
+        let header = Header { length, blocks: end, writes: self.header.writes + 1 };
+        let Self { volume, keys, .. } = self;
+        let ack = volume.transact(|tx| {
+            keys.set_header(tx, header)?;
+            let set =
+                |(index, block): (u64, Option<Block>)| keys.set_block(tx, index, block.as_deref());
+            blocks.into_iter().try_for_each(set)
+        });
+        // The volume gives its verdict only with the mesh's answer, but shows a write at once.
+        if volume.read_unconfirmed(|view| keys.header(view)).flatten() != Ok(header) {
+            ack.wait()?;
+            return Err(Error::InDoubt(Box::new(Error::Closed)));
+        }
+        self.header = header;
+        Ok(ack)
+    }
+}
+
+fn check(what: &'static str, found: usize, limit: usize) -> Result<(), Error> {
+    if found > limit { Err(Error::TooLarge { what, found, limit }) } else { Ok(()) }
+}
+
+/// A backup from a database in WAL mode brings that mode along, and SQLite could not open it here.
+/// The offsets are those of SQLite's file header.
+fn leave_wal_mode(header: &mut [u8]) {
+    if header[18..20] == [2, 2] {
+        header[18..20].fill(1);
+        // A new change counter makes this connection drop its cached copy of the header.
+        let counter = u32::from_be_bytes([24, 25, 26, 27].map(|at| header[at])).wrapping_add(1);
+        for at in [24, 92] {
+            header[at..at + 4].copy_from_slice(&counter.to_be_bytes());
+        }
+    }
+}
