@@ -19,7 +19,7 @@ const MAX_DRAFT: usize = MAX_TRANSACTION / 16 * 15;
 /// How far a file grows before its new blocks are sent ahead.
 const SEND_AHEAD_BYTES: u64 = 1 << 20;
 /// A transaction waits for the disk and the mesh once it has this many such writes in flight.
-const MAX_SENT_AHEAD: usize = 16;
+const MAX_SENT_AHEAD: usize = 4;
 
 pub type Ack = Pending<Committed<()>>;
 

@@ -164,7 +164,9 @@ impl Growing {
     fn write(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.file.write_all_at(bytes, offset)?;
         let end = offset + bytes.len() as u64;
-        if self.name.kind == FileKind::Log && end > self.length {
+        // Zeros ahead of large appends would double what is written, and spare few of their syncs.
+        let is_small = (bytes.len() as u64) < MOST_AHEAD / 4;
+        if self.name.kind == FileKind::Log && end > self.length && is_small {
             let ahead = end.clamp(LEAST_AHEAD, MOST_AHEAD);
             self.length = end + ahead;
             // The zeros only save time, so a disk with no room for them goes without.

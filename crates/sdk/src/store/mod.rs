@@ -61,6 +61,13 @@ impl Store {
             self.pages.push(Page::new(Vec::new()));
         }
         let at = self.page_for(entry.key);
+        if entry.encoded_len() > PAGE_BYTES && self.pages[at].ends_before(entry.key) {
+            // It would be split off at once, which would copy it and its neighbour twice more.
+            self.pages.insert(at + 1, Page::of(entry));
+            self.keys += 1;
+            self.live_bytes += entry.live_len();
+            return;
+        }
         let replaced = self.pages[at].apply(entry);
         self.keys =
             self.keys + usize::from(entry.value.is_some()) - usize::from(replaced.is_some());

@@ -36,6 +36,12 @@ impl Page {
         Self { lead: lead_of(first_key(&bytes)), bytes: Arc::new(Wiped(bytes)) }
     }
 
+    pub(super) fn of(entry: Entry<'_>) -> Self {
+        let mut bytes = Vec::with_capacity(entry.encoded_len());
+        entry.append_to(&mut bytes);
+        Self::new(bytes)
+    }
+
     pub fn bytes(&self) -> &[u8] {
         &self.bytes
     }
@@ -47,6 +53,11 @@ impl Page {
     /// Whether its first key is `key` or an earlier one.
     pub(super) fn starts_by(&self, lead: Lead, key: &[u8]) -> bool {
         self.lead.cmp(&lead).then_with(|| first_key(&self.bytes).cmp(key)).is_le()
+    }
+
+    /// Whether it has entries, and all of their keys come before `key`.
+    pub(super) fn ends_before(&self, key: &[u8]) -> bool {
+        self.entries().last().is_some_and(|last| last.key < key)
     }
 
     /// Where `key`'s entry is, or the empty range where it would go.
