@@ -79,6 +79,7 @@ def test_keys_and_values_are_kept_across_launches(launch: Launch) -> None:
     quote = json.loads(second("v.attest('nonce')"))
     assert bytes(quote["statement"]["body"]["challenge"]) == b"nonce"
     assert "evaluator.pyz" in json.dumps(quote["token"])
+    assert "counter" in second("v.prove('nonce')")
 
     second.run("v.destroy()")
     assert launch().failure(OPEN)["code"] == "destroyed"
@@ -263,6 +264,7 @@ def test_the_bare_api_keeps_a_log_that_grows(launch: Launch) -> None:
         32,
     )
     assert "challenge" in python("owner.attest('nonce')")
+    assert "counter" in python("owner.prove('nonce')")
     python.run("draft = owner.draft()", "draft.retire(born, 'log')")
     assert python("draft.assume_durable('').advance()", "owner.files()") == []
     python.run("owner.destroy()")

@@ -455,6 +455,16 @@ enum tg_code tg_owner_attest(struct tg_owner *owner,
                              struct tg_error *error);
 
 /**
+ * Like tg_prove.
+ */
+TG_MUST_USE
+enum tg_code tg_owner_prove(struct tg_owner *owner,
+                            const void *challenge,
+                            size_t challenge_length,
+                            struct tg_bytes *proof,
+                            struct tg_error *error);
+
+/**
  * Like tg_wait_ended.
  */
 enum tg_code tg_owner_wait_ended(struct tg_owner *owner, struct tg_error *error);
@@ -600,6 +610,16 @@ enum tg_code tg_attest(struct tg_volume *volume,
                        size_t challenge_length,
                        struct tg_bytes *quote,
                        struct tg_error *error);
+
+/**
+ * Like tg_attest, with the volume's counter, for evidence that will be kept.
+ */
+TG_MUST_USE
+enum tg_code tg_prove(struct tg_volume *volume,
+                      const void *challenge,
+                      size_t challenge_length,
+                      struct tg_bytes *proof,
+                      struct tg_error *error);
 
 /**
  * Blocks until the instance ends, and returns why: TG_FENCED if a newer one has taken over, or

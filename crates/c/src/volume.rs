@@ -158,6 +158,27 @@ pub unsafe extern "C" fn tg_attest(
     }
 }
 
+/// Like tg_attest, with the volume's counter, for evidence that will be kept.
+#[must_use]
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tg_prove(
+    volume: *mut tg_volume,
+    challenge: *const c_void,
+    challenge_length: usize,
+    proof: *mut tg_bytes,
+    error: *mut tg_error,
+) -> tg_code {
+    unsafe {
+        report(error, || {
+            let json = place("proof", proof, tg_bytes::NONE)?;
+            let challenge = bytes("challenge", challenge, challenge_length)?;
+            let proof = handles::get(volume)?.volume.prove(challenge)?;
+            *json = tg_bytes::json_of(&proof);
+            Ok(())
+        })
+    }
+}
+
 /// Blocks until the instance ends, and returns why: TG_FENCED if a newer one has taken over, or
 /// TG_BAD_REQUEST if another thread has closed the volume. It is never TG_OK.
 ///

@@ -36,6 +36,7 @@ _get = function("tg_get", HANDLE, *DATA, POINTER(Bytes))
 _scan = function("tg_scan", HANDLE, *DATA, POINTER(Pairs))
 _batch = function("tg_batch", HANDLE, POINTER(Step), c_size_t, COUNTER, POINTER(c_size_t))
 _attest = function("tg_attest", HANDLE, *DATA, POINTER(Bytes))
+_prove = function("tg_prove", HANDLE, *DATA, POINTER(Bytes))
 _wait_ended = function("tg_wait_ended", HANDLE)
 _close = function("tg_close", HANDLE)
 _destroy = function("tg_destroy", HANDLE)
@@ -139,6 +140,12 @@ class Volume:
         """A quote, as JSON, that this program owned the volume after it saw `challenge`."""
         text = Bytes()
         _attest(self._handle, *sized(challenge), text)
+        return text.take().decode()
+
+    def prove(self, challenge: Data) -> str:
+        """Like `attest`, with the volume's counter, for evidence that will be kept."""
+        text = Bytes()
+        _prove(self._handle, *sized(challenge), text)
         return text.take().decode()
 
     def connect(self, database: str, **options: Any) -> sqlite3.Connection:

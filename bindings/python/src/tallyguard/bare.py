@@ -49,6 +49,7 @@ _unseal = function("tg_key_open", HANDLE, *DATA, POINTER(Bytes))
 _expose = function("tg_key_expose", HANDLE, POINTER(Bytes))
 _confirm = function("tg_owner_confirm", HANDLE, COUNTER)
 _attest = function("tg_owner_attest", HANDLE, *DATA, POINTER(Bytes))
+_prove = function("tg_owner_prove", HANDLE, *DATA, POINTER(Bytes))
 _wait_ended = function("tg_owner_wait_ended", HANDLE)
 _close = function("tg_owner_close", HANDLE)
 _destroy = function("tg_owner_destroy", HANDLE)
@@ -259,6 +260,12 @@ class Owner(_Files):
         """See `Volume.attest`."""
         text = Bytes()
         _attest(self._handle, *sized(challenge), text)
+        return text.take().decode()
+
+    def prove(self, challenge: Data) -> str:
+        """See `Volume.prove`."""
+        text = Bytes()
+        _prove(self._handle, *sized(challenge), text)
         return text.take().decode()
 
     def wait_ended(self) -> Error:

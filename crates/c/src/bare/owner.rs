@@ -97,6 +97,26 @@ pub unsafe extern "C" fn tg_owner_attest(
     }
 }
 
+/// Like tg_prove.
+#[must_use]
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tg_owner_prove(
+    owner: *mut tg_owner,
+    challenge: *const c_void,
+    challenge_length: usize,
+    proof: *mut tg_bytes,
+    error: *mut tg_error,
+) -> tg_code {
+    unsafe {
+        report(error, || {
+            let proof = place("proof", proof, tg_bytes::NONE)?;
+            let challenge = bytes("challenge", challenge, challenge_length)?;
+            *proof = tg_bytes::json_of(&handles::get(owner)?.0.prove(challenge)?);
+            Ok(())
+        })
+    }
+}
+
 /// Like tg_wait_ended.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tg_owner_wait_ended(
