@@ -118,15 +118,16 @@ def test_conditional_batches_from_many_threads_lose_no_update(launch: Launch) ->
     )
 
 
-def test_a_child_of_fork_gets_an_error(launch: Launch) -> None:
-    python = launch().run(OPEN, "import os")
+@pytest.mark.parametrize("call", ["v.delete('key')", "db.execute('SELECT * FROM sqlite_schema')"])
+def test_a_child_of_fork_gets_an_error(launch: Launch, call: str) -> None:
+    python = launch().run(*CONNECT, "v.put('key', 'kept')", "import os")
     python.run(
         "if (child := os.fork()) == 0:",
-        "    try: v.put('key', 'child')",
-        "    except Error as error: os._exit(7 if 'fork' in str(error) else 1)",
+        f"    try: {call}",
+        "    except Exception as error: os._exit(7 if 'fork' in str(cause(error) or error) else 1)",
         "    os._exit(0)",
     )
-    assert python("os.waitstatus_to_exitcode(os.wait()[1]), v.get('key')") == (7, None)
+    assert python("os.waitstatus_to_exitcode(os.wait()[1]), v.get('key')") == (7, b"kept")
 
 
 def test_an_idle_instance_is_told_that_it_is_fenced_and_its_disk_goes_stale(
@@ -190,11 +191,16 @@ def test_the_system_sqlite_is_refused_what_would_skip_the_mesh(
     assert python("db.execute('VACUUM').execute('SELECT v FROM t').fetchall()") == [(1,)]
 
 
-@pytest.mark.parametrize("before", ["fetchall", "fetchone"])
+@pytest.mark.parametrize(
+    "before",
+    [
+        pytest.param("db.execute('SELECT * FROM t').fetchall()", id="a-cached-page"),
+        pytest.param("(cursor := db.execute('SELECT * FROM t')).fetchone()", id="an-open-cursor"),
+        pytest.param("db.execute('DELETE FROM t WHERE 0')", id="an-implicit-transaction"),
+    ],
+)
 def test_a_replaced_instance_selects_nothing(launch: Launch, before: str) -> None:
-    first = launch().run(*CONNECT, "db.execute('CREATE TABLE t AS VALUES (1), (2), (3)')")
-    # A cursor that is not read to its end keeps SQLite's lock.
-    first.run("cursor = db.execute('SELECT * FROM t')", f"cursor.{before}()")
+    first = launch().run(*CONNECT, "db.execute('CREATE TABLE t AS VALUES (1), (2), (3)')", before)
     launch().run(OPEN)
     assert first.failure("db.execute('SELECT count(*) FROM t')")["error"] == "Fenced"
 

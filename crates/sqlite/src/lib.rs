@@ -1,6 +1,6 @@
 //! SQLite databases that their host can neither read, roll back nor fork, through [`rusqlite`].
 //!
-//! A commit returns once it is acked, and each transaction starts by asking the mesh whether this
+//! A commit returns once it is acked, and each query starts by asking the mesh whether this
 //! instance still owns the volume. `docs/sqlite.md` has the details and the limits.
 //!
 //! ```

@@ -41,13 +41,16 @@ impl Pipelined {
     /// that this instance owns the volume, and has acked every commit that `body` made or saw.
     ///
     /// So `body` must let nothing out by another way. A transaction that it leaves open goes on in
-    /// the next call, and is not saved until it is committed.
+    /// the next call, and is not saved until it is committed. A call inside one has taken effect there
+    /// even if the mesh does not answer, so that error is in doubt: roll the transaction back.
     pub fn run<T, E: Into<Error>>(
         &mut self,
         body: impl FnOnce(&Connection) -> Result<T, E>,
     ) -> Withheld<T> {
+        let began_outside = self.connection.is_autocommit();
         let result = Some(body(&self.connection).map_err(Into::into));
-        Withheld { result, confirmation: self.deferred.confirm() }
+        let was_in_transaction = !(began_outside && self.connection.is_autocommit());
+        Withheld { result, confirmation: self.deferred.confirm(was_in_transaction) }
     }
 }
 

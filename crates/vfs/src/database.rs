@@ -56,6 +56,7 @@ impl Database {
 
     /// Waits until the mesh has confirmed this instance, and acked all that it holds.
     pub fn confirm(&self) -> Result<(), Error> {
+        self.namespace.check_process()?;
         match &self.doubt {
             Some(doubt) => Err(doubt.clone()),
             None if self.is_deferred() => Ok(()),
@@ -93,6 +94,7 @@ impl Database {
     }
 
     fn commit_and_wait(&mut self) -> Result<(), Error> {
+        self.namespace.check_process()?;
         match (self.contents.commit()?, &self.deferred) {
             (Some(sent), Some(commits)) => commits.push(sent),
             (Some(sent), None) => drop(sent.ack.wait()?),

@@ -52,7 +52,9 @@ impl Deferred {
     }
 
     /// Covers all that the connection has read and committed since the last call.
-    pub fn confirm(&self) -> Confirmation {
+    ///
+    /// What it did inside an open transaction may yet be committed, so a failure leaves that in doubt.
+    pub fn confirm(&self, was_in_transaction: bool) -> Confirmation {
         let commits = std::mem::take(&mut *lock(&self.commits.0));
         let bytes = commits.iter().map(|commit| commit.bytes).sum();
         // The connection may have read other connections' commits after its own last one. If it
@@ -68,7 +70,10 @@ impl Deferred {
                 commit.ack.await.map_err(|error| doubt(error, some_landed))?;
                 some_landed = true;
             }
-            read.await.map_err(|error| doubt(error, some_landed))
+            read.await.map_err(|error| {
+                let may_land = was_in_transaction && !error.is_fatal();
+                doubt(error, some_landed || may_land)
+            })
         });
         Confirmation { outcome, bytes }
     }

@@ -4,7 +4,7 @@
 //! SQLite itself, and works on the one that it is given as a [`Library`].
 //!
 //! - A commit is one write to the volume, so it is atomic and acked before SQLite reports it.
-//! - A transaction starts by taking a shared lock, which waits for the mesh to confirm this instance.
+//! - Each transaction, and each later query inside one, waits for the mesh to confirm this instance.
 //! - Journals and temporary files stay in the enclave's memory.
 
 mod block;

@@ -6,7 +6,7 @@ use crate::stored::Keys;
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
-use tallyguard_sdk::Volume;
+use tallyguard_sdk::{Error, Volume};
 
 const MAX_NAME: usize = 255;
 /// Room for a name, with what [`full_path`] and SQLite add to it.
@@ -15,12 +15,20 @@ const FULL_PATH_PREFIX: &str = "tallyguard:";
 
 pub struct Namespace {
     pub volume: Volume,
+    process: u32,
     locks: Mutex<HashMap<Vec<u8>, Weak<Mutex<Locks>>>>,
 }
 
 impl Namespace {
     pub fn new(volume: Volume) -> Self {
-        Self { volume, locks: Mutex::default() }
+        Self { volume, process: std::process::id(), locks: Mutex::default() }
+    }
+
+    /// A child of `fork` would wait for threads that it lacks, and repeat its parent's requests.
+    pub fn check_process(&self) -> Result<(), Error> {
+        let forked =
+            || Error::BadRequest("a child of fork() cannot use its parent's volume".into());
+        (self.process == std::process::id()).then_some(()).ok_or_else(forked)
     }
 
     pub fn locks_of(&self, name: &[u8]) -> Arc<Mutex<Locks>> {

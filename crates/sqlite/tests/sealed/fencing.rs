@@ -2,6 +2,7 @@
 
 use crate::*;
 use rusqlite::OpenFlags;
+use rusqlite::trace::{TraceEvent, TraceEventCodes};
 
 #[track_caller]
 fn assert_fenced(db: &Connection, sql: &str) {
@@ -31,6 +32,32 @@ fn a_transaction_that_was_open_at_the_takeover_cannot_commit() {
     let clone = launch.take_over();
     assert_fenced(&launch.db, "COMMIT");
     assert_eq!(one::<i64>(&clone, "SELECT sum(v) FROM t"), 1);
+}
+
+#[test]
+fn a_transaction_that_was_open_at_the_takeover_answers_no_more_queries() {
+    for begun in ["BEGIN; SELECT v FROM t", "BEGIN EXCLUSIVE", "SAVEPOINT s; UPDATE t SET v = 2"] {
+        let launch = Launch::new();
+        launch.db.execute_batch(begun).unwrap();
+        launch.take_over();
+        assert_fenced(&launch.db, "SELECT v FROM t");
+    }
+}
+
+#[test]
+fn a_program_that_replaces_the_hooks_still_has_each_transaction_confirmed() {
+    let mut launch = Launch::new();
+    launch.db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent| ())).unwrap();
+    assert_refused(failure(&launch.db, "PRAGMA locking_mode = EXCLUSIVE"), "exclusive locking");
+    // With a shared cache, this connection would read under the other's lock.
+    let shared = OpenFlags::default() | OpenFlags::SQLITE_OPEN_SHARED_CACHE;
+    let first = open_with(&launch, NAME, shared).unwrap();
+    let mut second = open_with(&launch, first.path().unwrap(), shared).unwrap();
+    second.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent| ())).unwrap();
+    first.execute_batch("BEGIN; SELECT v FROM t").unwrap();
+    second.execute_batch("SELECT v FROM t").unwrap();
+    launch.take_over();
+    assert_fenced(&second, "SELECT v FROM t");
 }
 
 #[test]
@@ -76,18 +103,6 @@ fn an_unfinished_query_does_not_spare_later_ones_their_confirmation() {
     assert_eq!(one::<i64>(&launch.db, "SELECT sum(v) FROM t"), 3);
     launch.take_over();
     assert_fenced(&launch.db, "-- a comment\nSELECT sum(v) FROM t");
-}
-
-#[test]
-fn one_connection_never_reads_under_the_lock_of_another() {
-    let launch = Launch::new();
-    let shared = OpenFlags::default() | OpenFlags::SQLITE_OPEN_SHARED_CACHE;
-    let first = open_with(&launch, NAME, shared).unwrap();
-    let second = open_with(&launch, first.path().unwrap(), shared).unwrap();
-    first.execute_batch("BEGIN; SELECT v FROM t").unwrap();
-    second.execute_batch("SELECT v FROM t; BEGIN").unwrap();
-    launch.take_over();
-    assert_fenced(&second, "SELECT v FROM t");
 }
 
 #[test]

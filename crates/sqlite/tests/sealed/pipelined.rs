@@ -40,6 +40,18 @@ fn calls_do_not_wait_for_the_mesh_but_their_results_do() {
 }
 
 #[test]
+fn an_unconfirmed_call_inside_a_transaction_is_in_doubt_because_a_commit_would_keep_it() {
+    let launch = Launch::waiting(Duration::from_secs(1));
+    let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
+    db.run(|db| db.execute_batch("BEGIN")).wait().unwrap();
+    let silent = launch.mesh.cell();
+    assert!(db.run(|db| db.execute("INSERT INTO t VALUES (2)", [])).wait().unwrap_err().in_doubt());
+    drop(silent);
+    db.run(|db| db.execute_batch("COMMIT")).wait().unwrap();
+    assert_eq!(db.run(sum).wait(), Ok(3));
+}
+
+#[test]
 fn a_commit_that_the_volume_refuses_fails_at_once() {
     let launch = Launch::new();
     let mut db = Pipelined::open(&launch.volume, NAME).unwrap();

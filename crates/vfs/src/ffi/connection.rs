@@ -62,10 +62,8 @@ unsafe extern "C" fn on_statement(
 ) -> c_int {
     let sqlite = sqlite();
     // Triggers, and statements that run inside another, are traced with a comment as their text.
-    let is_own_transaction = unsafe {
-        (sqlite.sqlite3_get_autocommit)(db) != 0 && (sqlite.sqlite3_sql)(statement) == sql
-    };
-    if is_own_transaction && result_of(|| unsafe { admit(db, statement, sql) }) != code::OK {
+    let is_outermost = unsafe { (sqlite.sqlite3_sql)(statement) } == sql;
+    if is_outermost && result_of(|| unsafe { admit(db, statement, sql) }) != code::OK {
         unsafe { (sqlite.sqlite3_interrupt)(db) };
     }
     0
@@ -73,18 +71,20 @@ unsafe extern "C" fn on_statement(
 
 unsafe fn admit(db: Connection, statement: Statement, sql: Text) -> Result<(), Failure> {
     let sqlite = sqlite();
+    let is_own_transaction = unsafe { (sqlite.sqlite3_get_autocommit)(db) } != 0;
+    let gives_rows = unsafe { (sqlite.sqlite3_column_count)(statement) } > 0;
+    let writes = unsafe { (sqlite.sqlite3_stmt_readonly)(statement) } == 0;
+    // A write inside a transaction counts for nothing until the commit, which the mesh must ack.
+    if !is_own_transaction && (writes || !gives_rows) {
+        return Ok(());
+    }
     let Some(database) = unsafe { main_database(db) }.filter(|it| !it.is_deferred()) else {
         return Ok(());
     };
-    let returns_before_commit = unsafe {
-        (sqlite.sqlite3_stmt_readonly)(statement) == 0
-            && (sqlite.sqlite3_column_count)(statement) > 0
-            && bytes_of(sql).is_some_and(has_returning)
-    };
-    if returns_before_commit {
+    if writes && gives_rows && unsafe { bytes_of(sql) }.is_some_and(has_returning) {
         return Err(Failure::refusal(code::INTERRUPT, RETURNING_REFUSED));
     }
-    // An unfinished query keeps the shared lock, so SQLite would not ask for it again.
+    // An open transaction or an unfinished query keeps the lock, so SQLite would not ask again.
     if database.is_locked() {
         database.confirm().map_err(|error| Failure::new(code::INTERRUPT, error))?;
     }

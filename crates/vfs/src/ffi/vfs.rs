@@ -170,7 +170,8 @@ impl RawVfs {
 
 unsafe fn namespace(vfs: *mut RawVfs) -> Result<Arc<Namespace>, Failure> {
     let namespace = unsafe { &*(*vfs).app_data.cast::<Registration>() }.namespace.upgrade();
-    namespace.ok_or_else(|| Failure::new(code::CANTOPEN, Error::Closed))
+    let namespace = namespace.ok_or(Error::Closed).and_then(|it| it.check_process().map(|()| it));
+    namespace.map_err(|error| Failure::new(code::CANTOPEN, error))
 }
 
 unsafe extern "C" fn open(
