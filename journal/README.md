@@ -12,6 +12,8 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Checkpoints](checkpoints.md) | Why may a boot believe one, and how does a full volume boot quickly? |
 | | [The disk as a witness](disk-as-witness.md) | How does a program notice that the mesh has lost writes, with no false alarm? |
 | | [Taking over from a busy owner](busy-takeover.md) | How does a claim win against an owner that never stops writing? |
+| | [SQLite on a volume](sealed-sqlite.md) | How is every read confirmed, and what makes a bulk load fast? |
+| | [C, Python and measured scripts](other-languages.md) | How do other languages get the same promises from one SDK? |
 | | [The bare API](bare-api.md) | How can a program keep its own files, and not lock itself out? |
 | | [The SDK without a runtime](sdk-runtime.md) | How does one process hold 120,000 volumes? |
 | Protocol | [Sessions](sessions.md) | How is an answer authenticated with no handshake at a failover? |

@@ -5,6 +5,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 fn launch(mesh: &Mesh, disk: &Path) -> Program {
     Program::start(mesh.run_command("sql", "db", disk).args(["--timeout", "60"]))
@@ -89,6 +90,27 @@ fn a_replaced_instance_answers_nothing_even_inside_a_transaction_and_an_old_disk
     launch(&mesh, &disk(&mesh)).refused("stale", 5);
 }
 
+fn open_accounts(sql: &mut Program) {
+    for statement in [
+        "create table accounts as with recursive n (i) as
+             (select 1 union all select i + 1 from n where i < 200) select 0 as balance from n",
+        "create index by_balance on accounts (balance)",
+        "create table log (number integer primary key, note)",
+    ] {
+        rows(sql, statement);
+    }
+}
+
+/// Checks that the database holds whole transfers, with none missing, and returns how many.
+#[track_caller]
+fn audit(sql: &mut Program) -> u64 {
+    assert_eq!(rows(sql, "pragma integrity_check"), json!([["ok"]]));
+    assert_eq!(rows(sql, "select sum(balance) from accounts"), json!([[0]]));
+    let log = rows(sql, "select count(*), max(number) from log");
+    assert_eq!(log[0][0], log[0][1]);
+    log[0][0].as_u64().unwrap()
+}
+
 /// Each transfer is a transaction of several statements, which moves money and logs itself.
 fn transfer(number: u64, rng: &mut SmallRng) -> [Value; 5] {
     let [from, to] = [(); 2].map(|()| rng.random_range(1..=200));
@@ -108,14 +130,7 @@ fn the_database_is_intact_with_every_acked_commit_after_power_cuts_and_takeovers
     let (mut mesh, mut rng) = (Dev::start(&["--nodes", "3"]), SmallRng::seed_from_u64(1));
     let disk = mesh.scratch("disk");
     let mut sql = launch(&mesh, &disk).booted();
-    for statement in [
-        "create table accounts as with recursive n (i) as
-             (select 1 union all select i + 1 from n where i < 200) select 0 as balance from n",
-        "create index by_balance on accounts (balance)",
-        "create table log (number integer primary key, note)",
-    ] {
-        rows(&mut sql, statement);
-    }
+    open_accounts(&mut sql);
     let mut settled = 0;
     for round in 0..9 {
         let requests = (1..=IN_FLIGHT).flat_map(|number| transfer(settled + number, &mut rng));
@@ -136,13 +151,42 @@ fn the_database_is_intact_with_every_acked_commit_after_power_cuts_and_takeovers
         answers.extend(std::iter::from_fn(|| sql.receive()));
         let acked = answers.iter().take_while(|answer| answer["ok"] == true).count() as u64 / 5;
 
-        assert_eq!(rows(&mut next, "pragma integrity_check"), json!([["ok"]]));
-        assert_eq!(rows(&mut next, "select sum(balance) from accounts"), json!([[0]]));
-        let log = rows(&mut next, "select count(*), max(number) from log");
-        let kept = log[0][0].as_u64().unwrap();
-        assert!(kept >= settled + acked && log[0][1] == kept, "{settled} + {acked}: {log}");
+        let kept = audit(&mut next);
+        assert!(kept >= settled + acked, "{kept} of {settled} + {acked}");
         (sql, settled) = (next, kept);
     }
+}
+
+#[test]
+fn busy_databases_lose_nothing_and_see_no_failure_while_each_node_is_killed_in_turn() {
+    let dev = Dev::start(&["--nodes", "3"]);
+    let (mesh, done): (&Mesh, _) = (&dev, AtomicBool::new(false));
+    let work = |volume: &str| {
+        let mut command = mesh.run_command("sql", volume, &mesh.scratch(volume));
+        let mut sql = Program::start(command.args(["--timeout", "60"])).booted();
+        open_accounts(&mut sql);
+        let (mut rng, mut acked) = (SmallRng::seed_from_u64(2), 0);
+        while acked == 0 || !done.load(Ordering::Relaxed) && acked < 20_000 {
+            let requests = (1..=20).flat_map(|number| transfer(acked + number, &mut rng));
+            for _ in 0..requests.map(|request| assert!(sql.send(&request))).count() {
+                assert_eq!(sql.receive(), Some(json!({"ok": true, "rows": []})));
+            }
+            acked += 20;
+        }
+        signal(sql.pid(), Signal::KILL);
+        assert_eq!(audit(&mut Program::start(&mut command).booted()), acked);
+    };
+    std::thread::scope(|scope| {
+        let _workers = ["a", "b", "c"].map(|volume| scope.spawn(|| work(volume)));
+        for seat in 0..3 {
+            let member = mesh.healthy()["nodes"][seat]["member"].clone();
+            signal(mesh.node_pid(seat), Signal::KILL);
+            mesh.status_when("the node is back", |status| {
+                status["healthy"] == true && status["nodes"][seat]["member"] != member
+            });
+        }
+        done.store(true, Ordering::Relaxed);
+    });
 }
 
 #[test]
