@@ -56,6 +56,8 @@ Sealed time over plain time from Rust, on a machine with twice as many busy thre
 | Also write no zeros ahead of a large append, and copy a large value once | 1.03 | 0.90 | 1.59 | 1.19 |
 | Also keep 4 such writes in flight, and not 16 | 0.89 | 0.99 | 1.58 | 1.04 |
 
+We then ran three sizes of write in turn. For the 48 MiB of blobs, 1 MiB gave 1.61, 2 MiB gave 1.30 and 4 MiB gave 1.51, so it is 2 MiB.
+
 The first version touched each byte in three fresh buffers, and then hashed, encrypted, wrote and synced it while SQLite stood idle. Sending ahead reuses small buffers and overlaps the disk with SQLite.
 It also lifted the limit of 64 MiB on a load. Only a block's first version is sent ahead, since an index that SQLite keeps spilling would otherwise be sealed at every spill.
 

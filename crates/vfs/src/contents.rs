@@ -17,7 +17,7 @@ use tallyguard_sdk::{Committed, Error, Pending, Volume};
 /// This leaves room in the volume's transaction for the blocks' keys.
 const MAX_DRAFT: usize = MAX_TRANSACTION / 16 * 15;
 /// How far a file grows before its new blocks are sent ahead.
-const SEND_AHEAD_BYTES: u64 = 1 << 20;
+const SEND_AHEAD_BYTES: u64 = 2 << 20;
 /// A transaction waits for the disk and the mesh once it has this many such writes in flight.
 const MAX_SENT_AHEAD: usize = 4;
 

@@ -33,7 +33,7 @@ fn blocks_that_were_sent_ahead_of_a_commit_that_never_came_are_unseen_and_then_r
     let launch = Launch::new();
     let (before, small) = (launch.counter(), launch.stored().len());
     launch.db.execute_batch(&format!("BEGIN; {}", fill(10_000, 500))).unwrap();
-    assert!(launch.counter() > before && launch.stored().len() > 4 << 20);
+    assert!(launch.counter() > before && launch.stored().len() > 2 << 20);
 
     let clone = launch.mesh.open("v", &launch.disk.snapshot()).unwrap();
     let db = tallyguard_sqlite::open(clone.pipelined(), NAME).unwrap();

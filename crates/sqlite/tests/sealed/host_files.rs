@@ -51,11 +51,11 @@ fn a_plain_database_in_wal_mode_is_imported_by_a_backup() {
     let (launch, dir) = (Launch::new(), tempfile::tempdir().unwrap());
     let plain = Connection::open(dir.path().join("plain")).unwrap();
     plain.execute_batch("PRAGMA page_size = 1024; PRAGMA journal_mode = WAL").unwrap();
-    plain.execute_batch(&format!("CREATE TABLE t (v); {}", fill(5000, 300))).unwrap();
+    plain.execute_batch(&format!("CREATE TABLE t (v); {}", fill(10_000, 300))).unwrap();
     let mut sealed = tallyguard_sqlite::open(&launch.volume, "new.db").unwrap();
     Backup::new(&plain, &mut sealed).unwrap().run_to_completion(7, Duration::ZERO, None).unwrap();
     sealed.execute_batch("INSERT INTO t VALUES (1)").unwrap();
     let reopened = tallyguard_sqlite::open(&launch.volume, "new.db").unwrap();
-    assert_eq!(one::<i64>(&reopened, "SELECT count(*) FROM t"), 5001);
+    assert_eq!(one::<i64>(&reopened, "SELECT count(*) FROM t"), 10_001);
     assert_intact(&reopened);
 }

@@ -19,7 +19,7 @@ const LEVELS: [Level; 5] =
     [Level::None, Level::Shared, Level::Reserved, Level::Pending, Level::Exclusive];
 
 pub(super) enum File {
-    Database(Database),
+    Database(Box<Database>),
     Scratch(Scratch),
 }
 

@@ -184,7 +184,7 @@ unsafe extern "C" fn open(
     unsafe { raw.write(RawFile::CLOSED) };
     result_of(|| {
         let file = if flags & OPEN_MAIN_DB != 0 && !path.is_null() {
-            File::Database(unsafe { open_database(vfs, path, flags) }?)
+            File::Database(unsafe { open_database(vfs, path, flags) }?.into())
         } else if flags & (OPEN_SUPER_JOURNAL | OPEN_WAL) != 0 {
             // With a super-journal, SQLite ignores the result of the step that commits.
             let why = "a transaction on a sealed database cannot write to another file as well";
