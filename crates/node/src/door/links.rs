@@ -20,7 +20,7 @@ const MAX_BUFFERED: usize = 16 << 20;
 const TURN_PRICE: u32 = 8;
 const MAX_SAVINGS: u32 = 1 << 14;
 /// How long a link is left unread when it cannot pay.
-const REST: Duration = Duration::from_millis(5);
+const REST: Duration = Duration::from_millis(20);
 
 /// Names a link for as long as it is open, though its slot is used again.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

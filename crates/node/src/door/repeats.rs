@@ -9,9 +9,10 @@ use super::machine_number;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::frame::Request;
 
-const PERIOD: Duration = Duration::from_millis(10);
+const PERIOD: Duration = Duration::from_millis(100);
 /// In each period, this many repeats pass whoever sends them, and then a few for each machine.
-const COMMON_RATION: u32 = 256;
+/// Every door of every voter has this ration, and each repeat that passes costs all voters a round.
+const COMMON_RATION: u32 = 64;
 const MACHINE_RATION: u8 = 4;
 
 #[derive(Clone, Copy, Default)]

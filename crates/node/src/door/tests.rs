@@ -216,7 +216,7 @@ fn repeats_are_rationed_by_machine_and_new_requests_are_not() {
     assert_eq!([(); 3].map(|()| unrationed()), [9_999, 64, 0]);
 
     let allowed = (1..10_000).filter(|&serial| repeats.allow(&request(flooder, serial), now));
-    assert_eq!(allowed.count(), 256);
+    assert_eq!(allowed.count(), 64);
     assert!(repeats.allow(&request(honest, 1), now));
     assert!(repeats.allow(&request(flooder, 1), now + Duration::from_secs(1)));
 }
