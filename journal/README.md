@@ -38,6 +38,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | Relays | [Gateways](gateways.md) | Should hosts go straight to the leader? |
 | | [Transport](transport.md) | TCP or batched datagrams? |
 | Machines | [The stand-in enclave](stand-in-enclave.md) | How are keys kept from the host with no hardware? |
+| | [The node's image](node-image.md) | How is the measured code kept small, static and reproducible, with one `cargo build`? |
 | | [Restarting a platform](platform-restart.md) | How do enclaves outlive it, and still die with their host? |
 | | [The volume register](volume-register.md) | Where is a volume's birthplace kept? |
 | | [A local mesh](local-mesh.md) | How do `dev`, `demo`, `bench` and the tests start one? |

@@ -50,13 +50,9 @@ fn only_tests_turn_on_the_planted_bugs() {
 }
 
 #[test]
-fn a_node_is_built_without_sqlite() {
-    let mut crates = vec!["node".to_owned()];
-    while let Some(name) = crates.pop() {
-        let dir = root().join("crates").join(name);
-        assert!(!dependencies(&dir).keys().any(|used| used.contains("sqlite")), "{dir:?}");
-        crates.extend(siblings(&dir));
-    }
+fn the_operators_library_does_not_depend_on_the_node() {
+    let used = siblings(&root().join("crates/ops"));
+    assert!(!used.iter().any(|name| name == "node" || name == "mesh"), "{used:?}");
 }
 
 /// How often the sources under `dir` name the lint, which the workspace denies to every module.

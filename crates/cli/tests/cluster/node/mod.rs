@@ -1,6 +1,7 @@
 //! The node as a process: its restarts, its peers, its limits and its monitoring.
 
 mod disks;
+mod image;
 mod impostors;
 mod limits;
 mod logging;
