@@ -23,8 +23,8 @@ const CLIENT_READ: usize = 4 << 10;
 const ACCEPTS_A_TURN: usize = 16;
 const EVENTS_A_TURN: usize = 4096;
 /// Waking for each request costs more than relaying it, and gains nothing while a packet gathers.
-/// The kernel's timer adds up to 50 µs to this.
-const SHORTEST_BUSY_TURN: Duration = Duration::from_micros(80);
+/// So clients are then read only this often.
+const GATHERING_TURN: Duration = Duration::from_micros(400);
 /// The wait after a failed accept, which usually means that the machine is short of files or memory.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(250);
 /// Open files that clients cannot take: the process's own, and the monitoring port's connections.
@@ -109,7 +109,8 @@ impl Server {
             }
             self.turn(now);
             if self.uplinked.is_gathering() {
-                thread::sleep(SHORTEST_BUSY_TURN.saturating_sub(now.elapsed()));
+                let rest = GATHERING_TURN.saturating_sub(now.elapsed()).min(self.idle_time());
+                self.uplinked.wait_for_answers(rest)?;
             }
         }
     }

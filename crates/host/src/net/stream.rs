@@ -5,6 +5,7 @@ use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use std::io::{self, ErrorKind, Read, Write};
+use std::os::fd::{AsFd, BorrowedFd};
 use tallyguard_protocol::handshake::MAX_HANDSHAKE;
 use tallyguard_protocol::parcel::{HEADER_LEN, Parcel};
 use tallyguard_protocol::wire::Malformed;
@@ -104,6 +105,12 @@ impl Stream {
             self.unsent.shrink_to(BYTES_KEPT);
         }
         if self.unsent.len() > most_backlog { Err(Broken::Clogged) } else { Ok(()) }
+    }
+}
+
+impl AsFd for Stream {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
     }
 }
 

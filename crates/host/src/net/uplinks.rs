@@ -6,8 +6,10 @@ use crate::relay::{ClientId, LinkId, Links, Relay};
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Registry, Token};
+use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::io::Errno;
 use std::io;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::parcel::{Notice, Parcel};
 
@@ -130,6 +132,17 @@ impl Uplinked {
     /// Whether a packet is being held back for more requests.
     pub fn is_gathering(&self) -> bool {
         self.sockets.unflushed.iter().any(|&id| self.relay.held_until(id).is_some())
+    }
+
+    /// Sleeps until a node or gateway has sent something, or for `limit`, which is under a second.
+    pub fn wait_for_answers(&self, limit: Duration) -> io::Result<()> {
+        let streams = self.sockets.links.iter().filter_map(|link| link.stream.as_deref());
+        let mut sockets: Vec<_> = streams.map(|it| PollFd::new(it, PollFlags::IN)).collect();
+        let limit = Timespec { tv_sec: 0, tv_nsec: limit.subsec_nanos().into() };
+        match rustix::event::poll(&mut sockets, Some(&limit)) {
+            Ok(_) | Err(Errno::INTR) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
     }
 
     /// Reads each ready link once, and then lets the relay do what is due.

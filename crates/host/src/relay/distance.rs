@@ -5,7 +5,8 @@
 use std::time::{Duration, Instant};
 
 /// Round trips that differ by less than this, and a quarter of the shorter, count as the same.
-const TOLERANCE: Duration = Duration::from_millis(1);
+/// Zones of one region can be as little as half a millisecond apart.
+const TOLERANCE: Duration = Duration::from_micros(200);
 const SAMPLES: usize = 8;
 /// A new link is probed often, so that one slow probe does not misplace it for long.
 const FIRST_GAP: Duration = Duration::from_millis(10);

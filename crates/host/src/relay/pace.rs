@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 /// With fewer answers owed, nothing waits.
 const BUSY: u32 = 16;
 /// So a parcel waits for at most about this fraction of a round trip.
-const PACKETS_IN_FLIGHT: u32 = 5;
+const PACKETS_IN_FLIGHT: u32 = 4;
 /// The longest wait while the far end keeps up. Mere distance is no reason for fuller packets.
-const USUAL_WAIT: Duration = Duration::from_micros(500);
+const USUAL_WAIT: Duration = Duration::from_micros(800);
 /// Also the least gap between packets to a far end that has fallen behind.
 const LONGEST_WAIT: Duration = Duration::from_millis(10);
 
@@ -75,7 +75,7 @@ mod tests {
 
     #[test]
     fn packets_grow_with_the_backlog_and_a_quiet_link_never_waits() {
-        assert_eq!([1, 15, 100, 1000].map(packets), [10_000, 10_000, 500, 50]);
+        assert_eq!([1, 15, 100, 1000].map(packets), [10_000, 10_000, 400, 40]);
     }
 
     #[test]

@@ -15,7 +15,7 @@ const MAX_ITEMS: usize = 2048;
 /// The most open rounds of one kind. Further requests wait, and so make larger rounds.
 const MAX_OPEN: usize = 256;
 /// While a round is open, the next of its kind gathers for this long. An idle voter does not wait.
-const PACE: Duration = Duration::from_micros(700);
+const PACE: Duration = Duration::from_millis(1);
 /// A link loses a message only when it breaks, so a voter that is silent is seldom asked again.
 const FIRST_RESEND: Duration = Duration::from_millis(100);
 const LONGEST_RESEND: Duration = Duration::from_secs(1);
