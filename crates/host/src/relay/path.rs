@@ -215,7 +215,10 @@ impl Path {
     /// Another link was given a request later than `sent`, and answered it first, in `rival_took`.
     /// Returns whether that ejects this one.
     pub fn lost(&mut self, sent: Instant, rival_took: Duration, now: Instant) -> bool {
-        if self.is_ejected() || self.answered_through.is_some_and(|through| sent <= through) {
+        // When a stall of the whole cell ends, whichever link is read first wins by a hair.
+        let is_a_tie = now - sent < rival_took + rival_took / 4;
+        let has_answered = self.answered_through.is_some_and(|through| sent <= through);
+        if self.is_ejected() || is_a_tie || has_answered {
             return false;
         }
         (self.wins, self.losses) = (0, self.losses + 1);
