@@ -57,3 +57,21 @@ write, and five gave 10.5 and 10.6 ms at 20.
 With a leader frozen or cut off, nearly all writes were back within 160 ms, but a few took 440 ms or more. The difference was the SDK's
 slow resend: "busy" for one request was followed by the answer to an earlier one, which cancelled the quick resend. Only volumes with
 several requests in flight can meet that, so it took skewed traffic to show it.
+
+## Who causes the wait in a wave of boots
+
+While 15,000 programs booted, other programs' writes waited 350 to 450 ms, and nobody knew whether the mesh or the fleet was the cause.
+So relays and nodes now report how long they held each request (`--breakdown`). They report lengths of time and not instants, which needs
+no common clock, and in a parcel of their own, which leaves programs' frames alone. Sampling was rejected, since it misses the slowest writes.
+
+It was mostly the fleet. On dacefdb, at the full load on 32 cores (one run), the slowest 1% waited 303 ms: 234 ms before the fleet even made
+the call, 44 ms in `host` and `agent_link`, which the same late thread inflates, and 25 ms from the gateway on. The 16 threads were nearly 80%
+busy with writes (31 µs each), and a thread paced only launches, not the handshakes and replays that followed them.
+
+Now there are 20 threads, and each step of a boot or crash waits until its thread is keeping up. **This is a gain in the benchmark, not in the
+product.** In the next run the slowest 1% were 1.9 ms late, but the longest wait was 1,645 ms, and 1,834 ms for release 0.1 under the same fleet.
+The machine's host had taken about two cores away, and the gateways and nodes, which need 10 of their 12 cores for the writes alone, had none left
+for 15,000 handshakes. The queues were in front of the gateways and nodes, and the rounds took 40 ms. So on one machine we have not shown that a
+wave of boots keeps other writes under 50 ms. That needs nodes and gateways with cores to spare.
+
+Giving handshakes only idle time (`SCHED_IDLE`) was rejected without a trial: with their present low priority, boots already timed out on a core that other work kept busy.

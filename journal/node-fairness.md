@@ -50,3 +50,12 @@ has just started and goes straight to the nodes must then retry until it gets a 
 A door held 32,768 requests, and we guessed that shedding the relays' resends was why a killed leader cost over 100 ms. With four times the room, one run each way at 0.8 of Keyhold's load on a busy machine gave
 longest waits of 123 and 104 ms for two kills, against 124 and 136 ms before. That is within the noise, and on a quiet machine kills still cost 54 to 111 ms. So the guess is unproven. The larger door stayed, and
 needed a limit for each machine to keep a flooder to its old share.
+
+## Replays, once any voter serves
+
+The ration of replays was 25,600 a second for each door, which had been harmless when only the leader took requests. With five voters of three doors,
+each replay that passed cost every voter a round. Twenty flooding hosts took the others' p99 from 9 to 20 ms up to 61 to 173 ms, at 120,000 writes a
+second. The ration is now 640 a second, and 40 for each machine, and a link that sends only junk rests for 20 ms and not 5.
+
+On a busy machine at 40,000 writes a second, one run each, each second's p99 before and during the flood was 13 to 29 and 36 to 79 ms with the old
+ration, and 13 to 21 and 11 to 35 ms with the new. A node's peak memory fell from 72 to 38 MiB.

@@ -99,6 +99,10 @@ impl Relay {
         cell.budget.earn();
         let Some(winner) = entry.attempts().find(|attempt| attempt.link == from) else { return };
         let Some(path) = cell.path(from) else { return };
+        if path.recent_latency(now).is_none() {
+            // Its other requests' deadlines rest on a guess, which this answer replaces.
+            self.wake_at = now;
+        }
         path.answered(winner.sent, now);
         if entry.earlier.is_empty() {
             return;

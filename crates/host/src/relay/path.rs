@@ -12,7 +12,9 @@ use std::time::{Duration, Instant};
 /// The wait for an answer before any has been timed.
 const FIRST_PATIENCE: Duration = Duration::from_millis(100);
 /// A gateway hedges too. This lets it get round a late node before its agents blame the gateway.
-const GATEWAYS_HEAD_START: Duration = Duration::from_millis(4);
+const GATEWAYS_HEAD_START: Duration = Duration::from_millis(2);
+/// A gateway uses several nodes, so it answers requests that came this close together in any order.
+const REORDERING: Duration = Duration::from_millis(5);
 /// Latencies that differ by less are not worth a race.
 const NOISE: Duration = Duration::from_millis(1);
 /// This many races, lost in a row, eject a link. So it is also how many are started together.
@@ -56,7 +58,7 @@ pub(super) struct Path {
     usual: Duration,
     /// The lowest mean ever.
     best: Duration,
-    /// Oldest first. A request is dropped once a later one is answered: a link that answers
+    /// Oldest first. A request is dropped once a much later one is answered: a link that answers
     /// others is not the reason that this one is slow.
     waiting: VecDeque<Sent>,
     /// When the latest of the answered requests was sent.
@@ -158,7 +160,7 @@ impl Path {
             return;
         }
         (self.answered_through, self.suspect_until) = (Some(sent), None);
-        while self.waiting.pop_front_if(|earlier| earlier.at < sent).is_some() {}
+        while self.waiting.pop_front_if(|earlier| earlier.at + REORDERING < sent).is_some() {}
         let is_stale = |latency: &mut Latency| self.rival.is_some() && !latency.is_fresh(now);
         self.latency.take_if(is_stale);
         let latency = self.latency.get_or_insert(Latency::new(now - sent, now));

@@ -190,6 +190,21 @@ fn an_agent_leaves_a_frozen_gateway_and_returns_when_it_wakes() {
 }
 
 #[test]
+fn a_request_that_was_overtaken_just_before_its_gateway_froze_is_hedged_too() {
+    let mut rig = gateways();
+    for tag in [1, 2] {
+        rig.send(0, Request, NORTH, tag);
+        rig.wait(1);
+    }
+    let overtaken = rig.far(0).inbox.remove(0);
+    rig.respond(0, |_| Reply);
+    rig.far(0).frozen = true;
+    rig.wait(15);
+    assert_eq!(rig.held()[..2], [0, 1]);
+    assert_eq!(rig.far(1).inbox[0].body, overtaken.body);
+}
+
+#[test]
 fn an_agent_leaves_two_gateways_that_are_cut_off_together() {
     let mut rig = gateways();
     (rig.far(0).frozen, rig.far(1).frozen) = (true, true);
