@@ -91,7 +91,7 @@ impl History {
         };
         Self {
             deliveries: vec![Delivery::Unsent; scenario.requests.len()],
-            instances: (0..scenario.instances()).map(instance).collect(),
+            instances: (0..scenario.instances).map(instance).collect(),
             retiring: [false; 2],
             retired: [false; 2],
             shown: Tip::of(&first),

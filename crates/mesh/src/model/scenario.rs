@@ -39,6 +39,8 @@ pub enum Event {
 pub struct Scenario {
     /// The voters and the learners of each cell.
     pub cells: Vec<(usize, usize)>,
+    /// How many launches of the program there are.
+    pub instances: usize,
     /// Each copy of a request: its instance, and the node that it reaches. Instance 0 starts as
     /// the owner. A hedge or a duplicate is a second copy of one call.
     pub requests: Vec<(usize, Call, Node)>,
@@ -64,7 +66,8 @@ impl Scenario {
 
     /// Adds a launch of the program. The first starts as the owner.
     pub fn instance(mut self, calls: &[(Call, Node)]) -> Self {
-        let instance = self.instances();
+        let instance = self.instances;
+        self.instances += 1;
         self.requests.extend(calls.iter().map(|&(call, node)| (instance, call, node)));
         self
     }
@@ -84,10 +87,6 @@ impl Scenario {
 
     pub fn in_turn(self) -> Self {
         Self { in_turn: true, ..self }
-    }
-
-    pub fn instances(&self) -> usize {
-        self.requests.last().map_or(0, |&(instance, ..)| instance + 1)
     }
 
     pub fn nodes_of(&self, cell: usize) -> std::ops::Range<Node> {

@@ -54,6 +54,11 @@ fn writing() -> Scenario {
     three().instance(&[(Write(1), 0)])
 }
 
+/// An idle owner, and a second instance that claims and then writes.
+fn succeeding() -> Scenario {
+    three().instance(&[]).instance(&[(Claim, 1), (Write(1), 1)])
+}
+
 fn learner() -> Scenario {
     Scenario::cell(3, 1)
 }
@@ -69,6 +74,8 @@ scenarios! {
     claim = writing().instance(&[(Claim, 1)]);
     boot = writing().instance(&[(Head, 1), (Claim, 1)]);
     new_owner = three().instance(&[(Read, 0)]).instance(&[(Claim, 1), (Write(1), 1), (Write(2), 1)]);
+    new_owner_and_sweep = succeeding().sweeps(1);
+    new_owner_and_move = succeeding().and_cell(1, 0).script(&[MoveFrom(0)]);
     hedged_claim = writing().instance(&[(Claim, 0), (Claim, 1)]);
     hedged_write = three().instance(&[(Write(1), 0), (Write(1), 2)]).instance(&[(Claim, 1)]);
     repeated_submission = claim().repeats(1);
