@@ -107,7 +107,7 @@ pub(crate) fn cell_view(state: &State, presence: &Presence) -> CellView {
         node_floor: state.floors.node,
         signer_floor: state.floors.signer,
         program_floors: state.floors.programs.values().cloned().collect(),
-        revoked_machines: state.floors.revoked.clone(),
+        revoked_machines: state.floors.revoked.iter().copied().collect(),
     }
 }
 

@@ -3,7 +3,7 @@
 //! A floor never falls, so one that is raised too early or by a slip cannot be taken back.
 
 use crate::cell::Cell;
-use crate::document::Document;
+use crate::document::{Document, exists};
 use crate::founding::Proposal;
 use crate::names::Names;
 use crate::orders::Leader;
@@ -11,7 +11,8 @@ use crate::register::{Entry, Register};
 use crate::waiting::retry;
 use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
-use std::path::PathBuf;
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::floors::FloorLevels;
@@ -21,6 +22,8 @@ use tallyguard_protocol::status::{CellView, SeatState, SeatView};
 
 /// How long another cell is given to answer before its recorded floors are taken in its place.
 const BRIEF_TIMEOUT: Duration = Duration::from_secs(1);
+
+const RECORD: &str = "floors.json";
 
 impl Document for FloorLevels {
     const FORMAT: &'static str = "floors";
@@ -191,6 +194,20 @@ pub(crate) fn recorded(cell: &Cell) -> Result<Option<FloorLevels>> {
     exists.then(|| FloorLevels::load(&path)).transpose()
 }
 
+/// The machines that the mesh directory at `mesh` has on record as revoked, in any cell.
+pub fn revoked_on_record(mesh: &Path) -> Result<BTreeSet<MachineTag>> {
+    let (cells, mut revoked) = (mesh.join("cells"), BTreeSet::new());
+    if exists(&cells)? {
+        for cell in cells.read_dir().with_context(|| format!("cannot list {cells:?}"))? {
+            let path = cell?.path().join(RECORD);
+            if path.is_file() {
+                revoked.extend(FloorLevels::load(&path)?.revoked);
+            }
+        }
+    }
+    Ok(revoked)
+}
+
 fn record_path(cell: &Cell) -> PathBuf {
-    cell.dir.join("floors.json")
+    cell.dir.join(RECORD)
 }

@@ -8,7 +8,7 @@ use crate::orders::Leader;
 use crate::receipts::Receipts;
 use crate::succession::Succession;
 use crate::waiting::retry;
-use crate::{MeshDir, floors, invalid, unavailable};
+use crate::{MeshDir, floors, invalid, keys, unavailable};
 use anyhow::Result;
 use serde::Serialize;
 use std::path::Path;
@@ -60,6 +60,7 @@ pub fn halt_survivors(
     signer: &Signer,
     timeout: Duration,
 ) -> Result<Vec<(SeatId, Halting)>> {
+    keys::check_may_sign(signer, "a halt order", |_| false)?;
     let halt = Halt { cell: recoverable(cell)?.id() };
     // Nodes would refuse the order now, but their hosts could keep it for the next partition.
     if Leader::of(cell.clone(), timeout.min(SIGN_OF_LIFE))?.review().is_ok() {

@@ -4,11 +4,13 @@ use crate::output::Output;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use std::collections::BTreeSet;
 use std::fmt;
 use std::path::{Path, PathBuf};
 use tallyguard_ops::document::{Document, read_text};
+use tallyguard_ops::floors;
 use tallyguard_protocol::authority::Authority;
-use tallyguard_protocol::ids::{Hash, Lineage, PublicKey};
+use tallyguard_protocol::ids::{Hash, Lineage, MachineTag, PublicKey};
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::token::Quote;
 use tallyguard_sdk::{Attestation, Code, Expected, Position, Proof};
@@ -64,6 +66,11 @@ struct Check {
     /// Refuse a manifest that a key with a lower serial signed.
     #[arg(long, value_name = "SERIAL", default_value_t = 0)]
     min_signer_serial: u32,
+    /// Refuse a proof from the machine with this public key. It may be repeated.
+    ///
+    /// A machine that the mesh directory has on record as revoked is refused without this.
+    #[arg(long = "revoked-machine", value_name = "FILE")]
+    revoked_machines: Vec<PathBuf>,
 }
 
 /// What a file holds. `record` and `counter` are unsigned copies, for people to read.
@@ -102,7 +109,11 @@ struct Deletion {
 pub fn run(Args { verb: Verb::Check(check) }: Args, output: Output) -> Result<()> {
     let authority = check.authority.clone().unwrap_or(check.mesh.mesh.join("authority.json"));
     let (authority, saved) = (Authority::load(&authority)?, read(&check.file)?);
-    let finding = verify(&check, &authority, saved).map_err(|why| {
+    let mut revoked = floors::revoked_on_record(&check.mesh.mesh)?;
+    for key in &check.revoked_machines {
+        revoked.insert(MachineTag::new(PublicKey::load(key)?));
+    }
+    let finding = verify(&check, &authority, &revoked, saved).map_err(|why| {
         Failure::new(Code::BadRequest, format_args!("{:?} proves nothing: {why}", check.file))
     })?;
     Ok(output.print(&finding, &finding)?)
@@ -128,7 +139,12 @@ fn read(path: &Path) -> Result<Saved> {
     Ok(Saved::deserialize(saved).map_err(|why| unusable(&format_args!("is damaged: {why}")))?)
 }
 
-fn verify(check: &Check, authority: &Authority, saved: Saved) -> Result<Finding> {
+fn verify(
+    check: &Check,
+    authority: &Authority,
+    revoked: &BTreeSet<MachineTag>,
+    saved: Saved,
+) -> Result<Finding> {
     let Saved { quote, position, record, counter: shown_counter } = saved;
     let (identity, Attestation { challenge }) = quote.verify(authority)?;
     let (manifest, program) = (identity.manifest, identity.manifest.program()?);
@@ -150,6 +166,7 @@ fn verify(check: &Check, authority: &Authority, saved: Saved) -> Result<Finding>
         flag.is_none() || flag.as_ref() == deleted.as_ref().map(field)
     };
     for (holds, complaint) in [
+        (!revoked.contains(&MachineTag::new(identity.machine)), "its machine has been revoked"),
         (record.is_none_or(|it| it.as_bytes() == challenge), "its record is not the signed one"),
         (shown_counter.is_none() || shown_counter == counter, "its counter is not the signed one"),
         (check.min_counter <= counter, "it has no counter as high as --min-counter"),

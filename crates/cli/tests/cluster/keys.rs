@@ -76,6 +76,7 @@ fn the_tools_say_why_a_limited_key_will_not_do() {
             "manifest node --image host-1/tallyguard --security-version 1 --out m",
             "a node's manifest",
         ),
+        ("recover halt", "cannot sign a halt order"),
         ("cell install", "cannot sign a cell's activation"),
         ("signer new any.key --serial 1 --program kv", "add --volume-prefix"),
         ("signer new any.key --serial 1 --order move", "add --volume-prefix"),

@@ -17,6 +17,8 @@ fn a_deletion_proof_is_checked_offline_and_any_change_to_it_is_caught() {
     let counter = vault.boot["counter"].as_u64().unwrap() + 2;
     let boot = vault.boot.clone();
     drop(vault);
+    let machine = mesh.dir.join("machines/host.pub");
+    run(&mut mesh.command(&["order", "revoke-machine", "host", "--yes"])).ok();
     mesh.stop();
 
     let check_with = |authority: &Dev, text: String, flags: &str| -> Outcome {
@@ -53,6 +55,8 @@ fn a_deletion_proof_is_checked_offline_and_any_change_to_it_is_caught() {
         (&format!("--min-counter {}", counter + 1), "no counter"),
         ("--min-security-version 2", "its security version"),
         ("--min-signer-serial 2", "its signing key"),
+        (&format!("--revoked-machine {}", machine.display()), "has been revoked"),
+        (&format!("--mesh {}", mesh.dir.display()), "has been revoked"),
     ] {
         check(&proof, flags).fails(1, complaint);
     }

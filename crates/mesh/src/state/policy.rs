@@ -3,8 +3,9 @@
 
 use super::row::Claimant;
 use super::{Outcome, Peer, State};
+use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, HashSet};
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::frame::{Answer, Caller};
 use tallyguard_protocol::ids::{MachineTag, ProgramId, PublicKey, SeatId};
@@ -15,7 +16,8 @@ pub(crate) struct Floors {
     pub node: u32,
     pub signer: u32,
     pub programs: BTreeMap<ProgramId, (String, u32)>,
-    pub revoked: BTreeSet<MachineTag>,
+    /// Every write looks here. The hasher is fixed, so that a simulation replays.
+    pub revoked: HashSet<MachineTag, FixedState>,
 }
 
 impl Floors {
@@ -58,7 +60,7 @@ impl Floors {
             node: self.node,
             signer: self.signer,
             programs,
-            revoked: self.revoked.clone(),
+            revoked: self.revoked.iter().copied().collect(),
         }
     }
 
