@@ -42,8 +42,10 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [The node's image](node-image.md) | How is the measured code kept small, static and reproducible, with one `cargo build`? |
 | | [Restarting a platform](platform-restart.md) | How do enclaves outlive it, and still die with their host? |
 | | [The volume register](volume-register.md) | Where is a volume's birthplace kept? |
+| | [Shutting out](shutting-out.md) | How is a machine revoked, a signing key limited, and a root kept in an HSM? |
 | | [A local mesh](local-mesh.md) | How do `dev`, `demo`, `bench` and the tests start one? |
 | Checks | [The simulator](simulator.md) | What did a million seeds find? |
+| | [A model of quorum writes](quorum-model.md) | Does the real round logic keep its promises in every order of events? |
 | | [A harsh owner for the simulator](harsh-owner.md) | Why did a million clean seeds miss four rollbacks? |
 | | [Simulating quorum writes](simulating-quorum-writes.md) | How is an answer audited when no log orders the writes? |
 | | [The adversarial host](adversarial-host.md) | How do we know that an attack bites? |

@@ -111,7 +111,8 @@ scenarios! {
     swap_then_claim = swapping().instance(&[(Claim, 1)]).in_turn();
     read_and_destroy_in_swap = learner().instance(&[(Read, 0)]).script(&[NEW_VOTERS, Event::Destroy]);
     read_and_destroy_after_swap = learner().instance(&[(Read, 1)]).script(&[NEW_VOTERS, EndSwap, Event::Destroy]);
-    floor_in_swap = learner().instance(&[(Write(1), 2)]).script(&[NEW_VOTERS, Floor]);
+    floor_after_swap = learner().instance(&[(Write(1), 2)]).script(&[NEW_VOTERS, EndSwap, Floor]);
+    read_and_floor_in_swap = learner().instance(&[(Read, 0)]).script(&[NEW_VOTERS, Floor]);
     swap_in_freeze = learner().instance(&[(Write(1), 0)]).script(&[KeepProgram, NEW_VOTERS, EndSwap]);
     move_and_claim = claim().and_cell(1, 0).script(&[MoveFrom(0), ImportFrom(0), ImportFrom(0)]);
     move_between_threes = three().and_cell(3, 0).instance(&[(Write(1), 0), (Write(2), 3)]).script(MOVE);
