@@ -1,6 +1,8 @@
 //! Which programs and nodes get to start, and to be believed.
 
-use crate::support::{BINARY, Local, Mesh, Process, Program, Slot, eventually, run, tallyguard};
+use crate::support::{
+    BINARY, Local, Mesh, NODE_IMAGE, Process, Program, Slot, eventually, run, tallyguard,
+};
 use std::fs;
 use std::io::Read;
 use std::os::fd::OwnedFd;
@@ -144,10 +146,10 @@ fn an_ordinary_user_runs_a_mesh_from_a_private_directory() {
     const ORDINARY_USER: u32 = 61_234;
     let (_slot, home) = (Slot::take(), tempfile::tempdir().unwrap());
     let user = rustix::process::geteuid().is_root().then_some(ORDINARY_USER);
-    let binary = home.path().join("tallyguard");
+    let [binary, node] = ["tallyguard", "tallyguard-node"].map(|name| home.path().join(name));
     // A copy written by this process could still be open in another thread's fork, and so not run.
-    run(Command::new("cp").arg(BINARY).arg(&binary)).ok();
-    for path in [home.path(), &binary] {
+    run(Command::new("cp").args([BINARY, NODE_IMAGE]).arg(home.path())).ok();
+    for path in [home.path(), &binary, &node] {
         fs::set_permissions(path, PermissionsExt::from_mode(0o700)).unwrap();
         chown(path, user, user).unwrap();
     }

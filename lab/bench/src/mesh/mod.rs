@@ -86,6 +86,8 @@ impl OwnMesh {
             node: node_image(workload, how),
             ..Options::new(dir, &how.image)
         };
+        let NodeImage { path, args: [_, entry] } = &options.node;
+        tracing::info!(image = ?path, entry, "launching the nodes");
         let numbers = cells.concat();
         let hostile = HostileMesh::found(options, wiring(workload, &numbers, other_cores.clone()))?;
 
