@@ -39,17 +39,23 @@ pub enum ImageSource {
     File(PathBuf),
     /// The `tallyguard-node` beside this `tallyguard`, unless the manifest names `tallyguard` itself.
     InstalledWith(PathBuf),
+    /// The same choice, for a local mesh that has found both files already.
+    Either {
+        node: PathBuf,
+        tallyguard: PathBuf,
+    },
 }
 
 impl ImageSource {
     /// If no file is the `signed` one, it returns the one that should have been.
     pub fn find(&self, signed: Hash, measurer: &mut Measurer) -> PathBuf {
-        let tallyguard = match self {
+        let (node, tallyguard) = match self {
             Self::File(path) => return path.clone(),
-            Self::InstalledWith(tallyguard) => tallyguard,
+            Self::InstalledWith(tallyguard) => (node_image_beside(tallyguard), tallyguard),
+            Self::Either { node, tallyguard } => (Some(node.clone()), tallyguard),
         };
         let mut is_signed = |path: &Path| measurer.measure(path).is_ok_and(|hash| hash == signed);
-        match node_image_beside(tallyguard) {
+        match node {
             Some(node) if is_signed(&node) || !is_signed(tallyguard) => node,
             _ => tallyguard.clone(),
         }

@@ -174,7 +174,10 @@ fn seat_node(
         mesh: dir.path.clone(),
         cell: cell.name.clone(),
         seat: seat.id,
-        image: ImageSource::File(options.node.path.clone()),
+        image: ImageSource::Either {
+            node: options.node.path.clone(),
+            tallyguard: options.image.clone(),
+        },
         manifest: cell.node_manifest_path(),
         data_dir: data_dir.clone(),
         ports: Ports::Configured(None),
