@@ -30,6 +30,10 @@ The [model](quorum-model.md) revokes an owner's machine against writes, reads, b
 machines that are being replaced. 20,000 seeds passed, of which 2,725 ended a program for it and 210 refused a revoked machine's offer. Its cells share their machines' keys, so it revokes a node's
 machine only in runs with one cell: otherwise its owner, carrying floors to the second cell, took a voter from that one too.
 
+A longer sweep then failed three seeds. An identity that had not been activated took a revocation, as it must in order to start with the fleet's floors, and signed a receipt.
+It could still be abandoned, and the receipt would then be for a revocation that was not in force. The same had been true of every floor. Such an identity now applies the order and
+signs nothing. The tools read the floor from its signed view before they activate it, and the activation's receipt stands for both.
+
 Revocation cannot take back the sealing root, which every machine holds so that volumes can change hosts. Sealing keys that could be rotated would need every volume to be sealed anew, and were left out.
 
 ## Limited keys

@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 use tallyguard_protocol::admin::{AdminReply, Review};
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::order::Receipt;
+use tallyguard_protocol::status::Condition;
 
 const MAX_UNANSWERED: usize = 512;
 
@@ -18,6 +19,7 @@ const MAX_UNANSWERED: usize = 512;
 pub(crate) enum Owed {
     Review { nonce: Hash },
     Receipt { subject: Hash },
+    OrderReceipt { subject: Hash },
 }
 
 struct InFlight {
@@ -68,7 +70,14 @@ impl Petitions {
                         index: state.index,
                     })))
                 }
-                Owed::Receipt { subject } => {
+                // The identity may yet be abandoned, and a receipt would then promise what is not so.
+                Owed::OrderReceipt { .. } if !state.is_active() => {
+                    Some(AdminReply::Refused(match outcome {
+                        Ok(()) => format!("no receipt yet: {}", Condition::AwaitingActivation),
+                        Err(refusal) => refusal.to_string(),
+                    }))
+                }
+                Owed::Receipt { subject } | Owed::OrderReceipt { subject } => {
                     let outcome = state.final_outcome(subject, outcome)?;
                     Some(AdminReply::Receipt(cell.sign(Receipt { subject, outcome })))
                 }

@@ -175,8 +175,15 @@ pub fn for_new_cell(
 pub(crate) fn bring_up_to_record(cell: &Cell, signer: &Signer, timeout: Duration) -> Result<()> {
     let mut leader = Leader::of(cell.clone(), timeout)?;
     let present = FloorLevels::from(&leader.review()?.view);
-    for floor in present.orders_to_reach(&record(cell, &present)?) {
-        leader.order(signer, &floor)?;
+    let wanted = record(cell, &present)?;
+    for floor in present.orders_to_reach(&wanted) {
+        // Until its activation a cell signs no receipt, but its signed view shows the floor.
+        if let Err(error) = leader.order(signer, &floor) {
+            let now = FloorLevels::from(&leader.review()?.view);
+            if now.orders_to_reach(&wanted).contains(&floor) {
+                return Err(error);
+            }
+        }
     }
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! The owner's order that lets a founded or recovered identity begin to act.
 //!
-//! Until that order commits, an identity answers no program, obeys no other order, exports and
+//! Until that order commits, an identity answers no program, signs for no other order, exports and
 //! imports nothing, and deletes no log, so it is safe to abandon. The owner activates at most one
 //! successor of each identity, and never goes back on it.
 //!

@@ -38,7 +38,7 @@ impl<T> Member<T> {
         }
         let needs_activation = match &petition {
             Petition::Activate(_) | Petition::Review { .. } => false,
-            // A new cell gets the fleet's floors before it serves anyone.
+            // A new cell gets the fleet's floors before it serves anyone, but signs for none.
             Petition::Order(order) => !order.unverified().action.raises_a_floor(),
             _ => true,
         };
@@ -61,7 +61,9 @@ impl<T> Member<T> {
             }
             Petition::Review { nonce } => Ok((Body::Empty, Owed::Review { nonce })),
             Petition::Activate(order) => self.vet_activation(order).map(receipt),
-            Petition::Order(order) => self.vet_order(&order, presence).map(receipt),
+            Petition::Order(order) => self
+                .vet_order(&order, presence)
+                .map(|(body, subject)| (body, Owed::OrderReceipt { subject })),
             Petition::Import(consignment) => match self.vet_import(&consignment) {
                 Ok(vetted) => Ok(receipt(vetted)),
                 Err(refusal) => return Some(AdminReply::Refused(refusal)),

@@ -4,6 +4,7 @@ use crate::harness::Cell;
 use crate::moves::{abroad, deliver, move_to, two_cells};
 use crate::programs::{ask, claim, named};
 use crate::quorum::{next_write, write_to};
+use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::founding::DraftError;
 use tallyguard_protocol::frame::{Answer, Caller};
 use tallyguard_protocol::ids::{MachineTag, MemberId};
@@ -138,6 +139,20 @@ fn it_takes_no_part_in_a_recovery_or_in_the_successor() {
     cell.run(1000);
     assert_eq!(applied(&mut cell, joiner), 0);
     assert_eq!(cell.record(owner, Command::Head), Record { owner: None, ..record });
+}
+
+#[test]
+fn an_identity_that_may_yet_be_abandoned_takes_the_order_but_signs_for_it_only_once_activated() {
+    let mut cell = Cell::found(3, 0);
+    let program = cell.caller("a");
+    cell.recover_inactive(&[0, 1, 2]).unwrap();
+    let order = cell.give(Action::RevokeMachine(program.machine));
+    cell.run(50);
+    assert!(matches!(cell.replies[..], [AdminReply::Refused(_)]), "{:?}", cell.replies);
+
+    cell.activate().unwrap();
+    assert_eq!(ask(&mut cell, program, Command::Head), Answer::MachineRevoked);
+    assert_eq!(cell.send_order(order), Ok(()));
 }
 
 #[test]
