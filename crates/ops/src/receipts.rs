@@ -67,7 +67,8 @@ impl<'a> Receipts<'a> {
     pub fn last_order(&self) -> Result<Option<LastOrder>> {
         let Some((_, path)) = self.orders()?.into_iter().max() else { return Ok(None) };
         let OrderReceipt { sequence, receipt } = OrderReceipt::load(&path)?;
-        Ok(Some(LastOrder { sequence, hash: self.verify(&receipt, &path)?.subject }))
+        let hash = self.verify(&receipt, &path)?.subject;
+        Ok(Some(LastOrder { sequence, hash, is_carried_out: true }))
     }
 
     pub fn keep_activation(&self, charter: &Charter, receipt: &FromCell<Receipt>) -> Result<()> {

@@ -244,7 +244,10 @@ fn describe_records(PlanDetail { owner, last_order, .. }: &PlanDetail) -> Vec<St
         format!("  seat {id}, which only the logs list: LEFT OUT; it may hold later writes")
     }));
     let number = |order: &Option<LastOrder>| {
-        order.map_or("none".to_owned(), |order| format!("number {}", order.sequence))
+        order.map_or("none".to_owned(), |order| match order.is_carried_out {
+            true => format!("number {}", order.sequence),
+            false => format!("number {}, which was refused or not finished", order.sequence),
+        })
     };
     lines.push(format!(
         "The last order in the chosen log is {}. The last that the owner has a receipt for is {}.",

@@ -134,7 +134,11 @@ impl State {
     }
 
     pub fn last_order(&self) -> Option<LastOrder> {
-        self.last_order.as_ref().map(|last| LastOrder { sequence: last.sequence, hash: last.hash })
+        self.last_order.as_ref().map(|last| LastOrder {
+            sequence: last.sequence,
+            hash: last.hash,
+            is_carried_out: last.outcome == Some(Ok(())) && !self.is_closing_a_floor(),
+        })
     }
 
     fn change_members(&mut self, change: &Change) {

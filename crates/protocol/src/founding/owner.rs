@@ -15,6 +15,9 @@ use std::collections::BTreeSet;
 pub struct LastOrder {
     pub sequence: u64,
     pub hash: Hash,
+    /// It was accepted and has had its whole effect, as a receipt says. An order can take several
+    /// entries, and a recovery drops one that its log has begun and not finished.
+    pub is_carried_out: bool,
 }
 
 impl LastOrder {

@@ -103,13 +103,15 @@ fn a_machine_that_has_been_replaced_has_no_part_in_a_plan() {
 #[test]
 fn logs_must_hold_what_the_owner_has_receipts_for() {
     let ruin = Ruin::new();
-    let order = |sequence, byte| Some(LastOrder { sequence, hash: Hash([byte; 32]) });
+    let order =
+        |sequence, byte| Some(LastOrder { sequence, hash: Hash([byte; 32]), is_carried_out: true });
     let owner = OwnerRecords { last_order: order(7, 1), activated: true, ..ruin.lenient() };
     let plan = |activated, last_order| {
         let held = LogDetail { activated, last_order, ..LogDetail::default() };
         ruin.plan(&owner, &ruin.all_offers(|log| *detail(log) = held.clone())).map(drop)
     };
-    for behind in [None, order(6, 1), order(7, 2)] {
+    let begun = order(7, 1).map(|order| LastOrder { is_carried_out: false, ..order });
+    for behind in [None, order(6, 1), order(7, 2), begun] {
         assert_eq!(plan(true, behind), Err(DraftError::LacksOrder(7)));
     }
     assert_eq!(plan(false, order(7, 1)), Err(DraftError::LacksActivation));

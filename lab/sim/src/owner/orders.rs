@@ -76,7 +76,8 @@ impl World {
         let order =
             Order { cell: self.cells[cell].charter().id(), sequence: view.next_order, action };
         self.audit_order(&order);
-        let decided = LastOrder { sequence: order.sequence, hash: order.hash() };
+        let decided =
+            LastOrder { sequence: order.sequence, hash: order.hash(), is_carried_out: true };
         let request = AdminRequest::Order(Box::new(keys::signer(self.release).sign(order)));
         if !self.is_calm() && self.dice.chance(0.3) {
             self.replay_later(cell, request.clone());
