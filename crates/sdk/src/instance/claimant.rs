@@ -148,7 +148,10 @@ impl Claimant {
             _ => return Ok(None),
         };
         let record = heard.record?;
-        if !matches!(command, Command::Claim { .. }) {
+        if matches!(command, Command::Fence { .. }) && record.owner.is_some() {
+            // A rival has claimed first. Its acked writes need not be in the answer to a fence.
+            self.stage = Stage::Asking { command: Command::Head, since: None };
+        } else if !matches!(command, Command::Claim { .. }) {
             self.take_head(record, channel)?;
         } else if !channel.owns(&record) {
             self.start_again(None)?;

@@ -1,8 +1,9 @@
 //! A takeover from a current copy ends however fast the owner writes. No other copy disturbs it.
 
-use crate::rig::{Rig, content};
+use crate::rig::{Event, Rig, VOLUME, content};
 use rand::Rng;
 use std::collections::VecDeque;
+use tallyguard_protocol::record::{Command, Standing};
 use tallyguard_sdk::instance::Purpose;
 use tallyguard_sdk::testbed::Files;
 use tallyguard_sdk::{Code, FileKind};
@@ -84,4 +85,48 @@ fn a_copy_that_keeps_up_but_lacks_a_file_fences_nobody() {
         });
         assert!(booted.is_err() && !fenced, "seed {seed}: {booted:?}");
     }
+}
+
+/// A node answers a fence that fails from its log, which need not have the owner's acked writes.
+#[test]
+fn a_fence_that_a_rival_has_overtaken_raises_no_alarm() {
+    let mut overtaken = 0;
+    for (seed, rival_claims_at) in (0..5).flat_map(|seed| (0..60).map(move |step| (seed, step))) {
+        let mut rig = Rig::new(seed);
+        rig.options.checkpoint_after = 1 << 20;
+        let mut owner = rig.boot(0).unwrap();
+        let claimant = rig.launch(0, Purpose::Serve);
+        let mut logged = rig.head();
+        for step in 0.. {
+            if rig.instance(claimant).booted().is_some() {
+                break;
+            }
+            rig.programs[claimant].paused = true;
+            if step == rival_claims_at {
+                owner = rig.boot(0).unwrap();
+                logged = rig.head();
+            }
+            if rig.instance(owner).ended().is_none() {
+                rig.put(owner, "key", "value").ok();
+            }
+            rig.programs[claimant].paused = false;
+            rig.step_where(|_| false);
+            let fails = |event: &Event| {
+                let Event::Request(_, frame) = event else { return false };
+                let command = rig.cells[0].sessions.open_request(frame).unwrap().0.command;
+                matches!(command, Command::Fence { epoch } if epoch != logged.epoch)
+            };
+            if rig.programs[claimant].events.iter().any(fails) {
+                let acked = rig.cells[0].volumes.insert(VOLUME, Standing::Live(logged)).unwrap();
+                rig.step_where(|event| matches!(event, Event::Request(..)));
+                rig.cells[0].volumes.insert(VOLUME, acked);
+                overtaken += 1;
+            } else {
+                rig.step_or_tick();
+            }
+        }
+        let error = rig.finish_boot(claimant).err().map(|error| error.code());
+        assert!(matches!(error, None | Some(Code::Unavailable)), "seed {seed}: {error:?}");
+    }
+    assert!(overtaken > 0);
 }
