@@ -9,14 +9,14 @@ use crate::document::{Document, create_dir, exists};
 use crate::receipts::Receipts;
 use crate::succession::Succession;
 use crate::waiting::retry;
-use crate::{MeshDir, invalid, unavailable};
+use crate::{MeshDir, floors, invalid, unavailable};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::{Charter, GenesisRules, RecoveryRule, Seat};
 use tallyguard_protocol::founding::{DraftError, Offer, check_offer, draft_genesis, redraft};
-use tallyguard_protocol::ids::{CellId, Hash, SeatId};
+use tallyguard_protocol::ids::{CellId, Hash, MachineTag, SeatId};
 use tallyguard_protocol::token::Quote;
 
 /// A charter for the roots to sign, with all that an offline signer needs to check it.
@@ -55,9 +55,18 @@ impl Proposal {
         Ok(())
     }
 
-    /// Refuses a plan that was drafted without a receipt that this mesh directory holds.
+    /// Refuses a plan that was drafted without a receipt or a revocation that this mesh directory
+    /// holds.
     pub(crate) fn check_is_current(&self, cell: &Cell) -> Result<()> {
         self.check_release()?;
+        let revoked = floors::recorded(cell)?.unwrap_or_default().revoked;
+        let mut machines = self.offers.iter().map(|offer| offer.token.unverified().machine);
+        if let Some(machine) = machines.find(|&it| revoked.contains(&MachineTag::new(it))) {
+            return Err(invalid!(
+                "the proposal rests on an offer from machine {machine:.16}, which has been revoked \
+                 since; draft a new one without its seat"
+            ));
+        }
         let plan = self.charter.terms.recovery.as_ref().and_then(|plan| plan.detail.as_ref());
         let (Some(plan), Some(known)) = (plan, Receipts::of(cell).last_order()?) else {
             return Ok(());

@@ -19,6 +19,7 @@ pub mod install;
 pub mod keys;
 pub mod listing;
 pub mod local;
+mod main_key;
 pub mod manifests;
 mod mesh_dir;
 pub mod moves;

@@ -7,7 +7,7 @@ use crate::keys::check_may_sign;
 use crate::mesh_dir::REGISTER;
 use crate::register::{Entry, Home, Register};
 use crate::waiting::in_parallel;
-use crate::{MeshDir, invalid};
+use crate::{MeshDir, invalid, main_key};
 use anyhow::{Context, Result};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use std::collections::btree_map::{self, BTreeMap};
@@ -127,6 +127,7 @@ pub fn sign_node(
 ) -> Result<SignedManifest> {
     check_may_sign(signer, "a node's manifest", |_| false)?;
     let (args, origin) = (args.map(String::from).into(), cell.rules()?.origin());
+    main_key::record(cell, signer)?;
     Ok(signer.sign(Manifest { image, args, security_version, origin, role: Role::Node }))
 }
 
@@ -148,7 +149,9 @@ pub fn sign_programs(
     for &home in &homes {
         if let btree_map::Entry::Vacant(pin) = pins.entry(home) {
             let born_in = mesh.cell_on(home.born_in.route())?.rules()?.origin();
-            pin.insert((born_in, mesh.cell_on(home.kept_by.route())?.charter()?.reference()));
+            let keeper = mesh.cell_on(home.kept_by.route())?;
+            main_key::check_covers(&keeper, signer)?;
+            pin.insert((born_in, keeper.charter()?.reference()));
         }
     }
     let placed: Vec<_> = volumes.iter().zip(&homes).collect();

@@ -8,20 +8,24 @@ use tallyguard_ops::local::CellPlan;
 use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_protocol::order::SignedOrder;
 
-const OTHER: &str = "cell1";
+pub(super) const OTHER: &str = "cell1";
 
-fn two_cells() -> Local {
+pub(super) fn two_cells() -> Local {
     Local::start(|options| options.cells = vec![CellPlan::new(3, 0); 2])
 }
 
 impl Local {
-    fn sign_volume(&self, flags: &[&str]) {
-        let words = "manifest program --name kv --security-version 1 --volume v --out manifests";
-        let mut sign = self.command(&words.split(' ').collect::<Vec<_>>());
-        run(sign.args(flags).args(["--image", BINARY, "--", "enclave", "kv"])).ok();
+    pub(super) fn sign_volume(&self, flags: &[&str]) {
+        self.try_sign_volume(flags).ok();
     }
 
-    fn volume(&self) -> Program {
+    pub(super) fn try_sign_volume(&self, flags: &[&str]) -> crate::support::Outcome {
+        let words = "manifest program --name kv --security-version 1 --volume v --out manifests";
+        let mut sign = self.command(&words.split(' ').collect::<Vec<_>>());
+        run(sign.args(flags).args(["--image", BINARY, "--", "enclave", "kv"]))
+    }
+
+    pub(super) fn volume(&self) -> Program {
         let words = ["run", "kv", "--manifest=manifests/v.manifest", "--disk=v", "--timeout=60"];
         Program::start(&mut self.command(&words)).booted()
     }

@@ -6,6 +6,7 @@ mod cut_off;
 mod disks;
 mod following;
 mod logs;
+mod orders;
 mod power_cuts;
 mod seats;
 mod signatures;

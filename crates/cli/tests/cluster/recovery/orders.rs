@@ -1,0 +1,154 @@
+//! What the owner has ordered holds after a recovery, whichever old logs the hosts kept.
+
+use super::abandoned::{OTHER, two_cells};
+use super::three_nodes;
+use crate::support::{BINARY, Local, Program, Signal, delay_syncs, run, signal, tallyguard};
+use std::time::Duration;
+use tallyguard_adversary::disk::Snapshot;
+use tallyguard_adversary::test_node;
+use tallyguard_control::admin_client::ask;
+use tallyguard_ops::document::Document;
+use tallyguard_ops::local::CellPlan;
+use tallyguard_protocol::admin::AdminRequest;
+use tallyguard_protocol::order::SignedOrder;
+
+const SYNC_MS: u64 = 200;
+
+impl Local {
+    /// Gives an order, and returns copies of the first cell's disks from before it until its end.
+    fn copy_disks_throughout(&self, order: &str) -> Vec<Vec<Snapshot>> {
+        let copy_frozen = || {
+            let pids = || self.nodes().iter().filter_map(|node| node.pid());
+            pids().for_each(|pid| signal(pid, Signal::STOP));
+            let copy = self.copy_disks();
+            pids().for_each(|pid| signal(pid, Signal::CONT));
+            copy
+        };
+        let mut copies = vec![copy_frozen()];
+        self.nodes().iter().for_each(|node| delay_syncs(node, SYNC_MS));
+        std::thread::scope(|scope| {
+            let command = scope.spawn(|| self.operator(order).ok());
+            while !command.is_finished() {
+                std::thread::sleep(Duration::from_millis(SYNC_MS / 2));
+                copies.push(copy_frozen());
+            }
+        });
+        copies.push(copy_frozen());
+        copies
+    }
+}
+
+/// Gives an order for the volume `v`, and recovers from the oldest logs that any plan accepts.
+fn after_the_earliest_recovery(order: &str) -> Local {
+    let mesh = Local::start(|options| {
+        options.cells = vec![CellPlan::new(3, 0); 2];
+        options.node = test_node::image(BINARY);
+    });
+    mesh.sign_volume(&["--new", "--cell=main"]);
+    mesh.volume().put("attempts left", "2");
+    let copies = mesh.copy_disks_throughout(order);
+    mesh.cut_power();
+    let is_accepted = |copy: &Vec<Snapshot>| {
+        mesh.cut_power();
+        mesh.restore_disks(copy, 0..3);
+        mesh.plan().code == Some(0)
+    };
+    assert!(copies.iter().position(is_accepted) > Some(0), "only the oldest logs are refused");
+    mesh.sign_and_apply();
+    mesh
+}
+
+fn launch(mesh: &Local) -> Program {
+    let words = ["run", "kv", "--manifest=manifests/v.manifest", "--disk=v", "--timeout=60"];
+    Program::start(&mut mesh.command(&words))
+}
+
+#[test]
+fn a_retired_volume_stays_destroyed() {
+    let mesh = after_the_earliest_recovery("order retire --volume v --yes");
+    launch(&mesh).refused("destroyed", 5);
+}
+
+#[test]
+fn a_volume_stays_with_the_program_that_it_was_given_to() {
+    let mesh = after_the_earliest_recovery("order set-program other --volume v --yes");
+    launch(&mesh).refused("wrong_program", 5);
+}
+
+#[test]
+fn a_moved_volume_is_not_live_in_its_old_cell_too() {
+    let mesh = after_the_earliest_recovery("order move --volume v --to cell1");
+    let (old_manifest, old_disk) = (
+        Snapshot::of_dir(&mesh.scratch("manifests")).unwrap(),
+        Snapshot::of_dir(&mesh.scratch("v")).unwrap(),
+    );
+    mesh.sign_volume(&[]);
+    mesh.volume().put("attempts left", "0");
+    old_manifest.restore(&mesh.scratch("manifests")).unwrap();
+    old_disk.restore(&mesh.scratch("v")).unwrap();
+    launch(&mesh).refused("stale", 5);
+}
+
+#[test]
+fn a_successor_sends_a_volume_that_its_log_has_given_up_only_once_it_is_activated() {
+    let mesh = two_cells();
+    mesh.sign_volume(&["--new", "--cell=main"]);
+    mesh.volume().put("key", "value");
+    // The other cell takes nothing while it lacks this floor. The tools would not send the order.
+    mesh.operator("order program-floor kv 1 --yes --cell main").ok();
+    mesh.operator(&format!("order move --volume v --to {OTHER} --out move.json --sequence 2")).ok();
+    let order = Box::new(SignedOrder::load(&mesh.scratch("move.json")).unwrap());
+    let leader = &mesh.cell().client_addresses()[mesh.leader()];
+    ask(leader, &AdminRequest::Order(order), Duration::from_secs(60)).unwrap();
+    mesh.cut_power();
+    mesh.operator(&format!("order program-floor kv 1 --yes --cell {OTHER}")).ok();
+
+    let planned = mesh.plan().ok().json();
+    assert_eq!(planned["plan"]["detail"]["last_order"]["sequence"], 2);
+    assert_eq!(planned["plan"]["detail"]["last_order"]["is_carried_out"], true);
+    mesh.open_inactive();
+    // Time in which a leader would send a shipment four times.
+    std::thread::sleep(Duration::from_secs(1));
+    assert_eq!(mesh.status()["cells"][1]["view"]["volumes"], 0);
+    mesh.apply().ok();
+    assert_eq!(mesh.volume().get("key").as_deref(), Some("value"));
+    assert_eq!(mesh.status()["cells"][1]["view"]["volumes"], 1);
+}
+
+#[test]
+fn a_plan_is_void_once_a_machine_that_offered_has_been_revoked() {
+    let mesh = three_nodes();
+    mesh.kv("v", &mesh.scratch("v")).booted().put("key", "value");
+    mesh.cut_power();
+    mesh.plan().ok();
+    mesh.sign_plan(1).ok();
+    mesh.sign_plan(2).ok();
+    mesh.operator("order revoke-machine main-2 --yes --timeout 0.2").fails(3, "MAY STILL SERVE");
+    mesh.apply().fails(2, "has been revoked since");
+
+    mesh.nodes()[2].kill();
+    mesh.plan_without(&[2]).ok();
+    mesh.sign_and_apply();
+    assert_eq!(mesh.kv("v", &mesh.scratch("v")).booted().get("key").as_deref(), Some("value"));
+}
+
+#[test]
+fn a_limited_key_signs_only_programs_that_will_follow_a_recovery() {
+    let mesh = three_nodes();
+    let sign_with_serial = |serial: u32| {
+        mesh.operator(&format!("signer new {serial}.key --serial {serial} --volume-prefix v")).ok();
+        for root in ["root-1.key", "root-2.key"] {
+            let mut sign = tallyguard();
+            sign.args(["root", "sign", "--yes", "--key"]).arg(mesh.local.keys().dir.join(root));
+            run(sign.arg(mesh.scratch(&format!("{serial}.key.delegation")))).ok();
+        }
+        mesh.try_sign_volume(&["--signing-key", &format!("{serial}.key")])
+    };
+    sign_with_serial(2).fails(2, "would not boot after a recovery");
+    sign_with_serial(1).ok();
+    mesh.volume().put("key", "value");
+    mesh.cut_power();
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    assert_eq!(mesh.volume().get("key").as_deref(), Some("value"));
+}
