@@ -63,9 +63,17 @@ pub(crate) fn seal(image: &File, mode: u32) -> io::Result<File> {
     io::copy(&mut contents(image)?, &mut file)?;
     file.rewind()?;
     rustix::fs::fchmod(&file, Mode::from_raw_mode(mode))?;
-    let seals = SealFlags::WRITE | SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL;
-    rustix::fs::fcntl_add_seals(&file, seals)?;
+    add_seals(&file)?;
     Ok(file)
+}
+
+/// The kernel waits about 150 ms for others to let go of a file's pages, and then says "busy". Its
+/// own work, such as moving a page, can hold one for longer on a loaded machine.
+fn add_seals(file: &File) -> Result<(), Errno> {
+    const ATTEMPTS: usize = 40;
+    let seals = SealFlags::WRITE | SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL;
+    let mut attempts = (0..ATTEMPTS).map(|_| rustix::fs::fcntl_add_seals(file, seals));
+    attempts.find(|outcome| *outcome != Err(Errno::BUSY)).unwrap_or(Err(Errno::BUSY))
 }
 
 /// The images that were launched last, so that a relaunch reads and hashes nothing.
@@ -141,5 +149,20 @@ mod tests {
         let mut kept = [0; 32];
         let length = sealed.read_at(&mut kept, 0).unwrap();
         assert_eq!(&kept[..length], b"genuine");
+    }
+
+    #[test]
+    fn an_image_is_sealed_though_one_of_its_pages_is_held_for_a_while() {
+        let file = File::from(memfd_create("test", MemfdFlags::ALLOW_SEALING).unwrap());
+        file.write_all_at(&[1; 4096], 0).unwrap();
+        // A pipe holds the page that is sent into it.
+        let pipe = io::pipe().unwrap();
+        rustix::fs::sendfile(&pipe.1, &file, Some(&mut 0), 4096).unwrap();
+        assert_eq!(rustix::fs::fcntl_add_seals(&file, SealFlags::WRITE), Err(Errno::BUSY));
+        std::thread::spawn(move || {
+            std::thread::sleep(std::time::Duration::from_millis(500));
+            drop(pipe);
+        });
+        assert_eq!(add_seals(&file), Ok(()));
     }
 }
