@@ -4,6 +4,7 @@ use super::{assert_kept, load, missing_seats};
 use crate::support::{Local, Signal, copy_files, signal};
 use std::fs::{self, File};
 use std::path::Path;
+use tallyguard_adversary::disk::Snapshot;
 
 fn replace_files(from: &Path, to: &Path) {
     fs::remove_dir_all(to).unwrap();
@@ -117,4 +118,22 @@ fn a_cell_is_recovered_without_a_zone_whose_machines_then_rejoin() {
 
     mesh.local.nodes()[3..].iter().for_each(|node| node.start().unwrap());
     assert_eq!(mesh.healthy()["failures_tolerated"], 2);
+}
+
+/// Writes add no entry, so an old log can reach as far as the honest ones, and be chosen.
+#[test]
+fn an_old_log_on_any_seat_loses_no_write_that_the_others_hold() {
+    for old in 0..3 {
+        let mesh = super::three_nodes();
+        let load = load(&mesh);
+        signal(mesh.node_pid(old), Signal::STOP);
+        let copy = Snapshot::of_dir(&mesh.disk(old)).unwrap();
+        signal(mesh.node_pid(old), Signal::CONT);
+        load.progress(200);
+        let written = mesh.cut_power_under(load);
+        copy.restore(&mesh.disk(old)).unwrap();
+        mesh.plan().ok();
+        mesh.sign_and_apply();
+        assert_kept(&mesh, &written);
+    }
 }
