@@ -49,9 +49,14 @@ impl Host {
             foreign,
             serial: 0,
         };
-        let mut other = on(format!("other-{number}"), Image::default());
+        let [name, throwaway] = Self::volume_names(number);
+        let mut other = on(throwaway, Image::default());
         other.serve_once();
-        on(format!("volume-{number}"), Image::of(&other.true_disk))
+        on(name, Image::of(&other.true_disk))
+    }
+
+    pub fn volume_names(number: u64) -> [String; 2] {
+        [format!("volume-{number}"), format!("other-{number}")]
     }
 
     pub fn run(mut self, chaos_goes_on: impl Fn() -> bool) -> Volume {
@@ -221,7 +226,12 @@ impl Host {
     /// The timeout is shorter than a freeze of the mesh, so that some calls end in doubt.
     fn start(&self, dir: &Path, disk: Disk) -> Instance {
         let mut command = tallyguard(&["run", self.volume.program.name(), "--timeout", "2"]);
-        command.args(["--mesh", "mesh", "--volume", &self.volume.name, "--disk"]).arg(dir);
+        let manifest = self.site.join(format!("manifests/{}.manifest", self.volume.name));
+        match manifest.exists() {
+            true => command.arg("--manifest").arg(manifest),
+            false => command.args(["--volume", &self.volume.name]),
+        };
+        command.args(["--mesh", "mesh", "--disk"]).arg(dir);
         Instance::start(command.current_dir(&self.site).stderr(Stdio::null()), disk)
     }
 

@@ -23,8 +23,15 @@ impl Instance {
         let mut run = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let (output, (sender, lines)) = (run.stdout.take().unwrap(), channel());
         std::thread::spawn(move || stamp_lines(output, &sender));
-        let launch =
-            Launch { disk, started, boot: None, calls: vec![], ended: started, exit_code: None };
+        let launch = Launch {
+            disk,
+            started,
+            boot: None,
+            calls: vec![],
+            last_words: None,
+            ended: started,
+            exit_code: None,
+        };
         Self { run: Owned(run), lines, enclave: None, answered: 0, launch }
     }
 
@@ -73,10 +80,13 @@ impl Instance {
         };
         if self.launch.boot.is_none() {
             self.launch.boot = answer;
-        } else {
-            let call = self.launch.calls.get_mut(self.answered);
-            call.expect("each line answers a request").answer = answer;
+        } else if let Some(call) = self.launch.calls.get_mut(self.answered) {
+            call.answer = answer;
             self.answered += 1;
+        } else {
+            let is_allowed = answer.as_ref().is_some_and(Answer::tells_of_a_recovery);
+            assert!(is_allowed && self.launch.last_words.is_none(), "nobody asked for {answer:?}");
+            self.launch.last_words = answer;
         }
         true
     }

@@ -102,12 +102,10 @@ fn true_disk_is_not_refused(launch: &Launch, record: &Record) -> Verdict {
     })
 }
 
-/// A program that was launched before a recovery ended is pinned to the old identity.
+/// Manifests follow a recovery, so it excuses no refusal.
 fn is_the_meshs_doing(failure: &Answer, launch: &Launch, record: &Record) -> bool {
-    match failure.outcome() {
-        "wrong_mesh" => meets_a_recovery(launch, Some(failure), record),
-        other => other == "unavailable",
-    }
+    failure.outcome() == "unavailable"
+        && (!failure.tells_of_a_recovery() || meets_a_recovery(launch, Some(failure), record))
 }
 
 /// Whether a recovery overlaps the launch, up to `answer` or else to its end.
@@ -161,9 +159,10 @@ fn exit_code_fits(launch: &Launch, record: &Record) -> Verdict {
     let last = launch.answers().last().map(|(_, answer)| answer.outcome());
     let is_complete = last.is_some() && launch.calls.iter().all(|call| call.answer.is_some());
     let fits = match last {
+        _ if launch.answers().any(|(_, answer)| answer.tells_of_a_recovery()) => code == 3,
         Some("fenced") => code == 4,
         Some("unavailable") if launch.epoch().is_none() => code == 3,
-        Some(error) if DISK_REFUSALS.contains(&error) || error == "wrong_mesh" => code == 5,
+        Some(error) if DISK_REFUSALS.contains(&error) => code == 5,
         _ => is_complete && code == 0,
     };
     let was_killed = code == 1 && meets_a_recovery(launch, None, record);

@@ -5,6 +5,7 @@
 //! is recorded and judged. `OUTSIDE_SEED`, `OUTSIDE_VOLUMES` and `OUTSIDE_ROUNDS` shape the run.
 
 mod disks;
+mod fleet;
 mod forgeries;
 mod host;
 mod instance;
@@ -14,32 +15,53 @@ mod model;
 mod process;
 mod record;
 
+use fleet::Fleet;
 use host::Host;
-use mesh::{Fault, Mesh};
+use mesh::Mesh;
 use model::Program;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
-use record::Record;
+use record::{Record, Volume};
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 
 #[test]
 fn what_clients_see_keeps_every_promise_while_nodes_and_hosts_fail() {
-    let seed = setting("OUTSIDE_SEED", 1);
-    let (volumes, rounds) = (setting("OUTSIDE_VOLUMES", 6), setting("OUTSIDE_ROUNDS", 1));
-    assert!(volumes >= 4, "the forgeries need a volume of each program");
-    let site = tempfile::tempdir().unwrap();
-    let record = play(site.path(), StdRng::seed_from_u64(seed), volumes, rounds);
-    println!("seed {seed}: {:#?}", record.tally());
+    check(|site, mut dice| {
+        let mut mesh = Mesh::found(site, StdRng::seed_from_u64(dice.random()));
+        let programs = numbered([Program::Kv, Program::Limiter, Program::Kv, Program::Vault]);
+        let volumes = play(site, dice, programs, mesh::Fault::ALL, |fault| mesh.suffer(fault));
+        Record { volumes, outages: mesh.outages.clone(), recoveries: mesh.recoveries.clone() }
+    });
+}
+
+#[test]
+fn what_clients_see_keeps_every_promise_while_relays_fail_and_commands_are_cut_off() {
+    check(|site, mut dice| {
+        let mut fleet = Fleet::found(site, StdRng::seed_from_u64(dice.random()));
+        let programs = numbered([Program::Kv, Program::Limiter, Program::Sql, Program::Vault]);
+        for &(number, program) in &programs {
+            Host::volume_names(number).iter().for_each(|name| fleet.add_volume(name, program));
+        }
+        let volumes = play(site, dice, programs, fleet::Fault::ALL, |fault| fleet.suffer(fault));
+        Record { volumes, outages: fleet.outages.clone(), recoveries: fleet.recoveries.clone() }
+    });
+}
+
+fn check(run: impl FnOnce(&Path, StdRng) -> Record) {
+    let (seed, mut site) = (setting("OUTSIDE_SEED", 1), tempfile::tempdir().unwrap());
+    println!("seed {seed}, in {:?}, which is kept if the check fails", site.path());
+    site.disable_cleanup(true);
+    let record = run(site.path(), StdRng::seed_from_u64(seed));
+    println!("{:#?}", record.tally());
 
     let broken = judge::judge(&record);
-    let leaks = disks::holding(site.path(), model::CANARY);
-    if !broken.is_empty() || !leaks.is_empty() {
-        let first = &broken[..broken.len().min(20)];
-        panic!("in {:?}: {first:#?}; plain text in {leaks:?}", site.keep());
-    }
+    let (first, leaks) =
+        (&broken[..broken.len().min(20)], disks::holding(site.path(), model::CANARY));
+    assert!(first.is_empty() && leaks.is_empty(), "{first:#?}; plain text in {leaks:?}");
+    site.disable_cleanup(false);
     forgeries::assert_each_is_caught(record);
 }
 
@@ -47,14 +69,23 @@ fn setting(name: &str, default: u64) -> u64 {
     std::env::var(name).map_or(default, |text| text.parse().expect(name))
 }
 
-/// Each round has every fault of the mesh once. The hosts go on until the last is over.
-fn play(site: &Path, mut dice: StdRng, volumes: u64, rounds: u64) -> Record {
-    let mut mesh = Mesh::found(site, StdRng::seed_from_u64(dice.random()));
-    let programs = [Program::Kv, Program::Limiter, Program::Kv, Program::Vault].into_iter().cycle();
-    let hosts: Vec<Host> = (0..volumes)
-        .zip(programs)
-        .map(|(number, program)| Host::new(site, number, program, dice.random()))
-        .collect();
+/// Each volume's number and program.
+fn numbered(programs: [Program; 4]) -> Vec<(u64, Program)> {
+    let volumes = setting("OUTSIDE_VOLUMES", 6);
+    assert!(volumes >= 4, "the forgeries need a volume of each program");
+    (0..volumes).zip(programs.into_iter().cycle()).collect()
+}
+
+/// Each round has every fault once. The hosts go on until the last is over.
+fn play<F: Copy, const N: usize>(
+    site: &Path,
+    mut dice: StdRng,
+    programs: Vec<(u64, Program)>,
+    faults: [F; N],
+    mut suffer: impl FnMut(F),
+) -> Vec<Volume> {
+    let host = |(number, program)| Host::new(site, number, program, dice.random());
+    let hosts: Vec<Host> = programs.into_iter().map(host).collect();
     thread::scope(|scope| {
         // Dropped by a panic too, which an ordinary flag would outlast.
         let chaos = Arc::new(());
@@ -63,13 +94,12 @@ fn play(site: &Path, mut dice: StdRng, volumes: u64, rounds: u64) -> Record {
             scope.spawn(move || host.run(|| chaos.strong_count() > 0))
         };
         let hosts: Vec<_> = hosts.into_iter().map(drive).collect();
-        for _ in 0..rounds {
-            let mut faults = Fault::ALL;
+        for _ in 0..setting("OUTSIDE_ROUNDS", 1) {
+            let mut faults = faults;
             faults.shuffle(&mut dice);
-            faults.into_iter().for_each(|fault| mesh.suffer(fault));
+            faults.into_iter().for_each(&mut suffer);
         }
         drop(chaos);
-        let volumes = hosts.into_iter().map(|host| host.join().unwrap()).collect();
-        Record { volumes, outages: mesh.outages.clone(), recoveries: mesh.recoveries.clone() }
+        hosts.into_iter().map(|host| host.join().unwrap()).collect()
     })
 }

@@ -14,7 +14,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 /// Longer than the programs' timeout.
-const OUTAGE: Duration = Duration::from_millis(2500);
+pub const OUTAGE: Duration = Duration::from_millis(2500);
 
 #[derive(Debug, Clone, Copy)]
 pub enum Fault {

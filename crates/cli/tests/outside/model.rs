@@ -16,6 +16,7 @@ pub enum Program {
     Kv,
     Limiter,
     Vault,
+    Sql,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -35,14 +36,22 @@ pub enum Request {
     Sign(u64),
     Describe(u64),
     DeleteKey(u64),
+    CreateTable,
+    /// One statement sets this many rows, from the first on, to the serial number.
+    SetRows {
+        rows: u64,
+        serial: u64,
+    },
+    SelectRows,
 }
 
-/// A value's serial and width, the attempts left, or whether a signing key is alive.
+/// A value's serial and width, the attempts left, whether a signing key is alive, or a table.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Item {
     Value(u64, usize),
     Attempts(u64),
     Key { alive: bool },
+    Table([Option<u64>; KV_KEYS as usize]),
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,6 +63,7 @@ impl Program {
             Self::Kv => "kv",
             Self::Limiter => "limiter",
             Self::Vault => "vault",
+            Self::Sql => "sql",
         }
     }
 
@@ -64,6 +74,7 @@ impl Program {
             Self::Kv => (0..KV_KEYS).map(Request::Get).collect(),
             Self::Limiter => vec![Request::Enrol, Request::Remaining],
             Self::Vault => (spell.saturating_sub(2)..spell + 4).map(Request::Sign).collect(),
+            Self::Sql => vec![Request::CreateTable, Request::SelectRows],
         }
     }
 
@@ -73,6 +84,7 @@ impl Program {
             Self::Kv => Request::Put { key: 0, serial, width: 0 },
             Self::Limiter => Request::GuessWrong,
             Self::Vault => Request::CreateKey(u64::MAX - serial),
+            Self::Sql => Request::SetRows { rows: 1, serial },
         }
     }
 
@@ -90,6 +102,8 @@ impl Program {
             (Self::Vault, 0) => Request::DeleteKey(signer),
             (Self::Vault, 1..6) => Request::CreateKey(signer),
             (Self::Vault, _) => Request::Sign(signer),
+            (Self::Sql, 0..24) => Request::SetRows { rows: key + 1, serial },
+            (Self::Sql, _) => Request::SelectRows,
         }
     }
 }
@@ -97,7 +111,20 @@ impl Program {
 impl Request {
     pub fn json(self) -> Value {
         let name = |key: u64| format!("{CANARY}-{key}");
+        let sql = |sql: &str| json!({"op": "execute", "sql": sql});
         match self {
+            Self::CreateTable => {
+                sql("CREATE TABLE IF NOT EXISTS t (key INTEGER PRIMARY KEY, serial, filler)")
+            }
+            // Each row fills a page, so that a commit that is kept in part would show.
+            Self::SetRows { rows, serial } => {
+                let row = |key| format!("({key}, {serial}, printf('%3000s', '{CANARY}'))");
+                sql(&format!(
+                    "REPLACE INTO t VALUES {}",
+                    Vec::from_iter((0..rows).map(row)).join(",")
+                ))
+            }
+            Self::SelectRows => sql("SELECT serial FROM t ORDER BY key"),
             Self::Put { key, serial, width } => {
                 json!({"op": "put", "key": name(key), "value": text(serial, width)})
             }
@@ -128,6 +155,7 @@ impl State {
             Request::CreateKey(key) | Request::DeleteKey(key) => key,
             Request::Sign(key) | Request::Describe(key) => key,
             Request::Enrol | Request::GuessWrong | Request::Remaining => 0,
+            Request::CreateTable | Request::SetRows { .. } | Request::SelectRows => 0,
         };
         let held = self.0.remove(&key);
         let attempts = |left| (Some(Item::Attempts(left)), json!({"remaining": left}));
@@ -145,6 +173,14 @@ impl State {
             (Request::Sign(_), Some(Item::Key { alive: true })) => (held, ok),
             (Request::Describe(_), Some(Item::Key { alive })) => (held, json!({"deleted": !alive})),
             (Request::DeleteKey(_), Some(_)) => (Some(Item::Key { alive: false }), ok),
+            (Request::CreateTable, _) => (held.or(Some(Item::Table(Default::default()))), ok),
+            (Request::SetRows { rows, serial }, Some(Item::Table(mut table))) => {
+                table[..rows as usize].fill(Some(serial));
+                (Some(Item::Table(table)), ok)
+            }
+            (Request::SelectRows, Some(Item::Table(table))) => {
+                (held, json!({"rows": Vec::from_iter(table.into_iter().flatten().map(|it| [it]))}))
+            }
             _ => (held, no),
         };
         self.0.extend(kept.map(|item| (key, item)));

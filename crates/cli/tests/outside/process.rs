@@ -45,8 +45,19 @@ pub struct Target {
 impl Target {
     /// Takes the `pid` field of a status or a boot's line. Gives nothing if it has already gone.
     pub fn named_in(json: &Value) -> Option<Self> {
-        let pid = Pid::from_raw(json["pid"].as_i64()?.try_into().ok()?)?;
+        Self::with_pid(json["pid"].as_i64()?)
+    }
+
+    pub fn with_pid(pid: i64) -> Option<Self> {
+        let pid = Pid::from_raw(pid.try_into().ok()?)?;
         Some(Self { pid, handle: pidfd_open(pid, PidfdFlags::empty()).ok()? })
+    }
+
+    /// The end of its line of children, if it has a child.
+    pub fn last_descendant(&self) -> Option<Self> {
+        let children = self.read_each_thread("children").collect::<String>();
+        let child = Self::with_pid(children.split(' ').next()?.parse().ok()?)?;
+        child.last_descendant().or(Some(child))
     }
 
     pub fn kill(&self) {
@@ -66,9 +77,12 @@ impl Target {
     }
 
     fn is_still(&self) -> bool {
+        self.read_each_thread("stat").all(|stat| stat.contains(") T ") || stat.contains(") Z "))
+    }
+
+    fn read_each_thread(&self, file: &str) -> impl Iterator<Item = String> {
         let threads = std::fs::read_dir(format!("/proc/{}/task", self.pid.as_raw_nonzero()));
-        let mut stats = (threads.into_iter().flatten().flatten())
-            .filter_map(|thread| std::fs::read_to_string(thread.path().join("stat")).ok());
-        stats.all(|stat| stat.contains(") T ") || stat.contains(") Z "))
+        (threads.into_iter().flatten().flatten())
+            .filter_map(move |thread| std::fs::read_to_string(thread.path().join(file)).ok())
     }
 }

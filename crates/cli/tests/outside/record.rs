@@ -14,7 +14,7 @@ pub struct Record {
     pub volumes: Vec<Volume>,
     /// Spans in which a majority of the nodes was surely frozen or dead.
     pub outages: Vec<Range<Instant>>,
-    /// Spans from a stop of the whole mesh until it was ready under its new identity.
+    /// Spans from a stop of a whole cell until it was ready under its new identity.
     pub recoveries: Vec<Range<Instant>>,
 }
 
@@ -41,6 +41,8 @@ pub struct Launch {
     pub started: Instant,
     pub boot: Option<Answer>,
     pub calls: Vec<Call>,
+    /// A line that no request asked for.
+    pub last_words: Option<Answer>,
     pub ended: Instant,
     /// Nothing if the host killed it.
     pub exit_code: Option<i32>,
@@ -70,6 +72,11 @@ impl Answer {
         matches!(self.outcome(), "ok" | "bad_request")
     }
 
+    pub fn tells_of_a_recovery(&self) -> bool {
+        let message = self.json["message"].as_str().unwrap_or_default();
+        self.outcome() == "unavailable" && message.contains("recovered")
+    }
+
     pub fn counter(&self) -> Option<u64> {
         self.json["counter"].as_u64()
     }
@@ -90,7 +97,8 @@ impl Launch {
     /// The boot and each answered call, with the time at which it was asked for.
     pub fn answers(&self) -> impl Iterator<Item = (Instant, &Answer)> {
         let calls = self.calls.iter().filter_map(|call| Some((call.sent, call.answer.as_ref()?)));
-        self.boot.iter().map(|boot| (self.started, boot)).chain(calls)
+        let unasked = self.last_words.iter().map(|line| (line.at, line));
+        self.boot.iter().map(|boot| (self.started, boot)).chain(calls).chain(unasked)
     }
 }
 

@@ -1,0 +1,313 @@
+//! Two cells, two gateways and a host, set up as the manual says, and what their operator does.
+//!
+//! Each of the operator's longer commands is killed at a random moment, and then repeated or
+//! abandoned. Meanwhile the manifests stay as they were first signed.
+
+use crate::model::Program;
+use crate::process::{Owned, Target, tallyguard, until};
+use rand::Rng;
+use rand::rngs::StdRng;
+use serde_json::Value;
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+const CELLS: [&str; 2] = ["a", "b"];
+/// Three vote, and one is a spare.
+const SEATS: usize = 4;
+const GATEWAY_PORTS: [u16; 2] = [7001, 7002];
+
+#[derive(Debug, Clone, Copy)]
+pub enum Fault {
+    KillGateway,
+    FreezeGateway,
+    KillAgent,
+    LoseAVoterToTheSpare,
+    FreezeMajorities,
+    RevokeAStranger,
+    MoveAndKillTheLeader,
+    RecoverTheSourceOfAMove,
+    RecoverTheDestinationOfAMove,
+    HaltASurvivorAndRecover,
+    AbandonARecovery,
+}
+
+impl Fault {
+    pub const ALL: [Self; 11] = [
+        Self::KillGateway,
+        Self::FreezeGateway,
+        Self::KillAgent,
+        Self::LoseAVoterToTheSpare,
+        Self::FreezeMajorities,
+        Self::RevokeAStranger,
+        Self::MoveAndKillTheLeader,
+        Self::RecoverTheSourceOfAMove,
+        Self::RecoverTheDestinationOfAMove,
+        Self::HaltASurvivorAndRecover,
+        Self::AbandonARecovery,
+    ];
+}
+
+pub struct Fleet {
+    site: PathBuf,
+    /// A loopback address that no other test has.
+    address: String,
+    dice: StdRng,
+    services: BTreeMap<String, Owned>,
+    /// The cell that keeps the volumes, and the other.
+    cells: [&'static str; 2],
+    pub outages: Vec<Range<Instant>>,
+    pub recoveries: Vec<Range<Instant>>,
+}
+
+impl Fleet {
+    pub fn found(site: &Path, dice: StdRng) -> Self {
+        let [_, high, middle, low] = std::process::id().to_be_bytes();
+        let (site, address) = (site.into(), format!("127.{}.{middle}.{low}", 128 + high));
+        let (services, outages, recoveries) = Default::default();
+        let mut fleet = Self { site, address, dice, services, cells: CELLS, outages, recoveries };
+        fleet.run("root new root.key");
+        fleet.run("machine new-root platform.key");
+        fleet.run("init --threshold 1 --root root.key.pub --platform-root platform.key.pub");
+        fleet.run("signer new signing.key --serial 1");
+        fleet.run("root sign signing.key.delegation --key root.key --yes");
+        fs::write(fleet.site.join("mesh/tallyguard.toml"), fleet.config()).unwrap();
+        for machine in CELLS.into_iter().flat_map(machines).chain(["host".into()]) {
+            fleet.enrol(&machine);
+            let words = format!("platform --kill-enclaves-on-exit --secrets {machine}.secrets");
+            fleet.start(&format!("platform-{machine}"), &words);
+        }
+        for cell in CELLS {
+            let image = env!("CARGO_BIN_EXE_tallyguard-node");
+            fleet.run(&format!("cell define --cell {cell} --voters 3"));
+            fleet.run(&format!("manifest node --cell {cell} --security-version 1 --image {image}"));
+            machines(cell).for_each(|machine| fleet.start_node(&machine, "found"));
+            fleet.run(&format!("cell propose --cell {cell}"));
+            fleet.sign_proposal(cell);
+            let install = format!("cell install --cell {cell}");
+            fleet.cut_off(&install, |_| ());
+            fleet.run(&install);
+        }
+        GATEWAY_PORTS.into_iter().for_each(|port| fleet.start_gateway(port));
+        fleet.start("agent", "agent");
+        fleet.run("status --wait --timeout 90");
+        fleet
+    }
+
+    fn config(&self) -> String {
+        let at = |port: usize| format!("\"{}:{port}\"", self.address);
+        let gateways = GATEWAY_PORTS.map(|port| at(port.into())).join(", ");
+        let agent = at(7000);
+        let mut config =
+            format!("machine = \"host\"\ngateways = [{gateways}]\n[agent]\nlisten = {agent}\n");
+        for (cell, first_port) in CELLS.into_iter().zip([7100, 7200]) {
+            config += &format!("[[cell]]\nname = \"{cell}\"\n");
+            for (id, machine) in machines(cell).enumerate() {
+                let [client, peer, metrics] = [0, 10, 20].map(|kind| at(first_port + kind + id));
+                config += &format!(
+                    "[[cell.seat]]\nid = {id}\nmachine = \"{machine}\"\nzone = \"zone-{id}\"\n\
+                     client = {client}\npeer = {peer}\nmetrics = {metrics}\n"
+                );
+            }
+        }
+        config
+    }
+
+    /// Signs a new volume's one manifest, and includes the volume in every move.
+    pub fn add_volume(&self, name: &str, program: Program) {
+        let (program, image) = (program.name(), env!("CARGO_BIN_EXE_tallyguard"));
+        self.run(&format!(
+            "manifest program --new --cell {} --name {program} --security-version 1 \
+             --volume {name} --out manifests --image {image} -- enclave {program}",
+            self.cells[0]
+        ));
+        let list = self.site.join("volumes.txt");
+        fs::write(&list, fs::read_to_string(&list).unwrap_or_default() + name + "\n").unwrap();
+    }
+
+    /// Returns once both cells are healthy again.
+    pub fn suffer(&mut self, fault: Fault) {
+        self.dawdle(1000);
+        println!("{fault:?}");
+        let ([home, other], port) = (self.cells, GATEWAY_PORTS[self.dice.random_range(0..2)]);
+        let voters = self.voters(home);
+        match fault {
+            Fault::KillGateway => {
+                self.services.remove(&format!("gateway-{port}"));
+                self.dawdle(1000);
+                self.start_gateway(port);
+            }
+            Fault::FreezeGateway => {
+                let gateway = self.service(&format!("gateway-{port}"));
+                gateway.freeze();
+                self.dawdle(2000);
+                gateway.thaw();
+            }
+            Fault::KillAgent => self.start("agent", "agent"),
+            Fault::LoseAVoterToTheSpare => {
+                let lost = &voters[self.dice.random_range(0..3)];
+                self.stop_node(lost);
+                until("the spare votes", || {
+                    Some(()).filter(|()| !self.voters(home).contains(lost))
+                });
+                self.start_node(lost, "join");
+            }
+            Fault::FreezeMajorities => {
+                let others = self.voters(other);
+                let majorities = voters[1..].iter().chain(&others[..2]);
+                let frozen: Vec<_> = majorities.filter_map(|it| self.enclave(it)).collect();
+                assert_eq!(frozen.len(), 4);
+                frozen.iter().for_each(Target::freeze);
+                let from = Instant::now();
+                std::thread::sleep(crate::mesh::OUTAGE);
+                self.outages.push(from..Instant::now());
+                frozen.iter().for_each(Target::thaw);
+            }
+            Fault::RevokeAStranger => {
+                let machine = format!("stranger-{}", self.dice.random::<u32>());
+                self.enrol(&machine);
+                let order = format!("order revoke-machine {machine} --yes");
+                self.cut_off(&order, |fleet| fleet.start_node(&voters[0], "join"));
+                self.run(&order);
+            }
+            Fault::MoveAndKillTheLeader => {
+                self.move_volumes(|fleet| fleet.start_node(&voters[0], "join"));
+            }
+            Fault::RecoverTheSourceOfAMove => self.move_volumes(|it| it.recover(home, 0)),
+            Fault::RecoverTheDestinationOfAMove => self.move_volumes(|it| it.recover(other, 0)),
+            Fault::HaltASurvivorAndRecover => {
+                let survivor = &voters[self.dice.random_range(0..3)];
+                machines(home).filter(|it| it != survivor).for_each(|it| self.stop_node(&it));
+                let halt = format!("recover halt --cell {home} --timeout 1");
+                self.command(&halt).output().unwrap();
+                self.recover(home, 0);
+            }
+            Fault::AbandonARecovery => self.recover(home, 2),
+        }
+        self.run("status --wait --timeout 90");
+    }
+
+    fn move_volumes(&mut self, mishap: impl FnOnce(&mut Self)) {
+        let order = format!("order move --volumes volumes.txt --to {}", self.cells[1]);
+        self.cut_off(&order, mishap);
+        self.run(&order);
+        self.cells.reverse();
+    }
+
+    /// Cuts the cell's power, gives up on this many recoveries, and sees the next one through.
+    fn recover(&mut self, cell: &str, abandoned: usize) {
+        let (began, apply) = (Instant::now(), format!("recover apply --cell {cell}"));
+        for _ in 0..=abandoned {
+            let enclaves: Vec<_> = machines(cell).filter_map(|it| self.enclave(&it)).collect();
+            enclaves.iter().for_each(Target::freeze);
+            machines(cell).for_each(|machine| self.stop_node(&machine));
+            machines(cell).for_each(|machine| self.start_node(&machine, "recover"));
+            self.run(&format!("recover plan --cell {cell}"));
+            self.sign_proposal(cell);
+            self.cut_off(&apply, |_| ());
+        }
+        self.run(&apply);
+        self.recoveries.push(began..Instant::now());
+    }
+
+    /// Starts a command, lets `mishap` happen at a random step of it, and kills it.
+    fn cut_off(&mut self, words: &str, mishap: impl FnOnce(&mut Self)) {
+        let mut command = self.command(words);
+        let command = Owned(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+        let span = 8 << self.dice.random_range(0..7);
+        self.dawdle(span);
+        drop(command);
+        mishap(self);
+    }
+
+    /// The machines of the cell's voters, the leader's first.
+    fn voters(&self, cell: &str) -> Vec<String> {
+        until("the cell has three voters", || {
+            let status: Value = serde_json::from_str(&self.run("status --json")).unwrap();
+            let nodes = status["nodes"].as_array().unwrap().iter();
+            let mut voters: Vec<_> =
+                nodes.filter(|it| it["cell"] == cell && it["state"] == "voter").collect();
+            voters.sort_by_key(|node| node["leader"] != true);
+            let machine = |node: &&Value| format!("{cell}-{}", node["seat"]);
+            (voters.len() == 3).then(|| voters.iter().map(machine).collect())
+        })
+    }
+
+    /// The node that runs on this machine, which is its platform's one child.
+    fn enclave(&self, machine: &str) -> Option<Target> {
+        self.service(&format!("platform-{machine}")).last_descendant()
+    }
+
+    fn stop_node(&mut self, machine: &str) {
+        let enclave = self.enclave(machine);
+        self.services.remove(machine);
+        enclave.iter().for_each(Target::kill);
+        until("the node has gone", || self.enclave(machine).is_none().then_some(()));
+    }
+
+    fn start_node(&mut self, machine: &str, purpose: &str) {
+        self.stop_node(machine);
+        let words = format!("node --machine {machine} --data-dir {machine}.data --start {purpose}");
+        self.start(machine, &words);
+    }
+
+    fn start_gateway(&mut self, port: u16) {
+        let words = format!("gateway --listen {}:{port}", self.address);
+        self.start(&format!("gateway-{port}"), &words);
+    }
+
+    /// Kills the service if it runs, and starts it.
+    fn start(&mut self, name: &str, words: &str) {
+        self.services.remove(name);
+        let log = self.site.join(format!("{name}.log"));
+        let stderr = File::options().create(true).append(true).open(&log).unwrap();
+        let mut service =
+            Owned(self.command(words).stdout(Stdio::piped()).stderr(stderr).spawn().unwrap());
+        let mut lines = BufReader::new(service.0.stdout.as_mut().unwrap()).lines();
+        let is_ready = lines.any(|line| line.unwrap().starts_with("ready"));
+        assert!(is_ready, "{words}: {}", fs::read_to_string(log).unwrap());
+        self.services.insert(name.into(), service);
+    }
+
+    fn service(&self, name: &str) -> Target {
+        Target::with_pid(self.services[name].0.id().into()).unwrap()
+    }
+
+    fn enrol(&self, machine: &str) {
+        self.run(&format!(
+            "machine enrol {machine} --platform-root platform.key --out {machine}.secrets"
+        ));
+    }
+
+    fn sign_proposal(&self, cell: &str) {
+        self.run(&format!("root sign mesh/cells/{cell}/proposal.json --key root.key --yes"));
+    }
+
+    #[track_caller]
+    fn run(&self, words: &str) -> String {
+        let output = self.command(words).output().unwrap();
+        let [stdout, stderr] =
+            [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+        assert!(output.status.success(), "{words}: {stdout}{stderr}");
+        stdout
+    }
+
+    fn command(&self, words: &str) -> Command {
+        let mut command = tallyguard(&words.split(' ').collect::<Vec<_>>());
+        command.envs([("TALLYGUARD_MESH", "mesh"), ("TALLYGUARD_SIGNING_KEY", "signing.key")]);
+        command.current_dir(&self.site).stdin(Stdio::null());
+        command
+    }
+
+    fn dawdle(&mut self, most_millis: u64) {
+        std::thread::sleep(Duration::from_millis(self.dice.random_range(0..most_millis)));
+    }
+}
+
+fn machines(cell: &str) -> impl Iterator<Item = String> {
+    (0..SEATS).map(move |seat| format!("{cell}-{seat}"))
+}
