@@ -2,7 +2,7 @@
 //! the same process. An idle agent costs no time between its probes.
 
 use crate::Upstreams;
-use crate::net::{Downlinks, Scratch, Uplinked};
+use crate::net::{Downlinks, Uplinked};
 use crate::relay::{ClientId, Counts, Violation};
 use crate::settings::MAX_UPSTREAMS;
 use mio::Registry;
@@ -10,6 +10,7 @@ use mio::event::Event;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::time::Instant;
+use tallyguard_io::ReadBuffer;
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
 
@@ -47,7 +48,7 @@ pub struct Agents {
     agents: Vec<Agent>,
     registry: Registry,
     first_token: usize,
-    scratch: Scratch,
+    buffer: ReadBuffer,
     alarms: BinaryHeap<Reverse<(Instant, AgentId)>>,
     /// Agents that need a turn.
     awake: Vec<AgentId>,
@@ -66,7 +67,7 @@ impl Agents {
             agents: Vec::new(),
             registry,
             first_token,
-            scratch: Scratch::new(READ_SIZE),
+            buffer: crate::net::read_buffer(READ_SIZE),
             alarms: BinaryHeap::new(),
             awake: Vec::new(),
             touched: Vec::new(),
@@ -134,7 +135,7 @@ impl Agents {
         while let Some(id) = self.awake.pop() {
             let mut down =
                 Callback(|program, parcel: Parcel| deliver(id, program, parcel), Vec::new());
-            self.agents[id].uplinked.turn(now, &mut self.scratch, &self.registry, &mut down);
+            self.agents[id].uplinked.turn(now, &mut self.buffer, &self.registry, &mut down);
             self.notices.extend(down.1.into_iter().map(|(route, notice)| ((id, route), notice)));
             self.agents[id].awake = false;
             self.touch(id);

@@ -1,7 +1,7 @@
 //! One relay on one thread, for clients that connect over TCP.
 
 use crate::monitor::Monitor;
-use crate::net::{self, Broken, Clients, Scratch, Uplinked};
+use crate::net::{self, Broken, Clients, Uplinked};
 use crate::relay::ClientId;
 use crate::settings::MAX_UPSTREAMS;
 use crate::{RelayError, RelaySettings, Upstreams};
@@ -11,6 +11,7 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
+use tallyguard_io::ReadBuffer;
 
 const LISTENER: Token = Token(MAX_UPSTREAMS);
 const STOP: Token = Token(MAX_UPSTREAMS + 1);
@@ -42,8 +43,8 @@ pub struct Server {
     accept_at: Option<Instant>,
     clients: Clients,
     uplinked: Uplinked,
-    upstream_scratch: Scratch,
-    client_scratch: Scratch,
+    upstream_buffer: ReadBuffer,
+    client_buffer: ReadBuffer,
 }
 
 impl Server {
@@ -69,8 +70,8 @@ impl Server {
             accept_at: None,
             clients: Clients::new(FIRST_CLIENT, limit - reserved),
             uplinked: Uplinked::new(&upstreams, rand::random(), 0),
-            upstream_scratch: Scratch::new(UPSTREAM_READ),
-            client_scratch: Scratch::new(CLIENT_READ),
+            upstream_buffer: net::read_buffer(UPSTREAM_READ),
+            client_buffer: net::read_buffer(CLIENT_READ),
         })
     }
 
@@ -123,15 +124,13 @@ impl Server {
 
     fn turn(&mut self, now: Instant) {
         let registry = self.poll.registry();
-        self.uplinked.turn(now, &mut self.upstream_scratch, registry, &mut self.clients);
-        for _ in 0..self.clients.start_round(now) {
-            self.read_next_client(now);
-        }
+        self.uplinked.turn(now, &mut self.upstream_buffer, registry, &mut self.clients);
+        self.read_clients(now);
         self.uplinked.flush(now);
         if self.accept_at.is_some_and(|at| at <= now) {
             self.accept(now);
         }
-        for (id, why) in self.clients.flush() {
+        while let Some((id, why)) = self.clients.flush_until_broken() {
             self.drop_client(id, &why);
         }
         if let Some(monitor) = &self.monitor {
@@ -139,16 +138,16 @@ impl Server {
         }
     }
 
-    fn read_next_client(&mut self, now: Instant) {
-        let Some((id, read)) = self.clients.read_next(&mut self.client_scratch, now) else {
-            return;
-        };
-        let (relay, mut wiring) = self.uplinked.wired(self.poll.registry(), &mut self.clients);
-        let outcome = read.and_then(|mut parcels| {
-            Ok(parcels.try_for_each(|parcel| relay.client_sent(id, parcel, now, &mut wiring))?)
-        });
-        if let Err(why) = outcome {
-            self.drop_client(id, &why);
+    fn read_clients(&mut self, now: Instant) {
+        while let Some((id, read)) = self.clients.read_next(&mut self.client_buffer, now) {
+            let (relay, mut wiring) = self.uplinked.wired(self.poll.registry(), &mut self.clients);
+            let outcome = read.and_then(|mut parcels| {
+                Ok(parcels
+                    .try_for_each(|parcel| relay.client_sent(id, parcel, now, &mut wiring))?)
+            });
+            if let Err(why) = outcome {
+                self.drop_client(id, &why);
+            }
         }
     }
 

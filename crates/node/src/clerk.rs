@@ -5,6 +5,7 @@ use crate::door::{Doors, Sender, Ticket};
 use slab::Slab;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
+use tallyguard_io::RateLimit;
 use tallyguard_mesh::Node;
 use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::wire;
@@ -27,16 +28,25 @@ pub struct AdminCall {
 }
 
 /// The doors' budgets bound what is held here.
-#[derive(Default)]
 pub struct Clerk {
     queue: VecDeque<AdminCall>,
     awaiting_reply: Slab<(u16, Sender)>,
-    rest_until: Option<Instant>,
+    limit: RateLimit,
     /// A program's request has come since the last admin request was served.
     pub programs_are_active: bool,
 }
 
 impl Clerk {
+    pub fn new() -> Self {
+        let limit = RateLimit::new(CREDIT, Instant::now());
+        Self {
+            queue: VecDeque::new(),
+            awaiting_reply: Slab::new(),
+            limit,
+            programs_are_active: false,
+        }
+    }
+
     pub fn enqueue(&mut self, call: AdminCall) {
         self.queue.push_back(call);
     }
@@ -44,8 +54,9 @@ impl Clerk {
     pub fn serve(&mut self, node: &mut Node<Ticket>, doors: &mut Doors) {
         while !self.queue.is_empty() {
             let started = Instant::now();
-            let rested = self.rest_until.map_or(started, |until| until.max(started));
-            let Some(call) = self.queue.pop_front_if(|_| rested - started < CREDIT) else { return };
+            let Some(call) = self.queue.pop_front_if(|_| !self.limit.is_exceeded(started)) else {
+                return;
+            };
             let ticket = self.awaiting_reply.insert((call.door, call.from)) as u64;
             match wire::ADMIN.decode(&call.body) {
                 Ok(request) => node.admin(request, ticket),
@@ -54,7 +65,7 @@ impl Clerk {
             let cost = started.elapsed().min(MAX_COST) + LATER_COST;
             let is_shared = std::mem::take(&mut self.programs_are_active);
             let factor = if is_shared { REST_FACTOR } else { IDLE_REST_FACTOR };
-            self.rest_until = Some(rested + cost * factor);
+            self.limit.charge(cost * factor, started);
         }
     }
 

@@ -1,5 +1,6 @@
 //! From the host's settings to a running node.
 
+use crate::clerk::Clerk;
 use crate::courier::Courier;
 use crate::disk::{self, AfterSync, Disk};
 use crate::door::{Doors, Sizes};
@@ -132,7 +133,7 @@ fn run(after_sync: AfterSync, enclave: Enclave) -> Result<ExitReason, Failure> {
         peers: Peers::new(mailbox.clone()),
         peer_port: Some(PeerPort { listener: peer, addresses: peers }),
         courier: Courier::new(mailbox.clone()),
-        clerk: Default::default(),
+        clerk: Clerk::new(),
         card: None,
         node,
         credentials,

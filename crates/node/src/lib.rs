@@ -26,7 +26,6 @@ mod launch;
 pub mod log;
 mod mailbox;
 mod monitor;
-mod net;
 pub mod peers;
 mod stored_logs;
 mod threads;

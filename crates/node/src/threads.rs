@@ -2,17 +2,7 @@
 
 use std::io;
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::thread::JoinHandle;
-
-/// It fails at a limit on threads or memory, which all of a cell's machines may reach together.
-/// So once the node holds state, the caller must do without the thread, or try again later.
-pub fn spawn<T: Send + 'static>(
-    name: &str,
-    work: impl FnOnce() -> T + Send + 'static,
-) -> io::Result<JoinHandle<T>> {
-    let thread = std::thread::Builder::new().name(name.into()).spawn(work);
-    thread.map_err(|why| io::Error::new(why.kind(), format!("cannot start thread {name:?}: {why}")))
-}
+pub use tallyguard_io::spawn;
 
 /// Starts a thread whose failure ends the process: a node must not limp on without a part.
 pub fn spawn_vital(

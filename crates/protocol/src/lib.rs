@@ -12,6 +12,7 @@ pub mod activation;
 pub mod admin;
 pub mod authority;
 pub mod cell;
+pub mod cipher;
 mod delegation_wire;
 pub mod disk;
 pub mod event;

@@ -123,6 +123,12 @@ impl<'a> Parcel<'a> {
         out[start + 2..start + 6].copy_from_slice(&length.to_le_bytes());
     }
 
+    /// The length of the parcel that `start` begins, header and all, once the header has arrived.
+    pub fn length(start: &[u8]) -> Option<usize> {
+        let header = start.first_chunk::<HEADER_LEN>()?;
+        Some(HEADER_LEN + u32::from_le_bytes(prefix(&header[2..])) as usize)
+    }
+
     /// Takes one parcel off the front of `input`, or none if it has not all arrived.
     pub fn read(input: &mut &'a [u8]) -> Result<Option<Self>, Malformed> {
         let Some((header, rest)) = input.split_first_chunk::<HEADER_LEN>() else { return Ok(None) };

@@ -6,6 +6,7 @@
 
 use crate::relay::weight;
 use std::time::{Duration, Instant};
+use tallyguard_io::RateLimit;
 use tallyguard_protocol::parcel::{Kind, Parcel};
 
 /// What a request costs, so 500 a second may go unanswered for ever.
@@ -15,29 +16,28 @@ const CREDIT: Duration = PRICE.saturating_mul(1024);
 /// A new link has less, or reconnecting would pay.
 const FIRST_CREDIT: Duration = PRICE.saturating_mul(128);
 
-pub(super) struct Allowance {
-    /// When the passing of time will have paid for all that was charged.
-    paid_at: Instant,
-}
+pub(super) struct Allowance(RateLimit);
 
 impl Allowance {
     pub fn new(now: Instant) -> Self {
-        Self { paid_at: now + (CREDIT - FIRST_CREDIT) }
+        let mut limit = RateLimit::new(CREDIT, now);
+        limit.charge(CREDIT - FIRST_CREDIT, now);
+        Self(limit)
     }
 
     pub fn charge(&mut self, parcel: Parcel, now: Instant) {
-        self.paid_at = self.paid_at.max(now) + price(parcel);
+        self.0.charge(price(parcel), now);
     }
 
     /// A welcome is longer than its hello, and a reply weighs what a request does.
     pub fn refund(&mut self, response: Parcel) {
         if matches!(response.kind, Kind::Reply | Kind::Welcome) {
-            self.paid_at = self.paid_at.checked_sub(price(response)).unwrap_or(self.paid_at);
+            self.0.refund(price(response));
         }
     }
 
     pub fn is_spent(&self, now: Instant) -> bool {
-        self.paid_at > now + CREDIT
+        self.0.is_exceeded(now)
     }
 }
 

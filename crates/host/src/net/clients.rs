@@ -1,26 +1,22 @@
 //! The TCP links that clients have opened to a relay.
 
 use super::allowance::Allowance;
-use super::stream::Parcels;
-use super::{Broken, Downlinks, Scratch, Stream};
+use super::{Broken, Downlinks, check_flush, register};
 use crate::RelayError;
 use crate::monitor::ClientCounts;
 use crate::relay::ClientId;
+use mio::Registry;
 use mio::event::Event;
 use mio::net::TcpStream;
-use mio::{Registry, Token};
 use rustix::net::sockopt;
-use slab::Slab;
-use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
+use tallyguard_io::{ClientTable, MAX_UNSENT, Parcels, ReadBuffer};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
 use tallyguard_protocol::wire;
 
-/// A client that leaves this much unread, on top of the kernel's buffers, is dropped.
-const MOST_BACKLOG: usize = 256 << 10;
 /// Frees the links of hosts that lost power.
 const KEEPALIVE_AFTER: Duration = Duration::from_secs(60);
 /// How often a muted client's allowance is looked at again.
@@ -31,20 +27,14 @@ pub(crate) fn listen(address: &str) -> Result<std::net::TcpListener, RelayError>
     listen().map_err(|cause| RelayError::Listen { address: address.to_owned(), cause })
 }
 
-struct Client {
-    stream: Stream,
+struct ClientState {
     peer: SocketAddr,
     allowance: Allowance,
-    /// It has more to read, and so is among the readable or the muted.
-    queued: bool,
 }
 
+/// The relay knows each client by its slot in the table.
 pub(crate) struct Clients {
-    clients: Slab<Client>,
-    first_token: usize,
-    readable: VecDeque<ClientId>,
-    muted: VecDeque<(Instant, ClientId)>,
-    unflushed: Vec<ClientId>,
+    table: ClientTable<ClientState>,
     capacity: usize,
     cut: u64,
     refused: u64,
@@ -52,16 +42,7 @@ pub(crate) struct Clients {
 
 impl Clients {
     pub fn new(first_token: usize, capacity: usize) -> Self {
-        Self {
-            clients: Slab::new(),
-            first_token,
-            readable: VecDeque::new(),
-            muted: VecDeque::new(),
-            unflushed: Vec::new(),
-            capacity,
-            cut: 0,
-            refused: 0,
-        }
+        Self { table: ClientTable::new(first_token), capacity, cut: 0, refused: 0 }
     }
 
     /// Returns none, and closes the socket, if there is no room for another client.
@@ -71,7 +52,7 @@ impl Clients {
         peer: SocketAddr,
         registry: &Registry,
     ) -> io::Result<Option<ClientId>> {
-        if self.clients.len() >= self.capacity {
+        if self.table.count() >= self.capacity {
             self.refused += 1;
             if self.refused.is_power_of_two() {
                 let Self { capacity, refused, .. } = self;
@@ -85,88 +66,67 @@ impl Clients {
         }
         sockopt::set_socket_keepalive(&socket, true)?;
         sockopt::set_tcp_keepidle(&socket, KEEPALIVE_AFTER)?;
-        let token = Token(self.first_token + self.clients.vacant_key());
-        let stream = Stream::new(socket, registry, token)?;
-        let allowance = Allowance::new(Instant::now());
-        Ok(Some(self.clients.insert(Client { stream, peer, allowance, queued: false })))
+        let state = ClientState { peer, allowance: Allowance::new(Instant::now()) };
+        Ok(Some(self.table.add(state, |token| register(socket, registry, token))?.slot))
     }
 
     pub fn remove(&mut self, id: ClientId, why: &Broken) {
-        let client = self.clients.remove(id);
-        if client.queued {
-            self.readable.retain(|&other| other != id);
-            self.muted.retain(|&(_, other)| other != id);
-        }
+        let client = self.table.remove(self.table.id_at(id)).expect("the slot is held");
         self.cut += u64::from(matches!(why, Broken::Clogged | Broken::Violation(_)));
-        tracing::debug!(client = %client.peer, %why, "a client's link ended");
+        tracing::debug!(client = %client.state.peer, %why, "a client's link ended");
     }
 
     pub fn counts(&self) -> ClientCounts {
-        let (linked, muted) = (self.clients.len() as u64, self.muted.len() as u64);
+        let (linked, muted) = (self.table.count() as u64, self.table.paused_count() as u64);
         ClientCounts { linked, muted, cut: self.cut, refused: self.refused }
     }
 
     pub fn ready(&mut self, event: &Event) {
-        let id = event.token().0 - self.first_token;
-        let Some(client) = self.clients.get_mut(id) else { return };
-        if event.is_writable() && client.stream.backlog() > 0 {
-            self.unflushed.push(id);
-        }
-        if client.stream.notice(event) && !std::mem::replace(&mut client.queued, true) {
-            self.readable.push_back(id);
-        }
+        self.table.note(event);
     }
 
     /// When the next client is to be read, if any is waiting.
     pub fn wake_at(&self, now: Instant) -> Option<Instant> {
-        if self.readable.is_empty() { self.muted.front().map(|it| it.0) } else { Some(now) }
+        self.table.wake_at(now)
     }
 
-    /// Starts a round of reads, and returns how many clients are in it.
-    pub fn start_round(&mut self, now: Instant) -> usize {
-        while let Some((_, id)) = self.muted.pop_front_if(|(until, _)| *until <= now) {
-            self.readable.push_back(id);
-        }
-        self.readable.len()
-    }
-
-    /// Reads the client at the front of the queue, unless it has spent its allowance.
+    /// Reads the next client of this round that has not spent its allowance.
     pub fn read_next<'a>(
         &mut self,
-        scratch: &'a mut Scratch,
+        buffer: &'a mut ReadBuffer,
         now: Instant,
     ) -> Option<(ClientId, Result<Parcels<'a>, Broken>)> {
-        let id = self.readable.pop_front()?;
-        let client = &mut self.clients[id];
-        if client.allowance.is_spent(now) {
-            self.muted.push_back((now + MUTE_FOR, id));
-            return None;
+        loop {
+            let client = self.table.next_turn(now)?;
+            let (id, allowance) = (client.id, &mut client.state.allowance);
+            if !allowance.is_spent(now) {
+                let read = client.stream.read(buffer).map(|(_, parcels)| {
+                    parcels.clone().for_each(|parcel| allowance.charge(parcel, now));
+                    parcels
+                });
+                return Some((id.slot, read.map_err(Broken::from)));
+            }
+            self.table.pause(id, now + MUTE_FOR);
         }
-        let read = client.stream.read(scratch).map(|(parcels, more)| {
-            parcels.clone().for_each(|parcel| client.allowance.charge(parcel, now));
-            client.queued = more;
-            self.readable.extend(more.then_some(id));
-            parcels
-        });
-        Some((id, read))
     }
 
-    /// Writes to every client that has parcels waiting. Returns those whose links have broken.
-    pub fn flush(&mut self) -> Vec<(ClientId, Broken)> {
-        let flush = |id| Some((id, self.clients.get_mut(id)?.stream.flush(MOST_BACKLOG).err()?));
-        self.unflushed.sort_unstable();
-        self.unflushed.dedup();
-        self.unflushed.drain(..).filter_map(flush).collect()
+    /// Writes to every client that has parcels waiting, and stops at one whose link has broken.
+    pub fn flush_until_broken(&mut self) -> Option<(ClientId, Broken)> {
+        loop {
+            let (client, written) = self.table.flush_next()?;
+            let check = |written| check_flush(&mut client.stream, written, MAX_UNSENT);
+            if let Err(why) = written.map_err(Broken::from).and_then(check) {
+                return Some((client.id.slot, why));
+            }
+        }
     }
 }
 
 impl Downlinks for Clients {
     fn send(&mut self, id: ClientId, parcel: Parcel) {
-        let Client { stream, allowance, .. } = &mut self.clients[id];
-        allowance.refund(parcel);
-        if stream.push(parcel) || stream.backlog() > MOST_BACKLOG {
-            self.unflushed.push(id);
-        }
+        let client = self.table.touch(self.table.id_at(id)).expect("the slot is held");
+        client.state.allowance.refund(parcel);
+        client.stream.push(parcel);
     }
 
     fn announce(&mut self, route: Route, notice: Notice) {
@@ -174,9 +134,6 @@ impl Downlinks for Clients {
         tracing::info!(cell = %route, greets, serves, term, "the way to a cell has changed");
         let parcel =
             Parcel { kind: Kind::Notice, route, tag: 0, body: &wire::PARCEL.encode(&notice) };
-        for (id, client) in &mut self.clients {
-            client.stream.push(parcel);
-            self.unflushed.push(id);
-        }
+        self.table.ids().into_iter().for_each(|id| self.send(id.slot, parcel));
     }
 }

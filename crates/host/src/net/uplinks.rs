@@ -1,6 +1,6 @@
 //! A relay together with its sockets to nodes and gateways. The caller supplies the other side.
 
-use super::{Address, Broken, Scratch, Stream};
+use super::{Address, Broken, check_flush, register};
 use crate::Upstreams;
 use crate::relay::{ClientId, LinkId, Links, Relay};
 use mio::event::Event;
@@ -10,6 +10,7 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 use std::io;
 use std::time::{Duration, Instant};
+use tallyguard_io::{ReadBuffer, Stream};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::parcel::{Notice, Parcel};
 
@@ -44,7 +45,8 @@ impl Sockets {
         let link = &mut self.links[id];
         link.attempts = link.attempts.wrapping_add(1);
         let socket = TcpStream::connect(link.address.resolve(link.attempts)?)?;
-        link.stream = Some(Box::new(Stream::new(socket, registry, Token(self.first_token + id))?));
+        let socket = register(socket, registry, Token(self.first_token + id))?;
+        link.stream = Some(Box::new(Stream::new(socket)));
         Ok(())
     }
 }
@@ -68,7 +70,9 @@ impl<D: Downlinks> Links for Wiring<'_, D> {
 
     fn send_up(&mut self, link: LinkId, parcel: Parcel) {
         let Some(stream) = &mut self.sockets.links[link].stream else { return };
-        if stream.push(parcel) || stream.backlog() > MOST_BACKLOG {
+        let is_first = stream.backlog() == 0;
+        stream.push(parcel);
+        if is_first || stream.backlog() > MOST_BACKLOG {
             self.sockets.unflushed.push(link);
         }
     }
@@ -114,7 +118,8 @@ impl Uplinked {
     pub fn ready(&mut self, event: &Event) {
         let id = event.token().0 - self.sockets.first_token;
         let Some(stream) = &mut self.sockets.links[id].stream else { return };
-        if stream.notice(event) && !self.sockets.readable.contains(&id) {
+        stream.socket.note(event);
+        if stream.socket.is_readable() && !self.sockets.readable.contains(&id) {
             self.sockets.readable.push(id);
         }
         if event.is_writable() && stream.backlog() > 0 {
@@ -137,7 +142,8 @@ impl Uplinked {
     /// Sleeps until a node or gateway has sent something, or for `limit`, which is under a second.
     pub fn wait_for_answers(&self, limit: Duration) -> io::Result<()> {
         let streams = self.sockets.links.iter().filter_map(|link| link.stream.as_deref());
-        let mut sockets: Vec<_> = streams.map(|it| PollFd::new(it, PollFlags::IN)).collect();
+        let mut sockets: Vec<_> =
+            streams.map(|it| PollFd::new(&it.socket, PollFlags::IN)).collect();
         let limit = Timespec { tv_sec: 0, tv_nsec: limit.subsec_nanos().into() };
         match rustix::event::poll(&mut sockets, Some(&limit)) {
             Ok(_) | Err(Errno::INTR) => Ok(()),
@@ -149,13 +155,13 @@ impl Uplinked {
     pub fn turn(
         &mut self,
         now: Instant,
-        scratch: &mut Scratch,
+        buffer: &mut ReadBuffer,
         registry: &Registry,
         down: &mut impl Downlinks,
     ) {
         let mut readable = std::mem::take(&mut self.sockets.readable);
         readable.retain(|&id| {
-            self.read(id, now, scratch, registry, down).unwrap_or_else(|why| {
+            self.read(id, now, buffer, registry, down).unwrap_or_else(|why| {
                 self.close(id, &why, now);
                 false
             })
@@ -170,7 +176,7 @@ impl Uplinked {
         unflushed.retain(|&id| {
             let Some(stream) = &mut self.sockets.links[id].stream else { return false };
             let released = self.relay.release(id, now);
-            if released && let Err(why) = stream.flush(MOST_BACKLOG) {
+            if released && let Err(why) = flush(stream) {
                 self.close(id, &why, now);
             }
             !released
@@ -185,13 +191,14 @@ impl Uplinked {
         &mut self,
         id: LinkId,
         now: Instant,
-        scratch: &mut Scratch,
+        buffer: &mut ReadBuffer,
         registry: &Registry,
         down: &mut impl Downlinks,
     ) -> Result<bool, Broken> {
         let link = &mut self.sockets.links[id];
         let Some(stream) = &mut link.stream else { return Ok(false) };
-        let (parcels, more) = stream.read(scratch)?;
+        let (_, parcels) = stream.read(buffer)?;
+        let more = stream.socket.is_readable();
         if std::mem::take(&mut link.reported) {
             tracing::info!(upstream = %link.address, "link is up");
         }
@@ -210,4 +217,9 @@ impl Uplinked {
         }
         self.relay.upstream_lost(id, now);
     }
+}
+
+fn flush(stream: &mut Stream) -> Result<(), Broken> {
+    let written = stream.socket.flush()?;
+    check_flush(stream, written, MOST_BACKLOG)
 }

@@ -1,7 +1,7 @@
 //! Decides what becomes of each parcel, and seals the replies. It touches no socket.
 
 use super::greeters::Lanes;
-use super::links::LINK_NUMBERS;
+use super::links::{LINK_NUMBERS, link_number};
 use super::quotas::{Admitted, Limits, Quotas, Rejection};
 use super::shares::Shares;
 use super::{Admission, Letter, Outcome, Sender, Ticket};
@@ -99,26 +99,26 @@ impl Desk {
             from.respond(Kind::Redirect, &[], out);
             return false;
         };
-        let admitted = match self.quotas.admit(frame, from.link.number(), &admission.sessions, now)
-        {
-            Ok(admitted) => admitted,
-            Err(rejection) => {
-                match rejection {
-                    Rejection::NoRoom => from.shed(&self.metrics.shed_requests, out),
-                    Rejection::TooManyRepeats => from.shed(&self.metrics.shed_repeats, out),
-                    Rejection::Bad(BadFrame::Forged) => {
-                        self.metrics.forged.inc();
-                        // After a recovery, relays are full of the old identity's frames. Unanswered,
-                        // those would keep new boots out until they expire.
-                        if self.notice.generation() > 0 {
-                            from.respond(Kind::Busy, &[], out);
+        let admitted =
+            match self.quotas.admit(frame, link_number(from.link), &admission.sessions, now) {
+                Ok(admitted) => admitted,
+                Err(rejection) => {
+                    match rejection {
+                        Rejection::NoRoom => from.shed(&self.metrics.shed_requests, out),
+                        Rejection::TooManyRepeats => from.shed(&self.metrics.shed_repeats, out),
+                        Rejection::Bad(BadFrame::Forged) => {
+                            self.metrics.forged.inc();
+                            // After a recovery, relays are full of the old identity's frames. Unanswered,
+                            // those would keep new boots out until they expire.
+                            if self.notice.generation() > 0 {
+                                from.respond(Kind::Busy, &[], out);
+                            }
                         }
+                        Rejection::Bad(BadFrame::Malformed(_)) => _ = self.metrics.malformed.inc(),
                     }
-                    Rejection::Bad(BadFrame::Malformed(_)) => _ = self.metrics.malformed.inc(),
+                    return false;
                 }
-                return false;
-            }
-        };
+            };
         let Admitted { request, is_new, .. } = admitted;
         let slot = self.pending.insert(Pending { from, admitted, arrived: now }) as u32;
         self.admitted.push(Input::Request(request, Ticket { door: self.door, slot }));
@@ -138,10 +138,10 @@ impl Desk {
     }
 
     fn take_admin(&mut self, body: &[u8], from: Sender, out: &mut Vec<u8>) {
-        if !self.admin_by_link.has_room_for(from.link.number()) {
+        if !self.admin_by_link.has_room_for(link_number(from.link)) {
             return from.shed(&self.metrics.shed_admin, out);
         }
-        self.admin_by_link.take(from.link.number());
+        self.admin_by_link.take(link_number(from.link));
         self.admitted.push(Input::Admin(AdminCall { body: body.to_vec(), door: self.door, from }));
     }
 
@@ -170,6 +170,6 @@ impl Desk {
     }
 
     pub fn finish_admin(&mut self, to: Sender) {
-        self.admin_by_link.give_back(to.link.number());
+        self.admin_by_link.give_back(link_number(to.link));
     }
 }

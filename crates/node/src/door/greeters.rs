@@ -4,15 +4,16 @@
 //! attested and new. Other hellos take the slow lane: one thread, which rests after wasted work.
 //! A flood so gets a fraction of a core, and no link is ever shut out.
 
-use super::links::{LINK_NUMBERS, LinkId};
+use super::links::{LINK_NUMBERS, link_number};
 use super::shares::Shares;
 use super::{Letter, Sender};
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
-use crate::threads::{lock, spawn};
+use crate::threads::lock;
 use std::io;
 use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::Duration;
+use tallyguard_io::{ConnectionId, spawn_pool};
 use tallyguard_protocol::handshake::Greeter;
 use tallyguard_protocol::ids::OwnerId;
 use tallyguard_serve::contain;
@@ -66,13 +67,8 @@ impl Greeters {
         let greeted = Mutex::new(vec![OwnerId([0; 16]); REMEMBERED]);
         let staff = Arc::new(Staff { greeter: OnceLock::new(), greeted, metrics });
         let open = |lane, threads| {
-            let (queue, hellos) = mpsc::channel();
-            let hellos = Arc::new(Mutex::new(hellos));
-            for _ in 0..threads {
-                let (staff, hellos) = (staff.clone(), hellos.clone());
-                spawn("greeter", move || staff.serve(lane, &hellos))?;
-            }
-            io::Result::Ok(queue)
+            let staff = staff.clone();
+            spawn_pool("greeter", threads, move |hellos| staff.serve(lane, hellos))
         };
         Ok(Self { lanes: [open(Lane::Fast, fast_threads)?, open(Lane::Slow, 1)?], staff })
     }
@@ -85,11 +81,10 @@ impl Greeters {
 }
 
 impl Staff {
-    fn serve(&self, lane: Lane, hellos: &Mutex<mpsc::Receiver<Hello>>) {
+    fn serve(&self, lane: Lane, hellos: impl Iterator<Item = Hello>) {
         // On Linux this lowers only the calling thread. Failing that, it runs as it is.
         rustix::process::nice(NICENESS).ok();
-        let next = || lock(hellos).recv().ok();
-        while let Some(Hello { body, from, door }) = next() {
+        for Hello { body, from, door } in hellos {
             let answered = contain(|| self.greeter.wait().answer(&body).ok());
             let (welcome, caller) = answered.flatten().unzip();
             self.metrics.count_hello(caller.as_ref().map(Result::is_ok));
@@ -124,7 +119,7 @@ impl Lanes {
     /// False if there is no room for it.
     pub fn submit(&mut self, body: &[u8], from: Sender, greeters: &Greeters) -> bool {
         let Some(lane) = self.lane_for(from.link) else { return false };
-        let link = from.link.number();
+        let link = link_number(from.link);
         self.by_link[lane as usize].take(link);
         self.credit[link] -= u8::from(lane == Lane::Fast);
         let hello = Hello { body: body.to_vec(), from, door: self.door.clone() };
@@ -132,13 +127,13 @@ impl Lanes {
         true
     }
 
-    fn lane_for(&self, link: LinkId) -> Option<Lane> {
-        let lane = if self.credit[link.number()] > 0 { Lane::Fast } else { Lane::Slow };
-        self.by_link[lane as usize].has_room_for(link.number()).then_some(lane)
+    fn lane_for(&self, link: ConnectionId) -> Option<Lane> {
+        let lane = if self.credit[link_number(link)] > 0 { Lane::Fast } else { Lane::Slow };
+        self.by_link[lane as usize].has_room_for(link_number(link)).then_some(lane)
     }
 
     pub fn finish(&mut self, greeted: &Greeted) {
-        let link = greeted.to.link.number();
+        let link = link_number(greeted.to.link);
         self.by_link[greeted.lane as usize].give_back(link);
         if greeted.new_launch {
             self.credit[link] = self.credit[link].saturating_add(CREDIT_FOR_A_LAUNCH);

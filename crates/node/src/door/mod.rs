@@ -21,13 +21,14 @@ use crate::monitor::Metrics;
 use crate::threads::{spawn, spawn_vital};
 use desk::Desk;
 use greeters::{Greeted, Greeters};
-use links::{LinkId, Links};
+use links::Links;
 use prometheus_client::metrics::counter::Counter;
 use std::io;
 use std::net::{TcpListener, TcpStream};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
+use tallyguard_io::ConnectionId;
 use tallyguard_protocol::activation::{self, SignedActivation};
 use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::frame::{Answer, SessionRoot};
@@ -65,7 +66,7 @@ pub enum Outcome {
 /// Where a parcel came from, and so where its response goes.
 #[derive(Debug, Clone, Copy)]
 pub struct Sender {
-    link: LinkId,
+    link: ConnectionId,
     route: Route,
     tag: u64,
 }

@@ -1,7 +1,7 @@
 //! One door's thread: it reads its links in turn, and writes back what the core and greeters say.
 
 use super::desk::Desk;
-use super::links::{LinkId, Links};
+use super::links::{Links, PAUSE};
 use super::{Letter, Outcome, Sender};
 use crate::driver::Input;
 use crate::mailbox::{Inbox, Mailbox, Urgency};
@@ -10,7 +10,8 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
-use tallyguard_protocol::parcel::{Kind, Parcel};
+use tallyguard_io::{ConnectionId, ReadBuffer, ReadError};
+use tallyguard_protocol::parcel::{Kind, MAX_ADMIN, Parcel};
 use tallyguard_protocol::timing::{RoundTiming, TIMINGS_WANTED, Timing};
 use tallyguard_protocol::wire;
 
@@ -31,11 +32,13 @@ pub struct Worker {
 
 impl Worker {
     pub fn run(mut self) -> io::Result<()> {
-        let (mut letters, mut buffer) = (Vec::new(), vec![0; TURN_BYTES]);
+        let (mut letters, mut buffer) = (Vec::new(), ReadBuffer::new(TURN_BYTES, MAX_ADMIN));
         loop {
-            let events = self.inbox.wait(self.links.next_turn_in(), Urgency::Routine)?;
+            let idle = Instant::now();
+            let timeout = self.links.table.wake_at(idle).map(|at| at - idle);
+            let events = self.inbox.wait(timeout, Urgency::Routine)?;
             let now = Instant::now();
-            events.iter().for_each(|event| self.links.note(event));
+            events.iter().for_each(|event| self.links.table.note(event));
 
             let mut read = 0;
             while read < ROUND_BYTES
@@ -54,36 +57,27 @@ impl Worker {
     }
 
     /// Reads the next link that has something to say, and returns how much that was.
-    fn take_turn(&mut self, buffer: &mut [u8], now: Instant) -> Option<usize> {
-        let link = self.links.next_turn(now)?;
+    fn take_turn(&mut self, buffer: &mut ReadBuffer, now: Instant) -> Option<usize> {
+        let link = self.links.table.next_turn(now)?;
         let id = link.id;
-        let Ok(length) = link.socket.read(buffer) else {
-            self.links.close(id);
-            return Some(0);
-        };
-        link.partial.extend_from_slice(&buffer[..length]);
-        let (mut unread, mut useful) = (link.partial.as_slice(), 0);
-        loop {
-            match Parcel::read(&mut unread) {
-                Ok(Some(parcel)) => {
-                    if parcel.kind == Kind::Probe {
-                        link.wants_timings = parcel.route == TIMINGS_WANTED;
-                    }
-                    let from = Sender { link: id, route: parcel.route, tag: parcel.tag };
-                    useful += u32::from(self.desk.take(parcel, from, now, &mut link.socket.unsent));
-                }
-                Ok(None) => break,
-                Err(_) => {
-                    // Nothing says where the next parcel starts.
-                    self.metrics.malformed.inc();
-                    self.links.close(id);
-                    return Some(length);
-                }
+        let (length, parcels) = match link.stream.read(buffer) {
+            Ok(read) => read,
+            Err(error) => {
+                self.metrics.malformed.inc_by(matches!(error, ReadError::Malformed(_)).into());
+                self.links.close(id);
+                return Some(0);
             }
+        };
+        let mut useful = 0;
+        for parcel in parcels {
+            if parcel.kind == Kind::Probe {
+                link.state.wants_timings = parcel.route == TIMINGS_WANTED;
+            }
+            let from = Sender { link: id, route: parcel.route, tag: parcel.tag };
+            useful += u32::from(self.desk.take(parcel, from, now, &mut link.stream.socket.unsent));
         }
-        link.partial.drain(..link.partial.len() - unread.len());
-        if !link.settle_turn(useful, length == buffer.len(), now) {
-            self.links.rest(id, now);
+        if !link.state.settle_turn(useful, length == TURN_BYTES, now) {
+            self.links.table.pause(id, now + PAUSE);
         }
         Some(length)
     }
@@ -101,9 +95,9 @@ impl Worker {
             Letter::Round(round) => self.round = round,
             Letter::Outcome(ticket, outcome) => {
                 let (to, arrived) = self.desk.holder(ticket);
-                let mut link = self.links.touch(to.link);
+                let mut link = self.links.table.touch(to.link);
                 if let (Some(link), Outcome::Answer(_)) = (&mut link, outcome)
-                    && link.wants_timings
+                    && link.state.wants_timings
                 {
                     let node = (now - arrived).into();
                     let timing = Timing { node, round: self.round, relays: [None; 2] };
@@ -111,11 +105,15 @@ impl Worker {
                         Kind::Timing,
                         to.route,
                         to.tag,
-                        &mut link.socket.unsent,
+                        &mut link.stream.socket.unsent,
                         |out| wire::PARCEL.encode_into(&timing, out),
                     );
                 }
-                self.desk.finish_request(ticket, outcome, link.map(|it| &mut it.socket.unsent));
+                self.desk.finish_request(
+                    ticket,
+                    outcome,
+                    link.map(|it| &mut it.stream.socket.unsent),
+                );
             }
             Letter::Greeted(greeted) => {
                 self.desk.hellos.finish(&greeted);
@@ -134,7 +132,7 @@ impl Worker {
             }
             Letter::Notice(notice) => {
                 self.desk.notice = notice;
-                self.links.ids().into_iter().for_each(|link| self.announce(link));
+                self.links.table.ids().into_iter().for_each(|link| self.announce(link));
             }
             Letter::Admitted(admission) => self.desk.admission = Some(admission),
             Letter::Activated(answer) => self.desk.activation_answer = answer,
@@ -145,15 +143,15 @@ impl Worker {
         }
     }
 
-    fn announce(&mut self, link: LinkId) {
-        if let Some(link) = self.links.touch(link) {
-            self.desk.announce(0, &mut link.socket.unsent);
+    fn announce(&mut self, link: ConnectionId) {
+        if let Some(out) = self.links.output(link) {
+            self.desk.announce(0, out);
         }
     }
 
     fn respond(&mut self, to: Sender, kind: Kind, body: &[u8]) {
-        if let Some(link) = self.links.touch(to.link) {
-            to.respond(kind, body, &mut link.socket.unsent);
+        if let Some(out) = self.links.output(to.link) {
+            to.respond(kind, body, out);
         }
     }
 

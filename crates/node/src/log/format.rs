@@ -6,13 +6,13 @@
 use super::blocks::{BLOCK, Blocks};
 use super::names::{CellLabel, FileKind, FileName};
 use bytes::Bytes;
-use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::cipher::{BlockCipher, BlockNumber, TAG_LEN};
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::wire::{self, Format, Malformed};
@@ -21,9 +21,11 @@ use tallyguard_protocol::wire::{self, Format, Malformed};
 mod tests;
 
 const LAYOUT: u8 = 1;
-const TAG_LEN: usize = 16;
 /// The layout, and the body's sealed length.
 const HEADER_LEN: usize = 1 + size_of::<u64>() + TAG_LEN;
+/// The two parts of a frame, which are sealed separately.
+const LENGTH: u8 = 0;
+const BODY: u8 = 1;
 
 /// Where the next frame goes: here, or else at the start of the next segment.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,9 +74,7 @@ impl LogKeys {
     }
 
     pub(super) fn cipher(&self, file: FileName) -> FileCipher {
-        let key = self.key(file);
-        let key = UnboundKey::new(&AES_256_GCM, key.expose()).expect("a secret has 256 bits");
-        FileCipher(LessSafeKey::new(key))
+        FileCipher(BlockCipher::new(&self.key(file), &[LAYOUT]))
     }
 }
 
@@ -93,20 +93,7 @@ pub enum NoFrame {
 }
 
 /// One file's key. A member is one launch and seals each frame number once, so no nonce repeats.
-pub struct FileCipher(LessSafeKey);
-
-#[derive(Clone, Copy)]
-enum Part {
-    Length,
-    Body,
-}
-
-fn nonce(frame: u64, part: Part) -> Nonce {
-    let mut nonce = [0; 12];
-    nonce[..8].copy_from_slice(&frame.to_le_bytes());
-    nonce[8] = part as u8;
-    Nonce::assume_unique_for_key(nonce)
-}
+pub struct FileCipher(BlockCipher);
 
 /// A frame on its way to the disk. Its buffers are used again and again.
 #[derive(Default)]
@@ -128,8 +115,8 @@ impl Frame {
         let blocks = self.blocks.zeroed(padded(body_len));
         let (header, body) = blocks.split_at_mut(HEADER_LEN);
         header[0] = LAYOUT;
-        cipher.seal(nonce(frame, Part::Length), &(body_len as u64).to_le_bytes(), &mut header[1..]);
-        cipher.seal(nonce(frame, Part::Body), &self.contents, body);
+        cipher.seal(BlockNumber(frame, LENGTH), &(body_len as u64).to_le_bytes(), &mut header[1..]);
+        cipher.seal(BlockNumber(frame, BODY), &self.contents, body);
         blocks
     }
 }
@@ -139,16 +126,14 @@ fn padded(body_len: usize) -> usize {
 }
 
 impl FileCipher {
-    fn seal(&self, nonce: Nonce, plain: &[u8], out: &mut [u8]) {
+    fn seal(&self, number: BlockNumber, plain: &[u8], out: &mut [u8]) {
         let (text, tag) = out[..plain.len() + TAG_LEN].split_at_mut(plain.len());
         text.copy_from_slice(plain);
-        let sealed = self.0.seal_in_place_separate_tag(nonce, Aad::from([LAYOUT]), text);
-        tag.copy_from_slice(sealed.expect("a frame is far below the cipher's limit").as_ref());
+        tag.copy_from_slice(self.0.seal(number, text).as_ref());
     }
 
-    fn open<'a>(&self, nonce: Nonce, sealed: &'a mut [u8]) -> Result<&'a [u8], NoFrame> {
-        let opened = self.0.open_in_place(nonce, Aad::from([LAYOUT]), sealed);
-        opened.map(|text| &*text).map_err(|_| NoFrame::NotSealedHere)
+    fn open<'a>(&self, number: BlockNumber, sealed: &'a mut [u8]) -> Result<&'a [u8], NoFrame> {
+        self.0.open(number, sealed).ok_or(NoFrame::NotSealedHere)
     }
 
     /// The contents of frame number `frame` at `offset`, and the frame's size on disk.
@@ -166,11 +151,11 @@ impl FileCipher {
         if header[0] != LAYOUT {
             return Err(NoFrame::Format(header[0]));
         }
-        let length = self.open(nonce(frame, Part::Length), &mut header[1..])?;
+        let length = self.open(BlockNumber(frame, LENGTH), &mut header[1..])?;
         let length = u64::from_le_bytes(length.try_into().expect("the header has room for a u64"));
         let mut body = vec![0; length as usize];
         read_at(file, &mut body, offset + HEADER_LEN as u64)?;
-        let contents = format.decode(self.open(nonce(frame, Part::Body), &mut body)?)?;
+        let contents = format.decode(self.open(BlockNumber(frame, BODY), &mut body)?)?;
         Ok((contents, padded(body.len()) as u64))
     }
 }

@@ -2,10 +2,10 @@
 //!
 //! On the wire it is a run of Noise messages, each after its length. An empty one shows life.
 
-use crate::net::Socket;
 use snow::TransportState;
 use std::io;
 use std::time::{Duration, Instant};
+use tallyguard_io::Socket;
 
 const LENGTH_LEN: usize = size_of::<u16>();
 const TAG_LEN: usize = 16;
@@ -49,7 +49,7 @@ impl Channel {
         if self.socket.unsent.is_empty() && now - self.last_sent > KEEPALIVE {
             self.write_chunk(&[], now);
         }
-        self.socket.flush()
+        self.socket.flush().map(drop)
     }
 
     /// Reads once, and appends what that decrypts to `plain`. Long silence is an error.

@@ -13,7 +13,6 @@ pub(crate) use connect::{Connector, NewLink};
 
 use crate::driver::Input;
 use crate::mailbox::Mailbox;
-use crate::net::Socket;
 use channel::Channel;
 use link::Link;
 use mio::event::Event;
@@ -22,6 +21,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::Instant;
+use tallyguard_io::Socket;
 use tallyguard_mesh::{AttestedPeer, Node, Peer, PeerMessage};
 use tallyguard_protocol::ids::MemberId;
 
@@ -59,7 +59,7 @@ impl Peers {
         let token = Token(self.next_token);
         self.next_token += 1;
         // A link that cannot be polled is dropped, and dialled again.
-        let Ok(socket) = Socket::new(stream, registry, token) else { return };
+        let Ok(socket) = Socket::from_std(stream, registry, token) else { return };
         let (peer, channel) = (attested.peer, Channel::new(socket, attested.noise, Instant::now()));
         if self.sending_link(peer.member).is_none() {
             tracing::info!(peer = %peer.member, "linked to a peer");

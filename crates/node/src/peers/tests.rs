@@ -3,12 +3,12 @@ use super::channel::Channel;
 use super::link::Link;
 use crate::driver::Input;
 use crate::mailbox::{Inbox, Urgency};
-use crate::net::Socket;
 use mio::Token;
 use std::io;
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tallyguard_io::Socket;
 use tallyguard_protocol::testbed::Testbed;
 
 /// The two ends of an attested link. Their clock moves only when a test moves it.
@@ -34,7 +34,7 @@ impl Pair {
         });
         let (inbox, now) = (Inbox::new().unwrap(), Instant::now());
         let ends = [(0, near, near_keys), (1, far, far_keys)].map(|(token, stream, keys)| {
-            let socket = Socket::new(stream, inbox.registry(), Token(token)).unwrap();
+            let socket = Socket::from_std(stream, inbox.registry(), Token(token)).unwrap();
             Link::new(Channel::new(socket, keys.noise, now), inbox.mailbox.clone())
         });
         Self { inbox, ends, now }

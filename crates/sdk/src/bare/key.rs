@@ -3,7 +3,7 @@
 use crate::driver::Driver;
 use crate::format::chain::labelled;
 use crate::{Error, Refusal};
-use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use tallyguard_protocol::cipher::{BlockCipher, BlockNumber, TAG_LEN};
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::keys::Secret;
 use zeroize::Zeroizing;
@@ -11,6 +11,8 @@ use zeroize::Zeroizing;
 const VERSION: u8 = 1;
 /// The version and the salt.
 const PREAMBLE_LEN: usize = 1 + 32;
+/// Each message has a key of its own.
+const ONLY_BLOCK: BlockNumber = BlockNumber(0, 0);
 
 /// A secret that every launch on this volume derives alike, on any machine and in any release.
 ///
@@ -21,7 +23,7 @@ pub struct Key(Secret);
 
 impl Key {
     /// How many bytes [`Self::seal`] adds.
-    pub const OVERHEAD: usize = PREAMBLE_LEN + 16;
+    pub const OVERHEAD: usize = PREAMBLE_LEN + TAG_LEN;
 
     pub(super) fn new(driver: &Driver, purpose: &str) -> Result<Self, Error> {
         driver.derive("tallyguard bare key", purpose.as_bytes()).map(Self)
@@ -39,12 +41,8 @@ impl Key {
         sealed.extend_from_slice(Secret::random().expose());
         let cipher = self.cipher(&sealed);
         sealed.extend_from_slice(plaintext);
-        let tag = cipher.seal_in_place_separate_tag(
-            only_nonce(),
-            Aad::empty(),
-            &mut sealed[PREAMBLE_LEN..],
-        );
-        sealed.extend_from_slice(tag.expect("a message is under 64 GiB").as_ref());
+        let tag = cipher.seal(ONLY_BLOCK, &mut sealed[PREAMBLE_LEN..]);
+        sealed.extend_from_slice(tag.as_ref());
         sealed
     }
 
@@ -56,20 +54,14 @@ impl Key {
         let corrupt = || Refusal::Corrupt.because("sealed data is damaged, or has another key");
         let (preamble, ciphertext) = sealed.split_at_checked(PREAMBLE_LEN).ok_or_else(corrupt)?;
         let mut bytes = Zeroizing::new(ciphertext.to_vec());
-        let opened = self.cipher(preamble).open_in_place(only_nonce(), Aad::empty(), &mut bytes);
-        let length = opened.map_err(|_| corrupt())?.len();
+        let length = self.cipher(preamble).open(ONLY_BLOCK, &mut bytes).ok_or_else(corrupt)?.len();
         bytes.truncate(length);
         Ok(bytes)
     }
 
-    fn cipher(&self, preamble: &[u8]) -> LessSafeKey {
-        let key = self.0.derive("tallyguard bare message key", preamble);
-        LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key.expose()).expect("the key has 256 bits"))
+    fn cipher(&self, preamble: &[u8]) -> BlockCipher {
+        BlockCipher::new(&self.0.derive("tallyguard bare message key", preamble), &[])
     }
-}
-
-fn only_nonce() -> Nonce {
-    Nonce::assume_unique_for_key([0; 12])
 }
 
 /// What the mesh keeps for `state`. It is keyed, so it tells the mesh nothing.

@@ -8,7 +8,7 @@ use super::Keys;
 use crate::disk::{DiskOp, FileName};
 use crate::limits::MAX_TRANSACTION;
 use crate::wiped::Wiped;
-use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use tallyguard_protocol::cipher::{BlockCipher, BlockNumber, TAG_LEN};
 use tallyguard_protocol::ids::Digest;
 
 const MAGIC: &[u8; 7] = b"TGUARD\n";
@@ -18,7 +18,6 @@ const SALT_LEN: usize = 32;
 const PREAMBLE_LEN: usize = MAGIC.len() + 1 + SALT_LEN;
 /// A block's length and that length's complement, so that damage is not taken for a cut.
 const FRAMING_LEN: usize = 8;
-const TAG_LEN: usize = 16;
 /// The preamble and the first block.
 pub(crate) const HEADER_LEN: usize = PREAMBLE_LEN + FRAMING_LEN + size_of::<Digest>() + TAG_LEN;
 /// The header, and the framing of the block after it.
@@ -60,7 +59,7 @@ fn block_length(framing: &[u8; FRAMING_LEN]) -> Result<usize, Damage> {
 }
 
 struct Cipher {
-    key: LessSafeKey,
+    key: BlockCipher,
     blocks: u64,
 }
 
@@ -69,15 +68,12 @@ impl Cipher {
     fn new(keys: &Keys, file: FileName, preamble: &[u8]) -> Self {
         let context = [preamble, file.to_string().as_bytes()].concat();
         let key = keys.files.derive("tallyguard volume file key", &context);
-        let key = UnboundKey::new(&AES_256_GCM, key.expose()).expect("the key has 256 bits");
-        Self { key: LessSafeKey::new(key), blocks: 0 }
+        Self { key: BlockCipher::new(&key, &[]), blocks: 0 }
     }
 
-    fn next_nonce(&mut self) -> Nonce {
-        let mut nonce = [0; 12];
-        nonce[..8].copy_from_slice(&self.blocks.to_le_bytes());
+    fn next_number(&mut self) -> BlockNumber {
         self.blocks += 1;
-        Nonce::assume_unique_for_key(nonce)
+        BlockNumber(self.blocks - 1, 0)
     }
 }
 
@@ -127,9 +123,9 @@ impl Writer {
         let (framing, plaintext) = bytes.split_at_mut(FRAMING_LEN);
         let length = plaintext.len() as u32;
         framing.copy_from_slice([length, !length].map(u32::to_le_bytes).as_flattened());
-        let nonce = self.cipher.next_nonce();
-        let tag = self.cipher.key.seal_in_place_separate_tag(nonce, Aad::empty(), plaintext);
-        bytes.extend_from_slice(tag.expect("a block is within the cipher's limit").as_ref());
+        let number = self.cipher.next_number();
+        let tag = self.cipher.key.seal(number, plaintext);
+        bytes.extend_from_slice(tag.as_ref());
         if self.sealed.is_empty() {
             self.sealed = bytes;
         } else {
@@ -210,10 +206,7 @@ impl Reader {
         };
         self.opened += FRAMING_LEN + sealed.len();
         self.position += (FRAMING_LEN + sealed.len()) as u64;
-        let nonce = self.cipher.next_nonce();
-        match self.cipher.key.open_in_place(nonce, Aad::empty(), sealed) {
-            Ok(plaintext) => Ok(Some(plaintext)),
-            Err(_) => Err(Damage::Unsealed),
-        }
+        let number = self.cipher.next_number();
+        self.cipher.key.open(number, sealed).map(Some).ok_or(Damage::Unsealed)
     }
 }

@@ -3,8 +3,8 @@
 use super::Directory;
 use crate::{Completion, Disk, DiskOp};
 use std::io;
+use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
-use std::sync::{Arc, Mutex};
 use tallyguard_enclave::Dir;
 
 type Job = (Arc<Directory>, DiskOp, Completion);
@@ -19,18 +19,10 @@ impl DiskThreads {
     /// # Errors
     /// Fails if the operating system will not start a thread.
     pub fn spawn(count: usize) -> io::Result<Self> {
-        let (jobs, queue) = mpsc::channel::<Job>();
-        let queue = Arc::new(Mutex::new(queue));
-        for _ in 0..count {
-            let queue = queue.clone();
-            let next = move || queue.lock().ok()?.recv().ok();
-            std::thread::Builder::new().name("volume-disk".into()).spawn(move || {
-                while let Some((files, op, done)) = next() {
-                    done.finish(files.perform(op));
-                }
-            })?;
-        }
-        Ok(Self(jobs))
+        let serve = |jobs: &mut dyn Iterator<Item = Job>| {
+            jobs.for_each(|(files, op, done)| done.finish(files.perform(op)));
+        };
+        tallyguard_io::spawn_pool("volume-disk", count, serve).map(Self)
     }
 
     /// A disk for the volume in `dir`, served by these threads.

@@ -2,11 +2,13 @@
 
 use crate::{Inbox, Link, TICK};
 use mio::net::TcpStream;
-use mio::{Events, Interest, Poll, Token, Waker};
-use std::io::{self, ErrorKind, Read, Write};
+use mio::{Events, Poll, Token, Waker};
+use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
+use tallyguard_io::{ReadBuffer, ReadError, Socket, Stream};
+use tallyguard_protocol::handshake::MAX_HANDSHAKE;
 use tallyguard_protocol::parcel::Parcel;
 
 const SOCKET: Token = Token(0);
@@ -14,6 +16,7 @@ const WAKE: Token = Token(1);
 const RECONNECT_AFTER: Duration = Duration::from_millis(50);
 /// Parcels are dropped while this much waits for an agent that does not read.
 const MAX_UNSENT: usize = 64 << 10;
+const READ_SIZE: usize = 4 << 10;
 
 /// One volume's connection. It is made in the background, and made again whenever it breaks.
 pub struct TcpLink(Arc<Shared>);
@@ -26,8 +29,9 @@ struct Shared {
 
 #[derive(Default)]
 struct Wire {
-    stream: Option<Arc<TcpStream>>,
-    unsent: Vec<u8>,
+    stream: Option<Stream>,
+    /// What was sent while there was no stream.
+    held: Vec<u8>,
     tick_at: Option<Instant>,
     dropped: bool,
 }
@@ -41,14 +45,8 @@ impl TcpLink {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), WAKE)?;
         let shared = Arc::new(Shared { wire: Mutex::default(), inbox: OnceLock::new(), waker });
-        let pump = Pump {
-            shared: shared.clone(),
-            poll,
-            agent,
-            received: Vec::new(),
-            connect_at: Some(Instant::now()),
-        };
-        std::thread::Builder::new().name("volume-link".into()).spawn(|| pump.run())?;
+        let pump = Pump { shared: shared.clone(), poll, agent, connect_at: Some(Instant::now()) };
+        tallyguard_io::spawn("volume-link", || pump.run())?;
         Ok(Self(shared))
     }
 }
@@ -59,10 +57,14 @@ impl Link for TcpLink {
     }
 
     fn send(&self, parcel: Parcel<'_>) {
-        let mut wire = self.0.wire();
-        if wire.unsent.len() < MAX_UNSENT {
-            parcel.write(&mut wire.unsent);
-            wire.flush();
+        let Wire { stream, held, .. } = &mut *self.0.wire();
+        let unsent = stream.as_mut().map_or(held, |stream| &mut stream.socket.unsent);
+        if unsent.len() < MAX_UNSENT {
+            parcel.write(unsent);
+        }
+        if let Some(stream) = stream {
+            // If the socket has broken, its reader finds out.
+            stream.socket.flush().ok();
         }
     }
 
@@ -93,24 +95,11 @@ impl Shared {
     }
 }
 
-impl Wire {
-    /// Writes what the socket will take. If it has broken, its reader finds out.
-    fn flush(&mut self) {
-        let Some(mut stream) = self.stream.as_deref() else { return };
-        while !self.unsent.is_empty()
-            && let Ok(written @ 1..) = stream.write(&self.unsent)
-        {
-            self.unsent.drain(..written);
-        }
-    }
-}
-
 /// The link's thread.
 struct Pump {
     shared: Arc<Shared>,
     poll: Poll,
     agent: SocketAddr,
-    received: Vec<u8>,
     /// None while there is a stream.
     connect_at: Option<Instant>,
 }
@@ -118,8 +107,9 @@ struct Pump {
 impl Pump {
     fn run(mut self) {
         let mut events = Events::with_capacity(4);
+        let mut buffer = ReadBuffer::new(READ_SIZE, MAX_HANDSHAKE);
         while !self.shared.wire().dropped {
-            if self.serve().is_err() {
+            if self.serve(&events, &mut buffer).is_err() {
                 self.hang_up();
             }
             let now = Instant::now();
@@ -134,44 +124,41 @@ impl Pump {
         }
     }
 
-    fn serve(&mut self) -> io::Result<()> {
+    fn serve(&mut self, events: &Events, buffer: &mut ReadBuffer) -> Result<(), ReadError> {
         if self.connect_at.take_if(|at| *at <= Instant::now()).is_some() {
-            let mut stream = TcpStream::connect(self.agent)?;
-            stream.set_nodelay(true)?;
-            let interest = Interest::READABLE | Interest::WRITABLE;
-            self.poll.registry().register(&mut stream, SOCKET, interest)?;
-            self.shared.wire().stream = Some(Arc::new(stream));
+            return Ok(self.connect()?);
         }
-        let mut wire = self.shared.wire();
-        wire.flush();
-        let stream = wire.stream.clone();
-        drop(wire);
-        stream.map_or(Ok(()), |stream| self.read(&stream))
-    }
-
-    fn read(&mut self, mut stream: &TcpStream) -> io::Result<()> {
-        let mut chunk = [0; 4096];
+        if let Some(Stream { socket, .. }) = &mut self.shared.wire().stream {
+            events.iter().filter(|it| it.token() == SOCKET).for_each(|event| socket.note(event));
+            socket.flush().ok();
+        }
         loop {
-            match stream.read(&mut chunk) {
-                Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
-                Ok(length) => self.received.extend_from_slice(&chunk[..length]),
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
-                Err(error) => return Err(error),
-            }
-            let mut rest = &self.received[..];
-            while let Some(parcel) = Parcel::read(&mut rest).map_err(io::Error::other)? {
-                self.shared.tell(|inbox| inbox.receive(parcel));
-            }
-            self.received.drain(..self.received.len() - rest.len());
+            // The inbox may send, so the lock is released before it gets the parcels.
+            let (_, parcels) = match &mut self.shared.wire().stream {
+                Some(stream) if stream.socket.is_readable() => stream.read(buffer)?,
+                _ => return Ok(()),
+            };
+            parcels.for_each(|parcel| self.shared.tell(|inbox| inbox.receive(parcel)));
         }
     }
 
-    /// Half a parcel would garble the next connection, so both buffers go.
+    /// The socket's first event says that it has connected, and sends what was held.
+    fn connect(&self) -> io::Result<()> {
+        let stream = TcpStream::connect(self.agent)?;
+        stream.set_nodelay(true)?;
+        let mut socket = Socket::new(stream, self.poll.registry(), SOCKET)?;
+        let mut wire = self.shared.wire();
+        socket.unsent = std::mem::take(&mut wire.held);
+        wire.stream = Some(Stream::new(socket));
+        Ok(())
+    }
+
+    /// Half a parcel would garble the next connection, so the buffers go with the stream.
     fn hang_up(&mut self) {
         let mut wire = self.shared.wire();
-        (wire.stream, wire.unsent) = (None, Vec::new());
+        wire.stream = None;
+        wire.held.clear();
         drop(wire);
-        self.received.clear();
         self.connect_at = Some(Instant::now() + RECONNECT_AFTER);
         self.shared.tell(Inbox::parcels_lost);
     }

@@ -1,11 +1,13 @@
-//! A stream that never blocks, and remembers what its edge-triggered poll has said.
+//! A TCP socket that never blocks, and remembers what its edge-triggered poll has reported.
 
 use mio::event::Event;
+use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use std::io::{self, ErrorKind, Read, Write};
+use std::os::fd::{AsFd, BorrowedFd};
 
 pub struct Socket {
-    stream: mio::net::TcpStream,
+    stream: TcpStream,
     readable: bool,
     writable: bool,
     /// No further event will come, so reading goes on until it meets the end.
@@ -15,11 +17,18 @@ pub struct Socket {
 }
 
 impl Socket {
-    pub fn new(stream: std::net::TcpStream, registry: &Registry, token: Token) -> io::Result<Self> {
-        stream.set_nonblocking(true)?;
-        let mut stream = mio::net::TcpStream::from_std(stream);
+    pub fn new(mut stream: TcpStream, registry: &Registry, token: Token) -> io::Result<Self> {
         registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
         Ok(Self { stream, readable: false, writable: true, hung_up: false, unsent: Vec::new() })
+    }
+
+    pub fn from_std(
+        stream: std::net::TcpStream,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Self> {
+        stream.set_nonblocking(true)?;
+        Self::new(TcpStream::from_std(stream), registry, token)
     }
 
     pub fn note(&mut self, event: &Event) {
@@ -35,7 +44,7 @@ impl Socket {
     /// Reads what has arrived, which may be nothing. The end of the stream is an error.
     pub fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         match self.stream.read(buffer) {
-            Ok(0) => Err(ErrorKind::UnexpectedEof.into()),
+            Ok(0) => Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the far end")),
             Ok(length) => {
                 // A short read has emptied a stream socket, which saves asking again.
                 self.readable = length == buffer.len() || self.hung_up;
@@ -49,15 +58,24 @@ impl Socket {
         }
     }
 
-    /// Sends as much of [`Self::unsent`] as the kernel takes.
-    pub fn flush(&mut self) -> io::Result<()> {
-        while self.writable && !self.unsent.is_empty() {
-            match self.stream.write(&self.unsent) {
-                Ok(length) => drop(self.unsent.drain(..length)),
-                Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
-                Err(error) => return Err(error),
-            }
+    /// Offers all of [`Self::unsent`] to the kernel in one call, and returns how much it took.
+    pub fn flush(&mut self) -> io::Result<usize> {
+        if !self.writable || self.unsent.is_empty() {
+            return Ok(0);
         }
-        Ok(())
+        let written = match self.stream.write(&self.unsent) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+            written => written?,
+        };
+        self.unsent.drain(..written);
+        // A short write has filled the kernel's buffer, and an event will say when it has room.
+        self.writable = self.unsent.is_empty() || self.hung_up;
+        Ok(written)
+    }
+}
+
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.stream.as_fd()
     }
 }

@@ -1,0 +1,16 @@
+//! The I/O plumbing that programs, relays and nodes share. It is trusted code.
+#![forbid(unsafe_code)]
+
+mod clients;
+mod rate_limit;
+mod socket;
+mod stream;
+#[cfg(test)]
+mod tests;
+mod threads;
+
+pub use clients::{Client, ClientTable, ConnectionId, MAX_UNSENT};
+pub use rate_limit::RateLimit;
+pub use socket::Socket;
+pub use stream::{Parcels, ReadBuffer, ReadError, Stream};
+pub use threads::{spawn, spawn_pool};
