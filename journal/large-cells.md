@@ -38,7 +38,7 @@ Nanoseconds to raise a tip and to read a record, on a busy shared machine. Batch
 | **The same; the prefetch reads every line** | 50, 70 | 65, 95 | 18db487 |
 
 The second was built for 10,000,000 records, where it cut a write's lookups from 330 ns to 215. We had measured only that size. On real machines at 2,000,000 writes a second to 40,000 volumes
-it took the core's thread from 0.53 of a core to between 0.7 and 0.9, because a hit probes about three large slots. The third assumed that the processor would fetch the line between two that were read. It does not.
+it took the core's thread from 0.53 of a core to between 0.7 and 0.9, because a hit probes about three large slots. The third assumed that the processor would fetch the line between two that were read, and the timings say that it does not.
 
 Tables that grow leave holes in the heap, and glibc's `malloc` walks a list of their sizes. That took 18% of the core's thread when tables grew by an eighth, and takes about 10% with four sizes to each doubling.
 mimalloc made lookups a fifth faster, but took 2,712 MiB for 10,000,000 records in place of 1,703 and decoded them in 3.8 s in place of 1.5, so it was left out. Pages of one size would leave no holes, and have not been tried.
@@ -48,6 +48,10 @@ mimalloc made lookups a fifth faster, but took 2,712 MiB for 10,000,000 records 
 A change of voters puts every tip into the log. The first version sent the next 2,048 as soon as the last were applied. With 10,000,000 records and a million tips at 400,000 writes a second,
 the cores were 70% busy before the drain and 100% from its start. The cell fell into an overload that it had not left 35 s later, with 18 elections and almost no acks.
 Voters now start at evenly spaced shards, so that each finds most tips already folded, and rest after each step for about four times what it cost.
+
+With that, the quicker table and a bound on the requests that the core takes in one turn, the same workload acked all 24,000,000 writes (c538955, one run). The three changes were not measured apart.
+The cores were about 63% busy, and 80 to 95% for three seconds of each drain. By their CPU time, a joiner took about 2.5 s to fetch the snapshot, 2 s to write it, and 4 s for the swap.
+The slower rejoin took 10.06 s in all. Writing the checkpoint while the parts arrive would save most of the 2 s, and has not been built.
 
 ## The limit
 

@@ -22,3 +22,5 @@ Only the register was built; the others fail on safety, which no timing would ch
 One file for each manifest, since each goes to a different host. The first version ended with `syncfs`, which also waits for every other writer on the disk. On a machine at load 56,
 40,000 took 3.7 s and, over existing files, 12.0 s (debug build). A manifest that is lost can be signed again, so the sync went. Release build, 20 cores of the shared machine at load 38, three runs:
 2.2, 2.6 and 2.3 s for new volumes, and 1.9, 1.8 and 1.8 s over existing files. The builds and loads differ, so that is no measure of the sync alone.
+
+One file for all names made signing one manifest take 2.4 s and 1.6 GiB at 4,000,000 names. The register is now 256 shards, picked by a hash of the name, and the same signing takes 0.04 s.
