@@ -24,6 +24,18 @@ Instead, a build script gives this one binary `-static-pie`, and a directory of 
 
 A static glibc still loads the modules that `nsswitch.conf` names, which would put unmeasured code back into the enclave. The image therefore fixes the sources of host names to `files dns`.
 
+It costs no speed that we could measure. These are `keyhold` at a tenth of its scale for 8 s, with the two images running at the same time on the same cores.
+The machine had a load of about 75 on 32 cores, so only the pairs can be compared. A first attempt ran them in turn, and the load's changes swamped any difference.
+
+| | Static | Dynamic |
+|---|---|---|
+| CPU µs a write | 53.1, 48.4, 47.9, 34.6, 57.5, 43.9 | 51.3, 48.6, 48.1, 31.7, 58.6, 46.4 |
+| p50 ms | 8.3, 7.4, 8.7, 24.6, 5.4, 9.6 | 7.8, 6.8, 8.6, 53.8, 5.5, 9.3 |
+| Largest resident set, MiB | 25.5 to 27.0 | 27.1 to 28.3 |
+| File, MB | 8.9 | 7.8 |
+
+The ratio of CPU times has a median of 1.00, and runs from 0.95 to 1.09.
+
 ## Test hooks
 
 A slow disk could have been played from outside, with FUSE or a device mapper, but both need privileges that a benchmark should not. The node's library now takes one callback, which runs after each sync.
@@ -41,3 +53,5 @@ Nothing else differed between builds. Cargo's `trim-paths` would do this for a p
 
 `Token::verify` used to return the same type as `Token::unverified`, and `Node::request` took a plain request under a comment that its MAC had been checked. The new types have no constructor for tests:
 the simulator and the unit tests run the real checks to get them. Operators' tools still call `unverified` for display, and the state machine does so on entries that were checked before they entered the log.
+
+A wrong assertion on the replicated state would stop every node at the same entry. So each new one was first traced through every caller, and then run through 20,000 seeds of the simulator, of which none failed.

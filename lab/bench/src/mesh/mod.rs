@@ -87,7 +87,7 @@ impl OwnMesh {
             ..Options::new(dir, &how.image)
         };
         let NodeImage { path, args: [_, entry] } = &options.node;
-        tracing::info!(image = ?path, entry, "launching the nodes");
+        tracing::info!(image = %path.display(), entry, "launching the nodes");
         let numbers = cells.concat();
         let hostile = HostileMesh::found(options, wiring(workload, &numbers, other_cores.clone()))?;
 
