@@ -31,23 +31,23 @@ We read the pager, `vdbeCommit` and the pragma code of 3.40.1, and checked the s
 
 The first version confirmed once for each transaction, at its shared lock. That is linearizable, but two habits keep a transaction open unnoticed: a cursor that is not read to its end, and
 Python's implicit `BEGIN` before an insert that then fails. A replaced instance would answer from then on. No VFS call is made for a later query, so a trace hook now confirms each one and interrupts it if that fails.
-`speedtest1 --size 10` went from about 5.6 s to 6.6 s, beside 0.4 s on a plain file.
+`speedtest1 --size 10` took 5.6 s before, and 4.9 to 7.1 s in three runs after, so the cost was within that machine's noise.
 
 `UPDATE ... RETURNING` outside a transaction gives its row before the commit, and `rusqlite` drops the error of a statement that is abandoned there. That is exactly a limiter's free guess, so the hook refuses it.
 
 We looked for a way to skip the confirmation before a write, whose commit confirms it anyway. It cannot be done in a VFS: a broken constraint tells of the state, and after one SQLite ignores every error from the VFS.
 It can be done by holding the results back, which is `Pipelined`.
 
-| One-row commit, as a multiple of a put | Two runs |
+| One-row commit, as a multiple of a put | Four runs |
 |---|---|
-| Confirm, then commit | 1.42 to 1.52 where a put took 0.7 to 1.2 ms; 1.02 to 1.45 where it took 1.6 to 4 ms |
-| `Pipelined` | 0.99 to 1.09 |
+| Confirm, then commit | 1.42 to 1.52 where a put took 0.7 to 1.2 ms; 1.02 to 1.56 where it took 1.3 to 4 ms |
+| `Pipelined` | 0.99 to 1.11 |
 
 We guessed that writing two whole pages was part of the gap, and planned smaller blocks. Puts of 100 bytes and of 8 KiB differed by under 3%, so we did not. The gap is one round trip, which takes 0.4 ms from idle threads and 0.2 ms in a burst.
 
 ## Bulk loads
 
-Sealed time over plain time from Rust, on a machine with twice as many busy threads as cores, so one run can be off by a fifth.
+Sealed time over plain time from Rust, on a machine with two or three times as many busy threads as cores, so one run can be off by a fifth.
 
 | Version | 400,000 small rows | 1,600,000 in 16 commits | 48 MiB of blobs | 200 MiB of blobs in 16 commits |
 |---|---|---|---|---|
