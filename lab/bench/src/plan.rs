@@ -43,11 +43,14 @@ impl Workload {
         (host..self.fleet.programs).step_by(self.fleet.hosts)
     }
 
-    /// Deals each host's programs over all the cells. Going by the program's number alone would,
-    /// with as many cells as zones, keep every cell's programs in one zone.
+    /// By default each host's programs are dealt over all the cells. Going by the program's number
+    /// alone would, with as many cells as zones, keep every cell's programs in one zone.
     pub(crate) fn cell_of(&self, program: usize, cells: usize) -> usize {
         let Fleet { programs, hosts, .. } = self.fleet;
         let host = self.host_of(program);
+        if self.fleet.one_cell_per_host {
+            return host % cells;
+        }
         let on_earlier_hosts = host * (programs / hosts) + host.min(programs % hosts);
         (on_earlier_hosts + program / hosts) % cells
     }
@@ -240,6 +243,16 @@ mod tests {
             let programs = (0..404).filter(|&program| workload.cell_of(program, 4) == cell);
             let hosts: Vec<_> = programs.map(|program| workload.host_of(program)).collect();
             assert_eq!((hosts.len(), BTreeSet::from_iter(hosts).len()), (101, 20));
+        }
+    }
+
+    #[test]
+    fn a_workload_can_keep_each_hosts_programs_in_one_cell() {
+        let text = include_str!("../../../workloads/smoke.toml");
+        let workload = plan(&text.replace("[fleet]", "[fleet]\none_cell_per_host = true")).workload;
+        for host in 0..workload.fleet.hosts {
+            let cells = workload.programs_on(host).map(|program| workload.cell_of(program, 2));
+            assert_eq!(BTreeSet::from_iter(cells), [host % 2].into());
         }
     }
 

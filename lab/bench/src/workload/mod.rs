@@ -54,6 +54,8 @@ pub struct Fleet {
     pub value_bytes: [usize; 2],
     #[serde(default)]
     pub prefill: bool,
+    #[serde(default)]
+    pub one_cell_per_host: bool,
     #[serde(default = "default_timeout")]
     pub timeout_s: Seconds,
 }
