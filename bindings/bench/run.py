@@ -147,7 +147,8 @@ class Bench:
             for language in self.programs:
                 load = partial(self.time_load, language, size, count, transactions)
                 bursts: list[Burst] = [partial(load, self.plain()), partial(load, "sealed 0 db")]
-                print_row(f"{label}, {language}", medians(bursts, 21 if count * size < 2 * MIB else 5))
+                rounds = 21 if count * size < 2 * MIB else 5
+                print_row(f"{label}, {language}", medians(bursts, rounds))
 
     def time_load(self, language: str, size: int, count: int, commits: int, db: str) -> list[float]:
         sample = f"sql 1 CREATE TEMP TABLE sample AS SELECT randomblob({size}) AS v"
