@@ -1,8 +1,8 @@
 //! Transactions for C. The SDK runs a closure under its lock, which foreign code must not be.
 
-use crate::error::{Failure, bad_argument, report, tg_code, tg_error};
+use crate::error::{Failure, report, tg_code, tg_error};
 use crate::handles;
-use crate::memory::{bytes, give, slice};
+use crate::memory::{bad_argument, bytes, give, slice};
 use crate::volume::tg_volume;
 use std::ffi::c_void;
 use tallyguard_sdk::{Error, Transaction};

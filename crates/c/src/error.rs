@@ -114,10 +114,6 @@ impl From<Failure> for tg_error {
     }
 }
 
-pub(crate) fn bad_argument(why: impl Into<String>) -> Error {
-    Error::BadRequest(why.into())
-}
-
 /// Runs the body of an exported function, and reports how it ended. No panic unwinds into C.
 pub(crate) unsafe fn report(
     error: *mut tg_error,

@@ -1,6 +1,6 @@
 //! A handle is a number that is never used twice, so that a stale one is an error and not a crash.
 
-use crate::error::bad_argument;
+use crate::memory::bad_argument;
 use std::any::Any;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, Ordering};

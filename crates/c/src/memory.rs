@@ -1,6 +1,5 @@
 //! Bytes and results that cross between the caller's memory and ours.
 
-use crate::error::bad_argument;
 use std::ffi::{CStr, c_char, c_void};
 use std::mem::MaybeUninit;
 use tallyguard_sdk::Error;
@@ -144,4 +143,8 @@ pub(crate) fn c_text<const SIZE: usize>(text: &str) -> [c_char; SIZE] {
 
 pub(crate) fn null(what: &str) -> Error {
     bad_argument(format!("`{what}` is NULL"))
+}
+
+pub(crate) fn bad_argument(why: impl Into<String>) -> Error {
+    Error::BadRequest(why.into())
 }

@@ -1,8 +1,8 @@
 //! The VFS, for the caller's own SQLite.
 
-use crate::error::{bad_argument, report, tg_code, tg_error};
+use crate::error::{report, tg_code, tg_error};
 use crate::handles;
-use crate::memory::{give, null, text};
+use crate::memory::{bad_argument, give, null, text};
 use crate::volume::tg_volume;
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::NonNull;

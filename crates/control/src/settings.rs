@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
-use tallyguard_protocol::cell::Charter;
+use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::status::RestartObstacle;
 
 /// The node's exit code after a newer member has taken its seat. Start it again to join afresh.

@@ -2,9 +2,9 @@
 //! the same process. An idle agent costs no time between its probes.
 
 use crate::Upstreams;
+use crate::error::MAX_UPSTREAMS;
 use crate::net::{Downlinks, Uplinked};
 use crate::relay::{ClientId, Counts, Violation};
-use crate::settings::MAX_UPSTREAMS;
 use mio::Registry;
 use mio::event::Event;
 use std::cmp::Reverse;

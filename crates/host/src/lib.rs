@@ -8,7 +8,9 @@
 //! - [`Agents`] runs many relays in the caller's event loop, for programs in the same process.
 #![forbid(unsafe_code)]
 
+mod address;
 mod agents;
+mod error;
 mod monitor;
 mod net;
 pub mod relay;
@@ -16,5 +18,6 @@ mod server;
 mod settings;
 
 pub use agents::{AgentId, Agents};
+pub use error::RelayError;
 pub use server::{RunningRelay, Server};
-pub use settings::{RelayError, RelaySettings, Upstreams};
+pub use settings::{RelaySettings, Upstreams};

@@ -1,9 +1,9 @@
 //! One relay on one thread, for clients that connect over TCP.
 
+use crate::error::MAX_UPSTREAMS;
 use crate::monitor::Monitor;
 use crate::net::{self, Broken, Clients, Uplinked};
 use crate::relay::ClientId;
-use crate::settings::MAX_UPSTREAMS;
 use crate::{RelayError, RelaySettings, Upstreams};
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token, Waker};

@@ -1,6 +1,6 @@
 //! The leader's delivery of moved volumes, repeated until the other cell signs for them.
 
-use crate::member::Cell;
+use crate::cell::Cell;
 use crate::output::Output;
 use crate::state::State;
 use std::collections::BTreeMap;

@@ -25,6 +25,7 @@
 
 mod attested;
 mod candidate;
+mod cell;
 mod consensus;
 mod courier;
 mod keeper;

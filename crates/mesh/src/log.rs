@@ -3,7 +3,7 @@
 //! It holds no terms or votes: no member outlives its process, so none can forget one.
 
 use crate::quorum::Tips;
-use crate::state::{Entry, LEVEL, Ledger, Roster, State, Tip};
+use crate::state::{Entry, LEVEL, Ledger, LogRecordV1, ReplayedV1, Roster, State, Tip, replay_v1};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -93,7 +93,20 @@ impl SealedLog {
         replay.map(|replay| Ok(Self::new(member, replay.finish()?))).transpose()
     }
 
-    pub(crate) fn new(member: MemberId, replayed: Replayed) -> Self {
+    /// As [`Self::replay`], for a log of format 1.
+    pub fn replay_v1(
+        member: MemberId,
+        records: impl IntoIterator<Item = LogRecordV1>,
+    ) -> Result<Option<Self>, Malformed> {
+        Ok(replay_v1(records)?.map(|ReplayedV1 { ledger, committed, rosters, halted }| {
+            Self::new(
+                member,
+                Replayed { ledger, tips: Tips::default(), committed, rosters, halted },
+            )
+        }))
+    }
+
+    fn new(member: MemberId, replayed: Replayed) -> Self {
         let Replayed { ledger, tips, committed, rosters, halted } = replayed;
         let mut halves: Vec<Vec<Seated>> = Vec::new();
         for roster in &rosters {
@@ -144,7 +157,7 @@ impl SealedLog {
 }
 
 /// What the replay of a log ends with, whatever its format.
-pub(crate) struct Replayed {
+struct Replayed {
     /// Has every entry, committed or not.
     pub ledger: Ledger,
     pub tips: Tips,

@@ -1,13 +1,11 @@
 //! What nodes send each other over their attested links.
 
-use crate::consensus::{RaftMessage, SnapshotAck, SnapshotPart};
-use crate::output::Output;
 use crate::presence::Pulse;
 use crate::quorum::{Round, Tips, Vote};
-use crate::state::Submission;
+use crate::state::{Entry, Row, State, Submission};
+use crate::volume_map::Shard;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::keys::CellSecret;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -45,8 +43,45 @@ impl PeerMessage {
     }
 }
 
-impl Message {
-    pub fn to<T>(self, to: MemberId) -> Output<T> {
-        Output::Send { to, message: PeerMessage(self) }
+/// It names no sender: that is whoever the link attested.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct RaftMessage {
+    pub kind: u8,
+    pub term: u64,
+    pub index: u64,
+    pub log_term: u64,
+    pub commit: u64,
+    pub commit_term: u64,
+    /// The hint, if this is a rejection.
+    pub rejection: Option<u64>,
+    pub context: bytes::Bytes,
+    pub entries: Vec<Entry>,
+}
+
+/// One term has one leader, so all parts with the same name belong to the same state.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SnapshotId {
+    pub term: u64,
+    pub index: u64,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct SnapshotPart {
+    pub name: SnapshotId,
+    pub number: usize,
+    pub shards: Vec<Shard<Row>>,
+    /// The last part has the rest of the state.
+    pub rest: Option<Box<State>>,
+}
+
+impl SnapshotPart {
+    pub fn level(&self) -> Option<u8> {
+        self.rest.as_ref().map(|state| state.level)
     }
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct SnapshotAck {
+    pub name: SnapshotId,
+    pub parts: usize,
 }

@@ -1,7 +1,7 @@
 //! What a node asks of whatever runs it.
 
 use crate::log::LogRecord;
-use crate::message::PeerMessage;
+use crate::message::{Message, PeerMessage};
 use tallyguard_protocol::activation::SignedActivation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::CellCard;
@@ -73,4 +73,10 @@ pub enum ExitReason {
     Replaced,
     /// The root keys halted the cell, and this node's memory is on its disk.
     Halted,
+}
+
+impl Message {
+    pub fn to<T>(self, to: MemberId) -> Output<T> {
+        Output::Send { to, message: PeerMessage(self) }
+    }
 }

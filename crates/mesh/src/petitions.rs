@@ -1,7 +1,7 @@
 //! Operators' and other cells' requests, on their way through the leader's log.
 
+use crate::cell::Cell;
 use crate::consensus::Consensus;
-use crate::member::Cell;
 use crate::output::Output;
 use crate::presence::Presence;
 use crate::state::{Body, Entry, Outcome, State};

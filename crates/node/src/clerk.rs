@@ -1,7 +1,8 @@
 //! Admin requests. Anyone can send them and some are costly to check, so they get a small share
 //! of the core's time while programs want it.
 
-use crate::door::{Doors, Sender, Ticket};
+use crate::door::Doors;
+use crate::input::{AdminCall, Sender, Ticket};
 use slab::Slab;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -20,12 +21,6 @@ const LATER_COST: Duration = Duration::from_micros(25);
 const CREDIT: Duration = Duration::from_millis(5);
 /// A cost that seems higher was the thread being descheduled.
 const MAX_COST: Duration = Duration::from_millis(20);
-
-pub struct AdminCall {
-    pub body: Vec<u8>,
-    pub door: u16,
-    pub from: Sender,
-}
 
 /// The doors' budgets bound what is held here.
 pub struct Clerk {

@@ -1,6 +1,6 @@
 //! Carries the records of moving volumes to their new cell, and brings back its receipt.
 
-use crate::driver::Input;
+use crate::input::Input;
 use crate::mailbox::Mailbox;
 use crate::threads::spawn;
 use std::sync::Arc;

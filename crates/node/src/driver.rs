@@ -1,14 +1,15 @@
 //! The core's thread. Each turn gathers input, polls the state machine and carries out its output.
 //! It waits in one place only, and never for a disk, a peer or a client.
 
-use crate::clerk::{AdminCall, Clerk};
+use crate::clerk::Clerk;
 use crate::courier::Courier;
-use crate::disk::{Disk, News};
-use crate::door::{Doors, Outcome, Ticket};
+use crate::disk::Disk;
+use crate::door::{Doors, Outcome};
+use crate::input::{Input, Ticket};
 use crate::mailbox::{Inbox, Urgency};
 use crate::monitor::{Metrics, Reporter};
 use crate::peers::attest::Attestor;
-use crate::peers::{Connector, NewLink, Peers};
+use crate::peers::{Connector, Peers};
 use std::collections::VecDeque;
 use std::io;
 use std::net::TcpListener;
@@ -19,26 +20,11 @@ use tallyguard_protocol::cell::CellCard;
 use tallyguard_protocol::frame::{AuthenticatedRequest, SessionRoot};
 use tallyguard_protocol::handshake::Greeter;
 use tallyguard_protocol::keys::CellSecret;
-use tallyguard_protocol::order::Receipt;
-use tallyguard_protocol::status::RestartObstacle;
 use tallyguard_protocol::token::Credentials;
-use tallyguard_protocol::transfer::FromCell;
 
 /// The most new requests in one turn. Under overload the rest wait, so that turns stay short, peers
 /// go on hearing from this node, and the rounds that are under way come first.
 const REQUESTS_A_TURN: usize = 1024;
-
-/// What other threads tell the core.
-pub enum Input {
-    Request(AuthenticatedRequest, Ticket),
-    Admin(AdminCall),
-    Disk(News),
-    RestartObstacle(Option<RestartObstacle>),
-    Linked(Box<NewLink>),
-    /// Another thread has finished coding a peer's message.
-    Coded,
-    Delivered(Box<FromCell<Receipt>>),
-}
 
 /// Open, but unserved until the cell's identity is known.
 pub struct PeerPort {

@@ -5,6 +5,7 @@ use crate::courier::Courier;
 use crate::disk::{self, AfterSync, Disk};
 use crate::door::{Doors, Sizes};
 use crate::driver::{Driver, PeerPort};
+use crate::input::Input;
 use crate::mailbox::Inbox;
 use crate::monitor::Reporter;
 use crate::peers::Peers;
@@ -124,13 +125,14 @@ fn run(after_sync: AfterSync, enclave: Enclave) -> Result<ExitReason, Failure> {
 
     let inbox = Inbox::new()?;
     let mailbox = &inbox.mailbox;
+    let core = mailbox.clone();
     let (reporter, metrics) = Reporter::start(monitoring, node.status())?;
     let route = credentials.identity().manifest.origin.lineage().route();
     Driver {
         reporter,
         doors: Doors::start(client, route, sizes, mailbox, &metrics)?,
         disk: Disk::start((dir, lock), &credentials, after_sync, mailbox.clone(), metrics.clone())?,
-        peers: Peers::new(mailbox.clone()),
+        peers: Peers::new(move || core.post(Input::Coded)),
         peer_port: Some(PeerPort { listener: peer, addresses: peers }),
         courier: Courier::new(mailbox.clone()),
         clerk: Clerk::new(),

@@ -22,6 +22,7 @@ mod courier;
 mod disk;
 mod door;
 mod driver;
+mod input;
 mod launch;
 pub mod log;
 mod mailbox;

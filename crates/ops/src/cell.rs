@@ -10,7 +10,8 @@ use std::time::Duration;
 use tallyguard_control::admin_client::{AdminError, ask};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::authority::Authority;
-use tallyguard_protocol::cell::{Charter, GenesisRules};
+use tallyguard_protocol::cell::GenesisRules;
+use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::SeatId;
 
 const CHARTER: &str = "charter.json";

@@ -34,7 +34,7 @@ pub fn check(mesh: &MeshDir, node: &NodeFiles) -> Result<Vec<String>> {
         findings.push(checked.and_then(|line| check_node(mesh, &cell, node).map(|()| line)));
     }
     let machine = node.machine.as_ref().and_then(|name| mesh.machine(name).err());
-    findings.extend(machine.into_iter().chain(Register::check(mesh).err()).map(Err));
+    findings.extend(machine.into_iter().chain(Register::check(&mesh.path).err()).map(Err));
 
     let problems = findings.iter().filter_map(|finding| finding.as_ref().err());
     let problems: Vec<String> = problems.map(|problem| format!("{problem:#}")).collect();

@@ -3,37 +3,30 @@
 //! A floor never falls, so one that is raised too early or by a slip cannot be taken back.
 
 use crate::cell::Cell;
-use crate::document::{Document, exists};
+use crate::floor_records::{record, recorded};
 use crate::founding::Proposal;
+use crate::leader::Leader;
 use crate::names::Names;
-use crate::orders::Leader;
 use crate::register::{Entry, Register};
 use crate::waiting::retry;
 use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
-use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::MachineTag;
 use tallyguard_protocol::order::{Action, OrderRefused};
-use tallyguard_protocol::status::{CellView, SeatState, SeatView};
+use tallyguard_protocol::status::CellView;
 
 /// How long another cell is given to answer before its recorded floors are taken in its place.
 const BRIEF_TIMEOUT: Duration = Duration::from_secs(1);
-
-const RECORD: &str = "floors.json";
-
-impl Document for FloorLevels {
-    const FORMAT: &'static str = "floors";
-}
 
 /// Refuses a floor that no signed manifest meets. Otherwise says what it will do, for a question.
 pub fn describe(mesh: &MeshDir, signer: &Signer, cell: &Cell, floor: &Action) -> Result<String> {
     let lineage = cell.rules()?.lineage();
     let stranded = |is_below: &(dyn Fn(&Entry) -> bool + Sync)| {
-        let count = Register::read(mesh)?.count(|it| it.home.kept_by == lineage && is_below(it))?;
+        let count =
+            Register::read(&mesh.path)?.count(|it| it.home.kept_by == lineage && is_below(it))?;
         anyhow::Ok(format!("{count} of the cell's volumes have no manifest that meets it yet."))
     };
     let effect = match *floor {
@@ -47,7 +40,7 @@ pub fn describe(mesh: &MeshDir, signer: &Signer, cell: &Cell, floor: &Action) ->
             stranded(&|entry| entry.signer_serial < serial)?
         ),
         Action::ProgramFloor { ref program, version } => {
-            check_signed(&Register::read(mesh)?, program, version)?;
+            check_signed(&Register::read(&mesh.path)?, program, version)?;
             let is_below =
                 |it: &Entry| it.program.as_ref() == Some(program) && it.security_version < version;
             format!(
@@ -70,28 +63,6 @@ fn check_signed(register: &Register, program: &str, floor: u32) -> Result<()> {
         None => Err(invalid!(
             "this mesh directory has signed no program {program:?}; it has signed {:?}",
             register.releases().map(|(name, _)| name).collect::<Vec<_>>()
-        )),
-    }
-}
-
-/// The cell would accept such a floor, and then turn these seats away at their next restart.
-pub fn check_running_nodes(action: &Action, view: &CellView) -> Result<()> {
-    let (level, floor, fault): (fn(&SeatView) -> Option<u32>, _, _) = match *action {
-        Action::NodeFloor(floor) => (|seat| seat.security_version, floor, "a version"),
-        Action::SignerFloor(floor) => {
-            (|seat| seat.signer_serial, floor, "a manifest from a key with a serial")
-        }
-        _ => return Ok(()),
-    };
-    let runs_below = |seen: &&SeatView| {
-        let runs = seen.state != SeatState::Down && !seen.retired;
-        runs && level(seen).is_some_and(|level| level < floor)
-    };
-    match view.seats.iter().filter(runs_below).map(|seen| seen.seat.id).collect::<Vec<_>>() {
-        seats if seats.is_empty() => Ok(()),
-        seats => Err(invalid!(
-            "seats {seats:?} run {fault} below {floor}, and could never rejoin; upgrade or stop \
-             them first"
         )),
     }
 }
@@ -186,35 +157,4 @@ pub(crate) fn bring_up_to_record(cell: &Cell, signer: &Signer, timeout: Duration
         }
     }
     Ok(())
-}
-
-/// Raises the floors that the mesh directory has on record for `cell`, and returns them.
-pub(crate) fn record(cell: &Cell, floors: &FloorLevels) -> Result<FloorLevels> {
-    let mut highest = recorded(cell)?.unwrap_or_default();
-    highest.raise_to(floors);
-    highest.replace(&record_path(cell)).map(|()| highest)
-}
-
-pub(crate) fn recorded(cell: &Cell) -> Result<Option<FloorLevels>> {
-    let path = record_path(cell);
-    let exists = path.try_exists().with_context(|| format!("cannot read {path:?}"))?;
-    exists.then(|| FloorLevels::load(&path)).transpose()
-}
-
-/// The machines that the mesh directory at `mesh` has on record as revoked, in any cell.
-pub fn revoked_on_record(mesh: &Path) -> Result<BTreeSet<MachineTag>> {
-    let (cells, mut revoked) = (mesh.join("cells"), BTreeSet::new());
-    if exists(&cells)? {
-        for cell in cells.read_dir().with_context(|| format!("cannot list {cells:?}"))? {
-            let path = cell?.path().join(RECORD);
-            if path.is_file() {
-                revoked.extend(FloorLevels::load(&path)?.revoked);
-            }
-        }
-    }
-    Ok(revoked)
-}
-
-fn record_path(cell: &Cell) -> PathBuf {
-    cell.dir.join(RECORD)
 }

@@ -6,16 +6,19 @@
 use crate::cell::{ANSWER_TIMEOUT, Cell, complaint};
 use crate::config::SeatConfig;
 use crate::document::{Document, create_dir, exists};
+use crate::floor_records;
 use crate::receipts::Receipts;
 use crate::succession::Succession;
 use crate::waiting::retry;
-use crate::{MeshDir, floors, invalid, unavailable};
+use crate::{MeshDir, invalid, unavailable};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
-use tallyguard_protocol::cell::{Charter, GenesisRules, RecoveryRule, Seat};
-use tallyguard_protocol::founding::{DraftError, Offer, check_offer, draft_genesis, redraft};
+use tallyguard_protocol::cell::{GenesisRules, RecoveryRule, Seat};
+use tallyguard_protocol::founding::{
+    Charter, DraftError, Offer, check_offer, draft_genesis, redraft,
+};
 use tallyguard_protocol::ids::{CellId, Hash, MachineTag, SeatId};
 use tallyguard_protocol::token::Quote;
 
@@ -59,7 +62,7 @@ impl Proposal {
     /// holds.
     pub(crate) fn check_is_current(&self, cell: &Cell) -> Result<()> {
         self.check_release()?;
-        let revoked = floors::recorded(cell)?.unwrap_or_default().revoked;
+        let revoked = floor_records::recorded(cell)?.unwrap_or_default().revoked;
         let mut machines = self.offers.iter().map(|offer| offer.token.unverified().machine);
         if let Some(machine) = machines.find(|&it| revoked.contains(&MachineTag::new(it))) {
             return Err(invalid!(

@@ -9,11 +9,11 @@
 use crate::cell::{ANSWER_TIMEOUT, Cell, complaint};
 use crate::document::{Document, exists};
 use crate::founding::Proposal;
-use crate::orders::Leader;
+use crate::leader::Leader;
 use crate::receipts::Receipts;
 use crate::succession::Succession;
 use crate::waiting::retry;
-use crate::{MeshDir, floors, invalid, keys, unavailable};
+use crate::{MeshDir, floor_records, floors, invalid, keys, unavailable};
 use anyhow::{Context, Result, bail};
 use std::fs::{File, TryLockError};
 use std::path::Path;
@@ -21,7 +21,7 @@ use std::time::Duration;
 use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::authority::Signer;
-use tallyguard_protocol::cell::Charter;
+use tallyguard_protocol::founding::Charter;
 
 /// How long the cell is given to open before the charter is sent round again.
 const OPENING_PAUSE: Duration = Duration::from_secs(1);
@@ -56,7 +56,7 @@ pub fn install(
     }
 
     if let Some(founding) = proposal.as_ref().filter(|proposal| proposal.succeeds.is_none()) {
-        floors::record(cell, &floors::for_new_cell(mesh, cell, founding, timeout)?)?;
+        floor_records::record(cell, &floors::for_new_cell(mesh, cell, founding, timeout)?)?;
     }
     match &proposal {
         Some(proposal) => open(cell, proposal, timeout)?,

@@ -1,8 +1,7 @@
 //! The owner's key files: roots, signing keys, and the platform root that enrols machines.
 
-use crate::document::{Document, ensure_absent, read_text, sync_parent};
-use crate::manifests::check_name;
-use crate::{MeshDir, invalid};
+use crate::document::{Document, ensure_absent, read_text};
+use crate::invalid;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use spki::der::DecodePem;
@@ -16,6 +15,10 @@ use tallyguard_protocol::limits::{Limits, MAX_LIMITS, OrderKind};
 use tallyguard_protocol::order::Action;
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::wire;
+
+/// For the name of a program or a volume.
+/// The longest name of a volume or a program, in bytes.
+const MAX_NAME: usize = 255;
 
 /// From RFC 8410.
 const ED25519: ObjectIdentifier = ObjectIdentifier::new_unwrap("1.3.101.112");
@@ -191,17 +194,10 @@ pub fn load_signer(authority: &Authority, path: &Path) -> Result<Signer> {
     Ok(Signer { key, delegation })
 }
 
-/// Makes the secrets of a new machine, and records its public key under `name`.
-pub fn enrol(mesh: &MeshDir, root: &PlatformRoot, name: &str, secrets: &Path) -> Result<PublicKey> {
-    if root.public() != mesh.authority.platform_root {
-        return Err(invalid!("this is not the platform root that the mesh was initialised with"));
+pub(crate) fn check_name(name: &str) -> Result<()> {
+    if (1..=MAX_NAME).contains(&name.len()) {
+        return Ok(());
     }
-    let record = mesh.machine_path(name)?;
-    ensure_absent(&record)?;
-    ensure_absent(secrets)?;
-    let enrolled = root.enrol(&mesh.authority);
-    enrolled.save(secrets)?;
-    sync_parent(secrets)?;
-    enrolled.machine().create(&record)?;
-    Ok(enrolled.machine())
+    let start: String = name.chars().take(40).collect();
+    Err(invalid!("a name has 1 to {MAX_NAME} bytes, and {start:?} has {}", name.len()))
 }

@@ -2,7 +2,7 @@
 //! the reading began.
 
 use crate::cell::Cell;
-use crate::orders::Leader;
+use crate::leader::Leader;
 use anyhow::Result;
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest, ListedVolume, PAGE_ITEMS};

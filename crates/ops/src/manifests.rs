@@ -3,9 +3,8 @@
 use crate::cell::Cell;
 use crate::document::{Document, create_dir};
 use crate::image::check_executable;
-use crate::keys::check_may_sign;
-use crate::mesh_dir::REGISTER;
-use crate::register::{Entry, Home, Register};
+use crate::keys::{check_may_sign, check_name};
+use crate::register::{Entry, Home, REGISTER, Register};
 use crate::waiting::in_parallel;
 use crate::{MeshDir, invalid, main_key};
 use anyhow::{Context, Result};
@@ -21,8 +20,6 @@ use tallyguard_protocol::manifest::{
 };
 use tallyguard_serve::logging::say;
 
-/// The longest name of a volume or a program, in bytes.
-const MAX_NAME: usize = 255;
 const MAX_FILE_STEM: usize = 200;
 const ESCAPED_BY_RELEASE_0_1: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
 /// What a systemd instance name may hold stays as it is, since the program's unit reads `%i`.
@@ -196,7 +193,7 @@ fn register(
         let home = entry.home;
         register.set(volume, entry).map(|()| home)
     };
-    let homes = Register::update(mesh, |register| {
+    let homes = Register::update(&mesh.path, |register| {
         register.record_release(&release.program, release.security_version);
         volumes.iter().map(|volume| enter(register, volume)).collect()
     })?;
@@ -223,14 +220,6 @@ fn earlier_program(dir: &Path, volume: &str) -> Option<String> {
     let signed = load(path_in(dir, volume)).or_else(|| load(released_path_in(dir, volume)))?;
     let manifest = Some(signed.unverified()).filter(|manifest| manifest.args != VERIFIER_ARGS)?;
     manifest.program().ok().map(|program| program.name.clone())
-}
-
-pub(crate) fn check_name(name: &str) -> Result<()> {
-    if (1..=MAX_NAME).contains(&name.len()) {
-        return Ok(());
-    }
-    let start: String = name.chars().take(40).collect();
-    Err(invalid!("a name has 1 to {MAX_NAME} bytes, and {start:?} has {}", name.len()))
 }
 
 /// Replaces an earlier manifest at `path`, and nothing else.

@@ -19,7 +19,6 @@ use tallyguard_protocol::ids::{PublicKey, Route, SeatId};
 
 pub(crate) const CONFIG: &str = "tallyguard.toml";
 pub(crate) const AUTHORITY: &str = "authority.json";
-pub(crate) const REGISTER: &str = "volumes.json";
 pub(crate) const MACHINES: &str = "machines";
 
 #[derive(Debug, Clone)]

@@ -1,45 +1,13 @@
-//! Moving volumes to another cell, and finishing moves that an earlier command left open.
+//! Drafting and checking the orders that move volumes to another cell.
 
 use crate::cell::Cell;
-use crate::orders::{self, Leader};
+use crate::leader::Leader;
 use crate::volumes::{PER_ORDER, in_batches, registered};
 use crate::{MeshDir, floors};
 use anyhow::{Result, bail};
 use std::time::Duration;
-use tallyguard_protocol::authority::Signer;
-use tallyguard_protocol::order::{Action, Destination, MovingVolume, Order};
+use tallyguard_protocol::order::{Action, Destination, MovingVolume};
 use tallyguard_protocol::record::Standing;
-
-/// Brings the volumes to `to`, and returns once they have all arrived.
-pub fn carry_out(
-    mesh: &MeshDir,
-    signer: &Signer,
-    names: &[String],
-    to: &Cell,
-    timeout: Duration,
-) -> Result<Vec<Order>> {
-    let (lineage, drafts) = (to.rules()?.lineage(), drafts(mesh, names, to)?);
-    // The register notes a move once it is accepted, so these may still be on their way.
-    let mut noted = registered(mesh, names)?;
-    noted.retain(|(_, entry)| entry.home.kept_by == lineage);
-    let mut done = Vec::new();
-    for from in mesh.cells().into_iter().filter(|cell| cell.name != to.name && cell.is_founded()) {
-        let source = Some(from.rules()?.lineage());
-        // Release 0.1 did not note where a volume came from, so a plain repeat asks every cell.
-        let sent = noted.iter().filter(|(_, entry)| entry.came_from == source || drafts.is_empty());
-        let sent: Vec<MovingVolume> = sent.map(|(volume, _)| volume.clone()).collect();
-        if !sent.is_empty() && Leader::of(from.clone(), timeout)?.review()?.view.moving > 0 {
-            done.extend(orders::give(mesh, signer, resends_of(&from, &sent, to, false)?, timeout)?);
-        }
-    }
-    noted.retain(|(_, entry)| entry.came_from.is_some());
-    // One order's volumes arrive together, so one of them stands for its neighbours.
-    for (volume, _) in noted.iter().step_by(PER_ORDER) {
-        check_arrived(volume, to, timeout)?;
-    }
-    done.extend(orders::give(mesh, signer, drafts, timeout)?);
-    Ok(done)
-}
 
 /// The orders that bring these volumes to the cell `to`, each with the cell that it is for.
 pub fn drafts(mesh: &MeshDir, names: &[String], to: &Cell) -> Result<Vec<(Cell, Action)>> {
@@ -62,7 +30,7 @@ pub fn resends(
     resends_of(from, &volumes, to, delivered_too)
 }
 
-fn resends_of(
+pub(crate) fn resends_of(
     from: &Cell,
     volumes: &[MovingVolume],
     to: &Cell,
@@ -86,7 +54,7 @@ pub(crate) fn check(mesh: &MeshDir, from: &mut Leader, action: &Action) -> Resul
     floors::check_move(mesh, &from.review()?.view, &to, from.timeout())
 }
 
-fn check_arrived(volume: &MovingVolume, to: &Cell, timeout: Duration) -> Result<()> {
+pub(crate) fn check_arrived(volume: &MovingVolume, to: &Cell, timeout: Duration) -> Result<()> {
     match Leader::of(to.clone(), timeout)?.inspect(volume.id())?.statement.unverified().standing {
         Standing::Live(_) | Standing::Destroyed => Ok(()),
         Standing::Unknown | Standing::Moved { .. } => bail!(

@@ -21,7 +21,7 @@ pub struct Names {
 impl Names {
     /// It knows no volume's name until [`Self::look_up_volumes`].
     pub fn read(mesh: &MeshDir) -> Result<Self> {
-        let register = Register::read(mesh)?;
+        let register = Register::read(&mesh.path)?;
         let programs = register.releases().map(|(name, _)| (ProgramId::new(name), name.into()));
         let programs = programs.collect();
         Ok(Self { register, machines: machines(mesh)?, programs, volumes: HashMap::new() })

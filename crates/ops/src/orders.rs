@@ -1,27 +1,13 @@
-//! Giving a cell orders and asking it about volumes. Only what the cell has signed is believed.
+//! Giving a cell orders, and waiting for their effects.
 
-use crate::cell::{Cell, complaint};
+use crate::cell::Cell;
 use crate::document::Document;
-use crate::receipts::Receipts;
-use crate::status;
-use crate::waiting::retry;
-use crate::{MeshDir, floors, invalid, keys, moves, unavailable, volumes};
-use anyhow::{Context, Result, anyhow};
-use std::collections::BTreeSet;
+use crate::leader::{Leader, check_running_nodes};
+use crate::{MeshDir, invalid, keys, moves, volumes};
+use anyhow::Result;
 use std::time::Duration;
-use tallyguard_control::admin_client::ask;
-use tallyguard_protocol::activation::SignedActivation;
-use tallyguard_protocol::admin::{AdminReply, AdminRequest, Inspection, Page, Review};
 use tallyguard_protocol::authority::Signer;
-use tallyguard_protocol::floors::FloorLevels;
-use tallyguard_protocol::ids::{CellId, Hash, SeatId, VolumeId};
-use tallyguard_protocol::order::{Action, Order, OrderRefused, Receipt, SignedOrder};
-use tallyguard_protocol::signed::Statement;
-use tallyguard_protocol::status::{CellView, SeatState, SeatView};
-use tallyguard_protocol::transfer::FromCell;
-
-/// How long one node is given before the next is asked.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+use tallyguard_protocol::order::{Action, MovingVolume, Order, OrderRefused, SignedOrder};
 
 impl Document for SignedOrder {
     const FORMAT: &'static str = "order";
@@ -63,7 +49,7 @@ pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result
     })?;
     let mut leader = Leader::of(cell, timeout)?;
     let view = leader.review()?.view;
-    floors::check_running_nodes(&order.action, &view)?;
+    check_running_nodes(&order.action, &view)?;
     moves::check(mesh, &mut leader, &order.action)?;
     // Once it is sent, a host could keep it until its number came up.
     if order.sequence > view.next_order {
@@ -74,226 +60,33 @@ pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result
     leader.await_effect(&order.action)
 }
 
-/// A line to whichever node leads a cell.
-pub struct Leader {
-    cell: Cell,
-    id: CellId,
+/// Brings the volumes to `to`, and returns once they have all arrived.
+pub fn move_volumes(
+    mesh: &MeshDir,
+    signer: &Signer,
+    names: &[String],
+    to: &Cell,
     timeout: Duration,
-    /// The index of the seat to try first.
-    likely: usize,
-    /// The indexes of the seats that have failed to answer.
-    silent: BTreeSet<usize>,
-}
-
-impl Leader {
-    pub fn of(cell: Cell, timeout: Duration) -> Result<Self> {
-        let id = cell.charter()?.id();
-        Ok(Self::of_identity(cell, id, timeout))
-    }
-
-    pub(crate) fn of_identity(cell: Cell, id: CellId, timeout: Duration) -> Self {
-        Self { cell, id, timeout, likely: 0, silent: BTreeSet::new() }
-    }
-
-    pub(crate) fn timeout(&self) -> Duration {
-        self.timeout
-    }
-
-    /// Signs and submits the next order. A refusal is an [`OrderRefused`].
-    ///
-    /// Refusals that pass by themselves, such as a permit while a swap is open, are waited out.
-    pub(crate) fn order(&mut self, signer: &Signer, action: &Action) -> Result<SignedOrder> {
-        retry(self.timeout, || {
-            let view = self.view_when(|review| certain_refusal(action, &review.view))?;
-            floors::check_running_nodes(action, &view)?;
-            let sequence = view.next_order;
-            let order = signer.sign(Order { cell: self.id, sequence, action: action.clone() });
-            match self.decide(&order)? {
-                Ok(()) => Ok(order),
-                Err(refusal) if passes(&refusal) => Err(unavailable!("{refusal}")),
-                Err(refusal) => Err(refusal.into()),
-            }
-        })
-    }
-
-    /// Waits until an accepted order has had its effect on the seats, or its volumes have arrived.
-    fn await_effect(&mut self, action: &Action) -> Result<()> {
-        let view = self
-            .view_when(|review| pending_effect(action, review))
-            .context("the cell accepted the order, and is still working on it")?;
-        match *action {
-            // A receipt stays true for ever, but a permit does not.
-            Action::Permit(seat) if view.permit != Some(seat) => Err(anyhow!(
-                "that permit has already ended, so seat {seat} must not stop; get another"
-            )),
-            _ => Ok(()),
+) -> Result<Vec<Order>> {
+    let (lineage, drafts) = (to.rules()?.lineage(), moves::drafts(mesh, names, to)?);
+    // The register notes a move once it is accepted, so these may still be on their way.
+    let mut noted = volumes::registered(mesh, names)?;
+    noted.retain(|(_, entry)| entry.home.kept_by == lineage);
+    let mut done = Vec::new();
+    for from in mesh.cells().into_iter().filter(|cell| cell.name != to.name && cell.is_founded()) {
+        let source = Some(from.rules()?.lineage());
+        // Release 0.1 did not note where a volume came from, so a plain repeat asks every cell.
+        let sent = noted.iter().filter(|(_, entry)| entry.came_from == source || drafts.is_empty());
+        let sent: Vec<MovingVolume> = sent.map(|(volume, _)| volume.clone()).collect();
+        if !sent.is_empty() && Leader::of(from.clone(), timeout)?.review()?.view.moving > 0 {
+            done.extend(give(mesh, signer, moves::resends_of(&from, &sent, to, false)?, timeout)?);
         }
     }
-
-    /// The cell as its leader saw it at some moment after this call began.
-    pub fn review(&mut self) -> Result<Review> {
-        let nonce = Hash::random();
-        let review = self.ask(&AdminRequest::Review { nonce }, |this, reply| match reply {
-            AdminReply::Review(signed) => {
-                this.believe(signed).filter(|review| review.nonce == nonce).cloned()
-            }
-            _ => None,
-        });
-        review.map_err(|error| match status::of_identity(&self.cell, self.id) {
-            status if status.open => error,
-            status => unavailable!("cell {} is closed: {}", status.name, status.reason),
-        })
+    noted.retain(|(_, entry)| entry.came_from.is_some());
+    // One order's volumes arrive together, so one of them stands for its neighbours.
+    for (volume, _) in noted.iter().step_by(volumes::PER_ORDER) {
+        moves::check_arrived(volume, to, timeout)?;
     }
-
-    /// The volume's standing at some moment after this call began.
-    pub fn inspect(&mut self, volume: VolumeId) -> Result<FromCell<Inspection>> {
-        let nonce = Hash::random();
-        self.ask(&AdminRequest::Inspect { volume, nonce }, |this, reply| match reply {
-            AdminReply::Inspection(signed) => this
-                .believe(signed)
-                .filter(|seen| (seen.volume, seen.nonce) == (volume, nonce))
-                .map(|_| (**signed).clone()),
-            _ => None,
-        })
-    }
-
-    /// The page that `request` asks for, from a member that has applied the entry at `index`.
-    pub(crate) fn page<T: Clone>(
-        &mut self,
-        request: &AdminRequest,
-        index: u64,
-        page_in: fn(&AdminReply) -> Option<&FromCell<Page<T>>>,
-    ) -> Result<Page<T>>
-    where
-        Page<T>: Statement,
-    {
-        self.ask(request, |this, reply| {
-            let page = this.believe(page_in(reply)?)?;
-            (page.request == request.hash() && page.index >= index).then(|| page.clone())
-        })
-    }
-
-    /// Has the next request go first to another seat, but to none that has failed to answer.
-    pub(crate) fn turn_to_next_seat(&mut self) {
-        let seats = self.cell.seats.len();
-        let mut others = (1..seats).map(|step| (self.likely + step) % seats);
-        self.likely = others.find(|seat| !self.silent.contains(seat)).unwrap_or(self.likely);
-    }
-
-    fn decide(&mut self, order: &SignedOrder) -> Result<Result<(), OrderRefused>> {
-        Receipts::of(&self.cell).prepare()?;
-        let request = AdminRequest::Order(Box::new(order.clone()));
-        let receipt = self.receipt(&request, order.unverified().hash())?;
-        let kept = Receipts::of(&self.cell).keep_order(order.unverified(), &receipt);
-        kept.context("the cell has decided the order, but its receipt could not be kept")?;
-        let outcome = receipt.statement.unverified().outcome.clone();
-        if let (Ok(()), Some(raised)) = (&outcome, FloorLevels::of(&order.unverified().action)) {
-            floors::record(&self.cell, &raised)?;
-        }
-        Ok(outcome)
-    }
-
-    pub(crate) fn activate(&mut self, order: SignedActivation) -> Result<FromCell<Receipt>> {
-        let subject = order.unverified().hash();
-        self.receipt(&AdminRequest::Activate(Box::new(order)), subject)
-    }
-
-    /// The cell's verified receipt for `subject`.
-    fn receipt(&mut self, request: &AdminRequest, subject: Hash) -> Result<FromCell<Receipt>> {
-        let decided = self.ask(request, |this, reply| match reply {
-            AdminReply::Receipt(signed) => this
-                .believe(signed)
-                .filter(|receipt| receipt.subject == subject)
-                .map(|_| (**signed).clone()),
-            _ => None,
-        });
-        decided.map_err(|error| error.context("no receipt came, so the order may yet take effect"))
-    }
-
-    fn believe<'a, T: Statement>(&self, signed: &'a FromCell<T>) -> Option<&'a T> {
-        let (card, statement) = signed.verify(&self.cell.authority).ok()?;
-        (card.id() == self.id).then_some(statement)
-    }
-
-    /// Tries each seat in turn until `accept` believes a reply.
-    fn ask<T>(
-        &mut self,
-        request: &AdminRequest,
-        accept: impl Fn(&Self, &AdminReply) -> Option<T>,
-    ) -> Result<T> {
-        retry(self.timeout, || {
-            let (mut complaints, mut refused) = (Vec::new(), false);
-            for _ in 0..self.cell.seats.len() {
-                let seat = &self.cell.seats[self.likely];
-                let reply = ask(&seat.client, request, ANSWER_TIMEOUT.min(self.timeout));
-                if let Some(believed) = reply.as_ref().ok().and_then(|reply| accept(self, reply)) {
-                    return Ok(believed);
-                }
-                self.silent.extend(reply.is_err().then_some(self.likely));
-                refused |= matches!(reply, Ok(AdminReply::Refused(_)));
-                complaints.push(format!("seat {}: {}", seat.id, complaint(&reply)));
-                self.likely = (self.likely + 1) % self.cell.seats.len();
-            }
-            let why = format!("cell {} gave no answer ({})", self.cell.name, complaints.join("; "));
-            Err(if refused { anyhow!(why) } else { unavailable!("{why}") })
-        })
-    }
-
-    /// The leader's view, once there is no `objection` to it.
-    fn view_when(&mut self, objection: impl Fn(&Review) -> Option<String>) -> Result<CellView> {
-        retry(self.timeout, || {
-            let review = self.review()?;
-            objection(&review).map_or(Ok(review.view), |why| Err(unavailable!("{why}")))
-        })
-    }
-}
-
-fn seats_that(view: &CellView, wanted: impl Fn(&SeatView) -> bool) -> Vec<SeatId> {
-    view.seats.iter().filter(|seen| wanted(seen)).map(|seen| seen.seat.id).collect()
-}
-
-/// Saves a sequence number where the cell would refuse.
-fn certain_refusal(action: &Action, view: &CellView) -> Option<String> {
-    (matches!(action, Action::Permit(_)) && !view.healthy).then(|| {
-        let trouble = match seats_that(view, |seen| seen.state == SeatState::Down) {
-            down if down.is_empty() => "one is joining or falling behind".into(),
-            down => format!("seats {down:?} are down"),
-        };
-        format!("a permit needs every voter healthy, and {trouble}")
-    })
-}
-
-fn passes(refusal: &OrderRefused) -> bool {
-    use OrderRefused::{Sequence, TooManyMoves, Unhealthy};
-    matches!(refusal, Sequence { .. } | Unhealthy | TooManyMoves)
-}
-
-/// What an accepted order has yet to bring about.
-fn pending_effect(action: &Action, Review { leader, view, .. }: &Review) -> Option<String> {
-    let leads = |seat| seats_that(view, |seen| seen.member == Some(*leader)) == [seat];
-    let votes = |id| {
-        let seen = view.seats.iter().find(|seen| seen.seat.id == id);
-        seen.is_some_and(|seen| seen.member.is_some() && seen.state != SeatState::Spare)
-    };
-    match *action {
-        Action::Permit(seat) if leads(seat) => Some(format!("seat {seat} still leads")),
-        Action::RemoveSeat(seat) if votes(seat) => {
-            Some(format!("seat {seat} keeps its vote until a spare's node is running"))
-        }
-        Action::SetVoters(wanted) if view.voters != wanted => {
-            Some(format!("{} seats vote; more can once their nodes are running", view.voters))
-        }
-        Action::Move { .. } | Action::Resend { .. } => in_transit(view),
-        _ => None,
-    }
-}
-
-fn in_transit(view: &CellView) -> Option<String> {
-    (view.moving > 0).then(|| {
-        format!(
-            "the new cell has not yet confirmed {} volumes, and the old leader's log says why. If \
-             the config's addresses were wrong, mend them and run this again",
-            view.moving
-        )
-    })
+    done.extend(give(mesh, signer, drafts, timeout)?);
+    Ok(done)
 }

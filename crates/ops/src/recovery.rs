@@ -4,20 +4,22 @@ use crate::cell::{Cell, complaint};
 use crate::document::Document;
 use crate::founding::{Offers, Proposal, enrolled_seat};
 use crate::keys::ForRoots;
-use crate::orders::Leader;
+use crate::leader::Leader;
 use crate::receipts::Receipts;
 use crate::succession::Succession;
 use crate::waiting::retry;
-use crate::{MeshDir, floors, invalid, keys, unavailable};
+use crate::{MeshDir, floor_records, invalid, keys, unavailable};
 use anyhow::Result;
 use serde::Serialize;
 use std::path::Path;
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::authority::Signer;
-use tallyguard_protocol::cell::{Charter, RecoveryRule};
+use tallyguard_protocol::cell::RecoveryRule;
 use tallyguard_protocol::disk::DiskFault;
-use tallyguard_protocol::founding::{DraftError, Offer, OwnerRecords, Reach, draft_recovery};
+use tallyguard_protocol::founding::{
+    Charter, DraftError, Offer, OwnerRecords, Reach, draft_recovery,
+};
 use tallyguard_protocol::ids::{MachineTag, SeatId};
 use tallyguard_protocol::order::Halt;
 use tallyguard_protocol::signed::Signed;
@@ -137,7 +139,7 @@ pub fn survey(
     });
     let mut offers = all_offers.unwrap_or_else(|_| collect());
     // Whoever has a revoked machine's secrets can forge both its offer and its logs.
-    let revoked = floors::recorded(cell)?.unwrap_or_default().revoked;
+    let revoked = floor_records::recorded(cell)?.unwrap_or_default().revoked;
     offers.set_aside(|id, _| {
         let seat = owner.seats.iter().find(|seat| seat.id == id)?;
         revoked.contains(&MachineTag::new(seat.machine)).then(|| "its machine is revoked".into())

@@ -1,9 +1,9 @@
 //! Shutting a machine out of every cell.
 
 use crate::cell::Cell;
-use crate::orders::Leader;
+use crate::leader::Leader;
 use crate::waiting::in_parallel;
-use crate::{MeshDir, Unavailable, floors, keys};
+use crate::{MeshDir, Unavailable, floor_records, keys};
 use anyhow::{Result, anyhow};
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
@@ -39,7 +39,10 @@ pub fn carry_out(
         let outcome = Leader::of(cell.clone(), timeout)?.order(signer, &action);
         // A recovery must leave the machine out, though the cell has never heard of the order.
         if outcome.as_ref().is_err_and(|error| !error.is::<OrderRefused>()) {
-            floors::record(cell, &FloorLevels { revoked: [machine].into(), ..<_>::default() })?;
+            floor_records::record(
+                cell,
+                &FloorLevels { revoked: [machine].into(), ..<_>::default() },
+            )?;
         }
         outcome.map(|signed| signed.unverified().clone())
     });

@@ -10,7 +10,7 @@ use crate::invalid;
 use anyhow::Result;
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::activation::Activation;
-use tallyguard_protocol::cell::Charter;
+use tallyguard_protocol::founding::Charter;
 
 impl Document for Activation {
     const FORMAT: &'static str = "succession";

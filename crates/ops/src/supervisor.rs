@@ -14,7 +14,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use tallyguard_control::settings::{EXIT_HALTED, EXIT_REPLACED, StartMode};
-use tallyguard_protocol::cell::Charter;
+use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::CellId;
 
 /// The time from one launch to the next. It doubles while launches fail, up to the longest.

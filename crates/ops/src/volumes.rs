@@ -1,8 +1,8 @@
 //! Finding volumes by name, and the orders that retire them or change their program.
 
 use crate::cell::Cell;
-use crate::manifests::check_name;
-use crate::orders::Leader;
+use crate::keys::check_name;
+use crate::leader::Leader;
 use crate::register::{Entry, Home, Register};
 use crate::{MeshDir, invalid, unavailable};
 use anyhow::Result;
@@ -30,7 +30,7 @@ pub struct Located {
 
 /// Asks the cell that the register names, and follows any moves that the register has missed.
 pub fn locate(mesh: &MeshDir, name: &str, timeout: Duration) -> Result<Located> {
-    let home = match (Register::read(mesh)?.get(name)?, mesh.cell(None)) {
+    let home = match (Register::read(&mesh.path)?.get(name)?, mesh.cell(None)) {
         (Some(entry), _) => entry.home,
         (None, Ok(only)) => {
             let lineage = only.rules()?.lineage();
@@ -96,7 +96,7 @@ pub fn record<'a>(mesh: &MeshDir, done: impl Iterator<Item = &'a Action>) -> Res
     if done.peek().is_none() {
         return Ok(());
     }
-    Register::update(mesh, |register| {
+    Register::update(&mesh.path, |register| {
         for (volumes, action) in done {
             for MovingVolume { name, .. } in volumes {
                 if let Some(entry) = register.get(name)? {
@@ -128,7 +128,7 @@ fn after(mut entry: Entry, action: &Action) -> Entry {
 
 /// Each volume's full name and entry. A name that was never signed for is an error.
 pub fn registered(mesh: &MeshDir, names: &[String]) -> Result<Vec<(MovingVolume, Entry)>> {
-    let mut register = Register::read(mesh)?;
+    let mut register = Register::read(&mesh.path)?;
     let look_up = |name: &String| {
         let entry = register.get(name)?.ok_or_else(|| unregistered(name))?;
         Ok((MovingVolume { born_in: entry.home.born_in, name: name.clone() }, entry))

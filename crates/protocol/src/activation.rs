@@ -7,14 +7,12 @@
 //! The same order tells programs that the identity they pin has been replaced, and by which.
 
 use crate::authority::{Authority, Delegated};
-use crate::cell::{Charter, RecoveryRule};
+use crate::cell::RecoveryRule;
+use crate::founding::Charter;
 use crate::ids::CellId;
 use crate::signed::Statement;
 use crate::wire;
 use serde::{Deserialize, Serialize};
-
-/// A charter lists at most this many predecessors, so that its activation fits in a welcome.
-pub const MAX_PREDECESSORS: usize = 128;
 
 /// Asks a node for its identity's activation. It travels as a hello, so relays of any release pass
 /// it on, and it is too short to be a real one.

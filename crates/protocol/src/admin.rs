@@ -2,10 +2,9 @@
 
 use crate::activation::SignedActivation;
 use crate::authority::Delegated;
-use crate::cell::Charter;
 use crate::disk::DiskFault;
 use crate::event::RecordedEvent;
-use crate::founding::Offer;
+use crate::founding::{Charter, Offer};
 use crate::ids::{Hash, MachineTag, MemberId, ProgramId, VolumeId};
 use crate::order::{Halt, Receipt, SignedOrder};
 use crate::record::Standing;

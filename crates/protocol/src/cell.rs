@@ -1,12 +1,10 @@
-//! A cell's genesis rules, which give its lineage, and its charter, which gives its identity.
+//! A cell's genesis rules, which give its lineage, and its card, which gives its identity.
 
 use crate::authority::{Authority, MAX_ROOTS};
-use crate::founding::Recovery;
 use crate::ids::{CellId, Hash, Lineage, MemberId, PublicKey, Route, SeatId};
-use crate::signed::{Signed, Statement, Untrusted};
+use crate::signed::Statement;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-use std::ops::Deref;
 
 /// The most seats in a cell, spares included.
 pub const MAX_SEATS: usize = 16;
@@ -207,86 +205,4 @@ impl CellCard {
 pub struct Seated {
     pub seat: SeatId,
     pub member: MemberId,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Terms {
-    pub rules: GenesisRules,
-    /// The first voters.
-    pub founders: Vec<Seated>,
-    /// The founder that made the cell's key and holds its first state.
-    pub keeper: MemberId,
-    pub recovery: Option<Recovery>,
-}
-
-/// The founding document of one cell identity.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Charter {
-    pub card: Signed<CellCard>,
-    pub terms: Terms,
-}
-
-impl Charter {
-    pub fn id(&self) -> CellId {
-        self.card.unverified().id()
-    }
-
-    pub fn reference(&self) -> CellRef {
-        self.card.unverified().reference()
-    }
-
-    /// The identities that this one was recovered from, the latest first.
-    pub fn predecessors(&self) -> Vec<CellId> {
-        let Some(plan) = &self.terms.recovery else { return Vec::new() };
-        let earlier = plan.detail.iter().flat_map(|detail| &detail.earlier);
-        std::iter::once(&plan.from).chain(earlier).copied().collect()
-    }
-
-    /// Such a plan was checked against nothing but the logs, and its cell needed no activation.
-    pub fn is_recovery_by_release_0_1(&self) -> bool {
-        self.terms.recovery.as_ref().is_some_and(|plan| plan.detail.is_none())
-    }
-
-    /// The card, if it describes these terms. A root signs only after this has passed.
-    pub fn matching_card(&self) -> Result<&CellCard, Untrusted> {
-        let card = self.card.unverified();
-        if card.terms != self.terms.hash() || card.lineage != self.terms.rules.lineage() {
-            return Err(Untrusted::AlteredCharter);
-        }
-        Ok(card)
-    }
-
-    /// Checks that the roots of `origin`'s lineage signed exactly this charter.
-    pub fn verify(&self, origin: &Origin) -> Result<&CellCard, Untrusted> {
-        if self.matching_card()?.lineage != origin.lineage() {
-            return Err(Untrusted::OtherCell("charter"));
-        }
-        origin.authority.verify(&self.card)
-    }
-
-    /// Like [`Self::verify`], for a charter that is kept.
-    pub fn into_verified(self, origin: &Origin) -> Result<VerifiedCharter, Untrusted> {
-        self.verify(origin)?;
-        Ok(VerifiedCharter(self))
-    }
-}
-
-/// A charter that has passed [`Charter::verify`].
-#[derive(Debug, Clone)]
-pub struct VerifiedCharter(Charter);
-
-impl VerifiedCharter {
-    pub fn card(&self) -> &CellCard {
-        self.0.card.unverified()
-    }
-}
-
-impl Deref for VerifiedCharter {
-    type Target = Charter;
-
-    fn deref(&self) -> &Self::Target {
-        &self.0
-    }
 }

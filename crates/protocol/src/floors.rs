@@ -66,3 +66,10 @@ impl From<&CellView> for FloorLevels {
         Self { node: view.node_floor, signer: view.signer_floor, programs, revoked }
     }
 }
+
+impl Action {
+    /// A revocation counts as one: it too shuts senders out for good, and follows their volumes.
+    pub fn raises_a_floor(&self) -> bool {
+        FloorLevels::of(self).is_some()
+    }
+}

@@ -98,11 +98,6 @@ impl Hash {
         Self(blake3::derive_key(purpose, &crate::wire::canonical(value)))
     }
 
-    /// A fresh nonce.
-    pub fn random() -> Self {
-        Self(*crate::keys::Secret::random().expose())
-    }
-
     /// Measures an enclave image.
     pub fn of_image(image: &[u8]) -> Self {
         Self(blake3::hash(image).into())

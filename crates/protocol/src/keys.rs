@@ -138,3 +138,10 @@ impl CellSecret {
         Hash(*self.0.derive("tallyguard member badge", &member.0).expose())
     }
 }
+
+impl Hash {
+    /// A fresh nonce.
+    pub fn random() -> Self {
+        Self(*Secret::random().expose())
+    }
+}

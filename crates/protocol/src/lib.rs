@@ -13,7 +13,6 @@ pub mod admin;
 pub mod authority;
 pub mod cell;
 pub mod cipher;
-mod delegation_wire;
 pub mod disk;
 pub mod event;
 pub mod floors;

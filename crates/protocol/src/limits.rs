@@ -1,6 +1,5 @@
 //! What a limited signing key may sign. It never signs a node's manifest or an activation.
 
-use crate::order::{Action, MovingVolume};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -49,21 +48,6 @@ impl OrderKind {
         Self::VolumeLimit,
     ];
 
-    pub fn of(action: &Action) -> Self {
-        match action {
-            Action::Permit(_) | Action::CancelPermit => Self::Permit,
-            Action::AddSeat(_) | Action::RemoveSeat(_) | Action::SetVoters(_) => Self::Seats,
-            Action::NodeFloor(_) => Self::NodeFloor,
-            Action::ProgramFloor { .. } => Self::ProgramFloor,
-            Action::SignerFloor(_) => Self::SignerFloor,
-            Action::Destroy(_) | Action::DestroyNamed(_) => Self::Retire,
-            Action::Move { .. } | Action::Resend { .. } => Self::Move,
-            Action::SetProgram { .. } => Self::SetProgram,
-            Action::VolumeLimit(_) => Self::VolumeLimit,
-            Action::RevokeMachine(_) => Self::RevokeMachine,
-        }
-    }
-
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Permit => "permit",
@@ -90,36 +74,11 @@ impl Limits {
         self.allow_program(program) && self.allow_volume(volume)
     }
 
-    pub fn allow_action(&self, action: &Action) -> bool {
-        let reach = |volumes: &[MovingVolume]| volumes.iter().all(|it| self.allow_volume(&it.name));
-        let names_are_allowed = match action {
-            // An id does not show the name that it was made from.
-            Action::Destroy(_) => self.allow_volume(""),
-            Action::DestroyNamed(volumes)
-            | Action::Move { volumes, .. }
-            | Action::Resend { volumes, .. } => reach(volumes),
-            Action::SetProgram { volumes, program } => {
-                reach(volumes) && self.allow_program(program)
-            }
-            Action::ProgramFloor { program, .. } => self.allow_program(program),
-            Action::AddSeat(_)
-            | Action::RemoveSeat(_)
-            | Action::SetVoters(_)
-            | Action::Permit(_)
-            | Action::CancelPermit
-            | Action::NodeFloor(_)
-            | Action::SignerFloor(_)
-            | Action::VolumeLimit(_)
-            | Action::RevokeMachine(_) => true,
-        };
-        names_are_allowed && self.orders.contains(&OrderKind::of(action))
-    }
-
-    fn allow_volume(&self, name: &str) -> bool {
+    pub(crate) fn allow_volume(&self, name: &str) -> bool {
         self.volume_prefixes.iter().any(|prefix| name.starts_with(prefix))
     }
 
-    fn allow_program(&self, name: &str) -> bool {
+    pub(crate) fn allow_program(&self, name: &str) -> bool {
         self.programs.is_empty() || self.programs.contains(name)
     }
 }

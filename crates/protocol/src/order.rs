@@ -2,9 +2,8 @@
 
 use crate::authority::Delegated;
 use crate::cell::{BadRules, CellCard, MAX_VOLUMES, Seat};
-use crate::floors::FloorLevels;
 use crate::ids::{CellId, Hash, Lineage, MachineTag, SeatId, VolumeId};
-use crate::limits::Limits;
+use crate::limits::{Limits, OrderKind};
 use crate::signed::{Signed, Statement};
 use serde::{Deserialize, Serialize};
 
@@ -85,10 +84,49 @@ impl Action {
             _ => None,
         }
     }
+}
 
-    /// A revocation counts as one: it too shuts senders out for good, and follows their volumes.
-    pub fn raises_a_floor(&self) -> bool {
-        FloorLevels::of(self).is_some()
+impl OrderKind {
+    pub fn of(action: &Action) -> Self {
+        match action {
+            Action::Permit(_) | Action::CancelPermit => Self::Permit,
+            Action::AddSeat(_) | Action::RemoveSeat(_) | Action::SetVoters(_) => Self::Seats,
+            Action::NodeFloor(_) => Self::NodeFloor,
+            Action::ProgramFloor { .. } => Self::ProgramFloor,
+            Action::SignerFloor(_) => Self::SignerFloor,
+            Action::Destroy(_) | Action::DestroyNamed(_) => Self::Retire,
+            Action::Move { .. } | Action::Resend { .. } => Self::Move,
+            Action::SetProgram { .. } => Self::SetProgram,
+            Action::VolumeLimit(_) => Self::VolumeLimit,
+            Action::RevokeMachine(_) => Self::RevokeMachine,
+        }
+    }
+}
+
+impl Limits {
+    pub fn allow_action(&self, action: &Action) -> bool {
+        let reach = |volumes: &[MovingVolume]| volumes.iter().all(|it| self.allow_volume(&it.name));
+        let names_are_allowed = match action {
+            // An id does not show the name that it was made from.
+            Action::Destroy(_) => self.allow_volume(""),
+            Action::DestroyNamed(volumes)
+            | Action::Move { volumes, .. }
+            | Action::Resend { volumes, .. } => reach(volumes),
+            Action::SetProgram { volumes, program } => {
+                reach(volumes) && self.allow_program(program)
+            }
+            Action::ProgramFloor { program, .. } => self.allow_program(program),
+            Action::AddSeat(_)
+            | Action::RemoveSeat(_)
+            | Action::SetVoters(_)
+            | Action::Permit(_)
+            | Action::CancelPermit
+            | Action::NodeFloor(_)
+            | Action::SignerFloor(_)
+            | Action::VolumeLimit(_)
+            | Action::RevokeMachine(_) => true,
+        };
+        names_are_allowed && self.orders.contains(&OrderKind::of(action))
     }
 }
 

@@ -1,8 +1,8 @@
 //! A whole fleet's keys from one seed, for tests and the simulator.
 
 use crate::authority::{Authority, Delegation, Signer};
-use crate::cell::{CellRef, Charter, GenesisRules, Origin, RecoveryRule, Seat};
-use crate::founding::{Offer, draft_genesis};
+use crate::cell::{CellRef, GenesisRules, Origin, RecoveryRule, Seat};
+use crate::founding::{Charter, Offer, draft_genesis};
 use crate::frame::{AuthenticatedRequest, Request, SessionRoot};
 use crate::ids::Hash;
 use crate::keys::{CellSecret, Secret, SigningKey};

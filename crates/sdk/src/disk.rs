@@ -4,15 +4,6 @@
 
 use std::{fmt, io};
 
-/// Carries out a volume's disk operations.
-pub trait Disk: Send + Sync + 'static {
-    /// Starts `op`, and later calls [`crate::Completion::finish`] from any thread.
-    /// It must not block.
-    ///
-    /// Operations may finish in any order. No two that are outstanding write to one file.
-    fn submit(&self, op: DiskOp, done: crate::Completion);
-}
-
 /// One operation on a volume's directory. Unless it says otherwise, it is answered with [`DiskReply::Done`].
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum DiskOp {

@@ -39,7 +39,7 @@ mod error;
 mod format;
 pub mod instance;
 pub mod limits;
-mod link;
+mod options;
 mod os;
 mod pending;
 mod recovery_watch;
@@ -51,19 +51,19 @@ mod volume;
 mod wiped;
 
 pub use attest::{Attestation, BadAttestation, Expected, ExpectedCell, Position, Proof};
-pub use disk::{Disk, DiskOp, DiskReply, DiskResult, FileKind, FileName, Lane};
-pub use driver::{Completion, Inbox};
+pub use disk::{DiskOp, DiskReply, DiskResult, FileKind, FileName, Lane};
+pub use driver::{Completion, Disk, Inbox, Link};
 pub use ending::Ending;
 pub use error::{Code, Error, IoFailure, Refusal, Stall};
 pub use instance::Booted;
-pub use link::{Link, TICK};
+pub use options::{Options, TICK};
 pub use os::{
     DirDisk, Directory, DiskThreads, HostSettings, TcpLink, enter, open_in, open_in_enclave,
     setting, verify_in,
 };
 pub use pending::Pending;
 pub use transaction::{Committed, Transaction, View};
-pub use volume::{Options, Pairs, Volume, verify};
+pub use volume::{Pairs, Volume, verify};
 
 /// What a program gets from the machine that it runs on.
 pub mod enclave {

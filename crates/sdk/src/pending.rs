@@ -1,11 +1,12 @@
 //! The future of a call that the volume has already taken.
 
-use crate::Error;
 use crate::driver::Driver;
-use crate::instance::Ticket;
+use crate::instance::{CallKind, Ticket};
+use crate::{Attestation, Error, Proof};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use tallyguard_protocol::token::{Credentials, Quote};
 
 /// A call's result, held back until the mesh has vouched for it. Any executor can poll it.
 ///
@@ -65,5 +66,30 @@ impl<T, E: From<Error>> Future for Pending<T, E> {
             (self.stamp)(value, counter);
         }
         Poll::Ready(result)
+    }
+}
+
+impl Driver {
+    /// Makes a call that needs nothing of the storage.
+    pub fn call(self: &Arc<Self>, kind: CallKind) -> Pending<u64> {
+        Pending::counter(self, self.step(|state| state.instance.take_call(kind)))
+    }
+
+    pub fn attest(self: &Arc<Self>, challenge: Vec<u8>) -> Pending<Quote<Attestation>> {
+        self.sign_as_owner(|credentials, _| credentials.quote(Attestation { challenge }))
+    }
+
+    pub fn prove(self: &Arc<Self>, challenge: Vec<u8>) -> Pending<Proof> {
+        self.sign_as_owner(|launch, counter| Proof::new(launch, Attestation { challenge }, counter))
+    }
+
+    /// Releases what `sign` makes once the mesh has confirmed the owner and acked that counter.
+    fn sign_as_owner<T>(self: &Arc<Self>, sign: impl FnOnce(&Credentials, u64) -> T) -> Pending<T> {
+        let taken = self
+            .step(|state| Ok((state.credentials()?, state.instance.take_call(CallKind::Read)?)));
+        let signed = |(credentials, ticket): (Arc<Credentials>, Ticket)| {
+            (Ok(sign(&credentials, ticket.counter)), ticket)
+        };
+        Pending::new(self, taken.map(signed), |_, _| ())
     }
 }

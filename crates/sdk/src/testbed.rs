@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex, MutexGuard};
 use tallyguard_enclave::Dir;
-use tallyguard_protocol::cell::Charter;
+use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::frame::{Answer, SessionRoot};
 use tallyguard_protocol::handshake::Greeter;
 use tallyguard_protocol::ids::VolumeId;

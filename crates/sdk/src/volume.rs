@@ -1,33 +1,16 @@
 //! The handle that programs hold.
 
+use crate::Options;
 use crate::driver::Driver;
 use crate::instance::{Booted, Instance, Purpose, Ticket};
 use crate::{
     Attestation, Committed, Disk, Ending, Error, Link, Pending, Transaction, View, limits,
 };
 use std::sync::Arc;
-use std::time::Duration;
 use tallyguard_protocol::token::{Credentials, Quote};
 
 /// Keys with their values, in byte order.
 pub type Pairs = Vec<(Vec<u8>, Vec<u8>)>;
-
-/// Settings that trade time and space. None of them can weaken a promise.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Options {
-    /// How long the boot, and each call, waits before it fails as unavailable.
-    /// The time in which a boot reads its disk does not count.
-    pub timeout: Duration,
-    /// A checkpoint is made once the log outgrows both the live data and this many bytes.
-    /// A volume with large batches lets its log grow further, up to 256 times this.
-    pub checkpoint_after: usize,
-}
-
-impl Default for Options {
-    fn default() -> Self {
-        Self { timeout: Duration::from_secs(10), checkpoint_after: 32 << 10 }
-    }
-}
 
 /// A key-value store that the host can neither roll back nor fork.
 ///

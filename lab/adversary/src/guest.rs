@@ -13,7 +13,7 @@ use std::time::Duration;
 use tallyguard_ops::local::{LocalMesh, ProgramHost};
 use tallyguard_ops::manifests::{self, Release};
 use tallyguard_platform::{Launch, Running};
-use tallyguard_protocol::cell::Charter;
+use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::manifest::{Role, SignedManifest};
 use tallyguard_sdk::HostSettings;

@@ -13,7 +13,7 @@ use tallyguard_ops::founding::Proposal;
 use tallyguard_ops::node::{NodeJob, NodeProcess};
 use tallyguard_ops::supervisor::Purpose;
 use tallyguard_ops::{in_parallel, install, orders, recovery};
-use tallyguard_protocol::cell::Charter;
+use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_protocol::order::Action;
 use tempfile::TempDir;

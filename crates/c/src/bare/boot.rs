@@ -3,10 +3,10 @@
 use super::key::{give_key, tg_key};
 use super::owner::tg_owner;
 use super::{give_descriptor, give_files, tg_file};
-use crate::error::{Failure, bad_argument, report, tg_code, tg_error};
+use crate::error::{Failure, report, tg_code, tg_error};
 use crate::handles::{self, Object, lock};
 use crate::launch::take_enclave;
-use crate::memory::{bytes, null, place, text};
+use crate::memory::{bad_argument, bytes, null, place, text};
 use std::ffi::{c_char, c_int, c_void};
 use std::ptr::null_mut;
 use std::sync::Mutex;

@@ -2,9 +2,9 @@
 
 use super::give_descriptor;
 use super::owner::tg_owner;
-use crate::error::{Failure, bad_argument, report, tg_code, tg_error};
+use crate::error::{Failure, report, tg_code, tg_error};
 use crate::handles::{self, Object, lock};
-use crate::memory::{bytes, give, place, text};
+use crate::memory::{bad_argument, bytes, give, place, text};
 use std::ffi::{c_char, c_int, c_void};
 use std::os::fd::BorrowedFd;
 use std::ptr::null_mut;

@@ -4,7 +4,8 @@ use serde_json::json;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::{floors, founding, install, signing};
-use tallyguard_protocol::cell::{Charter, RecoveryRule};
+use tallyguard_protocol::cell::RecoveryRule;
+use tallyguard_protocol::founding::Charter;
 
 /// Found a cell: define it, start its nodes, propose a charter, have it signed, and install it.
 #[derive(clap::Args)]

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use tallyguard_ops::config::Name;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::keys;
+use tallyguard_ops::machines;
 use tallyguard_platform::PlatformRoot;
 
 /// Enrol machines, as the maker of their processors would.
@@ -43,7 +44,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
         }
         Verb::Enrol { name, platform_root, out, mesh } => {
             let root = PlatformRoot::load(&platform_root)?;
-            let key = keys::enrol(&mesh.open()?, &root, &name, &out)?;
+            let key = machines::enrol(&mesh.open()?, &root, &name, &out)?;
             (key, format!("machine {name} is {key}\nMove {out:?} there, for `platform --secrets`."))
         }
     };

@@ -7,6 +7,7 @@ use std::time::Duration;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::config::Name;
 use tallyguard_ops::document::Document;
+use tallyguard_ops::leader::{Leader, check_running_nodes};
 use tallyguard_ops::register::Register;
 use tallyguard_ops::{MeshDir, floors, founding, keys, moves, orders, revocation, volumes};
 use tallyguard_protocol::authority::Signer;
@@ -108,7 +109,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
         return submit(&mesh, file, timeout, output);
     }
     if let Verb::Next = args.verb {
-        let mut leader = orders::Leader::of(mesh.cell(args.cell.cell.as_deref())?, timeout)?;
+        let mut leader = Leader::of(mesh.cell(args.cell.cell.as_deref())?, timeout)?;
         let next = leader.review()?.view.next_order;
         return Ok(output.print(&json!({"sequence": next}), next)?);
     }
@@ -116,7 +117,10 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     let drafts = match (args.verb, &args.out) {
         (Verb::Move { volumes, to }, None) => {
             let (names, to) = (volumes.read()?, mesh.cell(Some(&to))?);
-            return print_done(&moves::carry_out(&mesh, &signer, &names, &to, timeout)?, output);
+            return print_done(
+                &orders::move_volumes(&mesh, &signer, &names, &to, timeout)?,
+                output,
+            );
         }
         (Verb::RevokeMachine { name }, out) => {
             let machine = MachineTag::new(mesh.machine(&name)?);
@@ -139,8 +143,8 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     {
         let meaning = floors::describe(&mesh, &signer, cell, floor)?;
         if args.out.is_none() {
-            let view = orders::Leader::of(cell.clone(), timeout)?.review()?.view;
-            floors::check_running_nodes(floor, &view)?;
+            let view = Leader::of(cell.clone(), timeout)?.review()?.view;
+            check_running_nodes(floor, &view)?;
         }
         args.confirm.ask(&meaning, "raise")?;
     }
@@ -184,7 +188,7 @@ fn draft(
         Verb::SetProgram { program, volumes } => {
             let names = volumes.read()?;
             let orders = volumes::reassignments(mesh, &names, &program)?;
-            let is_known = Register::read(mesh)?.releases().any(|(name, _)| name == program);
+            let is_known = Register::read(&mesh.path)?.releases().any(|(name, _)| name == program);
             let meaning = format!(
                 "This gives {} to {program:?}, which has {}been signed here. It can then read and \
                  change all that they hold, and any other program's instance stops at once.",

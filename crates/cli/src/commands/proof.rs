@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::path::{Path, PathBuf};
 use tallyguard_ops::document::{Document, read_text};
-use tallyguard_ops::floors;
+use tallyguard_ops::floor_records;
 use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::ids::{Hash, Lineage, MachineTag, PublicKey};
 use tallyguard_protocol::signed::Signed;
@@ -109,7 +109,7 @@ struct Deletion {
 pub fn run(Args { verb: Verb::Check(check) }: Args, output: Output) -> Result<()> {
     let authority = check.authority.clone().unwrap_or(check.mesh.mesh.join("authority.json"));
     let (authority, saved) = (Authority::load(&authority)?, read(&check.file)?);
-    let mut revoked = floors::revoked_on_record(&check.mesh.mesh)?;
+    let mut revoked = floor_records::revoked_on_record(&check.mesh.mesh)?;
     for key in &check.revoked_machines {
         revoked.insert(MachineTag::new(PublicKey::load(key)?));
     }

@@ -1,5 +1,6 @@
 //! What must hold of the repository itself.
 
+mod imports;
 mod layers;
 mod links;
 mod node_image;

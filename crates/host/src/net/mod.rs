@@ -1,11 +1,9 @@
 //! Sockets that never block, for both sides of a relay.
 
-mod address;
 mod allowance;
 mod clients;
 mod uplinks;
 
-pub(crate) use address::Address;
 pub(crate) use clients::{Clients, listen};
 pub(crate) use uplinks::{Downlinks, Uplinked};
 

@@ -1,7 +1,8 @@
 //! A relay together with its sockets to nodes and gateways. The caller supplies the other side.
 
-use super::{Address, Broken, check_flush, register};
+use super::{Broken, check_flush, register};
 use crate::Upstreams;
+use crate::address::Address;
 use crate::relay::{ClientId, LinkId, Links, Relay};
 use mio::event::Event;
 use mio::net::TcpStream;

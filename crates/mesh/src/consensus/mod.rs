@@ -9,9 +9,8 @@ mod unsynced;
 
 pub use ready::Retention;
 pub use snapshots::SNAPSHOT_WINDOW;
-pub(crate) use snapshots::{SnapshotAck, SnapshotPart};
-pub(crate) use translate::RaftMessage;
 
+use crate::message::{RaftMessage, SnapshotAck, SnapshotPart};
 use crate::state::{Body, Change, Entry, Roster, State};
 use election::Election;
 use raft::eraftpb::{Message, MessageType};

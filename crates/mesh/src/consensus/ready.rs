@@ -1,11 +1,12 @@
 //! Turning the library's pending work into writes and messages, in a safe order.
 
+use super::Consensus;
 use super::snapshots;
 use super::store::Store;
 use super::translate::{entry_from_raft, member_id, raft_id};
-use super::{Consensus, RaftMessage};
 use crate::log::{Content, LogRecord};
 use crate::message::Message as Outgoing;
+use crate::message::RaftMessage;
 use crate::output::Output;
 use crate::quorum::Tips;
 use crate::state::{Entry, Ledger, State, Tip};

@@ -2,9 +2,9 @@
 //!
 //! The link's other messages pass between the parts, and neither side holds the state twice.
 
+use crate::message::{SnapshotAck, SnapshotId, SnapshotPart};
 use crate::state::{Row, State};
 use crate::volume_map::{Shard, VolumeMap};
-use serde::{Deserialize, Serialize};
 
 /// About a megabyte.
 const PART_SHARDS: usize = 16;
@@ -13,36 +13,8 @@ pub const SNAPSHOT_WINDOW: usize = 8;
 /// A part is lost only with its link, so a snapshot that stands still this long is given up.
 const STALLED_TICKS: u32 = 300;
 
-/// One term has one leader, so all parts with the same name belong to the same state.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-struct Name {
-    term: u64,
-    index: u64,
-}
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct SnapshotPart {
-    name: Name,
-    number: usize,
-    shards: Vec<Shard<Row>>,
-    /// The last part has the rest of the state.
-    rest: Option<Box<State>>,
-}
-
-impl SnapshotPart {
-    pub fn level(&self) -> Option<u8> {
-        self.rest.as_ref().map(|state| state.level)
-    }
-}
-
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct SnapshotAck {
-    name: Name,
-    parts: usize,
-}
-
 pub(super) struct Outgoing {
-    name: Name,
+    name: SnapshotId,
     shards: std::vec::IntoIter<Shard<Row>>,
     rest: Option<Box<State>>,
     sent: usize,
@@ -54,7 +26,7 @@ impl Outgoing {
     pub fn new(term: u64, state: &State) -> Self {
         let mut rest = Box::new(state.clone());
         let shards = std::mem::take(&mut rest.rows).into_shards().into_iter();
-        let name = Name { term, index: state.index };
+        let name = SnapshotId { term, index: state.index };
         Self { name, shards, rest: Some(rest), sent: 0, acked: 0, idle_ticks: 0 }
     }
 

@@ -1,11 +1,11 @@
 //! Between our types and the Raft library's, so that no peer's bytes reach its protobuf parser.
 
+use crate::message::RaftMessage;
 use crate::state::{Change, Entry, Roster, State};
 use raft::eraftpb::{
     self, ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState,
     EntryType, MessageType,
 };
-use serde::{Deserialize, Serialize};
 use std::num::NonZeroU64;
 use tallyguard_protocol::ids::MemberId;
 
@@ -30,21 +30,6 @@ const KINDS: [MessageType; 9] = [
     MessageType::MsgRequestVoteResponse,
     MessageType::MsgTimeoutNow,
 ];
-
-/// It names no sender: that is whoever the link attested.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct RaftMessage {
-    kind: u8,
-    term: u64,
-    index: u64,
-    log_term: u64,
-    commit: u64,
-    commit_term: u64,
-    /// The hint, if this is a rejection.
-    rejection: Option<u64>,
-    context: bytes::Bytes,
-    pub entries: Vec<Entry>,
-}
 
 impl RaftMessage {
     pub(super) fn from_raft(message: eraftpb::Message) -> Option<Self> {

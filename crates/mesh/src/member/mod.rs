@@ -1,12 +1,11 @@
 //! A node that holds the cell's secret: a learner, a voter or the leader.
 
 mod admin;
-mod cell;
 mod serving;
 
 pub(crate) use admin::Petition;
-pub(crate) use cell::Cell;
 
+use crate::cell::Cell;
 use crate::consensus::{Consensus, Retention, TICK};
 use crate::courier::Courier;
 use crate::message::Message;

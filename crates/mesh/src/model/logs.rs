@@ -2,7 +2,7 @@
 
 use super::interned::{Id, Interned};
 use super::scenario::{Event, Node, Scenario};
-use crate::member::Cell;
+use crate::cell::Cell;
 use crate::state::{Body, Change, Entry, Ledger, Peer, Progress, State, Submission, Vetted};
 use foldhash::HashMap;
 use std::sync::Arc;

@@ -6,7 +6,7 @@ use crate::member::Member;
 use crate::output::Output;
 use crate::quorum::Tips;
 use crate::state::State;
-use tallyguard_protocol::cell::{Charter, VerifiedCharter};
+use tallyguard_protocol::founding::{Charter, VerifiedCharter};
 
 pub(super) enum Stage<T> {
     Candidate(Box<Candidate>),

@@ -1,28 +1,11 @@
 //! A voter's part in a round, whichever member coordinates it.
 
 use super::Tips;
-use super::rounds::{Question, Round};
+use super::messages::{Question, Round, Vote};
 use crate::state::{Ballot, Ledger, Tip};
-use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_protocol::ids::VolumeId;
-use tallyguard_protocol::timing::Micros;
-
-/// A voter's answer to a round. Positions count the items of its question.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Vote {
-    pub round: u64,
-    /// The voter's rules index as it voted. If that is ahead of the coordinator's, the vote may
-    /// have come too late for a drain, and counts only once the coordinator has caught up.
-    pub rules_index: u64,
-    /// The items whose owner the voter knows to be frozen or replaced.
-    pub refused: Vec<u32>,
-    /// What the voter holds for the items of a lookup.
-    pub tips: Vec<(u32, Tip)>,
-    /// How long it waited for the voter's disk. This is only reported.
-    pub sync: Micros,
-}
 
 pub(crate) struct Accepted {
     pub vote: Vote,

@@ -22,13 +22,16 @@
 mod acceptor;
 mod coordinator;
 mod drain;
+mod effect;
+mod messages;
 mod rounds;
 mod submitter;
 mod tips;
 
-pub(crate) use acceptor::{Accepted, Vote, accept};
-pub(crate) use coordinator::{Coordinator, Effect, Waiter};
+pub(crate) use acceptor::{Accepted, accept};
+pub(crate) use coordinator::Coordinator;
+pub(crate) use effect::{Effect, Waiter};
 #[cfg(test)]
-pub(crate) use rounds::Question;
-pub(crate) use rounds::Round;
+pub(crate) use messages::Question;
+pub(crate) use messages::{Round, Vote};
 pub(crate) use tips::Tips;

@@ -1,12 +1,11 @@
 //! Gathering requests into rounds, and counting the votes on them.
 
-use super::acceptor::Vote;
-use super::coordinator::Effect;
-use crate::state::{Ballot, State, Tip};
-use serde::{Deserialize, Serialize};
+use super::effect::Effect;
+use super::messages::{Question, Round, Vote};
+use crate::state::{State, Tip};
 use std::sync::Arc;
 use std::time::Duration;
-use tallyguard_protocol::ids::{MemberId, VolumeId};
+use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::timing::RoundTiming;
 
@@ -19,25 +18,6 @@ const PACE: Duration = Duration::from_millis(1);
 /// A link loses a message only when it breaks, so a voter that is silent is seldom asked again.
 const FIRST_RESEND: Duration = Duration::from_millis(100);
 const LONGEST_RESEND: Duration = Duration::from_secs(1);
-
-#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Round {
-    /// Its coordinator uses each number once.
-    pub number: u64,
-    /// Its coordinator had seen every freeze up to this index settled.
-    pub settled: u64,
-    pub question: Question,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) enum Question {
-    /// Keep and sync these advances, unless their owner is shut out.
-    Store(Arc<Vec<(VolumeId, Tip)>>),
-    /// Say if one of these owners is shut out.
-    Confirm(Arc<Vec<(VolumeId, Ballot)>>),
-    /// Say what tips you hold for these volumes.
-    Lookup(Arc<Vec<VolumeId>>),
-}
 
 /// A round that a majority of each set of voters has answered. Only [`Rounds`] can make one.
 pub(super) struct Decided<I, W>(Open<I, W>);

@@ -4,8 +4,8 @@
 //! nothing depends on who leads, and a new leader has nothing to pick up.
 
 use super::Tips;
-use super::coordinator::Waiter;
 use super::drain::Drain;
+use super::effect::Waiter;
 use crate::state::{Ledger, Progress, State, Submission, Tip};
 use std::collections::VecDeque;
 use std::sync::Arc;

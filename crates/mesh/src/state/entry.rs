@@ -1,10 +1,13 @@
 //! What a log entry holds.
 
-use super::{Change, Submission, Vetted};
+use super::{Change, Submission};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tallyguard_protocol::activation::SignedActivation;
+use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::order::SignedOrder;
+use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::transfer::Import;
 use tallyguard_protocol::wire::{self, Malformed};
 
@@ -47,4 +50,14 @@ impl Entry {
     pub fn weight(&self) -> usize {
         self.payload.len() + 128
     }
+}
+
+/// An order whose signatures and cell the leader has checked.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Vetted {
+    /// It keeps its signatures, which the destination of a move checks again.
+    pub signed: SignedOrder,
+    pub given_to: Signed<CellCard>,
+    /// The leader found every voter healthy, or for a revocation, a majority on other machines.
+    pub healthy: bool,
 }

@@ -17,10 +17,11 @@ mod rules;
 mod submission;
 mod tip;
 
-pub(crate) use entry::{Body, Entry};
+pub(crate) use entry::{Body, Entry, Vetted};
 pub use format_1::LogRecordV1;
+pub(crate) use format_1::{ReplayedV1, replay_v1};
 pub use level::LEVEL;
-pub(crate) use orders::{Outcome, Vetted};
+pub(crate) use orders::Outcome;
 pub use roster::Peer;
 pub(crate) use roster::{Change, Holder, Roster};
 pub(crate) use row::{Operation, Row};

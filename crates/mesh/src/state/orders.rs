@@ -2,30 +2,18 @@
 
 use super::freezes::Waiting;
 use super::policy::raise;
-use super::{Ledger, Row, State};
+use super::{Ledger, Row, State, Vetted};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use tallyguard_protocol::cell::{CellCard, MAX_VOLUMES};
+use tallyguard_protocol::cell::MAX_VOLUMES;
 use tallyguard_protocol::ids::{Hash, ProgramId, VolumeId};
-use tallyguard_protocol::order::{
-    Action, MAX_ORDER_VOLUMES, MovingVolume, OrderRefused, SignedOrder,
-};
+use tallyguard_protocol::order::{Action, MAX_ORDER_VOLUMES, MovingVolume, OrderRefused};
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::{Record, Standing};
-use tallyguard_protocol::signed::{Signed, Statement};
+use tallyguard_protocol::signed::Statement;
 use tallyguard_protocol::transfer::{Binding, MoveOrder};
 
 pub(crate) type Outcome = Result<(), OrderRefused>;
-
-/// An order whose signatures and cell the leader has checked.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Vetted {
-    /// It keeps its signatures, which the destination of a move checks again.
-    pub signed: SignedOrder,
-    pub given_to: Signed<CellCard>,
-    /// The leader found every voter healthy, or for a revocation, a majority on other machines.
-    pub healthy: bool,
-}
 
 /// The latest order, kept so that a repeat gets the same receipt.
 #[derive(Debug, Clone, Serialize, Deserialize)]

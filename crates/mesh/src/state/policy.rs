@@ -2,7 +2,7 @@
 //! lets anyone back in.
 
 use super::row::Claimant;
-use super::{Outcome, Peer, State};
+use super::{Peer, State};
 use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashSet};
@@ -71,7 +71,11 @@ impl Floors {
 
 impl State {
     /// `healthy` is whether the leader saw a healthy majority on other machines.
-    pub(super) fn revoke(&mut self, machine: MachineTag, healthy: bool) -> Outcome {
+    pub(super) fn revoke(
+        &mut self,
+        machine: MachineTag,
+        healthy: bool,
+    ) -> Result<(), OrderRefused> {
         let (roster, revoked) = (&self.roster, &mut self.floors.revoked);
         if revoked.contains(&machine) {
             return Ok(());

@@ -8,9 +8,9 @@ use tallyguard_mesh::{
 };
 use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
-use tallyguard_protocol::cell::{Charter, GenesisRules};
+use tallyguard_protocol::cell::GenesisRules;
 use tallyguard_protocol::founding::{
-    DraftError, Offer, OwnerRecords, draft_genesis, draft_recovery,
+    Charter, DraftError, Offer, OwnerRecords, draft_genesis, draft_recovery,
 };
 use tallyguard_protocol::frame::{Answer, Caller, Request};
 use tallyguard_protocol::ids::{Digest, Hash, MemberId, OwnerId};

@@ -3,7 +3,7 @@
 use crate::harness::Cell;
 use crate::programs::{ask, claim, launch_of, named};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
-use tallyguard_protocol::cell::Charter;
+use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::frame::{Answer, Caller};
 use tallyguard_protocol::ids::{Digest, VolumeId};
 use tallyguard_protocol::order::{Action, Destination, MovingVolume, Order, OrderRefused};

@@ -1,7 +1,7 @@
 //! The work on the directory that no ack waits for: its lock, old logs, and how full it is.
 
-use super::{News, room};
-use crate::driver::Input;
+use super::room;
+use crate::input::{Input, News};
 use crate::log::{FileName, Owner};
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;

@@ -1,7 +1,7 @@
 //! The socket on standard input, over which the host has its say in the disk.
 
 use super::caretaker::Chore;
-use crate::driver::Input;
+use crate::input::Input;
 use crate::mailbox::Mailbox;
 use crate::threads::spawn;
 use rustix::net::SendFlags;

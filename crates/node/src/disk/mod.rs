@@ -6,7 +6,7 @@ mod room;
 
 pub use caretaker::lock;
 
-use crate::driver::Input;
+use crate::input::{Input, News};
 use crate::log::{CellLabel, Event, Job, Log, LogKeys, Owner};
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
@@ -32,16 +32,6 @@ const SIZING_PERIOD: Duration = Duration::from_secs(1);
 
 /// Runs on the log's thread with the records that a sync appended, before the core hears of it.
 pub type AfterSync = Box<dyn FnMut(&[LogRecord]) + Send>;
-
-/// What the disk's threads tell the core.
-pub enum News {
-    Synced(u64),
-    Failed(io::Error),
-    WantsCheckpoint,
-    Working,
-    /// The host has handed over another directory, and this node has locked it.
-    Moved(Dir),
-}
 
 pub struct Disk {
     dir: Dir,

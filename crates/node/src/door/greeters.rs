@@ -4,9 +4,10 @@
 //! attested and new. Other hellos take the slow lane: one thread, which rests after wasted work.
 //! A flood so gets a fraction of a core, and no link is ever shut out.
 
+use super::Letter;
 use super::links::{LINK_NUMBERS, link_number};
 use super::shares::Shares;
-use super::{Letter, Sender};
+use crate::input::Sender;
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
 use crate::threads::lock;

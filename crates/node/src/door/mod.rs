@@ -15,7 +15,7 @@ mod tests;
 mod traffic;
 mod worker;
 
-use crate::driver::Input;
+use crate::input::{Input, Sender, Ticket};
 use crate::mailbox::{Inbox, Mailbox, Urgency};
 use crate::monitor::Metrics;
 use crate::threads::{spawn, spawn_vital};
@@ -28,7 +28,6 @@ use std::net::{TcpListener, TcpStream};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
-use tallyguard_io::ConnectionId;
 use tallyguard_protocol::activation::{self, SignedActivation};
 use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::frame::{Answer, SessionRoot};
@@ -49,26 +48,11 @@ fn machine_number(machine: MachineTag) -> usize {
     u64::from_le_bytes(machine.0) as usize % MACHINE_NUMBERS
 }
 
-/// Stands for a request while the core has it.
-#[derive(Debug, Clone, Copy)]
-pub struct Ticket {
-    door: u16,
-    slot: u32,
-}
-
 #[derive(Debug, Clone, Copy)]
 pub enum Outcome {
     Answer(Answer),
     Busy,
     Redirect,
-}
-
-/// Where a parcel came from, and so where its response goes.
-#[derive(Debug, Clone, Copy)]
-pub struct Sender {
-    link: ConnectionId,
-    route: Route,
-    tag: u64,
 }
 
 impl Sender {

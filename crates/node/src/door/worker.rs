@@ -2,8 +2,8 @@
 
 use super::desk::Desk;
 use super::links::{Links, PAUSE};
-use super::{Letter, Outcome, Sender};
-use crate::driver::Input;
+use super::{Letter, Outcome};
+use crate::input::{Input, Sender};
 use crate::mailbox::{Inbox, Mailbox, Urgency};
 use crate::monitor::Metrics;
 use std::io;

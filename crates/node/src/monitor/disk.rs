@@ -1,6 +1,6 @@
 //! The metrics of the node's disk.
 
-use super::metrics::{family, series};
+use super::register::{family, series};
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tallyguard_protocol::disk::DiskFault;

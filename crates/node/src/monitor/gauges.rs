@@ -1,6 +1,6 @@
 //! The node's status, as metrics.
 
-use super::metrics::{family, series};
+use super::register::{family, series};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::info::Info;

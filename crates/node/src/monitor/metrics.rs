@@ -1,10 +1,10 @@
 //! What the node counts. No series names a volume or a host, so their number is fixed.
 
 use super::disk::DiskMetrics;
+use super::register::{family, series};
 use prometheus_client::metrics::counter::Counter;
-use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
-use prometheus_client::registry::{Metric, Registry};
+use prometheus_client::registry::Registry;
 use tallyguard_protocol::event::{Event, EventKind, Reason};
 use tallyguard_protocol::frame::{Answer, Request};
 use tallyguard_protocol::record::{AlarmReason, Command, Standing};
@@ -49,32 +49,6 @@ pub struct Metrics {
     pub commit_seconds: Histogram,
     pub sync_seconds: Histogram,
     pub disk: DiskMetrics,
-}
-
-/// Registers `metric`, and returns a handle to it.
-pub(super) fn series<M: Metric + Clone>(
-    registry: &mut Registry,
-    name: &str,
-    help: &str,
-    metric: M,
-) -> M {
-    registry.register(name, help, metric.clone());
-    metric
-}
-
-/// Registers a family with one label. The result makes the series for a value of that label.
-pub(super) fn family<M>(
-    registry: &mut Registry,
-    name: &str,
-    label: &'static str,
-    help: &str,
-) -> impl Fn(&'static str) -> M + use<M>
-where
-    M: Clone + Default,
-    Family<[(&'static str, &'static str); 1], M>: Metric,
-{
-    let family = series(registry, name, help, Family::default());
-    move |value| family.get_or_create_owned(&[(label, value)])
 }
 
 impl Metrics {

@@ -5,6 +5,7 @@ mod events;
 mod gauges;
 mod metrics;
 mod probes;
+mod register;
 
 pub use metrics::Metrics;
 

@@ -2,8 +2,6 @@
 //! so a snapshot in transit does not hold up the core.
 
 use super::channel::Channel;
-use crate::driver::Input;
-use crate::mailbox::Mailbox;
 use crate::threads::spawn;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -28,6 +26,9 @@ const MAX_BULKY_BACKLOG: usize = 2 * SNAPSHOT_WINDOW;
 /// The most messages that are decoded at once, each on a thread.
 const MAX_DECODING: usize = 4;
 
+/// Called when another thread has finished coding a message.
+pub type Wake = Arc<dyn Fn() + Send + Sync>;
+
 enum Outgoing {
     Small(Vec<u8>),
     Encoding(Receiver<Vec<u8>>),
@@ -42,7 +43,7 @@ struct Decoding<M> {
 
 pub struct Link<M> {
     pub channel: Channel,
-    core: Arc<Mailbox<Input>>,
+    wake_core: Wake,
     outgoing: VecDeque<Outgoing>,
     /// How much of the first of `outgoing` has been encrypted.
     taken: usize,
@@ -51,9 +52,9 @@ pub struct Link<M> {
 }
 
 impl<M: Serialize + DeserializeOwned + Send + 'static> Link<M> {
-    pub fn new(channel: Channel, core: Arc<Mailbox<Input>>) -> Self {
+    pub fn new(channel: Channel, wake_core: Wake) -> Self {
         let (outgoing, incoming) = Default::default();
-        Self { channel, core, outgoing, taken: 0, incoming, decoding: VecDeque::new() }
+        Self { channel, wake_core, outgoing, taken: 0, incoming, decoding: VecDeque::new() }
     }
 
     pub fn send(&mut self, message: &M) {
@@ -173,10 +174,10 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Link<M> {
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> io::Result<Receiver<T>> {
-        let ((finish, result), core) = (channel(), self.core.clone());
+        let ((finish, result), wake_core) = (channel(), self.wake_core.clone());
         spawn("peer coder", move || {
             finish.send(work()).ok();
-            core.post(Input::Coded);
+            wake_core();
         })?;
         Ok(result)
     }

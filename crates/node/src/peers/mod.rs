@@ -11,10 +11,8 @@ mod tests;
 
 pub(crate) use connect::{Connector, NewLink};
 
-use crate::driver::Input;
-use crate::mailbox::Mailbox;
 use channel::Channel;
-use link::Link;
+use link::{Link, Wake};
 use mio::event::Event;
 use mio::{Registry, Token};
 use std::io;
@@ -41,14 +39,14 @@ pub(crate) struct Peers {
     /// The oldest first.
     links: Vec<PeerLink>,
     next_token: usize,
-    core: Arc<Mailbox<Input>>,
+    wake_core: Wake,
     /// A link closed since the core was last polled.
     changed: bool,
 }
 
 impl Peers {
-    pub fn new(core: Arc<Mailbox<Input>>) -> Self {
-        Self { links: Vec::new(), next_token: 0, core, changed: false }
+    pub fn new(wake_core: impl Fn() + Send + Sync + 'static) -> Self {
+        Self { links: Vec::new(), next_token: 0, wake_core: Arc::new(wake_core), changed: false }
     }
 
     pub fn add<T>(&mut self, new: NewLink, registry: &Registry, node: &mut Node<T>) {
@@ -65,7 +63,7 @@ impl Peers {
             tracing::info!(peer = %peer.member, "linked to a peer");
             node.link_up(peer);
         }
-        let link = Link::new(channel, self.core.clone());
+        let link = Link::new(channel, self.wake_core.clone());
         self.links.push(PeerLink { token, peer, link, dialler });
     }
 

@@ -1,7 +1,6 @@
 use super::attest::Attestor;
 use super::channel::Channel;
 use super::link::Link;
-use crate::driver::Input;
 use crate::mailbox::{Inbox, Urgency};
 use mio::Token;
 use std::io;
@@ -13,7 +12,7 @@ use tallyguard_protocol::testbed::Testbed;
 
 /// The two ends of an attested link. Their clock moves only when a test moves it.
 struct Pair {
-    inbox: Inbox<Input>,
+    inbox: Inbox<()>,
     ends: [Link<String>; 2],
     now: Instant,
 }
@@ -35,7 +34,11 @@ impl Pair {
         let (inbox, now) = (Inbox::new().unwrap(), Instant::now());
         let ends = [(0, near, near_keys), (1, far, far_keys)].map(|(token, stream, keys)| {
             let socket = Socket::from_std(stream, inbox.registry(), Token(token)).unwrap();
-            Link::new(Channel::new(socket, keys.noise, now), inbox.mailbox.clone())
+            let mailbox = inbox.mailbox.clone();
+            Link::new(
+                Channel::new(socket, keys.noise, now),
+                std::sync::Arc::new(move || mailbox.post(())),
+            )
         });
         Self { inbox, ends, now }
     }

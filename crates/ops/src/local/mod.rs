@@ -33,7 +33,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
-use tallyguard_protocol::cell::Charter;
+use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::token::Machine;
 
 /// Generous, since a test machine may be starting many meshes on two cores.

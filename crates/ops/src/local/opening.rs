@@ -11,8 +11,7 @@ use crate::supervisor::Purpose;
 use crate::waiting::in_parallel;
 use crate::{MeshDir, install, manifests, recovery};
 use anyhow::{Context, Result};
-use tallyguard_protocol::cell::Charter;
-use tallyguard_protocol::founding::DraftError;
+use tallyguard_protocol::founding::{Charter, DraftError};
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::manifest::SignedManifest;
 

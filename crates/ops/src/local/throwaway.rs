@@ -71,7 +71,7 @@ impl Throwaway {
                 // An enrolment was interrupted, so nothing names this machine yet.
                 fs::remove_file(&secrets)?;
             }
-            keys::enrol(mesh, &self.platform_root, name, &secrets)?;
+            crate::machines::enrol(mesh, &self.platform_root, name, &secrets)?;
         }
         Ok(secrets)
     }

@@ -5,7 +5,7 @@
 
 use super::{Entry, Home};
 use crate::document::{Document, create_dir, exists, format_of};
-use crate::mesh_dir::REGISTER;
+use crate::register::REGISTER;
 use crate::waiting::in_parallel;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};

@@ -6,7 +6,6 @@
 
 mod files;
 
-use crate::MeshDir;
 use anyhow::{Context, Result};
 use files::Files;
 use serde::{Deserialize, Serialize};
@@ -14,6 +13,8 @@ use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::path::Path;
 use tallyguard_protocol::ids::{Lineage, VolumeId};
+
+pub(crate) const REGISTER: &str = "volumes.json";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -51,21 +52,21 @@ impl Register {
         Files::create(mesh)
     }
 
-    pub fn read(mesh: &MeshDir) -> Result<Self> {
-        Files::open(&mesh.path).map(Self)
+    pub fn read(mesh: &Path) -> Result<Self> {
+        Files::open(mesh).map(Self)
     }
 
     /// Changes the register durably, one process at a time. A `change` that fails is not kept.
-    pub fn update<T>(mesh: &MeshDir, change: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        let lock = File::open(&mesh.path).and_then(|dir| dir.lock().map(|()| dir));
-        let _lock = lock.with_context(|| format!("cannot lock {:?}", mesh.path))?;
+    pub fn update<T>(mesh: &Path, change: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let lock = File::open(mesh).and_then(|dir| dir.lock().map(|()| dir));
+        let _lock = lock.with_context(|| format!("cannot lock {mesh:?}"))?;
         let mut register = Self::read(mesh)?;
         let outcome = change(&mut register)?;
         register.0.save().map(|()| outcome)
     }
 
     /// Reads every file, and fails if one is missing or damaged.
-    pub fn check(mesh: &MeshDir) -> Result<()> {
+    pub fn check(mesh: &Path) -> Result<()> {
         Self::read(mesh)?.count(|_| false).map(drop)
     }
 

@@ -3,8 +3,7 @@
 //! Each covers the fields that release 0.1 had, laid out as they were, and then any newer ones. So
 //! what that release signed still verifies, and its cells keep their identities.
 
-use super::{LogSummary, Offer, Recovery};
-use crate::cell::Terms;
+use super::{LogSummary, Offer, Recovery, Terms};
 use crate::ids::Hash;
 use crate::signed::Statement;
 use serde::Serialize;

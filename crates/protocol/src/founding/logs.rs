@@ -1,9 +1,19 @@
 //! What a recovery node reports of each sealed log that it has read.
 
-use super::LastOrder;
 use crate::cell::{Seat, Seated};
 use crate::ids::{CellId, Hash, MemberId, PublicKey, SeatId, prefix};
 use serde::{Deserialize, Serialize};
+
+/// The latest order in a log, or the latest that the owner knows of.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LastOrder {
+    pub sequence: u64,
+    pub hash: Hash,
+    /// It was accepted and has had its whole effect, as a receipt says. An order can take several
+    /// entries, and a recovery drops one that its log has begun and not finished.
+    pub is_carried_out: bool,
+}
 
 /// How far one member's sealed log reaches.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

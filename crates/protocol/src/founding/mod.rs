@@ -3,16 +3,18 @@
 //! The owner's tool drafts it for the roots to sign, and each founder drafts it again from the
 //! same offers before it starts. So the rules here bind even a careless signer.
 
+mod charter;
 mod hashing;
 mod logs;
 mod owner;
 mod recovery;
 
-pub use logs::{LaterIdentity, LogDetail, LogSummary, Reach};
-pub use owner::{LastOrder, OwnerRecords};
-pub use recovery::{PlanDetail, Recovery, draft_recovery};
+pub use charter::{Charter, MAX_PREDECESSORS, PlanDetail, Recovery, Terms, VerifiedCharter};
+pub use logs::{LastOrder, LaterIdentity, LogDetail, LogSummary, Reach};
+pub use owner::OwnerRecords;
+pub use recovery::draft_recovery;
 
-use crate::cell::{BadRules, CellCard, Charter, GenesisRules, Seat, Seated, Terms};
+use crate::cell::{BadRules, CellCard, GenesisRules, Seat, Seated};
 use crate::ids::{CellId, Hash, MemberId, PublicKey, SeatId};
 use crate::planted::Bug;
 use crate::signed::{Signed, Untrusted};

@@ -3,22 +3,11 @@
 //! Old logs agree with each other, and name the voters of their own day. So they cannot vouch for
 //! which machines should have been asked, or for how far the cell had come.
 
-use super::{Candidate, DraftError, LaterIdentity, LogDetail, LogSummary, Offer};
+use super::{Candidate, DraftError, LastOrder, LaterIdentity, LogDetail, LogSummary, Offer};
 use crate::cell::Seat;
-use crate::ids::{CellId, Hash, SeatId};
+use crate::ids::{CellId, SeatId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-
-/// The latest order in a log, or the latest that the owner knows of.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct LastOrder {
-    pub sequence: u64,
-    pub hash: Hash,
-    /// It was accepted and has had its whole effect, as a receipt says. An order can take several
-    /// entries, and a recovery drops one that its log has begun and not finished.
-    pub is_carried_out: bool,
-}
 
 impl LastOrder {
     /// Checks that a log whose last order is `last` has come as far as this one.

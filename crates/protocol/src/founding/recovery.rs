@@ -1,56 +1,14 @@
 //! Drafting the plan of a recovery: which log the successor starts from, and who its voters are.
 
 use super::{
-    Candidate, DraftError, LastOrder, LogSummary, Offer, OwnerRecords, Reach, charter,
-    verify_offers,
+    Candidate, Charter, DraftError, LogSummary, MAX_PREDECESSORS, Offer, OwnerRecords, PlanDetail,
+    Reach, Recovery, charter, verify_offers,
 };
-use crate::activation::MAX_PREDECESSORS;
-use crate::cell::{Charter, RecoveryRule, Seated};
+use crate::cell::{RecoveryRule, Seated};
 use crate::ids::{CellId, Hash, MemberId, PublicKey, SeatId, prefix};
 use crate::planted::Bug;
 use crate::token::Quote;
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-
-/// The plan that the roots sign in a recovery.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Recovery {
-    pub from: CellId,
-    /// The log that the new cell starts from.
-    pub chosen: Reach,
-    pub volumes: u64,
-    pub found: Vec<(SeatId, Reach)>,
-    pub missing: Vec<Seated>,
-    /// Seats whose log was found, but only as a copy that another machine's host supplied.
-    pub copied: Vec<SeatId>,
-    /// Absent only from a plan drafted by release 0.1.
-    #[serde(default)]
-    pub detail: Option<PlanDetail>,
-}
-
-/// The part of a plan that release 0.1 did not have.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct PlanDetail {
-    /// What the plan was checked against.
-    pub owner: OwnerRecords,
-    /// The last order in the chosen log.
-    pub last_order: Option<LastOrder>,
-    /// Each log's [`super::LogDetail::tips`], beside the node that read it. The successor starts
-    /// only once it has them all, since an acked write may be in no log's entries.
-    pub tips: BTreeSet<(MemberId, Hash)>,
-    /// The predecessors of the identity being recovered, the latest first.
-    pub earlier: Vec<CellId>,
-}
-
-impl Recovery {
-    /// Whether every seat's own disk was read. Only then is one honest host for each write enough.
-    pub fn is_complete(&self) -> bool {
-        let all_offered = self.detail.as_ref().is_some_and(|it| it.owner.without.is_empty());
-        all_offered && self.missing.is_empty() && self.copied.is_empty()
-    }
-}
 
 /// Drafts the charter that succeeds `old`.
 ///

@@ -6,7 +6,8 @@
 use serde::Deserialize;
 use std::collections::BTreeMap;
 use tallyguard_protocol::authority::Delegation;
-use tallyguard_protocol::cell::{CellRef, Charter};
+use tallyguard_protocol::cell::CellRef;
+use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::frame::{Answer, Caller, SessionRoot};
 use tallyguard_protocol::handshake::Greeter;
 use tallyguard_protocol::ids::{Digest, Hash, MachineTag, OwnerId, ProgramId, VolumeId};

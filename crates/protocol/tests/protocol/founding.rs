@@ -1,5 +1,5 @@
-use tallyguard_protocol::cell::{BadRules, Charter, GenesisRules};
-use tallyguard_protocol::founding::{DraftError, Offer, draft_genesis};
+use tallyguard_protocol::cell::{BadRules, GenesisRules};
+use tallyguard_protocol::founding::{Charter, DraftError, Offer, draft_genesis};
 use tallyguard_protocol::ids::{Hash, MemberId};
 use tallyguard_protocol::keys::SigningKey;
 use tallyguard_protocol::signed::Untrusted;

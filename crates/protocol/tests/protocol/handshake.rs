@@ -1,5 +1,6 @@
 use tallyguard_protocol::activation::{self, Activation, NotFollowed};
 use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::founding::MAX_PREDECESSORS;
 use tallyguard_protocol::frame::{Session, SessionRoot};
 use tallyguard_protocol::handshake::{Greeter, Greeting, HandshakeError};
 use tallyguard_protocol::keys::{CellSecret, LaunchKey};
@@ -105,8 +106,7 @@ fn a_later_identitys_session_is_released_only_by_the_owners_activation_of_it() {
     let unrelated = Activation { predecessors: Vec::new(), ..genuine.clone() };
     assert_eq!(by_owner(unrelated), not_followed(NotFollowed::NotASuccessor));
 
-    let longest =
-        Activation { predecessors: vec![pinned; activation::MAX_PREDECESSORS], ..genuine };
+    let longest = Activation { predecessors: vec![pinned; MAX_PREDECESSORS], ..genuine };
     let answer = activation::encode_answer(Some(&scene.bed.signer.sign(longest)));
     let room_for_more_roots = 1024;
     assert!(answer.len() + room_for_more_roots < tallyguard_protocol::handshake::MAX_HANDSHAKE);

@@ -3,10 +3,9 @@
 use crate::founding::fresh_node;
 use crate::recovery::Ruin;
 use tallyguard_protocol::activation::Activation;
-use tallyguard_protocol::cell::Charter;
 use tallyguard_protocol::founding::{
-    DraftError, LastOrder, LaterIdentity, LogDetail, LogSummary, Offer, OwnerRecords, Recovery,
-    check_offer, draft_recovery, redraft,
+    Charter, DraftError, LastOrder, LaterIdentity, LogDetail, LogSummary, Offer, OwnerRecords,
+    Recovery, check_offer, draft_recovery, redraft,
 };
 use tallyguard_protocol::ids::{CellId, Hash, SeatId};
 use tallyguard_protocol::signed::Statement;

@@ -1,8 +1,8 @@
 use crate::founding::{found, fresh_node, genesis_offer};
 use proptest::prelude::*;
-use tallyguard_protocol::cell::{Charter, GenesisRules, Seated};
+use tallyguard_protocol::cell::{GenesisRules, Seated};
 use tallyguard_protocol::founding::{
-    DraftError, LogDetail, LogSummary, Offer, OwnerRecords, Reach, draft_recovery,
+    Charter, DraftError, LogDetail, LogSummary, Offer, OwnerRecords, Reach, draft_recovery,
 };
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::testbed::Testbed;

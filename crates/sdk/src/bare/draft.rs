@@ -3,11 +3,12 @@
 use super::files::FileKey;
 use super::{Owner, key};
 use crate::instance::CallKind;
-use crate::{Error, Pending};
+use crate::{Error, Pending, Stall};
 use std::fs::File;
 use std::io;
 use tallyguard_enclave::FileId;
 use tallyguard_protocol::ids::Digest;
+use tallyguard_protocol::record::WINDOW;
 
 /// A state that is being written. Dropping it removes the files that it created.
 ///
@@ -37,8 +38,37 @@ pub struct Synced {
     digest: Digest,
 }
 
+impl Owner {
+    /// Begins the next state. An earlier draft that has not been advanced to now never can be.
+    ///
+    /// Build it on the last state that was advanced to, even if that one is still in doubt.
+    ///
+    /// # Errors
+    /// [`Stall::Backlog`] while 16,384 states wait for their acks, [`Error::BadRequest`] once that many
+    /// drafts in a row were never advanced to, or the error that ended the instance.
+    pub fn draft(&self) -> Result<Draft, Error> {
+        self.remove_retired();
+        let mut progress = self.progress();
+        let acked = self.files.driver.with_bare(|bare| {
+            bare.check_serving()?;
+            let ownership = &bare.ownership;
+            if progress.drafted < ownership.window_end() {
+                Ok(ownership.acked())
+            } else if ownership.taken > ownership.acked() {
+                Err(Error::Unavailable(Stall::Backlog))
+            } else {
+                let why = format!("{WINDOW} drafts in a row were never advanced to; launch again");
+                Err(Error::BadRequest(why))
+            }
+        })?;
+        progress.drafted += 1;
+        let acked_write = if acked > self.epoch() { acked } else { self.inherited.unwrap_or(0) };
+        Ok(Draft::new(self.clone(), progress.drafted, acked_write))
+    }
+}
+
 impl Draft {
-    pub(super) fn new(owner: Owner, counter: u64, acked_write: u64) -> Self {
+    fn new(owner: Owner, counter: u64, acked_write: u64) -> Self {
         let (created, included, retired) = Default::default();
         Self { owner, counter, acked_write, created, included, retired }
     }

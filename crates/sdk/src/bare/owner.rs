@@ -1,13 +1,12 @@
 //! The handle of a launch that has won its claim.
 
+use super::Key;
 use super::files::{FileKey, Files, absent};
-use super::{Draft, Key};
 use crate::instance::CallKind;
-use crate::{Attestation, Ending, Error, Pending, Stall};
+use crate::{Attestation, Ending, Error, Pending};
 use std::collections::VecDeque;
 use std::fs::File;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use tallyguard_protocol::record::WINDOW;
 use tallyguard_protocol::token::Quote;
 
 /// The one instance whose writes the mesh acks. Clones of a handle are the same instance.
@@ -17,7 +16,7 @@ pub struct Owner {
     progress: Arc<Mutex<Progress>>,
     epoch: u64,
     /// The counter of the state that the boot verified.
-    inherited: Option<u64>,
+    pub(super) inherited: Option<u64>,
 }
 
 pub(super) struct Progress {
@@ -39,33 +38,6 @@ impl Owner {
     /// The counter at which this instance claimed the volume. Its drafts count on from there.
     pub fn epoch(&self) -> u64 {
         self.epoch
-    }
-
-    /// Begins the next state. An earlier draft that has not been advanced to now never can be.
-    ///
-    /// Build it on the last state that was advanced to, even if that one is still in doubt.
-    ///
-    /// # Errors
-    /// [`Stall::Backlog`] while 16,384 states wait for their acks, [`Error::BadRequest`] once that many
-    /// drafts in a row were never advanced to, or the error that ended the instance.
-    pub fn draft(&self) -> Result<Draft, Error> {
-        self.remove_retired();
-        let mut progress = self.progress();
-        let acked = self.files.driver.with_bare(|bare| {
-            bare.check_serving()?;
-            let ownership = &bare.ownership;
-            if progress.drafted < ownership.window_end() {
-                Ok(ownership.acked())
-            } else if ownership.taken > ownership.acked() {
-                Err(Error::Unavailable(Stall::Backlog))
-            } else {
-                let why = format!("{WINDOW} drafts in a row were never advanced to; launch again");
-                Err(Error::BadRequest(why))
-            }
-        })?;
-        progress.drafted += 1;
-        let acked_write = if acked > self.epoch { acked } else { self.inherited.unwrap_or(0) };
-        Ok(Draft::new(self.clone(), progress.drafted, acked_write))
     }
 
     /// Waits until the mesh has said that this instance still owns the volume, and has acked every

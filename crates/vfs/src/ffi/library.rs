@@ -1,6 +1,5 @@
 //! The functions of the program's own SQLite. A copy of ours would have its own list of VFSes.
 
-use super::vfs::RawVfs;
 use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 use std::ptr::NonNull;
 use std::sync::OnceLock;
@@ -69,9 +68,9 @@ functions! {
     fn sqlite3_stmt_readonly(Statement) -> c_int;
     fn sqlite3_trace_v2(Connection, c_uint, Tracer, Any) -> c_int;
     fn sqlite3_uri_boolean(Text, Text, c_int) -> c_int;
-    fn sqlite3_vfs_find(Text) -> *mut RawVfs;
-    fn sqlite3_vfs_register(*mut RawVfs, c_int) -> c_int;
-    fn sqlite3_vfs_unregister(*mut RawVfs) -> c_int;
+    fn sqlite3_vfs_find(Text) -> *mut c_void;
+    fn sqlite3_vfs_register(*mut c_void, c_int) -> c_int;
+    fn sqlite3_vfs_unregister(*mut c_void) -> c_int;
 }
 
 static ADOPTED: OnceLock<Library> = OnceLock::new();

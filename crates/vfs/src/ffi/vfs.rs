@@ -61,7 +61,7 @@ impl Vfs {
         // SAFETY: what these are given lives for ever.
         unsafe {
             check((library.sqlite3_auto_extension)(on_open))?;
-            check((library.sqlite3_vfs_register)(raw, 0))?;
+            check((library.sqlite3_vfs_register)(std::ptr::from_mut(raw).cast(), 0))?;
             if registered.is_empty() {
                 reseed(library)?;
             }
@@ -105,15 +105,15 @@ fn check(result: c_int) -> Result<(), Error> {
 /// open `/dev/urandom`. So for a moment the default is a copy of itself with our randomness.
 unsafe fn reseed(sqlite: Library) -> Result<(), Error> {
     unsafe {
-        let default = (sqlite.sqlite3_vfs_find)(null());
+        let default = (sqlite.sqlite3_vfs_find)(null()).cast::<RawVfs>();
         // A later version would promise more fields than the copy has.
         let copy =
             RawVfs { version: 1, next: null_mut(), randomness: Some(randomness), ..*default };
-        let copy = Box::leak(Box::new(copy));
-        check((sqlite.sqlite3_vfs_register)(copy, 1))?;
+        let copy = Box::into_raw(Box::new(copy));
+        check((sqlite.sqlite3_vfs_register)(copy.cast(), 1))?;
         (sqlite.sqlite3_randomness)(0, null_mut());
         (sqlite.sqlite3_randomness)(1, [0_u8].as_mut_ptr().cast());
-        check((sqlite.sqlite3_vfs_unregister)(copy))
+        check((sqlite.sqlite3_vfs_unregister)(copy.cast()))
     }
 }
 

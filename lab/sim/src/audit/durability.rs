@@ -5,7 +5,7 @@ use crate::mesh::NodeId;
 use crate::world::{Checked, World};
 use std::collections::{BTreeMap, BTreeSet};
 use tallyguard_mesh::LogRecord;
-use tallyguard_protocol::cell::Charter;
+use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::{CellId, MemberId, VolumeId};
 use tallyguard_protocol::record::Standing;
 

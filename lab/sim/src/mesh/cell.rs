@@ -7,8 +7,8 @@ use crate::plan::Plan;
 use crate::world::World;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tallyguard_protocol::cell::{Charter, GenesisRules, Origin, Seated};
-use tallyguard_protocol::founding::LogSummary;
+use tallyguard_protocol::cell::{GenesisRules, Origin, Seated};
+use tallyguard_protocol::founding::{Charter, LogSummary};
 use tallyguard_protocol::ids::{MemberId, Route};
 use tallyguard_protocol::status::{CellView, SeatState, SeatView};
 

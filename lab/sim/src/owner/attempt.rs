@@ -8,8 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallyguard_mesh::{SealedLog, Start};
 use tallyguard_protocol::activation::Activation;
-use tallyguard_protocol::cell::Charter;
-use tallyguard_protocol::founding::LaterIdentity;
+use tallyguard_protocol::founding::{Charter, LaterIdentity};
 use tallyguard_protocol::ids::{CellId, MemberId};
 
 /// What a host shows in place of its disk.

@@ -13,8 +13,7 @@ use crate::world::{Checked, World, log};
 use std::time::Duration;
 use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
-use tallyguard_protocol::cell::Charter;
-use tallyguard_protocol::founding::Offer;
+use tallyguard_protocol::founding::{Charter, Offer};
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::token::Quote;
 

@@ -2,8 +2,7 @@
 
 use std::collections::BTreeSet;
 use tallyguard_protocol::activation::Activation;
-use tallyguard_protocol::cell::Charter;
-use tallyguard_protocol::founding::LastOrder;
+use tallyguard_protocol::founding::{Charter, LastOrder};
 use tallyguard_protocol::ids::CellId;
 
 #[derive(Default)]

@@ -8,8 +8,9 @@ use crate::mesh::{Death, NodeId};
 use crate::world::{Checked, World, log};
 use std::fmt;
 use tallyguard_protocol::admin::AdminRequest;
-use tallyguard_protocol::cell::Charter;
-use tallyguard_protocol::founding::{DraftError, Offer, OwnerRecords, Recovery, draft_recovery};
+use tallyguard_protocol::founding::{
+    Charter, DraftError, Offer, OwnerRecords, Recovery, draft_recovery,
+};
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_protocol::order::Halt;
 use tallyguard_protocol::signed::Signed;

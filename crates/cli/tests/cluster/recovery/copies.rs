@@ -6,7 +6,7 @@ use std::fs;
 use std::process::Command;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::supervisor::Purpose;
-use tallyguard_protocol::cell::Charter;
+use tallyguard_protocol::founding::Charter;
 
 impl Local {
     /// Copies the mesh directory as it is now, with a signing key of its own.

@@ -11,7 +11,7 @@ use tallyguard_ops::install;
 use tallyguard_ops::supervisor::Purpose;
 use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
-use tallyguard_protocol::cell::Charter;
+use tallyguard_protocol::founding::Charter;
 
 const LONG: Duration = Duration::from_secs(60);
 

@@ -23,7 +23,7 @@ use tallyguard_ops::founding::Proposal;
 use tallyguard_ops::install;
 use tallyguard_ops::local::{CellPlan, LocalNode};
 use tallyguard_ops::supervisor::Purpose;
-use tallyguard_protocol::cell::Charter;
+use tallyguard_protocol::founding::Charter;
 
 const VOLUMES: [&str; 4] = ["a", "b", "c", "d"];
 

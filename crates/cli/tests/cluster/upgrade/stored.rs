@@ -10,7 +10,7 @@ use tallyguard_ops::MeshDir;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::keys::ForRoots;
 use tallyguard_platform::MachineSecrets;
-use tallyguard_protocol::cell::Charter;
+use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::VolumeId;
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::manifest::SignedManifest;

@@ -8,39 +8,42 @@ mod apply;
 mod convert;
 mod stored;
 
-use crate::log::{Replayed, SealedLog};
+use super::{Ledger, Roster};
 use serde::Deserialize;
 use std::collections::VecDeque;
 use stored::{Content, Entry, State};
-use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::wire::Malformed;
 
 /// A record in a node log of format 1.
 #[derive(Deserialize)]
 pub struct LogRecordV1(Content);
 
-impl SealedLog {
-    /// As [`Self::replay`], for a log of format 1.
-    pub fn replay_v1(
-        member: MemberId,
-        records: impl IntoIterator<Item = LogRecordV1>,
-    ) -> Result<Option<Self>, Malformed> {
-        let mut replay = None;
-        for LogRecordV1(content) in records {
-            match (content, &mut replay) {
-                (Content::Checkpoint { state, tail, halted }, _) => {
-                    replay = Some(Replay { state: *state, tail: tail.into(), halted });
-                }
-                (Content::Append { .. }, None) => break,
-                (Content::Append { entries, committed }, Some(replay)) => {
-                    if !replay.append(entries, committed)? {
-                        break;
-                    }
+/// The end of a format 1 log, in today's types.
+pub(crate) struct ReplayedV1 {
+    pub ledger: Ledger,
+    pub committed: u64,
+    pub rosters: Vec<Roster>,
+    pub halted: bool,
+}
+
+pub(crate) fn replay_v1(
+    records: impl IntoIterator<Item = LogRecordV1>,
+) -> Result<Option<ReplayedV1>, Malformed> {
+    let mut replay = None;
+    for LogRecordV1(content) in records {
+        match (content, &mut replay) {
+            (Content::Checkpoint { state, tail, halted }, _) => {
+                replay = Some(Replay { state: *state, tail: tail.into(), halted });
+            }
+            (Content::Append { .. }, None) => break,
+            (Content::Append { entries, committed }, Some(replay)) => {
+                if !replay.append(entries, committed)? {
+                    break;
                 }
             }
         }
-        replay.map(|replay| Ok(Self::new(member, replay.finish()?))).transpose()
     }
+    replay.map(Replay::finish).transpose()
 }
 
 struct Replay {
@@ -67,7 +70,7 @@ impl Replay {
     }
 
     /// Applies the uncommitted tail too: any of it may have been acked without this member knowing.
-    fn finish(mut self) -> Result<Replayed, Malformed> {
+    fn finish(mut self) -> Result<ReplayedV1, Malformed> {
         let committed = self.state.index;
         let mut rosters = vec![convert::roster(&self.state.roster)];
         for entry in &self.tail {
@@ -77,6 +80,6 @@ impl Replay {
             }
         }
         let ledger = convert::ledger(self.state);
-        Ok(Replayed { ledger, tips: Default::default(), committed, rosters, halted: self.halted })
+        Ok(ReplayedV1 { ledger, committed, rosters, halted: self.halted })
     }
 }

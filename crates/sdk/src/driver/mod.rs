@@ -3,19 +3,23 @@
 //! There is no task and no thread. Whoever brings an input, be it a caller or a completion, takes
 //! the lock, steps the instance, and then carries out what it asked for with the lock released.
 
-use crate::disk::{Disk, DiskOp, DiskResult, Lane};
-use crate::instance::{BareInstance, Booted, CallKind, Instance, Launch, Output, Purpose, Ticket};
+mod host;
+
+pub use host::{Completion, Disk, Inbox, Link};
+
+use crate::disk::{DiskOp, Lane};
+use crate::instance::{BareInstance, Booted, Instance, Launch, Output, Purpose, Ticket};
 use crate::recovery_watch::RecoveryWatch;
-use crate::{Attestation, Error, Link, Options, Pending, Proof, Refusal};
+use crate::{Error, Options, Refusal};
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Poll, Waker};
 use tallyguard_protocol::cell::CellRef;
 use tallyguard_protocol::handshake::{Greeting, HandshakeError};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::parcel::{Kind, Parcel};
-use tallyguard_protocol::token::{Credentials, Quote};
+use tallyguard_protocol::token::Credentials;
 use tallyguard_protocol::{activation, wire};
 
 /// A relay takes two hellos with one tag for the same parcel.
@@ -150,29 +154,6 @@ impl Driver {
         .await
     }
 
-    /// Makes a call that needs nothing of the storage.
-    pub fn call(self: &Arc<Self>, kind: CallKind) -> Pending<u64> {
-        Pending::counter(self, self.step(|state| state.instance.take_call(kind)))
-    }
-
-    pub fn attest(self: &Arc<Self>, challenge: Vec<u8>) -> Pending<Quote<Attestation>> {
-        self.sign_as_owner(|credentials, _| credentials.quote(Attestation { challenge }))
-    }
-
-    pub fn prove(self: &Arc<Self>, challenge: Vec<u8>) -> Pending<Proof> {
-        self.sign_as_owner(|launch, counter| Proof::new(launch, Attestation { challenge }, counter))
-    }
-
-    /// Releases what `sign` makes once the mesh has confirmed the owner and acked that counter.
-    fn sign_as_owner<T>(self: &Arc<Self>, sign: impl FnOnce(&Credentials, u64) -> T) -> Pending<T> {
-        let taken = self
-            .step(|state| Ok((state.credentials()?, state.instance.take_call(CallKind::Read)?)));
-        let signed = |(credentials, ticket): (Arc<Credentials>, Ticket)| {
-            (Ok(sign(&credentials, ticket.counter)), ticket)
-        };
-        Pending::new(self, taken.map(signed), |_, _| ())
-    }
-
     /// A secret that every launch on this volume derives alike.
     pub fn derive(&self, purpose: &str, context: &[u8]) -> Result<Secret, Error> {
         Ok(self.lock().credentials()?.sealing_key.derive(purpose, context))
@@ -204,7 +185,7 @@ fn launch_of(credentials: &Credentials, purpose: Purpose) -> Result<Launch, Erro
 }
 
 impl State {
-    fn credentials(&self) -> Result<Arc<Credentials>, Error> {
+    pub fn credentials(&self) -> Result<Arc<Credentials>, Error> {
         self.credentials
             .clone()
             .ok_or_else(|| self.instance.ended().cloned().unwrap_or(Error::Closed))
@@ -305,58 +286,5 @@ impl State {
         if let (Some(watch), Ok(notice)) = (&mut self.recovery, wire::PARCEL.decode(parcel.body)) {
             watch.take_notice(parcel.route, notice);
         }
-    }
-}
-
-/// Where a [`Link`] delivers. It does not keep the volume alive.
-#[derive(Clone)]
-pub struct Inbox(Weak<Driver>);
-
-impl Inbox {
-    /// Takes a parcel from the mesh. One that is forged, repeated or late does no harm.
-    pub fn receive(&self, parcel: Parcel<'_>) {
-        step(&self.0, |state| match parcel.kind {
-            Kind::Reply => {
-                state.recovery.iter_mut().for_each(RecoveryWatch::heard_reply);
-                state.instance.receive(parcel.body);
-            }
-            Kind::Notice => state.take_notice(parcel),
-            Kind::Welcome => state.welcome(parcel.body),
-            Kind::Busy | Kind::Redirect => state.instance.shed(),
-            _ => {}
-        });
-    }
-
-    /// Says that what was sent may have been lost, as when a connection breaks.
-    pub fn parcels_lost(&self) {
-        step(&self.0, |state| state.instance.shed());
-    }
-
-    /// Answers [`Link::request_tick`].
-    pub fn tick(&self) {
-        step(&self.0, |state| {
-            state.tick_requested = false;
-            state.recovery.iter_mut().for_each(RecoveryWatch::tick);
-            state.instance.tick();
-        });
-    }
-}
-
-/// Where a [`Disk`] reports on one operation. It does not keep the volume alive.
-pub struct Completion {
-    driver: Weak<Driver>,
-    lane: Lane,
-}
-
-impl Completion {
-    /// Reports the operation's end. The volume's next steps run on the calling thread.
-    pub fn finish(self, result: DiskResult) {
-        step(&self.driver, |state| state.instance.disk_done(self.lane, result));
-    }
-}
-
-fn step(driver: &Weak<Driver>, input: impl FnOnce(&mut State)) {
-    if let Some(driver) = driver.upgrade() {
-        driver.step(input);
     }
 }

@@ -5,7 +5,7 @@
 //! is the list of signatures. So limits travel there, cut into entries under a key that signs nothing.
 //! The roots' signatures cover the limits, so a verifier that overlooks them finds no valid signature.
 
-use crate::authority::Delegation;
+use super::Delegation;
 use crate::ids::{PublicKey, Signature};
 use crate::signed::Signed;
 use serde::de::Error;

@@ -1,5 +1,7 @@
 //! The owner's keys: offline roots, and the signing key that they delegate to.
 
+mod delegation_wire;
+
 use crate::ids::PublicKey;
 use crate::keys::SigningKey;
 use crate::limits::Limits;
@@ -52,7 +54,7 @@ impl Statement for Delegation {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Delegated<T> {
-    #[serde(with = "crate::delegation_wire")]
+    #[serde(with = "delegation_wire")]
     delegation: Signed<Delegation>,
     statement: Signed<T>,
 }

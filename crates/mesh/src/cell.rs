@@ -1,7 +1,8 @@
 //! What an admitted node holds of its cell's identity.
 
 use tallyguard_protocol::authority::Authority;
-use tallyguard_protocol::cell::{CellCard, VerifiedCharter};
+use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::founding::VerifiedCharter;
 use tallyguard_protocol::keys::{CellSecret, SigningKey};
 use tallyguard_protocol::signed::{Signed, Statement};
 use tallyguard_protocol::transfer::FromCell;

@@ -1,0 +1,53 @@
+//! What other threads tell the core.
+
+use crate::peers::NewLink;
+use std::io;
+use tallyguard_enclave::Dir;
+use tallyguard_io::ConnectionId;
+use tallyguard_protocol::frame::AuthenticatedRequest;
+use tallyguard_protocol::ids::Route;
+use tallyguard_protocol::order::Receipt;
+use tallyguard_protocol::status::RestartObstacle;
+use tallyguard_protocol::transfer::FromCell;
+
+pub enum Input {
+    Request(AuthenticatedRequest, Ticket),
+    Admin(AdminCall),
+    Disk(News),
+    RestartObstacle(Option<RestartObstacle>),
+    Linked(Box<NewLink>),
+    /// Another thread has finished coding a peer's message.
+    Coded,
+    Delivered(Box<FromCell<Receipt>>),
+}
+
+/// Stands for a request while the core has it.
+#[derive(Debug, Clone, Copy)]
+pub struct Ticket {
+    pub door: u16,
+    pub slot: u32,
+}
+
+/// Where a parcel came from, and so where its response goes.
+#[derive(Debug, Clone, Copy)]
+pub struct Sender {
+    pub link: ConnectionId,
+    pub route: Route,
+    pub tag: u64,
+}
+
+pub struct AdminCall {
+    pub body: Vec<u8>,
+    pub door: u16,
+    pub from: Sender,
+}
+
+/// What the disk's threads tell the core.
+pub enum News {
+    Synced(u64),
+    Failed(io::Error),
+    WantsCheckpoint,
+    Working,
+    /// The host has handed over another directory, and this node has locked it.
+    Moved(Dir),
+}

@@ -1,0 +1,134 @@
+//! A charter, which founds one identity of a cell, and the recovery plan that it may hold.
+
+use super::{LastOrder, OwnerRecords, Reach};
+use crate::cell::{CellCard, CellRef, GenesisRules, Origin, Seated};
+use crate::ids::{CellId, Hash, MemberId, SeatId};
+use crate::signed::{Signed, Untrusted};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::ops::Deref;
+
+/// A charter lists at most this many predecessors, so that its activation fits in a welcome.
+pub const MAX_PREDECESSORS: usize = 128;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Terms {
+    pub rules: GenesisRules,
+    /// The first voters.
+    pub founders: Vec<Seated>,
+    /// The founder that made the cell's key and holds its first state.
+    pub keeper: MemberId,
+    pub recovery: Option<Recovery>,
+}
+
+/// The founding document of one cell identity.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Charter {
+    pub card: Signed<CellCard>,
+    pub terms: Terms,
+}
+
+impl Charter {
+    pub fn id(&self) -> CellId {
+        self.card.unverified().id()
+    }
+
+    pub fn reference(&self) -> CellRef {
+        self.card.unverified().reference()
+    }
+
+    /// The identities that this one was recovered from, the latest first.
+    pub fn predecessors(&self) -> Vec<CellId> {
+        let Some(plan) = &self.terms.recovery else { return Vec::new() };
+        let earlier = plan.detail.iter().flat_map(|detail| &detail.earlier);
+        std::iter::once(&plan.from).chain(earlier).copied().collect()
+    }
+
+    /// Such a plan was checked against nothing but the logs, and its cell needed no activation.
+    pub fn is_recovery_by_release_0_1(&self) -> bool {
+        self.terms.recovery.as_ref().is_some_and(|plan| plan.detail.is_none())
+    }
+
+    /// The card, if it describes these terms. A root signs only after this has passed.
+    pub fn matching_card(&self) -> Result<&CellCard, Untrusted> {
+        let card = self.card.unverified();
+        if card.terms != self.terms.hash() || card.lineage != self.terms.rules.lineage() {
+            return Err(Untrusted::AlteredCharter);
+        }
+        Ok(card)
+    }
+
+    /// Checks that the roots of `origin`'s lineage signed exactly this charter.
+    pub fn verify(&self, origin: &Origin) -> Result<&CellCard, Untrusted> {
+        if self.matching_card()?.lineage != origin.lineage() {
+            return Err(Untrusted::OtherCell("charter"));
+        }
+        origin.authority.verify(&self.card)
+    }
+
+    /// Like [`Self::verify`], for a charter that is kept.
+    pub fn into_verified(self, origin: &Origin) -> Result<VerifiedCharter, Untrusted> {
+        self.verify(origin)?;
+        Ok(VerifiedCharter(self))
+    }
+}
+
+/// A charter that has passed [`Charter::verify`].
+#[derive(Debug, Clone)]
+pub struct VerifiedCharter(Charter);
+
+impl VerifiedCharter {
+    pub fn card(&self) -> &CellCard {
+        self.0.card.unverified()
+    }
+}
+
+impl Deref for VerifiedCharter {
+    type Target = Charter;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+/// The plan that the roots sign in a recovery.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Recovery {
+    pub from: CellId,
+    /// The log that the new cell starts from.
+    pub chosen: Reach,
+    pub volumes: u64,
+    pub found: Vec<(SeatId, Reach)>,
+    pub missing: Vec<Seated>,
+    /// Seats whose log was found, but only as a copy that another machine's host supplied.
+    pub copied: Vec<SeatId>,
+    /// Absent only from a plan drafted by release 0.1.
+    #[serde(default)]
+    pub detail: Option<PlanDetail>,
+}
+
+/// The part of a plan that release 0.1 did not have.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PlanDetail {
+    /// What the plan was checked against.
+    pub owner: OwnerRecords,
+    /// The last order in the chosen log.
+    pub last_order: Option<LastOrder>,
+    /// Each log's [`super::LogDetail::tips`], beside the node that read it. The successor starts
+    /// only once it has them all, since an acked write may be in no log's entries.
+    pub tips: BTreeSet<(MemberId, Hash)>,
+    /// The predecessors of the identity being recovered, the latest first.
+    pub earlier: Vec<CellId>,
+}
+
+impl Recovery {
+    /// Whether every seat's own disk was read. Only then is one honest host for each write enough.
+    pub fn is_complete(&self) -> bool {
+        let all_offered = self.detail.as_ref().is_some_and(|it| it.owner.without.is_empty());
+        all_offered && self.missing.is_empty() && self.copied.is_empty()
+    }
+}

@@ -1,0 +1,83 @@
+//! The host's network, timer and disk, as a volume sees them. None of them is trusted.
+
+use super::{Driver, State};
+use crate::disk::{DiskOp, DiskResult, Lane};
+use crate::recovery_watch::RecoveryWatch;
+use std::sync::Weak;
+use tallyguard_protocol::parcel::{Kind, Parcel};
+
+/// Carries a volume's parcels to the mesh and back. No method may block.
+pub trait Link: Send + Sync + 'static {
+    /// Called once, before anything else.
+    fn attach(&mut self, inbox: Inbox);
+
+    /// Sends a parcel, or loses it. The volume ignores the tags of what comes back,
+    /// so a link that many volumes share may put its own tag on it.
+    fn send(&self, parcel: Parcel<'_>);
+
+    /// Asks for one call of [`Inbox::tick`], a [`TICK`](crate::TICK) from now.
+    /// A volume has at most one such request open, and an idle volume has none.
+    fn request_tick(&self);
+}
+
+/// Carries out a volume's disk operations.
+pub trait Disk: Send + Sync + 'static {
+    /// Starts `op`, and later calls [`Completion::finish`] from any thread.
+    /// It must not block.
+    ///
+    /// Operations may finish in any order. No two that are outstanding write to one file.
+    fn submit(&self, op: DiskOp, done: Completion);
+}
+
+/// Where a [`Link`] delivers. It does not keep the volume alive.
+#[derive(Clone)]
+pub struct Inbox(pub(super) Weak<Driver>);
+
+impl Inbox {
+    /// Takes a parcel from the mesh. One that is forged, repeated or late does no harm.
+    pub fn receive(&self, parcel: Parcel<'_>) {
+        step(&self.0, |state| match parcel.kind {
+            Kind::Reply => {
+                state.recovery.iter_mut().for_each(RecoveryWatch::heard_reply);
+                state.instance.receive(parcel.body);
+            }
+            Kind::Notice => state.take_notice(parcel),
+            Kind::Welcome => state.welcome(parcel.body),
+            Kind::Busy | Kind::Redirect => state.instance.shed(),
+            _ => {}
+        });
+    }
+
+    /// Says that what was sent may have been lost, as when a connection breaks.
+    pub fn parcels_lost(&self) {
+        step(&self.0, |state| state.instance.shed());
+    }
+
+    /// Answers [`Link::request_tick`].
+    pub fn tick(&self) {
+        step(&self.0, |state| {
+            state.tick_requested = false;
+            state.recovery.iter_mut().for_each(RecoveryWatch::tick);
+            state.instance.tick();
+        });
+    }
+}
+
+/// Where a [`Disk`] reports on one operation. It does not keep the volume alive.
+pub struct Completion {
+    pub(super) driver: Weak<Driver>,
+    pub(super) lane: Lane,
+}
+
+impl Completion {
+    /// Reports the operation's end. The volume's next steps run on the calling thread.
+    pub fn finish(self, result: DiskResult) {
+        step(&self.driver, |state| state.instance.disk_done(self.lane, result));
+    }
+}
+
+fn step(driver: &Weak<Driver>, input: impl FnOnce(&mut State)) {
+    if let Some(driver) = driver.upgrade() {
+        driver.step(input);
+    }
+}
