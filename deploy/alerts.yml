@@ -14,7 +14,7 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: Cell {{ $labels.cell }} serves nothing. Restore its network; do not restart nodes.
+          summary: Cell {{ $labels.cell }} has no leader. Restore its network; do not restart nodes.
       - alert: TallyguardOneFailureFromClosing
         expr: max by (cell) (tallyguard_failures_tolerated and tallyguard_is_leader == 1) == 0
         for: 1m
