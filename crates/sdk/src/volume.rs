@@ -27,7 +27,8 @@ pub type Pairs = Vec<(Vec<u8>, Vec<u8>)>;
 ///     Ok(())
 /// }
 /// # let volume = tallyguard_sdk::testbed::MemoryMesh::new(1).open("ledger", &Default::default())?;
-/// # pollster::block_on(pay_twice(volume.pipelined()))
+/// # pollster::block_on(pay_twice(volume.pipelined()))?;
+/// # Ok::<(), Error>(())
 /// ```
 #[derive(Clone)]
 pub struct Volume {
