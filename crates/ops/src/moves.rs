@@ -3,6 +3,7 @@
 use crate::cell::Cell;
 use crate::leader::Leader;
 use crate::volumes::{PER_ORDER, in_batches, registered};
+use crate::waiting::in_parallel;
 use crate::{MeshDir, floors};
 use anyhow::{Result, bail};
 use std::time::Duration;
@@ -54,15 +55,44 @@ pub(crate) fn check(mesh: &MeshDir, from: &mut Leader, action: &Action) -> Resul
     floors::check_move(mesh, &from.review()?.view, &to, from.timeout())
 }
 
-pub(crate) fn check_arrived(volume: &MovingVolume, to: &Cell, timeout: Duration) -> Result<()> {
-    match Leader::of(to.clone(), timeout)?.inspect(volume.id())?.statement.unverified().standing {
+/// Checks that `cell` holds these volumes, as the register says. The register misses a move whose
+/// command was cut off.
+pub(crate) fn check_all_held(
+    mesh: &MeshDir,
+    volumes: &[MovingVolume],
+    cell: &Cell,
+    timeout: Duration,
+) -> Result<()> {
+    const INSPECTIONS_AT_ONCE: usize = 16;
+    let check_share = |share: &[MovingVolume]| {
+        let mut leader = Leader::of(cell.clone(), timeout)?;
+        share.iter().try_for_each(|volume| check_held(mesh, volume, cell, &mut leader))
+    };
+    let shares = volumes.chunks(volumes.len().div_ceil(INSPECTIONS_AT_ONCE).max(1));
+    in_parallel(shares, check_share).into_iter().collect()
+}
+
+fn check_held(
+    mesh: &MeshDir,
+    volume: &MovingVolume,
+    cell: &Cell,
+    leader: &mut Leader,
+) -> Result<()> {
+    let missing = format!(
+        "the register has volume {:?} in cell {}, which does not hold it",
+        volume.name, cell.name
+    );
+    match leader.inspect(volume.id())?.statement.unverified().standing {
         Standing::Live(_) | Standing::Destroyed => Ok(()),
-        Standing::Unknown | Standing::Moved { .. } => bail!(
-            "the register has volume {:?} in cell {}, which does not hold it. Either this copy of \
-             the mesh directory is out of date, or the cell has lost the volume; then see \
-             `tallyguard order resend --help`",
-            volume.name,
-            to.name
+        Standing::Unknown if volume.born_in == cell.rules()?.lineage() => Ok(()),
+        Standing::Unknown => bail!(
+            "{missing}. Either this copy of the mesh directory is out of date, or the cell has \
+             lost the volume; then see `tallyguard order resend --help`"
+        ),
+        Standing::Moved { to, .. } => bail!(
+            "{missing}, and has sent it to cell {}. If that `order move` was cut off, run it \
+             again first. If the volume has moved back since, see `tallyguard order resend --help`",
+            mesh.cell_on(to.route)?.name
         ),
     }
 }

@@ -82,11 +82,8 @@ pub fn move_volumes(
             done.extend(give(mesh, signer, moves::resends_of(&from, &sent, to, false)?, timeout)?);
         }
     }
-    noted.retain(|(_, entry)| entry.came_from.is_some());
-    // One order's volumes arrive together, so one of them stands for its neighbours.
-    for (volume, _) in noted.iter().step_by(volumes::PER_ORDER) {
-        moves::check_arrived(volume, to, timeout)?;
-    }
+    let noted: Vec<MovingVolume> = noted.into_iter().map(|(volume, _)| volume).collect();
+    moves::check_all_held(mesh, &noted, to, timeout)?;
     done.extend(give(mesh, signer, drafts, timeout)?);
     Ok(done)
 }

@@ -116,6 +116,25 @@ fn a_successor_sends_a_volume_that_its_log_has_given_up_only_once_it_is_activate
 }
 
 #[test]
+fn a_move_that_was_cut_off_is_not_reported_as_undone() {
+    let mesh = two_cells();
+    mesh.sign_volume(&["--new", "--cell=main"]);
+    mesh.operator("order move --volume v --to main").ok();
+    // The cell carries the order out, and the command dies before it can note that.
+    mesh.operator(&format!("order move --volume v --to {OTHER} --out move.json --sequence 1")).ok();
+    let order = Box::new(SignedOrder::load(&mesh.scratch("move.json")).unwrap());
+    let leader = &mesh.cell().client_addresses()[mesh.leader()];
+    ask(leader, &AdminRequest::Order(order), Duration::from_secs(60)).unwrap();
+    mesh.volume().put("key", "value");
+    mesh.operator("order move --volume v --to main").fails(1, "has sent it to cell cell1");
+
+    mesh.operator(&format!("order move --volume v --to {OTHER}")).ok();
+    mesh.operator("order move --volume v --to main").ok();
+    mesh.local.nodes()[3..].iter().for_each(|node| node.kill());
+    assert_eq!(mesh.volume().get("key").as_deref(), Some("value"));
+}
+
+#[test]
 fn a_plan_is_void_once_a_machine_that_offered_has_been_revoked() {
     let mesh = three_nodes();
     mesh.kv("v", &mesh.scratch("v")).booted().put("key", "value");
