@@ -34,9 +34,11 @@ impl Asked {
             Standing::Unknown => self.request.caller.sender.native,
             Standing::Moved { .. } => false,
         };
+        // A program takes a fence's answer for the head if it names no owner.
+        let has_owner = matches!(standing, Standing::Live(Record { owner: Some(_), .. }));
         let least = match self.is_by_owner_of(standing) {
             true => Rank::default(),
-            false if self.request.command.may_change_record() => self.known.logged,
+            false if has_owner && self.request.command.may_change_record() => self.known.logged,
             false => self.known.rank,
         };
         if is_final && (Rank::of(standing) < least || Tenure::of(standing) < self.known.tenure) {
