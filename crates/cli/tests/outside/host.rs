@@ -225,13 +225,17 @@ impl Host {
 
     /// The timeout is shorter than a freeze of the mesh, so that some calls end in doubt.
     fn start(&self, dir: &Path, disk: Disk) -> Instance {
-        let mut command = tallyguard(&["run", self.volume.program.name(), "--timeout", "2"]);
+        let mut command = tallyguard(&["run", "--timeout", "2"]);
         let manifest = self.site.join(format!("manifests/{}.manifest", self.volume.name));
         match manifest.exists() {
-            true => command.arg("--manifest").arg(manifest),
+            true => command.arg("--manifest").arg(&manifest),
             false => command.args(["--volume", &self.volume.name]),
         };
         command.args(["--mesh", "mesh", "--disk"]).arg(dir);
+        match (self.volume.program, std::env::var("OUTSIDE_KV")) {
+            (Program::Kv, Ok(words)) if !manifest.exists() => command.args(words.split(' ')),
+            (program, _) => command.arg(program.name()),
+        };
         Instance::start(command.current_dir(&self.site).stderr(Stdio::null()), disk)
     }
 

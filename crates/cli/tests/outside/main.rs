@@ -3,6 +3,7 @@
 //!
 //! Hosts drive and attack real programs while the mesh fails under them. Every request and answer
 //! is recorded and judged. `OUTSIDE_SEED`, `OUTSIDE_VOLUMES` and `OUTSIDE_ROUNDS` shape the run.
+//! `OUTSIDE_KV` holds the words that make `run` launch another program in place of `kv`.
 
 mod disks;
 mod fleet;
