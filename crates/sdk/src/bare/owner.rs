@@ -138,10 +138,11 @@ impl Owner {
         std::iter::from_fn(next).for_each(|(_, files)| self.files.remove(files));
     }
 
-    /// Ends the instance over a failed disk, and returns what it ended with.
+    /// Ends the instance over a failed disk, and returns what it ended with. If the mesh must first
+    /// say whether a successor was the cause, and does not answer, it returns that timeout.
     pub(super) fn fail(&self, error: Error) -> Error {
         self.files.driver.with_bare(|bare| bare.storage_failed(error));
-        self.ended().wait()
+        self.confirm().err().unwrap_or_else(|| self.ended().wait())
     }
 }
 

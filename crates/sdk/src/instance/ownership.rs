@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::record::{Command, WINDOW};
 
-/// How long an owner whose storage has failed waits to tidy up, and to hear from the mesh.
+/// How long an owner whose storage has failed waits to tidy up.
 const FAILURE_TICKS: u32 = 20;
 /// A watched owner that has heard nothing for this long asks whether it still is the owner.
 const WATCH_TICKS: u32 = 10;
@@ -18,7 +18,8 @@ const WATCH_TICKS: u32 = 10;
 struct Failure {
     error: Error,
     /// Files vanish when a successor cleans up, too. Then the truth is "fenced", and a supervisor
-    /// must not start this program again. So the answer to this request, or a later one, decides.
+    /// must not start this program again. So the answer to this request, or a later one, decides,
+    /// however long the mesh takes. Until then calls time out, as in any outage.
     unconfirmed: Option<u64>,
     ticks_left: u32,
 }
@@ -107,7 +108,7 @@ impl Ownership {
 
     pub(super) fn tick(&mut self) {
         self.quiet_ticks = self.quiet_ticks.saturating_add(1);
-        if let Some(failure) = &mut self.failure {
+        if let Some(failure) = self.failure.as_mut().filter(|it| it.unconfirmed.is_none()) {
             failure.ticks_left = failure.ticks_left.saturating_sub(1);
         }
     }

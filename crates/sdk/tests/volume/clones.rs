@@ -2,10 +2,11 @@
 
 use crate::rig::{Content, Event, Life, Rig, content};
 use rand::Rng;
+use std::io::ErrorKind;
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::WINDOW;
 use tallyguard_sdk::instance::Purpose;
-use tallyguard_sdk::{Code, Error};
+use tallyguard_sdk::{Code, Error, Lane};
 
 #[test]
 fn a_clone_fences_writes_reads_and_failed_transactions() {
@@ -116,6 +117,25 @@ fn an_old_instance_that_wakes_in_the_same_directory_cannot_harm_its_successor() 
         }
         rig.cut_power(0);
         Life::boot(&mut rig, 0, &allowed);
+    }
+}
+
+#[test]
+fn an_owner_whose_files_vanish_during_an_outage_waits_to_hear_whether_it_was_fenced() {
+    for (has_successor, ending) in [(true, Code::Fenced), (false, Code::Io)] {
+        let mut rig = Rig::new(0);
+        let owner = rig.boot(0).unwrap();
+        if has_successor {
+            rig.boot(0).unwrap();
+        }
+        rig.loss = 1.0;
+        let write = rig.start_put(owner, "a", "1");
+        rig.step_where(|_| false);
+        rig.programs[owner].events.clear();
+        rig.instance(owner).disk_done(Lane::Main, Err(ErrorKind::NotFound.into()));
+        assert_eq!(rig.wait(owner, write).unwrap_err().code(), Code::Unavailable);
+        rig.loss = 0.0;
+        assert_eq!(rig.run_until(|rig| rig.instance(owner).ended().map(Error::code)), ending);
     }
 }
 
