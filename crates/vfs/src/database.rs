@@ -42,12 +42,12 @@ impl Database {
         })
     }
 
-    pub fn is_deferred(&self) -> bool {
-        self.deferred.is_some()
-    }
-
     pub fn is_locked(&self) -> bool {
         self.level > Level::None
+    }
+
+    pub fn is_writer(&self) -> bool {
+        self.level > Level::Shared
     }
 
     pub fn has_writer(&self) -> bool {
@@ -59,7 +59,7 @@ impl Database {
         self.namespace.check_process()?;
         match &self.doubt {
             Some(doubt) => Err(doubt.clone()),
-            None if self.is_deferred() => Ok(()),
+            None if self.deferred.is_some() => Ok(()),
             None => self.namespace.volume.read(|_| ()).wait(),
         }
     }
@@ -98,7 +98,8 @@ impl Database {
         match (self.contents.commit()?, &self.deferred) {
             (Some(sent), Some(commits)) => commits.push(sent),
             (Some(sent), None) => drop(sent.ack.wait()?),
-            (None, _) => {}
+            // That its writes changed nothing is an answer too, and the lock may be old.
+            (None, _) => self.confirm()?,
         }
         Ok(())
     }

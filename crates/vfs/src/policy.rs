@@ -31,3 +31,9 @@ pub fn has_returning(sql: &[u8]) -> bool {
 
 pub const RETURNING_REFUSED: &str = "RETURNING gives its rows before the write is acked; \
     put the statement between BEGIN and COMMIT, and use the rows after that";
+
+pub const BLOB_REFUSED: &str = "a blob is committed only when it is closed, where drivers drop the \
+    error; open it for writing between BEGIN and COMMIT";
+
+pub const OVERLAP_REFUSED: &str = "an earlier statement that writes has not finished, and would \
+    hold back this one's commit; step it to its end, or reset it";

@@ -90,6 +90,37 @@ fn no_row_of_a_write_comes_before_its_commit_unless_a_transaction_is_open() {
 }
 
 #[test]
+fn a_blob_is_written_only_inside_a_transaction() {
+    let launch = Launch::new();
+    launch.db.execute_batch("CREATE TABLE b (v); INSERT INTO b VALUES (x'00')").unwrap();
+    let open = |read_only| launch.db.blob_open("main", "b", "v", 1, read_only);
+    // Its commit would come when it is closed, and drivers drop the error of that.
+    assert_refused(open(false).err().expect("it is refused").into(), "BEGIN and COMMIT");
+    let reader = open(true).unwrap();
+    launch.db.execute_batch("INSERT INTO t VALUES (2)").unwrap();
+    drop(reader);
+
+    launch.db.execute_batch("BEGIN").unwrap();
+    open(false).unwrap().write_at(b"x", 0).unwrap();
+    launch.db.execute_batch("COMMIT").unwrap();
+    assert_eq!(one::<Vec<u8>>(&launch.take_over(), "SELECT v FROM b"), b"x");
+}
+
+#[test]
+fn a_write_is_refused_while_an_unfinished_one_would_hold_back_its_commit() {
+    let launch = Launch::new();
+    launch.db.execute_batch("PRAGMA auto_vacuum = INCREMENTAL; VACUUM").unwrap();
+    launch.db.execute_batch(&format!("{}; DELETE FROM t WHERE v > 1", fill(20, 4000))).unwrap();
+    let mut unfinished = launch.db.prepare("PRAGMA incremental_vacuum").unwrap();
+    let mut rows = unfinished.raw_query();
+    assert!(rows.next().unwrap().is_some());
+    assert_refused(failure(&launch.db, "INSERT INTO t VALUES (2)"), "has not finished");
+    drop(rows);
+    launch.db.execute_batch("INSERT INTO t VALUES (3)").unwrap();
+    assert_eq!(one::<i64>(&launch.take_over(), "SELECT sum(v) FROM t"), 4);
+}
+
+#[test]
 fn the_journal_cannot_be_turned_off() {
     let launch = Launch::new();
     for value in ["OFF", "'off'", "of", "O"] {

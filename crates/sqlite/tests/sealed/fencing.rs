@@ -45,6 +45,26 @@ fn a_transaction_that_was_open_at_the_takeover_answers_no_more_queries() {
 }
 
 #[test]
+fn a_write_that_changes_nothing_is_no_way_to_read_after_a_takeover() {
+    let open_at_the_takeover = || {
+        let launch = Launch::new();
+        launch.db.execute_batch("CREATE TEMP TABLE copy (v); BEGIN; SELECT v FROM t").unwrap();
+        launch.take_over().execute_batch("UPDATE t SET v = 9").unwrap();
+        launch
+    };
+    for sql in ["UPDATE t SET v = v RETURNING v", "INSERT INTO copy SELECT v FROM t RETURNING v"] {
+        assert_fenced(&open_at_the_takeover().db, sql);
+    }
+    // A commit would tell the caller that the row 9 is gone, or that the row 1 is there.
+    for sql in ["DELETE FROM t WHERE v = 9", "INSERT OR IGNORE INTO t VALUES (1)"] {
+        let launch = open_at_the_takeover();
+        assert_eq!(launch.db.execute(sql, []), Ok(0));
+        let error = failure(&launch.db, "COMMIT");
+        assert_eq!((error.code(), error.in_doubt()), (Code::Fenced, false), "{sql}");
+    }
+}
+
+#[test]
 fn a_program_that_replaces_the_hooks_still_has_each_transaction_confirmed() {
     let mut launch = Launch::new();
     launch.db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent| ())).unwrap();

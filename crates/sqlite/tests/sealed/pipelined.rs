@@ -26,9 +26,8 @@ fn calls_do_not_wait_for_the_mesh_but_their_results_do() {
     let launch = Launch::waiting(Duration::from_secs(1));
     let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
     let silent = launch.mesh.cell();
-    // This drops the statement at its first row, and with it any error from its commit.
-    let charge = "UPDATE t SET v = v + 1 RETURNING v";
-    let write = db.run(|db| db.query_row(charge, [], |row| row.get::<_, i64>(0)));
+    // This drops any error from the commit.
+    let write = db.run(|db| Ok::<_, Error>(db.execute("UPDATE t SET v = v + 1", []).is_ok()));
     let read = db.run(sum);
     assert!(write.wait().unwrap_err().in_doubt());
     let error = read.wait().unwrap_err();
@@ -37,6 +36,18 @@ fn calls_do_not_wait_for_the_mesh_but_their_results_do() {
     assert_eq!(failure(&launch.db, "SELECT v FROM t").code(), Code::Unavailable);
     drop(silent);
     assert_eq!(db.run(sum).wait(), Ok(2));
+}
+
+#[test]
+fn no_row_is_released_from_a_write_whose_commit_could_fail_unseen() {
+    let launch = Launch::new();
+    let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
+    db.run(|db| db.busy_timeout(Duration::ZERO)).wait().unwrap();
+    // This reader makes the commit fail, and `query_row` would drop that error.
+    launch.db.execute_batch("BEGIN; SELECT v FROM t").unwrap();
+    let charge = "UPDATE t SET v = v + 1 RETURNING v";
+    let charged = db.run(|db| db.query_row(charge, [], |row| row.get::<_, i64>(0))).wait();
+    assert_refused(charged.unwrap_err(), "BEGIN and COMMIT");
 }
 
 #[test]

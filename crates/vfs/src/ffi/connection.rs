@@ -5,7 +5,9 @@ use super::library::{Connection, Statement, Text, sqlite};
 use super::{bytes_of, result_of};
 use crate::database::Database;
 use crate::failure::{Failure, code};
-use crate::policy::{ATTACH_REFUSED, RETURNING_REFUSED, has_returning, may_attach};
+use crate::policy::{
+    ATTACH_REFUSED, OVERLAP_REFUSED, RETURNING_REFUSED, has_returning, may_attach,
+};
 use std::ffi::{CStr, c_int, c_uint, c_void};
 use std::ptr::null_mut;
 
@@ -21,6 +23,7 @@ const DEFAULTS: &CStr = c"PRAGMA main.locking_mode = NORMAL; PRAGMA main.secure_
 pub(super) unsafe extern "C" fn on_open(db: Connection, _: *mut c_void, _: *mut c_void) -> c_int {
     let Some(database) = (unsafe { main_database(db) }) else { return code::OK };
     database.is_main = true;
+    unsafe { (*main_file(db)).connection = db };
     let sqlite = sqlite();
     unsafe {
         (sqlite.sqlite3_set_authorizer)(db, authorize, null_mut());
@@ -30,10 +33,15 @@ pub(super) unsafe extern "C" fn on_open(db: Connection, _: *mut c_void, _: *mut 
 }
 
 /// It is looked up each time, since `sqlite3_deserialize` can close it under a live connection.
-unsafe fn main_database<'a>(db: Connection) -> Option<&'a mut Database> {
+unsafe fn main_file(db: Connection) -> *mut RawFile {
     let mut file: *mut RawFile = null_mut();
     let (name, place) = (c"main".as_ptr(), (&raw mut file).cast());
     unsafe { (sqlite().sqlite3_file_control)(db, name, FCNTL_FILE_POINTER, place) };
+    file
+}
+
+unsafe fn main_database<'a>(db: Connection) -> Option<&'a mut Database> {
+    let file = unsafe { main_file(db) };
     if file.is_null() { None } else { unsafe { RawFile::database(file) } }
 }
 
@@ -74,15 +82,19 @@ unsafe fn admit(db: Connection, statement: Statement, sql: Text) -> Result<(), F
     let is_own_transaction = unsafe { (sqlite.sqlite3_get_autocommit)(db) } != 0;
     let gives_rows = unsafe { (sqlite.sqlite3_column_count)(statement) } > 0;
     let writes = unsafe { (sqlite.sqlite3_stmt_readonly)(statement) } == 0;
-    // A write inside a transaction counts for nothing until the commit, which the mesh must ack.
-    if !is_own_transaction && (writes || !gives_rows) {
+    // A write inside a transaction counts for nothing until the commit, which the mesh must answer.
+    if !is_own_transaction && !gives_rows {
         return Ok(());
     }
-    let Some(database) = unsafe { main_database(db) }.filter(|it| !it.is_deferred()) else {
-        return Ok(());
-    };
-    if writes && gives_rows && unsafe { bytes_of(sql) }.is_some_and(has_returning) {
-        return Err(Failure::refusal(code::INTERRUPT, RETURNING_REFUSED));
+    let Some(database) = (unsafe { main_database(db) }) else { return Ok(()) };
+    if is_own_transaction && writes {
+        if gives_rows && unsafe { bytes_of(sql) }.is_some_and(has_returning) {
+            return Err(Failure::refusal(code::INTERRUPT, RETURNING_REFUSED));
+        }
+        // SQLite would report this statement as done, and commit it only when the other ends.
+        if database.is_writer() {
+            return Err(Failure::refusal(code::INTERRUPT, OVERLAP_REFUSED));
+        }
     }
     // An open transaction or an unfinished query keeps the lock, so SQLite would not ask again.
     if database.is_locked() {

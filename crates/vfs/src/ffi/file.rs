@@ -1,13 +1,14 @@
 //! `sqlite3_file` and its methods.
 
-use super::library::{Text, sqlite};
+use super::library::{Connection, Text, sqlite};
 use super::{bytes_of, copy_text, result_of};
 use crate::database::Database;
 use crate::failure::{Failure, code};
 use crate::locks::Level;
-use crate::policy::refused_pragma;
+use crate::policy::{BLOB_REFUSED, refused_pragma};
 use crate::scratch::Scratch;
 use std::ffi::{c_char, c_int, c_void};
+use std::ptr::{null, null_mut};
 
 const FCNTL_PRAGMA: c_int = 14;
 const FCNTL_COMMIT_PHASETWO: c_int = 22;
@@ -28,14 +29,16 @@ pub(super) enum File {
 pub(super) struct RawFile {
     methods: *const Methods,
     file: *mut File,
+    /// The connection whose main database this is, or null.
+    pub connection: Connection,
 }
 
 impl RawFile {
     /// What a failed open must leave.
-    pub const CLOSED: Self = Self { methods: std::ptr::null(), file: std::ptr::null_mut() };
+    pub const CLOSED: Self = Self { methods: null(), file: null_mut(), connection: null_mut() };
 
     pub fn new(file: File) -> Self {
-        Self { methods: &METHODS, file: Box::into_raw(Box::new(file)) }
+        Self { methods: &METHODS, file: Box::into_raw(Box::new(file)), ..Self::CLOSED }
     }
 
     /// # Safety
@@ -157,8 +160,27 @@ unsafe extern "C" fn file_size(raw: *mut RawFile, size: *mut i64) -> c_int {
 }
 
 unsafe extern "C" fn lock(raw: *mut RawFile, level: c_int) -> c_int {
-    let database = unsafe { RawFile::database(raw) };
-    result_of(|| database.map_or(Ok(()), |database| database.lock(LEVELS[level as usize])))
+    result_of(|| {
+        let (wanted, db) = (LEVELS[level as usize], unsafe { (*raw).connection });
+        if wanted == Level::Reserved && !db.is_null() && unsafe { writes_blob_alone(db) } {
+            return Err(Failure::refusal(code::AUTH, BLOB_REFUSED));
+        }
+        unsafe { RawFile::database(raw) }.map_or(Ok(()), |database| database.lock(wanted))
+    })
+}
+
+/// Whether a blob is being opened for writing outside a transaction. No hook sees that, but a blob's
+/// handle is the only statement that writes and has no text.
+unsafe fn writes_blob_alone(db: Connection) -> bool {
+    let sqlite = sqlite();
+    unsafe {
+        let after =
+            |statement| Some((sqlite.sqlite3_next_stmt)(db, statement)).filter(|it| !it.is_null());
+        let writes_blob =
+            |it| (sqlite.sqlite3_sql)(it).is_null() && (sqlite.sqlite3_stmt_readonly)(it) == 0;
+        (sqlite.sqlite3_get_autocommit)(db) != 0
+            && std::iter::successors(after(null_mut()), |&it| after(it)).any(writes_blob)
+    }
 }
 
 unsafe extern "C" fn unlock(raw: *mut RawFile, level: c_int) -> c_int {

@@ -62,6 +62,7 @@ functions! {
     fn sqlite3_get_autocommit(Connection) -> c_int;
     fn sqlite3_interrupt(Connection);
     fn sqlite3_malloc(c_int) -> Any;
+    fn sqlite3_next_stmt(Connection, Statement) -> Statement;
     fn sqlite3_randomness(c_int, Any);
     fn sqlite3_set_authorizer(Connection, Authorizer, Any) -> c_int;
     fn sqlite3_sql(Statement) -> Text;
