@@ -137,7 +137,10 @@ impl Conductor<'_> {
             (FaultKind::HostFlood { .. }, _) => {
                 self.flood(&planned.hosts, last).map(|()| Duration::ZERO)
             }
-            (FaultKind::CellGrowth { volumes }, Some(mesh)) => mesh
+            (FaultKind::CellGrowth { .. }, _) if self.setup.part.index > 0 => Ok(Duration::ZERO),
+            (FaultKind::CellGrowth { volumes }, _) => self
+                .setup
+                .site
                 .add_dormant(volumes, || !self.setup.signals.abort.load(Relaxed))
                 .inspect(|()| tracing::info!("each cell has grown by {volumes} volumes"))
                 .map(|()| Duration::ZERO),

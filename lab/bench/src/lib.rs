@@ -9,6 +9,7 @@
 pub mod breakdown;
 mod conductor;
 mod cores;
+mod dormant;
 mod fleet;
 pub mod floor;
 mod mesh;

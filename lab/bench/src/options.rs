@@ -13,6 +13,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::SystemTime;
 use tallyguard_ops::config::Name;
 use tallyguard_ops::document::Document;
+use tallyguard_ops::keys::RootKey;
 use tallyguard_ops::{Invalid, MeshDir};
 use tallyguard_platform::PlatformRoot;
 use tallyguard_sdk::DiskThreads;
@@ -61,6 +62,7 @@ pub struct Running {
     pub mesh: PathBuf,
     pub signing_key: Option<PathBuf>,
     pub platform_root: PathBuf,
+    pub root_keys: Vec<PathBuf>,
     /// What the volumes' names start with. All parts of a run share it, and no two runs.
     pub name: Name,
     pub part: Part,
@@ -86,10 +88,11 @@ impl Options {
             Ok(())
         };
         let has = |test: fn(&FaultKind) -> bool| workload.faults.iter().any(|it| test(&it.kind));
+        let adds_dormant = workload.mesh.dormant_volumes > 0
+            || has(|kind| matches!(kind, FaultKind::CellGrowth { .. }));
         require(
-            workload.mesh.dormant_volumes == 0
-                && !has(|kind| matches!(kind, FaultKind::CellGrowth { .. })),
-            "dormant volumes take the root keys, so only a mesh that the benchmark starts can have them",
+            !adds_dormant || running.part.index > 0 || !running.root_keys.is_empty(),
+            "dormant volumes take the root keys; give part 0 enough of them with --root-key",
         )?;
         require(
             !has(|kind| {
@@ -207,7 +210,11 @@ impl Running {
     pub(crate) fn site(&self) -> Result<Site> {
         let mesh = MeshDir::open(&self.mesh)?;
         let signer = mesh.signer(self.signing_key.clone())?;
-        Site::new(&mesh, signer, PlatformRoot::load(&self.platform_root)?)
+        let mut site = Site::new(&mesh, signer, PlatformRoot::load(&self.platform_root)?)?;
+        for path in &self.root_keys {
+            site.roots.push(RootKey::load(path)?.key());
+        }
+        Ok(site)
     }
 
     /// The journal, and the events in it if the run resumes.

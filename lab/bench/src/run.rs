@@ -56,6 +56,10 @@ fn prepare_and_play(plan: &Plan, options: &Options) -> Result<Results> {
         past,
         signals: Signals { abort: options.stop.clone(), ..Signals::default() },
     };
+    if let (volumes @ 1.., 0) = (workload.mesh.dormant_volumes, setup.part.index) {
+        tracing::info!("adding {volumes} dormant volumes to each cell");
+        site.add_dormant(volumes, || !options.stop.load(Relaxed))?;
+    }
     let hosts = (0..workload.fleet.hosts).filter(|&host| setup.part.has_host(host));
     let hands = plan.deal(hosts, options.threads(workload, fleet_cores.count()));
     let (gateways, threads, cores) = (site.gateways.len(), hands.len(), fleet_cores.count());
@@ -81,10 +85,6 @@ fn find_mesh(
     tracing::info!("measuring the floor, then founding the mesh");
     let floor = floor::measure(scratch, workload.mesh.nodes, Far::Echo(workload.zone_rtt()))?;
     let mesh = OwnMesh::found(workload, options, &scratch.join("mesh"), cores, fleet_cores)?;
-    if let volumes @ 1.. = workload.mesh.dormant_volumes {
-        tracing::info!("adding {volumes} dormant volumes to each cell");
-        mesh.add_dormant(volumes, || !options.stop.load(Relaxed))?;
-    }
     let site = mesh.site(workload)?;
     Ok((floor, Some(mesh), site))
 }

@@ -9,9 +9,10 @@ use tallyguard_ops::{MeshDir, in_parallel};
 use tallyguard_platform::PlatformRoot;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::authority::{Authority, Signer};
-use tallyguard_protocol::cell::{CellRef, Origin};
+use tallyguard_protocol::cell::{CellCard, CellRef, Origin};
 use tallyguard_protocol::ids::Hash;
-use tallyguard_protocol::keys::Secret;
+use tallyguard_protocol::keys::{Secret, SigningKey};
+use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::status::NodeStatus;
 use tallyguard_protocol::token::{Credentials, Machine};
 
@@ -24,13 +25,16 @@ pub struct Site {
     /// What the agents of each zone are told. Zones past the end wrap round.
     pub upstreams: Vec<Upstreams>,
     authority: Authority,
-    signer: Signer,
+    pub signer: Signer,
+    /// Only dormant volumes need them.
+    pub roots: Vec<SigningKey>,
     platform_root: PlatformRoot,
     release: Release,
 }
 
 pub struct Cell {
     pub reference: CellRef,
+    pub card: Signed<CellCard>,
     /// The nodes' client ports.
     pub nodes: Vec<String>,
     origin: Origin,
@@ -44,7 +48,7 @@ impl Site {
         let cell = |cell: tallyguard_ops::cell::Cell| {
             let charter = cell.charter()?;
             let (reference, origin) = (charter.reference(), charter.terms.rules.origin());
-            Ok(Cell { reference, origin, nodes: cell.client_addresses() })
+            Ok(Cell { reference, card: charter.card, origin, nodes: cell.client_addresses() })
         };
         let cells: Vec<Cell> = mesh.cells().into_iter().map(cell).collect::<Result<_>>()?;
         let gateways: Vec<String> = mesh.config.gateways.iter().map(ToString::to_string).collect();
@@ -61,6 +65,7 @@ impl Site {
             upstreams: vec![upstreams],
             authority,
             signer,
+            roots: Vec::new(),
             platform_root,
             release,
         })

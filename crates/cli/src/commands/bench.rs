@@ -137,6 +137,9 @@ struct RunningArgs {
     /// Enrols the fleet's hosts. Use a mesh that guards nothing of value.
     #[arg(long, value_name = "FILE", requires = "mesh")]
     platform_root: Option<PathBuf>,
+    /// A root key, for a workload with dormant volumes. Part 0 needs a threshold of them.
+    #[arg(long, value_name = "FILE", requires = "mesh")]
+    root_key: Vec<PathBuf>,
     /// A name that is new to the mesh, and the same for every part. Volumes are named after it.
     #[arg(long, value_name = "NAME", requires = "mesh")]
     run: Option<Name>,
@@ -256,6 +259,7 @@ impl RunningArgs {
             mesh: self.mesh?,
             signing_key: self.signing_key,
             platform_root: self.platform_root?,
+            root_keys: self.root_key,
             name: self.run?,
             part: self.part.unwrap_or(Part::WHOLE),
             start_at: self.start_at.map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds.into())),

@@ -1,6 +1,5 @@
 //! The mesh that the benchmark starts for itself, and whose hosts it plays.
 
-mod dormant;
 mod faults;
 mod gateways;
 mod usage;
@@ -124,6 +123,7 @@ impl OwnMesh {
         let mut site =
             Site::new(self.hostile.dir(), keys.signer.clone(), keys.platform_root.clone())?;
         let upstreams = |zone| {
+            site.roots = keys.roots.clone();
             let direct = self.to_nodes.iter().filter(|_| self.gateways.is_empty());
             let cells: Vec<_> = direct.map(|nodes| seen_from(zone, nodes)).collect();
             Upstreams::new(&cells, &seen_from(zone, &self.to_gateways))

@@ -1,17 +1,14 @@
 //! Fills a cell with live records that no program writes to, as years of use would.
 //!
 //! A real claim needs a launch and a handshake, which is too slow for millions. So these arrive as
-//! a move brings them, from a cell that exists only on paper and that the throwaway roots sign for.
+//! a move brings them, from a cell that exists only on paper and that the mesh's roots sign for.
 
-use super::OwnMesh;
-use crate::site;
+use crate::site::{self, Site};
 use anyhow::{Result, bail};
 use rand::Rng;
 use std::time::{Duration, Instant};
 use tallyguard_control::admin_client::ask;
-use tallyguard_ops::cell::Cell;
 use tallyguard_ops::in_parallel;
-use tallyguard_ops::local::Throwaway;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::CellCard;
 use tallyguard_protocol::ids::{Digest, Hash, Lineage, OwnerId, ProgramId};
@@ -27,13 +24,12 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
-impl OwnMesh {
+impl Site {
     /// Adds `volumes` records to each cell, as fast as it takes them, while `goes_on` holds.
     pub fn add_dormant(&self, volumes: usize, goes_on: impl Fn() -> bool + Sync) -> Result<()> {
-        let cells = self.hostile.dir().cells();
-        let lanes = cells.iter().flat_map(|cell| (0..SOURCES).map(move |lane| (cell, lane)));
+        let lanes = self.cells.iter().flat_map(|cell| (0..SOURCES).map(move |lane| (cell, lane)));
         let outcomes = in_parallel(lanes.collect::<Vec<_>>(), |(cell, lane)| {
-            let mut source = Source::new(self.hostile.keys(), cell)?;
+            let mut source = Source::new(self, cell);
             let batches = (0..volumes).step_by(MAX_ORDER_VOLUMES).skip(lane).step_by(SOURCES);
             for first in batches.take_while(|_| goes_on()) {
                 let batch = source.consign(first..volumes.min(first + MAX_ORDER_VOLUMES));
@@ -46,7 +42,7 @@ impl OwnMesh {
 }
 
 struct Source<'a> {
-    keys: &'a Throwaway,
+    site: &'a Site,
     key: SigningKey,
     card: Signed<CellCard>,
     to: Destination,
@@ -54,13 +50,13 @@ struct Source<'a> {
 }
 
 impl<'a> Source<'a> {
-    fn new(keys: &'a Throwaway, to: &Cell) -> Result<Self> {
+    fn new(site: &'a Site, to: &site::Cell) -> Self {
         let (key, lineage) = (SigningKey::new(&Secret::random()), Lineage(Hash::random().0));
         let card = CellCard { lineage, key: key.public(), generation: 0, terms: Hash::random() };
         let mut card = Signed::draft(card);
-        keys.sign_as_roots(&mut card);
-        let to = Destination { card: to.charter()?.card, addresses: to.client_addresses() };
-        Ok(Self { keys, key, card, to, leader: 0 })
+        site.roots.iter().for_each(|root| card.sign(root));
+        let to = Destination { card: to.card.clone(), addresses: to.nodes.clone() };
+        Self { site, key, card, to, leader: 0 }
     }
 
     fn consign(&self, numbers: std::ops::Range<usize>) -> FromCell<Consignment> {
@@ -70,7 +66,7 @@ impl<'a> Source<'a> {
         let named: Vec<_> = numbers.map(named).collect();
         let volumes = named.iter().map(|volume| (volume.id(), well_used())).collect();
         let action = Action::Move { volumes: named, to: Box::new(self.to.clone()) };
-        let signed = self.keys.signer.sign(Order { cell: card.id(), sequence, action });
+        let signed = self.site.signer.sign(Order { cell: card.id(), sequence, action });
         let order = MoveOrder { signed, given_to: self.card.clone() };
         let consignment = Consignment {
             oldest_open: order.number(),
