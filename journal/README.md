@@ -20,6 +20,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Confirmed reads](confirmed-reads.md) | Through the log, or by quorum rounds? |
 | | [Moves](moves.md) | How does a volume change cells with never two answering? |
 | Mesh | [The consensus library](consensus-library.md) | Which one, and which of its faults must be avoided? |
+| | [Any voter acks](quorum-writes.md) | How was the leader taken out of a write, and at what price? |
 | | [Rejoin](rejoin.md) | How does a node come back when its disk may be old? |
 | | [A cell that lives for years](large-cells.md) | What breaks at ten million records? |
 | | [One group](one-group.md) | Should a cell run several Raft groups? |
@@ -55,5 +56,6 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | Speed | [The baseline](baseline.md) | How fast was it before any tuning? |
 | | [The benchmark's fleet](benchmark-fleet.md) | How do 40,000 volumes on one machine stay out of the figures? |
 | | [Real machines](real-machines.md) | What did a real network and real power cuts show? |
+| | [Two million writes a second](two-million.md) | Where did the bottleneck go, once there was no leader? |
 | | [A journal for a host](host-journal.md) | Should a host's programs share their syncs? |
 | | [etcd as a peer](etcd-peer.md) | How is the comparison made fair? |
