@@ -73,11 +73,15 @@ impl Host {
             }
         }
         owner.and_then(|owner| self.crash(owner));
+        self.finish()
+    }
+
+    pub fn finish(mut self) -> Volume {
         self.serve_once();
         self.volume
     }
 
-    fn serve_once(&mut self) {
+    pub fn serve_once(&mut self) {
         let owner = until("the volume is served", || self.keep_busy(None));
         self.close(owner);
     }

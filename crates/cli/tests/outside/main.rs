@@ -28,6 +28,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 
+/// A busy owner's next write covers any that the mesh has lost. So this volume is written to just
+/// before each fault, and then left alone until the fault is over.
+const RESTING: (u64, Program) = (u64::MAX, Program::Kv);
+
 #[test]
 fn what_clients_see_keeps_every_promise_while_nodes_and_hosts_fail() {
     check(|site, mut dice| {
@@ -43,7 +47,7 @@ fn what_clients_see_keeps_every_promise_while_relays_fail_and_commands_are_cut_o
     check(|site, mut dice| {
         let mut fleet = Fleet::found(site, StdRng::seed_from_u64(dice.random()));
         let programs = numbered([Program::Kv, Program::Limiter, Program::Sql, Program::Vault]);
-        for &(number, program) in &programs {
+        for &(number, program) in programs.iter().chain([&RESTING]) {
             Host::volume_names(number).iter().for_each(|name| fleet.add_volume(name, program));
         }
         let volumes = play(site, dice, programs, fleet::Fault::ALL, |fault| fleet.suffer(fault));
@@ -87,6 +91,7 @@ fn play<F: Copy, const N: usize>(
 ) -> Vec<Volume> {
     let host = |(number, program)| Host::new(site, number, program, dice.random());
     let hosts: Vec<Host> = programs.into_iter().map(host).collect();
+    let mut resting = Host::new(site, RESTING.0, RESTING.1, 0);
     thread::scope(|scope| {
         // Dropped by a panic too, which an ordinary flag would outlast.
         let chaos = Arc::new(());
@@ -98,9 +103,12 @@ fn play<F: Copy, const N: usize>(
         for _ in 0..setting("OUTSIDE_ROUNDS", 1) {
             let mut faults = faults;
             faults.shuffle(&mut dice);
-            faults.into_iter().for_each(&mut suffer);
+            for fault in faults {
+                resting.serve_once();
+                suffer(fault);
+            }
         }
         drop(chaos);
-        hosts.into_iter().map(|host| host.join().unwrap()).collect()
+        hosts.into_iter().map(|host| host.join().unwrap()).chain([resting.finish()]).collect()
     })
 }
