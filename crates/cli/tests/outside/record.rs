@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Instant;
 
-pub const DISK_REFUSALS: [&str; 4] = ["missing", "stale", "forked", "corrupt"];
+pub const DISK_REFUSALS: [&str; 5] = ["missing", "stale", "forked", "corrupt", "mesh_behind"];
 
 #[derive(Clone)]
 pub struct Record {
