@@ -1,12 +1,12 @@
 //! The core's thread. Each turn gathers input, polls the state machine and carries out its output.
 //! It waits in one place only, and never for a disk, a peer or a client.
 
-use crate::clerk::Clerk;
-use crate::courier::Courier;
+use crate::admin_queue::AdminQueue;
+use crate::client_io::{IoThreads, Outcome};
 use crate::disk::Disk;
-use crate::door::{Doors, Outcome};
 use crate::input::{Input, Ticket};
 use crate::mailbox::{Inbox, Urgency};
+use crate::migration_sender::MigrationSender;
 use crate::monitor::{Metrics, Reporter};
 use crate::peers::attest::Attestor;
 use crate::peers::{Connector, Peers};
@@ -37,14 +37,14 @@ pub struct Driver {
     pub credentials: Arc<Credentials>,
     pub card: Option<CellCard>,
     pub inbox: Inbox<Input>,
-    /// Collected, but not yet given to the node. The doors' quotas bound them.
+    /// Collected, but not yet given to the node. The I/O threads' quotas bound them.
     pub requests: VecDeque<(AuthenticatedRequest, Ticket)>,
-    pub doors: Doors,
+    pub io_threads: IoThreads,
     pub peer_port: Option<PeerPort>,
     pub peers: Peers,
     pub disk: Disk,
-    pub clerk: Clerk,
-    pub courier: Courier,
+    pub admin_queue: AdminQueue,
+    pub migration_sender: MigrationSender,
     pub metrics: Arc<Metrics>,
     pub reporter: Reporter,
 }
@@ -59,23 +59,23 @@ impl Driver {
             self.peers.receive(now, &mut self.node);
             inputs.drain(..).for_each(|input| self.take(input));
             self.start_requests();
-            self.clerk.serve(&mut self.node, &mut self.doors);
+            self.admin_queue.serve(&mut self.node, &mut self.io_threads);
 
             self.node.poll(now - started, &mut outputs);
-            self.doors.last_round = self.node.last_round();
+            self.io_threads.last_round = self.node.last_round();
             for output in outputs.drain(..) {
                 if let Some(reason) = self.carry_out(output)? {
-                    self.doors.drain();
+                    self.io_threads.drain();
                     return Ok(reason);
                 }
             }
             // The followers' syncs start two hops later than our own, so their messages go first.
-            self.doors.flush();
+            self.io_threads.flush();
             self.peers.flush(now, &mut self.node);
             self.disk.flush();
             self.disk.review(now, &mut self.node);
-            self.node.note_client_traffic(self.doors.traffic.review(now));
-            self.reporter.show_links(self.doors.link_count(), self.peers.link_count());
+            self.node.note_client_traffic(self.io_threads.traffic.review(now));
+            self.reporter.show_links(self.io_threads.link_count(), self.peers.link_count());
             self.reporter.update(now, &mut self.node);
 
             let has_work = self.peers.has_work() || !self.requests.is_empty();
@@ -89,8 +89,8 @@ impl Driver {
     fn take(&mut self, input: Input) {
         match input {
             Input::Request(request, ticket) => self.requests.push_back((request, ticket)),
-            Input::Admin(call) => self.clerk.enqueue(call),
-            Input::Disk(news) => self.disk.hear(news, &mut self.node),
+            Input::Admin(call) => self.admin_queue.enqueue(call),
+            Input::Disk(event) => self.disk.hear(event, &mut self.node),
             Input::RestartObstacle(obstacle) => self.node.set_restart_obstacle(obstacle),
             Input::Linked(link) => self.peers.add(*link, self.inbox.registry(), &mut self.node),
             Input::Coded => {}
@@ -100,7 +100,7 @@ impl Driver {
 
     fn start_requests(&mut self) {
         let count = self.requests.len().min(REQUESTS_A_TURN);
-        self.clerk.programs_are_active |= count > 0;
+        self.admin_queue.programs_are_active |= count > 0;
         self.node.prefetch(self.requests.range(..count).map(|(request, _)| request.caller.volume));
         for (request, ticket) in self.requests.drain(..count) {
             self.node.request(request, ticket);
@@ -110,12 +110,14 @@ impl Driver {
     fn carry_out(&mut self, output: Output<Ticket>) -> io::Result<Option<ExitReason>> {
         match output {
             Output::Answer { ticket, answer } => {
-                self.doors.respond(ticket, Outcome::Answer(answer))
+                self.io_threads.respond(ticket, Outcome::Answer(answer))
             }
-            Output::Busy(ticket) => self.doors.respond(ticket, Outcome::Busy),
-            Output::Redirect(ticket) => self.doors.respond(ticket, Outcome::Redirect),
-            Output::Notice(notice) => self.doors.announce(notice),
-            Output::Admin { ticket, reply } => self.clerk.reply(ticket, reply, &mut self.doors),
+            Output::Busy(ticket) => self.io_threads.respond(ticket, Outcome::Busy),
+            Output::Redirect(ticket) => self.io_threads.respond(ticket, Outcome::Redirect),
+            Output::Notice(notice) => self.io_threads.announce(notice),
+            Output::Admin { ticket, reply } => {
+                self.admin_queue.reply(ticket, reply, &mut self.io_threads)
+            }
             Output::Send { to, message } => self.peers.send(to, message),
             Output::Write { mark, record } => self.disk.write(mark, record),
             Output::Compact(checkpoint) => self.disk.compact(checkpoint),
@@ -127,9 +129,9 @@ impl Driver {
                 }
                 self.reporter.log_events(events)
             }
-            Output::Ship { addresses, request } => self.courier.ship(addresses, request),
+            Output::Ship { addresses, request } => self.migration_sender.ship(addresses, request),
             Output::Chartered(card) => self.enter_cell(card)?,
-            Output::Activated(activation) => self.doors.show_activation(&activation),
+            Output::Activated(activation) => self.io_threads.show_activation(&activation),
             Output::Admitted(secret) => self.serve_programs(&secret),
             Output::Exit(reason) => return Ok(Some(reason)),
         }
@@ -153,6 +155,7 @@ impl Driver {
 
     fn serve_programs(&mut self, secret: &CellSecret) {
         let card = self.card.clone().expect("the charter comes before admission");
-        self.doors.admit(SessionRoot::new(secret), Greeter::new(&self.credentials, card, secret));
+        self.io_threads
+            .admit(SessionRoot::new(secret), Greeter::new(&self.credentials, card, secret));
     }
 }

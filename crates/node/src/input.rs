@@ -13,7 +13,7 @@ use tallyguard_protocol::transfer::FromCell;
 pub enum Input {
     Request(AuthenticatedRequest, Ticket),
     Admin(AdminCall),
-    Disk(News),
+    Disk(DiskEvent),
     RestartObstacle(Option<RestartObstacle>),
     Linked(Box<NewLink>),
     /// Another thread has finished coding a peer's message.
@@ -24,13 +24,13 @@ pub enum Input {
 /// Stands for a request while the core has it.
 #[derive(Debug, Clone, Copy)]
 pub struct Ticket {
-    pub door: u16,
+    pub io_thread: u16,
     pub slot: u32,
 }
 
 /// Where a parcel came from, and so where its response goes.
 #[derive(Debug, Clone, Copy)]
-pub struct Sender {
+pub struct ReturnAddress {
     pub link: ConnectionId,
     pub route: Route,
     pub tag: u64,
@@ -38,12 +38,12 @@ pub struct Sender {
 
 pub struct AdminCall {
     pub body: Vec<u8>,
-    pub door: u16,
-    pub from: Sender,
+    pub io_thread: u16,
+    pub from: ReturnAddress,
 }
 
 /// What the disk's threads tell the core.
-pub enum News {
+pub enum DiskEvent {
     Synced(u64),
     Failed(io::Error),
     WantsCheckpoint,

@@ -1,12 +1,12 @@
 //! From the host's settings to a running node.
 
-use crate::clerk::Clerk;
-use crate::courier::Courier;
+use crate::admin_queue::AdminQueue;
+use crate::client_io::{IoThreads, Sizes};
 use crate::disk::{self, AfterSync, Disk};
-use crate::door::{Doors, Sizes};
 use crate::driver::{Driver, PeerPort};
 use crate::input::Input;
 use crate::mailbox::Inbox;
+use crate::migration_sender::MigrationSender;
 use crate::monitor::Reporter;
 use crate::peers::Peers;
 use crate::stored_logs;
@@ -130,12 +130,12 @@ fn run(after_sync: AfterSync, enclave: Enclave) -> Result<ExitReason, Failure> {
     let route = credentials.identity().manifest.origin.lineage().route();
     Driver {
         reporter,
-        doors: Doors::start(client, route, sizes, mailbox, &metrics)?,
+        io_threads: IoThreads::start(client, route, sizes, mailbox, &metrics)?,
         disk: Disk::start((dir, lock), &credentials, after_sync, mailbox.clone(), metrics.clone())?,
         peers: Peers::new(move || core.post(Input::Coded)),
         peer_port: Some(PeerPort { listener: peer, addresses: peers }),
-        courier: Courier::new(mailbox.clone()),
-        clerk: Clerk::new(),
+        migration_sender: MigrationSender::new(mailbox.clone()),
+        admin_queue: AdminQueue::new(),
         card: None,
         node,
         credentials,
@@ -174,8 +174,8 @@ fn sizes() -> Result<Sizes, Failure> {
     }
     let cores = std::thread::available_parallelism()?.get();
     Ok(Sizes {
-        doors: (cores / 4).clamp(1, 3),
-        greeters: (cores / 2).clamp(1, 3),
+        io_threads: (cores / 4).clamp(1, 3),
+        handshake_threads: (cores / 2).clamp(1, 3),
         links: (files - RESERVED_FILES).min(MAX_CLIENT_LINKS) as usize,
     })
 }

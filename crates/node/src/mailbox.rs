@@ -1,4 +1,4 @@
-//! How a thread waits for its sockets and for letters from other threads at once.
+//! How a thread waits for its sockets and for messages from other threads at once.
 //!
 //! Waking a thread costs more than checking a dozen MACs, so a sender rings only if it must.
 
@@ -13,7 +13,7 @@ use std::time::Duration;
 /// The shortest wait that a [`Poll`] can time.
 const POLL_STEP: Duration = Duration::from_millis(1);
 
-/// How much a letter matters, and how much it takes to wake a thread.
+/// How much a message matters, and how much it takes to wake a thread.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urgency {
     Routine,
@@ -21,7 +21,7 @@ pub enum Urgency {
 }
 
 struct Contents<T> {
-    letters: Vec<T>,
+    messages: Vec<T>,
     /// Of all that has been posted since the last collection.
     highest: Option<Urgency>,
     /// What would wake the owner, if it sleeps and has not been rung.
@@ -35,23 +35,23 @@ pub struct Mailbox<T> {
 }
 
 impl<T> Mailbox<T> {
-    pub fn post(&self, letter: T) {
-        self.deliver(Urgency::Urgent, |letters| letters.push(letter));
+    pub fn post(&self, message: T) {
+        self.deliver(Urgency::Urgent, |messages| messages.push(message));
     }
 
     /// Leaves `batch` empty. Its buffer is swapped where it can be, so nothing is copied.
     pub fn post_all(&self, batch: &mut Vec<T>, urgency: Urgency) {
         if !batch.is_empty() {
-            self.deliver(urgency, |letters| match letters.is_empty() {
-                true => std::mem::swap(letters, batch),
-                false => letters.append(batch),
+            self.deliver(urgency, |messages| match messages.is_empty() {
+                true => std::mem::swap(messages, batch),
+                false => messages.append(batch),
             });
         }
     }
 
     fn deliver(&self, urgency: Urgency, add: impl FnOnce(&mut Vec<T>)) {
         let mut contents = lock(&self.contents);
-        add(&mut contents.letters);
+        add(&mut contents.messages);
         contents.highest = contents.highest.max(Some(urgency));
         let must_ring = contents.wakes_for.take_if(|least| urgency >= *least).is_some();
         drop(contents);
@@ -71,7 +71,8 @@ pub struct Inbox<T> {
 impl<T> Inbox<T> {
     pub fn new() -> io::Result<Self> {
         let poll = Poll::new()?;
-        let contents = Mutex::new(Contents { letters: Vec::new(), highest: None, wakes_for: None });
+        let contents =
+            Mutex::new(Contents { messages: Vec::new(), highest: None, wakes_for: None });
         let mailbox = Mailbox { contents, waker: Waker::new(poll.registry(), Token(usize::MAX))? };
         Ok(Self { mailbox: Arc::new(mailbox), poll, events: Events::with_capacity(1024) })
     }
@@ -80,14 +81,15 @@ impl<T> Inbox<T> {
         self.poll.registry()
     }
 
-    /// Exchanges the waiting letters for `spare`, which is empty.
+    /// Exchanges the waiting messages for `spare`, which is empty.
     pub fn collect(&self, spare: &mut Vec<T>) {
         let mut contents = lock(&self.mailbox.contents);
-        std::mem::swap(&mut contents.letters, spare);
+        std::mem::swap(&mut contents.messages, spare);
         contents.highest = None;
     }
 
-    /// Sleeps until a socket is ready, a letter as urgent as `least` is waiting, or `timeout` ends.
+    /// Sleeps until a socket is ready, a message as urgent as `least` is waiting, or `timeout`
+    /// ends.
     pub fn wait(&mut self, timeout: Option<Duration>, least: Urgency) -> io::Result<&Events> {
         let mut contents = lock(&self.mailbox.contents);
         let timeout = if contents.highest >= Some(least) { Some(Duration::ZERO) } else { timeout };

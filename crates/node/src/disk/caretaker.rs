@@ -1,7 +1,7 @@
 //! The work on the directory that no ack waits for: its lock, old logs, and how full it is.
 
 use super::room;
-use crate::input::{Input, News};
+use crate::input::{DiskEvent, Input};
 use crate::log::{FileName, Owner};
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
@@ -99,7 +99,7 @@ impl Caretaker {
         let Some(dir) = &self.offered else { return Ok(()) };
         (self._lock, self.dir) = (dir.lock()?, dir.clone());
         self.offered = None;
-        self.core.post(Input::Disk(News::Moved(self.dir.clone())));
+        self.core.post(Input::Disk(DiskEvent::Moved(self.dir.clone())));
         Ok(())
     }
 }

@@ -6,7 +6,7 @@ mod room;
 
 pub use caretaker::lock;
 
-use crate::input::{Input, News};
+use crate::input::{DiskEvent, Input};
 use crate::log::{CellLabel, Event, Job, Log, LogKeys, Owner};
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
@@ -108,11 +108,11 @@ impl Disk {
                 Event::Synced { mark, started, appended } => {
                     after_sync(appended);
                     metrics.sync_seconds.observe(started.elapsed().as_secs_f64());
-                    News::Synced(mark)
+                    DiskEvent::Synced(mark)
                 }
-                Event::Failed(error) => News::Failed(error),
-                Event::WantsCheckpoint => News::WantsCheckpoint,
-                Event::Working => News::Working,
+                Event::Failed(error) => DiskEvent::Failed(error),
+                Event::WantsCheckpoint => DiskEvent::WantsCheckpoint,
+                Event::Working => DiskEvent::Working,
             }))
         };
         let keys = LogKeys::new(&credentials.sealing_key, cell, self.member);
@@ -168,17 +168,17 @@ impl Disk {
         self.chores.send(chore).expect("the caretaker runs for as long as the process");
     }
 
-    pub fn hear<T>(&mut self, news: News, node: &mut Node<T>) {
-        match news {
-            News::Synced(mark) => {
+    pub fn hear<T>(&mut self, event: DiskEvent, node: &mut Node<T>) {
+        match event {
+            DiskEvent::Synced(mark) => {
                 assert!(mark <= self.issued, "a sync covers only what was written before it");
                 (self.synced, self.waited) = (mark, Duration::ZERO);
                 node.synced(mark);
             }
-            News::Failed(error) => self.failure = Some(error),
-            News::WantsCheckpoint => node.rewrite_log(),
-            News::Working => self.failure = None,
-            News::Moved(dir) => {
+            DiskEvent::Failed(error) => self.failure = Some(error),
+            DiskEvent::WantsCheckpoint => node.rewrite_log(),
+            DiskEvent::Working => self.failure = None,
+            DiskEvent::Moved(dir) => {
                 self.log.iter().for_each(|(log, _)| log.move_to(dir.clone()));
                 self.dir = dir;
             }

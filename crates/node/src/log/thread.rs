@@ -16,9 +16,9 @@ use tallyguard_enclave::Dir;
 const CHECK_PERIOD: Duration = Duration::from_millis(250);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-/// A failed attempt is followed by this many times its length of rest, as a state may be large.
-const REST_FACTOR: u32 = 4;
-const LONGEST_REST: Duration = Duration::from_secs(10);
+/// A failed attempt is followed by a backoff of this many times its length, as a state may be large.
+const BACKOFF_FACTOR: u32 = 4;
+const LONGEST_BACKOFF: Duration = Duration::from_secs(10);
 
 pub enum Event<'a, R> {
     /// Every job up to `mark` is durable.
@@ -31,13 +31,13 @@ pub enum Event<'a, R> {
     Working,
 }
 
-enum Letter<R> {
+enum LogMessage<R> {
     Jobs(Vec<Job<R>>),
     MoveTo(Dir),
 }
 
 /// The handle to the thread that writes one member's log. Its first job is a [`Job::Replace`].
-pub struct Log<R>(Sender<Letter<R>>);
+pub struct Log<R>(Sender<LogMessage<R>>);
 
 impl<R: Record> Log<R> {
     /// `tell` runs on the log's thread, before the next group starts.
@@ -47,24 +47,24 @@ impl<R: Record> Log<R> {
         owner: Owner,
         tell: impl FnMut(Event<R>) + Send + 'static,
     ) -> io::Result<Self> {
-        let (queue, letters) = channel();
+        let (queue, messages) = channel();
         let (unused, pause) = (Unused::default(), FIRST_PAUSE);
         let thread = Thread { dir, keys, owner, tell, writer: None, unused, pause, due: None };
-        spawn("log writer", move || thread.run(&letters))?;
+        spawn("log writer", move || thread.run(&messages))?;
         Ok(Self(queue))
     }
 
     pub fn submit(&self, batch: Vec<Job<R>>) {
-        self.send(Letter::Jobs(batch));
+        self.send(LogMessage::Jobs(batch));
     }
 
     /// Leaves the old directory as it is, and starts afresh in this one.
     pub fn move_to(&self, dir: Dir) {
-        self.send(Letter::MoveTo(dir));
+        self.send(LogMessage::MoveTo(dir));
     }
 
-    fn send(&self, letter: Letter<R>) {
-        self.0.send(letter).expect("the thread runs for as long as its handle");
+    fn send(&self, message: LogMessage<R>) {
+        self.0.send(message).expect("the thread runs for as long as its handle");
     }
 }
 
@@ -82,19 +82,19 @@ struct Thread<R, F> {
 }
 
 impl<R: Record, F: FnMut(Event<R>)> Thread<R, F> {
-    fn run(mut self, letters: &Receiver<Letter<R>>) {
+    fn run(mut self, messages: &Receiver<LogMessage<R>>) {
         loop {
             let wait = self.due.map_or(Duration::MAX, |due| due - Instant::now());
-            let first = match letters.recv_timeout(wait) {
+            let first = match messages.recv_timeout(wait) {
                 Err(RecvTimeoutError::Disconnected) => return,
                 first => first.ok(),
             };
             let (started, mut group) = (Instant::now(), Vec::new());
-            for letter in first.into_iter().chain(letters.try_iter()) {
-                match letter {
-                    Letter::Jobs(jobs) if group.is_empty() => group = jobs,
-                    Letter::Jobs(jobs) => group.extend(jobs),
-                    Letter::MoveTo(dir) => self.move_to(dir),
+            for message in first.into_iter().chain(messages.try_iter()) {
+                match message {
+                    LogMessage::Jobs(jobs) if group.is_empty() => group = jobs,
+                    LogMessage::Jobs(jobs) => group.extend(jobs),
+                    LogMessage::MoveTo(dir) => self.move_to(dir),
                 }
             }
             if let Err(error) = self.commit(group, started).and_then(|()| self.do_what_is_due()) {
@@ -161,8 +161,8 @@ impl<R: Record, F: FnMut(Event<R>)> Thread<R, F> {
         if let Some(writer) = self.writer.take() {
             self.unused = writer.stop();
         }
-        let rest = self.pause.max((attempt * REST_FACTOR).min(LONGEST_REST));
-        self.due = Some(Instant::now() + rest);
+        let backoff = self.pause.max((attempt * BACKOFF_FACTOR).min(LONGEST_BACKOFF));
+        self.due = Some(Instant::now() + backoff);
         self.pause = (self.pause * 2).min(LONGEST_PAUSE);
     }
 }

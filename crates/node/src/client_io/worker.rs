@@ -1,9 +1,10 @@
-//! One door's thread: it reads its links in turn, and writes back what the core and greeters say.
+//! One I/O thread. It reads its links in turn, and writes back what the core and handshake threads
+//! say.
 
-use super::desk::Desk;
+use super::admission::Admission;
 use super::links::{Links, PAUSE};
-use super::{Letter, Outcome};
-use crate::input::{Input, Sender};
+use super::{IoMessage, Outcome};
+use crate::input::{Input, ReturnAddress};
 use crate::mailbox::{Inbox, Mailbox, Urgency};
 use crate::monitor::Metrics;
 use std::io;
@@ -21,18 +22,18 @@ const TURN_BYTES: usize = 16 << 10;
 const ROUND_BYTES: usize = 32 << 10;
 
 pub struct Worker {
-    pub inbox: Inbox<Letter>,
+    pub inbox: Inbox<IoMessage>,
     pub core: Arc<Mailbox<Input>>,
     pub metrics: Arc<Metrics>,
     pub links: Links,
-    pub desk: Desk,
+    pub admission: Admission,
     pub heard: Arc<AtomicBool>,
     pub round: RoundTiming,
 }
 
 impl Worker {
     pub fn run(mut self) -> io::Result<()> {
-        let (mut letters, mut buffer) = (Vec::new(), ReadBuffer::new(TURN_BYTES, MAX_ADMIN));
+        let (mut messages, mut buffer) = (Vec::new(), ReadBuffer::new(TURN_BYTES, MAX_ADMIN));
         loop {
             let idle = Instant::now();
             let timeout = self.links.table.wake_at(idle).map(|at| at - idle);
@@ -47,11 +48,11 @@ impl Worker {
                 read += length;
             }
             self.heard.fetch_or(read > 0, Relaxed);
-            self.core.post_all(&mut self.desk.admitted, Urgency::Routine);
+            self.core.post_all(&mut self.admission.admitted, Urgency::Routine);
 
-            self.inbox.collect(&mut letters);
-            self.time_oldest(&letters, now);
-            letters.drain(..).for_each(|letter| self.open(letter, now));
+            self.inbox.collect(&mut messages);
+            self.time_oldest(&messages, now);
+            messages.drain(..).for_each(|message| self.open(message, now));
             self.flush();
         }
     }
@@ -73,8 +74,9 @@ impl Worker {
             if parcel.kind == Kind::Probe {
                 link.state.wants_timings = parcel.route == TIMINGS_WANTED;
             }
-            let from = Sender { link: id, route: parcel.route, tag: parcel.tag };
-            useful += u32::from(self.desk.take(parcel, from, now, &mut link.stream.socket.unsent));
+            let from = ReturnAddress { link: id, route: parcel.route, tag: parcel.tag };
+            useful +=
+                u32::from(self.admission.take(parcel, from, now, &mut link.stream.socket.unsent));
         }
         if !link.state.settle_turn(useful, length == TURN_BYTES, now) {
             self.links.table.pause(id, now + PAUSE);
@@ -83,18 +85,18 @@ impl Worker {
     }
 
     /// One sample for each batch of answers costs next to nothing, and errs on the slow side.
-    fn time_oldest(&self, letters: &[Letter], now: Instant) {
-        if let [Letter::Round(_), Letter::Outcome(ticket, _), ..] = letters {
-            let (_, arrived) = self.desk.holder(*ticket);
+    fn time_oldest(&self, messages: &[IoMessage], now: Instant) {
+        if let [IoMessage::Round(_), IoMessage::Outcome(ticket, _), ..] = messages {
+            let (_, arrived) = self.admission.holder(*ticket);
             self.metrics.commit_seconds.observe((now - arrived).as_secs_f64());
         }
     }
 
-    fn open(&mut self, letter: Letter, now: Instant) {
-        match letter {
-            Letter::Round(round) => self.round = round,
-            Letter::Outcome(ticket, outcome) => {
-                let (to, arrived) = self.desk.holder(ticket);
+    fn open(&mut self, message: IoMessage, now: Instant) {
+        match message {
+            IoMessage::Round(round) => self.round = round,
+            IoMessage::Outcome(ticket, outcome) => {
+                let (to, arrived) = self.admission.holder(ticket);
                 let mut link = self.links.table.touch(to.link);
                 if let (Some(link), Outcome::Answer(_)) = (&mut link, outcome)
                     && link.state.wants_timings
@@ -109,34 +111,36 @@ impl Worker {
                         |out| wire::PARCEL.encode_into(&timing, out),
                     );
                 }
-                self.desk.finish_request(
+                self.admission.finish_request(
                     ticket,
                     outcome,
                     link.map(|it| &mut it.stream.socket.unsent),
                 );
             }
-            Letter::Greeted(greeted) => {
-                self.desk.hellos.finish(&greeted);
-                if let Some(welcome) = greeted.welcome {
-                    self.respond(greeted.to, Kind::Welcome, &welcome);
+            IoMessage::HandshakeDone(done) => {
+                self.admission.hellos.finish(&done);
+                if let Some(welcome) = done.welcome {
+                    self.respond(done.to, Kind::Welcome, &welcome);
                 }
             }
-            Letter::AdminReply { to, reply } => {
-                self.desk.finish_admin(to);
+            IoMessage::AdminReply { to, reply } => {
+                self.admission.finish_admin(to);
                 self.respond(to, Kind::AdminReply, &wire::ADMIN.encode(&reply));
             }
-            Letter::Link(stream) => {
+            IoMessage::Link(stream) => {
                 if let Some(link) = self.links.add(stream, self.inbox.registry(), now) {
                     self.announce(link);
                 }
             }
-            Letter::Notice(notice) => {
-                self.desk.notice = notice;
+            IoMessage::Notice(notice) => {
+                self.admission.notice = notice;
                 self.links.table.ids().into_iter().for_each(|link| self.announce(link));
             }
-            Letter::Admitted(admission) => self.desk.admission = Some(admission),
-            Letter::Activated(answer) => self.desk.activation_answer = answer,
-            Letter::Flush(flushed) => {
+            IoMessage::Admitted(authenticator) => {
+                self.admission.authenticator = Some(authenticator)
+            }
+            IoMessage::Activated(answer) => self.admission.activation_answer = answer,
+            IoMessage::Flush(flushed) => {
                 self.flush();
                 flushed.send(()).ok();
             }
@@ -145,11 +149,11 @@ impl Worker {
 
     fn announce(&mut self, link: ConnectionId) {
         if let Some(out) = self.links.output(link) {
-            self.desk.announce(0, out);
+            self.admission.announce(0, out);
         }
     }
 
-    fn respond(&mut self, to: Sender, kind: Kind, body: &[u8]) {
+    fn respond(&mut self, to: ReturnAddress, kind: Kind, body: &[u8]) {
         if let Some(out) = self.links.output(to.link) {
             to.respond(kind, body, out);
         }

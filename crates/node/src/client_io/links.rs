@@ -1,4 +1,5 @@
-//! One door's client links: which are left unread for a while, and how much they may hold in memory.
+//! One I/O thread's client links: which are left unread for a while, and how much they may hold in
+//! memory.
 
 use mio::Registry;
 use std::net::TcpStream;

@@ -14,12 +14,12 @@ use tallyguard_serve::contain;
 const MAX_UNDER_WAY: usize = 16;
 const PATIENCE: Duration = Duration::from_secs(1);
 
-pub struct Courier {
+pub struct MigrationSender {
     core: Arc<Mailbox<Input>>,
     under_way: Arc<AtomicUsize>,
 }
 
-impl Courier {
+impl MigrationSender {
     pub fn new(core: Arc<Mailbox<Input>>) -> Self {
         Self { core, under_way: Arc::default() }
     }
@@ -31,7 +31,7 @@ impl Courier {
         }
         self.under_way.fetch_add(1, Ordering::Relaxed);
         let (core, under_way) = (self.core.clone(), self.under_way.clone());
-        let started = spawn("courier", move || {
+        let started = spawn("migration", move || {
             for address in &addresses {
                 let Some(reply) = contain(|| ask(address, &request, PATIENCE)) else { continue };
                 match reply {

@@ -1,8 +1,8 @@
 //! Admin requests. Anyone can send them and some are costly to check, so they get a small share
 //! of the core's time while programs want it.
 
-use crate::door::Doors;
-use crate::input::{AdminCall, Sender, Ticket};
+use crate::client_io::IoThreads;
+use crate::input::{AdminCall, ReturnAddress, Ticket};
 use slab::Slab;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -11,27 +11,27 @@ use tallyguard_mesh::Node;
 use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::wire;
 
-/// Each request is followed by this many times its cost of rest.
-const REST_FACTOR: u32 = 20;
+/// Each request is followed by a pause of this many times its cost.
+const PAUSE_FACTOR: u32 = 20;
 /// The same if no program has asked for anything since the last, as in a new cell that is filling.
-const IDLE_REST_FACTOR: u32 = 2;
+const IDLE_PAUSE_FACTOR: u32 = 2;
 /// For what a request costs later, such as a log entry and a signed reply.
 const LATER_COST: Duration = Duration::from_micros(25);
-/// Requests go on until this much rest is owed, so that a few in a row do not wait.
+/// Requests go on until a pause this long is owed, so that a few in a row do not wait.
 const CREDIT: Duration = Duration::from_millis(5);
 /// A cost that seems higher was the thread being descheduled.
 const MAX_COST: Duration = Duration::from_millis(20);
 
-/// The doors' budgets bound what is held here.
-pub struct Clerk {
+/// The I/O threads' budgets bound what is held here.
+pub struct AdminQueue {
     queue: VecDeque<AdminCall>,
-    awaiting_reply: Slab<(u16, Sender)>,
+    awaiting_reply: Slab<(u16, ReturnAddress)>,
     limit: RateLimit,
     /// A program's request has come since the last admin request was served.
     pub programs_are_active: bool,
 }
 
-impl Clerk {
+impl AdminQueue {
     pub fn new() -> Self {
         let limit = RateLimit::new(CREDIT, Instant::now());
         Self {
@@ -46,26 +46,26 @@ impl Clerk {
         self.queue.push_back(call);
     }
 
-    pub fn serve(&mut self, node: &mut Node<Ticket>, doors: &mut Doors) {
+    pub fn serve(&mut self, node: &mut Node<Ticket>, io_threads: &mut IoThreads) {
         while !self.queue.is_empty() {
             let started = Instant::now();
             let Some(call) = self.queue.pop_front_if(|_| !self.limit.is_exceeded(started)) else {
                 return;
             };
-            let ticket = self.awaiting_reply.insert((call.door, call.from)) as u64;
+            let ticket = self.awaiting_reply.insert((call.io_thread, call.from)) as u64;
             match wire::ADMIN.decode(&call.body) {
                 Ok(request) => node.admin(request, ticket),
-                Err(why) => self.reply(ticket, AdminReply::Refused(why.to_string()), doors),
+                Err(why) => self.reply(ticket, AdminReply::Refused(why.to_string()), io_threads),
             }
             let cost = started.elapsed().min(MAX_COST) + LATER_COST;
             let is_shared = std::mem::take(&mut self.programs_are_active);
-            let factor = if is_shared { REST_FACTOR } else { IDLE_REST_FACTOR };
+            let factor = if is_shared { PAUSE_FACTOR } else { IDLE_PAUSE_FACTOR };
             self.limit.charge(cost * factor, started);
         }
     }
 
-    pub fn reply(&mut self, ticket: u64, reply: AdminReply, doors: &mut Doors) {
-        let (door, to) = self.awaiting_reply.remove(ticket as usize);
-        doors.reply_to_admin(door, to, reply);
+    pub fn reply(&mut self, ticket: u64, reply: AdminReply, io_threads: &mut IoThreads) {
+        let (io_thread, to) = self.awaiting_reply.remove(ticket as usize);
+        io_threads.reply_to_admin(io_thread, to, reply);
     }
 }

@@ -12,7 +12,7 @@ const ABSENT_AFTER: Duration = Duration::from_secs(6);
 const STEADY_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Traffic {
-    /// Set by a door that has read something.
+    /// Set by an I/O thread that has read something.
     pub heard: Arc<AtomicBool>,
     steady_since: Instant,
     last_heard: Instant,

@@ -1,4 +1,4 @@
-//! One real door, with the test in the core's place.
+//! One real I/O thread, with the test in the core's place.
 
 use super::repeats::Sighting::{First, Later, Second};
 use super::*;
@@ -18,7 +18,7 @@ struct Rig {
     testbed: Testbed,
     cell: PaperCell,
     address: SocketAddr,
-    doors: Doors,
+    io_threads: IoThreads,
     core: Inbox<Input>,
     metrics: Arc<Metrics>,
 }
@@ -30,14 +30,15 @@ impl Rig {
         let metrics = Arc::new(Metrics::new(&mut Registry::default()));
         let listener = tallyguard_serve::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let (address, card) = (listener.local_addr().unwrap(), cell.charter.card.unverified());
-        let sizes = Sizes { doors: 1, greeters: 1, links: LINKS };
-        let mut doors =
-            Doors::start(listener, card.lineage.route(), sizes, &core.mailbox, &metrics).unwrap();
+        let sizes = Sizes { io_threads: 1, handshake_threads: 1, links: LINKS };
+        let mut io_threads =
+            IoThreads::start(listener, card.lineage.route(), sizes, &core.mailbox, &metrics)
+                .unwrap();
         let greeter = Greeter::new(&cell.nodes[0], card.clone(), &cell.secret);
-        doors.admit(SessionRoot::new(&cell.secret), greeter);
-        doors.announce(Notice { greets: true, serves: true, term: 1 });
-        doors.drain();
-        Self { testbed, cell, address, doors, core, metrics }
+        io_threads.admit(SessionRoot::new(&cell.secret), greeter);
+        io_threads.announce(Notice { greets: true, serves: true, term: 1 });
+        io_threads.drain();
+        Self { testbed, cell, address, io_threads, core, metrics }
     }
 
     fn connect(&self) -> Client {
@@ -58,7 +59,7 @@ impl Rig {
 
     /// The requests that have reached the core since the last call.
     fn admitted(&mut self) -> Vec<(Request, Ticket)> {
-        self.doors.drain();
+        self.io_threads.drain();
         let mut inputs = Vec::new();
         self.core.collect(&mut inputs);
         let request = |input| match input {
@@ -90,7 +91,7 @@ fn heads(session: &Session, serials: impl IntoIterator<Item = u64>) -> Vec<u8> {
 }
 
 impl Client {
-    /// None once the door has closed the link.
+    /// None once the I/O thread has closed the link.
     fn receive(&mut self) -> Option<(Kind, Vec<u8>)> {
         loop {
             let mut rest = self.unread.as_slice();
@@ -129,8 +130,8 @@ fn a_program_is_greeted_and_its_request_answered_under_its_session() {
     assert_eq!(client.exchange(&heads(&session, [9])), []);
     let [(request, ticket)] = rig.admitted()[..] else { panic!("one request was sent") };
     assert_eq!(request.caller, *session.caller());
-    rig.doors.respond(ticket, Outcome::Answer(UNKNOWN));
-    rig.doors.flush();
+    rig.io_threads.respond(ticket, Outcome::Answer(UNKNOWN));
+    rig.io_threads.flush();
     let reply = session.open_reply(&client.receive().unwrap().1).unwrap();
     assert_eq!((reply.serial, reply.answer), (9, UNKNOWN));
 }
@@ -155,8 +156,8 @@ fn no_altered_frame_reaches_the_core() {
 fn a_recovered_cell_turns_away_frames_that_it_cannot_check() {
     let mut rig = Rig::leading();
     let (mut client, mut frame) = (rig.connect(), heads(&rig.session(1), [1]));
-    rig.doors.announce(Notice { greets: true, serves: true, term: Notice::term_of(1) });
-    rig.doors.flush();
+    rig.io_threads.announce(Notice { greets: true, serves: true, term: Notice::term_of(1) });
+    rig.io_threads.flush();
     assert_eq!(client.receive().unwrap().0, Kind::Notice);
     *frame.last_mut().unwrap() ^= 1;
     assert_eq!(client.exchange(&frame), [Kind::Busy]);
@@ -167,8 +168,8 @@ fn a_recovered_cell_turns_away_frames_that_it_cannot_check() {
 fn a_node_that_stops_leading_says_so_and_redirects() {
     let mut rig = Rig::leading();
     let mut client = rig.connect();
-    rig.doors.announce(Notice::default());
-    rig.doors.flush();
+    rig.io_threads.announce(Notice::default());
+    rig.io_threads.flush();
     assert_eq!(client.receive().unwrap().0, Kind::Notice);
     assert_eq!(client.exchange(&heads(&rig.session(1), [1])), [Kind::Redirect]);
 }
@@ -187,7 +188,7 @@ fn a_flooding_machine_gets_busy_while_another_gets_in() {
     assert_eq!(gateway.exchange(&heads(&flooder, [40_001])), [Kind::Busy]);
     assert_eq!(gateway.exchange(&heads(&rig.session(2), [1])), []);
 
-    held.into_iter().for_each(|(_, ticket)| rig.doors.respond(ticket, Outcome::Redirect));
+    held.into_iter().for_each(|(_, ticket)| rig.io_threads.respond(ticket, Outcome::Redirect));
     assert_eq!(rig.admitted().len(), 1);
     assert_eq!(gateway.exchange(&heads(&flooder, [40_002])), []);
 }
@@ -265,7 +266,7 @@ fn idle_links_make_room_and_a_working_one_stays() {
         idle.push(rig.connect());
     }
     assert_eq!(first_idle.receive(), None);
-    assert_eq!((rig.admitted().len(), rig.doors.link_count()), (2 * LINKS, LINKS));
+    assert_eq!((rig.admitted().len(), rig.io_threads.link_count()), (2 * LINKS, LINKS));
 }
 
 #[test]

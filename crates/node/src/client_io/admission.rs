@@ -1,11 +1,11 @@
 //! Decides what becomes of each parcel, and seals the replies. It touches no socket.
 
-use super::greeters::Lanes;
+use super::handshake_pool::Lanes;
 use super::links::{LINK_NUMBERS, link_number};
 use super::quotas::{Admitted, Limits, Quotas, Rejection};
 use super::shares::Shares;
-use super::{Admission, Letter, Outcome};
-use crate::input::{AdminCall, Input, Sender, Ticket};
+use super::{Authenticator, IoMessage, Outcome};
+use crate::input::{AdminCall, Input, ReturnAddress, Ticket};
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
 use slab::Slab;
@@ -21,17 +21,17 @@ const MAX_ADMIN_REQUESTS: usize = 16;
 
 /// A request that the core has yet to answer.
 struct Pending {
-    from: Sender,
+    from: ReturnAddress,
     admitted: Admitted,
     arrived: Instant,
 }
 
-pub struct Desk {
-    door: u16,
+pub struct Admission {
+    io_thread: u16,
     route: Route,
     metrics: Arc<Metrics>,
     pub notice: Notice,
-    pub admission: Option<Admission>,
+    pub authenticator: Option<Authenticator>,
     pub activation_answer: Vec<u8>,
     /// For the core, at the end of the round.
     pub admitted: Vec<Input>,
@@ -41,19 +41,19 @@ pub struct Desk {
     admin_by_link: Shares,
 }
 
-impl Desk {
+impl Admission {
     pub fn new(
-        door: u16,
+        io_thread: u16,
         route: Route,
-        mailbox: Arc<Mailbox<Letter>>,
+        mailbox: Arc<Mailbox<IoMessage>>,
         metrics: Arc<Metrics>,
     ) -> Self {
         Self {
-            door,
+            io_thread,
             route,
             metrics,
             notice: Notice::default(),
-            admission: None,
+            authenticator: None,
             activation_answer: activation::encode_answer(None),
             admitted: Vec::new(),
             pending: Slab::new(),
@@ -65,7 +65,13 @@ impl Desk {
 
     /// Takes in a parcel, and appends any immediate response to `out`.
     /// Returns whether it was a new request or a hello, and there was room for it.
-    pub fn take(&mut self, parcel: Parcel, from: Sender, now: Instant, out: &mut Vec<u8>) -> bool {
+    pub fn take(
+        &mut self,
+        parcel: Parcel,
+        from: ReturnAddress,
+        now: Instant,
+        out: &mut Vec<u8>,
+    ) -> bool {
         match parcel.kind {
             Kind::Request => return self.take_request(parcel.body, from, now, out),
             Kind::Hello if parcel.body == activation::QUERY => {
@@ -90,16 +96,16 @@ impl Desk {
     fn take_request(
         &mut self,
         frame: &[u8],
-        from: Sender,
+        from: ReturnAddress,
         now: Instant,
         out: &mut Vec<u8>,
     ) -> bool {
-        let Some(admission) = self.admission.as_ref().filter(|_| self.notice.serves) else {
+        let Some(authenticator) = self.authenticator.as_ref().filter(|_| self.notice.serves) else {
             from.respond(Kind::Redirect, &[], out);
             return false;
         };
         let admitted =
-            match self.quotas.admit(frame, link_number(from.link), &admission.sessions, now) {
+            match self.quotas.admit(frame, link_number(from.link), &authenticator.sessions, now) {
                 Ok(admitted) => admitted,
                 Err(rejection) => {
                     match rejection {
@@ -120,32 +126,36 @@ impl Desk {
             };
         let Admitted { request, is_new, .. } = admitted;
         let slot = self.pending.insert(Pending { from, admitted, arrived: now }) as u32;
-        self.admitted.push(Input::Request(request, Ticket { door: self.door, slot }));
+        self.admitted.push(Input::Request(request, Ticket { io_thread: self.io_thread, slot }));
         is_new
     }
 
-    fn take_hello(&mut self, body: &[u8], from: Sender, out: &mut Vec<u8>) -> bool {
-        let Some(admission) = &self.admission else {
+    fn take_hello(&mut self, body: &[u8], from: ReturnAddress, out: &mut Vec<u8>) -> bool {
+        let Some(authenticator) = &self.authenticator else {
             from.respond(Kind::Redirect, &[], out);
             return false;
         };
-        let taken = self.hellos.submit(body, from, &admission.greeters);
+        let taken = self.hellos.submit(body, from, &authenticator.handshake_pool);
         if !taken {
             from.shed(&self.metrics.shed_hellos, out);
         }
         taken
     }
 
-    fn take_admin(&mut self, body: &[u8], from: Sender, out: &mut Vec<u8>) {
+    fn take_admin(&mut self, body: &[u8], from: ReturnAddress, out: &mut Vec<u8>) {
         if !self.admin_by_link.has_room_for(link_number(from.link)) {
             return from.shed(&self.metrics.shed_admin, out);
         }
         self.admin_by_link.take(link_number(from.link));
-        self.admitted.push(Input::Admin(AdminCall { body: body.to_vec(), door: self.door, from }));
+        self.admitted.push(Input::Admin(AdminCall {
+            body: body.to_vec(),
+            io_thread: self.io_thread,
+            from,
+        }));
     }
 
     /// Whom `ticket` is for, and when their request arrived.
-    pub fn holder(&self, ticket: Ticket) -> (Sender, Instant) {
+    pub fn holder(&self, ticket: Ticket) -> (ReturnAddress, Instant) {
         let pending = &self.pending[ticket.slot as usize];
         (pending.from, pending.arrived)
     }
@@ -168,7 +178,7 @@ impl Desk {
         }
     }
 
-    pub fn finish_admin(&mut self, to: Sender) {
+    pub fn finish_admin(&mut self, to: ReturnAddress) {
         self.admin_by_link.give_back(link_number(to.link));
     }
 }

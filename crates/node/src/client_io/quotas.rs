@@ -1,5 +1,5 @@
-//! Which requests a door lets through to the core. It has no socket or clock, so the simulator
-//! runs it too.
+//! Which requests an I/O thread lets through to the core. It has no socket or clock, so the
+//! simulator runs it too.
 
 use super::links::LINK_NUMBERS;
 use super::repeats::{Repeats, Sighting};
@@ -8,7 +8,7 @@ use super::{MACHINE_NUMBERS, machine_number};
 use std::time::Instant;
 use tallyguard_protocol::frame::{AuthenticatedRequest, BadFrame, ReplyTo, SessionRoot};
 
-/// What one door may have in hand. No limit bears on safety.
+/// What one I/O thread may have in hand. No limit bears on safety.
 #[derive(Debug, Clone, Copy)]
 pub struct Limits {
     /// Unanswered requests. Half of this room is open to anyone, and the rest is shared fairly.

@@ -11,7 +11,8 @@ use tallyguard_protocol::frame::Request;
 
 const PERIOD: Duration = Duration::from_millis(100);
 /// In each period, this many repeats pass whoever sends them, and then a few for each machine.
-/// Every door of every voter has this ration, and each repeat that passes costs all voters a round.
+/// Every I/O thread of every voter has this ration, and each repeat that passes costs all voters a
+/// round.
 const COMMON_RATION: u32 = 64;
 const MACHINE_RATION: u8 = 4;
 
@@ -25,7 +26,7 @@ struct Seen {
     twice: u64,
 }
 
-/// How often a request has reached this door.
+/// How often a request has reached this I/O thread.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Sighting {
     First,

@@ -1,11 +1,11 @@
-//! The front door: links from gateways, agents and operators' tools, none of them trusted.
+//! Client I/O: the links from gateways, agents and operators' tools, none of them trusted.
 //!
-//! Each door is a thread with its own links and budgets. It checks MACs, sheds what does not fit
+//! Each I/O thread has its own links and budgets. It checks MACs, sheds what does not fit
 //! and seals replies, so however hard the port is hit, the core sees a bounded stream of true
 //! requests.
 
-mod desk;
-mod greeters;
+mod admission;
+mod handshake_pool;
 mod links;
 pub mod quotas;
 mod repeats;
@@ -15,12 +15,12 @@ mod tests;
 mod traffic;
 mod worker;
 
-use crate::input::{Input, Sender, Ticket};
+use crate::input::{Input, ReturnAddress, Ticket};
 use crate::mailbox::{Inbox, Mailbox, Urgency};
 use crate::monitor::Metrics;
 use crate::threads::{spawn, spawn_vital};
-use desk::Desk;
-use greeters::{Greeted, Greeters};
+use admission::Admission;
+use handshake_pool::{HandshakeDone, HandshakePool};
 use links::Links;
 use prometheus_client::metrics::counter::Counter;
 use std::io;
@@ -40,7 +40,7 @@ use worker::Worker;
 
 /// Machines are budgeted under this many numbers. Their tags are attested, so none picks its own.
 const MACHINE_NUMBERS: usize = 1 << 14;
-/// How far past a door's capacity the listener may run while the door makes room.
+/// How far past an I/O thread's capacity the listener may run while the I/O thread makes room.
 const HANDOVER_SLACK: usize = 16;
 const FLUSH_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -55,7 +55,7 @@ pub enum Outcome {
     Redirect,
 }
 
-impl Sender {
+impl ReturnAddress {
     fn respond(self, kind: Kind, body: &[u8], out: &mut Vec<u8>) {
         Parcel { kind, route: self.route, tag: self.tag, body }.write(out);
     }
@@ -66,25 +66,25 @@ impl Sender {
     }
 }
 
-/// What a door needs in order to serve programs.
+/// What an I/O thread needs in order to serve programs.
 #[derive(Clone)]
-struct Admission {
+struct Authenticator {
     sessions: SessionRoot,
-    greeters: Greeters,
+    handshake_pool: HandshakePool,
 }
 
-enum Letter {
+enum IoMessage {
     /// For the outcomes that follow.
     Round(RoundTiming),
     Outcome(Ticket, Outcome),
-    Greeted(Greeted),
+    HandshakeDone(HandshakeDone),
     AdminReply {
-        to: Sender,
+        to: ReturnAddress,
         reply: AdminReply,
     },
     Link(TcpStream),
     Notice(Notice),
-    Admitted(Admission),
+    Admitted(Authenticator),
     /// The answer to a query for the activation.
     Activated(Vec<u8>),
     Flush(mpsc::Sender<()>),
@@ -92,30 +92,30 @@ enum Letter {
 
 #[derive(Debug, Clone, Copy)]
 pub struct Sizes {
-    pub doors: usize,
-    pub greeters: usize,
-    /// For all doors together.
+    pub io_threads: usize,
+    pub handshake_threads: usize,
+    /// For all I/O threads together.
     pub links: usize,
 }
 
 #[derive(Clone)]
 struct Handle {
-    mailbox: Arc<Mailbox<Letter>>,
-    /// How many links the door has, or has been sent.
+    mailbox: Arc<Mailbox<IoMessage>>,
+    /// How many links the I/O thread has, or has been sent.
     load: Arc<AtomicUsize>,
 }
 
-/// The core's side of the doors. What it says is held until [`Self::flush`].
-pub struct Doors {
+/// The core's side of the I/O threads. What it says is held until [`Self::flush`].
+pub struct IoThreads {
     handles: Vec<Handle>,
-    outboxes: Vec<Vec<Letter>>,
-    greeters: Greeters,
+    outboxes: Vec<Vec<IoMessage>>,
+    handshake_pool: HandshakePool,
     /// Reported with the next responses, on links that ask.
     pub last_round: RoundTiming,
     pub traffic: Traffic,
 }
 
-impl Doors {
+impl IoThreads {
     pub fn start(
         listener: TcpListener,
         route: Route,
@@ -123,51 +123,60 @@ impl Doors {
         core: &Arc<Mailbox<Input>>,
         metrics: &Arc<Metrics>,
     ) -> io::Result<Self> {
-        let capacity = sizes.links / sizes.doors;
+        let capacity = sizes.links / sizes.io_threads;
         let traffic = Traffic::new(Instant::now());
         let mut handles = Vec::new();
-        for door in 0..sizes.doors as u16 {
+        for io_thread in 0..sizes.io_threads as u16 {
             let inbox = Inbox::new()?;
             let handle = Handle { mailbox: inbox.mailbox.clone(), load: Arc::default() };
             let links = Links::new(capacity, handle.load.clone());
-            let desk = Desk::new(door, route, inbox.mailbox.clone(), metrics.clone());
+            let admission =
+                Admission::new(io_thread, route, inbox.mailbox.clone(), metrics.clone());
             let (core, metrics) = (core.clone(), metrics.clone());
             let heard = traffic.heard.clone();
-            let worker =
-                Worker { inbox, core, metrics, links, desk, heard, round: RoundTiming::default() };
-            spawn_vital("door", move || worker.run())?;
+            let worker = Worker {
+                inbox,
+                core,
+                metrics,
+                links,
+                admission,
+                heard,
+                round: RoundTiming::default(),
+            };
+            spawn_vital("client io", move || worker.run())?;
             handles.push(handle);
         }
-        let doors = handles.clone();
-        spawn("door listener", move || deal_links(&listener, &doors, capacity))?;
+        let io_threads = handles.clone();
+        spawn("client listener", move || deal_links(&listener, &io_threads, capacity))?;
         let outboxes = handles.iter().map(|_| Vec::new()).collect();
-        let greeters = Greeters::start(sizes.greeters, metrics.clone())?;
-        Ok(Self { handles, outboxes, greeters, traffic, last_round: RoundTiming::default() })
+        let handshake_pool = HandshakePool::start(sizes.handshake_threads, metrics.clone())?;
+        Ok(Self { handles, outboxes, handshake_pool, traffic, last_round: RoundTiming::default() })
     }
 
     pub fn admit(&mut self, sessions: SessionRoot, greeter: Greeter) {
-        let admission = Admission { sessions, greeters: self.greeters.admit(greeter) };
-        self.tell_all(|| Letter::Admitted(admission.clone()));
+        let authenticator =
+            Authenticator { sessions, handshake_pool: self.handshake_pool.admit(greeter) };
+        self.tell_all(|| IoMessage::Admitted(authenticator.clone()));
     }
 
     pub fn show_activation(&mut self, signed: &SignedActivation) {
-        self.tell_all(|| Letter::Activated(activation::encode_answer(Some(signed))));
+        self.tell_all(|| IoMessage::Activated(activation::encode_answer(Some(signed))));
     }
 
     pub fn announce(&mut self, notice: Notice) {
-        self.tell_all(|| Letter::Notice(notice));
+        self.tell_all(|| IoMessage::Notice(notice));
     }
 
     pub fn respond(&mut self, ticket: Ticket, outcome: Outcome) {
-        let outbox = &mut self.outboxes[usize::from(ticket.door)];
-        if !matches!(outbox.last(), Some(Letter::Outcome(..))) {
-            outbox.push(Letter::Round(self.last_round));
+        let outbox = &mut self.outboxes[usize::from(ticket.io_thread)];
+        if !matches!(outbox.last(), Some(IoMessage::Outcome(..))) {
+            outbox.push(IoMessage::Round(self.last_round));
         }
-        outbox.push(Letter::Outcome(ticket, outcome));
+        outbox.push(IoMessage::Outcome(ticket, outcome));
     }
 
-    pub fn reply_to_admin(&mut self, door: u16, to: Sender, reply: AdminReply) {
-        self.outboxes[usize::from(door)].push(Letter::AdminReply { to, reply });
+    pub fn reply_to_admin(&mut self, io_thread: u16, to: ReturnAddress, reply: AdminReply) {
+        self.outboxes[usize::from(io_thread)].push(IoMessage::AdminReply { to, reply });
     }
 
     pub fn flush(&mut self) {
@@ -176,10 +185,10 @@ impl Doors {
         }
     }
 
-    /// Gives the doors a moment to send their last replies, before the process exits.
+    /// Gives the I/O threads a moment to send their last replies, before the process exits.
     pub fn drain(&mut self) {
         let (flushed, confirmations) = mpsc::channel();
-        self.tell_all(|| Letter::Flush(flushed.clone()));
+        self.tell_all(|| IoMessage::Flush(flushed.clone()));
         self.flush();
         for _ in &self.handles {
             confirmations.recv_timeout(FLUSH_PATIENCE).ok();
@@ -190,8 +199,8 @@ impl Doors {
         self.handles.iter().map(Handle::load).sum()
     }
 
-    fn tell_all(&mut self, letter: impl Fn() -> Letter) {
-        self.outboxes.iter_mut().for_each(|outbox| outbox.push(letter()));
+    fn tell_all(&mut self, message: impl Fn() -> IoMessage) {
+        self.outboxes.iter_mut().for_each(|outbox| outbox.push(message()));
     }
 }
 
@@ -201,14 +210,17 @@ impl Handle {
     }
 }
 
-/// Hands each new link to the door that has fewest.
-fn deal_links(listener: &TcpListener, doors: &[Handle], capacity: usize) -> ! {
+/// Hands each new link to the I/O thread that has fewest.
+fn deal_links(listener: &TcpListener, io_threads: &[Handle], capacity: usize) -> ! {
     loop {
         let stream = tallyguard_serve::accept(listener);
-        let door = doors.iter().min_by_key(|door| door.load()).expect("a node has a door");
-        if door.load() < capacity + HANDOVER_SLACK {
-            door.load.fetch_add(1, Ordering::Relaxed);
-            door.mailbox.post(Letter::Link(stream));
+        let io_thread = io_threads
+            .iter()
+            .min_by_key(|io_thread| io_thread.load())
+            .expect("a node has an I/O thread");
+        if io_thread.load() < capacity + HANDOVER_SLACK {
+            io_thread.load.fetch_add(1, Ordering::Relaxed);
+            io_thread.mailbox.post(IoMessage::Link(stream));
         }
     }
 }
