@@ -6,7 +6,7 @@
 use crate::message::Message;
 use crate::output::Output;
 use crate::quorum::Tips;
-use crate::state::{Ledger, Peer, State};
+use crate::state::{Peer, State, StateMachine};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tallyguard_protocol::ids::{Hash, MemberId, SeatId};
@@ -15,9 +15,9 @@ use tallyguard_protocol::keys::CellSecret;
 /// Millions of tips take a while to send, and they are lost only with their link.
 const ASK_AGAIN: Duration = Duration::from_secs(5);
 
-pub(crate) struct Keeper {
+pub(crate) struct Bootstrapper {
     secret: CellSecret,
-    inherited: Ledger,
+    inherited: StateMachine,
     generation: u16,
     founders: Vec<(SeatId, Peer)>,
     /// The hash of each log's tips that has yet to come, and the node that holds them.
@@ -28,10 +28,10 @@ pub(crate) struct Keeper {
     ask_at: Duration,
 }
 
-impl Keeper {
+impl Bootstrapper {
     pub fn new(
         secret: CellSecret,
-        inherited: Ledger,
+        inherited: StateMachine,
         generation: u16,
         founders: Vec<(SeatId, Peer)>,
         awaited: BTreeSet<(MemberId, Hash)>,

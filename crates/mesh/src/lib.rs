@@ -16,39 +16,39 @@
 //! | `node` | The public face: founding, waiting to be admitted, then membership |
 //! | `member` | One turn of an admitted node |
 //! | `quorum` | Programs' requests: rounds, tips, and the one way out for an ack |
-//! | `petitions` | Operators' requests, which go through the leader |
+//! | `admin_proposals` | Operators' requests, which go through the leader |
 //! | `consensus` | The Raft library, its storage and its elections |
-//! | `state` | What the log's entries build: volumes, roster and policy |
-//! | `presence`, `steward` | Who is healthy, and the leader's next change of members |
+//! | `state` | What the log's entries build: volumes, membership and policy |
+//! | `failure_detector`, `reconciler` | Who is healthy, and the leader's next change of members |
 //! | `log` | What goes to disk, and how a recovery reads it |
 #![forbid(unsafe_code)]
 
+mod admin_proposals;
 mod attested;
-mod candidate;
 mod cell;
 mod consensus;
-mod courier;
+mod failure_detector;
+mod founding_node;
 mod keeper;
 mod log;
 mod member;
 mod message;
+mod migration_scheduler;
 #[cfg(test)]
 mod model;
 mod node;
 mod output;
-mod petitions;
-mod presence;
 mod quorum;
+mod reconciler;
 mod state;
-mod steward;
 mod view;
 mod volume_map;
 
 pub use attested::AttestedPeer;
 pub use consensus::{Retention, SNAPSHOT_WINDOW};
-pub use log::{LogRecord, SealedLog};
+pub use failure_detector::ClientTraffic;
+pub use log::{LogRecord, ReplayedLog};
 pub use message::PeerMessage;
 pub use node::{Node, RollCall, Start};
 pub use output::{ExitReason, Output};
-pub use presence::ClientTraffic;
 pub use state::{Ballot, LEVEL, LogRecordV1, Peer, Tip};

@@ -3,7 +3,9 @@
 //! It holds no terms or votes: no member outlives its process, so none can forget one.
 
 use crate::quorum::Tips;
-use crate::state::{Entry, LEVEL, Ledger, LogRecordV1, ReplayedV1, Roster, State, Tip, replay_v1};
+use crate::state::{
+    Entry, LEVEL, LogRecordV1, Membership, ReplayedV1, State, StateMachine, Tip, replay_v1,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -57,13 +59,13 @@ impl LogRecord {
 
 /// One member's log, replayed to its very end.
 #[derive(Debug)]
-pub struct SealedLog {
+pub struct ReplayedLog {
     pub(crate) summary: LogSummary,
-    pub(crate) ledger: Ledger,
+    pub(crate) state_machine: StateMachine,
     pub(crate) tips: Tips,
 }
 
-impl SealedLog {
+impl ReplayedLog {
     /// Replays a checkpoint and the records after it, as far as they follow on.
     /// Without a checkpoint the member held nothing, and there is no log.
     pub fn replay(
@@ -74,8 +76,8 @@ impl SealedLog {
         for LogRecord(content) in records {
             match (content, &mut replay) {
                 (Content::Checkpoint { state, tail, tips, halted }, _) => {
-                    let ledger = Ledger::new(*state);
-                    replay = Some(Replay { ledger, tail: tail.into(), tips, halted });
+                    let state_machine = StateMachine::new(*state);
+                    replay = Some(Replay { state_machine, tail: tail.into(), tips, halted });
                 }
                 (_, None) => break,
                 (Content::Tips(accepted), Some(Replay { tips, .. })) => {
@@ -98,23 +100,31 @@ impl SealedLog {
         member: MemberId,
         records: impl IntoIterator<Item = LogRecordV1>,
     ) -> Result<Option<Self>, Malformed> {
-        Ok(replay_v1(records)?.map(|ReplayedV1 { ledger, committed, rosters, halted }| {
-            Self::new(
-                member,
-                Replayed { ledger, tips: Tips::default(), committed, rosters, halted },
-            )
-        }))
+        Ok(replay_v1(records)?.map(
+            |ReplayedV1 { state_machine, committed, memberships, halted }| {
+                Self::new(
+                    member,
+                    Replayed {
+                        state_machine,
+                        tips: Tips::default(),
+                        committed,
+                        memberships,
+                        halted,
+                    },
+                )
+            },
+        ))
     }
 
     fn new(member: MemberId, replayed: Replayed) -> Self {
-        let Replayed { ledger, tips, committed, rosters, halted } = replayed;
+        let Replayed { state_machine, tips, committed, memberships, halted } = replayed;
         let mut halves: Vec<Vec<Seated>> = Vec::new();
-        for roster in &rosters {
-            let newer: Vec<_> = roster.halves().collect();
+        for membership in &memberships {
+            let newer: Vec<_> = membership.halves().collect();
             halves.retain(|half| !newer.contains(half));
             halves.splice(..0, newer);
         }
-        let state = ledger.state();
+        let state = state_machine.state();
         let summary = LogSummary {
             reach: Reach {
                 member,
@@ -124,7 +134,7 @@ impl SealedLog {
                 halted,
             },
             halves,
-            seats: state.roster.seats.values().cloned().collect(),
+            seats: state.membership.seats.values().cloned().collect(),
             generation: state.generation,
             volumes: state.volumes(),
             node_floor: state.floors.node,
@@ -132,12 +142,12 @@ impl SealedLog {
             detail: Some(LogDetail {
                 activated: state.is_active(),
                 last_order: state.last_order(),
-                retired: state.roster.retired.iter().copied().collect(),
+                retired: state.membership.retired.iter().copied().collect(),
                 revoked: state.revoked_seats().collect(),
                 tips: (tips.len() > 0).then(|| tips.hash()),
             }),
         };
-        Self { summary, ledger, tips }
+        Self { summary, state_machine, tips }
     }
 
     pub fn summary(&self) -> &LogSummary {
@@ -146,30 +156,31 @@ impl SealedLog {
 
     /// What this log's entries make of `volume`, without its tips.
     pub fn logged_standing(&self, volume: VolumeId) -> Standing {
-        self.ledger.standing(volume)
+        self.state_machine.standing(volume)
     }
 
     /// What a recovery from this log would find for `volume`.
     pub fn standing(&self, volume: VolumeId) -> Standing {
-        let raised = self.tips.get(volume).and_then(|tip| self.ledger.recovered(volume, tip));
-        raised.map_or(self.ledger.standing(volume), |row| row.standing)
+        let raised =
+            self.tips.get(volume).and_then(|tip| self.state_machine.recovered(volume, tip));
+        raised.map_or(self.state_machine.standing(volume), |row| row.standing)
     }
 }
 
 /// What the replay of a log ends with, whatever its format.
 struct Replayed {
     /// Has every entry, committed or not.
-    pub ledger: Ledger,
+    pub state_machine: StateMachine,
     pub tips: Tips,
     pub committed: u64,
-    /// The last committed roster, and then each later one.
-    pub rosters: Vec<Roster>,
+    /// The last committed membership, and then each later one.
+    pub memberships: Vec<Membership>,
     pub halted: bool,
 }
 
 struct Replay {
     /// Has the entries known to be committed.
-    ledger: Ledger,
+    state_machine: StateMachine,
     tail: VecDeque<Entry>,
     tips: Tips,
     halted: bool,
@@ -179,36 +190,36 @@ impl Replay {
     /// False if the entries leave a gap or rewrite what is committed.
     fn append(&mut self, entries: Vec<Entry>, committed: u64) -> Result<bool, Malformed> {
         if let Some(first) = entries.first() {
-            match first.index.checked_sub(self.ledger.state().index + 1) {
+            match first.index.checked_sub(self.state_machine.state().index + 1) {
                 Some(kept) if kept <= self.tail.len() as u64 => self.tail.truncate(kept as usize),
                 _ => return Ok(false),
             }
         }
         self.tail.extend(entries);
         while let Some(entry) = self.tail.pop_front_if(|entry| entry.index <= committed) {
-            let _refused = self.ledger.apply(&entry, &entry.body()?);
+            let _refused = self.state_machine.apply(&entry, &entry.body()?);
         }
         Ok(true)
     }
 
     /// Applies the uncommitted tail too: any of it may have been acked without this member knowing.
     fn finish(mut self) -> Result<Replayed, Malformed> {
-        let committed = self.ledger.state().index;
-        let mut rosters = vec![self.ledger.state().roster.clone()];
+        let committed = self.state_machine.state().index;
+        let mut memberships = vec![self.state_machine.state().membership.clone()];
         for entry in &self.tail {
-            let _refused = self.ledger.apply(entry, &entry.body()?);
+            let _refused = self.state_machine.apply(entry, &entry.body()?);
             if entry.changes_members {
-                rosters.push(self.ledger.state().roster.clone());
+                memberships.push(self.state_machine.state().membership.clone());
             }
         }
-        if self.ledger.state().level > LEVEL {
-            return Err(Malformed::Level { found: self.ledger.state().level, limit: LEVEL });
+        if self.state_machine.state().level > LEVEL {
+            return Err(Malformed::Level { found: self.state_machine.state().level, limit: LEVEL });
         }
         Ok(Replayed {
-            ledger: self.ledger,
+            state_machine: self.state_machine,
             tips: self.tips,
             committed,
-            rosters,
+            memberships,
             halted: self.halted,
         })
     }

@@ -1,6 +1,6 @@
 //! What nodes send each other over their attested links.
 
-use crate::presence::Pulse;
+use crate::failure_detector::Heartbeat;
 use crate::quorum::{Round, Tips, Vote};
 use crate::state::{Entry, Row, State, Submission};
 use crate::volume_map::Shard;
@@ -13,13 +13,14 @@ pub struct PeerMessage(pub(crate) Message);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Message {
-    Pulse(Pulse),
+    Heartbeat(Heartbeat),
     /// The log admitted the receiver at this index.
     Admit {
         secret: CellSecret,
         index: u64,
     },
-    /// The membership that began at this index is over, and the swap that ended it is complete.
+    /// The admission at this index has ended, and the change of voters that ended it is
+    /// complete.
     Dismiss {
         admitted: u64,
     },

@@ -27,13 +27,13 @@ pub enum Output<T> {
         to: MemberId,
         message: PeerMessage,
     },
-    /// Add this to the log, after all earlier writes, and report `mark` once it is synced.
-    /// A synced checkpoint replaces everything before it.
+    /// Add this to the log, after all earlier writes, and report `sequence_number` once it is
+    /// synced. A synced checkpoint replaces everything before it.
     Write {
-        mark: u64,
+        sequence_number: u64,
         record: LogRecord,
     },
-    /// A checkpoint of all writes so far, which no mark waits for. It may be skipped.
+    /// A checkpoint of all writes so far, which no sequence number waits for. It may be skipped.
     Compact(LogRecord),
     Answer {
         ticket: T,
@@ -54,7 +54,7 @@ pub enum Output<T> {
         reported_here: bool,
     },
     /// Offer this to another cell's nodes, and pass its receipt to [`crate::Node::delivered`].
-    Ship {
+    SendMigration {
         addresses: Vec<String>,
         request: AdminRequest,
     },

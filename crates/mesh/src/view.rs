@@ -1,20 +1,26 @@
 //! Putting what a node knows into words for its operator.
 
-use crate::presence::{Presence, Pulse};
-use crate::state::{Holder, Peer, Roster, State};
+use crate::failure_detector::{FailureDetector, Heartbeat};
+use crate::state::{Holder, Membership, Peer, State};
 use std::collections::BTreeSet;
 use tallyguard_protocol::cell::Seat;
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::status::{CellView, Condition, SeatState, SeatView};
 
-/// What a live member is to its seat. A new voter is still joining until its swap is complete,
-/// since the cell may need the old voters' majority until then.
-pub(crate) fn role(member: MemberId, roster: &Roster, presence: &Presence) -> SeatState {
-    match roster.members.get(&member) {
-        Some(_) if roster.voters.contains(&member) && presence.is_established(member) => {
+/// What a live member is to its seat. A new voter is still joining until its change of voters is
+/// complete, since the cell may need the old voters' majority until then.
+pub(crate) fn role(
+    member: MemberId,
+    membership: &Membership,
+    failure_detector: &FailureDetector,
+) -> SeatState {
+    match membership.members.get(&member) {
+        Some(_)
+            if membership.voters.contains(&member) && failure_detector.is_established(member) =>
+        {
             SeatState::Voter
         }
-        Some(holder) if roster.voter_of(holder.seat).is_none() => SeatState::Spare,
+        Some(holder) if membership.voter_of(holder.seat).is_none() => SeatState::Spare,
         _ => SeatState::Joining,
     }
 }
@@ -22,44 +28,44 @@ pub(crate) fn role(member: MemberId, roster: &Roster, presence: &Presence) -> Se
 /// Why the cell does not serve, or that it does. The host's config lists `configured_seats`.
 pub(crate) fn condition(
     me: Peer,
-    roster: &Roster,
-    presence: &Presence,
+    membership: &Membership,
+    failure_detector: &FailureDetector,
     configured_seats: usize,
 ) -> Condition {
-    let own = presence.own_pulse();
-    let nodes: Vec<(&Peer, Pulse)> = presence.heard().chain([(&me, own)]).collect();
-    if roster.voter_sets().any(|voters| waits_for_disks(voters, presence)) {
+    let own = failure_detector.own_heartbeat();
+    let nodes: Vec<(&Peer, Heartbeat)> = failure_detector.heard().chain([(&me, own)]).collect();
+    if membership.voter_sets().any(|voters| waits_for_disks(voters, failure_detector)) {
         return Condition::DisksStalled;
     }
     if own.leader.is_some()
-        || (own.applied == 0 && nodes.iter().any(|(_, pulse)| pulse.leader.is_some()))
+        || (own.applied == 0 && nodes.iter().any(|(_, heartbeat)| heartbeat.leader.is_some()))
     {
         return Condition::Open;
     }
-    let is_closed = if roster.voters.is_empty() {
-        too_few_seats_remain(&nodes, roster, configured_seats)
+    let is_closed = if membership.voters.is_empty() {
+        too_few_seats_remain(&nodes, membership, configured_seats)
     } else {
-        roster.voter_sets().any(|voters| has_lost_majority(voters, &nodes, roster))
+        membership.voter_sets().any(|voters| has_lost_majority(voters, &nodes, membership))
     };
     if is_closed { Condition::MajorityRestarted } else { Condition::NoMajority }
 }
 
 /// Whether a majority is in reach, but cannot sync.
-fn waits_for_disks(voters: &BTreeSet<MemberId>, presence: &Presence) -> bool {
-    let pulses = || voters.iter().filter_map(|&voter| presence.pulse(voter));
+fn waits_for_disks(voters: &BTreeSet<MemberId>, failure_detector: &FailureDetector) -> bool {
+    let heartbeats = || voters.iter().filter_map(|&voter| failure_detector.heartbeat(voter));
     let is_majority = |count: usize| 2 * count > voters.len();
-    is_majority(pulses().filter(|pulse| pulse.badge.is_some()).count())
-        && !is_majority(pulses().filter(|pulse| pulse.syncing).count())
+    is_majority(heartbeats().filter(|heartbeat| heartbeat.badge.is_some()).count())
+        && !is_majority(heartbeats().filter(|heartbeat| heartbeat.syncing).count())
 }
 
 /// A voter has restarted if it is silent and its machine runs another node.
 fn has_lost_majority(
     voters: &BTreeSet<MemberId>,
-    nodes: &[(&Peer, Pulse)],
-    roster: &Roster,
+    nodes: &[(&Peer, Heartbeat)],
+    membership: &Membership,
 ) -> bool {
     let has_restarted = |voter: &&MemberId| {
-        let machine = roster.members[voter].peer.machine;
+        let machine = membership.members[voter].peer.machine;
         nodes.iter().any(|(peer, _)| peer.machine == machine)
             && nodes.iter().all(|(peer, _)| peer.member != **voter)
     };
@@ -68,39 +74,43 @@ fn has_lost_majority(
 
 /// A node with no state knows neither who votes nor how the seats have changed since the charter.
 /// So it counts the machines that run only nodes like itself.
-fn too_few_seats_remain(nodes: &[(&Peer, Pulse)], roster: &Roster, configured: usize) -> bool {
+fn too_few_seats_remain(
+    nodes: &[(&Peer, Heartbeat)],
+    membership: &Membership,
+    configured: usize,
+) -> bool {
     let machines = |has_state: bool| -> BTreeSet<_> {
-        let nodes = nodes.iter().filter(|(_, pulse)| (pulse.applied > 0) == has_state);
+        let nodes = nodes.iter().filter(|(_, heartbeat)| (heartbeat.applied > 0) == has_state);
         nodes.map(|(peer, _)| peer.machine).collect()
     };
     let restarted = machines(false).difference(&machines(true)).count();
     let remaining = configured.saturating_sub(restarted);
-    remaining <= usize::from(roster.wanted_voters / 2)
+    remaining <= usize::from(membership.wanted_voters / 2)
 }
 
-pub(crate) fn cell_view(state: &State, presence: &Presence) -> CellView {
-    let roster = &state.roster;
-    let failures_tolerated = presence.failures_tolerated(roster);
-    let shown = roster
+pub(crate) fn cell_view(state: &State, failure_detector: &FailureDetector) -> CellView {
+    let membership = &state.membership;
+    let failures_tolerated = failure_detector.failures_tolerated(membership);
+    let shown = membership
         .seats
         .values()
-        .filter(|seat| !roster.retired.contains(&seat.id) || roster.is_held(seat.id));
+        .filter(|seat| !membership.retired.contains(&seat.id) || membership.is_held(seat.id));
     CellView {
-        healthy: presence.cell_is_healthy(roster)
-            && failures_tolerated == roster.voters.len().saturating_sub(1) / 2,
+        healthy: failure_detector.cell_is_healthy(membership)
+            && failures_tolerated == membership.voters.len().saturating_sub(1) / 2,
         failures_tolerated: failures_tolerated as u8,
-        voters: roster.voters.len() as u8,
-        swap_is_open: roster.is_swapping(),
-        seats: shown.map(|seat| seat_view(seat, roster, presence)).collect(),
-        permit: roster.permit.map(|member| roster.members[&member].seat),
+        voters: membership.voters.len() as u8,
+        swap_is_open: membership.is_swapping(),
+        seats: shown.map(|seat| seat_view(seat, membership, failure_detector)).collect(),
+        permit: membership.permit.map(|member| membership.members[&member].seat),
         generation: state.generation,
         level: state.level,
         volumes: state.volumes(),
         volume_limit: state.volume_limit,
         moving: state
-            .shipments
+            .migrations
             .values()
-            .map(|shipment| shipment.consignment.volumes.len() as u64)
+            .map(|migration| migration.consignment.volumes.len() as u64)
             .sum(),
         conflicts: state.imports.conflicts.len() as u64,
         next_order: state.next_order(),
@@ -111,19 +121,22 @@ pub(crate) fn cell_view(state: &State, presence: &Presence) -> CellView {
     }
 }
 
-fn seat_view(seat: &Seat, roster: &Roster, presence: &Presence) -> SeatView {
-    let holders = || [roster.voter_of(seat.id), roster.learner_of(seat.id)].into_iter().flatten();
-    let is_alive = |holder: &&Holder| presence.pulse(holder.peer.member).is_some();
+fn seat_view(seat: &Seat, membership: &Membership, failure_detector: &FailureDetector) -> SeatView {
+    let holders =
+        || [membership.voter_of(seat.id), membership.learner_of(seat.id)].into_iter().flatten();
+    let is_alive = |holder: &&Holder| failure_detector.heartbeat(holder.peer.member).is_some();
     let stranger =
-        || presence.heard().map(|(peer, _)| peer).find(|peer| peer.machine == seat.machine);
+        || failure_detector.heard().map(|(peer, _)| peer).find(|peer| peer.machine == seat.machine);
     let (state, peer) = match (holders().find(is_alive), stranger()) {
-        (Some(holder), _) => (role(holder.peer.member, roster, presence), Some(&holder.peer)),
+        (Some(holder), _) => {
+            (role(holder.peer.member, membership, failure_detector), Some(&holder.peer))
+        }
         (None, Some(stranger)) => (SeatState::Joining, Some(stranger)),
         (None, None) => (SeatState::Down, holders().next().map(|holder| &holder.peer)),
     };
     SeatView {
         seat: seat.clone(),
-        retired: roster.retired.contains(&seat.id),
+        retired: membership.retired.contains(&seat.id),
         state,
         member: peer.map(|peer| peer.member),
         security_version: peer.map(|peer| peer.security_version),

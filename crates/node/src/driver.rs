@@ -119,7 +119,7 @@ impl Driver {
                 self.admin_queue.reply(ticket, reply, &mut self.io_threads)
             }
             Output::Send { to, message } => self.peers.send(to, message),
-            Output::Write { mark, record } => self.disk.write(mark, record),
+            Output::Write { sequence_number, record } => self.disk.write(sequence_number, record),
             Output::Compact(checkpoint) => self.disk.compact(checkpoint),
             Output::ForgetPredecessors => self.disk.forget_predecessors(),
             Output::ForgetLaunches { except } => self.disk.forget_launches(except),
@@ -129,7 +129,9 @@ impl Driver {
                 }
                 self.reporter.log_events(events)
             }
-            Output::Ship { addresses, request } => self.migration_sender.ship(addresses, request),
+            Output::SendMigration { addresses, request } => {
+                self.migration_sender.send_migration(addresses, request)
+            }
             Output::Chartered(card) => self.enter_cell(card)?,
             Output::Activated(activation) => self.io_threads.show_activation(&activation),
             Output::Admitted(secret) => self.serve_programs(&secret),

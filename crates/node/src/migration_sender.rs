@@ -10,7 +10,7 @@ use tallyguard_control::admin_client::ask;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_serve::contain;
 
-/// The core repeats a shipment until it has the receipt, so one that finds no room is dropped.
+/// The core repeats a batch until it has the receipt, so one that finds no room is dropped.
 const MAX_UNDER_WAY: usize = 16;
 const PATIENCE: Duration = Duration::from_secs(1);
 
@@ -24,8 +24,8 @@ impl MigrationSender {
         Self { core, under_way: Arc::default() }
     }
 
-    /// Each shipment has its own thread, so that a cell that is down holds up no other's.
-    pub fn ship(&self, addresses: Vec<String>, request: AdminRequest) {
+    /// Each batch has its own thread, so that a cell that is down holds up no other's.
+    pub fn send_migration(&self, addresses: Vec<String>, request: AdminRequest) {
         if self.under_way.load(Ordering::Relaxed) >= MAX_UNDER_WAY {
             return;
         }

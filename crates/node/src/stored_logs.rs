@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use tallyguard_enclave::Dir;
-use tallyguard_mesh::SealedLog;
+use tallyguard_mesh::ReplayedLog;
 use tallyguard_protocol::cell::CellCard;
 use tallyguard_protocol::founding::{LaterIdentity, LogSummary};
 use tallyguard_protocol::ids::MemberId;
@@ -14,7 +14,7 @@ use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::token::Credentials;
 use tallyguard_protocol::wire::{self, Format, Malformed};
 
-/// Each is a whole state in memory. It covers both halves of a swap of the largest cell.
+/// Each is a whole state in memory. It covers the old and new voters of the largest cell.
 const MAX_LOGS: usize = 16;
 /// Keeps an offer small, whatever files a host makes.
 const MAX_LATER_IDENTITIES: usize = 64;
@@ -23,7 +23,7 @@ const MAX_LATER_IDENTITIES: usize = 64;
 ///
 /// It fails if one is genuine but cannot be understood, because passing over any part of that log
 /// could lose acked writes.
-pub fn read_logs(dir: &Dir, sealing_key: &Secret, cell: &CellCard) -> io::Result<Vec<SealedLog>> {
+pub fn read_logs(dir: &Dir, sealing_key: &Secret, cell: &CellCard) -> io::Result<Vec<ReplayedLog>> {
     let files = |(member, checkpoints)| {
         (member, Files { dir, keys: LogKeys::new(sealing_key, cell, member), checkpoints })
     };
@@ -70,10 +70,10 @@ fn most_useful(summaries: &[LogSummary]) -> BTreeSet<MemberId> {
 
 /// Marks the logs that show their member voting on this machine, so that they can be deleted in
 /// time. Release 0.1 made no marks of its own.
-pub fn claim_own(dir: &Dir, credentials: &Credentials, cell: &CellCard, logs: &[SealedLog]) {
+pub fn claim_own(dir: &Dir, credentials: &Credentials, cell: &CellCard, logs: &[ReplayedLog]) {
     let machine = credentials.identity().machine;
     let owner = Owner::new(&credentials.sealing_key, machine);
-    for LogSummary { reach, halves, seats, .. } in logs.iter().map(SealedLog::summary) {
+    for LogSummary { reach, halves, seats, .. } in logs.iter().map(ReplayedLog::summary) {
         let seat = halves.iter().flatten().find(|voter| voter.member == reach.member);
         if seat.is_some_and(|voter| {
             seats.iter().any(|it| (it.id, it.machine) == (voter.seat, machine))
@@ -99,13 +99,13 @@ struct Files<'a> {
     checkpoints: BTreeSet<u64>,
 }
 
-type Replayed = Result<Option<SealedLog>, Malformed>;
+type Replayed = Result<Option<ReplayedLog>, Malformed>;
 
 impl Files<'_> {
-    fn read(&self, member: MemberId) -> io::Result<Option<SealedLog>> {
-        let read = match self.replay(wire::NODE_LOG, |all| SealedLog::replay(member, all)) {
+    fn read(&self, member: MemberId) -> io::Result<Option<ReplayedLog>> {
+        let read = match self.replay(wire::NODE_LOG, |all| ReplayedLog::replay(member, all)) {
             Err(Malformed::Version { found: 1, expected: wire::NODE_LOG }) => {
-                self.replay(wire::NODE_LOG.at(1), |all| SealedLog::replay_v1(member, all))
+                self.replay(wire::NODE_LOG.at(1), |all| ReplayedLog::replay_v1(member, all))
             }
             read => read,
         };

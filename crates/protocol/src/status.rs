@@ -130,7 +130,7 @@ impl std::fmt::Display for Condition {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CellView {
-    /// Every voter is healthy and no swap is open.
+    /// Every voter is healthy and no change of voters is open.
     pub healthy: bool,
     /// How many voters may stop at once, whichever they are.
     pub failures_tolerated: u8,

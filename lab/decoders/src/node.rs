@@ -132,8 +132,8 @@ static GENUINE_LOG: LazyLock<Snapshot> = LazyLock::new(|| {
         }
     };
     let log = Log::start(dir, keys, owner, tell).unwrap();
-    let appends = (1..=RECORDS).map(|record| Job::Append { mark: record, record });
-    for job in [Job::Replace { mark: 0, record: 0 }].into_iter().chain(appends) {
+    let appends = (1..=RECORDS).map(|record| Job::Append { sequence_number: record, record });
+    for job in [Job::Replace { sequence_number: 0, record: 0 }].into_iter().chain(appends) {
         log.submit(vec![job]);
         synced.recv().unwrap();
     }

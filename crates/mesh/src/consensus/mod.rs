@@ -11,7 +11,7 @@ pub use ready::Retention;
 pub use snapshots::SNAPSHOT_WINDOW;
 
 use crate::message::{RaftMessage, SnapshotAck, SnapshotPart};
-use crate::state::{Body, Change, Entry, Roster, State};
+use crate::state::{Body, Change, Entry, Membership, State};
 use election::Election;
 use raft::eraftpb::{Message, MessageType};
 use raft::{INVALID_ID, RawNode, SnapshotStatus, StateRole};
@@ -28,7 +28,8 @@ pub(crate) const TICK: Duration = Duration::from_millis(10);
 const HEARTBEAT_TICKS: usize = 2;
 /// A follower gives up on a leader that has been silent this long.
 const SILENCE_TICKS: usize = 10;
-/// A leader steps down after this long without a majority's answers, even if it hears their pulses.
+/// A leader steps down after this long without a majority's answers, even if it hears their
+/// heartbeats.
 const QUORUM_TICKS: usize = 100;
 /// A leader proposes nothing during a handover, so it gives up on a slow one.
 const HANDOVER_TICKS: usize = 15;
@@ -115,7 +116,7 @@ impl Consensus {
     pub fn receive(&mut self, from: MemberId, message: RaftMessage) {
         let Some(message) = message.into_raft() else { return };
         match message.msg_type {
-            _ if self.unsynced.is_choked() => {}
+            _ if self.unsynced.has_backpressure() => {}
             MessageType::MsgAppend if self.unsynced.is_full() => {}
             MessageType::MsgTimeoutNow if !self.may_campaign() => {}
             _ => self.step(from, message),
@@ -213,7 +214,7 @@ impl Consensus {
     fn may_campaign(&self) -> bool {
         let log = &self.node.raft.raft_log;
         self.node.raft.promotable()
-            && !self.unsynced.is_choked()
+            && !self.unsynced.has_backpressure()
             && self.node.snap().is_none()
             && log.applied + 1 >= log.first_index()
     }
@@ -250,8 +251,8 @@ impl Consensus {
     }
 
     /// The caller has checked [`Self::can_change_members`].
-    pub fn propose_change(&mut self, change: Change, roster: &Roster) {
-        let conf = conf_change(&change, roster);
+    pub fn propose_change(&mut self, change: Change, membership: &Membership) {
+        let conf = conf_change(&change, membership);
         self.node
             .propose_conf_change(wire::LOG_ENTRY.encode(&Body::Change(change)), conf)
             .expect("a leader takes proposals");
@@ -274,15 +275,16 @@ impl Consensus {
         self.node.store().from(index).next().cloned()
     }
 
-    /// Tells the library of a committed change, before `roster` has it.
-    pub fn change_members(&mut self, change: &Change, roster: &Roster) {
+    /// Tells the library of a committed change, before `membership` has it.
+    pub fn change_members(&mut self, change: &Change, membership: &Membership) {
         self.node
-            .apply_conf_change(&conf_change(change, roster))
-            .expect("the roster mirrors the configuration");
+            .apply_conf_change(&conf_change(change, membership))
+            .expect("the membership mirrors the configuration");
         if self.leads() {
-            // Until followers hear that a swap has ended, they need the old half to elect anyone.
+            // Until followers hear that a change of voters has ended, they need the old voters to
+            // elect anyone.
             self.node.raft.bcast_append();
-            // Elected in mid-swap, we may have just committed our own removal.
+            // If elected during a change of voters, we may have just committed our own removal.
             if !self.node.raft.promotable() {
                 self.step_down();
             }

@@ -9,7 +9,7 @@ use crate::message::Message as Outgoing;
 use crate::message::RaftMessage;
 use crate::output::Output;
 use crate::quorum::Tips;
-use crate::state::{Entry, Ledger, State, Tip};
+use crate::state::{Entry, State, StateMachine, Tip};
 use raft::eraftpb::{Message, MessageType};
 use raft::{ProgressState, SnapshotStatus};
 use std::sync::Arc;
@@ -53,17 +53,17 @@ fn checkpoint_weight(state: &State, tips: &Tips) -> usize {
 }
 
 impl Consensus {
-    pub fn synced(&mut self, mark: u64) {
-        self.unsynced.synced(mark);
+    pub fn synced(&mut self, sequence_number: u64) {
+        self.unsynced.synced(sequence_number);
     }
 
-    pub fn synced_mark(&self) -> u64 {
+    pub fn synced_sequence_number(&self) -> u64 {
         self.unsynced.marks().1
     }
 
     /// Whether so much waits for the disk that the member must take on no more.
     pub fn disk_is_backed_up(&self) -> bool {
-        self.unsynced.is_full() || self.unsynced.is_choked()
+        self.unsynced.is_full() || self.unsynced.has_backpressure()
     }
 
     pub fn is_synced(&self) -> bool {
@@ -74,17 +74,17 @@ impl Consensus {
         self.unsynced.is_stalled(now)
     }
 
-    /// Issues all pending writes and messages. A snapshot from the leader replaces `ledger`.
+    /// Issues all pending writes and messages. A snapshot from the leader replaces `state_machine`.
     pub fn flush<T>(
         &mut self,
-        ledger: &mut Ledger,
+        state_machine: &mut StateMachine,
         tips: &Tips,
         now: Duration,
         out: &mut Vec<Output<T>>,
     ) {
         loop {
             if self.node.has_ready() {
-                self.take_ready(ledger, tips, now, out);
+                self.take_ready(state_machine, tips, now, out);
             }
             if Bug::AckBeforeMajoritySync.is_planted() {
                 self.unsynced.synced(u64::MAX);
@@ -95,7 +95,7 @@ impl Consensus {
             release
                 .messages
                 .into_iter()
-                .for_each(|message| self.send(message, ledger.state(), out));
+                .for_each(|message| self.send(message, state_machine.state(), out));
         }
         self.send_snapshot_parts(out);
         let applied = self.node.store().applied.min(self.node.raft.raft_log.persisted);
@@ -106,17 +106,18 @@ impl Consensus {
 
     fn take_ready<T>(
         &mut self,
-        ledger: &mut Ledger,
+        state_machine: &mut StateMachine,
         tips: &Tips,
         now: Duration,
         out: &mut Vec<Output<T>>,
     ) {
         let mut ready = self.node.ready();
         if !ready.snapshot().is_empty() {
-            *ledger =
-                Ledger::new(*self.restored.take().expect("an accepted snapshot has its state"));
-            *self.node.mut_store() = Store::new(ledger.state());
-            self.write_checkpoint(ledger.state(), tips, false, now, out);
+            *state_machine = StateMachine::new(
+                *self.restored.take().expect("an accepted snapshot has its state"),
+            );
+            *self.node.mut_store() = Store::new(state_machine.state());
+            self.write_checkpoint(state_machine.state(), tips, false, now, out);
         }
         // Only a leader has messages that need not wait. They go first, to overlap its own sync.
         let immediate = ready.take_messages();
@@ -133,7 +134,7 @@ impl Consensus {
         immediate
             .into_iter()
             .chain(heartbeats)
-            .for_each(|message| self.send(message, ledger.state(), out));
+            .for_each(|message| self.send(message, state_machine.state(), out));
         if !entries.is_empty() {
             self.write_entries(entries, now, out);
         }
@@ -172,7 +173,8 @@ impl Consensus {
         self.unsynced.write(Content::Append { entries, committed }, weight, 0, now, out);
     }
 
-    /// Logs advances that this member has accepted, and returns the mark that its vote waits for.
+    /// Logs advances that this member has accepted, and returns the sequence number that its vote
+    /// waits for.
     pub fn write_tips<T>(
         &mut self,
         tips: Arc<Vec<(VolumeId, Tip)>>,
@@ -198,7 +200,7 @@ impl Consensus {
         );
     }
 
-    /// Writes everything that this member holds, in a record that later marks wait for.
+    /// Writes everything that this member holds, in a record that later sequence numbers wait for.
     pub fn write_checkpoint<T>(
         &mut self,
         state: &State,

@@ -24,7 +24,7 @@ impl Store {
         let hard_state =
             HardState { term: state.term.max(1), commit: state.index, ..Default::default() };
         Self {
-            initial: RaftState::new(hard_state, conf_state(&state.roster)),
+            initial: RaftState::new(hard_state, conf_state(&state.membership)),
             base: (state.index, state.term),
             entries: VecDeque::new(),
             weight: 0,

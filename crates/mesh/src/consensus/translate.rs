@@ -1,7 +1,7 @@
 //! Between our types and the Raft library's, so that no peer's bytes reach its protobuf parser.
 
 use crate::message::RaftMessage;
-use crate::state::{Change, Entry, Roster, State};
+use crate::state::{Change, Entry, Membership, State};
 use raft::eraftpb::{
     self, ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState,
     EntryType, MessageType,
@@ -81,11 +81,11 @@ pub(super) fn entry_into_raft(entry: Entry) -> eraftpb::Entry {
     }
 }
 
-pub(super) fn conf_state(roster: &Roster) -> ConfState {
+pub(super) fn conf_state(membership: &Membership) -> ConfState {
     ConfState {
-        voters: roster.voters.iter().copied().map(raft_id).collect(),
-        voters_outgoing: roster.outgoing.iter().copied().map(raft_id).collect(),
-        learners: roster.learners().map(|holder| raft_id(holder.peer.member)).collect(),
+        voters: membership.voters.iter().copied().map(raft_id).collect(),
+        voters_outgoing: membership.outgoing.iter().copied().map(raft_id).collect(),
+        learners: membership.learners().map(|holder| raft_id(holder.peer.member)).collect(),
         ..Default::default()
     }
 }
@@ -96,12 +96,12 @@ pub(super) fn snapshot_message(term: u64, state: &State) -> eraftpb::Message {
         eraftpb::Message { msg_type: MessageType::MsgSnapshot, term, ..Default::default() };
     let metadata = message.mut_snapshot().mut_metadata();
     (metadata.index, metadata.term) = (state.index, state.term);
-    metadata.set_conf_state(conf_state(&state.roster));
+    metadata.set_conf_state(conf_state(&state.membership));
     message
 }
 
 /// What `change` does to the configuration of `before`.
-pub(super) fn conf_change(change: &Change, before: &Roster) -> ConfChangeV2 {
+pub(super) fn conf_change(change: &Change, before: &Membership) -> ConfChangeV2 {
     let step = |change_type, &member: &MemberId| ConfChangeSingle {
         change_type,
         node_id: raft_id(member),
@@ -113,8 +113,9 @@ pub(super) fn conf_change(change: &Change, before: &Roster) -> ConfChangeV2 {
             conf.changes.push(step(ConfChangeType::AddLearnerNode, &peer.member))
         }
         Change::Evict(member) => conf.changes.push(step(ConfChangeType::RemoveNode, member)),
-        Change::BeginSwap(voters) => {
-            // The library's automatic leave can be lost with a leader, so we end swaps ourselves.
+        Change::EnterJoint(voters) => {
+            // The library's automatic leave can be lost with a leader, so we end changes of voters
+            // ourselves.
             conf.transition = ConfChangeTransition::Explicit;
             let added = voters
                 .difference(&before.voters)
@@ -125,7 +126,7 @@ pub(super) fn conf_change(change: &Change, before: &Roster) -> ConfChangeV2 {
                 .map(|member| step(ConfChangeType::RemoveNode, member));
             conf.changes = added.chain(removed).collect();
         }
-        Change::EndSwap => {}
+        Change::LeaveJoint => {}
     }
     conf
 }

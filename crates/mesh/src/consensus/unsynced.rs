@@ -25,7 +25,7 @@ pub(super) struct Release {
 }
 
 struct Write {
-    mark: u64,
+    sequence_number: u64,
     since: Duration,
     weight: usize,
     release: Release,
@@ -51,8 +51,8 @@ impl Unsynced {
         self.issued += 1;
         self.weight += weight;
         let release = Release { settled, ..Release::default() };
-        self.writes.push_back(Write { mark: self.issued, since: now, weight, release });
-        out.push(Output::Write { mark: self.issued, record: LogRecord(content) });
+        self.writes.push_back(Write { sequence_number: self.issued, since: now, weight, release });
+        out.push(Output::Write { sequence_number: self.issued, record: LogRecord(content) });
     }
 
     /// Holds a `Ready` and its messages behind every write so far, if any is outstanding.
@@ -60,20 +60,20 @@ impl Unsynced {
         let weight = size_of::<Write>() + size_of_val(messages.as_slice());
         let release = Release { ready, settled: 0, messages };
         self.weight += weight;
-        self.writes.push_back(Write { mark: self.issued, since: now, weight, release });
+        self.writes.push_back(Write { sequence_number: self.issued, since: now, weight, release });
     }
 
-    pub fn synced(&mut self, mark: u64) {
-        self.synced = self.synced.max(mark.min(self.issued));
+    pub fn synced(&mut self, sequence_number: u64) {
+        self.synced = self.synced.max(sequence_number.min(self.issued));
     }
 
-    /// The marks of the last write, and of the last that is synced.
+    /// The sequence numbers of the last write, and of the last that is synced.
     pub fn marks(&self) -> (u64, u64) {
         (self.issued, self.synced)
     }
 
     pub fn next_release(&mut self) -> Option<Release> {
-        let write = self.writes.pop_front_if(|write| write.mark <= self.synced)?;
+        let write = self.writes.pop_front_if(|write| write.sequence_number <= self.synced)?;
         self.weight -= write.weight;
         Some(write.release)
     }
@@ -87,7 +87,7 @@ impl Unsynced {
     }
 
     /// Even a heartbeat leaves a trace until the next sync, so a dead disk must end those too.
-    pub fn is_choked(&self) -> bool {
+    pub fn has_backpressure(&self) -> bool {
         self.writes.len() >= MAX_WAITING
     }
 

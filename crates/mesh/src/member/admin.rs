@@ -1,9 +1,9 @@
 //! A member's handling of orders, imports, inspections and reviews. Each goes through the log.
 
 use super::Member;
-use crate::courier::signed_for;
-use crate::petitions::Owed;
-use crate::presence::Presence;
+use crate::admin_proposals::PendingReply;
+use crate::failure_detector::FailureDetector;
+use crate::migration_scheduler::signed_for;
 use crate::quorum::Waiter;
 use crate::state::{Body, Vetted};
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use tallyguard_protocol::status::Condition;
 use tallyguard_protocol::transfer::{Consignment, FromCell};
 
 /// A request for the leader's log.
-pub(crate) enum Petition {
+pub(crate) enum AdminProposal {
     Inspect { volume: VolumeId, nonce: Hash },
     Review { nonce: Hash },
     Activate(Box<SignedActivation>),
@@ -27,19 +27,19 @@ pub(crate) enum Petition {
 
 impl<T> Member<T> {
     /// Returns the reply if it is known at once. Otherwise it follows the entry.
-    pub fn petition(
+    pub fn admin_proposal(
         &mut self,
-        petition: Petition,
+        admin_proposal: AdminProposal,
         ticket: u64,
-        presence: &Presence,
+        failure_detector: &FailureDetector,
     ) -> Option<AdminReply> {
-        if !self.petitions.has_room(&self.consensus) || self.halted {
+        if !self.admin_proposals.has_room(&self.consensus) || self.halted {
             return Some(AdminReply::NotLeader);
         }
-        let needs_activation = match &petition {
-            Petition::Activate(_) | Petition::Review { .. } => false,
+        let needs_activation = match &admin_proposal {
+            AdminProposal::Activate(_) | AdminProposal::Review { .. } => false,
             // A new cell gets the fleet's floors before it serves anyone, but signs for none.
-            Petition::Order(order) => !order.unverified().action.raises_a_floor(),
+            AdminProposal::Order(order) => !order.unverified().action.raises_a_floor(),
             _ => true,
         };
         if needs_activation
@@ -52,19 +52,19 @@ impl<T> Member<T> {
                 false => AdminReply::NotLeader,
             });
         }
-        let receipt = |(body, subject)| (body, Owed::Receipt { subject });
-        let vetted = match petition {
-            Petition::Inspect { .. } if !self.serves => return Some(AdminReply::NotLeader),
-            Petition::Inspect { volume, nonce } => {
+        let receipt = |(body, subject)| (body, PendingReply::Receipt { subject });
+        let vetted = match admin_proposal {
+            AdminProposal::Inspect { .. } if !self.serves => return Some(AdminReply::NotLeader),
+            AdminProposal::Inspect { volume, nonce } => {
                 self.coordinate(Waiter::Inspector { volume, nonce, ticket });
                 return None;
             }
-            Petition::Review { nonce } => Ok((Body::Empty, Owed::Review { nonce })),
-            Petition::Activate(order) => self.vet_activation(order).map(receipt),
-            Petition::Order(order) => self
-                .vet_order(&order, presence)
-                .map(|(body, subject)| (body, Owed::OrderReceipt { subject })),
-            Petition::Import(consignment) => match self.vet_import(&consignment) {
+            AdminProposal::Review { nonce } => Ok((Body::Empty, PendingReply::Review { nonce })),
+            AdminProposal::Activate(order) => self.vet_activation(order).map(receipt),
+            AdminProposal::Order(order) => self
+                .vet_order(&order, failure_detector)
+                .map(|(body, subject)| (body, PendingReply::OrderReceipt { subject })),
+            AdminProposal::Import(consignment) => match self.vet_import(&consignment) {
                 Ok(vetted) => Ok(receipt(vetted)),
                 Err(refusal) => return Some(AdminReply::Refused(refusal)),
             },
@@ -74,7 +74,9 @@ impl<T> Member<T> {
                 let why = "the cell cannot do that yet; upgrade every node, spares too";
                 return Some(AdminReply::Refused(why.into()));
             }
-            Ok((body, owed)) => self.petitions.propose(&mut self.consensus, &body, ticket, owed),
+            Ok((body, pending_reply)) => {
+                self.admin_proposals.propose(&mut self.consensus, &body, ticket, pending_reply)
+            }
             Err(untrusted) => return Some(AdminReply::Refused(untrusted.to_string())),
         }
         None
@@ -91,7 +93,7 @@ impl<T> Member<T> {
     fn vet_order(
         &self,
         signed: &SignedOrder,
-        presence: &Presence,
+        failure_detector: &FailureDetector,
     ) -> Result<(Body, Hash), Untrusted> {
         let order = signed.verify(self.cell.authority())?;
         if order.cell != self.cell.card().id() {
@@ -100,12 +102,12 @@ impl<T> Member<T> {
         if let Some((_, to)) = order.action.as_move() {
             self.cell.authority().verify(&to.card)?;
         }
-        let roster = &self.state().roster;
+        let membership = &self.state().membership;
         let healthy = match order.action {
-            Action::RevokeMachine(machine) => roster.has_majority(|voter| {
-                roster.machine_of(voter) != machine && presence.is_healthy(voter)
+            Action::RevokeMachine(machine) => membership.has_majority(|voter| {
+                membership.machine_of(voter) != machine && failure_detector.is_healthy(voter)
             }),
-            _ => presence.cell_is_healthy(roster),
+            _ => failure_detector.cell_is_healthy(membership),
         };
         let given_to = self.cell.charter.card.clone();
         let vetted = Vetted { signed: signed.clone(), given_to, healthy };
@@ -116,7 +118,7 @@ impl<T> Member<T> {
     fn vet_import(&self, signed: &FromCell<Consignment>) -> Result<(Body, Hash), String> {
         let import = signed.verify_import(self.cell.authority(), self.cell.card());
         let import = import.map_err(|bad| bad.to_string())?;
-        match self.ledger.certain_refusal(&import) {
+        match self.state_machine.certain_refusal(&import) {
             Some(refusal) => Err(refusal.to_string()),
             None => Ok((Body::Import(Box::new(import)), signed.statement.unverified().hash())),
         }
@@ -125,7 +127,7 @@ impl<T> Member<T> {
     pub fn delivered(&mut self, receipt: &FromCell<Receipt>) {
         if self.consensus.can_propose()
             && !self.halted
-            && let Some(sequence) = signed_for(receipt, self.ledger.state(), &self.cell)
+            && let Some(sequence) = signed_for(receipt, self.state_machine.state(), &self.cell)
         {
             self.consensus.propose(&Body::Delivered(sequence));
         }

@@ -3,18 +3,18 @@
 mod admin;
 mod serving;
 
-pub(crate) use admin::Petition;
+pub(crate) use admin::AdminProposal;
 
+use crate::admin_proposals::AdminProposals;
 use crate::cell::Cell;
 use crate::consensus::{Consensus, Retention, TICK};
-use crate::courier::Courier;
+use crate::failure_detector::{FailureDetector, Heartbeat};
 use crate::message::Message;
+use crate::migration_scheduler::MigrationScheduler;
 use crate::output::Output;
-use crate::petitions::Petitions;
-use crate::presence::{Presence, Pulse};
 use crate::quorum::{Coordinator, Effect, Tips, Vote};
-use crate::state::{Body, Ledger, State};
-use crate::steward::{Step, Steward};
+use crate::reconciler::{Reconciler, Step};
+use crate::state::{Body, State, StateMachine};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tallyguard_protocol::ids::{Hash, MemberId};
@@ -28,9 +28,9 @@ pub(crate) struct Member<T> {
     pub admitted: u64,
     pub cell: Cell,
     pub consensus: Consensus,
-    ledger: Ledger,
+    state_machine: StateMachine,
     tips: Tips,
-    /// Each with the mark that it waits for, and its coordinator.
+    /// Each with the sequence number that it waits for, and its coordinator.
     unsynced_votes: VecDeque<(u64, Duration, MemberId, Vote)>,
     pub coordinator: Coordinator<T>,
     effects: Vec<Effect<T>>,
@@ -39,8 +39,8 @@ pub(crate) struct Member<T> {
     situation: (Option<MemberId>, u64, u64),
     /// The term and number of each voter's last submission that this node proposed.
     last_proposed: BTreeMap<MemberId, (u64, u64)>,
-    petitions: Petitions,
-    courier: Courier,
+    admin_proposals: AdminProposals,
+    migration_scheduler: MigrationScheduler,
     next_tick: Duration,
     announced: bool,
     /// The serial of the key whose activation was last put out.
@@ -71,7 +71,7 @@ impl<T> Member<T> {
             admitted,
             cell,
             consensus,
-            ledger: Ledger::new(state),
+            state_machine: StateMachine::new(state),
             tips: Tips::default(),
             unsynced_votes: VecDeque::new(),
             coordinator: Coordinator::new(me),
@@ -79,8 +79,8 @@ impl<T> Member<T> {
             serves: false,
             situation: (None, 0, 0),
             last_proposed: BTreeMap::new(),
-            petitions: Petitions::default(),
-            courier: Courier::default(),
+            admin_proposals: AdminProposals::default(),
+            migration_scheduler: MigrationScheduler::default(),
             next_tick: now,
             announced: false,
             shown_activation: None,
@@ -91,7 +91,7 @@ impl<T> Member<T> {
     }
 
     pub fn state(&self) -> &State {
-        self.ledger.state()
+        self.state_machine.state()
     }
 
     pub fn notice(&self) -> Notice {
@@ -99,8 +99,8 @@ impl<T> Member<T> {
         Notice { greets: self.announced && !self.halted, serves: self.serves, term }
     }
 
-    pub fn pulse(&self, now: Duration) -> Pulse {
-        Pulse {
+    pub fn heartbeat(&self, now: Duration) -> Heartbeat {
+        Heartbeat {
             badge: Some(self.badge),
             admitted: self.admitted,
             leader: self.consensus.leader(),
@@ -108,35 +108,35 @@ impl<T> Member<T> {
             settled: self.consensus.settled(),
             syncing: !self.disk_has_failed && !self.consensus.disk_is_stalled(now) && !self.halted,
             cell_level: self.state().level,
-            ..Pulse::default()
+            ..Heartbeat::default()
         }
     }
 
     /// Checks the sender's badge, and tells it if it has been admitted or replaced.
-    pub fn hear_pulse(
+    pub fn hear_heartbeat(
         &mut self,
         from: MemberId,
-        pulse: Pulse,
-        presence: &mut Presence,
+        heartbeat: Heartbeat,
+        failure_detector: &mut FailureDetector,
     ) -> Option<Message> {
-        let contact = presence.hear(from, pulse)?;
-        if !contact.is_insider && pulse.badge == Some(self.cell.secret.badge(from)) {
+        let contact = failure_detector.hear(from, heartbeat)?;
+        if !contact.is_insider && heartbeat.badge == Some(self.cell.secret.badge(from)) {
             contact.is_insider = true;
             self.consensus.met_member();
             self.coordinator.resend_now();
         }
-        if pulse.leader.is_none() {
+        if heartbeat.leader.is_none() {
             self.consensus.forget_leader(from);
         }
-        let state = self.ledger.state();
-        match state.roster.members.get(&from) {
-            _ if pulse.badge.is_none() && pulse.level < state.level => None,
-            Some(holder) if pulse.badge.is_none() && state.floors.admit(&contact.peer) => {
+        let state = self.state_machine.state();
+        match state.membership.members.get(&from) {
+            _ if heartbeat.badge.is_none() && heartbeat.level < state.level => None,
+            Some(holder) if heartbeat.badge.is_none() && state.floors.admit(&contact.peer) => {
                 Some(Message::Admit { secret: self.cell.secret.clone(), index: holder.admitted })
             }
-            None if contact.is_insider && pulse.admitted <= state.index => presence
-                .swap_is_complete(&state.roster)
-                .then_some(Message::Dismiss { admitted: pulse.admitted }),
+            None if contact.is_insider && heartbeat.admitted <= state.index => failure_detector
+                .voter_change_is_complete(&state.membership)
+                .then_some(Message::Dismiss { admitted: heartbeat.admitted }),
             _ => None,
         }
     }
@@ -144,17 +144,18 @@ impl<T> Member<T> {
     pub fn poll(
         &mut self,
         now: Duration,
-        presence: &mut Presence,
+        failure_detector: &mut FailureDetector,
         retention: Retention,
         out: &mut Vec<Output<T>>,
     ) {
-        self.apply_committed(now, presence, out);
-        self.petitions.abandon_unless(self.consensus.leads().then(|| self.consensus.term()), out);
+        self.apply_committed(now, failure_detector, out);
+        self.admin_proposals
+            .abandon_unless(self.consensus.leads().then(|| self.consensus.term()), out);
         if !self.announced && !self.state().is_blank() {
             self.announced = true;
             out.push(Output::Admitted(self.cell.secret.clone()));
         }
-        if let Some(activation) = self.ledger.state().activation()
+        if let Some(activation) = self.state_machine.state().activation()
             && self.shown_activation < Some(activation.signer_serial())
         {
             self.shown_activation = Some(activation.signer_serial());
@@ -163,27 +164,32 @@ impl<T> Member<T> {
         if now >= self.next_tick {
             self.next_tick = (self.next_tick + TICK).max(now);
             self.consensus.tick();
-            self.do_chores(now, presence, out);
-            self.review_service(presence);
+            self.do_chores(now, failure_detector, out);
+            self.review_service(failure_detector);
             // The leader goes first, so that the others mostly find their tips folded.
             let idle = retention.idle_tip * if self.consensus.leads() { 1 } else { 2 };
-            self.coordinator.sweep(&self.ledger, &mut self.tips, now, idle);
-            let is_linked = |member| presence.is_linked(member);
-            self.consensus.trim(self.ledger.state(), &self.tips, retention, is_linked, out);
+            self.coordinator.sweep(&self.state_machine, &mut self.tips, now, idle);
+            let is_linked = |member| failure_detector.is_linked(member);
+            self.consensus.trim(self.state_machine.state(), &self.tips, retention, is_linked, out);
         }
-        let roster = &self.ledger.state().roster;
+        let membership = &self.state_machine.state().membership;
         self.consensus.watch_leader(now, |consensus| {
             let could_win = |&&voter: &&MemberId| {
-                presence.is_linked(voter) && Some(voter) != consensus.last_leader()
+                failure_detector.is_linked(voter) && Some(voter) != consensus.last_leader()
             };
-            roster.voters.range(..self.me).filter(could_win).count() as u32
+            membership.voters.range(..self.me).filter(could_win).count() as u32
         });
         let is_active = self.state().is_active() || Bug::ExportBeforeActivation.is_planted();
         if self.consensus.leads() && is_active {
-            self.courier.ship(self.ledger.state(), &self.cell, now, out);
+            self.migration_scheduler.send_migration(
+                self.state_machine.state(),
+                &self.cell,
+                now,
+                out,
+            );
         }
         self.serve(now, out);
-        self.apply_committed(now, presence, out);
+        self.apply_committed(now, failure_detector, out);
     }
 
     /// When [`Self::poll`] next has something to do without new input.
@@ -196,75 +202,106 @@ impl<T> Member<T> {
         self.coordinator.next_round().is_some()
     }
 
-    fn apply_committed(&mut self, now: Duration, presence: &Presence, out: &mut Vec<Output<T>>) {
-        self.consensus.flush(&mut self.ledger, &self.tips, now, out);
+    fn apply_committed(
+        &mut self,
+        now: Duration,
+        failure_detector: &FailureDetector,
+        out: &mut Vec<Output<T>>,
+    ) {
+        self.consensus.flush(&mut self.state_machine, &self.tips, now, out);
         while let Some(entry) = self.consensus.next_committed() {
             let body = entry.body().expect("entries are checked when they arrive");
             if let Body::Change(change) = &body {
-                self.consensus.change_members(change, &self.ledger.state().roster);
+                self.consensus.change_members(change, &self.state_machine.state().membership);
                 self.consensus.write_settlement(entry.index, now, out);
             }
-            let outcome = self.ledger.apply(&entry, &body);
-            let events = self.ledger.take_new_events();
+            let outcome = self.state_machine.apply(&entry, &body);
+            let events = self.state_machine.take_new_events();
             if !events.is_empty() {
                 let reported_here = matches!(&body, Body::Submission(it) if it.member == self.me);
                 out.push(Output::Events { events, reported_here });
             }
-            self.petitions.applied(&entry, outcome, self.ledger.state(), &self.cell, presence, out);
-            self.consensus.flush(&mut self.ledger, &self.tips, now, out);
+            self.admin_proposals.applied(
+                &entry,
+                outcome,
+                self.state_machine.state(),
+                &self.cell,
+                failure_detector,
+                out,
+            );
+            self.consensus.flush(&mut self.state_machine, &self.tips, now, out);
         }
-        if let Some(mine) = self.state().roster.members.get(&self.me) {
+        if let Some(mine) = self.state().membership.members.get(&self.me) {
             self.admitted = self.admitted.max(mine.admitted);
         }
     }
 
-    fn do_chores(&mut self, now: Duration, presence: &mut Presence, out: &mut Vec<Output<T>>) {
-        let state = self.ledger.state();
-        presence.review(now, self.pulse(now), &state.roster);
-        if !self.forgot_predecessors && self.has_succeeded_them(presence) {
+    fn do_chores(
+        &mut self,
+        now: Duration,
+        failure_detector: &mut FailureDetector,
+        out: &mut Vec<Output<T>>,
+    ) {
+        let state = self.state_machine.state();
+        failure_detector.review(now, self.heartbeat(now), &state.membership);
+        if !self.forgot_predecessors && self.has_succeeded_them(failure_detector) {
             self.forgot_predecessors = true;
             out.push(Output::ForgetPredecessors);
         }
-        if self.consensus.leads() && !presence.hears_majority(&state.roster) {
+        if self.consensus.leads() && !failure_detector.hears_majority(&state.membership) {
             // Our heartbeats may still get out, and would keep the others from electing anyone.
             self.consensus.step_down();
         }
         if self.consensus.leads() {
-            match (Steward { me: self.me, state, presence, consensus: &self.consensus }).next_step()
+            match (Reconciler { me: self.me, state, failure_detector, consensus: &self.consensus })
+                .next_step()
             {
-                Some(Step::Change(change)) => self.consensus.propose_change(change, &state.roster),
+                Some(Step::Change(change)) => {
+                    self.consensus.propose_change(change, &state.membership)
+                }
                 Some(Step::RaiseLevel(level)) => self.consensus.propose_level(level),
-                Some(Step::HandOver(heir)) => self.consensus.hand_over(heir),
+                Some(Step::HandOver(transferee)) => self.consensus.hand_over(transferee),
                 None => {}
             }
         }
     }
 
     /// Whether this identity has been activated, and our log now stands for our seat.
-    fn has_succeeded_them(&self, presence: &Presence) -> bool {
-        let roster = &self.state().roster;
-        let Some(mine) = roster.members.get(&self.me) else { return false };
+    fn has_succeeded_them(&self, failure_detector: &FailureDetector) -> bool {
+        let membership = &self.state().membership;
+        let Some(mine) = membership.members.get(&self.me) else { return false };
         (self.state().is_active() || Bug::ForgetBeforeActivation.is_planted())
-            && self.consensus.settled() >= roster.changed
-            && roster.members.values().all(|other| other.seat != mine.seat || other == mine)
-            && presence.swap_is_complete(roster)
+            && self.consensus.settled() >= membership.changed
+            && membership.members.values().all(|other| other.seat != mine.seat || other == mine)
+            && failure_detector.voter_change_is_complete(membership)
     }
 
     /// Stops taking part, and writes out memory for a recovery to read.
-    pub fn halt(&mut self, now: Duration, presence: &Presence, out: &mut Vec<Output<T>>) {
-        self.apply_committed(now, presence, out);
-        self.petitions.abandon_unless(None, out);
+    pub fn halt(
+        &mut self,
+        now: Duration,
+        failure_detector: &FailureDetector,
+        out: &mut Vec<Output<T>>,
+    ) {
+        self.apply_committed(now, failure_detector, out);
+        self.admin_proposals.abandon_unless(None, out);
         if !std::mem::replace(&mut self.halted, true) {
             self.write_checkpoint(now, out);
         }
-        self.review_service(presence);
+        self.review_service(failure_detector);
         self.carry_out_effects(now, out);
     }
 
     /// Writes all that this member holds, in a record that stands for every earlier one.
     pub fn write_checkpoint(&mut self, now: Duration, out: &mut Vec<Output<T>>) {
         if !self.state().is_blank() {
-            self.consensus.write_checkpoint(self.ledger.state(), &self.tips, self.halted, now, out);
+            self.consensus.write_checkpoint(
+                self.state_machine.state(),
+                &self.tips,
+                self.halted,
+                now,
+                out,
+            );
         }
     }
 }

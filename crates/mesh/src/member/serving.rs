@@ -1,9 +1,9 @@
 //! A member's part in rounds, as the coordinator of its own and as a voter in everyone's.
 
 use super::Member;
+use crate::failure_detector::FailureDetector;
 use crate::message::Message;
 use crate::output::Output;
-use crate::presence::Presence;
 use crate::quorum::{Accepted, Effect, Round, Vote, Waiter, accept};
 use crate::state::{Body, Row, Submission};
 use std::sync::Arc;
@@ -28,7 +28,7 @@ impl<T> Member<T> {
     }
 
     pub(super) fn coordinate(&mut self, waiter: Waiter<T>) {
-        self.coordinator.take(waiter, &self.ledger, &self.tips, &mut self.effects);
+        self.coordinator.take(waiter, &self.state_machine, &self.tips, &mut self.effects);
     }
 
     /// Votes in a round. A round that finds no room is ignored, and its coordinator asks again.
@@ -37,11 +37,11 @@ impl<T> Member<T> {
         if self.state().is_blank() || self.consensus.disk_is_backed_up() {
             return;
         }
-        match accept(round, &self.ledger, &mut self.tips, now) {
+        match accept(round, &self.state_machine, &mut self.tips, now) {
             Accepted { vote, to_sync: None } => self.send_vote(from, vote, out),
             Accepted { vote, to_sync: Some(tips) } => {
-                let mark = self.consensus.write_tips(tips, now, out);
-                self.unsynced_votes.push_back((mark, now, from, vote));
+                let sequence_number = self.consensus.write_tips(tips, now, out);
+                self.unsynced_votes.push_back((sequence_number, now, from, vote));
             }
         }
     }
@@ -49,7 +49,7 @@ impl<T> Member<T> {
     /// Proposes a voter's submission, if this node leads. The voter repeats what comes to nothing.
     pub fn propose_submission(&mut self, submission: Arc<Submission>) {
         let this = (self.consensus.term(), submission.progress.submitted);
-        let members = &self.ledger.state().roster.members;
+        let members = &self.state_machine.state().membership.members;
         self.last_proposed.retain(|member, _| members.contains_key(member));
         if self.consensus.can_propose()
             && self.last_proposed.insert(submission.member, this) != Some(this)
@@ -59,12 +59,12 @@ impl<T> Member<T> {
     }
 
     /// Takes requests only while it could get them answered, so that relays go elsewhere otherwise.
-    pub(super) fn review_service(&mut self, presence: &Presence) {
-        let state = self.ledger.state();
+    pub(super) fn review_service(&mut self, failure_detector: &FailureDetector) {
+        let state = self.state_machine.state();
         let serves = !self.halted
             && state.is_active()
-            && state.roster.votes(self.me)
-            && presence.hears_majority(&state.roster)
+            && state.membership.votes(self.me)
+            && failure_detector.hears_majority(&state.membership)
             && !self.consensus.disk_is_backed_up();
         if std::mem::replace(&mut self.serves, serves) && !serves {
             self.coordinator.abandon_all(&mut self.effects);
@@ -73,19 +73,19 @@ impl<T> Member<T> {
 
     /// Sends the votes that the disk now stands behind, and moves every request on.
     pub(super) fn serve(&mut self, now: Duration, out: &mut Vec<Output<T>>) {
-        let synced = self.consensus.synced_mark();
+        let synced = self.consensus.synced_sequence_number();
         while let Some((_, since, to, vote)) =
             self.unsynced_votes.pop_front_if(|held| held.0 <= synced)
         {
             self.send_vote(to, Vote { sync: (now - since).into(), ..vote }, out);
         }
-        let state = self.ledger.state();
+        let state = self.state_machine.state();
         let situation = (self.consensus.leader(), self.consensus.term(), state.rules.index);
         if std::mem::replace(&mut self.situation, situation) != situation {
             self.coordinator.resend_now();
         }
-        if state.roster.votes(self.me) {
-            self.coordinator.poll(&self.ledger, &self.tips, now, &mut self.effects);
+        if state.membership.votes(self.me) {
+            self.coordinator.poll(&self.state_machine, &self.tips, now, &mut self.effects);
         }
         self.carry_out_effects(now, out);
     }

@@ -1,9 +1,9 @@
-//! The cells' entries, and the real ledger that each prefix of a log builds.
+//! The cells' entries, and the real state machine that each prefix of a log builds.
 
 use super::interned::{Id, Interned};
 use super::scenario::{Event, Node, Scenario};
 use crate::cell::Cell;
-use crate::state::{Body, Change, Entry, Ledger, Peer, Progress, State, Submission, Vetted};
+use crate::state::{Body, Change, Entry, Peer, Progress, State, StateMachine, Submission, Vetted};
 use foldhash::HashMap;
 use std::sync::Arc;
 use tallyguard_protocol::frame::{Caller, Request};
@@ -39,7 +39,7 @@ pub struct Logs {
     name: MovingVolume,
     pub volume: VolumeId,
     pub bodies: Interned<Body>,
-    ledgers: Interned<Ledger>,
+    state_machines: Interned<StateMachine>,
     after_entry: HashMap<(Id, Id), Id>,
     entry_of_event: HashMap<(Event, Id), Option<Id>>,
 }
@@ -54,12 +54,21 @@ impl Logs {
         });
         let cells: Vec<_> = cells.collect();
         let name = MovingVolume { born_in: cells[0].card().lineage, name: "volume".into() };
-        let (bodies, ledgers, after_entry, entry_of_event) = Default::default();
-        Self { keys, cells, volume: name.id(), name, bodies, ledgers, after_entry, entry_of_event }
+        let (bodies, state_machines, after_entry, entry_of_event) = Default::default();
+        Self {
+            keys,
+            cells,
+            volume: name.id(),
+            name,
+            bodies,
+            state_machines,
+            after_entry,
+            entry_of_event,
+        }
     }
 
-    pub fn ledger(&self, id: Id) -> &Ledger {
-        &self.ledgers[id]
+    pub fn state_machine(&self, id: Id) -> &StateMachine {
+        &self.state_machines[id]
     }
 
     /// Each instance runs on a machine of its own, and only the first is of an old version.
@@ -76,7 +85,7 @@ impl Logs {
     }
 
     /// What every node of `cell` has applied at the start. In the first, instance 0 has claimed.
-    pub fn first_ledger(&mut self, scenario: &Scenario, cell: usize) -> Id {
+    pub fn first_state_machine(&mut self, scenario: &Scenario, cell: usize) -> Id {
         let mut nodes = scenario.nodes_of(cell);
         let voters = nodes.by_ref().take(scenario.cells[cell].0).map(|node| (0, peer(node)));
         let state = State::blank(&self.cells[cell].charter.terms.rules).found(0, voters);
@@ -97,20 +106,20 @@ impl Logs {
         bodies.push(admit(passer_by));
         bodies.push(Body::Submission(Arc::new(submission)));
         bodies.push(Body::Change(Change::Evict(member(passer_by))));
-        let founded = self.ledgers.id(Ledger::new(state));
-        bodies.into_iter().fold(founded, |ledger, body| {
+        let founded = self.state_machines.id(StateMachine::new(state));
+        bodies.into_iter().fold(founded, |state_machine, body| {
             let body = self.bodies.id(body);
-            self.apply(ledger, body)
+            self.apply(state_machine, body)
         })
     }
 
-    pub fn apply(&mut self, ledger: Id, body: Id) -> Id {
-        *self.after_entry.entry((ledger, body)).or_insert_with(|| {
-            let mut next = self.ledgers[ledger].clone();
+    pub fn apply(&mut self, state_machine: Id, body: Id) -> Id {
+        *self.after_entry.entry((state_machine, body)).or_insert_with(|| {
+            let mut next = self.state_machines[state_machine].clone();
             let index = next.state().index + 1;
             let entry = Entry { term: 1, index, changes_members: false, payload: <_>::default() };
             let _refused = next.apply(&entry, &self.bodies[body]);
-            self.ledgers.id(next)
+            self.state_machines.id(next)
         })
     }
 
@@ -123,7 +132,7 @@ impl Logs {
         };
         let key = (event, ends[source]);
         if !self.entry_of_event.contains_key(&key) {
-            let body = self.compose(event, source, self.ledger(ends[source]).state());
+            let body = self.compose(event, source, self.state_machine(ends[source]).state());
             let id = body.map(|body| self.bodies.id(body));
             self.entry_of_event.insert(key, id);
         }
@@ -135,11 +144,13 @@ impl Logs {
         let action = match event {
             Event::Swap(voters) => {
                 let voters = voters.iter().copied().map(member).collect();
-                return Some(Body::Change(Change::BeginSwap(voters)));
+                return Some(Body::Change(Change::EnterJoint(voters)));
             }
-            Event::EndSwap => return state.may_end_swap().then_some(Body::Change(Change::EndSwap)),
+            Event::LeaveJoint => {
+                return state.may_leave_joint().then_some(Body::Change(Change::LeaveJoint));
+            }
             Event::ImportFrom(_) => {
-                let sent = state.shipments.values().next()?.consignment.clone();
+                let sent = state.migrations.values().next()?.consignment.clone();
                 let (signed, receiver) = (self.cells[cell].sign(sent), self.cells[1 - cell].card());
                 let import = signed.verify_import(&self.keys.authority, receiver).unwrap();
                 return Some(Body::Import(Box::new(import)));

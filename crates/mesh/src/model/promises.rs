@@ -4,7 +4,7 @@
 
 use super::scenario::{Call, Scenario};
 use super::world::Model;
-use crate::state::{Ledger, Tip};
+use crate::state::{StateMachine, Tip};
 use tallyguard_protocol::frame::Answer;
 use tallyguard_protocol::ids::{Digest, Hash};
 use tallyguard_protocol::record::{Command, Record, Standing, WINDOW};
@@ -187,8 +187,8 @@ impl History {
     pub fn commit(
         &mut self,
         cell: usize,
-        before: &Ledger,
-        after: &Ledger,
+        before: &StateMachine,
+        after: &StateMachine,
         model: &Model,
     ) -> Result<(), Broken> {
         let (was, is) = (before.standing(model.logs.volume), after.standing(model.logs.volume));

@@ -5,15 +5,15 @@ use super::logs::member;
 use super::promises::{Broken, ensure, follows};
 use super::scenario::Node;
 use super::world::{Model, World, subsets};
-use crate::keeper::Keeper;
-use crate::state::Ledger;
+use crate::keeper::Bootstrapper;
+use crate::state::StateMachine;
 use foldhash::{HashMap, HashSet};
 use tallyguard_protocol::keys::{CellSecret, Secret};
 use tallyguard_protocol::record::{Record, Standing};
 
 #[derive(Default)]
 pub struct Recoveries {
-    /// By the chosen log's ledger, and the tips of each log in the order that they arrive.
+    /// By the chosen log's state machine, and the tips of each log in the order that they arrive.
     outcomes: HashMap<(Id, Vec<Id>), Standing>,
     /// Many states differ only in what no disk holds.
     passed: HashSet<u64>,
@@ -40,11 +40,11 @@ impl Model {
     /// Raft ensures that the most advanced of a majority's logs has every committed entry.
     fn check_honest_majorities(&mut self, world: &World, cell: usize) -> Result<(), Broken> {
         let (end, shown) = (world.ends()[cell], world.history.shown);
-        let row = self.logs.ledger(end).row(self.logs.volume).clone();
+        let row = self.logs.state_machine(end).row(self.logs.volume).clone();
         let nodes: Vec<Node> = self.scenario.nodes_of(cell).collect();
         for read in subsets(&nodes) {
-            let roster = &self.logs.ledger(end).state().roster;
-            if !roster.has_majority(|voter| read.iter().any(|&node| member(node) == voter)) {
+            let membership = &self.logs.state_machine(end).state().membership;
+            if !membership.has_majority(|voter| read.iter().any(|&node| member(node) == voter)) {
                 continue;
             }
             match (row.standing, self.recover(world, end, &read)) {
@@ -89,15 +89,15 @@ impl Model {
         let tips = read.iter().map(|&node| world.nodes[node].memory.tips).collect();
         *self.recoveries.outcomes.entry((chosen, tips)).or_insert_with_key(|(_, tips)| {
             let logs = (0..).map(member).zip(tips.iter().map(|&tips| &self.voters.tips[tips]));
-            let mut keeper = Keeper::new(
+            let mut keeper = Bootstrapper::new(
                 CellSecret::new(Secret::from_bytes([0; 32])),
-                self.logs.ledger(chosen).clone(),
+                self.logs.state_machine(chosen).clone(),
                 1,
                 Vec::new(),
                 logs.clone().map(|(holder, tips)| (holder, tips.hash())).collect(),
             );
             logs.for_each(|(holder, tips)| keeper.take_tips(holder, std::slice::from_ref(tips)));
-            Ledger::new(keeper.first_state().1).standing(self.logs.volume)
+            StateMachine::new(keeper.first_state().1).standing(self.logs.volume)
         })
     }
 }

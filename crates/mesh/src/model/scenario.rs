@@ -21,7 +21,7 @@ pub enum Call {
 pub enum Event {
     /// Begins a change to these voters.
     Swap(&'static [Node]),
-    EndSwap,
+    LeaveJoint,
     /// Retires the first owner's security version, and no other instance's.
     Floor,
     /// Revokes the first owner's machine in this cell.
@@ -31,7 +31,7 @@ pub enum Event {
     KeepProgram,
     /// Orders this cell to send the volume to the other.
     MoveFrom(usize),
-    /// Gives this cell's first shipment to the other.
+    /// Gives this cell's first migration to the other.
     ImportFrom(usize),
 }
 

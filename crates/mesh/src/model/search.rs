@@ -41,7 +41,7 @@ fn visit(model: &mut Model, world: &World, seen: &mut HashSet<u64>) -> Result<()
     if !seen.insert(hash(world)) {
         return Ok(());
     }
-    let standing = |end| model.logs.ledger(end).standing(model.logs.volume);
+    let standing = |end| model.logs.state_machine(end).standing(model.logs.volume);
     world.history.check(&world.ends().into_iter().map(standing).collect::<Vec<_>>(), model)?;
     model.check_recoveries(world)?;
     let successors = model.successors(world);

@@ -3,7 +3,7 @@
 use super::promises::Broken;
 use super::scenario::Call::{Claim, Destroy, Fence, Head, Read, Write};
 use super::scenario::Event::{
-    self, EndSwap, Floor, ImportFrom, KeepProgram, MoveFrom, Revoke, Swap,
+    self, Floor, ImportFrom, KeepProgram, LeaveJoint, MoveFrom, Revoke, Swap,
 };
 use super::scenario::Scenario;
 use super::search::search;
@@ -65,7 +65,7 @@ fn learner() -> Scenario {
 
 /// A whole change of voters, and a write on its way to node 2.
 fn swapping() -> Scenario {
-    learner().script(&[NEW_VOTERS, EndSwap]).instance(&[(Write(1), 2)])
+    learner().script(&[NEW_VOTERS, LeaveJoint]).instance(&[(Write(1), 2)])
 }
 
 scenarios! {
@@ -110,10 +110,10 @@ scenarios! {
     swap_and_head = swapping().instance(&[(Head, 1)]);
     swap_then_claim = swapping().instance(&[(Claim, 1)]).in_turn();
     read_and_destroy_in_swap = learner().instance(&[(Read, 0)]).script(&[NEW_VOTERS, Event::Destroy]);
-    read_and_destroy_after_swap = learner().instance(&[(Read, 1)]).script(&[NEW_VOTERS, EndSwap, Event::Destroy]);
-    floor_after_swap = learner().instance(&[(Write(1), 2)]).script(&[NEW_VOTERS, EndSwap, Floor]);
+    read_and_destroy_after_swap = learner().instance(&[(Read, 1)]).script(&[NEW_VOTERS, LeaveJoint, Event::Destroy]);
+    floor_after_swap = learner().instance(&[(Write(1), 2)]).script(&[NEW_VOTERS, LeaveJoint, Floor]);
     read_and_floor_in_swap = learner().instance(&[(Read, 0)]).script(&[NEW_VOTERS, Floor]);
-    swap_in_freeze = learner().instance(&[(Write(1), 0)]).script(&[KeepProgram, NEW_VOTERS, EndSwap]);
+    swap_in_freeze = learner().instance(&[(Write(1), 0)]).script(&[KeepProgram, NEW_VOTERS, LeaveJoint]);
     move_and_claim = claim().and_cell(1, 0).script(&[MoveFrom(0), ImportFrom(0), ImportFrom(0)]);
     move_between_threes = three().and_cell(3, 0).instance(&[(Write(1), 0), (Write(2), 3)]).script(MOVE);
     back_with_sweeps = three().and_cell(1, 0).instance(&[(Write(1), 0), (Write(2), 1)]).script(MOVE_AND_BACK).sweeps(1);

@@ -4,7 +4,7 @@ use super::interned::{Id, Interned, fingerprint};
 use super::logs::{Logs, member, node_of};
 use super::scenario::Node;
 use crate::quorum::{Coordinator, Effect, Question, Round, Tips, Vote, Waiter, accept};
-use crate::state::{Body, Ledger, Tip};
+use crate::state::{Body, StateMachine, Tip};
 use foldhash::HashMap;
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -19,7 +19,7 @@ pub enum Message {
     Submit { from: Node, body: Id },
 }
 
-/// What a node holds besides its ledger.
+/// What a node holds besides its state machine.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Memory {
     coordinator: Id,
@@ -109,7 +109,7 @@ impl Voters {
         }
     }
 
-    /// What `me` does with `input` once it has applied `ledger`, unless that is nothing.
+    /// What `me` does with `input` once it has applied `state_machine`, unless that is nothing.
     pub fn turn(
         &mut self,
         me: Node,
@@ -125,16 +125,16 @@ impl Voters {
     }
 
     fn run(&mut self, me: Node, key: &(Memory, Id, Input), logs: &mut Logs) -> Option<Turn> {
-        let (memory, ledger, input) = (key.0, logs.ledger(key.1), &key.2);
+        let (memory, state_machine, input) = (key.0, logs.state_machine(key.1), &key.2);
         let mut tips = self.tips[memory.tips].clone();
         let mut turn = Turn { memory, sent: Vec::new(), answers: Vec::new(), stored: None };
         if let &Input::Ask(message) = input {
             let Message::Ask { from, round, .. } = &self.messages[message] else { unreachable!() };
-            self.vote(me, *from, &round.clone(), ledger, &mut tips, &mut turn);
+            self.vote(me, *from, &round.clone(), state_machine, &mut tips, &mut turn);
             turn.memory.tips = self.tips.id(tips);
             return Some(turn);
         }
-        if !ledger.state().roster.votes(member(me)) {
+        if !state_machine.state().membership.votes(member(me)) {
             return None;
         }
         let mut own = self.coordinators[memory.coordinator].clone();
@@ -142,7 +142,7 @@ impl Voters {
         match *input {
             Input::Request { ticket, caller, command } => {
                 let waiter = Waiter::Program(Request { caller, serial: 0, command }, ticket);
-                own.coordinator.take(waiter, ledger, &tips, &mut effects);
+                own.coordinator.take(waiter, state_machine, &tips, &mut effects);
             }
             Input::Votes(ref votes) => {
                 for &id in votes {
@@ -155,7 +155,7 @@ impl Voters {
             Input::Sweep => {
                 own.sweeps += 1;
                 let now = own.now();
-                own.coordinator.sweep(ledger, &mut tips, now, Duration::ZERO);
+                own.coordinator.sweep(state_machine, &mut tips, now, Duration::ZERO);
             }
             Input::Poll | Input::Ask(_) => {}
         }
@@ -163,14 +163,14 @@ impl Voters {
         for _ in 0..2 {
             let now = own.now();
             own.coordinator.resend_now();
-            own.coordinator.poll(ledger, &tips, now, &mut effects);
+            own.coordinator.poll(state_machine, &tips, now, &mut effects);
             for effect in effects.drain(..) {
                 match effect {
                     Effect::Answer(ticket, answer) => turn.answers.push((ticket, answer)),
                     Effect::Ask(to, round) if own.asked.insert((round.number, node_of(to))) => {
                         own.last_round = own.last_round.max(round.number);
                         if to == member(me) {
-                            self.vote(me, me, &round, ledger, &mut tips, &mut turn);
+                            self.vote(me, me, &round, state_machine, &mut tips, &mut turn);
                         } else {
                             let ask = Message::Ask { from: me, to: node_of(to), round };
                             turn.sent.push(self.messages.id(ask));
@@ -205,11 +205,11 @@ impl Voters {
         me: Node,
         coordinator: Node,
         round: &Round,
-        ledger: &Ledger,
+        state_machine: &StateMachine,
         tips: &mut Tips,
         turn: &mut Turn,
     ) {
-        let accepted = accept(round, ledger, tips, Duration::ZERO);
+        let accepted = accept(round, state_machine, tips, Duration::ZERO);
         let synced = accepted.to_sync.iter().flat_map(|tips| tips.iter().map(|&(_, tip)| tip));
         turn.stored = synced.chain(turn.stored).max();
         let vote = Message::Vote { from: me, to: coordinator, vote: accepted.vote };

@@ -28,7 +28,8 @@ pub struct NodeState {
 
 #[derive(Debug, Clone, Hash)]
 pub struct World {
-    /// For each cell, the ledger after each entry, from the one that its slowest node has applied.
+    /// For each cell, the state machine after each entry, from the one that its slowest node has
+    /// applied.
     pub logs: Vec<Vec<Id>>,
     pub nodes: Vec<NodeState>,
     /// In ascending order.
@@ -57,7 +58,7 @@ pub struct Model {
 }
 
 impl World {
-    /// The ledger after each cell's last committed entry.
+    /// The state machine after each cell's last committed entry.
     pub fn ends(&self) -> Vec<Id> {
         self.logs.iter().map(|log| log[log.len() - 1]).collect()
     }
@@ -67,13 +68,14 @@ impl Model {
     pub fn start(scenario: Scenario) -> (Self, World) {
         let (mut logs, mut voters) = (Logs::new(&scenario), Voters::default());
         let cells = 0..scenario.cells.len();
-        let ends: Vec<_> = cells.clone().map(|cell| logs.first_ledger(&scenario, cell)).collect();
+        let ends: Vec<_> =
+            cells.clone().map(|cell| logs.first_state_machine(&scenario, cell)).collect();
         let node = |node| NodeState { memory: voters.first_memory(node), applied: 0, stored: None };
         let world = World {
             logs: ends.iter().map(|&end| vec![end]).collect(),
             nodes: cells.flat_map(|cell| scenario.nodes_of(cell)).map(node).collect(),
             network: Vec::new(),
-            history: History::new(&scenario, logs.ledger(ends[0]).standing(logs.volume)),
+            history: History::new(&scenario, logs.state_machine(ends[0]).standing(logs.volume)),
             events_done: vec![0; scenario.scripts.len()],
             sweeps: scenario.sweeps,
             repeats: scenario.repeats,
@@ -141,10 +143,11 @@ impl Model {
         let NodeState { memory, applied, .. } = world.nodes[node];
         let log = &world.logs[self.scenario.cell_of(node)];
         let mut seen: Vec<Rc<Turn>> = Vec::new();
-        for (applied, &ledger) in log.iter().enumerate().skip(applied) {
-            let turn = self.voters.turn(node, (memory, ledger, input.clone()), &mut self.logs);
+        for (applied, &state_machine) in log.iter().enumerate().skip(applied) {
+            let turn =
+                self.voters.turn(node, (memory, state_machine, input.clone()), &mut self.logs);
             if let Some(turn) = turn.filter(|turn| !seen.contains(turn)) {
-                let index = self.logs.ledger(ledger).state().index;
+                let index = self.logs.state_machine(state_machine).state().index;
                 let after = self.take_turn(world.clone(), node, applied, &input, &turn);
                 next.push((Step::Turn { node, index, input: input.clone() }, after));
                 seen.push(turn);
@@ -163,7 +166,7 @@ impl Model {
         let cell = self.scenario.cell_of(node);
         match *input {
             Input::Request { ticket, .. } => {
-                let end = self.logs.ledger(world.ends()[cell]).standing(self.logs.volume);
+                let end = self.logs.state_machine(world.ends()[cell]).standing(self.logs.volume);
                 world.history.arrive(ticket, end, self);
             }
             Input::Ask(message) => world.network.retain(|&other| other != message),
@@ -190,7 +193,7 @@ impl Model {
         let before = world.ends()[cell];
         let after = self.logs.apply(before, body);
         world.logs[cell].push(after);
-        let (before, after) = (self.logs.ledger(before), self.logs.ledger(after));
+        let (before, after) = (self.logs.state_machine(before), self.logs.state_machine(after));
         if after.state().index > MAX_ENTRIES {
             return Err(Broken::RetriesForEver);
         }
@@ -211,23 +214,23 @@ impl Model {
                         busy.push(member(from));
                     }
                 }
-                Step::Event(Event::EndSwap) => return Ok(()),
+                Step::Event(Event::LeaveJoint) => return Ok(()),
                 Step::Event(_) => {}
             }
         }
         for (cell, end) in world.ends().into_iter().enumerate() {
-            let state = self.logs.ledger(end).state();
+            let state = self.logs.state_machine(end).state();
             let is_idle = |voter| !busy.contains(&voter);
             let is_owed = |(ticket, &(.., node)): (usize, &(_, _, Node))| {
                 world.history.is_waiting(ticket)
                     && self.scenario.cell_of(node) == cell
-                    && state.roster.votes(member(node))
+                    && state.membership.votes(member(node))
                     && is_idle(member(node))
             };
             let waits = state.freezes.contains(self.logs.volume)
                 || state.rules.is_draining()
                 || self.scenario.requests.iter().enumerate().any(is_owed);
-            if waits && state.roster.has_majority(is_idle) {
+            if waits && state.membership.has_majority(is_idle) {
                 return Err(Broken::Stuck);
             }
         }

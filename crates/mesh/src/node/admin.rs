@@ -1,7 +1,7 @@
 //! What operators and other cells may ask of a node, at any stage of its launch.
 
 use super::{Node, Stage};
-use crate::member::Petition;
+use crate::member::AdminProposal;
 use crate::output::{ExitReason, Output};
 use crate::state::State;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest, PAGE_ITEMS, Page};
@@ -16,8 +16,8 @@ use tallyguard_protocol::transfer::FromCell;
 impl<T> Node<T> {
     /// Has a recovery node report, in its offer, that its disk holds files of these identities.
     pub fn with_later_identities(mut self, later: Vec<LaterIdentity>) -> Self {
-        if let Stage::Candidate(candidate) = &mut self.stage {
-            candidate.later = later;
+        if let Stage::FoundingNode(founding_node) = &mut self.stage {
+            founding_node.later = later;
         }
         self
     }
@@ -31,7 +31,9 @@ impl<T> Node<T> {
                 None
             }
             AdminRequest::Offer { nonce } => Some(match &self.stage {
-                Stage::Candidate(candidate) => AdminReply::Offer(Box::new(candidate.offer(nonce))),
+                Stage::FoundingNode(founding_node) => {
+                    AdminReply::Offer(Box::new(founding_node.offer(nonce)))
+                }
                 _ => AdminReply::Refused(
                     "the node belongs to a cell; it was not started to found or recover one".into(),
                 ),
@@ -43,9 +45,11 @@ impl<T> Node<T> {
             }
             AdminRequest::HaltIfClosed(order) => self.halt(self.vet_halt_by_signer(&order), ticket),
             AdminRequest::Inspect { volume, nonce } => {
-                self.petition(Petition::Inspect { volume, nonce }, ticket)
+                self.admin_proposal(AdminProposal::Inspect { volume, nonce }, ticket)
             }
-            AdminRequest::Review { nonce } => self.petition(Petition::Review { nonce }, ticket),
+            AdminRequest::Review { nonce } => {
+                self.admin_proposal(AdminProposal::Review { nonce }, ticket)
+            }
             AdminRequest::Events { after, .. } => {
                 Some(self.page(&request, AdminReply::Events, |state| {
                     (state.events.last_number(), state.events.after(after, PAGE_ITEMS))
@@ -57,10 +61,12 @@ impl<T> Node<T> {
                     (state.volumes(), rows.map(|(volume, row)| row.listed_as(volume)).collect())
                 }))
             }
-            AdminRequest::Activate(order) => self.petition(Petition::Activate(order), ticket),
-            AdminRequest::Order(order) => self.petition(Petition::Order(order), ticket),
+            AdminRequest::Activate(order) => {
+                self.admin_proposal(AdminProposal::Activate(order), ticket)
+            }
+            AdminRequest::Order(order) => self.admin_proposal(AdminProposal::Order(order), ticket),
             AdminRequest::Import(consignment) => {
-                self.petition(Petition::Import(consignment), ticket)
+                self.admin_proposal(AdminProposal::Import(consignment), ticket)
             }
         };
         self.out.extend(reply.map(|reply| Output::Admin { ticket, reply }));
@@ -87,7 +93,7 @@ impl<T> Node<T> {
     }
 
     fn install(&mut self, charter: Charter, offers: &[Quote<Offer>]) -> AdminReply {
-        let Stage::Candidate(candidate) = &self.stage else {
+        let Stage::FoundingNode(founding_node) = &self.stage else {
             let is_repeat = self.stage.cell().is_some_and(|(ours, _)| ours.id() == charter.id());
             return if is_repeat {
                 AdminReply::Done
@@ -99,11 +105,11 @@ impl<T> Node<T> {
             Ok(charter) => charter,
             Err(reason) => return AdminReply::Refused(reason.to_string()),
         };
-        let keeper = match candidate.accept(&charter, offers) {
+        let keeper = match founding_node.accept(&charter, offers) {
             Ok(keeper) => keeper,
             Err(reason) => return AdminReply::Refused(reason.to_string()),
         };
-        self.stage = Stage::stranger(charter, candidate.tips(), keeper, &mut self.out);
+        self.stage = Stage::stranger(charter, founding_node.tips(), keeper, &mut self.out);
         self.found_if_ready();
         AdminReply::Done
     }
@@ -135,15 +141,15 @@ impl<T> Node<T> {
         }
         self.halt_tickets.push(ticket);
         match &mut self.stage {
-            Stage::Member(me) => me.halt(self.now, &self.presence, &mut self.out),
+            Stage::Member(me) => me.halt(self.now, &self.failure_detector, &mut self.out),
             _ => self.exit(ExitReason::Halted),
         }
         None
     }
 
-    fn petition(&mut self, petition: Petition, ticket: u64) -> Option<AdminReply> {
+    fn admin_proposal(&mut self, admin_proposal: AdminProposal, ticket: u64) -> Option<AdminReply> {
         match &mut self.stage {
-            Stage::Member(me) => me.petition(petition, ticket, &self.presence),
+            Stage::Member(me) => me.admin_proposal(admin_proposal, ticket, &self.failure_detector),
             _ => Some(AdminReply::NotLeader),
         }
     }

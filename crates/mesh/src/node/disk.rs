@@ -16,7 +16,7 @@ impl<T> Node<T> {
     }
 
     /// Issues a checkpoint as the next [`Output::Write`], for a log that has lost earlier writes.
-    /// Its mark stands for all of them.
+    /// Its sequence number stands for all of them.
     pub fn rewrite_log(&mut self) {
         if let Stage::Member(me) = &mut self.stage {
             me.write_checkpoint(self.now, &mut self.out);
@@ -34,17 +34,19 @@ impl<T> Node<T> {
     }
 
     /// Lets go of the logs of earlier launches that the cell has dropped. This does not wait for
-    /// our own swap, or a node that keeps dying before its swap would pile them up.
+    /// our own change of voters, or a node that keeps dying before it votes would pile
+    /// them up.
     pub(super) fn forget_dropped_launches(&mut self) {
         let Stage::Member(me) = &self.stage else { return };
-        let roster = &me.state().roster;
+        let membership = &me.state().membership;
         if !self.forgot_dropped_launches
-            && roster.members.contains_key(&self.me.member)
-            && self.presence.swap_is_complete(roster)
+            && membership.members.contains_key(&self.me.member)
+            && self.failure_detector.voter_change_is_complete(membership)
         {
             self.forgot_dropped_launches = true;
-            self.out
-                .push(Output::ForgetLaunches { except: roster.members.keys().copied().collect() });
+            self.out.push(Output::ForgetLaunches {
+                except: membership.members.keys().copied().collect(),
+            });
         }
     }
 }

@@ -31,7 +31,7 @@ impl<T> Node<T> {
             let (secret, mut state) = keeper.first_state();
             // A recovered cell keeps its level, since its founders may be halfway through an upgrade.
             if stranger.charter.terms.recovery.is_none() {
-                state.level = self.presence.level;
+                state.level = self.failure_detector.level;
             }
             self.enter(secret, FIRST_INDEX, Some(state));
         }

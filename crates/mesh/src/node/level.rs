@@ -6,13 +6,13 @@ use crate::message::Message;
 impl<T> Node<T> {
     /// Plays a release that reads up to this level, for tests of upgrades.
     pub fn with_level(mut self, level: u8) -> Self {
-        self.presence.level = level;
+        self.failure_detector.level = level;
         self
     }
 
     /// Whether the message may reach the log. If it were logged, it would count towards a commit.
     pub(super) fn can_read(&mut self, message: &Message) -> bool {
-        let level = self.presence.level;
+        let level = self.failure_detector.level;
         let is_readable = match message {
             Message::Raft(message) if !message.entries.is_empty() => {
                 message.entries.iter().all(|entry| entry.is_readable_at(level))
@@ -26,6 +26,9 @@ impl<T> Node<T> {
 
     pub(super) fn is_too_old(&self) -> bool {
         self.has_met_unreadable
-            || self.presence.heard().any(|(_, pulse)| pulse.cell_level > self.presence.level)
+            || self
+                .failure_detector
+                .heard()
+                .any(|(_, heartbeat)| heartbeat.cell_level > self.failure_detector.level)
     }
 }

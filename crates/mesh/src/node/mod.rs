@@ -12,15 +12,15 @@ mod status;
 pub use status::RollCall;
 
 use crate::AttestedPeer;
-use crate::candidate::Candidate;
 use crate::cell::Cell;
 use crate::consensus::Retention;
-use crate::log::SealedLog;
+use crate::failure_detector::{FailureDetector, Heartbeat};
+use crate::founding_node::FoundingNode;
+use crate::log::ReplayedLog;
 use crate::member::Member;
 use crate::message::{Message, PeerMessage};
 use crate::output::{ExitReason, Output};
-use crate::presence::{Presence, Pulse};
-use crate::state::{FIRST_INDEX, Peer, Roster, State};
+use crate::state::{FIRST_INDEX, Membership, Peer, State};
 use stage::Stage;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -49,7 +49,7 @@ const LONGEST_SLEEP: Duration = Duration::from_millis(5);
 pub enum Start {
     Found,
     Join(Charter),
-    Recover { old: Charter, logs: Vec<SealedLog> },
+    Recover { old: Charter, logs: Vec<ReplayedLog> },
 }
 
 /// A mesh node. `T` is the caller's ticket for one request.
@@ -57,13 +57,13 @@ pub struct Node<T> {
     credentials: Arc<Credentials>,
     me: Peer,
     stage: Stage<T>,
-    presence: Presence,
+    failure_detector: FailureDetector,
     retention: Retention,
     /// The host's last reading, and our own time, which only creeps forward whatever that says.
     host_time: Duration,
     now: Duration,
-    last_pulse: Duration,
-    next_pulse: Duration,
+    last_heartbeat: Duration,
+    next_heartbeat: Duration,
     notice: Notice,
     /// Who is waiting to hear that the halt is complete.
     halt_tickets: Vec<u64>,
@@ -93,8 +93,8 @@ impl<T> Node<T> {
         let origin = &identity.manifest.origin;
         let (me, mut out) = (Peer::new(&identity), Vec::new());
         let secret = CellSecret::new(entropy);
-        let candidate = |old, logs| {
-            Box::new(Candidate {
+        let founding_node = |old, logs| {
+            Box::new(FoundingNode {
                 credentials: credentials.clone(),
                 secret,
                 old,
@@ -103,9 +103,9 @@ impl<T> Node<T> {
             })
         };
         let stage = match start {
-            Start::Found => Stage::Candidate(candidate(None, Vec::new())),
+            Start::Found => Stage::FoundingNode(founding_node(None, Vec::new())),
             Start::Recover { old, logs } => {
-                Stage::Candidate(candidate(Some(old.into_verified(origin)?), logs))
+                Stage::FoundingNode(founding_node(Some(old.into_verified(origin)?), logs))
             }
             Start::Join(charter) => {
                 Stage::stranger(charter.into_verified(origin)?, Vec::new(), None, &mut out)
@@ -115,12 +115,12 @@ impl<T> Node<T> {
             credentials,
             me,
             stage,
-            presence: Presence::new(me.member),
+            failure_detector: FailureDetector::new(me.member),
             retention: Retention::default(),
             host_time: Duration::ZERO,
             now: Duration::ZERO,
-            last_pulse: Duration::ZERO,
-            next_pulse: Duration::ZERO,
+            last_heartbeat: Duration::ZERO,
+            next_heartbeat: Duration::ZERO,
             notice: Notice::default(),
             halt_tickets: Vec::new(),
             disk_fault: None,
@@ -145,19 +145,19 @@ impl<T> Node<T> {
         old: Arc<Credentials>,
         charter: Charter,
         secret: CellSecret,
-        log: SealedLog,
+        log: ReplayedLog,
     ) -> Self {
         let mut node = Self::new(old, Start::Join(charter), Secret::from_bytes([0; 32]))
             .expect("it ran before");
-        node.enter(secret, FIRST_INDEX, Some(log.ledger.state().clone()));
+        node.enter(secret, FIRST_INDEX, Some(log.state_machine.state().clone()));
         node
     }
 
     /// Call for the first link to a member.
     pub fn link_up(&mut self, peer: AttestedPeer) {
         if peer.member != self.me.member && !self.must_cut_off(&peer) {
-            self.presence.link_up(*peer);
-            self.out.push(self.pulse_to(peer.member));
+            self.failure_detector.link_up(*peer);
+            self.out.push(self.heartbeat_to(peer.member));
             if let Stage::Stranger(stranger) = &self.stage
                 && let Some(keeper) = &stranger.keeper
             {
@@ -168,24 +168,27 @@ impl<T> Node<T> {
 
     /// Call at once when the last link to a member breaks: if it led, this starts the election.
     pub fn link_down(&mut self, member: MemberId) {
-        self.presence.link_down(member);
+        self.failure_detector.link_down(member);
         if let Stage::Member(me) = &mut self.stage {
             me.consensus.lost_link(member);
         }
     }
 
     pub fn receive(&mut self, from: MemberId, PeerMessage(message): PeerMessage) {
-        if matches!(&message, Message::Pulse(pulse) if self.presence.is_roll_call(from, pulse)) {
-            self.pulse_soon();
+        if matches!(&message, Message::Heartbeat(heartbeat) if self.failure_detector.is_roll_call(from, heartbeat))
+        {
+            self.heartbeat_soon();
         }
-        if self.presence.is_insider(from) && !self.can_read(&message) {
+        if self.failure_detector.is_insider(from) && !self.can_read(&message) {
             return;
         }
         let me = match &mut self.stage {
             Stage::Member(me) if !me.halted => me,
             _ => {
                 return match message {
-                    Message::Pulse(pulse) => drop(self.presence.hear(from, pulse)),
+                    Message::Heartbeat(heartbeat) => {
+                        drop(self.failure_detector.hear(from, heartbeat))
+                    }
                     Message::Admit { secret, index } => self.enter(secret, index, None),
                     Message::WantTips => self.send_recovered_tips(from),
                     Message::Tips(logs) => self.take_recovered_tips(from, &logs),
@@ -194,12 +197,13 @@ impl<T> Node<T> {
             }
         };
         match message {
-            Message::Pulse(pulse) => {
+            Message::Heartbeat(heartbeat) => {
                 self.out.extend(
-                    me.hear_pulse(from, pulse, &mut self.presence).map(|reply| reply.to(from)),
+                    me.hear_heartbeat(from, heartbeat, &mut self.failure_detector)
+                        .map(|reply| reply.to(from)),
                 );
             }
-            _ if !self.presence.is_insider(from) => {}
+            _ if !self.failure_detector.is_insider(from) => {}
             Message::Raft(message) => me.consensus.receive(from, message),
             Message::Snapshot(part) => {
                 let ack = me.consensus.receive_snapshot(from, part);
@@ -238,20 +242,20 @@ impl<T> Node<T> {
 
     /// A leader that clients do not reach makes way for a voter that they do.
     pub fn note_client_traffic(&mut self, traffic: crate::ClientTraffic) {
-        self.presence.clients = traffic;
+        self.failure_detector.clients = traffic;
     }
 
-    /// The answer to an [`Output::Ship`].
+    /// The answer to an [`Output::SendMigration`].
     pub fn delivered(&mut self, receipt: FromCell<Receipt>) {
         if let Stage::Member(me) = &mut self.stage {
             me.delivered(&receipt);
         }
     }
 
-    /// Every [`Output::Write`] up to `mark` is durable.
-    pub fn synced(&mut self, mark: u64) {
+    /// Every [`Output::Write`] up to `sequence_number` is durable.
+    pub fn synced(&mut self, sequence_number: u64) {
         if let Stage::Member(me) = &mut self.stage {
-            me.consensus.synced(mark);
+            me.consensus.synced(sequence_number);
         }
     }
 
@@ -264,16 +268,16 @@ impl<T> Node<T> {
         self.answer_status_requests(out);
         match &mut self.stage {
             _ if self.exited => return,
-            Stage::Candidate(_) => return,
+            Stage::FoundingNode(_) => return,
             Stage::Stranger(stranger) => {
                 if let Some(keeper) = &mut stranger.keeper {
                     keeper.poll(self.now, out);
                 }
-                self.presence.review(self.now, Pulse::default(), &Roster::default())
+                self.failure_detector.review(self.now, Heartbeat::default(), &Membership::default())
             }
             Stage::Member(me) if !me.halted => {
                 me.disk_has_failed = self.disk_fault.is_some();
-                me.poll(self.now, &mut self.presence, self.retention, out);
+                me.poll(self.now, &mut self.failure_detector, self.retention, out);
                 self.forget_dropped_launches();
             }
             Stage::Member(me) if me.consensus.is_synced() => self.exit(ExitReason::Halted),
@@ -284,7 +288,7 @@ impl<T> Node<T> {
         {
             out.push(Output::Notice(self.notice));
         }
-        self.send_pulses(out);
+        self.send_heartbeats(out);
         out.append(&mut self.out);
         self.cut_off_revoked(out);
     }
@@ -308,12 +312,12 @@ impl<T> Node<T> {
         if let Stage::Member(me) = &self.stage { me.last_round() } else { RoundTiming::default() }
     }
 
-    fn pulse_to(&self, peer: MemberId) -> Output<T> {
-        let pulse = match &self.stage {
-            Stage::Member(me) => me.pulse(self.now),
-            _ => Pulse::default(),
+    fn heartbeat_to(&self, peer: MemberId) -> Output<T> {
+        let heartbeat = match &self.stage {
+            Stage::Member(me) => me.heartbeat(self.now),
+            _ => Heartbeat::default(),
         };
-        Message::Pulse(self.presence.pulse_for(peer, pulse)).to(peer)
+        Message::Heartbeat(self.failure_detector.heartbeat_for(peer, heartbeat)).to(peer)
     }
 
     /// Turns a stranger into a member, if `secret` is its cell's.
@@ -325,7 +329,7 @@ impl<T> Node<T> {
             let member =
                 Member::new(self.me.member, cell, admitted, state, self.now, &mut self.out);
             self.stage = Stage::Member(Box::new(member));
-            self.next_pulse = self.now;
+            self.next_heartbeat = self.now;
         }
     }
 

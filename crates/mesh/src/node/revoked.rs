@@ -22,12 +22,12 @@ impl<T> Node<T> {
         if me.state().floors.revoked.is_empty() {
             return;
         }
-        if me.state().roster.members.values().any(|holder| self.must_cut_off(&holder.peer)) {
+        if me.state().membership.members.values().any(|holder| self.must_cut_off(&holder.peer)) {
             out.retain(
-                |it| !matches!(it, Output::Send { to, .. } if !self.presence.is_linked(*to)),
+                |it| !matches!(it, Output::Send { to, .. } if !self.failure_detector.is_linked(*to)),
             );
         }
-        let revoked = self.presence.peers().filter(|peer| self.must_cut_off(peer));
+        let revoked = self.failure_detector.peers().filter(|peer| self.must_cut_off(peer));
         for member in revoked.map(|peer| peer.member).collect::<Vec<_>>() {
             self.link_down(member);
         }

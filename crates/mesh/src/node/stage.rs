@@ -1,7 +1,7 @@
-//! How far a launch has come. It only moves on: candidate, stranger, member.
+//! How far a launch has come. It only moves on: founding node, stranger, member.
 
-use crate::candidate::Candidate;
-use crate::keeper::Keeper;
+use crate::founding_node::FoundingNode;
+use crate::keeper::Bootstrapper;
 use crate::member::Member;
 use crate::output::Output;
 use crate::quorum::Tips;
@@ -9,7 +9,7 @@ use crate::state::State;
 use tallyguard_protocol::founding::{Charter, VerifiedCharter};
 
 pub(super) enum Stage<T> {
-    Candidate(Box<Candidate>),
+    FoundingNode(Box<FoundingNode>),
     Stranger(Box<Stranger>),
     Member(Box<Member<T>>),
 }
@@ -21,14 +21,14 @@ pub(super) struct Stranger {
     pub state: State,
     /// What it read for the recovery that made this identity, which the keeper needs.
     pub recovered_tips: Vec<Tips>,
-    pub keeper: Option<Keeper>,
+    pub keeper: Option<Bootstrapper>,
 }
 
 impl<T> Stage<T> {
     pub fn stranger(
         charter: VerifiedCharter,
         recovered_tips: Vec<Tips>,
-        keeper: Option<Keeper>,
+        keeper: Option<Bootstrapper>,
         out: &mut Vec<Output<T>>,
     ) -> Self {
         out.push(Output::Chartered(charter.card().clone()));
@@ -38,7 +38,7 @@ impl<T> Stage<T> {
 
     pub fn cell(&self) -> Option<(&Charter, &State)> {
         match self {
-            Self::Candidate(_) => None,
+            Self::FoundingNode(_) => None,
             Self::Stranger(stranger) => Some((&stranger.charter, &stranger.state)),
             Self::Member(me) => Some((&me.cell.charter, me.state())),
         }

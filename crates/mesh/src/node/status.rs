@@ -5,8 +5,8 @@
 //! begun after the question.
 
 use super::{Node, Stage};
+use crate::failure_detector::{FailureDetector, HEARTBEAT};
 use crate::output::Output;
-use crate::presence::{PULSE, Presence};
 use crate::view;
 use std::time::Duration;
 use tallyguard_protocol::admin::AdminReply;
@@ -14,8 +14,8 @@ use tallyguard_protocol::status::{Condition, NodeStatus, RestartObstacle, SeatSt
 
 /// A peer that we hear, but that has not answered in this long, counts as down.
 const ROLL_CALL_TIMEOUT: Duration = Duration::from_millis(500);
-/// Anyone can cause a roll call, so pulses keep this far apart.
-const LEAST_PULSE_GAP: Duration = Duration::from_millis(4);
+/// Anyone can cause a roll call, so heartbeats keep this far apart.
+const LEAST_HEARTBEAT_GAP: Duration = Duration::from_millis(4);
 
 /// A request to every peer to show that it is still there.
 #[derive(Debug, Clone, Copy)]
@@ -37,29 +37,32 @@ impl<T> Node<T> {
 
     /// What the node last heard, which may count a peer that has just stopped.
     pub fn status(&self) -> NodeStatus {
-        self.status_given(&self.presence)
+        self.status_given(&self.failure_detector)
     }
 
     pub fn call_roll(&mut self) -> RollCall {
-        self.pulse_soon();
-        RollCall { number: self.presence.call_roll(), deadline: self.now + ROLL_CALL_TIMEOUT }
+        self.heartbeat_soon();
+        RollCall {
+            number: self.failure_detector.call_roll(),
+            deadline: self.now + ROLL_CALL_TIMEOUT,
+        }
     }
 
     /// The status that `roll_call` confirms, once it is over.
     pub fn confirmed_status(&self, roll_call: RollCall) -> Option<NodeStatus> {
-        (self.now >= roll_call.deadline || self.presence.all_answered(roll_call.number))
-            .then(|| self.status_given(&self.presence.confirmed_by(roll_call.number)))
+        (self.now >= roll_call.deadline || self.failure_detector.all_answered(roll_call.number))
+            .then(|| self.status_given(&self.failure_detector.confirmed_by(roll_call.number)))
     }
 
-    pub(super) fn pulse_soon(&mut self) {
-        self.next_pulse = self.next_pulse.min(self.last_pulse + LEAST_PULSE_GAP);
+    pub(super) fn heartbeat_soon(&mut self) {
+        self.next_heartbeat = self.next_heartbeat.min(self.last_heartbeat + LEAST_HEARTBEAT_GAP);
     }
 
-    pub(super) fn send_pulses(&mut self, out: &mut Vec<Output<T>>) {
-        if self.now >= self.next_pulse {
-            self.last_pulse = self.now;
-            self.next_pulse = self.now + PULSE;
-            out.extend(self.presence.linked().map(|peer| self.pulse_to(peer)));
+    pub(super) fn send_heartbeats(&mut self, out: &mut Vec<Output<T>>) {
+        if self.now >= self.next_heartbeat {
+            self.last_heartbeat = self.now;
+            self.next_heartbeat = self.now + HEARTBEAT;
+            out.extend(self.failure_detector.linked().map(|peer| self.heartbeat_to(peer)));
         }
     }
 
@@ -73,7 +76,7 @@ impl<T> Node<T> {
         }
     }
 
-    fn status_given(&self, presence: &Presence) -> NodeStatus {
+    fn status_given(&self, failure_detector: &FailureDetector) -> NodeStatus {
         let mut status = NodeStatus {
             lineage: self.credentials.identity().manifest.origin.lineage(),
             cell: None,
@@ -90,11 +93,11 @@ impl<T> Node<T> {
             view: None,
         };
         let Some((charter, state)) = self.stage.cell() else { return status };
-        let seats = self.configured_seats.unwrap_or(state.roster.seats.len());
+        let seats = self.configured_seats.unwrap_or(state.membership.seats.len());
         status.cell = Some(charter.id());
-        status.seat = state.roster.seat_on(self.me.machine);
-        status.state = view::role(self.me.member, &state.roster, presence);
-        status.condition = view::condition(self.me, &state.roster, presence, seats);
+        status.seat = state.membership.seat_on(self.me.machine);
+        status.state = view::role(self.me.member, &state.membership, failure_detector);
+        status.condition = view::condition(self.me, &state.membership, failure_detector, seats);
         if status.condition == Condition::Open && !state.is_blank() && !state.is_active() {
             status.condition = Condition::AwaitingActivation;
         }
@@ -102,7 +105,7 @@ impl<T> Node<T> {
             status.condition = Condition::ReleaseTooOld;
         }
         status.applied = state.index;
-        status.view = (!state.is_blank()).then(|| view::cell_view(state, presence));
+        status.view = (!state.is_blank()).then(|| view::cell_view(state, failure_detector));
         if let Stage::Member(me) = &self.stage {
             (status.leader, status.term) = (me.consensus.leader(), me.consensus.term());
             status.elections = me.consensus.elections();

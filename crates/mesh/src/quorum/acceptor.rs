@@ -2,7 +2,7 @@
 
 use super::Tips;
 use super::messages::{Question, Round, Vote};
-use crate::state::{Ballot, Ledger, Tip};
+use crate::state::{Ballot, StateMachine, Tip};
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_protocol::ids::VolumeId;
@@ -13,20 +13,27 @@ pub(crate) struct Accepted {
     pub to_sync: Option<Arc<Vec<(VolumeId, Tip)>>>,
 }
 
-pub(crate) fn accept(round: &Round, ledger: &Ledger, tips: &mut Tips, now: Duration) -> Accepted {
-    let rules_index = ledger.state().rules.index;
+pub(crate) fn accept(
+    round: &Round,
+    state_machine: &StateMachine,
+    tips: &mut Tips,
+    now: Duration,
+) -> Accepted {
+    let rules_index = state_machine.state().rules.index;
     let mut vote = Vote { round: round.number, rules_index, ..Vote::default() };
     let mut to_sync = None;
     match &round.question {
         Question::Store(advances) => {
             tips.prefetch(advances.iter().map(|&(volume, _)| volume));
             let ballots = advances.iter().map(|(volume, tip)| (*volume, tip.ballot));
-            vote.refused = refusals(round, ledger, ballots);
+            vote.refused = refusals(round, state_machine, ballots);
             let accepted = without(advances, &vote.refused);
             accepted.iter().for_each(|&(volume, tip)| tips.raise(volume, tip, now));
             to_sync = Some(accepted);
         }
-        Question::Confirm(owners) => vote.refused = refusals(round, ledger, owners.iter().copied()),
+        Question::Confirm(owners) => {
+            vote.refused = refusals(round, state_machine, owners.iter().copied())
+        }
         Question::Lookup(volumes) => {
             let held = |(position, &volume)| Some((position, tips.get(volume)?));
             vote.tips = (0..).zip(volumes.iter()).filter_map(held).collect();
@@ -37,18 +44,18 @@ pub(crate) fn accept(round: &Round, ledger: &Ledger, tips: &mut Tips, now: Durat
 
 fn refusals(
     round: &Round,
-    ledger: &Ledger,
+    state_machine: &StateMachine,
     ballots: impl Iterator<Item = (VolumeId, Ballot)> + Clone,
 ) -> Vec<u32> {
     // Only a freeze shuts an owner out, and the coordinator allows for those that it has seen
     // settled. So most rounds need no look at the records, which would cost more than all the rest.
-    if ledger.state().freezes.newest() <= round.settled {
+    if state_machine.state().freezes.newest() <= round.settled {
         return Vec::new();
     }
-    ledger.state().rows.prefetch(ballots.clone().map(|(volume, _)| volume));
+    state_machine.state().rows.prefetch(ballots.clone().map(|(volume, _)| volume));
     let refused = (0..)
         .zip(ballots)
-        .filter(|&(_, (volume, ballot))| ledger.shuts_out(volume, ballot, round.settled));
+        .filter(|&(_, (volume, ballot))| state_machine.shuts_out(volume, ballot, round.settled));
     refused.map(|(position, _)| position).collect()
 }
 

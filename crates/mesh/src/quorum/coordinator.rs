@@ -9,7 +9,7 @@ use super::messages::Question;
 use super::rounds::{Decided, Rounds};
 use super::submitter::Submitter;
 use super::{Tips, Vote};
-use crate::state::{Ballot, Ledger, Tip};
+use crate::state::{Ballot, StateMachine, Tip};
 use std::time::Duration;
 use tallyguard_protocol::event::Event;
 use tallyguard_protocol::frame::{Answer, Request};
@@ -53,7 +53,7 @@ impl<T> Coordinator<T> {
     pub fn take(
         &mut self,
         waiter: Waiter<T>,
-        ledger: &Ledger,
+        state_machine: &StateMachine,
         tips: &Tips,
         effects: &mut Vec<Effect<T>>,
     ) {
@@ -63,10 +63,10 @@ impl<T> Coordinator<T> {
         self.unanswered += 1;
         match waiter {
             Waiter::Program(request, ticket) if is_wrongly_answered_at_once(&request, tips) => {
-                let standing = ledger.standing(request.caller.volume);
+                let standing = state_machine.standing(request.caller.volume);
                 self.answer(ticket, Answer::Standing(standing), effects);
             }
-            waiter => self.route(waiter, ledger, tips),
+            waiter => self.route(waiter, state_machine, tips),
         }
     }
 
@@ -79,24 +79,24 @@ impl<T> Coordinator<T> {
     /// Answers all that can be answered, and sends all that is due.
     pub fn poll(
         &mut self,
-        ledger: &Ledger,
+        state_machine: &StateMachine,
         tips: &Tips,
         now: Duration,
         effects: &mut Vec<Effect<T>>,
     ) {
-        let state = ledger.state();
+        let state = state_machine.state();
         while let Some(round) = self.advances.take_decided(state) {
             self.last_round_timing = round.timing(now);
             let is_stored = |(volume, tip): (_, Tip), record: &Record| {
                 Ballot::of(record) == tip.ballot
                     && (record.counter == tip.counter
-                        || ledger.standing(volume) == Standing::Live(*record))
+                        || state_machine.standing(volume) == Standing::Live(*record))
             };
-            self.ack(round, is_stored, ledger, tips, effects);
+            self.ack(round, is_stored, state_machine, tips, effects);
         }
         while let Some(round) = self.confirmations.take_decided(state) {
             let is_confirmed = |(_, ballot), record: &Record| Ballot::of(record) == ballot;
-            self.ack(round, is_confirmed, ledger, tips, effects);
+            self.ack(round, is_confirmed, state_machine, tips, effects);
         }
         while let Some(round) = self.lookups.take_decided(state) {
             for (verdict, waiter) in round.verdicts() {
@@ -108,17 +108,23 @@ impl<T> Coordinator<T> {
         if std::mem::replace(&mut self.behind_a_freeze.1, settled) != settled {
             resumed.append(&mut self.behind_a_freeze.0);
         }
-        resumed.into_iter().for_each(|waiter| self.resume(waiter, ledger, tips, effects));
+        resumed.into_iter().for_each(|waiter| self.resume(waiter, state_machine, tips, effects));
 
         self.advances.send(&mut self.last_round, state, now, effects);
         self.confirmations.send(&mut self.last_round, state, now, effects);
         self.lookups.send(&mut self.last_round, state, now, effects);
-        effects.extend(self.submitter.next(ledger, tips, now).map(Effect::Submit));
+        effects.extend(self.submitter.next(state_machine, tips, now).map(Effect::Submit));
     }
 
     /// See [`Submitter::sweep`].
-    pub fn sweep(&mut self, ledger: &Ledger, tips: &mut Tips, now: Duration, idle: Duration) {
-        self.submitter.sweep(ledger, tips, now, idle);
+    pub fn sweep(
+        &mut self,
+        state_machine: &StateMachine,
+        tips: &mut Tips,
+        now: Duration,
+        idle: Duration,
+    ) {
+        self.submitter.sweep(state_machine, tips, now, idle);
     }
 
     /// When the requests that are gathering may become a round.
@@ -147,12 +153,12 @@ impl<T> Coordinator<T> {
         self.unanswered = 0;
     }
 
-    fn route(&mut self, waiter: Waiter<T>, ledger: &Ledger, tips: &Tips) {
+    fn route(&mut self, waiter: Waiter<T>, state_machine: &StateMachine, tips: &Tips) {
         let Waiter::Program(request, ticket) = waiter else {
             return self.send_through_log(waiter, tips);
         };
         let volume = request.caller.volume;
-        match (ledger.record_to_ack(&request), request.command) {
+        match (state_machine.record_to_ack(&request), request.command) {
             (Some(record), Command::Advance { .. }) => {
                 self.advances.push((volume, Tip::of(&record)), (request, ticket));
             }
@@ -180,17 +186,17 @@ impl<T> Coordinator<T> {
         &mut self,
         round: Decided<I, (Request, T)>,
         vouches_for: impl Fn(I, &Record) -> bool,
-        ledger: &Ledger,
+        state_machine: &StateMachine,
         tips: &Tips,
         effects: &mut Vec<Effect<T>>,
     ) {
-        assert!(round.has_majority_in(ledger.state()), "an ack has its majority");
-        ledger.state().rows.prefetch(round.waiters().iter().map(|(it, _)| it.caller.volume));
+        assert!(round.has_majority_in(state_machine.state()), "an ack has its majority");
+        state_machine.state().rows.prefetch(round.waiters().iter().map(|(it, _)| it.caller.volume));
         for (verdict, (request, ticket)) in round.verdicts() {
             let accepted = |record: &Record| !verdict.refused && vouches_for(verdict.item, record);
-            match ledger.record_to_ack(&request).filter(accepted) {
+            match state_machine.record_to_ack(&request).filter(accepted) {
                 Some(record) => {
-                    assert_may_ack(&request, &record, ledger);
+                    assert_may_ack(&request, &record, state_machine);
                     self.answer(ticket, Answer::Standing(Standing::Live(record)), effects);
                 }
                 None => self.send_through_log(Waiter::Program(request, ticket), tips),
@@ -198,32 +204,32 @@ impl<T> Coordinator<T> {
         }
     }
 
-    /// Goes on with a request, now that `ledger` holds an entry that came after it.
+    /// Goes on with a request, now that `state_machine` holds an entry that came after it.
     fn resume(
         &mut self,
         waiter: Waiter<T>,
-        ledger: &Ledger,
+        state_machine: &StateMachine,
         tips: &Tips,
         effects: &mut Vec<Effect<T>>,
     ) {
         let volume = waiter.volume();
         match waiter {
             // A program does not resend what was answered, so a command that can still succeed waits.
-            Waiter::Program(request, _) if ledger.would_obey(&request) => {
-                if ledger.state().freezes.contains(volume) {
+            Waiter::Program(request, _) if state_machine.would_obey(&request) => {
+                if state_machine.state().freezes.contains(volume) {
                     self.behind_a_freeze.0.push(waiter);
                 } else {
-                    self.route(waiter, ledger, tips);
+                    self.route(waiter, state_machine, tips);
                 }
             }
             Waiter::Program(request, ticket) => {
-                let answer = ledger.answer(&request);
-                self.submitter.report(Event::answered(&request, &answer), ledger.state());
+                let answer = state_machine.answer(&request);
+                self.submitter.report(Event::answered(&request, &answer), state_machine.state());
                 self.answer(ticket, answer, effects)
             }
             Waiter::Inspector { nonce, ticket, .. } => {
                 self.unanswered -= 1;
-                let row = ledger.row(volume).clone();
+                let row = state_machine.row(volume).clone();
                 effects.push(Effect::Inspected { volume, nonce, ticket, row });
             }
         }
@@ -235,8 +241,8 @@ impl<T> Coordinator<T> {
     }
 }
 
-fn assert_may_ack(Request { caller, .. }: &Request, record: &Record, ledger: &Ledger) {
-    let Standing::Live(applied) = ledger.standing(caller.volume) else {
+fn assert_may_ack(Request { caller, .. }: &Request, record: &Record, state_machine: &StateMachine) {
+    let Standing::Live(applied) = state_machine.standing(caller.volume) else {
         panic!("only a live volume gets an ack")
     };
     if !Bug::NoFence.is_planted() {

@@ -4,7 +4,7 @@
 //! member's time for seconds.
 
 use super::Tips;
-use crate::state::{Ledger, State, Submission};
+use crate::state::{State, StateMachine, Submission};
 use std::time::Duration;
 use tallyguard_protocol::ids::MemberId;
 
@@ -36,10 +36,11 @@ pub(super) struct Drain {
 
 impl Drain {
     pub fn new(me: MemberId, state: &State, tips: &Tips) -> Self {
-        let roster = &state.roster;
-        let stays = |voter: &&MemberId| !roster.is_swapping() || roster.outgoing.contains(voter);
-        let voters = roster.voters.iter().filter(stays).count().max(1);
-        let rank = roster.voters.range(..me).filter(stays).count();
+        let membership = &state.membership;
+        let stays =
+            |voter: &&MemberId| !membership.is_swapping() || membership.outgoing.contains(voter);
+        let voters = membership.voters.iter().filter(stays).count().max(1);
+        let rank = membership.voters.range(..me).filter(stays).count();
         Self {
             rules_index: state.rules.index,
             tips: tips.clone(),
@@ -70,13 +71,15 @@ impl Drain {
     pub fn step(
         mut self,
         submission: &mut Submission,
-        ledger: &Ledger,
+        state_machine: &StateMachine,
         now: Duration,
     ) -> Option<Self> {
         let (parts, before) = (self.tips.parts(), submission.tips.len());
         let end = parts.min(self.parts_done + (STEP * parts / self.tips.len().max(1)).max(1));
         for done in self.parts_done..end {
-            submission.tips.extend(self.tips.unfolded((self.first_part + done) % parts, ledger));
+            submission
+                .tips
+                .extend(self.tips.unfolded((self.first_part + done) % parts, state_machine));
         }
         if end == parts {
             submission.progress.drained = self.rules_index;

@@ -77,7 +77,7 @@ impl<I, W> Open<I, W> {
                 || (Bug::HeadIgnoresRulesIndex.is_planted()
                     && matches!(self.round.question, Question::Lookup(_)))
         };
-        state.roster.has_majority(|voter| self.vote_of(voter).is_some_and(counts))
+        state.membership.has_majority(|voter| self.vote_of(voter).is_some_and(counts))
     }
 
     fn vote_of(&self, voter: MemberId) -> Option<&Vote> {
@@ -141,7 +141,8 @@ impl<I, W> Rounds<I, W> {
         for open in self.open.iter_mut().filter(|open| now - open.sent >= open.resend_after) {
             open.sent = now;
             open.resend_after = (2 * open.resend_after).clamp(FIRST_RESEND, LONGEST_RESEND);
-            let silent = state.roster.all_voters().filter(|&voter| open.vote_of(voter).is_none());
+            let silent =
+                state.membership.all_voters().filter(|&voter| open.vote_of(voter).is_none());
             effects.extend(silent.map(|voter| Effect::Ask(voter, open.round.clone())));
         }
     }

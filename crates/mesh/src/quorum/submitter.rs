@@ -6,7 +6,7 @@
 use super::Tips;
 use super::drain::Drain;
 use super::effect::Waiter;
-use crate::state::{Ledger, Progress, State, Submission, Tip};
+use crate::state::{Progress, State, StateMachine, Submission, Tip};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -75,10 +75,15 @@ impl<T> Submitter<T> {
     }
 
     /// What to send to the leader now, if anything.
-    pub fn next(&mut self, ledger: &Ledger, tips: &Tips, now: Duration) -> Option<Arc<Submission>> {
-        self.review_drain(ledger.state(), tips, now);
+    pub fn next(
+        &mut self,
+        state_machine: &StateMachine,
+        tips: &Tips,
+        now: Duration,
+    ) -> Option<Arc<Submission>> {
+        self.review_drain(state_machine.state(), tips, now);
         if self.in_flight.is_none() {
-            self.in_flight = self.compose(ledger, tips, now);
+            self.in_flight = self.compose(state_machine, tips, now);
         }
         let flight = self.in_flight.as_mut().filter(|flight| now >= flight.resend_at)?;
         flight.resend_at = now + RESEND;
@@ -93,7 +98,13 @@ impl<T> Submitter<T> {
     }
 
     /// Looks at a few tips. Those that have not risen for `idle` go into the next submission.
-    pub fn sweep(&mut self, ledger: &Ledger, tips: &mut Tips, now: Duration, idle: Duration) {
+    pub fn sweep(
+        &mut self,
+        state_machine: &StateMachine,
+        tips: &mut Tips,
+        now: Duration,
+        idle: Duration,
+    ) {
         if now < self.next_sweep || self.in_flight.is_some() || !self.idle_tips.is_empty() {
             return;
         }
@@ -101,7 +112,7 @@ impl<T> Submitter<T> {
         for _ in 0..SWEEP_PARTS.min(tips.parts()) {
             self.swept_parts += 1;
             let part = self.staggered(self.swept_parts, tips);
-            self.idle_tips.extend(tips.sweep(part, ledger, now, idle));
+            self.idle_tips.extend(tips.sweep(part, state_machine, now, idle));
         }
     }
 
@@ -123,8 +134,13 @@ impl<T> Submitter<T> {
         }
     }
 
-    fn compose(&mut self, ledger: &Ledger, tips: &Tips, now: Duration) -> Option<InFlight<T>> {
-        let state = ledger.state();
+    fn compose(
+        &mut self,
+        state_machine: &StateMachine,
+        tips: &Tips,
+        now: Duration,
+    ) -> Option<InFlight<T>> {
+        let state = state_machine.state();
         let before = state.progress_of(self.me);
         let drain_is_due = self.drain.as_ref().is_some_and(|drain| drain.is_due(now));
         let owes_tips = state.freezes.after(before.reported).next().is_some();
@@ -149,7 +165,8 @@ impl<T> Submitter<T> {
         }
         report_frozen(&mut submission, state, tips);
         if drain_is_due {
-            self.drain = self.drain.take().and_then(|it| it.step(&mut submission, ledger, now));
+            self.drain =
+                self.drain.take().and_then(|it| it.step(&mut submission, state_machine, now));
         }
         Some(InFlight { submission: Arc::new(submission), waiters, resend_at: Duration::ZERO })
     }

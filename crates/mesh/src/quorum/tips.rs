@@ -1,6 +1,6 @@
 //! The highest advance that this member has accepted for each volume, until the log covers it.
 
-use crate::state::{Ledger, Tip};
+use crate::state::{StateMachine, Tip};
 use crate::volume_map::VolumeMap;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -73,10 +73,14 @@ impl Tips {
     }
 
     /// The tips in one part that could still raise a record.
-    pub fn unfolded(&self, part: usize, ledger: &Ledger) -> impl Iterator<Item = (VolumeId, Tip)> {
-        ledger.state().rows.prefetch(self.0.shard(part).map(|(volume, _)| volume));
+    pub fn unfolded(
+        &self,
+        part: usize,
+        state_machine: &StateMachine,
+    ) -> impl Iterator<Item = (VolumeId, Tip)> {
+        state_machine.state().rows.prefetch(self.0.shard(part).map(|(volume, _)| volume));
         let tips = self.0.shard(part).map(|(volume, held)| (volume, held.tip));
-        tips.filter(|&(volume, tip)| !ledger.is_past(volume, tip))
+        tips.filter(|&(volume, tip)| !state_machine.is_past(volume, tip))
     }
 
     /// Drops the tips in one part that the log has left behind, and returns those of the rest that
@@ -86,12 +90,12 @@ impl Tips {
     pub fn sweep(
         &mut self,
         part: usize,
-        ledger: &Ledger,
+        state_machine: &StateMachine,
         now: Duration,
         idle: Duration,
     ) -> Vec<(VolumeId, Tip)> {
-        ledger.state().rows.prefetch(self.0.shard(part).map(|(volume, _)| volume));
-        self.0.remove_from_shard(part, |volume, held| ledger.is_past(volume, held.tip));
+        state_machine.state().rows.prefetch(self.0.shard(part).map(|(volume, _)| volume));
+        self.0.remove_from_shard(part, |volume, held| state_machine.is_past(volume, held.tip));
         let age = |held: &Held| (now.as_millis() as u32).wrapping_sub(held.raised_ms);
         let resting =
             self.0.shard(part).filter(|(_, held)| u128::from(age(held)) >= idle.as_millis());

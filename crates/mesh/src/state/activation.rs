@@ -1,6 +1,6 @@
 //! Whether the owner has let this identity begin to act.
 
-use super::{Ledger, Outcome, State};
+use super::{Outcome, State, StateMachine};
 use serde::{Deserialize, Serialize};
 use tallyguard_protocol::activation::SignedActivation;
 use tallyguard_protocol::order::OrderRefused;
@@ -24,7 +24,7 @@ impl State {
     }
 }
 
-impl Ledger {
+impl StateMachine {
     /// The leader has checked the order's signatures, and that it names this identity.
     pub(super) fn activate(&mut self, order: &SignedActivation) -> Outcome {
         // Programs follow no activation by an older key than their own, so a newer one replaces it.

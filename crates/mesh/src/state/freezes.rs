@@ -4,7 +4,7 @@
 //! set of voters has reported its tips as of that entry, it is *settled*: it is judged against a
 //! record that holds every acked write. If it then fails, the owner goes on and notices nothing.
 
-use super::{Ledger, Operation, Vetted};
+use super::{Operation, StateMachine, Vetted};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -80,7 +80,7 @@ impl Freezes {
     }
 }
 
-impl Ledger {
+impl StateMachine {
     /// Begins a claim or a destroy. One that would fail freezes nothing, so replays slow no owner.
     pub(super) fn begin(&mut self, operation: &Operation) {
         // On a frozen volume it is dropped. Its coordinator submits it again after the thaw.
@@ -100,7 +100,7 @@ impl Ledger {
         if self.state.freezes.waiting.is_empty() {
             return;
         }
-        let reported = match self.state.majority_mark(|progress| progress.reported) {
+        let reported = match self.state.majority_index(|progress| progress.reported) {
             1.. if Bug::ReportSettlesAnyFreeze.is_planted() => u64::MAX,
             reported => reported,
         };

@@ -3,7 +3,7 @@
 //! Each of the owner's orders brings volumes in once. Otherwise the key of a cell that a volume
 //! left long ago could use the old order again, with a record of its own making.
 
-use super::{Ledger, Outcome, Row};
+use super::{Outcome, Row, StateMachine};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use tallyguard_protocol::cell::CellCard;
@@ -52,7 +52,7 @@ enum Arrival {
     Conflict,
 }
 
-impl Ledger {
+impl StateMachine {
     /// A refusal that an entry would not change or record, so that repeats stay out of the log.
     pub fn certain_refusal(&self, import: &Import) -> Option<OrderRefused> {
         if self.state.imports.has_used(import) {

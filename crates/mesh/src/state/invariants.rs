@@ -1,7 +1,7 @@
 //! What the promises need of every change to the state. These are asserted in release builds too:
 //! a node that stops is replaced, but a wrong answer cannot be taken back.
 
-use super::{Ballot, Change, Roster};
+use super::{Ballot, Change, Membership};
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::{Record, Standing, WINDOW};
 
@@ -32,18 +32,18 @@ fn assert_record_may_change(old: &Record, new: &Record) {
     }
 }
 
-pub(super) fn assert_members_may_change(roster: &Roster, change: &Change) {
+pub(super) fn assert_members_may_change(membership: &Membership, change: &Change) {
     match change {
         Change::Admit { peer, .. } => {
-            assert!(!roster.votes(peer.member), "a voter is not admitted again")
+            assert!(!membership.votes(peer.member), "a voter is not admitted again")
         }
-        Change::Evict(member) => assert!(!roster.votes(*member), "only a swap removes a voter"),
-        Change::BeginSwap(voters) => {
-            assert!(!roster.is_swapping(), "one swap ends before the next begins");
-            let is_member = |voter| roster.members.contains_key(voter);
+        Change::Evict(member) => assert!(!membership.votes(*member), "only a swap removes a voter"),
+        Change::EnterJoint(voters) => {
+            assert!(!membership.is_swapping(), "one swap ends before the next begins");
+            let is_member = |voter| membership.members.contains_key(voter);
             assert!(voters.iter().all(is_member), "only an admitted member becomes a voter");
         }
-        Change::EndSwap => {}
+        Change::LeaveJoint => {}
     }
 }
 

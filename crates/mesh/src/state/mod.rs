@@ -8,10 +8,10 @@ mod freezes;
 mod imports;
 mod invariants;
 mod level;
+mod membership;
 mod moves;
 mod orders;
 mod policy;
-mod roster;
 mod row;
 mod rules;
 mod submission;
@@ -21,9 +21,9 @@ pub(crate) use entry::{Body, Entry, Vetted};
 pub use format_1::LogRecordV1;
 pub(crate) use format_1::{ReplayedV1, replay_v1};
 pub use level::LEVEL;
+pub use membership::Peer;
+pub(crate) use membership::{Change, Holder, Membership};
 pub(crate) use orders::Outcome;
-pub use roster::Peer;
-pub(crate) use roster::{Change, Holder, Roster};
 pub(crate) use row::{Operation, Row};
 pub(crate) use submission::{Progress, Submission};
 pub use tip::{Ballot, Tip};
@@ -53,9 +53,9 @@ pub(crate) struct State {
     pub generation: u16,
     /// Every member reads entries up to this level.
     pub level: u8,
-    pub roster: Roster,
+    pub membership: Membership,
     pub floors: policy::Floors,
-    pub shipments: BTreeMap<u64, Arc<moves::Shipment>>,
+    pub migrations: BTreeMap<u64, Arc<moves::Migration>>,
     pub imports: imports::Imports,
     pub rules: rules::Rules,
     pub freezes: freezes::Freezes,
@@ -78,9 +78,9 @@ impl State {
             lineage: rules.lineage(),
             generation: 0,
             level: 0,
-            roster: Roster { seats, wanted_voters: rules.voters, ..Roster::default() },
+            membership: Membership { seats, wanted_voters: rules.voters, ..Membership::default() },
             floors: policy::Floors::default(),
-            shipments: BTreeMap::new(),
+            migrations: BTreeMap::new(),
             imports: imports::Imports::default(),
             rules: rules::Rules::default(),
             freezes: freezes::Freezes::default(),
@@ -118,8 +118,9 @@ impl State {
         let members: BTreeMap<_, _> = founders.map(holder).collect();
         let voters = members.keys().copied().collect();
         let (outgoing, permit, changed) = (Default::default(), None, FIRST_INDEX);
-        let roster = Roster { members, voters, outgoing, permit, changed, ..self.roster };
-        Self { index: FIRST_INDEX, term: 1, generation, roster, ..self }
+        let membership =
+            Membership { members, voters, outgoing, permit, changed, ..self.membership };
+        Self { index: FIRST_INDEX, term: 1, generation, membership, ..self }
     }
 
     pub fn is_blank(&self) -> bool {
@@ -143,30 +144,30 @@ impl State {
     }
 
     fn change_members(&mut self, change: &Change) {
-        if matches!(change, Change::BeginSwap(_)) {
+        if matches!(change, Change::EnterJoint(_)) {
             self.rules.index = self.index;
         }
-        invariants::assert_members_may_change(&self.roster, change);
-        self.roster.apply(change, self.index);
-        self.progress.retain(|member, _| self.roster.members.contains_key(member));
+        invariants::assert_members_may_change(&self.membership, change);
+        self.membership.apply(change, self.index);
+        self.progress.retain(|member, _| self.membership.members.contains_key(member));
     }
 
     /// The seat that `node` may take, if it may take one.
     pub fn seat_for(&self, node: &Peer) -> Option<SeatId> {
-        let seat = self.roster.seat_on(node.machine)?;
-        (self.floors.admit(node) && !self.roster.retired.contains(&seat)).then_some(seat)
+        let seat = self.membership.seat_on(node.machine)?;
+        (self.floors.admit(node) && !self.membership.retired.contains(&seat)).then_some(seat)
     }
 }
 
 /// A state that entries can be applied to.
 #[derive(Debug, Clone)]
-pub(crate) struct Ledger {
+pub(crate) struct StateMachine {
     state: State,
     /// What the last entry added to the record of events.
     new_events: Vec<RecordedEvent>,
 }
 
-impl Ledger {
+impl StateMachine {
     pub fn new(state: State) -> Self {
         Self { state, new_events: Vec::new() }
     }
@@ -279,7 +280,7 @@ impl Ledger {
             Body::Activate(order) => return self.activate(order),
             Body::Import(import) => return self.import(import),
             Body::RaiseLevel(level) => self.state.level = self.state.level.max(*level),
-            Body::Delivered(sequence) => drop(self.state.shipments.remove(sequence)),
+            Body::Delivered(sequence) => drop(self.state.migrations.remove(sequence)),
         }
         Ok(())
     }

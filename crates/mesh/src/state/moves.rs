@@ -4,7 +4,7 @@
 //! in the entry that imports it. Each move of a volume has a higher number, so replays do nothing.
 
 use super::orders::check_count;
-use super::{Ledger, Row, State};
+use super::{Row, State, StateMachine};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -16,20 +16,20 @@ use tallyguard_protocol::record::{Record, Standing};
 use tallyguard_protocol::transfer::{Consignment, Export, MoveOrder, OrderNumber};
 use tallyguard_protocol::wire;
 
-const MAX_SHIPMENTS: usize = 64;
+const MAX_MIGRATIONS: usize = 64;
 /// Leaves room in one admin request for the sender's card and signature.
 const MAX_CONSIGNMENT: usize = MAX_ADMIN - (4 << 10);
 
 /// What one order moved. It stays in the state until the destination has signed for it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Shipment {
+pub(crate) struct Migration {
     pub consignment: Consignment,
     pub addresses: Vec<String>,
 }
 
-impl Ledger {
+impl StateMachine {
     /// What this order for a move would send now, or why it would be refused. It changes nothing.
-    pub(super) fn plan_export(&self, order: &MoveOrder) -> Result<Shipment, OrderRefused> {
+    pub(super) fn plan_export(&self, order: &MoveOrder) -> Result<Migration, OrderRefused> {
         let action = &order.signed.unverified().action;
         let (named, to) = action.as_move().expect("the leader vetted it as a move");
         let card = to.card.unverified();
@@ -49,8 +49,8 @@ impl Ledger {
             };
             volumes.extend(export.map(|export| (volume.id(), export)));
         }
-        // A resend must get through, since it is what clears shipments that are stuck.
-        if self.state.shipments.len() >= MAX_SHIPMENTS && matches!(action, Action::Move { .. }) {
+        // A resend must get through, since it is what clears migrations that are stuck.
+        if self.state.migrations.len() >= MAX_MIGRATIONS && matches!(action, Action::Move { .. }) {
             return Err(OrderRefused::TooManyMoves);
         }
         let consignment = Consignment {
@@ -63,12 +63,12 @@ impl Ledger {
         if wire::ADMIN.encode(&consignment).len() > MAX_CONSIGNMENT {
             return Err(OrderRefused::TooLarge);
         }
-        Ok(Shipment { consignment, addresses: to.addresses.clone() })
+        Ok(Migration { consignment, addresses: to.addresses.clone() })
     }
 
     /// Carries out what [`Self::plan_export`] has just returned.
-    pub(super) fn export(&mut self, sequence: u64, shipment: Shipment) {
-        let Shipment { consignment, .. } = &shipment;
+    pub(super) fn export(&mut self, sequence: u64, migration: Migration) {
+        let Migration { consignment, .. } = &migration;
         let to = consignment.destination().expect("a planned shipment has its order").reference();
         for &(volume, export) in &consignment.volumes {
             if let Export::Live(record, binding) = export {
@@ -78,7 +78,7 @@ impl Ledger {
         }
         // The newer order has the owner's latest addresses and signing key.
         let taken_over = ids_of(&consignment.volumes);
-        self.state.shipments.retain(|_, older| {
+        self.state.migrations.retain(|_, older| {
             let is_taken = |(volume, _): &(VolumeId, Export)| taken_over.contains(volume);
             if older.consignment.volumes.iter().any(is_taken) {
                 Arc::make_mut(older).consignment.volumes.retain(|volume| !is_taken(volume));
@@ -86,7 +86,7 @@ impl Ledger {
             !older.consignment.volumes.is_empty()
         });
         if !taken_over.is_empty() {
-            self.state.shipments.insert(sequence, Arc::new(shipment));
+            self.state.migrations.insert(sequence, Arc::new(migration));
         }
     }
 
@@ -127,7 +127,7 @@ impl Ledger {
 impl State {
     /// The volumes that have left, and that their new cell has not yet signed for.
     fn in_transit(&self) -> BTreeSet<VolumeId> {
-        self.shipments.values().flat_map(|sent| ids_of(&sent.consignment.volumes)).collect()
+        self.migrations.values().flat_map(|sent| ids_of(&sent.consignment.volumes)).collect()
     }
 
     /// The first order for `to` that has more to deliver than what a newer one is `taking_over`.
@@ -141,7 +141,7 @@ impl State {
             sent.destination().is_some_and(|card| card.lineage == to.lineage)
                 && sent.volumes.iter().any(|(volume, _)| !taking_over.contains(volume))
         };
-        let open = self.shipments.values().map(|shipment| &shipment.consignment).filter(is_open);
+        let open = self.migrations.values().map(|migration| &migration.consignment).filter(is_open);
         open.filter_map(|sent| sent.order.as_ref().map(MoveOrder::number)).min()
     }
 }

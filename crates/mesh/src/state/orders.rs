@@ -2,7 +2,7 @@
 
 use super::freezes::Waiting;
 use super::policy::raise;
-use super::{Ledger, Row, State, Vetted};
+use super::{Row, State, StateMachine, Vetted};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tallyguard_protocol::cell::MAX_VOLUMES;
@@ -37,7 +37,7 @@ impl State {
     }
 }
 
-impl Ledger {
+impl StateMachine {
     pub(super) fn obey(&mut self, vetted: &Arc<Vetted>) -> Outcome {
         let order = vetted.signed.unverified();
         let (hash, sequence, next) = (order.hash(), order.sequence, self.state.next_order());
@@ -80,17 +80,17 @@ impl Ledger {
 
     fn carry_out(&mut self, Vetted { signed, given_to, healthy }: &Vetted) -> Outcome {
         let order = signed.unverified();
-        let (roster, floors) = (&mut self.state.roster, &mut self.state.floors);
+        let (membership, floors) = (&mut self.state.membership, &mut self.state.floors);
         match order.action {
             Action::AddSeat(ref seat) if floors.has_revoked(seat.machine) => {
                 Err(OrderRefused::MachineRevoked)
             }
-            Action::AddSeat(ref seat) => roster.add_seat(seat),
-            Action::RemoveSeat(seat) => roster.retire_seat(seat),
-            Action::SetVoters(voters) => roster.want_voters(voters),
-            Action::Permit(seat) => roster.permit_stop(seat, *healthy),
+            Action::AddSeat(ref seat) => membership.add_seat(seat),
+            Action::RemoveSeat(seat) => membership.retire_seat(seat),
+            Action::SetVoters(voters) => membership.want_voters(voters),
+            Action::Permit(seat) => membership.permit_stop(seat, *healthy),
             Action::CancelPermit => {
-                roster.permit = None;
+                membership.permit = None;
                 Ok(())
             }
             Action::NodeFloor(version) => raise(&mut floors.node, version),
@@ -115,7 +115,8 @@ impl Ledger {
             }
             Action::Move { .. } | Action::Resend { .. } => {
                 let move_order = MoveOrder { signed: signed.clone(), given_to: given_to.clone() };
-                self.plan_export(&move_order).map(|shipment| self.export(order.sequence, shipment))
+                self.plan_export(&move_order)
+                    .map(|migration| self.export(order.sequence, migration))
             }
         }
     }

@@ -76,7 +76,7 @@ impl State {
         machine: MachineTag,
         healthy: bool,
     ) -> Result<(), OrderRefused> {
-        let (roster, revoked) = (&self.roster, &mut self.floors.revoked);
+        let (membership, revoked) = (&self.membership, &mut self.floors.revoked);
         if revoked.contains(&machine) {
             return Ok(());
         }
@@ -84,19 +84,21 @@ impl State {
             return Err(OrderRefused::TooManyRevoked);
         }
         let stays = |voter| {
-            roster.machine_of(voter) != machine && !revoked.contains(&roster.machine_of(voter))
+            membership.machine_of(voter) != machine
+                && !revoked.contains(&membership.machine_of(voter))
         };
-        if let Some(voter) = roster.all_voters().find(|&it| roster.machine_of(it) == machine)
-            && !(healthy && roster.has_majority(stays))
+        if let Some(voter) =
+            membership.all_voters().find(|&it| membership.machine_of(it) == machine)
+            && !(healthy && membership.has_majority(stays))
         {
-            return Err(OrderRefused::NeedsVoter(roster.members[&voter].seat));
+            return Err(OrderRefused::NeedsVoter(membership.members[&voter].seat));
         }
         revoked.insert(machine);
         Ok(())
     }
 
     pub fn revoked_seats(&self) -> impl Iterator<Item = SeatId> {
-        let seats = self.roster.seats.values();
+        let seats = self.membership.seats.values();
         seats.filter(|seat| self.floors.has_revoked(seat.machine)).map(|seat| seat.id)
     }
 }

@@ -51,13 +51,13 @@ impl State {
     }
 
     /// Until the outgoing voters have drained their tips, an acked write may be theirs alone.
-    pub fn may_end_swap(&self) -> bool {
-        self.roster.is_swapping() && !self.rules.is_draining()
+    pub fn may_leave_joint(&self) -> bool {
+        self.membership.is_swapping() && !self.rules.is_draining()
     }
 
     pub(super) fn finish_drain(&mut self) {
         let index = self.rules.index;
-        if self.rules.is_draining() && self.majority_mark(|progress| progress.drained) >= index {
+        if self.rules.is_draining() && self.majority_index(|progress| progress.drained) >= index {
             self.rules = Rules { index, drained: index, closed_floors: self.floors.clone() };
         }
     }

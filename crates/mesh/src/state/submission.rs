@@ -1,6 +1,6 @@
 //! What one voter has put in the log: its tips, and the commands that need an order.
 
-use super::{Ledger, Operation, State, Tip};
+use super::{Operation, State, StateMachine, Tip};
 use serde::{Deserialize, Serialize};
 use tallyguard_protocol::event::Event;
 use tallyguard_protocol::ids::{MemberId, VolumeId};
@@ -33,19 +33,20 @@ impl State {
     }
 
     /// The highest index that a majority of each set of voters has reached.
-    pub(super) fn majority_mark(&self, mark: impl Fn(Progress) -> u64) -> u64 {
-        let is_reached =
-            |&index: &u64| self.roster.has_majority(|voter| mark(self.progress_of(voter)) >= index);
-        let marks = self.progress.values().map(|&progress| mark(progress));
-        marks.filter(is_reached).max().unwrap_or(0)
+    pub(super) fn majority_index(&self, index_in: impl Fn(Progress) -> u64) -> u64 {
+        let is_reached = |&index: &u64| {
+            self.membership.has_majority(|voter| index_in(self.progress_of(voter)) >= index)
+        };
+        let indexes = self.progress.values().map(|&progress| index_in(progress));
+        indexes.filter(is_reached).max().unwrap_or(0)
     }
 }
 
-impl Ledger {
+impl StateMachine {
     pub(super) fn take_submission(&mut self, submission: &Submission) {
         let Submission { member, progress, tips, operations, events } = submission;
         let is_repeat = progress.submitted <= self.state.progress_of(*member).submitted;
-        if is_repeat || !self.state.roster.members.contains_key(member) {
+        if is_repeat || !self.state.membership.members.contains_key(member) {
             return;
         }
         self.state.progress.insert(*member, *progress);

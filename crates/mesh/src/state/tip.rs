@@ -1,6 +1,6 @@
 //! Advances that voters hold outside the log, and what a record makes of them.
 
-use super::{Ledger, Row};
+use super::{Row, StateMachine};
 use serde::{Deserialize, Serialize};
 use tallyguard_protocol::ids::{Digest, VolumeId};
 use tallyguard_protocol::planted::Bug;
@@ -57,7 +57,7 @@ fn tense(ballot: Ballot, standing: &Standing) -> Tense<'_> {
     }
 }
 
-impl Ledger {
+impl StateMachine {
     /// Whether a voter must refuse the owner of `ballot`.
     ///
     /// Applying slowly must delay no write. So it overlooks the freezes up to `settled`, which the

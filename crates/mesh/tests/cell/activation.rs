@@ -1,7 +1,7 @@
 //! An identity does nothing that outlives it until the owner has activated it.
 
 use crate::harness::Cell;
-use crate::moves::{deliver, move_to, offer, shipment, two_cells};
+use crate::moves::{deliver, migration, move_to, offer, two_cells};
 use crate::programs::named;
 use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
@@ -51,7 +51,7 @@ fn an_inactive_identity_neither_exports_nor_signs_for_an_import() {
     let (mut from, mut to) = two_cells();
     from.written_volume("v");
     from.order(move_to(to.charter(), named(&from, &["v"]))).unwrap();
-    let (_, sent) = shipment(&mut from);
+    let (_, sent) = migration(&mut from);
     from.nodes.clear();
     from.shipped.clear();
 

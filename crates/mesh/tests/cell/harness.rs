@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_mesh::{
-    AttestedPeer, LEVEL, LogRecord, Node, Output, PeerMessage, Retention, SealedLog, Start,
+    AttestedPeer, LEVEL, LogRecord, Node, Output, PeerMessage, ReplayedLog, Retention, Start,
 };
 use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
@@ -136,7 +136,7 @@ impl Cell {
         for &seat in seats {
             let here = self.disks.iter().filter(|((holder, _), _)| *holder == seat);
             let logs = here
-                .filter_map(|(&(_, member), log)| SealedLog::replay(member, log.clone()).unwrap())
+                .filter_map(|(&(_, member), log)| ReplayedLog::replay(member, log.clone()).unwrap())
                 .collect();
             self.launch(seat, Start::Recover { old: old.clone(), logs }, 1);
         }
@@ -173,8 +173,8 @@ impl Cell {
         self.run(500);
     }
 
-    pub fn log_of(&self, member: MemberId) -> Result<Option<SealedLog>, Malformed> {
-        SealedLog::replay(member, self.disks[&(self.nodes[&member].seat, member)].clone())
+    pub fn log_of(&self, member: MemberId) -> Result<Option<ReplayedLog>, Malformed> {
+        ReplayedLog::replay(member, self.disks[&(self.nodes[&member].seat, member)].clone())
     }
 
     pub fn disk_of(&mut self, member: MemberId) -> &mut Vec<LogRecord> {
@@ -299,14 +299,14 @@ impl Cell {
                     receiver.send_to_it(from, message, self.now);
                 }
             }
-            Output::Write { mark, record } => {
-                self.node(from).written = mark;
+            Output::Write { sequence_number, record } => {
+                self.node(from).written = sequence_number;
                 let seat = self.node(from).seat;
                 self.disks.entry((seat, from)).or_default().push(record);
             }
             Output::Answer { answer, .. } => self.answers.push(answer),
             Output::Admin { reply, .. } => self.replies.push(reply),
-            Output::Ship { addresses, request } => self.shipped.push((addresses, request)),
+            Output::SendMigration { addresses, request } => self.shipped.push((addresses, request)),
             Output::ForgetPredecessors => self.deletions += 1,
             Output::Exit(_) => {
                 self.kill(from);

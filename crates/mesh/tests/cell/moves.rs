@@ -29,7 +29,7 @@ pub fn abroad(caller: Caller) -> Caller {
     Caller { sender: Sender { native: false, ..caller.sender }, ..caller }
 }
 
-pub fn shipment(from: &mut Cell) -> (Vec<String>, AdminRequest) {
+pub fn migration(from: &mut Cell) -> (Vec<String>, AdminRequest) {
     from.shipped.clear();
     from.run(300);
     from.shipped.pop().expect("a shipment is open")
@@ -47,7 +47,7 @@ pub fn offer(to: &mut Cell, request: AdminRequest) -> Result<AdminReply, String>
 }
 
 pub fn deliver(from: &mut Cell, to: &mut Cell) -> Result<(), String> {
-    let AdminReply::Receipt(receipt) = offer(to, shipment(from).1)? else { unreachable!() };
+    let AdminReply::Receipt(receipt) = offer(to, migration(from).1)? else { unreachable!() };
     let leader = from.leader().unwrap();
     from.node(leader).node.delivered(*receipt);
     from.run(20);
@@ -95,7 +95,7 @@ fn a_later_order_corrects_the_addresses_and_the_signing_key() {
 
     let to = at(b.charter(), "right");
     a.order(Action::Resend { volumes, to, delivered_too: false }).unwrap();
-    assert_eq!((shipment(&mut a).0, a.view().moving), (vec!["right".into()], 1));
+    assert_eq!((migration(&mut a).0, a.view().moving), (vec!["right".into()], 1));
     deliver(&mut a, &mut b).unwrap();
     assert_eq!(a.view().moving, 0);
     assert_eq!(b.record(abroad(a.caller("v")), Command::Head).digest, record.digest);
@@ -113,7 +113,7 @@ fn the_old_cell_keeps_the_last_head_and_sending_it_again_winds_nothing_back() {
     a.recover(&[0, 1, 2]).unwrap();
     let (volumes, to) = (named(&a, &["v"]), at(b.charter(), "right"));
     a.order(Action::Resend { volumes, to, delivered_too: true }).unwrap();
-    let (_, again) = shipment(&mut a);
+    let (_, again) = migration(&mut a);
     deliver(&mut a, &mut b).unwrap();
     assert_eq!(b.record(abroad(owner), Command::Head), later);
 

@@ -40,7 +40,7 @@ fn no_voter_answers_from_its_own_state() {
     for seat in 0..5 {
         let mut cell = Cell::found(5, 0);
         let (owner, record) = cell.written_volume("a");
-        // It still hears the others' pulses, so it has no reason to stop serving.
+        // It still hears the others' heartbeats, so it has no reason to stop serving.
         let voter = cell.on_seat(seat);
         let others = cell.members().into_iter().filter(|&member| member != voter);
         others.take(3).for_each(|other| cell.node(other).deaf_to = Some(voter));

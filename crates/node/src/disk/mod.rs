@@ -48,7 +48,8 @@ pub struct Disk {
     batch: Vec<Job<LogRecord>>,
     issued: u64,
     synced: u64,
-    /// The mark of the last checkpoint that the log waits for, and how long that may take.
+    /// The sequence number of the last checkpoint that the log waits for, and how long that may
+    /// take.
     checkpoint: (u64, Duration),
     /// How long the disk has had work and finished none.
     waited: Duration,
@@ -105,10 +106,10 @@ impl Disk {
         let mut after_sync = self.after_sync.take().expect("a launch has one log");
         let tell = move |event: Event<LogRecord>| {
             core.post(Input::Disk(match event {
-                Event::Synced { mark, started, appended } => {
+                Event::Synced { sequence_number, started, appended } => {
                     after_sync(appended);
                     metrics.sync_seconds.observe(started.elapsed().as_secs_f64());
-                    DiskEvent::Synced(mark)
+                    DiskEvent::Synced(sequence_number)
                 }
                 Event::Failed(error) => DiskEvent::Failed(error),
                 Event::WantsCheckpoint => DiskEvent::WantsCheckpoint,
@@ -121,14 +122,14 @@ impl Disk {
         Ok(())
     }
 
-    pub fn write(&mut self, mark: u64, record: LogRecord) {
-        self.issued = mark;
+    pub fn write(&mut self, sequence_number: u64, record: LogRecord) {
+        self.issued = sequence_number;
         self.batch.push(match record.checkpoint_volumes() {
             Some(volumes) => {
-                self.checkpoint = (mark, CHECKPOINT_PER_VOLUME * volumes as u32);
-                Job::Replace { mark, record }
+                self.checkpoint = (sequence_number, CHECKPOINT_PER_VOLUME * volumes as u32);
+                Job::Replace { sequence_number, record }
             }
-            None => Job::Append { mark, record },
+            None => Job::Append { sequence_number, record },
         });
     }
 
@@ -170,10 +171,13 @@ impl Disk {
 
     pub fn hear<T>(&mut self, event: DiskEvent, node: &mut Node<T>) {
         match event {
-            DiskEvent::Synced(mark) => {
-                assert!(mark <= self.issued, "a sync covers only what was written before it");
-                (self.synced, self.waited) = (mark, Duration::ZERO);
-                node.synced(mark);
+            DiskEvent::Synced(sequence_number) => {
+                assert!(
+                    sequence_number <= self.issued,
+                    "a sync covers only what was written before it"
+                );
+                (self.synced, self.waited) = (sequence_number, Duration::ZERO);
+                node.synced(sequence_number);
             }
             DiskEvent::Failed(error) => self.failure = Some(error),
             DiskEvent::WantsCheckpoint => node.rewrite_log(),

@@ -21,7 +21,7 @@ impl Owner {
         Self(sealing_key.derive("tallyguard node log owner", &machine.0))
     }
 
-    fn mark(&self, cell: CellLabel, member: MemberId) -> FileName {
+    fn marker(&self, cell: CellLabel, member: MemberId) -> FileName {
         let mac = self.0.derive("tallyguard node log mark", &wire::canonical(&(cell, member)));
         let number = u64::from_le_bytes(*mac.expose().first_chunk().expect("it has 32 bytes"));
         FileName { cell, member, kind: FileKind::Owner, number }
@@ -29,7 +29,7 @@ impl Owner {
 
     /// Marks `member`'s log as written here. The mark is durable with the directory's next sync.
     pub fn claim(&self, dir: &Dir, cell: CellLabel, member: MemberId) -> io::Result<()> {
-        match dir.create(&self.mark(cell, member).to_string()) {
+        match dir.create(&self.marker(cell, member).to_string()) {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
             _ => Ok(()),
         }
@@ -42,11 +42,11 @@ impl Owner {
         needless: impl Fn(&FileName) -> bool,
     ) -> io::Result<Vec<FileName>> {
         let files: Vec<_> = FileName::list(dir)?.into_iter().filter(needless).collect();
-        let is_our_mark = |file: &&FileName| {
-            file.kind == FileKind::Owner && **file == self.mark(file.cell, file.member)
+        let is_our_marker = |file: &&FileName| {
+            file.kind == FileKind::Owner && **file == self.marker(file.cell, file.member)
         };
         let launch = |file: &FileName| (file.cell, file.member);
-        let marked: HashSet<_> = files.iter().filter(is_our_mark).map(launch).collect();
+        let marked: HashSet<_> = files.iter().filter(is_our_marker).map(launch).collect();
         let (mut ours, others): (Vec<_>, _) =
             files.into_iter().partition(|file| marked.contains(&launch(file)));
         // The marks go last, so that the next launch can finish what a crash cuts short.

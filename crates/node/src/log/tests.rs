@@ -59,7 +59,7 @@ impl Written {
         let dir = Dir::at(scratch.path()).unwrap();
         let log = Log::start(dir.clone(), keys.clone(), owner(1), move |event| {
             let _ = report.send(match event {
-                Event::Synced { mark, .. } => Told::Synced(mark),
+                Event::Synced { sequence_number, .. } => Told::Synced(sequence_number),
                 Event::Failed(error) => Told::Failed(error.kind()),
                 Event::WantsCheckpoint => Told::WantsCheckpoint,
                 Event::Working => Told::Working,
@@ -88,19 +88,25 @@ impl Written {
     /// Submits a record that must never be reported as synced.
     fn append_in_vain(&mut self) {
         self.last += 1;
-        self.log.submit(vec![Job::Append { mark: self.last, record: (self.last, String::new()) }]);
+        self.log.submit(vec![Job::Append {
+            sequence_number: self.last,
+            record: (self.last, String::new()),
+        }]);
     }
 
     fn append(&mut self, count: u64, size: usize) {
         for _ in 0..count {
             self.last += 1;
             let record = (self.last, "x".repeat(size));
-            self.commit(vec![Job::Append { mark: self.last, record }]);
+            self.commit(vec![Job::Append { sequence_number: self.last, record }]);
         }
     }
 
     fn replace(&self) {
-        self.commit(vec![Job::Replace { mark: self.last, record: (self.last, String::new()) }]);
+        self.commit(vec![Job::Replace {
+            sequence_number: self.last,
+            record: (self.last, String::new()),
+        }]);
     }
 
     fn path(&self, kind: FileKind, number: u64) -> PathBuf {
@@ -166,7 +172,8 @@ fn a_long_log_keeps_few_files_open_and_a_checkpoint_clears_them_all() {
 #[test]
 fn a_background_checkpoint_keeps_the_records_that_shared_its_group() {
     let mut log = Written::honest();
-    let append = |mark| Job::Append { mark, record: (mark, String::new()) };
+    let append =
+        |sequence_number| Job::Append { sequence_number, record: (sequence_number, String::new()) };
     log.last = 2;
     log.commit(vec![append(1), Job::Compact((1, String::new())), append(2)]);
     while log.path(FileKind::Checkpoint, 0).exists() {
@@ -312,7 +319,7 @@ fn a_failed_checkpoint_keeps_what_was_synced_and_no_name_is_used_twice() {
     let before = fs::read(log.path(FileKind::Checkpoint, 0)).unwrap();
     for number in 1..=3 {
         fs::create_dir(log.path(FileKind::Checkpoint, number)).unwrap();
-        log.log.submit(vec![Job::Replace { mark: 50, record: (50, String::new()) }]);
+        log.log.submit(vec![Job::Replace { sequence_number: 50, record: (50, String::new()) }]);
         log.hears([Told::Failed(ErrorKind::AlreadyExists), Told::WantsCheckpoint]);
         assert_eq!(log.read(), numbers(0..=2));
         fs::remove_dir(log.path(FileKind::Checkpoint, number)).unwrap();
@@ -344,7 +351,7 @@ fn a_checkpoint_whose_run_never_started_does_not_run_on_into_the_next() {
     let opening = writer::Opening::write(&dir, &keys, &mut unused, record(5)).unwrap();
     let mut run = writer::Writer::start(dir.clone(), keys.clone(), opening, &mut unused).unwrap();
     run.take_segment().unwrap();
-    run.commit(vec![Job::Append { mark: 6, record: record(6) }]).unwrap();
+    run.commit(vec![Job::Append { sequence_number: 6, record: record(6) }]).unwrap();
 
     fs::write(first, kept).unwrap();
     for (checkpoint, held) in [(0, vec![record(1)]), (1, vec![record(5), record(6)])] {

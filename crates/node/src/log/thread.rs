@@ -21,8 +21,8 @@ const BACKOFF_FACTOR: u32 = 4;
 const LONGEST_BACKOFF: Duration = Duration::from_secs(10);
 
 pub enum Event<'a, R> {
-    /// Every job up to `mark` is durable.
-    Synced { mark: u64, started: Instant, appended: &'a [R] },
+    /// Every job up to `sequence_number` is durable.
+    Synced { sequence_number: u64, started: Instant, appended: &'a [R] },
     /// Jobs are dropped from now on, up to the next [`Job::Replace`].
     Failed(io::Error),
     /// It is time to try again, with a [`Job::Replace`].
@@ -107,24 +107,29 @@ impl<R: Record, F: FnMut(Event<R>)> Thread<R, F> {
         if self.writer.is_none() {
             let checkpoint = group.iter().rposition(|job| matches!(job, Job::Replace { .. }));
             let Some(at) = checkpoint else { return Ok(()) };
-            if let Some(Job::Replace { mark, record }) = group.drain(..=at).next_back() {
-                self.start_run(mark, record, started)?;
+            if let Some(Job::Replace { sequence_number, record }) = group.drain(..=at).next_back() {
+                self.start_run(sequence_number, record, started)?;
             }
         }
         if let Some(writer) = self.writer.as_mut().filter(|_| !group.is_empty())
-            && let (Some(mark), appended) = writer.commit(group)?
+            && let (Some(sequence_number), appended) = writer.commit(group)?
         {
-            (self.tell)(Event::Synced { mark, started, appended: &appended });
+            (self.tell)(Event::Synced { sequence_number, started, appended: &appended });
         }
         Ok(())
     }
 
-    fn start_run(&mut self, mark: u64, checkpoint: R, started: Instant) -> io::Result<()> {
+    fn start_run(
+        &mut self,
+        sequence_number: u64,
+        checkpoint: R,
+        started: Instant,
+    ) -> io::Result<()> {
         self.dir.check_in_place()?;
         self.owner.claim(&self.dir, self.keys.cell(), self.keys.member())?;
         let opening = Opening::write(&self.dir, &self.keys, &mut self.unused, checkpoint)?;
         // A halt needs no more than this, though there may be no room to go on.
-        (self.tell)(Event::Synced { mark, started, appended: &[] });
+        (self.tell)(Event::Synced { sequence_number, started, appended: &[] });
 
         let writer = Writer::start(self.dir.clone(), self.keys.clone(), opening, &mut self.unused)?;
         self.writer.insert(writer).take_segment()?;

@@ -16,12 +16,12 @@ use tallyguard_enclave::Dir;
 
 pub enum Job<R> {
     Append {
-        mark: u64,
+        sequence_number: u64,
         record: R,
     },
-    /// Starts the log afresh from this record. Later marks wait for it.
+    /// Starts the log afresh from this record. Later sequence numbers wait for it.
     Replace {
-        mark: u64,
+        sequence_number: u64,
         record: R,
     },
     /// Sums up the log so far. Nothing waits for it, and it is skipped if one is being written.
@@ -112,24 +112,24 @@ impl<R: Record> Writer<R> {
         Unused { checkpoint: self.next_checkpoint, resume }
     }
 
-    /// Returns the group's last mark, and the records that it appended.
+    /// Returns the group's last sequence number, and the records that it appended.
     pub fn commit(&mut self, group: Vec<Job<R>>) -> io::Result<(Option<u64>, Vec<R>)> {
-        let (mut last_mark, mut appended, mut written) = (None, Vec::new(), 0);
+        let (mut last_sequence_number, mut appended, mut written) = (None, Vec::new(), 0);
         let (mut checkpoint, mut awaited) = (None, false);
         let busy = self.checkpointer.settled()?.is_none();
         for job in group {
             match job {
-                Job::Append { mark, record } => {
+                Job::Append { sequence_number, record } => {
                     appended.push(record);
-                    last_mark = Some(mark);
+                    last_sequence_number = Some(sequence_number);
                 }
-                Job::Replace { mark, record } => {
+                Job::Replace { sequence_number, record } => {
                     // What it replaces need not be written. The gap in the numbers keeps a reader
                     // from running on from an older checkpoint into what follows this one.
                     written = appended.len();
                     self.next.frame += 1;
                     checkpoint = Some((record, self.next));
-                    (last_mark, awaited) = (Some(mark), true);
+                    (last_sequence_number, awaited) = (Some(sequence_number), true);
                 }
                 Job::Compact(_) if busy => {}
                 Job::Compact(record) => {
@@ -150,7 +150,7 @@ impl<R: Record> Writer<R> {
             self.checkpointer.wait()?;
         }
         self.check_files(1)?;
-        Ok((last_mark, appended))
+        Ok((last_sequence_number, appended))
     }
 
     /// Fails unless the directory, the checkpoint and the newest `segments` are still in place.

@@ -4,7 +4,7 @@ use super::records::{Rank, Shown};
 use crate::hard::Hard;
 use crate::mesh::NodeId;
 use crate::world::{Checked, World};
-use tallyguard_mesh::SealedLog;
+use tallyguard_mesh::ReplayedLog;
 use tallyguard_protocol::founding::Recovery;
 use tallyguard_protocol::ids::CellId;
 use tallyguard_protocol::record::Standing;
@@ -40,10 +40,11 @@ impl World {
     }
 
     /// Whether each thing that `identity`, of `cell`, has told anyone is in one of `logs`.
-    pub fn hold_every_promise(&self, cell: usize, identity: CellId, logs: &[SealedLog]) -> bool {
+    pub fn hold_every_promise(&self, cell: usize, identity: CellId, logs: &[ReplayedLog]) -> bool {
         let is_held = |(&volume, shown): (&usize, &Shown)| {
             let known = shown.known.rank;
-            let holds = |log: &SealedLog| Rank::of(log.standing(self.volumes[volume].id)) >= known;
+            let holds =
+                |log: &ReplayedLog| Rank::of(log.standing(self.volumes[volume].id)) >= known;
             shown.homes.get(&known.0) != Some(&cell) || logs.iter().any(holds)
         };
         let promised = self.audit.promised.get(&identity).copied().unwrap_or_default();
@@ -70,7 +71,7 @@ impl World {
         Ok(())
     }
 
-    fn furthest_log(&self, cell: usize) -> Option<SealedLog> {
+    fn furthest_log(&self, cell: usize) -> Option<ReplayedLog> {
         let logs = self.live(cell).filter_map(|(_, node)| node.log.in_memory());
         logs.max_by_key(|log| log.summary().reach.rank())
     }

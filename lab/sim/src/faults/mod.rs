@@ -59,7 +59,8 @@ impl World {
         });
     }
 
-    /// May strike again soon, since a swap or a move is over too quickly to be hit by luck.
+    /// May strike again soon, since a change of voters or a move is over too quickly to be hit by
+    /// luck.
     pub fn ambush(&mut self, cell: usize) {
         if !self.is_calm() && self.dice.chance(0.4) {
             let delay = self.dice.up_to(ms(70) + 12 * (self.plan.hop + self.plan.sync));

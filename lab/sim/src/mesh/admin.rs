@@ -9,7 +9,7 @@ use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 /// Who waits for the reply to an admin request.
 pub enum Errand {
     Owner(Option<AdminReply>),
-    Courier(NodeId),
+    MigrationSender(NodeId),
 }
 
 impl World {
@@ -29,7 +29,7 @@ impl World {
         self.run_until(ms(200), |world| world.errands[tickets.clone()].iter().all(is_answered))?;
         let reply = |errand: &mut Errand| match errand {
             Errand::Owner(reply) => reply.take(),
-            Errand::Courier(_) => None,
+            Errand::MigrationSender(_) => None,
         };
         Ok(self.errands[tickets].iter_mut().map(reply).collect())
     }
@@ -57,13 +57,13 @@ impl World {
     }
 
     /// A destination's one address is its cell's number.
-    pub fn ship(&mut self, from: NodeId, addresses: &[String], request: AdminRequest) {
+    pub fn send_migration(&mut self, from: NodeId, addresses: &[String], request: AdminRequest) {
         let cell = addresses[0].parse().expect("the owner wrote the address");
         let ticket = self.errands.len() as u64;
         if let AdminRequest::Import(consignment) = &request {
             self.audit_export(from, consignment.statement.unverified());
         }
-        self.errands.push(Errand::Courier(from));
+        self.errands.push(Errand::MigrationSender(from));
         self.send(move |world| world.tell_leader(cell, request, ticket));
     }
 
@@ -76,12 +76,12 @@ impl World {
         }
         match (&mut self.errands[ticket as usize], reply) {
             (Errand::Owner(slot), reply) => *slot = Some(reply),
-            (&mut Errand::Courier(sender), AdminReply::Receipt(receipt)) => {
+            (&mut Errand::MigrationSender(sender), AdminReply::Receipt(receipt)) => {
                 self.send(move |world| {
                     world.feed(sender, move |core| core.delivered(*receipt));
                 });
             }
-            (Errand::Courier(_), _) => {}
+            (Errand::MigrationSender(_), _) => {}
         }
     }
 }

@@ -6,7 +6,7 @@ use crate::hard::Hard;
 use crate::world::{World, log};
 use std::collections::VecDeque;
 use std::time::Duration;
-use tallyguard_mesh::{LogRecord, Node, SealedLog};
+use tallyguard_mesh::{LogRecord, Node, ReplayedLog};
 use tallyguard_protocol::disk::DiskFault::Full;
 use tallyguard_protocol::ids::MemberId;
 
@@ -66,22 +66,23 @@ impl Log {
     }
 
     /// What the first `records` that were synced hold.
-    pub fn cut_to(&self, records: usize) -> Option<SealedLog> {
-        SealedLog::replay(self.member, self.file(records).cloned()).unwrap()
+    pub fn cut_to(&self, records: usize) -> Option<ReplayedLog> {
+        ReplayedLog::replay(self.member, self.file(records).cloned()).unwrap()
     }
 
-    pub fn on_disk(&self) -> Option<SealedLog> {
+    pub fn on_disk(&self) -> Option<ReplayedLog> {
         self.cut_to(self.records())
     }
 
-    pub fn in_memory(&self) -> Option<SealedLog> {
+    pub fn in_memory(&self) -> Option<ReplayedLog> {
         let unsynced = self.unsynced.iter().map(|(_, record)| record);
-        SealedLog::replay(self.member, self.file(self.records()).chain(unsynced).cloned()).unwrap()
+        ReplayedLog::replay(self.member, self.file(self.records()).chain(unsynced).cloned())
+            .unwrap()
     }
 }
 
 impl World {
-    pub fn write(&mut self, id: NodeId, mark: Option<u64>, record: LogRecord) {
+    pub fn write(&mut self, id: NodeId, sequence_number: Option<u64>, record: LogRecord) {
         let full_until = self.machine(self.nodes[id].place).full_until;
         let log = &mut self.nodes[id].log;
         if self.now < full_until {
@@ -92,13 +93,13 @@ impl World {
             }
             return;
         }
-        if log.has_lost_writes && !(record.is_checkpoint() && mark.is_some()) {
+        if log.has_lost_writes && !(record.is_checkpoint() && sequence_number.is_some()) {
             return;
         }
         if std::mem::take(&mut log.has_lost_writes) {
             self.nodes[id].core.as_mut().expect("it is alive").set_disk_fault(None);
         }
-        self.nodes[id].log.unsynced.push_back((mark, record));
+        self.nodes[id].log.unsynced.push_back((sequence_number, record));
         self.start_sync(id);
     }
 
@@ -129,24 +130,29 @@ impl World {
         let end = start + self.dice.about(self.plan.sync);
         self.at(end, move |world| {
             world.on_node(id, move |world| {
-                let mark = world.make_durable(id, covered);
+                let sequence_number = world.make_durable(id, covered);
                 world.nodes[id].log.is_syncing = false;
                 world.start_sync(id);
-                world.feed(id, move |core| mark.into_iter().for_each(|mark| core.synced(mark)));
+                world.feed(id, move |core| {
+                    sequence_number
+                        .into_iter()
+                        .for_each(|sequence_number| core.synced(sequence_number))
+                });
             });
         });
     }
 
-    /// Returns the last mark among the records.
+    /// Returns the last sequence number among the records.
     fn make_durable(&mut self, id: NodeId, records: usize) -> Option<u64> {
-        let mut last_mark = None;
+        let mut last_sequence_number = None;
         for _ in 0..records {
-            let (mark, record) = self.nodes[id].log.unsynced.pop_front().expect("it was written");
+            let (sequence_number, record) =
+                self.nodes[id].log.unsynced.pop_front().expect("it was written");
             self.audit_sync(id, &record);
             self.nodes[id].log.synced.push((self.now, record));
-            last_mark = mark.or(last_mark);
+            last_sequence_number = sequence_number.or(last_sequence_number);
         }
-        last_mark
+        last_sequence_number
     }
 
     pub fn tear_log(&mut self, id: NodeId) {

@@ -152,7 +152,9 @@ impl World {
             Output::Admitted(secret) => self.admitted(id, secret),
             Output::Notice(notice) => self.noticed(id, notice),
             Output::Send { to, message } => self.send_to_peer(id, to, message),
-            Output::Write { mark, record } => self.write(id, Some(mark), record),
+            Output::Write { sequence_number, record } => {
+                self.write(id, Some(sequence_number), record)
+            }
             // A shell skips one while it is busy with the last.
             Output::Compact(_) if self.dice.chance(0.2) => {}
             Output::Compact(record) => self.write(id, None, record),
@@ -163,7 +165,9 @@ impl World {
             Output::Events { events, .. } => {
                 events.into_iter().for_each(|event| self.audit_event(id, event))
             }
-            Output::Ship { addresses, request } => self.ship(id, &addresses, request),
+            Output::SendMigration { addresses, request } => {
+                self.send_migration(id, &addresses, request)
+            }
             Output::ForgetPredecessors => {
                 self.audit_activated(id, "deleted its predecessors' logs");
                 self.forget_predecessors(id);

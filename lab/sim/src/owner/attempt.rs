@@ -6,7 +6,7 @@ use crate::mesh::{NodeId, Place};
 use crate::world::World;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tallyguard_mesh::{SealedLog, Start};
+use tallyguard_mesh::{ReplayedLog, Start};
 use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::founding::{Charter, LaterIdentity};
 use tallyguard_protocol::ids::{CellId, MemberId};
@@ -155,7 +155,7 @@ impl World {
         self.cells[disk.cell].records.signed_after(old).filter(has_files).map(named).collect()
     }
 
-    fn show_logs(&mut self, disk: Place, old: CellId, attempt: &mut Attempt) -> Vec<SealedLog> {
+    fn show_logs(&mut self, disk: Place, old: CellId, attempt: &mut Attempt) -> Vec<ReplayedLog> {
         let mut logs = Vec::new();
         for node in self.nodes.iter().filter(|it| it.place == disk && it.identity == Some(old)) {
             let whole = node.log.records();

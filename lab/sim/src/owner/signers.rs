@@ -5,7 +5,7 @@
 use super::attempt::Attempt;
 use crate::mesh::Process;
 use crate::world::World;
-use tallyguard_mesh::SealedLog;
+use tallyguard_mesh::ReplayedLog;
 use tallyguard_protocol::founding::Recovery;
 
 impl World {
@@ -36,7 +36,7 @@ impl World {
                 && !node.log.is_deleted()
                 && !attempt.lies.contains_key(&node.place.machine)
         };
-        let votes = |log: &SealedLog| {
+        let votes = |log: &ReplayedLog| {
             let summary = log.summary();
             summary.halves[0].iter().any(|voter| voter.member == summary.reach.member)
         };

@@ -56,8 +56,8 @@ fn votes(world: &World, id: NodeId) -> bool {
     world.nodes[id].status().is_some_and(|status| status.state == SeatState::Voter)
 }
 
-/// Restarts a follower, and strikes after each write or sync of any node until the swap is over.
-/// `strike` is given the joiner. Returns the hard states that any of these runs reached.
+/// Restarts a follower, and strikes after each write or sync of any node until the change of voters
+/// is over. `strike` is given the joiner. Returns the hard states that any of these runs reached.
 fn at_every_step_of_a_swap(
     strike: impl Fn(&mut World, NodeId) -> Checked,
 ) -> Checked<BTreeSet<Hard>> {

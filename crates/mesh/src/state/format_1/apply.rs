@@ -3,7 +3,7 @@
 //! It leaves out permits and the receipts of orders, which end with a cell's identity.
 
 use super::stored::{
-    Action, Body, Change, Command, Entry, Holder, LastOrder, Record, Roster, Sender, Shipment,
+    Action, Body, Change, Command, Entry, Holder, LastOrder, Membership, Migration, Record, Sender,
     Standing, State, Vetted,
 };
 use tallyguard_protocol::cell::{CellCard, Seat, check_seats};
@@ -13,7 +13,7 @@ use tallyguard_protocol::wire::{self, Malformed};
 const CLAIM_JUMP: u64 = (1 << 14) + 1;
 const GENERATION_SHIFT: u32 = 48;
 const MAX_ORDER_VOLUMES: usize = 1024;
-const MAX_SHIPMENTS: usize = 64;
+const MAX_MIGRATIONS: usize = 64;
 const UNBORN: Record = Record {
     counter: 0,
     digest: Digest::EMPTY,
@@ -37,10 +37,10 @@ impl State {
                     }
                 }
             }
-            Body::Change(change) => self.roster.apply(change, entry.index),
+            Body::Change(change) => self.membership.apply(change, entry.index),
             Body::Order(order) => self.obey(*order),
             Body::Import(records) => self.import(records),
-            Body::Delivered(sequence) => drop(self.shipments.remove(&sequence)),
+            Body::Delivered(sequence) => drop(self.migrations.remove(&sequence)),
         }
         Ok(())
     }
@@ -90,9 +90,9 @@ impl State {
         self.last_order = Some(LastOrder { sequence, hash, outcome: Ok(()) });
         let raise = |floor: &mut u32, to: u32| *floor = to.max(*floor);
         match action {
-            Action::AddSeat(seat) => self.roster.add_seat(seat),
-            Action::RemoveSeat(seat) => self.roster.retire_seat(seat),
-            Action::SetVoters(voters) => self.roster.want_voters(voters),
+            Action::AddSeat(seat) => self.membership.add_seat(seat),
+            Action::RemoveSeat(seat) => self.membership.retire_seat(seat),
+            Action::SetVoters(voters) => self.membership.want_voters(voters),
             Action::Permit(_) | Action::CancelPermit => {}
             Action::NodeFloor(version) => raise(&mut self.floors.node, version),
             Action::ProgramFloor { program, version } => {
@@ -124,7 +124,7 @@ impl State {
     ) {
         if card.lineage == self.lineage
             || volumes.len() > MAX_ORDER_VOLUMES
-            || self.shipments.len() >= MAX_SHIPMENTS
+            || self.migrations.len() >= MAX_MIGRATIONS
         {
             return;
         }
@@ -144,7 +144,7 @@ impl State {
             self.rows.insert(volume, Standing::Moved { to: cell, moves });
         }
         let (to, generation) = (card.lineage, card.generation);
-        self.shipments.insert(sequence, Shipment { to, generation, records, addresses });
+        self.migrations.insert(sequence, Migration { to, generation, records, addresses });
     }
 
     fn import(&mut self, records: Vec<(VolumeId, Record)>) {
@@ -162,17 +162,17 @@ impl State {
     }
 }
 
-impl Roster {
+impl Membership {
     fn apply(&mut self, change: Change, index: u64) {
         match change {
             Change::Admit { peer, seat } => {
                 self.members.insert(peer.member, Holder { peer, seat, admitted: index });
             }
             Change::Evict(member) => drop(self.members.remove(&member)),
-            Change::BeginSwap(voters) => {
+            Change::EnterJoint(voters) => {
                 self.outgoing = std::mem::replace(&mut self.voters, voters)
             }
-            Change::EndSwap => {
+            Change::LeaveJoint => {
                 for replaced in std::mem::take(&mut self.outgoing).difference(&self.voters) {
                     self.members.remove(replaced);
                 }

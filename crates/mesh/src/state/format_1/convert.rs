@@ -3,10 +3,10 @@
 use super::stored;
 use crate::state::activation::Activations;
 use crate::state::imports::Imports;
-use crate::state::moves::Shipment;
+use crate::state::moves::Migration;
 use crate::state::orders::LastOrder;
 use crate::state::policy::Floors;
-use crate::state::{Holder, Ledger, Peer, Roster, Row, State};
+use crate::state::{Holder, Membership, Peer, Row, State, StateMachine};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tallyguard_protocol::cell::MAX_VOLUMES;
@@ -14,22 +14,24 @@ use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::record::{Record, Standing};
 use tallyguard_protocol::transfer::{Binding, Consignment, Export, OrderNumber};
 
-pub fn ledger(old: stored::State) -> Ledger {
+pub fn state_machine(old: stored::State) -> StateMachine {
     let stored::Floors { node, signer, programs } = old.floors;
-    let sent = old.shipments.values().flat_map(|shipment| &shipment.records);
+    let sent = old.migrations.values().flat_map(|migration| &migration.records);
     let in_transit: BTreeMap<_, _> =
         sent.map(|&(volume, old)| ((volume, old.moves), record(old))).collect();
-    let shipments = old.shipments.into_iter();
-    let mut ledger = Ledger::new(State {
+    let migrations = old.migrations.into_iter();
+    let mut state_machine = StateMachine::new(State {
         index: old.index,
         term: old.term,
         lineage: old.lineage,
         generation: old.generation,
         // Every release that converts these logs reads this level.
         level: 2,
-        roster: roster(&old.roster),
+        membership: membership(&old.membership),
         floors: Floors { node, signer, programs, revoked: Default::default() },
-        shipments: shipments.map(|(sequence, old)| (sequence, Arc::new(shipment(old)))).collect(),
+        migrations: migrations
+            .map(|(sequence, old)| (sequence, Arc::new(migration(old))))
+            .collect(),
         imports: Imports::default(),
         rules: Default::default(),
         freezes: Default::default(),
@@ -48,18 +50,18 @@ pub fn ledger(old: stored::State) -> Ledger {
         };
         // That release kept no program, so the next claim sets it.
         let (binding, exported) = (Binding::default(), exported.copied().map(Box::new));
-        ledger.set(volume, Row { standing: standing(old), binding, exported });
+        state_machine.set(volume, Row { standing: standing(old), binding, exported });
     }
-    ledger
+    state_machine
 }
 
-pub fn roster(old: &stored::Roster) -> Roster {
+pub fn membership(old: &stored::Membership) -> Membership {
     let holder = |&stored::Holder { ref peer, seat, admitted }: &stored::Holder| {
         let &stored::Peer { member, machine, security_version, signer_serial } = peer;
         let peer = Peer { member, machine, security_version, signer_serial };
         (member, Holder { peer, seat, admitted })
     };
-    Roster {
+    Membership {
         seats: old.seats.clone(),
         retired: old.retired.clone(),
         members: old.members.values().map(holder).collect(),
@@ -77,7 +79,7 @@ fn last_order(stored::LastOrder { sequence, hash, .. }: stored::LastOrder) -> La
 }
 
 /// That release did not keep the signed order, so the owner must give it again.
-fn shipment(stored::Shipment { records, addresses, .. }: stored::Shipment) -> Shipment {
+fn migration(stored::Migration { records, addresses, .. }: stored::Migration) -> Migration {
     let export = |(volume, old)| (volume, Export::Live(record(old), Binding::default()));
     let consignment = Consignment {
         order: None,
@@ -86,7 +88,7 @@ fn shipment(stored::Shipment { records, addresses, .. }: stored::Shipment) -> Sh
         highest_generation: None,
         volumes: records.into_iter().map(export).collect(),
     };
-    Shipment { consignment, addresses }
+    Migration { consignment, addresses }
 }
 
 fn standing(old: stored::Standing) -> Standing {

@@ -8,7 +8,7 @@ mod apply;
 mod convert;
 mod stored;
 
-use super::{Ledger, Roster};
+use super::{Membership, StateMachine};
 use serde::Deserialize;
 use std::collections::VecDeque;
 use stored::{Content, Entry, State};
@@ -20,9 +20,9 @@ pub struct LogRecordV1(Content);
 
 /// The end of a format 1 log, in today's types.
 pub(crate) struct ReplayedV1 {
-    pub ledger: Ledger,
+    pub state_machine: StateMachine,
     pub committed: u64,
-    pub rosters: Vec<Roster>,
+    pub memberships: Vec<Membership>,
     pub halted: bool,
 }
 
@@ -72,14 +72,14 @@ impl Replay {
     /// Applies the uncommitted tail too: any of it may have been acked without this member knowing.
     fn finish(mut self) -> Result<ReplayedV1, Malformed> {
         let committed = self.state.index;
-        let mut rosters = vec![convert::roster(&self.state.roster)];
+        let mut memberships = vec![convert::membership(&self.state.membership)];
         for entry in &self.tail {
             self.state.apply(entry)?;
             if entry.changes_members {
-                rosters.push(convert::roster(&self.state.roster));
+                memberships.push(convert::membership(&self.state.membership));
             }
         }
-        let ledger = convert::ledger(self.state);
-        Ok(ReplayedV1 { ledger, committed, rosters, halted: self.halted })
+        let state_machine = convert::state_machine(self.state);
+        Ok(ReplayedV1 { state_machine, committed, memberships, halted: self.halted })
     }
 }

@@ -24,9 +24,9 @@ pub struct State {
     pub term: u64,
     pub lineage: Lineage,
     pub generation: u16,
-    pub roster: Roster,
+    pub membership: Membership,
     pub floors: Floors,
-    pub shipments: BTreeMap<u64, Shipment>,
+    pub migrations: BTreeMap<u64, Migration>,
     pub last_order: Option<LastOrder>,
     #[serde(deserialize_with = "from_pages")]
     pub rows: BTreeMap<VolumeId, Standing>,
@@ -39,7 +39,7 @@ fn from_pages<'de, D: serde::Deserializer<'de>>(
 }
 
 #[derive(Deserialize)]
-pub struct Roster {
+pub struct Membership {
     pub seats: BTreeMap<SeatId, Seat>,
     pub retired: BTreeSet<SeatId>,
     pub members: BTreeMap<MemberId, Holder>,
@@ -73,7 +73,7 @@ pub struct Floors {
 }
 
 #[derive(Deserialize)]
-pub struct Shipment {
+pub struct Migration {
     pub to: Lineage,
     pub generation: u16,
     pub records: Vec<(VolumeId, Record)>,
@@ -169,8 +169,8 @@ pub enum Command {
 pub enum Change {
     Admit { peer: Peer, seat: SeatId },
     Evict(MemberId),
-    BeginSwap(BTreeSet<MemberId>),
-    EndSwap,
+    EnterJoint(BTreeSet<MemberId>),
+    LeaveJoint,
 }
 
 #[derive(Deserialize)]

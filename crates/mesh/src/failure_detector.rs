@@ -1,13 +1,13 @@
 //! Which peers are linked, and how well they are doing. Only progress depends on health.
 
-use crate::state::{LEVEL, Peer, Roster};
+use crate::state::{LEVEL, Membership, Peer};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallyguard_protocol::ids::{Hash, MemberId};
 
-/// Every node sends each linked peer a [`Pulse`] this often.
-pub(crate) const PULSE: Duration = Duration::from_millis(20);
+/// Every node sends each linked peer a [`Heartbeat`] this often.
+pub(crate) const HEARTBEAT: Duration = Duration::from_millis(20);
 const SILENT: Duration = Duration::from_millis(300);
 /// A leader that has heard no majority for this long makes way.
 const DEAF: Duration = Duration::from_millis(100);
@@ -25,7 +25,7 @@ pub enum ClientTraffic {
 
 /// A node's report on itself. A stranger's, which is all defaults, asks to be admitted.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct Pulse {
+pub(crate) struct Heartbeat {
     /// Proves that the sender holds the cell's secret.
     pub badge: Option<Hash>,
     /// The log index at which it was admitted.
@@ -42,12 +42,12 @@ pub(crate) struct Pulse {
     pub report: Report,
 }
 
-/// The part of a pulse that only status reports use.
+/// The part of a heartbeat that only status reports use.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
     /// Equal at two nodes that have applied the same sets of voters.
     configuration: u64,
-    /// The swap that made it a voter is complete.
+    /// The change of voters that made it a voter is complete.
     is_established: bool,
     /// The sender's latest roll call.
     asks: u64,
@@ -60,34 +60,34 @@ pub(crate) struct Contact {
     pub peer: Peer,
     /// It has shown its badge on this link. Raft hears nobody else.
     pub is_insider: bool,
-    pulse: Option<(Pulse, Duration)>,
+    heartbeat: Option<(Heartbeat, Duration)>,
 }
 
 #[derive(Clone)]
-pub(crate) struct Presence {
+pub(crate) struct FailureDetector {
     me: MemberId,
     /// The highest level of entry that this node reads.
     pub level: u8,
     pub clients: ClientTraffic,
-    own: Pulse,
+    own: Heartbeat,
     now: Duration,
     contacts: BTreeMap<MemberId, Contact>,
-    unwell_since: BTreeMap<MemberId, Duration>,
+    unhealthy_since: BTreeMap<MemberId, Duration>,
     /// What healthy members must have applied, what they must have next, and from when.
     bar: (u64, u64, Duration),
 }
 
-impl Presence {
+impl FailureDetector {
     pub fn new(me: MemberId) -> Self {
-        let (contacts, unwell_since) = Default::default();
+        let (contacts, unhealthy_since) = Default::default();
         Self {
             me,
             level: LEVEL,
             clients: ClientTraffic::default(),
-            own: Pulse::default(),
+            own: Heartbeat::default(),
             now: Duration::ZERO,
             contacts,
-            unwell_since,
+            unhealthy_since,
             bar: (0, 0, Duration::ZERO),
         }
     }
@@ -97,7 +97,7 @@ impl Presence {
     }
 
     pub fn link_up(&mut self, peer: Peer) {
-        self.contacts.insert(peer.member, Contact { peer, is_insider: false, pulse: None });
+        self.contacts.insert(peer.member, Contact { peer, is_insider: false, heartbeat: None });
     }
 
     pub fn link_down(&mut self, member: MemberId) {
@@ -120,26 +120,26 @@ impl Presence {
         self.contacts.get(&member).is_some_and(|contact| contact.is_insider)
     }
 
-    pub fn hear(&mut self, from: MemberId, pulse: Pulse) -> Option<&mut Contact> {
+    pub fn hear(&mut self, from: MemberId, heartbeat: Heartbeat) -> Option<&mut Contact> {
         let contact = self.contacts.get_mut(&from)?;
-        contact.pulse = Some((pulse, self.now));
+        contact.heartbeat = Some((heartbeat, self.now));
         Some(contact)
     }
 
-    pub fn own_pulse(&self) -> Pulse {
+    pub fn own_heartbeat(&self) -> Heartbeat {
         self.own
     }
 
-    /// Completes our pulse for one recipient.
-    pub fn pulse_for(&self, member: MemberId, pulse: Pulse) -> Pulse {
+    /// Completes our heartbeat for one recipient.
+    pub fn heartbeat_for(&self, member: MemberId, heartbeat: Heartbeat) -> Heartbeat {
         let answers = self.last_report(member).asks;
         let report = Report { answers, ..self.own.report };
-        Pulse { report, level: self.level, clients: self.clients, ..pulse }
+        Heartbeat { report, level: self.level, clients: self.clients, ..heartbeat }
     }
 
     fn last_report(&self, member: MemberId) -> Report {
-        let heard = self.contacts.get(&member).and_then(|contact| contact.pulse);
-        heard.map(|(pulse, _)| pulse.report).unwrap_or_default()
+        let heard = self.contacts.get(&member).and_then(|contact| contact.heartbeat);
+        heard.map(|(heartbeat, _)| heartbeat.report).unwrap_or_default()
     }
 
     /// Starts a roll call, and returns its number. A peer that answers it was alive after now.
@@ -148,14 +148,14 @@ impl Presence {
         self.own.report.asks
     }
 
-    /// Whether `pulse` starts a roll call that we have not yet heard of.
-    pub fn is_roll_call(&self, from: MemberId, pulse: &Pulse) -> bool {
-        pulse.report.asks > self.last_report(from).asks
+    /// Whether `heartbeat` starts a roll call that we have not yet heard of.
+    pub fn is_roll_call(&self, from: MemberId, heartbeat: &Heartbeat) -> bool {
+        heartbeat.report.asks > self.last_report(from).asks
     }
 
     /// Whether each peer has answered the roll call, or has gone silent.
     pub fn all_answered(&self, roll_call: u64) -> bool {
-        self.heard().all(|(_, pulse)| pulse.report.answers >= roll_call)
+        self.heard().all(|(_, heartbeat)| heartbeat.report.answers >= roll_call)
     }
 
     /// What we know without the peers that have not answered the roll call.
@@ -166,104 +166,110 @@ impl Presence {
     }
 
     /// Brings every judgement up to `now`.
-    pub fn review(&mut self, now: Duration, own: Pulse, roster: &Roster) {
+    pub fn review(&mut self, now: Duration, own: Heartbeat, membership: &Membership) {
         self.now = now;
-        self.own = Pulse { report: self.own.report, level: self.level, ..own };
-        self.own.report.configuration = configuration(roster);
+        self.own = Heartbeat { report: self.own.report, level: self.level, ..own };
+        self.own.report.configuration = configuration(membership);
         self.own.report.is_established |=
-            roster.voters.contains(&self.me) && self.swap_is_complete(roster);
+            membership.voters.contains(&self.me) && self.voter_change_is_complete(membership);
         if now >= self.bar.2 {
             self.bar = (self.bar.1, own.applied, now + BEHIND);
         }
         // Without a leader nobody can keep up, so nobody is blamed.
-        let unwell = roster
+        let unhealthy = membership
             .members
             .keys()
             .filter(|&&member| own.leader.is_some() && !self.is_healthy(member));
-        self.unwell_since = unwell
-            .map(|&member| (member, *self.unwell_since.get(&member).unwrap_or(&now)))
+        self.unhealthy_since = unhealthy
+            .map(|&member| (member, *self.unhealthy_since.get(&member).unwrap_or(&now)))
             .collect();
     }
 
-    /// The pulse of a node that has been heard lately.
-    pub fn pulse(&self, member: MemberId) -> Option<Pulse> {
+    /// The heartbeat of a node that has been heard lately.
+    pub fn heartbeat(&self, member: MemberId) -> Option<Heartbeat> {
         if member == self.me {
             return Some(self.own);
         }
-        let (pulse, heard) = self.contacts.get(&member)?.pulse?;
-        (self.now - heard < SILENT).then_some(pulse)
+        let (heartbeat, heard) = self.contacts.get(&member)?.heartbeat?;
+        (self.now - heard < SILENT).then_some(heartbeat)
     }
 
-    pub fn hears_majority(&self, roster: &Roster) -> bool {
+    pub fn hears_majority(&self, membership: &Membership) -> bool {
         let is_heard = |voter: &&MemberId| {
-            let pulse = self.contacts.get(voter).and_then(|contact| contact.pulse);
-            **voter == self.me || pulse.is_some_and(|(_, heard)| self.now - heard < DEAF)
+            let heartbeat = self.contacts.get(voter).and_then(|contact| contact.heartbeat);
+            **voter == self.me || heartbeat.is_some_and(|(_, heard)| self.now - heard < DEAF)
         };
-        2 * roster.voters.iter().filter(is_heard).count() > roster.voters.len()
+        2 * membership.voters.iter().filter(is_heard).count() > membership.voters.len()
     }
 
     /// The linked nodes that have been heard lately.
-    pub fn heard(&self) -> impl Iterator<Item = (&Peer, Pulse)> {
+    pub fn heard(&self) -> impl Iterator<Item = (&Peer, Heartbeat)> {
         self.contacts
             .values()
-            .filter_map(|contact| Some((&contact.peer, self.pulse(contact.peer.member)?)))
+            .filter_map(|contact| Some((&contact.peer, self.heartbeat(contact.peer.member)?)))
     }
 
     pub fn is_healthy(&self, member: MemberId) -> bool {
-        let keeps_up = |pulse: Pulse| {
-            pulse.syncing && pulse.leader.is_some() && pulse.applied >= self.bar.0.max(1)
+        let keeps_up = |heartbeat: Heartbeat| {
+            heartbeat.syncing
+                && heartbeat.leader.is_some()
+                && heartbeat.applied >= self.bar.0.max(1)
         };
-        self.pulse(member).is_some_and(keeps_up)
+        self.heartbeat(member).is_some_and(keeps_up)
     }
 
-    pub fn unwell_for(&self, member: MemberId) -> Duration {
-        self.unwell_since.get(&member).map_or(Duration::ZERO, |&since| self.now - since)
+    pub fn unhealthy_for(&self, member: MemberId) -> Duration {
+        self.unhealthy_since.get(&member).map_or(Duration::ZERO, |&since| self.now - since)
     }
 
-    /// Whether no swap is open and the last one's end is on the disk of every working voter.
-    pub fn swap_is_complete(&self, roster: &Roster) -> bool {
-        let pulses = || {
-            roster
+    /// Whether no change of voters is open and the last one's end is on the disk of every working
+    /// voter.
+    pub fn voter_change_is_complete(&self, membership: &Membership) -> bool {
+        let heartbeats = || {
+            membership
                 .voters
                 .iter()
-                .filter_map(|&voter| self.pulse(voter))
-                .filter(|pulse| pulse.syncing)
+                .filter_map(|&voter| self.heartbeat(voter))
+                .filter(|heartbeat| heartbeat.syncing)
         };
-        !roster.is_swapping()
-            && 2 * pulses().count() > roster.voters.len()
-            && pulses().all(|pulse| pulse.settled >= roster.changed)
+        !membership.is_swapping()
+            && 2 * heartbeats().count() > membership.voters.len()
+            && heartbeats().all(|heartbeat| heartbeat.settled >= membership.changed)
     }
 
-    pub fn cell_is_healthy(&self, roster: &Roster) -> bool {
-        self.swap_is_complete(roster) && roster.voters.iter().all(|&voter| self.is_healthy(voter))
+    pub fn cell_is_healthy(&self, membership: &Membership) -> bool {
+        self.voter_change_is_complete(membership)
+            && membership.voters.iter().all(|&voter| self.is_healthy(voter))
     }
 
     pub fn is_established(&self, member: MemberId) -> bool {
-        self.pulse(member).is_some_and(|pulse| pulse.report.is_established)
+        self.heartbeat(member).is_some_and(|heartbeat| heartbeat.report.is_established)
     }
 
     /// How many voters may stop, whichever they are, with the rest still able to elect a leader.
     ///
-    /// During a swap that takes a majority of the old voters and of the new. A voter that has
-    /// applied other sets than we have may need other votes, so it does not count.
-    pub fn failures_tolerated(&self, roster: &Roster) -> usize {
-        let ours = configuration(roster);
+    /// During a change of voters that takes a majority of the old voters and of the new. A voter
+    /// that has applied other sets than we have may need other votes, so it does not count.
+    pub fn failures_tolerated(&self, membership: &Membership) -> usize {
+        let ours = configuration(membership);
         let counts = |&&voter: &&MemberId| {
             self.is_healthy(voter)
                 && self.is_established(voter)
-                && self.pulse(voter).is_some_and(|pulse| pulse.report.configuration == ours)
+                && self
+                    .heartbeat(voter)
+                    .is_some_and(|heartbeat| heartbeat.report.configuration == ours)
         };
         let margin = |voters: &BTreeSet<MemberId>| {
             voters.iter().filter(counts).count().saturating_sub(voters.len() / 2 + 1)
         };
-        roster.voter_sets().map(margin).min().unwrap_or(0)
+        membership.voter_sets().map(margin).min().unwrap_or(0)
     }
 }
 
 /// Member ids are random, so their sum tells sets apart.
-fn configuration(roster: &Roster) -> u64 {
+fn configuration(membership: &Membership) -> u64 {
     let sum = |voters: &BTreeSet<MemberId>| {
         voters.iter().map(|voter| u64::from_le_bytes(voter.0)).fold(0, u64::wrapping_add)
     };
-    sum(&roster.voters) ^ sum(&roster.outgoing).rotate_left(1)
+    sum(&membership.voters) ^ sum(&membership.outgoing).rotate_left(1)
 }

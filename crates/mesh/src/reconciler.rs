@@ -1,31 +1,31 @@
 //! The leader's next step towards a full set of healthy voters.
 //!
-//! Each step is derived from the applied roster alone, so a new leader carries on where the old
+//! Each step is derived from the applied membership alone, so a new leader carries on where the old
 //! one stopped, wherever that was.
 
 use crate::consensus::Consensus;
-use crate::presence::{ClientTraffic, Presence};
+use crate::failure_detector::{ClientTraffic, FailureDetector};
 use crate::state::{Change, Holder, State};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tallyguard_protocol::cell::{Seat, survives_a_zone};
 use tallyguard_protocol::ids::MemberId;
 
-/// A linked voter that is unwell for this long gives way to a newcomer on its machine.
+/// A linked voter that is unhealthy for this long gives way to a newcomer on its machine.
 const NEWCOMER_AFTER: Duration = Duration::from_millis(500);
-/// A seat that is unwell for this long gives its vote to a spare. A restart takes much less.
+/// A seat that is unhealthy for this long gives its vote to a spare. A restart takes much less.
 const SPARE_AFTER: Duration = Duration::from_secs(3);
 /// A linked learner gets this long to catch up, and longer for each volume that it must fetch and
 /// write to its disk. That allows for 4 MB a second.
 const LEARNER_PATIENCE: Duration = Duration::from_secs(10);
 const PATIENCE_PER_VOLUME: Duration = Duration::from_micros(30);
-/// A swap waits this long for other joiners, so that they go in together.
+/// A change of voters waits this long for other joiners, so that they go in together.
 const GATHER: Duration = Duration::from_millis(250);
 
 /// What a seat adds to a set of voters. Each outweighs a whole cell of the one before.
 mod cost {
     pub const FOLLOWER: u32 = 1;
-    pub const UNWELL: u32 = 10;
+    pub const UNHEALTHY: u32 = 10;
     pub const SPARE: u32 = 100;
     pub const LOST: u32 = 1000;
 }
@@ -36,10 +36,10 @@ pub(crate) enum Step {
     RaiseLevel(u8),
 }
 
-pub(crate) struct Steward<'a> {
+pub(crate) struct Reconciler<'a> {
     pub me: MemberId,
     pub state: &'a State,
-    pub presence: &'a Presence,
+    pub failure_detector: &'a FailureDetector,
     pub consensus: &'a Consensus,
 }
 
@@ -51,12 +51,15 @@ struct Choice<'a> {
     cost: u32,
 }
 
-impl Steward<'_> {
+impl Reconciler<'_> {
     pub fn next_step(&self) -> Option<Step> {
-        let roster = &self.state.roster;
-        let must_leave = !roster.voters.contains(&self.me);
-        if must_leave || roster.permit == Some(self.me) || !self.presence.own_pulse().syncing {
-            let handover = self.hand_over(&roster.voters);
+        let membership = &self.state.membership;
+        let must_leave = !membership.voters.contains(&self.me);
+        if must_leave
+            || membership.permit == Some(self.me)
+            || !self.failure_detector.own_heartbeat().syncing
+        {
+            let handover = self.hand_over(&membership.voters);
             if handover.is_some() {
                 return handover;
             }
@@ -64,8 +67,8 @@ impl Steward<'_> {
         if !self.consensus.can_change_members() {
             return None;
         }
-        if roster.is_swapping() {
-            return self.state.may_end_swap().then_some(Step::Change(Change::EndSwap));
+        if membership.is_swapping() {
+            return self.state.may_leave_joint().then_some(Step::Change(Change::LeaveJoint));
         }
         let change = self.eviction().or_else(|| self.admission()).map(Step::Change);
         change
@@ -76,27 +79,34 @@ impl Steward<'_> {
 
     /// Any voter serves programs, but operators' orders must reach the leader.
     fn hand_over_if_unreached(&self) -> Option<Step> {
-        if self.presence.clients != ClientTraffic::Absent {
+        if self.failure_detector.clients != ClientTraffic::Absent {
             return None;
         }
-        let reached = self.presence.heard().filter(|(_, it)| it.clients == ClientTraffic::Steady);
+        let reached =
+            self.failure_detector.heard().filter(|(_, it)| it.clients == ClientTraffic::Steady);
         self.hand_over(&reached.map(|(peer, _)| peer.member).collect())
     }
 
     /// A member is one launch, so what it has once said of its level stays true.
     fn higher_level(&self) -> Option<Step> {
-        let level_of = |&member| self.presence.pulse(member).map_or(0, |pulse| pulse.level);
-        let level = self.state.roster.members.keys().map(level_of).min()?;
+        let level_of = |&member| {
+            self.failure_detector.heartbeat(member).map_or(0, |heartbeat| heartbeat.level)
+        };
+        let level = self.state.membership.members.keys().map(level_of).min()?;
         (level > self.state.level).then_some(Step::RaiseLevel(level))
     }
 
     fn hand_over(&self, voters: &BTreeSet<MemberId>) -> Option<Step> {
-        let roster = &self.state.roster;
+        let membership = &self.state.membership;
         let able = |&&voter: &&MemberId| {
-            voter != self.me && roster.permit != Some(voter) && self.presence.is_healthy(voter)
+            voter != self.me
+                && membership.permit != Some(voter)
+                && self.failure_detector.is_healthy(voter)
         };
-        let heirs = voters.intersection(&roster.voters).filter(able);
-        heirs.max_by_key(|&&voter| self.consensus.matched(voter)).map(|&heir| Step::HandOver(heir))
+        let transferees = voters.intersection(&membership.voters).filter(able);
+        transferees
+            .max_by_key(|&&voter| self.consensus.matched(voter))
+            .map(|&transferee| Step::HandOver(transferee))
     }
 
     fn is_admissible(&self, holder: &Holder) -> bool {
@@ -106,83 +116,87 @@ impl Steward<'_> {
     /// A healthy voter keeps its seat, so that launching clones disturbs nothing.
     fn may_be_displaced(&self, voter: &Holder) -> bool {
         let member = voter.peer.member;
-        !self.presence.is_linked(member)
-            || self.presence.unwell_for(member) >= NEWCOMER_AFTER
+        !self.failure_detector.is_linked(member)
+            || self.failure_detector.unhealthy_for(member) >= NEWCOMER_AFTER
             || !self.is_admissible(voter)
-            || self.state.roster.permit == Some(member)
+            || self.state.membership.permit == Some(member)
     }
 
     fn has_room(&self, seat: u16) -> bool {
-        self.state.roster.voter_of(seat).is_none_or(|voter| self.may_be_displaced(voter))
+        self.state.membership.voter_of(seat).is_none_or(|voter| self.may_be_displaced(voter))
     }
 
     /// It must know of this admission, or a dismissal from an earlier one could still end it.
     fn is_ready(&self, learner: &Holder) -> bool {
         let member = learner.peer.member;
-        self.presence.is_healthy(member)
+        self.failure_detector.is_healthy(member)
             && self.consensus.matched(member) >= learner.admitted
-            && self.presence.pulse(member).is_some_and(|pulse| pulse.admitted == learner.admitted)
+            && self
+                .failure_detector
+                .heartbeat(member)
+                .is_some_and(|heartbeat| heartbeat.admitted == learner.admitted)
     }
 
     fn eviction(&self) -> Option<Change> {
-        let roster = &self.state.roster;
+        let membership = &self.state.membership;
         let is_useless = |learner: &&Holder| {
             let member = learner.peer.member;
-            let patience = if self.presence.pulse(member).is_some() {
+            let patience = if self.failure_detector.heartbeat(member).is_some() {
                 LEARNER_PATIENCE + PATIENCE_PER_VOLUME * self.state.volumes() as u32
             } else {
                 NEWCOMER_AFTER
             };
-            let voter = roster.voter_of(learner.seat);
-            !self.presence.is_linked(member)
-                || self.presence.unwell_for(member) >= patience
+            let voter = membership.voter_of(learner.seat);
+            !self.failure_detector.is_linked(member)
+                || self.failure_detector.unhealthy_for(member) >= patience
                 || !self.is_admissible(learner)
                 || voter.is_some_and(|voter| {
-                    self.presence.is_healthy(voter.peer.member) && !self.may_be_displaced(voter)
+                    self.failure_detector.is_healthy(voter.peer.member)
+                        && !self.may_be_displaced(voter)
                 })
         };
-        roster.learners().find(is_useless).map(|learner| Change::Evict(learner.peer.member))
+        membership.learners().find(is_useless).map(|learner| Change::Evict(learner.peer.member))
     }
 
     fn admission(&self) -> Option<Change> {
-        let roster = &self.state.roster;
-        let strangers = self
-            .presence
-            .heard()
-            .filter(|(_, pulse)| pulse.badge.is_none() && pulse.level >= self.state.level);
-        strangers.filter(|(peer, _)| !roster.members.contains_key(&peer.member)).find_map(
+        let membership = &self.state.membership;
+        let strangers = self.failure_detector.heard().filter(|(_, heartbeat)| {
+            heartbeat.badge.is_none() && heartbeat.level >= self.state.level
+        });
+        strangers.filter(|(peer, _)| !membership.members.contains_key(&peer.member)).find_map(
             |(&peer, _)| {
                 let seat = self.state.seat_for(&peer)?;
-                (roster.learner_of(seat).is_none() && self.has_room(seat))
+                (membership.learner_of(seat).is_none() && self.has_room(seat))
                     .then_some(Change::Admit { peer, seat })
             },
         )
     }
 
     fn swap(&self) -> Option<Step> {
-        let roster = &self.state.roster;
+        let membership = &self.state.membership;
         let is_arriving = |learner: &Holder| {
-            let waited = self.presence.unwell_for(learner.peer.member);
-            roster.voter_of(learner.seat).is_some()
-                && !self.presence.is_healthy(learner.peer.member)
+            let waited = self.failure_detector.unhealthy_for(learner.peer.member);
+            membership.voter_of(learner.seat).is_some()
+                && !self.failure_detector.is_healthy(learner.peer.member)
                 && waited < GATHER
         };
         let mut choices: Vec<Choice> =
-            roster.seats.values().filter_map(|seat| self.choice(seat)).collect();
-        let stays =
-            |choice: &&Choice| choice.cost < cost::SPARE && roster.voters.contains(&choice.member);
-        let is_whole = roster.voters.len() == roster.wanted_voters.into()
-            && roster.voters.len() == choices.iter().filter(stays).count();
-        if is_whole || roster.learners().any(is_arriving) {
+            membership.seats.values().filter_map(|seat| self.choice(seat)).collect();
+        let stays = |choice: &&Choice| {
+            choice.cost < cost::SPARE && membership.voters.contains(&choice.member)
+        };
+        let is_whole = membership.voters.len() == membership.wanted_voters.into()
+            && membership.voters.len() == choices.iter().filter(stays).count();
+        if is_whole || membership.learners().any(is_arriving) {
             return None;
         }
         // Zones could force the dead into a smaller set, where they might be its majority.
-        let shrinks = usize::from(roster.wanted_voters) < roster.voters.len();
-        let fits = |choice: &Choice| !shrinks || self.presence.is_healthy(choice.member);
+        let shrinks = usize::from(membership.wanted_voters) < membership.voters.len();
+        let fits = |choice: &Choice| !shrinks || self.failure_detector.is_healthy(choice.member);
         let best = |choices: &[Choice], required| {
             let fitting: Vec<Choice> = choices.iter().copied().filter(fits).collect();
-            cheapest(&fitting, roster.wanted_voters.into(), required)
-                .or_else(|| cheapest(choices, roster.voters.len(), required))
+            cheapest(&fitting, membership.wanted_voters.into(), required)
+                .or_else(|| cheapest(choices, membership.voters.len(), required))
         };
         let mut voters = best(&choices, None)?;
         if !voters.contains(&self.me) {
@@ -190,29 +204,30 @@ impl Steward<'_> {
                 return Some(handover);
             }
             // No voter that stays can lead. So the others go first, and one of them takes over.
-            let seat = roster.members[&self.me].seat;
+            let seat = membership.members[&self.me].seat;
             choices.iter_mut().find(|choice| choice.seat.id == seat)?.member = self.me;
             voters = best(&choices, Some(self.me))?;
         }
-        let seats: BTreeSet<_> = voters.iter().map(|voter| roster.members[voter].seat).collect();
+        let seats: BTreeSet<_> =
+            voters.iter().map(|voter| membership.members[voter].seat).collect();
         assert_eq!(seats.len(), voters.len(), "a seat has at most one vote");
-        (voters != roster.voters).then_some(Step::Change(Change::BeginSwap(voters)))
+        (voters != membership.voters).then_some(Step::Change(Change::EnterJoint(voters)))
     }
 
     fn choice<'a>(&self, seat: &'a Seat) -> Option<Choice<'a>> {
-        let roster = &self.state.roster;
-        let joiner = roster
+        let membership = &self.state.membership;
+        let joiner = membership
             .learner_of(seat.id)
             .filter(|learner| self.is_ready(learner) && self.has_room(seat.id));
-        let (holder, cost) = match (roster.voter_of(seat.id), joiner) {
+        let (holder, cost) = match (membership.voter_of(seat.id), joiner) {
             (None, None) => return None,
             (None, Some(spare)) => (spare, cost::SPARE),
             (Some(_), Some(joiner)) => (joiner, cost::FOLLOWER),
-            (Some(voter), None) => match self.presence.unwell_for(voter.peer.member) {
-                unwell if unwell >= SPARE_AFTER || !self.is_admissible(voter) => {
+            (Some(voter), None) => match self.failure_detector.unhealthy_for(voter.peer.member) {
+                unhealthy if unhealthy >= SPARE_AFTER || !self.is_admissible(voter) => {
                     (voter, cost::LOST)
                 }
-                unwell if !unwell.is_zero() => (voter, cost::UNWELL),
+                unhealthy if !unhealthy.is_zero() => (voter, cost::UNHEALTHY),
                 _ if voter.peer.member == self.me => (voter, 0),
                 _ => (voter, cost::FOLLOWER),
             },

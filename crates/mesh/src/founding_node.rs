@@ -1,9 +1,9 @@
 //! A node that was started to found or recover a cell, until the roots' charter reaches it.
 
-use crate::keeper::Keeper;
-use crate::log::SealedLog;
+use crate::keeper::Bootstrapper;
+use crate::log::ReplayedLog;
 use crate::quorum::Tips;
-use crate::state::{Ledger, Peer, State};
+use crate::state::{Peer, State, StateMachine};
 use std::sync::Arc;
 use tallyguard_protocol::cell::Seated;
 use tallyguard_protocol::founding::{LaterIdentity, Offer, VerifiedCharter, redraft};
@@ -11,17 +11,17 @@ use tallyguard_protocol::ids::{Hash, PublicKey};
 use tallyguard_protocol::keys::CellSecret;
 use tallyguard_protocol::token::{Credentials, Quote};
 
-pub(crate) struct Candidate {
+pub(crate) struct FoundingNode {
     pub credentials: Arc<Credentials>,
     /// Becomes the cell's if this node is the keeper.
     pub secret: CellSecret,
     /// The identity to recover, and its logs on this machine.
     pub old: Option<VerifiedCharter>,
-    pub logs: Vec<SealedLog>,
+    pub logs: Vec<ReplayedLog>,
     pub later: Vec<LaterIdentity>,
 }
 
-impl Candidate {
+impl FoundingNode {
     pub fn offer(&self, nonce: Hash) -> Quote<Offer> {
         self.credentials.quote(Offer {
             nonce,
@@ -38,7 +38,7 @@ impl Candidate {
         &self,
         charter: &VerifiedCharter,
         offers: &[Quote<Offer>],
-    ) -> Result<Option<Keeper>, Box<dyn std::error::Error>> {
+    ) -> Result<Option<Bootstrapper>, Box<dyn std::error::Error>> {
         let me = self.credentials.identity();
         if charter.is_recovery_by_release_0_1() {
             return Err("the plan was not checked against the owner's records; plan again".into());
@@ -54,10 +54,10 @@ impl Candidate {
             return Ok(None);
         }
         let inherited = match &charter.terms.recovery {
-            None => Ledger::new(State::blank(&charter.terms.rules)),
+            None => StateMachine::new(State::blank(&charter.terms.rules)),
             Some(plan) => {
                 let log = self.logs.iter().find(|log| log.summary.reach == plan.chosen);
-                log.ok_or("this node does not hold the chosen log")?.ledger.clone()
+                log.ok_or("this node does not hold the chosen log")?.state_machine.clone()
             }
         };
         let founders = charter
@@ -66,7 +66,7 @@ impl Candidate {
             .iter()
             .map(|founder| (founder.seat, founder_peer(founder, offers)));
         let plan = charter.terms.recovery.as_ref().and_then(|plan| plan.detail.as_ref());
-        let mut keeper = Keeper::new(
+        let mut keeper = Bootstrapper::new(
             self.secret.clone(),
             inherited,
             charter.card().generation,

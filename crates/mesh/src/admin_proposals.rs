@@ -2,8 +2,8 @@
 
 use crate::cell::Cell;
 use crate::consensus::Consensus;
+use crate::failure_detector::FailureDetector;
 use crate::output::Output;
-use crate::presence::Presence;
 use crate::state::{Body, Entry, Outcome, State};
 use crate::view::cell_view;
 use std::collections::VecDeque;
@@ -14,9 +14,9 @@ use tallyguard_protocol::status::Condition;
 
 const MAX_UNANSWERED: usize = 512;
 
-/// What a petitioner is owed.
+/// What a caller is owed.
 #[derive(Clone, Copy)]
-pub(crate) enum Owed {
+pub(crate) enum PendingReply {
     Review { nonce: Hash },
     Receipt { subject: Hash },
     OrderReceipt { subject: Hash },
@@ -26,23 +26,35 @@ struct InFlight {
     index: u64,
     term: u64,
     ticket: u64,
-    owed: Owed,
+    pending_reply: PendingReply,
     /// Known once the entry is applied. An order may take further entries to have its full effect.
     outcome: Option<Outcome>,
 }
 
 #[derive(Default)]
-pub(crate) struct Petitions(VecDeque<InFlight>);
+pub(crate) struct AdminProposals(VecDeque<InFlight>);
 
-impl Petitions {
+impl AdminProposals {
     pub fn has_room(&self, consensus: &Consensus) -> bool {
         consensus.can_propose() && self.0.len() < MAX_UNANSWERED
     }
 
     /// The caller has checked [`Self::has_room`].
-    pub fn propose(&mut self, consensus: &mut Consensus, body: &Body, ticket: u64, owed: Owed) {
+    pub fn propose(
+        &mut self,
+        consensus: &mut Consensus,
+        body: &Body,
+        ticket: u64,
+        pending_reply: PendingReply,
+    ) {
         let index = consensus.propose(body);
-        self.0.push_back(InFlight { index, term: consensus.term(), ticket, owed, outcome: None });
+        self.0.push_back(InFlight {
+            index,
+            term: consensus.term(),
+            ticket,
+            pending_reply,
+            outcome: None,
+        });
     }
 
     /// Answers whoever can be answered, now that `state` has applied `entry` with this outcome.
@@ -52,7 +64,7 @@ impl Petitions {
         outcome: Outcome,
         state: &State,
         cell: &Cell,
-        presence: &Presence,
+        failure_detector: &FailureDetector,
         out: &mut Vec<Output<T>>,
     ) {
         self.0.retain_mut(|flight| {
@@ -60,24 +72,24 @@ impl Petitions {
             if (flight.index, flight.term) == (entry.index, entry.term) {
                 flight.outcome = Some(outcome.clone());
             }
-            let reply = flight.outcome.as_mut().and_then(|outcome| match flight.owed {
-                Owed::Review { nonce } => {
-                    let view = cell_view(state, presence);
+            let reply = flight.outcome.as_mut().and_then(|outcome| match flight.pending_reply {
+                PendingReply::Review { nonce } => {
+                    let view = cell_view(state, failure_detector);
                     Some(AdminReply::Review(cell.sign(Review {
                         nonce,
-                        leader: presence.me(),
+                        leader: failure_detector.me(),
                         view,
                         index: state.index,
                     })))
                 }
                 // The identity may yet be abandoned, and a receipt would then promise what is not so.
-                Owed::OrderReceipt { .. } if !state.is_active() => {
+                PendingReply::OrderReceipt { .. } if !state.is_active() => {
                     Some(AdminReply::Refused(match outcome {
                         Ok(()) => format!("no receipt yet: {}", Condition::AwaitingActivation),
                         Err(refusal) => refusal.to_string(),
                     }))
                 }
-                Owed::Receipt { subject } | Owed::OrderReceipt { subject } => {
+                PendingReply::Receipt { subject } | PendingReply::OrderReceipt { subject } => {
                     let outcome = state.final_outcome(subject, outcome)?;
                     Some(AdminReply::Receipt(cell.sign(Receipt { subject, outcome })))
                 }

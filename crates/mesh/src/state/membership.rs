@@ -46,18 +46,18 @@ pub(crate) enum Change {
     /// Drops a learner.
     Evict(MemberId),
     /// Enters joint consensus between the present voters and these.
-    BeginSwap(BTreeSet<MemberId>),
-    EndSwap,
+    EnterJoint(BTreeSet<MemberId>),
+    LeaveJoint,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Roster {
+pub(crate) struct Membership {
     pub seats: BTreeMap<SeatId, Seat>,
     /// Seats that admit nobody, and give up their vote as soon as a spare can take it.
     pub retired: BTreeSet<SeatId>,
     pub members: BTreeMap<MemberId, Holder>,
     pub voters: BTreeSet<MemberId>,
-    /// The other half of a joint configuration; empty unless a swap is open.
+    /// The old voters in a joint configuration; empty unless a change of voters is open.
     pub outgoing: BTreeSet<MemberId>,
     pub wanted_voters: u8,
     /// The one voter that may stop on purpose.
@@ -66,7 +66,7 @@ pub(crate) struct Roster {
     pub changed: u64,
 }
 
-impl Roster {
+impl Membership {
     pub fn apply(&mut self, change: &Change, index: u64) {
         match *change {
             Change::Admit { peer, seat } => {
@@ -75,10 +75,10 @@ impl Roster {
             Change::Evict(member) => {
                 self.members.remove(&member);
             }
-            Change::BeginSwap(ref voters) => {
+            Change::EnterJoint(ref voters) => {
                 self.outgoing = std::mem::replace(&mut self.voters, voters.clone())
             }
-            Change::EndSwap => {
+            Change::LeaveJoint => {
                 for replaced in std::mem::take(&mut self.outgoing).difference(&self.voters) {
                     self.members.remove(replaced);
                 }
@@ -104,7 +104,8 @@ impl Roster {
         self.voters.union(&self.outgoing).copied()
     }
 
-    /// Whether `agrees` holds for a majority of the voters, and in a swap of the outgoing ones too.
+    /// Whether `agrees` holds for a majority of the voters, and in a change of voters of the
+    /// outgoing ones too.
     pub fn has_majority(&self, agrees: impl Fn(MemberId) -> bool) -> bool {
         let carries = |voters: &BTreeSet<MemberId>| {
             2 * voters.iter().filter(|&&voter| agrees(voter)).count() > voters.len()
