@@ -6,8 +6,8 @@ use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::envelope::{Envelope, Kind, MAX_ADMIN};
 use tallyguard_protocol::ids::Route;
-use tallyguard_protocol::parcel::{Kind, MAX_ADMIN, Parcel};
 use tallyguard_protocol::wire::{self, Format, Malformed};
 use tallyguard_serve::connect;
 
@@ -64,16 +64,16 @@ fn ask_in(
     if body.len() > MAX_ADMIN {
         return Err(Malformed::TooLarge { found: body.len(), limit: MAX_ADMIN }.into());
     }
-    // A node serves one cell, so it reads no route from an admin parcel.
-    let mut parcel = Vec::new();
-    Parcel { kind: Kind::Admin, route: Route([0; 8]), tag: 0, body: &body }.write(&mut parcel);
+    // A node serves one cell, so it reads no route from an admin envelope.
+    let mut envelope = Vec::new();
+    Envelope { kind: Kind::Admin, route: Route([0; 8]), tag: 0, body: &body }.write(&mut envelope);
 
     let deadline = Instant::now() + timeout;
     let mut stream = connect(address, timeout).map_err(AdminError::Unreachable)?;
     let mut received = Vec::new();
     loop {
         stream.set_write_timeout(Some(time_until(deadline)?))?;
-        stream.write_all(&parcel)?;
+        stream.write_all(&envelope)?;
         match await_reply(format, &mut stream, &mut received, deadline)? {
             Some(reply) => return Ok(reply),
             None => std::thread::sleep(BUSY_PAUSE),
@@ -91,10 +91,10 @@ fn await_reply(
     let mut chunk = [0; 16 << 10];
     loop {
         let mut unread = received.as_slice();
-        if let Some(parcel) = Parcel::read(&mut unread)? {
-            let kind = parcel.kind;
+        if let Some(envelope) = Envelope::read(&mut unread)? {
+            let kind = envelope.kind;
             if kind == Kind::AdminReply {
-                return Ok(Some(format.decode(parcel.body)?));
+                return Ok(Some(format.decode(envelope.body)?));
             }
             received.drain(..received.len() - unread.len());
             if kind == Kind::Busy {

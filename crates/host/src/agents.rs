@@ -11,8 +11,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::time::Instant;
 use tallyguard_io::ReadBuffer;
+use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
-use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
 
 /// Agents are numbered from zero, in the order that they were added.
 pub type AgentId = usize;
@@ -27,18 +27,18 @@ struct Agent {
     touched: bool,
 }
 
-/// Hands parcels to a closure, and keeps the notices that are for every program.
-struct Callback<F>(F, Vec<(Route, Notice)>);
+/// Hands envelopes to a closure, and keeps the hints that are for every program.
+struct Callback<F>(F, Vec<(Route, RoutingHint)>);
 
-impl<F: FnMut(ClientId, Parcel)> Downlinks for Callback<F> {
-    fn send(&mut self, client: ClientId, parcel: Parcel) {
-        if parcel.kind != Kind::Notice {
-            self.0(client, parcel);
+impl<F: FnMut(ClientId, Envelope)> Downlinks for Callback<F> {
+    fn send(&mut self, client: ClientId, envelope: Envelope) {
+        if envelope.kind != Kind::RoutingHint {
+            self.0(client, envelope);
         }
     }
 
-    fn announce(&mut self, route: Route, notice: Notice) {
-        self.1.push((route, notice));
+    fn announce(&mut self, route: Route, hint: RoutingHint) {
+        self.1.push((route, hint));
     }
 }
 
@@ -54,10 +54,10 @@ pub struct Agents {
     awake: Vec<AgentId>,
     /// Agents that need a flush.
     touched: Vec<AgentId>,
-    /// Parcels that `send` found no room for.
+    /// Envelopes that `send` found no room for.
     refused: Vec<(AgentId, ClientId, Route, u64)>,
     /// The latest that have not been taken.
-    notices: BTreeMap<(AgentId, Route), Notice>,
+    hints: BTreeMap<(AgentId, Route), RoutingHint>,
 }
 
 impl Agents {
@@ -72,7 +72,7 @@ impl Agents {
             awake: Vec::new(),
             touched: Vec::new(),
             refused: Vec::new(),
-            notices: BTreeMap::new(),
+            hints: BTreeMap::new(),
         }
     }
 
@@ -90,16 +90,16 @@ impl Agents {
         &mut self,
         agent: AgentId,
         program: ClientId,
-        parcel: Parcel,
+        envelope: Envelope,
         now: Instant,
     ) -> Result<(), Violation> {
         self.touch(agent);
         let mut down = Callback(
-            |client, busy: Parcel| self.refused.push((agent, client, busy.route, busy.tag)),
+            |client, busy: Envelope| self.refused.push((agent, client, busy.route, busy.tag)),
             Vec::new(),
         );
         let (relay, mut wiring) = self.agents[agent].uplinked.wired(&self.registry, &mut down);
-        relay.client_sent(program, parcel, now, &mut wiring)
+        relay.client_sent(program, envelope, now, &mut wiring)
     }
 
     /// The program has ended. Nothing that it sent will be resent or answered.
@@ -122,9 +122,9 @@ impl Agents {
 
     /// Delivers each reply, welcome and "busy" that has come, and does what is due. Pass the time
     /// at which the poll returned, so that a pause since then is not taken for a link's silence.
-    pub fn turn(&mut self, now: Instant, mut deliver: impl FnMut(AgentId, ClientId, Parcel)) {
+    pub fn turn(&mut self, now: Instant, mut deliver: impl FnMut(AgentId, ClientId, Envelope)) {
         for (agent, program, route, tag) in self.refused.drain(..) {
-            deliver(agent, program, Parcel { kind: Kind::Busy, route, tag, body: &[] });
+            deliver(agent, program, Envelope { kind: Kind::Busy, route, tag, body: &[] });
         }
         while let Some(&Reverse((at, id))) = self.alarms.peek().filter(|next| next.0.0 <= now) {
             self.alarms.pop();
@@ -134,9 +134,9 @@ impl Agents {
         }
         while let Some(id) = self.awake.pop() {
             let mut down =
-                Callback(|program, parcel: Parcel| deliver(id, program, parcel), Vec::new());
+                Callback(|program, envelope: Envelope| deliver(id, program, envelope), Vec::new());
             self.agents[id].uplinked.turn(now, &mut self.buffer, &self.registry, &mut down);
-            self.notices.extend(down.1.into_iter().map(|(route, notice)| ((id, route), notice)));
+            self.hints.extend(down.1.into_iter().map(|(route, hint)| ((id, route), hint)));
             self.agents[id].awake = false;
             self.touch(id);
         }
@@ -144,9 +144,9 @@ impl Agents {
     }
 
     /// What agents have announced to all of their programs since the last call.
-    pub fn take_notices(&mut self) -> impl Iterator<Item = (AgentId, Route, Notice)> + use<> {
-        let notices = std::mem::take(&mut self.notices).into_iter();
-        notices.map(|((agent, route), notice)| (agent, route, notice))
+    pub fn take_hints(&mut self) -> impl Iterator<Item = (AgentId, Route, RoutingHint)> + use<> {
+        let hints = std::mem::take(&mut self.hints).into_iter();
+        hints.map(|((agent, route), hint)| (agent, route, hint))
     }
 
     /// Writes what each agent has gathered to its sockets.

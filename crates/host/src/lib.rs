@@ -1,7 +1,7 @@
 //! The untrusted relay between programs and the mesh. It holds no key, so it can only cost time.
 //!
 //! On a program's host it is the *agent*. Chained in front of the nodes it is a *gateway*, which
-//! packs the parcels of many hosts into few packets.
+//! packs the envelopes of many hosts into few packets.
 //!
 //! - [`relay`] decides everything, and touches no socket or clock.
 //! - [`Server`] runs one relay for clients that connect over TCP.

@@ -9,8 +9,8 @@ use std::net::TcpListener;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{fmt, io};
+use tallyguard_protocol::envelope::RoutingHint;
 use tallyguard_protocol::ids::Route;
-use tallyguard_protocol::parcel::Notice;
 use tallyguard_serve::{Monitored, serve_monitoring};
 
 /// An idle relay still wakes every few seconds, to probe its links.
@@ -31,7 +31,7 @@ struct Report {
     counts: Counts,
     clients: ClientCounts,
     unanswered: u64,
-    cells: Vec<(Route, Notice)>,
+    cells: Vec<(Route, RoutingHint)>,
 }
 
 #[derive(Debug, Clone)]
@@ -58,7 +58,7 @@ impl Monitor {
         (report.made, report.counts, report.clients) = (now, relay.counts(), clients);
         report.unanswered = relay.unanswered() as u64;
         report.cells.clear();
-        report.cells.extend(relay.notices());
+        report.cells.extend(relay.hints());
     }
 
     fn latest(&self) -> MutexGuard<'_, Report> {
@@ -71,8 +71,8 @@ impl Collector for Monitor {
         let Report { counts, clients, unanswered, cells, .. } = &*self.latest();
         for (name, help, value) in [
             ("answered", "Replies and welcomes passed on", counts.answered),
-            ("shed", "Parcels answered with busy, here or further up", counts.shed),
-            ("resent", "Parcels sent upstream again", counts.resent),
+            ("shed", "Messages answered with busy, here or further up", counts.shed),
+            ("resent", "Messages sent upstream again", counts.resent),
             ("hedged", "Requests copied to another node or gateway", counts.hedged),
             ("ejections", "Times a node or gateway was dropped for being late", counts.ejections),
             ("upstream_links_lost", "Links to nodes or gateways that ended", counts.links_lost),
@@ -85,16 +85,16 @@ impl Collector for Monitor {
         for (name, help, value) in [
             ("clients", "Programs or agents that are linked", clients.linked),
             ("clients_muted", "Clients held back for sending in vain", clients.muted),
-            ("unanswered", "Parcels that wait for an answer", *unanswered),
+            ("unanswered", "Messages that wait for an answer", *unanswered),
         ] {
             let series = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             ConstGauge::new(value).encode(series)?;
         }
         let help = "1 if a node that serves the cell's requests is in reach";
         let mut family = encoder.encode_descriptor("has_leader", help, None, MetricType::Gauge)?;
-        cells.iter().try_for_each(|(route, notice)| {
+        cells.iter().try_for_each(|(route, hint)| {
             let labels = [("cell", route.to_string())];
-            ConstGauge::new(u64::from(notice.serves)).encode(family.encode_family(&labels)?)
+            ConstGauge::new(u64::from(hint.serves)).encode(family.encode_family(&labels)?)
         })
     }
 }
@@ -119,7 +119,7 @@ impl Monitored for Endpoints {
     /// One cell is enough, so that its neighbour's failure takes no gateway out of service.
     fn ready(&self) -> Result<(), String> {
         self.live()?;
-        let serves = self.monitor.latest().cells.iter().any(|(_, notice)| notice.serves);
+        let serves = self.monitor.latest().cells.iter().any(|(_, hint)| hint.serves);
         if serves { Ok(()) } else { Err("no node that serves requests is in reach".into()) }
     }
 }

@@ -141,9 +141,9 @@ impl Server {
     fn read_clients(&mut self, now: Instant) {
         while let Some((id, read)) = self.clients.read_next(&mut self.client_buffer, now) {
             let (relay, mut wiring) = self.uplinked.wired(self.poll.registry(), &mut self.clients);
-            let outcome = read.and_then(|mut parcels| {
-                Ok(parcels
-                    .try_for_each(|parcel| relay.client_sent(id, parcel, now, &mut wiring))?)
+            let outcome = read.and_then(|mut envelopes| {
+                Ok(envelopes
+                    .try_for_each(|envelope| relay.client_sent(id, envelope, now, &mut wiring))?)
             });
             if let Err(why) = outcome {
                 self.drop_client(id, &why);
@@ -171,7 +171,7 @@ impl Server {
         let (socket, peer) = self.listener.accept()?;
         let Some(id) = self.clients.add(socket, peer, self.poll.registry())? else { return Ok(()) };
         let (relay, mut wiring) = self.uplinked.wired(self.poll.registry(), &mut self.clients);
-        relay.greet(id, &mut wiring);
+        relay.client_joined(id, &mut wiring);
         Ok(())
     }
 

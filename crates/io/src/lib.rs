@@ -12,5 +12,5 @@ mod threads;
 pub use clients::{Client, ClientTable, ConnectionId, MAX_UNSENT};
 pub use rate_limit::RateLimit;
 pub use socket::Socket;
-pub use stream::{Parcels, ReadBuffer, ReadError, Stream};
+pub use stream::{Envelopes, ReadBuffer, ReadError, Stream};
 pub use threads::{spawn, spawn_pool};

@@ -1,8 +1,8 @@
-//! A TCP connection that carries parcels, and needs almost no memory between them.
+//! A TCP connection that carries envelopes, and needs almost no memory between them.
 
 use crate::Socket;
 use std::io;
-use tallyguard_protocol::parcel::{HEADER_LEN, Parcel};
+use tallyguard_protocol::envelope::{Envelope, HEADER_LEN};
 use tallyguard_protocol::wire::Malformed;
 
 /// A trimmed buffer keeps no more than this, or than its last use needed.
@@ -12,28 +12,28 @@ const BYTES_KEPT: usize = 512;
 pub enum ReadError {
     #[error(transparent)]
     Io(#[from] io::Error),
-    /// Nothing says where the next parcel starts, so the connection is of no more use.
+    /// Nothing says where the next envelope starts, so the connection is of no more use.
     #[error(transparent)]
     Malformed(#[from] Malformed),
 }
 
 /// Room for one read, which a thread's streams share.
 pub struct ReadBuffer {
-    /// Room for the start of a parcel that an earlier read left, and then for the read.
+    /// Room for the start of an envelope that an earlier read left, and then for the read.
     bytes: Box<[u8]>,
-    max_parcel: usize,
+    max_envelope: usize,
 }
 
 impl ReadBuffer {
     pub fn new(read_size: usize, max_body: usize) -> Self {
-        let max_parcel = HEADER_LEN + max_body;
-        Self { bytes: vec![0; max_parcel + read_size].into(), max_parcel }
+        let max_envelope = HEADER_LEN + max_body;
+        Self { bytes: vec![0; max_envelope + read_size].into(), max_envelope }
     }
 }
 
 pub struct Stream {
     pub socket: Socket,
-    /// The start of a parcel whose end has not arrived.
+    /// The start of an envelope whose end has not arrived.
     partial: Vec<u8>,
 }
 
@@ -42,36 +42,36 @@ impl Stream {
         Self { socket, partial: Vec::new() }
     }
 
-    /// Reads once. Returns how many bytes came, and the parcels that are now whole.
+    /// Reads once. Returns how many bytes came, and the envelopes that are now whole.
     pub fn read<'a>(
         &mut self,
         buffer: &'a mut ReadBuffer,
-    ) -> Result<(usize, Parcels<'a>), ReadError> {
-        let limit = buffer.max_parcel;
+    ) -> Result<(usize, Envelopes<'a>), ReadError> {
+        let limit = buffer.max_envelope;
         let (before, room) = buffer.bytes.split_at_mut(limit);
         let length = self.socket.read(room)?;
-        // A long parcel gathers where it is, so one that trickles in is not copied at each read.
+        // A long envelope gathers where it is, so one that trickles in is not copied at each read.
         let gathered = self.partial.len() + length;
-        if Parcel::length(&self.partial).is_some_and(|whole| gathered < whole.min(limit)) {
+        if Envelope::length(&self.partial).is_some_and(|whole| gathered < whole.min(limit)) {
             self.partial.extend_from_slice(&room[..length]);
-            return Ok((length, Parcels(&[])));
+            return Ok((length, Envelopes(&[])));
         }
         let start = limit - self.partial.len();
         before[start..].copy_from_slice(&self.partial);
         let bytes = &buffer.bytes[start..limit + length];
         let mut rest = bytes;
-        while Parcel::read(&mut rest)?.is_some() {}
+        while Envelope::read(&mut rest)?.is_some() {}
         if rest.len() > limit {
             return Err(Malformed::TooLarge { found: rest.len(), limit }.into());
         }
         self.partial.clear();
         self.partial.extend_from_slice(rest);
-        Ok((length, Parcels(&bytes[..bytes.len() - rest.len()])))
+        Ok((length, Envelopes(&bytes[..bytes.len() - rest.len()])))
     }
 
-    /// Queues a parcel for the socket's next flush.
-    pub fn push(&mut self, parcel: Parcel) {
-        parcel.write(&mut self.socket.unsent);
+    /// Queues an envelope for the socket's next flush.
+    pub fn push(&mut self, envelope: Envelope) {
+        envelope.write(&mut self.socket.unsent);
     }
 
     /// How many bytes wait to be sent.
@@ -99,14 +99,14 @@ impl Stream {
     }
 }
 
-/// Parcels that are known to be whole.
+/// Envelopes that are known to be whole.
 #[derive(Clone)]
-pub struct Parcels<'a>(&'a [u8]);
+pub struct Envelopes<'a>(&'a [u8]);
 
-impl<'a> Iterator for Parcels<'a> {
-    type Item = Parcel<'a>;
+impl<'a> Iterator for Envelopes<'a> {
+    type Item = Envelope<'a>;
 
-    fn next(&mut self) -> Option<Parcel<'a>> {
-        Parcel::read(&mut self.0).ok().flatten()
+    fn next(&mut self) -> Option<Envelope<'a>> {
+        Envelope::read(&mut self.0).ok().flatten()
     }
 }

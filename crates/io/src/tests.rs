@@ -3,8 +3,8 @@ use mio::{Events, Poll};
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::time::{Duration, Instant};
+use tallyguard_protocol::envelope::{Envelope, Kind};
 use tallyguard_protocol::ids::Route;
-use tallyguard_protocol::parcel::{Kind, Parcel};
 
 struct Server {
     poll: Poll,
@@ -30,7 +30,7 @@ impl Server {
         events.iter().for_each(|event| self.table.note(event));
     }
 
-    /// Plays rounds until `count` parcels have come, and returns their bodies.
+    /// Plays rounds until `count` envelopes have come, and returns their bodies.
     fn receive(
         &mut self,
         buffer: &mut ReadBuffer,
@@ -53,13 +53,13 @@ impl Server {
 fn send(far: &mut TcpStream, bodies: &[Vec<u8>]) {
     let mut bytes = Vec::new();
     for body in bodies {
-        Parcel { kind: Kind::Admin, route: Route([1; 8]), tag: 0, body }.write(&mut bytes);
+        Envelope { kind: Kind::Admin, route: Route([1; 8]), tag: 0, body }.write(&mut bytes);
     }
     far.write_all(&bytes).unwrap();
 }
 
 #[test]
-fn parcels_arrive_whole_wherever_the_reads_cut_them() {
+fn envelopes_arrive_whole_wherever_the_reads_cut_them() {
     let bodies = [0, 1, 300, 21, 0, 300, 77].map(|length| (0..length).map(|n| n as u8).collect());
     let mut server = Server::new();
     let (_, mut far) = server.connect();
@@ -71,7 +71,7 @@ fn parcels_arrive_whole_wherever_the_reads_cut_them() {
 }
 
 #[test]
-fn a_parcel_that_outgrows_the_buffer_is_an_error() {
+fn an_envelope_that_outgrows_the_buffer_is_an_error() {
     let mut server = Server::new();
     let (_, mut far) = server.connect();
     send(&mut far, &[vec![0; 1000]]);

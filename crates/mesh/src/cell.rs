@@ -1,7 +1,7 @@
 //! What an admitted node holds of its cell's identity.
 
 use tallyguard_protocol::authority::Authority;
-use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::founding::VerifiedCharter;
 use tallyguard_protocol::keys::{CellSecret, SigningKey};
 use tallyguard_protocol::signed::{Signed, Statement};
@@ -17,20 +17,24 @@ impl Cell {
     /// None unless `secret` is the one that `charter` names.
     pub fn new(charter: &VerifiedCharter, secret: CellSecret) -> Option<Self> {
         let key = secret.signing();
-        (key.public() == charter.card().key).then(|| Self { charter: charter.clone(), secret, key })
+        (key.public() == charter.certificate().key).then(|| Self {
+            charter: charter.clone(),
+            secret,
+            key,
+        })
     }
 
-    pub fn card(&self) -> &CellCard {
-        self.charter.card()
+    pub fn certificate(&self) -> &CellCertificate {
+        self.charter.certificate()
     }
 
     pub fn authority(&self) -> &Authority {
-        &self.charter.terms.rules.authority
+        &self.charter.body.rules.authority
     }
 
     pub fn sign<T: Statement>(&self, statement: T) -> Box<FromCell<T>> {
         Box::new(FromCell {
-            card: self.charter.card.clone(),
+            certificate: self.charter.certificate.clone(),
             statement: Signed::by(statement, &self.key),
         })
     }

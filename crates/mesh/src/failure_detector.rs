@@ -27,7 +27,7 @@ pub enum ClientTraffic {
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
     /// Proves that the sender holds the cell's secret.
-    pub badge: Option<Hash>,
+    pub membership_proof: Option<Hash>,
     /// The log index at which it was admitted.
     pub admitted: u64,
     pub leader: Option<MemberId>,
@@ -58,7 +58,7 @@ pub(crate) struct Report {
 #[derive(Clone)]
 pub(crate) struct Contact {
     pub peer: Peer,
-    /// It has shown its badge on this link. Raft hears nobody else.
+    /// It has shown its membership proof on this link. Raft hears nobody else.
     pub is_insider: bool,
     heartbeat: Option<(Heartbeat, Duration)>,
 }

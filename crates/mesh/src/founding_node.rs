@@ -1,6 +1,6 @@
 //! A node that was started to found or recover a cell, until the roots' charter reaches it.
 
-use crate::keeper::Bootstrapper;
+use crate::bootstrap_node::Bootstrapper;
 use crate::log::ReplayedLog;
 use crate::quorum::Tips;
 use crate::state::{Peer, State, StateMachine};
@@ -9,11 +9,11 @@ use tallyguard_protocol::cell::Seated;
 use tallyguard_protocol::founding::{LaterIdentity, Offer, VerifiedCharter, redraft};
 use tallyguard_protocol::ids::{Hash, PublicKey};
 use tallyguard_protocol::keys::CellSecret;
-use tallyguard_protocol::token::{Credentials, Quote};
+use tallyguard_protocol::token::{Credentials, EnclaveSigned};
 
 pub(crate) struct FoundingNode {
     pub credentials: Arc<Credentials>,
-    /// Becomes the cell's if this node is the keeper.
+    /// Becomes the cell's if this node is the bootstrap node.
     pub secret: CellSecret,
     /// The identity to recover, and its logs on this machine.
     pub old: Option<VerifiedCharter>,
@@ -22,8 +22,8 @@ pub(crate) struct FoundingNode {
 }
 
 impl FoundingNode {
-    pub fn offer(&self, nonce: Hash) -> Quote<Offer> {
-        self.credentials.quote(Offer {
+    pub fn offer(&self, nonce: Hash) -> EnclaveSigned<Offer> {
+        self.credentials.sign(Offer {
             nonce,
             cell_key: self.secret.signing().public(),
             recovering: self.old.as_ref().map(|old| old.id()),
@@ -33,11 +33,11 @@ impl FoundingNode {
     }
 
     /// Checks a charter against the offers that it was drafted from.
-    /// If it makes this node the keeper, returns what it needs for that.
+    /// If it makes this node the bootstrap node, returns what it needs for that.
     pub fn accept(
         &self,
         charter: &VerifiedCharter,
-        offers: &[Quote<Offer>],
+        offers: &[EnclaveSigned<Offer>],
     ) -> Result<Option<Bootstrapper>, Box<dyn std::error::Error>> {
         let me = self.credentials.identity();
         if charter.is_recovery_by_release_0_1() {
@@ -50,31 +50,31 @@ impl FoundingNode {
                 "the charter was not drafted from this launch's offer; make a new plan".into()
             );
         }
-        if charter.terms.keeper != me.key.member_id() {
+        if charter.body.bootstrap_node != me.key.member_id() {
             return Ok(None);
         }
-        let inherited = match &charter.terms.recovery {
-            None => StateMachine::new(State::blank(&charter.terms.rules)),
+        let inherited = match &charter.body.recovery {
+            None => StateMachine::new(State::blank(&charter.body.rules)),
             Some(plan) => {
-                let log = self.logs.iter().find(|log| log.summary.reach == plan.chosen);
+                let log = self.logs.iter().find(|log| log.summary.position == plan.chosen);
                 log.ok_or("this node does not hold the chosen log")?.state_machine.clone()
             }
         };
         let founders = charter
-            .terms
+            .body
             .founders
             .iter()
             .map(|founder| (founder.seat, founder_peer(founder, offers)));
-        let plan = charter.terms.recovery.as_ref().and_then(|plan| plan.detail.as_ref());
-        let mut keeper = Bootstrapper::new(
+        let plan = charter.body.recovery.as_ref().and_then(|plan| plan.detail.as_ref());
+        let mut bootstrap_node = Bootstrapper::new(
             self.secret.clone(),
             inherited,
-            charter.card().generation,
+            charter.certificate().generation,
             founders.collect(),
             plan.map(|plan| plan.tips.clone()).unwrap_or_default(),
         );
-        keeper.take_tips(me.key.member_id(), &self.tips());
-        Ok(Some(keeper))
+        bootstrap_node.take_tips(me.key.member_id(), &self.tips());
+        Ok(Some(bootstrap_node))
     }
 
     /// The tips of each log that this node has read.
@@ -84,7 +84,7 @@ impl FoundingNode {
 }
 
 /// A vacant seat's member has made no offer. It is on no machine, so any joiner displaces it.
-fn founder_peer(&Seated { member, .. }: &Seated, offers: &[Quote<Offer>]) -> Peer {
+fn founder_peer(&Seated { member, .. }: &Seated, offers: &[EnclaveSigned<Offer>]) -> Peer {
     let offered = offers
         .iter()
         .map(|offer| Peer::new(&offer.token.unverified()))

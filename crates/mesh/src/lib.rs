@@ -25,11 +25,11 @@
 
 mod admin_proposals;
 mod attested;
+mod bootstrap_node;
 mod cell;
 mod consensus;
 mod failure_detector;
 mod founding_node;
-mod keeper;
 mod log;
 mod member;
 mod message;

@@ -11,9 +11,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_protocol::cell::Seated;
-use tallyguard_protocol::founding::{LogDetail, LogSummary, Reach};
+use tallyguard_protocol::founding::{LogDetail, LogPosition, LogSummary};
 use tallyguard_protocol::ids::{MemberId, VolumeId};
-use tallyguard_protocol::record::Standing;
+use tallyguard_protocol::record::VolumeState;
 use tallyguard_protocol::wire::Malformed;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -118,22 +118,22 @@ impl ReplayedLog {
 
     fn new(member: MemberId, replayed: Replayed) -> Self {
         let Replayed { state_machine, tips, committed, memberships, halted } = replayed;
-        let mut halves: Vec<Vec<Seated>> = Vec::new();
+        let mut voter_sets: Vec<Vec<Seated>> = Vec::new();
         for membership in &memberships {
-            let newer: Vec<_> = membership.halves().collect();
-            halves.retain(|half| !newer.contains(half));
-            halves.splice(..0, newer);
+            let newer: Vec<_> = membership.seated_voter_sets().collect();
+            voter_sets.retain(|voter_set| !newer.contains(voter_set));
+            voter_sets.splice(..0, newer);
         }
         let state = state_machine.state();
         let summary = LogSummary {
-            reach: Reach {
+            position: LogPosition {
                 member,
                 last_term: state.term,
                 last_index: state.index,
                 committed,
                 halted,
             },
-            halves,
+            voter_sets,
             seats: state.membership.seats.values().cloned().collect(),
             generation: state.generation,
             volumes: state.volumes(),
@@ -155,15 +155,15 @@ impl ReplayedLog {
     }
 
     /// What this log's entries make of `volume`, without its tips.
-    pub fn logged_standing(&self, volume: VolumeId) -> Standing {
-        self.state_machine.standing(volume)
+    pub fn logged_volume_state(&self, volume: VolumeId) -> VolumeState {
+        self.state_machine.volume_state(volume)
     }
 
     /// What a recovery from this log would find for `volume`.
-    pub fn standing(&self, volume: VolumeId) -> Standing {
+    pub fn volume_state(&self, volume: VolumeId) -> VolumeState {
         let raised =
             self.tips.get(volume).and_then(|tip| self.state_machine.recovered(volume, tip));
-        raised.map_or(self.state_machine.standing(volume), |row| row.standing)
+        raised.map_or(self.state_machine.volume_state(volume), |row| row.volume_state)
     }
 }
 

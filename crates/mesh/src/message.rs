@@ -31,7 +31,7 @@ pub(crate) enum Message {
     Vote(Vote),
     /// For the leader to propose.
     Submit(Arc<Submission>),
-    /// From a recovery's keeper, to a node that read logs for it.
+    /// From a recovery's bootstrap node, to a node that read logs for it.
     WantTips,
     /// The tips of each of those logs.
     Tips(Vec<Tips>),

@@ -28,11 +28,11 @@ impl MigrationScheduler {
     ) {
         self.resend_at.retain(|sequence, _| state.migrations.contains_key(sequence));
         let due = |sequence| self.resend_at.get(sequence).copied().unwrap_or_default();
-        let ordered = state.migrations.iter().filter(|(_, sent)| sent.consignment.order.is_some());
+        let ordered = state.migrations.iter().filter(|(_, sent)| sent.batch.order.is_some());
         let next = ordered.min_by_key(|(sequence, _)| due(*sequence));
         if let Some((&sequence, migration)) = next.filter(|(sequence, _)| due(*sequence) <= now) {
             self.resend_at.insert(sequence, now + RESEND);
-            let request = AdminRequest::Import(cell.sign(migration.consignment.clone()));
+            let request = AdminRequest::Import(cell.sign(migration.batch.clone()));
             out.push(Output::SendMigration { addresses: migration.addresses.clone(), request });
         }
     }
@@ -43,8 +43,7 @@ pub(crate) fn signed_for(receipt: &FromCell<Receipt>, state: &State, cell: &Cell
     let (signer, receipt) =
         receipt.verify(cell.authority()).ok().filter(|(_, receipt)| receipt.outcome.is_ok())?;
     let mut migrations = state.migrations.iter();
-    let found = migrations.find(|(_, sent)| {
-        sent.consignment.is_for(signer) && sent.consignment.hash() == receipt.subject
-    });
+    let found = migrations
+        .find(|(_, sent)| sent.batch.is_for(signer) && sent.batch.hash() == receipt.subject);
     found.map(|(&sequence, _)| sequence)
 }

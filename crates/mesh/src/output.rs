@@ -4,24 +4,24 @@ use crate::log::LogRecord;
 use crate::message::{Message, PeerMessage};
 use tallyguard_protocol::activation::SignedActivation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
-use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::cell::CellCertificate;
+use tallyguard_protocol::envelope::RoutingHint;
 use tallyguard_protocol::event::RecordedEvent;
 use tallyguard_protocol::frame::Answer;
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::keys::CellSecret;
-use tallyguard_protocol::parcel::Notice;
 
 /// `T` is the caller's ticket for one request.
 #[derive(Debug)]
 pub enum Output<T> {
     /// The cell's identity is known. Peer links and the log are bound to it.
-    Chartered(CellCard),
+    Chartered(CellCertificate),
     /// The node holds the cell's state, and may check frames and answer hellos.
     Admitted(CellSecret),
     /// Show this to any program that asks.
     Activated(Box<SignedActivation>),
     /// The routing hint has changed.
-    Notice(Notice),
+    RoutingHint(RoutingHint),
     /// Send this over an attested link. It may be lost.
     Send {
         to: MemberId,

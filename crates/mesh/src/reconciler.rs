@@ -161,7 +161,7 @@ impl Reconciler<'_> {
     fn admission(&self) -> Option<Change> {
         let membership = &self.state.membership;
         let strangers = self.failure_detector.heard().filter(|(_, heartbeat)| {
-            heartbeat.badge.is_none() && heartbeat.level >= self.state.level
+            heartbeat.membership_proof.is_none() && heartbeat.level >= self.state.level
         });
         strangers.filter(|(peer, _)| !membership.members.contains_key(&peer.member)).find_map(
             |(&peer, _)| {

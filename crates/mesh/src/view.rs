@@ -54,7 +54,7 @@ pub(crate) fn condition(
 fn waits_for_disks(voters: &BTreeSet<MemberId>, failure_detector: &FailureDetector) -> bool {
     let heartbeats = || voters.iter().filter_map(|&voter| failure_detector.heartbeat(voter));
     let is_majority = |count: usize| 2 * count > voters.len();
-    is_majority(heartbeats().filter(|heartbeat| heartbeat.badge.is_some()).count())
+    is_majority(heartbeats().filter(|heartbeat| heartbeat.membership_proof.is_some()).count())
         && !is_majority(heartbeats().filter(|heartbeat| heartbeat.syncing).count())
 }
 
@@ -110,7 +110,7 @@ pub(crate) fn cell_view(state: &State, failure_detector: &FailureDetector) -> Ce
         moving: state
             .migrations
             .values()
-            .map(|migration| migration.consignment.volumes.len() as u64)
+            .map(|migration| migration.batch.volumes.len() as u64)
             .sum(),
         conflicts: state.imports.conflicts.len() as u64,
         next_order: state.next_order(),

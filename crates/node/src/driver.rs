@@ -16,9 +16,9 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tallyguard_mesh::{ExitReason, Node, Output};
-use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::frame::{AuthenticatedRequest, SessionRoot};
-use tallyguard_protocol::handshake::Greeter;
+use tallyguard_protocol::handshake::Responder;
 use tallyguard_protocol::keys::CellSecret;
 use tallyguard_protocol::token::Credentials;
 
@@ -35,7 +35,7 @@ pub struct PeerPort {
 pub struct Driver {
     pub node: Node<Ticket>,
     pub credentials: Arc<Credentials>,
-    pub card: Option<CellCard>,
+    pub certificate: Option<CellCertificate>,
     pub inbox: Inbox<Input>,
     /// Collected, but not yet given to the node. The I/O threads' quotas bound them.
     pub requests: VecDeque<(AuthenticatedRequest, Ticket)>,
@@ -114,7 +114,7 @@ impl Driver {
             }
             Output::Busy(ticket) => self.io_threads.respond(ticket, Outcome::Busy),
             Output::Redirect(ticket) => self.io_threads.respond(ticket, Outcome::Redirect),
-            Output::Notice(notice) => self.io_threads.announce(notice),
+            Output::RoutingHint(hint) => self.io_threads.announce(hint),
             Output::Admin { ticket, reply } => {
                 self.admin_queue.reply(ticket, reply, &mut self.io_threads)
             }
@@ -132,7 +132,7 @@ impl Driver {
             Output::SendMigration { addresses, request } => {
                 self.migration_sender.send_migration(addresses, request)
             }
-            Output::Chartered(card) => self.enter_cell(card)?,
+            Output::Chartered(certificate) => self.enter_cell(certificate)?,
             Output::Activated(activation) => self.io_threads.show_activation(&activation),
             Output::Admitted(secret) => self.serve_programs(&secret),
             Output::Exit(reason) => return Ok(Some(reason)),
@@ -141,14 +141,14 @@ impl Driver {
     }
 
     /// Starts the log and the peer links, which are both bound to the cell's identity.
-    fn enter_cell(&mut self, card: CellCard) -> io::Result<()> {
-        let card = self.card.insert(card);
+    fn enter_cell(&mut self, certificate: CellCertificate) -> io::Result<()> {
+        let certificate = self.certificate.insert(certificate);
         let mailbox = self.inbox.mailbox.clone();
-        self.disk.open_log(&self.credentials, card)?;
+        self.disk.open_log(&self.credentials, certificate)?;
         let PeerPort { listener, addresses } =
             self.peer_port.take().expect("a node has one charter");
         Connector {
-            attestor: Attestor { credentials: self.credentials.clone(), cell: card.id() },
+            attestor: Attestor { credentials: self.credentials.clone(), cell: certificate.id() },
             metrics: self.metrics.clone(),
             deliver: Box::new(move |link| mailbox.post(Input::Linked(Box::new(link)))),
         }
@@ -156,8 +156,10 @@ impl Driver {
     }
 
     fn serve_programs(&mut self, secret: &CellSecret) {
-        let card = self.card.clone().expect("the charter comes before admission");
-        self.io_threads
-            .admit(SessionRoot::new(secret), Greeter::new(&self.credentials, card, secret));
+        let certificate = self.certificate.clone().expect("the charter comes before admission");
+        self.io_threads.admit(
+            SessionRoot::new(secret),
+            Responder::new(&self.credentials, certificate, secret),
+        );
     }
 }

@@ -28,7 +28,7 @@ pub struct Ticket {
     pub slot: u32,
 }
 
-/// Where a parcel came from, and so where its response goes.
+/// Where an envelope came from, and so where its response goes.
 #[derive(Debug, Clone, Copy)]
 pub struct ReturnAddress {
     pub link: ConnectionId,

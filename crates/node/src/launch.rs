@@ -112,9 +112,10 @@ fn run(after_sync: AfterSync, enclave: Enclave) -> Result<ExitReason, Failure> {
         StartMode::Found => Start::Found,
         StartMode::Join(charter) => Start::Join(*charter),
         StartMode::Recover(old) => {
-            let logs = crate::read_logs(&dir, &credentials.sealing_key, old.card.unverified())?;
-            stored_logs::claim_own(&dir, &credentials, old.card.unverified(), &logs);
-            later = stored_logs::later_identities(&dir, old.card.unverified())?;
+            let logs =
+                crate::read_logs(&dir, &credentials.sealing_key, old.certificate.unverified())?;
+            stored_logs::claim_own(&dir, &credentials, old.certificate.unverified(), &logs);
+            later = stored_logs::later_identities(&dir, old.certificate.unverified())?;
             Start::Recover { old: *old, logs }
         }
     };
@@ -136,7 +137,7 @@ fn run(after_sync: AfterSync, enclave: Enclave) -> Result<ExitReason, Failure> {
         peer_port: Some(PeerPort { listener: peer, addresses: peers }),
         migration_sender: MigrationSender::new(mailbox.clone()),
         admin_queue: AdminQueue::new(),
-        card: None,
+        certificate: None,
         node,
         credentials,
         inbox,

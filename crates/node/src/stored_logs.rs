@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use tallyguard_enclave::Dir;
 use tallyguard_mesh::ReplayedLog;
-use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::founding::{LaterIdentity, LogSummary};
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::keys::Secret;
@@ -23,7 +23,11 @@ const MAX_LATER_IDENTITIES: usize = 64;
 ///
 /// It fails if one is genuine but cannot be understood, because passing over any part of that log
 /// could lose acked writes.
-pub fn read_logs(dir: &Dir, sealing_key: &Secret, cell: &CellCard) -> io::Result<Vec<ReplayedLog>> {
+pub fn read_logs(
+    dir: &Dir,
+    sealing_key: &Secret,
+    cell: &CellCertificate,
+) -> io::Result<Vec<ReplayedLog>> {
     let files = |(member, checkpoints)| {
         (member, Files { dir, keys: LogKeys::new(sealing_key, cell, member), checkpoints })
     };
@@ -43,8 +47,8 @@ pub fn read_logs(dir: &Dir, sealing_key: &Secret, cell: &CellCard) -> io::Result
             tracing::warn!(%member, "this member's files hold no readable log of the cell");
             continue;
         };
-        let reach = log.summary().reach;
-        tracing::info!(%member, term = reach.last_term, index = reach.last_index, "read a log");
+        let position = log.summary().position;
+        tracing::info!(%member, term = position.last_term, index = position.last_index, "read a log");
         logs.push(log);
     }
     Ok(logs)
@@ -55,37 +59,43 @@ pub fn read_logs(dir: &Dir, sealing_key: &Secret, cell: &CellCard) -> io::Result
 fn most_useful(summaries: &[LogSummary]) -> BTreeSet<MemberId> {
     let mut last_voted = BTreeMap::new();
     for summary in summaries {
-        for voter in summary.halves.iter().flatten() {
+        for voter in summary.voter_sets.iter().flatten() {
             let rank = last_voted.entry(voter.member).or_default();
-            *rank = summary.reach.rank().max(*rank);
+            *rank = summary.position.rank().max(*rank);
         }
     }
-    let mut reaches: Vec<_> = summaries.iter().map(|summary| summary.reach).collect();
-    let furthest = reaches.iter().max_by_key(|reach| (reach.rank(), reach.committed)).copied();
-    reaches.sort_by_key(|reach| {
-        Reverse((Some(*reach) == furthest, last_voted.get(&reach.member), reach.rank()))
+    let mut reaches: Vec<_> = summaries.iter().map(|summary| summary.position).collect();
+    let furthest =
+        reaches.iter().max_by_key(|position| (position.rank(), position.committed)).copied();
+    reaches.sort_by_key(|position| {
+        Reverse((Some(*position) == furthest, last_voted.get(&position.member), position.rank()))
     });
-    reaches.iter().take(MAX_LOGS).map(|reach| reach.member).collect()
+    reaches.iter().take(MAX_LOGS).map(|position| position.member).collect()
 }
 
 /// Marks the logs that show their member voting on this machine, so that they can be deleted in
 /// time. Release 0.1 made no marks of its own.
-pub fn claim_own(dir: &Dir, credentials: &Credentials, cell: &CellCard, logs: &[ReplayedLog]) {
+pub fn claim_own(
+    dir: &Dir,
+    credentials: &Credentials,
+    cell: &CellCertificate,
+    logs: &[ReplayedLog],
+) {
     let machine = credentials.identity().machine;
     let owner = Owner::new(&credentials.sealing_key, machine);
-    for LogSummary { reach, halves, seats, .. } in logs.iter().map(ReplayedLog::summary) {
-        let seat = halves.iter().flatten().find(|voter| voter.member == reach.member);
+    for LogSummary { position, voter_sets, seats, .. } in logs.iter().map(ReplayedLog::summary) {
+        let seat = voter_sets.iter().flatten().find(|voter| voter.member == position.member);
         if seat.is_some_and(|voter| {
             seats.iter().any(|it| (it.id, it.machine) == (voter.seat, machine))
         }) {
             // Without a mark the log is only kept.
-            owner.claim(dir, CellLabel::new(cell), reach.member).ok();
+            owner.claim(dir, CellLabel::new(cell), position.member).ok();
         }
     }
 }
 
 /// The identities after `cell` that have log files in `dir`, the newest first.
-pub fn later_identities(dir: &Dir, cell: &CellCard) -> io::Result<Vec<LaterIdentity>> {
+pub fn later_identities(dir: &Dir, cell: &CellCertificate) -> io::Result<Vec<LaterIdentity>> {
     let old = CellLabel::new(cell);
     let later: BTreeSet<_> =
         FileName::list(dir)?.iter().filter_map(|file| file.cell.after(old)).collect();

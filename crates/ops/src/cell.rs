@@ -69,7 +69,7 @@ impl Cell {
 
     /// The charters of later generations than `current` that were sent to nodes, the newest first.
     pub(crate) fn charters_after(&self, current: &Charter) -> Result<Vec<Charter>> {
-        let is_later = |generation: &u16| *generation > current.card.unverified().generation;
+        let is_later = |generation: &u16| *generation > current.certificate.unverified().generation;
         let later = self.generations()?.into_iter().filter(is_later);
         later.map(|generation| Charter::load(&self.generation_path(generation))).collect()
     }

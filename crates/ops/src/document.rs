@@ -13,7 +13,7 @@ use zeroize::Zeroizing;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Envelope<T> {
+struct Versioned<T> {
     format: String,
     version: u32,
     body: T,
@@ -34,7 +34,7 @@ pub trait Document: Serialize + DeserializeOwned {
 
     fn load(path: &Path) -> Result<Self> {
         let text = read_text(path).with_context(|| format!("cannot load the {}", Self::FORMAT))?;
-        let Envelope { format: found, version, .. } = parse::<IgnoredAny>(path, &text)?;
+        let Versioned { format: found, version, .. } = parse::<IgnoredAny>(path, &text)?;
         if found != Self::FORMAT {
             return Err(invalid!("{path:?} holds a {found:?}, not the {} needed", Self::FORMAT));
         }
@@ -59,7 +59,7 @@ pub trait Document: Serialize + DeserializeOwned {
 
     fn to_text(&self) -> Zeroizing<String> {
         let envelope =
-            Envelope { format: Self::FORMAT.into(), version: self.version(), body: self };
+            Versioned { format: Self::FORMAT.into(), version: self.version(), body: self };
         let json = serde_json::to_string_pretty(&envelope).expect("our maps have text keys");
         Zeroizing::new(json + "\n")
     }
@@ -70,7 +70,7 @@ pub fn format_of(path: &Path) -> Result<String> {
     Ok(parse::<IgnoredAny>(path, &read_text(path)?)?.format)
 }
 
-fn parse<T: DeserializeOwned>(path: &Path, text: &str) -> Result<Envelope<T>> {
+fn parse<T: DeserializeOwned>(path: &Path, text: &str) -> Result<Versioned<T>> {
     serde_json::from_str(text)
         .map_err(|error| invalid!("{path:?} is damaged, or is not a Tallyguard document: {error}"))
 }

@@ -20,14 +20,14 @@ use tallyguard_protocol::founding::{
     Charter, DraftError, Offer, check_offer, draft_genesis, redraft,
 };
 use tallyguard_protocol::ids::{CellId, Hash, MachineTag, SeatId};
-use tallyguard_protocol::token::Quote;
+use tallyguard_protocol::token::EnclaveSigned;
 
 /// A charter for the roots to sign, with all that an offline signer needs to check it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Proposal {
     pub charter: Charter,
-    pub offers: Vec<Quote<Offer>>,
+    pub offers: Vec<EnclaveSigned<Offer>>,
     /// In a recovery, the charter that this one succeeds.
     pub succeeds: Option<Charter>,
 }
@@ -39,9 +39,10 @@ impl Document for Proposal {
 impl Proposal {
     /// Checks that the charter is the one that the attested offers lead to.
     pub fn check(&self) -> Result<()> {
-        let card = self.charter.matching_card().map_err(|error| invalid!("{error}"))?;
+        let certificate =
+            self.charter.matching_certificate().map_err(|error| invalid!("{error}"))?;
         let redrafted = redraft(&self.charter, self.succeeds.as_ref(), &self.offers);
-        if redrafted.map_err(|error| invalid!("{error}"))?.id() != card.id() {
+        if redrafted.map_err(|error| invalid!("{error}"))?.id() != certificate.id() {
             return Err(invalid!("the proposed charter is not the one that the nodes offered"));
         }
         Ok(())
@@ -70,7 +71,7 @@ impl Proposal {
                  since; draft a new one without its seat"
             ));
         }
-        let plan = self.charter.terms.recovery.as_ref().and_then(|plan| plan.detail.as_ref());
+        let plan = self.charter.body.recovery.as_ref().and_then(|plan| plan.detail.as_ref());
         let (Some(plan), Some(known)) = (plan, Receipts::of(cell).last_order()?) else {
             return Ok(());
         };
@@ -108,7 +109,7 @@ pub fn enrolled_seat(mesh: &MeshDir, seat: &SeatConfig) -> Result<Seat> {
 /// What a cell's nodes said when asked for offers.
 #[derive(Default)]
 pub(crate) struct Offers {
-    pub quotes: Vec<Quote<Offer>>,
+    pub quotes: Vec<EnclaveSigned<Offer>>,
     /// The seat that each came from.
     pub seats: Vec<SeatId>,
     /// One line for each seat that made none.

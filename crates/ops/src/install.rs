@@ -80,18 +80,21 @@ pub fn install(
 /// Hands the proposal to the nodes that offered, and waits until they have committed an entry.
 pub fn open(cell: &Cell, proposal: &Proposal, timeout: Duration) -> Result<()> {
     let Proposal { charter, offers, .. } = proposal;
-    charter.replace(&cell.generation_path(charter.card.unverified().generation))?;
+    charter.replace(&cell.generation_path(charter.certificate.unverified().generation))?;
     let request =
         AdminRequest::Install { charter: Box::new(charter.clone()), offers: offers.clone() };
-    let keeper = charter.terms.founders.iter().find(|it| it.member == charter.terms.keeper);
+    let bootstrap_node =
+        charter.body.founders.iter().find(|it| it.member == charter.body.bootstrap_node);
     retry(timeout, || {
-        let (mut answers, mut keeper_refusal) = (Vec::new(), None);
+        let (mut answers, mut bootstrap_node_refusal) = (Vec::new(), None);
         for (seat, reply) in cell.ask_all(&request, ANSWER_TIMEOUT) {
             let answer = format!("seat {}: {}", seat.id, complaint(&reply));
             match reply {
                 Ok(AdminReply::Done) => {}
-                Ok(AdminReply::Refused(_)) if keeper.is_some_and(|it| it.seat == seat.id) => {
-                    keeper_refusal = Some(answer);
+                Ok(AdminReply::Refused(_))
+                    if bootstrap_node.is_some_and(|it| it.seat == seat.id) =>
+                {
+                    bootstrap_node_refusal = Some(answer);
                 }
                 _ => answers.push(answer),
             }
@@ -99,7 +102,7 @@ pub fn open(cell: &Cell, proposal: &Proposal, timeout: Duration) -> Result<()> {
         // A signed answer shows a commit, and so a log of this identity on a majority's disks.
         match (
             Leader::of_identity(cell.clone(), charter.id(), OPENING_PAUSE).review(),
-            keeper_refusal,
+            bootstrap_node_refusal,
         ) {
             (Ok(_), _) => Ok(()),
             (Err(_), Some(answer)) => bail!(

@@ -1,4 +1,4 @@
-//! The owner's key files: roots, signing keys, and the platform root that enrols machines.
+//! The operator's key files: roots, signing keys, and the platform root that enrols machines.
 
 use crate::document::{Document, ensure_absent, read_text};
 use crate::invalid;

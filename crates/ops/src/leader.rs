@@ -93,7 +93,7 @@ impl Leader {
         })
     }
 
-    /// The volume's standing at some moment after this call began.
+    /// The volume's state at some moment after this call began.
     pub fn inspect(&mut self, volume: VolumeId) -> Result<FromCell<Inspection>> {
         let nonce = Hash::random();
         self.ask(&AdminRequest::Inspect { volume, nonce }, |this, reply| match reply {
@@ -159,8 +159,8 @@ impl Leader {
     }
 
     fn believe<'a, T: Statement>(&self, signed: &'a FromCell<T>) -> Option<&'a T> {
-        let (card, statement) = signed.verify(&self.cell.authority).ok()?;
-        (card.id() == self.id).then_some(statement)
+        let (certificate, statement) = signed.verify(&self.cell.authority).ok()?;
+        (certificate.id() == self.id).then_some(statement)
     }
 
     /// Tries each seat in turn until `accept` believes a reply.

@@ -67,7 +67,7 @@ impl Release {
 /// What the register cannot say about the volumes.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Hints<'a> {
-    /// The owner says that unlisted names are new. An old register would look just the same.
+    /// The operator says that unlisted names are new. An old register would look just the same.
     pub new: bool,
     /// New volumes are born here, or else spread over every founded cell.
     pub cell: Option<&'a str>,
@@ -146,9 +146,9 @@ pub fn sign_programs(
     for &home in &homes {
         if let btree_map::Entry::Vacant(pin) = pins.entry(home) {
             let born_in = mesh.cell_on(home.born_in.route())?.rules()?.origin();
-            let keeper = mesh.cell_on(home.kept_by.route())?;
-            main_key::check_covers(&keeper, signer)?;
-            pin.insert((born_in, keeper.charter()?.reference()));
+            let bootstrap_node = mesh.cell_on(home.kept_by.route())?;
+            main_key::check_covers(&bootstrap_node, signer)?;
+            pin.insert((born_in, bootstrap_node.charter()?.reference()));
         }
     }
     let placed: Vec<_> = volumes.iter().zip(&homes).collect();
@@ -166,7 +166,7 @@ fn register(
     hints: Hints,
 ) -> Result<Vec<Home>> {
     let cells = mesh.founded_cells(hints.cell)?;
-    let lineage = |cell: &Cell| Ok(cell.charter()?.terms.rules.lineage());
+    let lineage = |cell: &Cell| Ok(cell.charter()?.body.rules.lineage());
     let lineages = cells.iter().map(lineage).collect::<Result<Vec<_>>>()?;
     // With one cell, a name has one possible birthplace, whatever the register has lost.
     let may_be_placed = hints.new || mesh.config.cells.len() == 1;

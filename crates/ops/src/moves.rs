@@ -8,7 +8,7 @@ use crate::{MeshDir, floors};
 use anyhow::{Result, bail};
 use std::time::Duration;
 use tallyguard_protocol::order::{Action, Destination, MovingVolume};
-use tallyguard_protocol::record::Standing;
+use tallyguard_protocol::record::VolumeState;
 
 /// The orders that bring these volumes to the cell `to`, each with the cell that it is for.
 pub fn drafts(mesh: &MeshDir, names: &[String], to: &Cell) -> Result<Vec<(Cell, Action)>> {
@@ -45,13 +45,16 @@ pub(crate) fn resends_of(
 }
 
 fn destination(to: &Cell) -> Result<Box<Destination>> {
-    Ok(Box::new(Destination { card: to.charter()?.card, addresses: to.client_addresses() }))
+    Ok(Box::new(Destination {
+        certificate: to.charter()?.certificate,
+        addresses: to.client_addresses(),
+    }))
 }
 
 /// If `action` sends volumes away from `from`, checks that their new cell would take them.
 pub(crate) fn check(mesh: &MeshDir, from: &mut Leader, action: &Action) -> Result<()> {
     let Some((_, to)) = action.as_move() else { return Ok(()) };
-    let to = mesh.cell_on(to.card.unverified().lineage.route())?;
+    let to = mesh.cell_on(to.certificate.unverified().lineage.route())?;
     floors::check_move(mesh, &from.review()?.view, &to, from.timeout())
 }
 
@@ -82,14 +85,14 @@ fn check_held(
         "the register has volume {:?} in cell {}, which does not hold it",
         volume.name, cell.name
     );
-    match leader.inspect(volume.id())?.statement.unverified().standing {
-        Standing::Live(_) | Standing::Destroyed => Ok(()),
-        Standing::Unknown if volume.born_in == cell.rules()?.lineage() => Ok(()),
-        Standing::Unknown => bail!(
+    match leader.inspect(volume.id())?.statement.unverified().volume_state {
+        VolumeState::Live(_) | VolumeState::Destroyed => Ok(()),
+        VolumeState::Unknown if volume.born_in == cell.rules()?.lineage() => Ok(()),
+        VolumeState::Unknown => bail!(
             "{missing}. Either this copy of the mesh directory is out of date, or the cell has \
              lost the volume; then see `tallyguard order resend --help`"
         ),
-        Standing::Moved { to, .. } => bail!(
+        VolumeState::Moved { to, .. } => bail!(
             "{missing}, and has sent it to cell {}. If that `order move` was cut off, run it \
              again first. If the volume has moved back since, see `tallyguard order resend --help`",
             mesh.cell_on(to.route)?.name

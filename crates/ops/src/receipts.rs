@@ -1,4 +1,4 @@
-//! The cell's signed receipts that the owner keeps. A recovery refuses logs that lack them.
+//! The cell's signed receipts that the operator keeps. A recovery refuses logs that lack them.
 //!
 //! Each has a file of its own, so neither a replayed receipt nor an old copy of the mesh directory
 //! laid over this one can hide a later receipt.
@@ -84,7 +84,7 @@ impl<'a> Receipts<'a> {
     }
 
     fn activation_path(&self, charter: &Charter) -> PathBuf {
-        self.dir.join(format!("activation-{}.json", charter.card.unverified().generation))
+        self.dir.join(format!("activation-{}.json", charter.certificate.unverified().generation))
     }
 
     fn orders(&self) -> Result<Vec<(u64, PathBuf)>> {
@@ -97,8 +97,8 @@ impl<'a> Receipts<'a> {
 
     fn verify<'r>(&self, signed: &'r FromCell<Receipt>, path: &Path) -> Result<&'r Receipt> {
         let verified = signed.verify(&self.cell.authority);
-        let (card, receipt) = verified.map_err(|error| invalid!("{path:?}: {error}"))?;
-        if card.lineage != self.cell.rules()?.lineage() {
+        let (certificate, receipt) = verified.map_err(|error| invalid!("{path:?}: {error}"))?;
+        if certificate.lineage != self.cell.rules()?.lineage() {
             return Err(invalid!(
                 "{path:?} is a receipt from another cell than {}",
                 self.cell.name

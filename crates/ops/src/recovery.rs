@@ -18,12 +18,12 @@ use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::cell::RecoveryRule;
 use tallyguard_protocol::disk::DiskFault;
 use tallyguard_protocol::founding::{
-    Charter, DraftError, Offer, OwnerRecords, Reach, draft_recovery,
+    Charter, DraftError, LogPosition, Offer, OperatorRecords, draft_recovery,
 };
 use tallyguard_protocol::ids::{MachineTag, SeatId};
 use tallyguard_protocol::order::Halt;
 use tallyguard_protocol::signed::Signed;
-use tallyguard_protocol::token::Quote;
+use tallyguard_protocol::token::EnclaveSigned;
 
 /// How long a cell is given to show that it still has a majority.
 const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
@@ -87,7 +87,7 @@ fn send_halt(cell: &Cell, order: &AdminRequest, timeout: Duration) -> Vec<(SeatI
 /// The cell's charter, unless its rules forbid recovery or another identity has replaced it.
 pub fn recoverable(cell: &Cell) -> Result<Charter> {
     let charter = cell.charter()?;
-    if charter.terms.rules.recovery == RecoveryRule::Forbidden {
+    if charter.body.rules.recovery == RecoveryRule::Forbidden {
         return Err(DraftError::RecoveryForbidden.into());
     }
     Succession::of_cell(cell).check(&charter)?;
@@ -107,7 +107,8 @@ pub struct FoundLog {
     /// The seat whose disk holds it.
     pub on_seat: SeatId,
     #[serde(flatten)]
-    pub reach: Reach,
+    #[serde(rename = "reach")]
+    pub position: LogPosition,
     pub volumes: u64,
 }
 
@@ -121,18 +122,18 @@ pub fn survey(
     timeout: Duration,
 ) -> Result<Survey> {
     let receipts = Receipts::of(cell);
-    let mut owner = OwnerRecords {
+    let mut operator = OperatorRecords {
         seats: cell.seats.iter().map(|seat| enrolled_seat(mesh, seat)).collect::<Result<_>>()?,
         without: without.iter().copied().collect(),
         last_order: receipts.last_order()?,
         activated: receipts.has_activation(&old)?,
         abandoned: Vec::new(),
     };
-    let collect = || Offers::collect(cell, &old.terms.rules, &owner.seats, Some(old.id()));
+    let collect = || Offers::collect(cell, &old.body.rules, &operator.seats, Some(old.id()));
     let all_offers = retry(timeout, || {
         let offers = collect();
         let is_awaited = |seat: &SeatId| !offers.seats.contains(seat) && !without.contains(seat);
-        match owner.seats.iter().any(|seat| is_awaited(&seat.id)) {
+        match operator.seats.iter().any(|seat| is_awaited(&seat.id)) {
             true => Err(unavailable!("some are absent")),
             false => Ok(offers),
         }
@@ -141,14 +142,15 @@ pub fn survey(
     // Whoever has a revoked machine's secrets can forge both its offer and its logs.
     let revoked = floor_records::recorded(cell)?.unwrap_or_default().revoked;
     offers.set_aside(|id, _| {
-        let seat = owner.seats.iter().find(|seat| seat.id == id)?;
+        let seat = operator.seats.iter().find(|seat| seat.id == id)?;
         revoked.contains(&MachineTag::new(seat.machine)).then(|| "its machine is revoked".into())
     });
     let later = cell.charters_after(&old)?;
-    owner.abandoned = later.iter().filter(|it| never_acted(it, &offers)).map(Charter::id).collect();
+    operator.abandoned =
+        later.iter().filter(|it| never_acted(it, &offers)).map(Charter::id).collect();
     // One host that makes up a successor must not be able to stop a recovery for ever.
     offers.set_aside(|seat, offer| {
-        let later = owner.unknown_successor(offer).filter(|_| without.contains(&seat))?;
+        let later = operator.unknown_successor(offer).filter(|_| without.contains(&seat))?;
         Some(format!("it holds logs of a later identity, {later}"))
     });
 
@@ -156,11 +158,15 @@ pub fn survey(
     let mut logs = Vec::new();
     for (quote, &on_seat) in quotes.iter().zip(&seats) {
         let held = quote.statement.unverified().logs.iter();
-        logs.extend(held.map(|log| FoundLog { on_seat, reach: log.reach, volumes: log.volumes }));
+        logs.extend(held.map(|log| FoundLog {
+            on_seat,
+            position: log.position,
+            volumes: log.volumes,
+        }));
     }
     // A recovery that was cut off may have used a generation that these logs know nothing of.
     let tried = cell.generations()?.first().copied().unwrap_or(0);
-    let plan = draft_recovery(&old, &owner, &quotes, tried.saturating_add(1));
+    let plan = draft_recovery(&old, &operator, &quotes, tried.saturating_add(1));
     let plan = plan.map(|charter| Proposal { charter, offers: quotes, succeeds: Some(old) });
     Ok(Survey { logs, absent, plan })
 }
@@ -171,8 +177,8 @@ fn never_acted(successor: &Charter, offers: &Offers) -> bool {
         return true;
     }
     // It needed no activation, so only a majority without its logs shows that it never committed.
-    let founders = &successor.terms.founders;
-    let lacks_its_logs = |(seat, quote): &(&SeatId, &Quote<Offer>)| {
+    let founders = &successor.body.founders;
+    let lacks_its_logs = |(seat, quote): &(&SeatId, &EnclaveSigned<Offer>)| {
         founders.iter().any(|founder| founder.seat == **seat)
             && !quote.statement.unverified().later.iter().any(|later| later.is(successor.id()))
     };

@@ -41,7 +41,7 @@ impl RootDocument {
         match self {
             Self::Delegation(document) => &document.authority,
             Self::Halt(document) => &document.authority,
-            Self::Proposal(proposal) => &proposal.charter.terms.rules.authority,
+            Self::Proposal(proposal) => &proposal.charter.body.rules.authority,
         }
     }
 
@@ -51,7 +51,7 @@ impl RootDocument {
         match self {
             Self::Delegation(document) => document.statement.count_signers(roots),
             Self::Halt(document) => document.statement.count_signers(roots),
-            Self::Proposal(proposal) => proposal.charter.card.count_signers(roots),
+            Self::Proposal(proposal) => proposal.charter.certificate.count_signers(roots),
         }
     }
 
@@ -64,7 +64,7 @@ impl RootDocument {
         match self {
             Self::Delegation(document) => document.statement.sign(key),
             Self::Halt(document) => document.statement.sign(key),
-            Self::Proposal(proposal) => proposal.charter.card.sign(key),
+            Self::Proposal(proposal) => proposal.charter.certificate.sign(key),
         }
         Ok(())
     }
@@ -75,7 +75,7 @@ impl RootDocument {
         Ok(match self {
             Self::Delegation(document) => document.statement.unverified().hash(),
             Self::Halt(document) => document.statement.unverified().hash(),
-            Self::Proposal(proposal) => proposal.charter.card.unverified().hash(),
+            Self::Proposal(proposal) => proposal.charter.certificate.unverified().hash(),
         })
     }
 
@@ -91,7 +91,7 @@ impl RootDocument {
         let root = match self {
             Self::Delegation(document) => document.statement.attach(signature, &roots),
             Self::Halt(document) => document.statement.attach(signature, &roots),
-            Self::Proposal(proposal) => proposal.charter.card.attach(signature, &roots),
+            Self::Proposal(proposal) => proposal.charter.certificate.attach(signature, &roots),
         };
         root.ok_or_else(|| {
             invalid!(
@@ -165,27 +165,27 @@ fn describe_delegation(Delegation { key, serial, limits }: &Delegation) -> Strin
 }
 
 pub fn describe_proposal(proposal: &Proposal) -> String {
-    let (card, terms) = (proposal.charter.card.unverified(), &proposal.charter.terms);
-    let Authority { roots, threshold, platform_root } = &terms.rules.authority;
-    let occasion = if terms.recovery.is_some() { "The recovery of a cell" } else { "A new cell" };
-    let recoverable = match terms.rules.recovery {
+    let (certificate, body) = (proposal.charter.certificate.unverified(), &proposal.charter.body);
+    let Authority { roots, threshold, platform_root } = &body.rules.authority;
+    let occasion = if body.recovery.is_some() { "The recovery of a cell" } else { "A new cell" };
+    let recoverable = match body.rules.recovery {
         RecoveryRule::Forbidden => "forbidden for ever",
         RecoveryRule::Allowed => "allowed; programs follow a successor once it is activated",
         RecoveryRule::WithNewManifests => "allowed; programs need new manifests for a successor",
     };
     let mut lines = vec![
         format!("{occasion}."),
-        format!("  identity       {}", card.id()),
-        format!("  lineage        {}", card.lineage),
-        format!("  generation     {}", card.generation),
+        format!("  identity       {}", certificate.id()),
+        format!("  lineage        {}", certificate.lineage),
+        format!("  generation     {}", certificate.generation),
         format!("  platform root  {platform_root}"),
         format!("  roots          {threshold} of these must sign"),
     ];
     lines.extend(roots.iter().map(|root| format!("                 {root}")));
     lines.push(format!("  recovery       {recoverable}"));
-    if terms.recovery.is_none() {
-        lines.push(format!("Its seats, of which the first {} vote:", terms.rules.voters));
-        lines.extend(terms.rules.seats.iter().map(|seat| {
+    if body.recovery.is_none() {
+        lines.push(format!("Its seats, of which the first {} vote:", body.rules.voters));
+        lines.extend(body.rules.seats.iter().map(|seat| {
             format!("  seat {} in zone {:?}, on machine {}", seat.id, seat.zone, seat.machine)
         }));
     }
@@ -201,7 +201,7 @@ pub fn describe_proposal(proposal: &Proposal) -> String {
             node.signer_serial,
         )
     }));
-    lines.extend(terms.recovery.iter().flat_map(describe_recovery));
+    lines.extend(body.recovery.iter().flat_map(describe_recovery));
     lines.join("\n")
 }
 
@@ -229,17 +229,18 @@ fn describe_recovery(plan: &Recovery) -> Vec<String> {
     lines
 }
 
-fn describe_records(PlanDetail { owner, last_order, .. }: &PlanDetail) -> Vec<String> {
+fn describe_records(PlanDetail { operator, last_order, .. }: &PlanDetail) -> Vec<String> {
     let mut lines =
         vec!["It was checked against the owner's list of seats, spares too:".to_owned()];
-    lines.extend(owner.seats.iter().map(|seat| {
-        let part = match owner.without.contains(&seat.id) {
+    lines.extend(operator.seats.iter().map(|seat| {
+        let part = match operator.without.contains(&seat.id) {
             true => "LEFT OUT; it may have voted, and may hold later writes",
             false => "made an offer",
         };
         format!("  seat {}, on machine {:.16}: {part}", seat.id, seat.machine)
     }));
-    let unlisted = owner.without.iter().filter(|&&id| owner.seats.iter().all(|it| it.id != id));
+    let unlisted =
+        operator.without.iter().filter(|&&id| operator.seats.iter().all(|it| it.id != id));
     lines.extend(unlisted.map(|id| {
         format!("  seat {id}, which only the logs list: LEFT OUT; it may hold later writes")
     }));
@@ -250,18 +251,18 @@ fn describe_records(PlanDetail { owner, last_order, .. }: &PlanDetail) -> Vec<St
         })
     };
     lines.push(format!(
-        "The last order in the chosen log is {}. The last that the owner has a receipt for is {}.",
+        "The last order in the chosen log is {}. The last that the operator has a receipt for is {}.",
         number(last_order),
-        number(&owner.last_order),
+        number(&operator.last_order),
     ));
     lines
 }
 
 /// What no enclave could check, and the plan rests on.
 fn assumptions(plan: &Recovery) -> Vec<String> {
-    let owner = plan.detail.iter().map(|detail| &detail.owner);
-    let listed = owner.clone().flat_map(|owner| &owner.seats).map(|seat| seat.id);
-    let left_out: Vec<_> = owner.flat_map(|owner| owner.without.iter().copied()).collect();
+    let operator = plan.detail.iter().map(|detail| &detail.operator);
+    let listed = operator.clone().flat_map(|operator| &operator.seats).map(|seat| seat.id);
+    let left_out: Vec<_> = operator.flat_map(|operator| operator.without.iter().copied()).collect();
     let is_halted = |seat: &_| plan.found.iter().any(|(at, log)| at == seat && log.halted);
     let unhalted = plan.found.iter().filter(|(_, log)| !log.halted).map(|&(seat, _)| seat);
     let unproven: BTreeSet<_> = unhalted

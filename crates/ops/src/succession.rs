@@ -27,7 +27,7 @@ impl Succession {
     }
 
     pub fn beside_key(signing_key: &Path, charter: &Charter) -> Self {
-        let lineage = charter.card.unverified().lineage;
+        let lineage = charter.certificate.unverified().lineage;
         Self { dir: signing_key.with_added_extension("succession").join(lineage.to_string()) }
     }
 
@@ -40,7 +40,7 @@ impl Succession {
         list_documents(&self.dir)?.iter().map(|path| Activation::load(path)).collect()
     }
 
-    /// Refuses an identity that the owner has replaced, or has passed over for another.
+    /// Refuses an identity that the operator has replaced, or has passed over for another.
     pub fn check(&self, charter: &Charter) -> Result<()> {
         let identity = Activation::of(charter);
         let rivals = self.entries()?.into_iter().filter(|chosen| chosen.rules_out(&identity));

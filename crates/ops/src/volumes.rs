@@ -11,7 +11,7 @@ use std::time::Duration;
 use tallyguard_protocol::admin::Inspection;
 use tallyguard_protocol::ids::{Lineage, VolumeId};
 use tallyguard_protocol::order::{Action, MovingVolume};
-use tallyguard_protocol::record::Standing;
+use tallyguard_protocol::record::VolumeState;
 use tallyguard_protocol::transfer::FromCell;
 
 /// An order for this many volumes fits one admin request, even with the longest names.
@@ -23,7 +23,7 @@ pub struct Located {
     pub id: VolumeId,
     pub born_in: Lineage,
     pub cell: Cell,
-    pub standing: Standing,
+    pub volume_state: VolumeState,
     /// The cell's word on it, which has been verified.
     pub signed: FromCell<Inspection>,
 }
@@ -39,7 +39,7 @@ pub fn locate(mesh: &MeshDir, name: &str, timeout: Duration) -> Result<Located> 
         (None, Err(_)) => return Err(unregistered(name)),
     };
     let found = follow(mesh, (home.born_in, name), home.kept_by, timeout)?;
-    if found.standing == Standing::Unknown && home.kept_by != home.born_in {
+    if found.volume_state == VolumeState::Unknown && home.kept_by != home.born_in {
         // A volume in transit is known only to its old cell.
         return follow(mesh, (home.born_in, name), home.born_in, timeout);
     }
@@ -56,9 +56,9 @@ fn follow(
     let mut cell = mesh.cell_on(from.route())?;
     for _ in 0..MAX_HOPS {
         let signed = Leader::of(cell.clone(), timeout)?.inspect(id)?;
-        match signed.statement.unverified().standing {
-            Standing::Moved { to, .. } => cell = mesh.cell_on(to.route)?,
-            standing => return Ok(Located { id, born_in, cell, standing, signed }),
+        match signed.statement.unverified().volume_state {
+            VolumeState::Moved { to, .. } => cell = mesh.cell_on(to.route)?,
+            volume_state => return Ok(Located { id, born_in, cell, volume_state, signed }),
         }
     }
     Err(unavailable!(
@@ -110,9 +110,9 @@ pub fn record<'a>(mesh: &MeshDir, done: impl Iterator<Item = &'a Action>) -> Res
 
 fn after(mut entry: Entry, action: &Action) -> Entry {
     match action {
-        Action::Move { to, .. } if to.card.unverified().lineage != entry.home.kept_by => {
+        Action::Move { to, .. } if to.certificate.unverified().lineage != entry.home.kept_by => {
             entry.came_from = Some(entry.home.kept_by);
-            entry.home.kept_by = to.card.unverified().lineage;
+            entry.home.kept_by = to.certificate.unverified().lineage;
         }
         Action::SetProgram { program, .. } if entry.program.as_ref() != Some(program) => {
             entry = Entry {

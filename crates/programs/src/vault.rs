@@ -75,7 +75,7 @@ fn sign(view: &View, name: &str, message: &str) -> Result<Value, Error> {
     Ok(json!({"signature": hex::encode(signature.to_bytes())}))
 }
 
-/// The deletion record, attested, for someone who trusts the owner's root keys but not the host.
+/// The deletion record, attested, for someone who trusts the operator's root keys but not the host.
 fn prove_deleted(volume: &Volume, name: &str, nonce: &str) -> Result<Value, Error> {
     const MAX_NONCE: usize = 256;
     if nonce.len() > MAX_NONCE {

@@ -1,8 +1,8 @@
-//! The owner's order that lets a founded or recovered identity begin to act.
+//! The operator's order that lets a founded or recovered identity begin to act.
 //!
 //! Until that order commits, an identity answers no program, signs for no other order, exports and
-//! imports nothing, and deletes no log, so it is safe to abandon. The owner activates at most one
-//! successor of each identity, and never goes back on it.
+//! imports nothing, and deletes no log, so it is safe to abandon. The operator activates at most
+//! one successor of each identity, and never goes back on it.
 //!
 //! The same order tells programs that the identity they pin has been replaced, and by which.
 
@@ -61,9 +61,9 @@ impl Activation {
     pub fn of(charter: &Charter) -> Self {
         Self {
             cell: charter.id(),
-            generation: charter.card.unverified().generation,
+            generation: charter.certificate.unverified().generation,
             predecessors: charter.predecessors(),
-            manifests_follow: charter.terms.rules.recovery == RecoveryRule::Allowed,
+            manifests_follow: charter.body.rules.recovery == RecoveryRule::Allowed,
         }
     }
 
@@ -72,7 +72,7 @@ impl Activation {
         self.predecessors.first().copied()
     }
 
-    /// Whether the owner, having chosen this identity, must never activate or recover `other`.
+    /// Whether the operator, having chosen this identity, must never activate or recover `other`.
     /// Both are of one lineage.
     pub fn rules_out(&self, other: &Self) -> bool {
         self.cell != other.cell
@@ -80,7 +80,7 @@ impl Activation {
     }
 
     /// Checks that a program may take this identity for its `pin`, given the serial of the key that
-    /// signed this. A stolen older key could activate an identity that the owner had abandoned.
+    /// signed this. A stolen older key could activate an identity that the operator had abandoned.
     pub fn check_followed_from(&self, pin: Pin, signer_serial: u32) -> Result<(), NotFollowed> {
         if !self.predecessors.contains(&pin.cell) {
             Err(NotFollowed::NotASuccessor)

@@ -7,11 +7,11 @@ use crate::event::RecordedEvent;
 use crate::founding::{Charter, Offer};
 use crate::ids::{Hash, MachineTag, MemberId, ProgramId, VolumeId};
 use crate::order::{Halt, Receipt, SignedOrder};
-use crate::record::Standing;
+use crate::record::VolumeState;
 use crate::signed::{Signed, Statement};
 use crate::status::{CellView, NodeStatus};
-use crate::token::Quote;
-use crate::transfer::{Consignment, FromCell};
+use crate::token::EnclaveSigned;
+use crate::transfer::{FromCell, MigrationBatch};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,7 +21,7 @@ pub enum AdminRequest {
     /// A node started to found or recover answers with [`AdminReply::Offer`].
     Offer { nonce: Hash },
     /// Gives such a node the signed charter, and the offers that it was drafted from.
-    Install { charter: Box<Charter>, offers: Vec<Quote<Offer>> },
+    Install { charter: Box<Charter>, offers: Vec<EnclaveSigned<Offer>> },
     /// Any member answers once its memory is on its disk, and then exits.
     Halt(Signed<Halt>),
     /// The leader answers with [`AdminReply::Inspection`].
@@ -29,7 +29,7 @@ pub enum AdminRequest {
     /// The leader answers with [`AdminReply::Receipt`]. Repeating the last order repeats that.
     Order(Box<SignedOrder>),
     /// The leader answers with [`AdminReply::Receipt`].
-    Import(Box<FromCell<Consignment>>),
+    Import(Box<FromCell<MigrationBatch>>),
     /// The leader answers with [`AdminReply::Review`].
     Review { nonce: Hash },
     /// The leader answers with [`AdminReply::Receipt`]. It may be repeated at any time.
@@ -45,7 +45,7 @@ pub enum AdminRequest {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminReply {
     Status(Box<NodeStatus>),
-    Offer(Box<Quote<Offer>>),
+    Offer(Box<EnclaveSigned<Offer>>),
     Done,
     Inspection(Box<FromCell<Inspection>>),
     Receipt(Box<FromCell<Receipt>>),
@@ -59,12 +59,13 @@ pub enum AdminReply {
     Volumes(Box<FromCell<Page<ListedVolume>>>),
 }
 
-/// A volume's standing at some moment after the nonce arrived.
+/// A volume's state at some moment after the nonce arrived.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inspection {
     pub volume: VolumeId,
     pub nonce: Hash,
-    pub standing: Standing,
+    #[serde(rename = "standing")]
+    pub volume_state: VolumeState,
     /// The program that the volume belongs to, if one is on record.
     pub program: Option<ProgramId>,
     /// Where its last claimant ran, if that is on record.

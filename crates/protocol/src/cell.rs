@@ -1,4 +1,4 @@
-//! A cell's genesis rules, which give its lineage, and its card, which gives its identity.
+//! A cell's genesis rules, which give its lineage, and its certificate, which gives its identity.
 
 use crate::authority::{Authority, MAX_ROOTS};
 use crate::ids::{CellId, Hash, Lineage, MemberId, PublicKey, Route, SeatId};
@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 pub const MAX_SEATS: usize = 16;
 /// The numbers of voters that a cell may have.
 pub const VOTER_COUNTS: [u8; 3] = [3, 5, 7];
-/// The limit on a new cell's records, and the highest that its owner may set.
+/// The limit on a new cell's records, and the highest that its operator may set.
 pub const MAX_VOLUMES: u64 = 16_000_000;
 const MAX_ZONE_NAME: usize = 64;
 
@@ -176,20 +176,21 @@ pub struct CellRef {
 /// A charter in short. Its hash is the cell's identity, and it is what the roots sign.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct CellCard {
+pub struct CellCertificate {
     pub lineage: Lineage,
     /// Made inside the founding enclave, so no second founding can have it.
     pub key: PublicKey,
     /// Zero at genesis, and higher after each recovery.
     pub generation: u16,
-    pub terms: Hash,
+    #[serde(rename = "terms")]
+    pub body_hash: Hash,
 }
 
-impl Statement for CellCard {
+impl Statement for CellCertificate {
     const KIND: &'static str = "charter";
 }
 
-impl CellCard {
+impl CellCertificate {
     pub fn id(&self) -> CellId {
         CellId(self.hash().0)
     }

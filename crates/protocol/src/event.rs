@@ -1,9 +1,9 @@
-//! What a cell records of programs' claims, fencings and refused boots, so that its owner can see
-//! who attacked. No answer to a program depends on it.
+//! What a cell records of programs' claims, fencings and refused boots, so that its operator can
+//! see who attacked. No answer to a program depends on it.
 
 use crate::frame::{Answer, Caller, Request};
 use crate::ids::{MachineTag, OwnerId, ProgramId, VolumeId};
-use crate::record::{AlarmReason, Command, Standing};
+use crate::record::{AlarmReason, Command, VolumeState};
 use serde::{Deserialize, Serialize};
 
 /// The names in it were attested in the launch's handshake.
@@ -69,10 +69,12 @@ impl Event {
             (Answer::SignerRetired, _) => refused(Reason::SignerRetired),
             (Answer::WrongProgram, _) => refused(Reason::WrongProgram),
             (Answer::MachineRevoked, _) => refused(Reason::MachineRevoked),
-            (Answer::Standing(Standing::Destroyed), Command::Destroy) => return None,
-            (Answer::Standing(Standing::Destroyed), _) => refused(Reason::Destroyed),
-            (Answer::Standing(Standing::Unknown | Standing::Moved { .. }), _) => return None,
-            (Answer::Standing(Standing::Live(record)), command) => match command {
+            (Answer::VolumeState(VolumeState::Destroyed), Command::Destroy) => return None,
+            (Answer::VolumeState(VolumeState::Destroyed), _) => refused(Reason::Destroyed),
+            (Answer::VolumeState(VolumeState::Unknown | VolumeState::Moved { .. }), _) => {
+                return None;
+            }
+            (Answer::VolumeState(VolumeState::Live(record)), command) => match command {
                 _ if record.owner == Some(sender.owner) => return None,
                 Command::Advance { .. } | Command::Destroy => EventKind::Fenced,
                 _ if record.security_version > sender.security_version => {

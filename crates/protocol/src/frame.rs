@@ -5,7 +5,7 @@
 
 use crate::ids::{Lineage, Mac, MachineTag, ProgramId, VolumeId, prefix};
 use crate::keys::{CellSecret, Secret};
-use crate::record::{Command, Sender, Standing};
+use crate::record::{Command, Sender, VolumeState};
 use crate::signed::Untrusted;
 use crate::token::AttestedLaunch;
 use crate::wire::{self, Malformed};
@@ -74,18 +74,18 @@ impl Deref for AuthenticatedRequest {
 /// What the mesh said, after a log entry that it proposed once the request had arrived.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Answer {
-    Standing(Standing),
-    /// The owner has retired this program's security version.
+    VolumeState(VolumeState),
+    /// The operator has retired this program's security version.
     VersionTooLow {
         floor: u32,
     },
-    /// The owner has retired the key that signed this program's manifest.
+    /// The operator has retired the key that signed this program's manifest.
     SignerRetired,
     /// The claim is refused, because the volume belongs to another program.
     WrongProgram,
     /// The claim is refused, because the volume is new and the cell is at its limit on records.
     CellFull,
-    /// The owner has revoked the machine that this program runs on.
+    /// The operator has revoked the machine that this program runs on.
     MachineRevoked,
 }
 

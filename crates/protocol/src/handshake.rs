@@ -7,7 +7,7 @@
 
 use crate::activation::{self, NotFollowed, Pin};
 use crate::authority::Authority;
-use crate::cell::{CellCard, CellRef};
+use crate::cell::{CellCertificate, CellRef};
 use crate::frame::{Caller, Session, SessionRoot};
 use crate::ids::CellId;
 use crate::keys::{CellSecret, LaunchPublic};
@@ -33,7 +33,8 @@ impl Statement for Endorsement {
 #[derive(Clone, Serialize, Deserialize)]
 struct Introduction {
     token: Token,
-    card: CellCard,
+    #[serde(rename = "card")]
+    certificate: CellCertificate,
     endorsement: Signed<Endorsement>,
 }
 
@@ -54,7 +55,7 @@ pub enum HandshakeError {
     Refused(String),
     #[error("the mesh is cell {found}, but this program is pinned to cell {pinned}")]
     WrongCell { pinned: CellId, found: CellId },
-    /// Not a failure. Send [`Greeting::hello`] again, which now asks for the activation.
+    /// Not a failure. Send [`Initiator::hello`] again, which now asks for the activation.
     #[error(
         "a later identity than the pinned one has answered, and has yet to show its activation"
     )]
@@ -96,19 +97,19 @@ fn read<T: for<'a> Deserialize<'a>>(
 }
 
 /// A program's side of the handshake.
-pub struct Greeting {
+pub struct Initiator {
     noise: Box<snow::HandshakeState>,
     hello: Vec<u8>,
     authority: Authority,
     pinned: CellRef,
     signer_serial: u32,
     /// The identity that answered, once its node has been verified.
-    card: Option<CellCard>,
+    certificate: Option<CellCertificate>,
     /// What a later identity offered. It is released only by that identity's activation.
     held: Option<Result<Session, String>>,
 }
 
-impl Greeting {
+impl Initiator {
     /// Starts a handshake with `cell`: the manifest's, or the one that it said the volume moved to.
     pub fn new(credentials: &Credentials, cell: CellRef) -> Result<Self, HandshakeError> {
         let key = credentials.launch_key.exchange();
@@ -116,7 +117,15 @@ impl Greeting {
         let hello = write(&mut noise, &credentials.token)?;
         let authority = credentials.identity().manifest.origin.authority.clone();
         let signer_serial = credentials.identity().signer_serial;
-        Ok(Self { noise, hello, authority, pinned: cell, signer_serial, card: None, held: None })
+        Ok(Self {
+            noise,
+            hello,
+            authority,
+            pinned: cell,
+            signer_serial,
+            certificate: None,
+            held: None,
+        })
     }
 
     /// The message to send. It may be resent, to any node.
@@ -125,14 +134,14 @@ impl Greeting {
     }
 
     /// The identity that the session is with, once [`Self::finish`] has succeeded.
-    pub fn card(&self) -> Option<&CellCard> {
-        self.card.as_ref()
+    pub fn certificate(&self) -> Option<&CellCertificate> {
+        self.certificate.as_ref()
     }
 
     /// After [`HandshakeError::Unreadable`] or [`HandshakeError::NeedsActivation`] this may be
     /// called again with another message. Any other error ends the handshake.
     pub fn finish(&mut self, message: &[u8]) -> Result<Session, HandshakeError> {
-        let session = match self.card.as_ref().map(CellCard::id) {
+        let session = match self.certificate.as_ref().map(CellCertificate::id) {
             Some(found) => self.take_activation(found, message)?,
             None if message.starts_with(activation::QUERY) => {
                 return Err(HandshakeError::Unreadable);
@@ -159,22 +168,22 @@ impl Greeting {
     }
 
     fn take_welcome(&mut self, welcome: &[u8]) -> Result<Result<Session, String>, HandshakeError> {
-        let (Introduction { token, card, endorsement }, session): Welcome =
+        let (Introduction { token, certificate, endorsement }, session): Welcome =
             read(&mut self.noise, welcome)?;
-        let found = card.reference();
-        let may_be_successor = found.route == self.pinned.route && card.generation > 0;
+        let found = certificate.reference();
+        let may_be_successor = found.route == self.pinned.route && certificate.generation > 0;
         if found.id != self.pinned.id && !may_be_successor {
             return Err(HandshakeError::WrongCell { pinned: self.pinned.id, found: found.id });
         }
         let origin = &token.unverified().manifest.origin;
-        if origin.authority != self.authority || origin.lineage() != card.lineage {
+        if origin.authority != self.authority || origin.lineage() != certificate.lineage {
             return Err(Untrusted::OtherCell("node").into());
         }
         let node = token.verify_node(origin)?.holds(self.noise.get_remote_static())?;
-        if endorsement.verify(card.key)?.0 != node.key {
+        if endorsement.verify(certificate.key)?.0 != node.key {
             return Err(Untrusted::BorrowedToken.into());
         }
-        self.card = Some(card);
+        self.certificate = Some(certificate);
         if found.id == self.pinned.id {
             return Ok(session);
         }
@@ -184,18 +193,18 @@ impl Greeting {
 }
 
 /// A node's side of every handshake.
-pub struct Greeter {
+pub struct Responder {
     key: Zeroizing<[u8; 32]>,
     introduction: Introduction,
     sessions: SessionRoot,
 }
 
-impl Greeter {
-    pub fn new(node: &Credentials, card: CellCard, secret: &CellSecret) -> Self {
+impl Responder {
+    pub fn new(node: &Credentials, certificate: CellCertificate, secret: &CellSecret) -> Self {
         let endorsement = Signed::by(Endorsement(node.identity().key), &secret.signing());
         Self {
             key: node.launch_key.exchange(),
-            introduction: Introduction { token: node.token.clone(), card, endorsement },
+            introduction: Introduction { token: node.token.clone(), certificate, endorsement },
             sessions: SessionRoot::new(secret),
         }
     }
@@ -211,7 +220,7 @@ impl Greeter {
         let caller = token
             .verify(authority)
             .and_then(|program| program.holds(noise.get_remote_static()))
-            .and_then(|program| Caller::new(&program, self.introduction.card.lineage));
+            .and_then(|program| Caller::new(&program, self.introduction.certificate.lineage));
         let session = caller
             .as_ref()
             .map(|&caller| self.sessions.session(caller))

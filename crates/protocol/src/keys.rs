@@ -134,7 +134,7 @@ impl CellSecret {
     }
 
     /// Shown by `member` on its own attested links, to prove that it was admitted.
-    pub fn badge(&self, member: MemberId) -> Hash {
+    pub fn membership_proof(&self, member: MemberId) -> Hash {
         Hash(*self.0.derive("tallyguard member badge", &member.0).expose())
     }
 }

@@ -1,4 +1,4 @@
-//! What the owner allows a platform to launch.
+//! What the operator allows a platform to launch.
 
 use crate::authority::Delegated;
 use crate::cell::{CellRef, Origin};

@@ -1,7 +1,7 @@
-//! The owner's orders to a cell.
+//! The operator's orders to a cell.
 
 use crate::authority::Delegated;
-use crate::cell::{BadRules, CellCard, MAX_VOLUMES, Seat};
+use crate::cell::{BadRules, CellCertificate, MAX_VOLUMES, Seat};
 use crate::ids::{CellId, Hash, Lineage, MachineTag, SeatId, VolumeId};
 use crate::limits::{Limits, OrderKind};
 use crate::signed::{Signed, Statement};
@@ -105,15 +105,16 @@ impl OrderKind {
 
 impl Limits {
     pub fn allow_action(&self, action: &Action) -> bool {
-        let reach = |volumes: &[MovingVolume]| volumes.iter().all(|it| self.allow_volume(&it.name));
+        let reaches =
+            |volumes: &[MovingVolume]| volumes.iter().all(|it| self.allow_volume(&it.name));
         let names_are_allowed = match action {
             // An id does not show the name that it was made from.
             Action::Destroy(_) => self.allow_volume(""),
             Action::DestroyNamed(volumes)
             | Action::Move { volumes, .. }
-            | Action::Resend { volumes, .. } => reach(volumes),
+            | Action::Resend { volumes, .. } => reaches(volumes),
             Action::SetProgram { volumes, program } => {
-                reach(volumes) && self.allow_program(program)
+                reaches(volumes) && self.allow_program(program)
             }
             Action::ProgramFloor { program, .. } => self.allow_program(program),
             Action::AddSeat(_)
@@ -148,12 +149,13 @@ impl MovingVolume {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Destination {
-    pub card: Signed<CellCard>,
+    #[serde(rename = "card")]
+    pub certificate: Signed<CellCertificate>,
     /// Its nodes' client addresses. Only progress depends on them.
     pub addresses: Vec<String>,
 }
 
-/// Why an order changed nothing, or a consignment was not taken whole.
+/// Why an order changed nothing, or a migration batch was not taken whole.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum OrderRefused {
     #[error("the order is out of sequence; the cell's next is number {next}")]
@@ -223,7 +225,7 @@ impl Statement for Halt {
     const KIND: &'static str = "halt order";
 }
 
-/// A cell's signed word on an order or a consignment, since a host could fake a plain "done".
+/// A cell's signed word on an order or a migration batch, since a host could fake a plain "done".
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
     /// The [`Statement::hash`] of what it answers.

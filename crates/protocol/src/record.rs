@@ -1,6 +1,6 @@
 //! What the mesh keeps for one volume, and the commands that change it.
 //!
-//! A command has no result of its own. The answer to every request is the volume's [`Standing`]
+//! A command has no result of its own. The answer to every request is the volume's [`VolumeState`]
 //! after its log entry was applied, so a duplicate or a late reply cannot say anything untrue.
 
 use crate::cell::CellRef;
@@ -47,7 +47,7 @@ impl Record {
 
 /// All that a cell knows of a volume.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Standing {
+pub enum VolumeState {
     Unknown,
     Live(Record),
     /// For ever.
@@ -128,7 +128,7 @@ pub struct Sender {
     pub native: bool,
 }
 
-impl Standing {
+impl VolumeState {
     /// Applies `command` in a cell at `generation`. A command that fails changes nothing.
     pub fn apply(&mut self, sender: &Sender, command: &Command, generation: u16) {
         let record = match *self {

@@ -145,18 +145,15 @@ impl Testbed {
             logs: Vec::new(),
             later: Vec::new(),
         };
-        let offers: Vec<_> = nodes.iter().map(|node| node.quote(offer.clone())).collect();
+        let offers: Vec<_> = nodes.iter().map(|node| node.sign(offer.clone())).collect();
         let mut charter = draft_genesis(&rules, &offers).expect("every seat offered");
-        self.sign_as_roots(&mut charter.card);
+        self.sign_as_roots(&mut charter.certificate);
         PaperCell { charter, secret, nodes }
     }
 
     /// Launches a program whose volume is born in `cell`.
     pub fn launch_program(&self, cell: &Charter, volume: &str) -> Credentials {
-        self.launch(
-            100,
-            Self::program_manifest(cell.terms.rules.origin(), cell.reference(), volume),
-        )
+        self.launch(100, Self::program_manifest(cell.body.rules.origin(), cell.reference(), volume))
     }
 }
 

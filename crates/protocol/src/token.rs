@@ -135,19 +135,22 @@ impl Credentials {
         AttestedLaunch(self.identity())
     }
 
-    pub fn quote<T: Statement>(&self, body: T) -> Quote<T> {
-        Quote { token: self.token.clone(), statement: Signed::by(body, &self.launch_key.signing()) }
+    pub fn sign<T: Statement>(&self, body: T) -> EnclaveSigned<T> {
+        EnclaveSigned {
+            token: self.token.clone(),
+            statement: Signed::by(body, &self.launch_key.signing()),
+        }
     }
 }
 
 /// A statement made inside an enclave.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Quote<T> {
+pub struct EnclaveSigned<T> {
     pub token: Token,
     pub statement: Signed<T>,
 }
 
-impl<T: Statement> Quote<T> {
+impl<T: Statement> EnclaveSigned<T> {
     pub fn verify(&self, authority: &Authority) -> Result<(VerifiedToken<'_>, &T), Untrusted> {
         let identity = self.token.verify(authority)?;
         Ok((identity, self.statement.verify(identity.key.signing)?))

@@ -1,10 +1,10 @@
 //! Records in transit between cells.
 //!
 //! Each side signs with its cell key, which only its admitted nodes hold, so any channel will do.
-//! A cell's key alone is not enough to write to another cell: the owner's order travels too.
+//! A cell's key alone is not enough to write to another cell: the operator's order travels too.
 
 use crate::authority::Authority;
-use crate::cell::CellCard;
+use crate::cell::CellCertificate;
 use crate::floors::FloorLevels;
 use crate::ids::{Lineage, MachineTag, ProgramId, VolumeId};
 use crate::order::{MovingVolume, SignedOrder};
@@ -15,27 +15,27 @@ use std::collections::BTreeSet;
 
 /// Volumes that a cell has given up for good, in a committed entry.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Consignment {
-    /// None for a move that release 0.1 began. It waits until the owner gives the order again.
+pub struct MigrationBatch {
+    /// None for a move that release 0.1 began. It waits until the operator gives the order again.
     pub order: Option<MoveOrder>,
     /// Every order of the source for this destination with a lower number is finished or void.
     pub oldest_open: OrderNumber,
     /// The source's floors. The destination takes nothing while one of its own is lower.
     pub floors: FloorLevels,
     /// Shows that a generation above the source's own exists, if the source has imported from one.
-    pub highest_generation: Option<Signed<CellCard>>,
+    pub highest_generation: Option<Signed<CellCertificate>>,
     pub volumes: Vec<(VolumeId, Export)>,
 }
 
-impl Statement for Consignment {
+impl Statement for MigrationBatch {
     const KIND: &'static str = "consignment";
 }
 
-/// The owner's order for a move, with the card of the identity that it was given to.
+/// The operator's order for a move, with the certificate of the identity that it was given to.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MoveOrder {
     pub signed: SignedOrder,
-    pub given_to: Signed<CellCard>,
+    pub given_to: Signed<CellCertificate>,
 }
 
 /// An order's place among all that one lineage was given. A recovery may reuse a sequence number.
@@ -58,13 +58,14 @@ pub enum Export {
 pub struct Binding {
     /// The only program that may claim. None until a claim or an order sets it.
     pub program: Option<ProgramId>,
-    /// The serial of the key that signed the owner's manifest.
+    /// The serial of the key that signed the operator's manifest.
     pub signer_serial: u32,
     /// Where the last claimant ran.
     pub machine: Option<MachineTag>,
 }
 
-/// A consignment whose signatures have been checked, and that keeps within the owner's order.
+/// A migration batch whose signatures have been checked, and that keeps within the operator's
+/// order.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Import {
     pub source: Lineage,
@@ -73,14 +74,14 @@ pub struct Import {
     pub signer_serial: u32,
     pub oldest_open: OrderNumber,
     pub floors: FloorLevels,
-    /// A card that the roots signed, of a generation that no record here exceeds.
-    pub highest_generation: Signed<CellCard>,
+    /// A certificate that the roots signed, of a generation that no record here exceeds.
+    pub highest_generation: Signed<CellCertificate>,
     pub volumes: Vec<(VolumeId, Export)>,
 }
 
-/// Why a consignment is not believed.
+/// Why a migration batch is not believed.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum BadConsignment {
+pub enum BadMigrationBatch {
     #[error(transparent)]
     Untrusted(#[from] Untrusted),
     #[error("the consignment does not carry the owner's order for a move from its sender")]
@@ -94,73 +95,76 @@ pub enum BadConsignment {
 /// A statement by a cell, with the roots' word on whose key that is.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FromCell<T> {
-    pub card: Signed<CellCard>,
+    #[serde(rename = "card")]
+    pub certificate: Signed<CellCertificate>,
     pub statement: Signed<T>,
 }
 
 impl<T: Statement> FromCell<T> {
-    pub fn verify(&self, authority: &Authority) -> Result<(&CellCard, &T), Untrusted> {
-        let card = authority.verify(&self.card)?;
-        Ok((card, self.statement.verify(card.key)?))
+    pub fn verify(&self, authority: &Authority) -> Result<(&CellCertificate, &T), Untrusted> {
+        let certificate = authority.verify(&self.certificate)?;
+        Ok((certificate, self.statement.verify(certificate.key)?))
     }
 }
 
-impl FromCell<Consignment> {
-    /// Checks that the owner ordered the signer to send these volumes to the cell `receiver`.
+impl FromCell<MigrationBatch> {
+    /// Checks that the operator ordered the signer to send these volumes to the cell `receiver`.
     pub fn verify_import(
         &self,
         authority: &Authority,
-        receiver: &CellCard,
-    ) -> Result<Import, BadConsignment> {
-        let (sender, consignment) = self.verify(authority)?;
-        let move_order = consignment.order.as_ref().ok_or(BadConsignment::NoOrder)?;
+        receiver: &CellCertificate,
+    ) -> Result<Import, BadMigrationBatch> {
+        let (sender, batch) = self.verify(authority)?;
+        let move_order = batch.order.as_ref().ok_or(BadMigrationBatch::NoOrder)?;
         let order = move_order.signed.verify(authority)?;
         let given_to = authority.verify(&move_order.given_to)?;
-        let (named, _) = order.action.as_move().ok_or(BadConsignment::NoOrder)?;
+        let (named, _) = order.action.as_move().ok_or(BadMigrationBatch::NoOrder)?;
         if order.cell != given_to.id() || !is_or_succeeds(sender, given_to) {
-            return Err(BadConsignment::NoOrder);
+            return Err(BadMigrationBatch::NoOrder);
         }
-        if !consignment.is_for(receiver) {
+        if !batch.is_for(receiver) {
             return Err(Untrusted::OtherCell("consignment").into());
         }
-        let highest = match &consignment.highest_generation {
-            Some(card) if authority.verify(card)?.generation > sender.generation => card,
-            _ => &self.card,
+        let highest = match &batch.highest_generation {
+            Some(certificate) if authority.verify(certificate)?.generation > sender.generation => {
+                certificate
+            }
+            _ => &self.certificate,
         };
         let mut named: BTreeSet<VolumeId> = named.iter().map(MovingVolume::id).collect();
-        for &(volume, export) in &consignment.volumes {
+        for &(volume, export) in &batch.volumes {
             if !named.remove(&volume) {
-                return Err(BadConsignment::NotOrdered(volume));
+                return Err(BadMigrationBatch::NotOrdered(volume));
             } else if export.generation() > highest.unverified().generation {
-                return Err(BadConsignment::Generation(volume));
+                return Err(BadMigrationBatch::Generation(volume));
             }
         }
         Ok(Import {
             source: sender.lineage,
             order: move_order.number(),
             signer_serial: move_order.signed.signer_serial(),
-            oldest_open: consignment.oldest_open.min(move_order.number()),
-            floors: consignment.floors.clone(),
+            oldest_open: batch.oldest_open.min(move_order.number()),
+            floors: batch.floors.clone(),
             highest_generation: highest.clone(),
-            volumes: consignment.volumes.clone(),
+            volumes: batch.volumes.clone(),
         })
     }
 }
 
-impl Consignment {
+impl MigrationBatch {
     /// The identity that the order names as the destination.
-    pub fn destination(&self) -> Option<&CellCard> {
+    pub fn destination(&self) -> Option<&CellCertificate> {
         let (_, to) = self.order.as_ref()?.signed.unverified().action.as_move()?;
-        Some(to.card.unverified())
+        Some(to.certificate.unverified())
     }
 
     /// A later identity will do, or a recovery of the destination would strand the volumes.
-    pub fn is_for(&self, cell: &CellCard) -> bool {
+    pub fn is_for(&self, cell: &CellCertificate) -> bool {
         self.destination().is_some_and(|destination| is_or_succeeds(cell, destination))
     }
 }
 
-fn is_or_succeeds(cell: &CellCard, named: &CellCard) -> bool {
+fn is_or_succeeds(cell: &CellCertificate, named: &CellCertificate) -> bool {
     cell == named || (cell.lineage == named.lineage && cell.generation > named.generation)
 }
 

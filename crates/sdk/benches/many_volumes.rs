@@ -7,8 +7,8 @@ use std::pin::{Pin, pin};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
+use tallyguard_protocol::envelope::{Envelope, Kind};
 use tallyguard_protocol::ids::Route;
-use tallyguard_protocol::parcel::{Kind, Parcel};
 use tallyguard_protocol::testbed::Testbed;
 use tallyguard_sdk::testbed::MemoryCell;
 use tallyguard_sdk::{Completion, Disk, DiskOp, DiskReply, Inbox, Link, Options, Pending, Volume};
@@ -22,7 +22,7 @@ const IN_FLIGHT: usize = 200;
 #[derive(Default)]
 struct Queues {
     disk: Vec<(bool, Completion)>,
-    parcels: Vec<(Inbox, Kind, Vec<u8>)>,
+    envelopes: Vec<(Inbox, Kind, Vec<u8>)>,
 }
 
 #[derive(Clone, Default)]
@@ -42,9 +42,9 @@ impl Link for Host {
         self.inbox = Some(inbox);
     }
 
-    fn send(&self, parcel: Parcel<'_>) {
-        let sent = (self.inbox.clone().unwrap(), parcel.kind, parcel.body.to_vec());
-        self.queues.lock().unwrap().parcels.push(sent);
+    fn send(&self, envelope: Envelope<'_>) {
+        let sent = (self.inbox.clone().unwrap(), envelope.kind, envelope.body.to_vec());
+        self.queues.lock().unwrap().envelopes.push(sent);
     }
 
     fn request_tick(&self) {}
@@ -60,8 +60,8 @@ impl Bench {
     /// Answers all that the volumes ask, until they ask no more.
     fn settle(&mut self) {
         loop {
-            let Queues { disk, parcels } = std::mem::take(&mut *self.host.queues.lock().unwrap());
-            if disk.is_empty() && parcels.is_empty() {
+            let Queues { disk, envelopes } = std::mem::take(&mut *self.host.queues.lock().unwrap());
+            if disk.is_empty() && envelopes.is_empty() {
                 return;
             }
             for (list, done) in disk {
@@ -69,12 +69,12 @@ impl Bench {
             }
             let start = Instant::now();
             let answer = |(_, kind, body): &(_, Kind, Vec<u8>)| {
-                self.cell.answer(parcel(*kind, body)).unwrap()
+                self.cell.answer(envelope(*kind, body)).unwrap()
             };
-            let answers: Vec<_> = parcels.iter().map(answer).collect();
+            let answers: Vec<_> = envelopes.iter().map(answer).collect();
             self.mesh_time += start.elapsed();
-            for ((inbox, ..), (kind, body)) in parcels.iter().zip(&answers) {
-                inbox.receive(parcel(*kind, body));
+            for ((inbox, ..), (kind, body)) in envelopes.iter().zip(&answers) {
+                inbox.receive(envelope(*kind, body));
             }
         }
     }
@@ -109,8 +109,8 @@ impl Bench {
     }
 }
 
-fn parcel(kind: Kind, body: &[u8]) -> Parcel<'_> {
-    Parcel { kind, route: Route([0; 8]), tag: 0, body }
+fn envelope(kind: Kind, body: &[u8]) -> Envelope<'_> {
+    Envelope { kind, route: Route([0; 8]), tag: 0, body }
 }
 
 fn poll<F: Future>(future: Pin<&mut F>) -> Poll<F::Output> {

@@ -5,7 +5,7 @@ use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::ids::{CellId, Hash, Lineage};
 use tallyguard_protocol::manifest::Manifest;
 use tallyguard_protocol::signed::{Signed, Statement, Untrusted};
-use tallyguard_protocol::token::{Credentials, Quote};
+use tallyguard_protocol::token::{Credentials, EnclaveSigned};
 
 /// A program's word that it owned its volume after it had seen `challenge`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,7 +23,7 @@ impl Statement for Attestation {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proof {
     /// It can be checked alone, by a client of any release.
-    pub quote: Quote<Attestation>,
+    pub quote: EnclaveSigned<Attestation>,
     /// Signed by the same launch.
     pub position: Signed<Position>,
 }
@@ -46,7 +46,7 @@ impl Proof {
     pub(crate) fn new(credentials: &Credentials, attestation: Attestation, counter: u64) -> Self {
         let position = Position { attestation: attestation.hash(), counter };
         let position = Signed::by(position, &credentials.launch_key.signing());
-        Self { quote: credentials.quote(attestation), position }
+        Self { quote: credentials.sign(attestation), position }
     }
 }
 
@@ -91,7 +91,7 @@ pub struct Expected<'a, Cell = CellId> {
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 pub enum BadAttestation {
-    /// A signature is wrong, or does not lead back to the owner's keys.
+    /// A signature is wrong, or does not lead back to the operator's keys.
     #[error(transparent)]
     Untrusted(#[from] Untrusted),
     /// The attestation is genuine, but differs from [`Expected`] in the part that this names.
@@ -106,7 +106,7 @@ impl<Cell: ExpectedCell> Expected<'_, Cell> {
     /// [`BadAttestation`] if the quote is forged, answers another challenge, or is another program's.
     pub fn verify<'q>(
         &self,
-        quote: &'q Quote<Attestation>,
+        quote: &'q EnclaveSigned<Attestation>,
         challenge: &[u8],
     ) -> Result<&'q Manifest, BadAttestation> {
         let (identity, attestation) = quote.verify(self.authority)?;

@@ -3,7 +3,7 @@
 use crate::{Attestation, Booted, Committed, Disk, Error, Link, Options, Pairs, Transaction, View};
 use pollster::block_on;
 use tallyguard_enclave::Enclave;
-use tallyguard_protocol::token::{Credentials, Quote};
+use tallyguard_protocol::token::{Credentials, EnclaveSigned};
 
 /// See [`crate::Volume`], whose methods these wait for. Threads that call at once share syncs.
 ///
@@ -117,7 +117,10 @@ impl Volume {
     ///
     /// # Errors
     /// Those of [`crate::Volume::attest`].
-    pub fn attest(&self, challenge: impl Into<Vec<u8>>) -> Result<Quote<Attestation>, Error> {
+    pub fn attest(
+        &self,
+        challenge: impl Into<Vec<u8>>,
+    ) -> Result<EnclaveSigned<Attestation>, Error> {
         self.0.attest(challenge).wait()
     }
 

@@ -113,7 +113,7 @@ pub enum Refusal {
     WrongMesh,
     /// The node does not accept the program's attestation, or the program the node's.
     NotAttested,
-    /// A higher security version has claimed the volume, or the owner has raised the floor.
+    /// A higher security version has claimed the volume, or the operator has raised the floor.
     VersionTooLow,
     /// The volume has moved to a cell that no longer has the identity that the move named.
     Moved,
@@ -123,7 +123,7 @@ pub enum Refusal {
     WrongProgram,
     /// The volume is new, and its cell is at its limit on records.
     CellFull,
-    /// The mesh's owner has revoked the machine that the program runs on.
+    /// The mesh's operator has revoked the machine that the program runs on.
     Revoked,
 }
 

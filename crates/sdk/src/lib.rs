@@ -74,14 +74,14 @@ pub mod enclave {
 pub mod protocol {
     pub use tallyguard_protocol::authority::Authority;
     pub use tallyguard_protocol::cell::CellRef;
+    pub use tallyguard_protocol::envelope::{Envelope, Kind};
     pub use tallyguard_protocol::frame::Session;
     pub use tallyguard_protocol::handshake::HandshakeError;
     pub use tallyguard_protocol::ids::{CellId, Hash, Lineage, PublicKey, Route, VolumeId};
     pub use tallyguard_protocol::keys::Secret;
     pub use tallyguard_protocol::manifest::Manifest;
-    pub use tallyguard_protocol::parcel::{Kind, Parcel};
     pub use tallyguard_protocol::signed::Untrusted;
-    pub use tallyguard_protocol::token::{Credentials, Quote};
+    pub use tallyguard_protocol::token::{Credentials, EnclaveSigned};
 }
 
 #[cfg(doctest)]

@@ -6,7 +6,7 @@ use crate::{Attestation, Error, Proof};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use tallyguard_protocol::token::{Credentials, Quote};
+use tallyguard_protocol::token::{Credentials, EnclaveSigned};
 
 /// A call's result, held back until the mesh has vouched for it. Any executor can poll it.
 ///
@@ -75,8 +75,8 @@ impl Driver {
         Pending::counter(self, self.step(|state| state.instance.take_call(kind)))
     }
 
-    pub fn attest(self: &Arc<Self>, challenge: Vec<u8>) -> Pending<Quote<Attestation>> {
-        self.sign_as_owner(|credentials, _| credentials.quote(Attestation { challenge }))
+    pub fn attest(self: &Arc<Self>, challenge: Vec<u8>) -> Pending<EnclaveSigned<Attestation>> {
+        self.sign_as_owner(|credentials, _| credentials.sign(Attestation { challenge }))
     }
 
     pub fn prove(self: &Arc<Self>, challenge: Vec<u8>) -> Pending<Proof> {

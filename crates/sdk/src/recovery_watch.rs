@@ -6,34 +6,34 @@
 
 use tallyguard_protocol::activation;
 use tallyguard_protocol::authority::Authority;
-use tallyguard_protocol::cell::{CellCard, CellRef};
+use tallyguard_protocol::cell::{CellCertificate, CellRef};
+use tallyguard_protocol::envelope::RoutingHint;
 use tallyguard_protocol::ids::Route;
-use tallyguard_protocol::parcel::Notice;
 
 /// Ticks between queries while a relay names a later generation.
 const HINTED_TICKS: u32 = 5;
-/// Ticks without a reply before a query, for links that deliver no notices.
+/// Ticks without a reply before a query, for links that deliver no routing hints.
 const SILENT_TICKS: u32 = 20;
 
 pub(crate) struct RecoveryWatch {
     cell: CellRef,
     generation: u16,
-    /// The last notice named a later generation. Anyone may have written it.
+    /// The last hint named a later generation. Anyone may have written it.
     is_hinted: bool,
     ticks_since_news: u32,
 }
 
 impl RecoveryWatch {
-    pub fn new(card: &CellCard) -> Self {
-        let (cell, generation) = (card.reference(), card.generation);
+    pub fn new(certificate: &CellCertificate) -> Self {
+        let (cell, generation) = (certificate.reference(), certificate.generation);
         Self { cell, generation, is_hinted: false, ticks_since_news: 0 }
     }
 
-    pub fn take_notice(&mut self, route: Route, notice: Notice) {
+    pub fn take_hint(&mut self, route: Route, hint: RoutingHint) {
         if route != self.cell.route {
             return;
         }
-        let is_later = notice.generation() > self.generation;
+        let is_later = hint.generation() > self.generation;
         if is_later && !self.is_hinted {
             self.ticks_since_news = HINTED_TICKS;
         }
@@ -63,7 +63,7 @@ impl RecoveryWatch {
         })
     }
 
-    /// Whether `answer` is the owner's word that a successor has been activated.
+    /// Whether `answer` is the operator's word that a successor has been activated.
     pub fn shows_recovery(&self, answer: &[u8], authority: &Authority) -> bool {
         activation::verify_answer(answer, authority)
             .is_some_and(|signed| signed.unverified().predecessors.contains(&self.cell.id))

@@ -10,12 +10,12 @@ use std::path::Path;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex, MutexGuard};
 use tallyguard_enclave::Dir;
+use tallyguard_protocol::envelope::{Envelope, Kind};
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::frame::{Answer, SessionRoot};
-use tallyguard_protocol::handshake::Greeter;
+use tallyguard_protocol::handshake::Responder;
 use tallyguard_protocol::ids::VolumeId;
-use tallyguard_protocol::parcel::{Kind, Parcel};
-use tallyguard_protocol::record::Standing;
+use tallyguard_protocol::record::VolumeState;
 use tallyguard_protocol::testbed::{PaperCell, Testbed};
 use tallyguard_protocol::token::Credentials;
 
@@ -109,33 +109,35 @@ pub struct MemoryCell {
     /// The key from which every session's keys derive.
     pub sessions: SessionRoot,
     /// Each volume's record. Change it to play a mesh that has lost writes.
-    pub volumes: BTreeMap<VolumeId, Standing>,
-    greeter: Arc<Greeter>,
+    pub volumes: BTreeMap<VolumeId, VolumeState>,
+    responder: Arc<Responder>,
 }
 
 impl MemoryCell {
     /// Founds an empty cell under `testbed`'s keys.
     pub fn new(testbed: &Testbed) -> Self {
         let PaperCell { charter, secret, nodes } = testbed.paper_cell();
-        let greeter = Arc::new(Greeter::new(&nodes[0], charter.card.unverified().clone(), &secret));
-        Self { charter, sessions: SessionRoot::new(&secret), volumes: BTreeMap::new(), greeter }
+        let responder =
+            Arc::new(Responder::new(&nodes[0], charter.certificate.unverified().clone(), &secret));
+        Self { charter, sessions: SessionRoot::new(&secret), volumes: BTreeMap::new(), responder }
     }
 
     /// Applies a request frame, and returns the reply frame.
     pub fn apply(&mut self, frame: &[u8]) -> Option<Vec<u8>> {
         let (request, reply_to) = self.sessions.open_request(frame).ok()?;
-        let standing = self.volumes.entry(request.caller.volume).or_insert(Standing::Unknown);
-        standing.apply(&request.caller.sender, &request.command, 0);
+        let volume_state =
+            self.volumes.entry(request.caller.volume).or_insert(VolumeState::Unknown);
+        volume_state.apply(&request.caller.sender, &request.command, 0);
         let mut reply = Vec::new();
-        reply_to.seal(Answer::Standing(*standing), &mut reply);
+        reply_to.seal(Answer::VolumeState(*volume_state), &mut reply);
         Some(reply)
     }
 
-    /// The kind and body of the parcel that answers `parcel`.
-    pub fn answer(&mut self, parcel: Parcel<'_>) -> Option<(Kind, Vec<u8>)> {
-        match parcel.kind {
-            Kind::Hello => Some((Kind::Welcome, self.greeter.answer(parcel.body).ok()?.0)),
-            Kind::Request => Some((Kind::Reply, self.apply(parcel.body)?)),
+    /// The kind and body of the envelope that answers `envelope`.
+    pub fn answer(&mut self, envelope: Envelope<'_>) -> Option<(Kind, Vec<u8>)> {
+        match envelope.kind {
+            Kind::Hello => Some((Kind::Welcome, self.responder.answer(envelope.body).ok()?.0)),
+            Kind::Request => Some((Kind::Reply, self.apply(envelope.body)?)),
             _ => None,
         }
     }
@@ -190,7 +192,7 @@ impl MemoryMesh {
     }
 }
 
-/// Carries parcels to a [`MemoryMesh`], and loses none.
+/// Carries envelopes to a [`MemoryMesh`], and loses none.
 pub struct MemoryLink {
     mesh: MemoryMesh,
     inbox: Option<Inbox>,
@@ -201,12 +203,12 @@ impl Link for MemoryLink {
         self.inbox = Some(inbox);
     }
 
-    fn send(&self, Parcel { kind, route, tag, body }: Parcel<'_>) {
+    fn send(&self, Envelope { kind, route, tag, body }: Envelope<'_>) {
         let (mesh, inbox, body) = (self.mesh.clone(), self.inbox.clone(), body.to_vec());
         self.mesh.worker.run(move || {
-            let answer = mesh.cell().answer(Parcel { kind, route, tag, body: &body });
+            let answer = mesh.cell().answer(Envelope { kind, route, tag, body: &body });
             if let Some((inbox, (kind, body))) = inbox.zip(answer) {
-                inbox.receive(Parcel { kind, route, tag, body: &body });
+                inbox.receive(Envelope { kind, route, tag, body: &body });
             }
         });
     }

@@ -7,7 +7,7 @@ use crate::{
     Attestation, Committed, Disk, Ending, Error, Link, Pending, Transaction, View, limits,
 };
 use std::sync::Arc;
-use tallyguard_protocol::token::{Credentials, Quote};
+use tallyguard_protocol::token::{Credentials, EnclaveSigned};
 
 /// Keys with their values, in byte order.
 pub type Pairs = Vec<(Vec<u8>, Vec<u8>)>;
@@ -161,7 +161,7 @@ impl Volume {
     ///
     /// # Errors
     /// Those of [`Self::read`].
-    pub fn attest(&self, challenge: impl Into<Vec<u8>>) -> Pending<Quote<Attestation>> {
+    pub fn attest(&self, challenge: impl Into<Vec<u8>>) -> Pending<EnclaveSigned<Attestation>> {
         self.driver.attest(challenge.into())
     }
 

@@ -64,8 +64,7 @@ impl Guest {
     /// Signs `program` with the mesh's throwaway key, for a volume in its first cell.
     pub fn new(mesh: &LocalMesh, program: &Program, volume: &str) -> Result<Self> {
         let cell = mesh.dir().cells().remove(0).charter()?;
-        let manifest =
-            program.release.manifest(volume, cell.terms.rules.origin(), cell.reference());
+        let manifest = program.release.manifest(volume, cell.body.rules.origin(), cell.reference());
         let home = mesh.dir().path.join("guests");
         std::fs::create_dir_all(&home)?;
         Ok(Self {

@@ -1,4 +1,5 @@
-//! A recovery of a hostile mesh's first cell: the hosts' moves, and the owner's steps by the manual.
+//! A recovery of a hostile mesh's first cell: the hosts' moves, and the operator's steps by the
+//! manual.
 
 use crate::disk::Snapshot;
 use crate::guest::LONG_WAIT;
@@ -18,7 +19,7 @@ use tallyguard_protocol::ids::SeatId;
 use tallyguard_protocol::order::Action;
 use tempfile::TempDir;
 
-/// Every recovery node is listening before the owner plans, so a silent seat stays silent.
+/// Every recovery node is listening before the operator plans, so a silent seat stays silent.
 const PLAN_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// A recovery node that listens at another seat's addresses. It dies when dropped.
@@ -80,7 +81,7 @@ impl HostileMesh {
     }
 }
 
-/// What the owner does, with the mesh's throwaway keys.
+/// What the operator does, with the mesh's throwaway keys.
 impl HostileMesh {
     pub fn cell(&self) -> Cell {
         self.dir().cells().remove(0)
@@ -101,7 +102,7 @@ impl HostileMesh {
 
     /// Like an `apply` that is cut off once the successor has opened.
     pub fn open_and_abandon(&self, mut plan: Proposal) -> Result<Charter> {
-        self.keys().sign_as_roots(&mut plan.charter.card);
+        self.keys().sign_as_roots(&mut plan.charter.certificate);
         install::open(&self.cell(), &plan, LONG_WAIT)?;
         Ok(plan.charter)
     }
@@ -117,7 +118,7 @@ impl HostileMesh {
     pub fn plan_and_sign(&self) -> Result<()> {
         let mut plan = self.plan(&[])?;
         ensure!(is_complete(&plan), "the plan says that some disk was not read");
-        self.keys().sign_as_roots(&mut plan.charter.card);
+        self.keys().sign_as_roots(&mut plan.charter.certificate);
         plan.replace(&self.cell().proposal_path())
     }
 
@@ -132,5 +133,5 @@ impl HostileMesh {
 
 /// Whether the plan tells its signers that one honest host for each write is enough.
 pub fn is_complete(plan: &Proposal) -> bool {
-    plan.charter.terms.recovery.as_ref().is_some_and(|recovery| recovery.is_complete())
+    plan.charter.body.recovery.as_ref().is_some_and(|recovery| recovery.is_complete())
 }

@@ -19,7 +19,7 @@ const NAP: Duration = Duration::from_millis(20);
 const SAMPLE: Duration = Duration::from_millis(100);
 const SECOND: Duration = Duration::from_secs(1);
 /// Time for every shard to see the start before it comes.
-const NOTICE: Duration = Duration::from_millis(50);
+const HINT: Duration = Duration::from_millis(50);
 /// More threads than this would take the fleet's cores, and add little.
 const FLOOD_THREADS: usize = 2;
 
@@ -36,9 +36,9 @@ impl Conductor<'_> {
         let (setup, workload) = (self.setup, &self.setup.plan.workload);
         let zero = self.start()? + workload.warmup_s.0;
         let end = zero + workload.duration_s.0;
-        self.sleep_until(zero - NOTICE);
+        self.sleep_until(zero - HINT);
         let hedges = || self.mesh.map_or(0, OwnMesh::hedges);
-        let (terms, earlier_hedges) = (setup.site.terms(), hedges());
+        let (body, earlier_hedges) = (setup.site.body(), hedges());
         let mut results = thread::scope(|scope| {
             let faults = setup.plan.faults.iter().enumerate();
             let faults: Vec<_> =
@@ -50,8 +50,8 @@ impl Conductor<'_> {
             }
             anyhow::Ok(results)
         })?;
-        let terms = terms.into_iter().zip(setup.site.terms());
-        results.elections = terms.filter_map(|(then, now)| now?.checked_sub(then?)).sum();
+        let body = body.into_iter().zip(setup.site.body());
+        results.elections = body.filter_map(|(then, now)| now?.checked_sub(then?)).sum();
         results.volumes = setup.site.most_volumes();
         results.hedges = hedges() - earlier_hedges;
         setup.signals.calm.store(true, Relaxed);
@@ -79,7 +79,7 @@ impl Conductor<'_> {
         }
         let wait = self.start_at.map(|at| at.duration_since(SystemTime::now())).transpose();
         let wait = wait.context("the fleet was not ready by the common start; name a later one")?;
-        Ok(*signals.start.get_or_init(|| setup.now() + wait.unwrap_or(NOTICE)))
+        Ok(*signals.start.get_or_init(|| setup.now() + wait.unwrap_or(HINT)))
     }
 
     /// Returns false at once if the run is given up.

@@ -10,13 +10,13 @@ use std::time::{Duration, Instant};
 use tallyguard_control::admin_client::ask;
 use tallyguard_ops::in_parallel;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
-use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::ids::{Digest, Hash, Lineage, OwnerId, ProgramId};
 use tallyguard_protocol::keys::{Secret, SigningKey};
 use tallyguard_protocol::order::{Action, Destination, MAX_ORDER_VOLUMES, MovingVolume, Order};
 use tallyguard_protocol::record::Record;
 use tallyguard_protocol::signed::Signed;
-use tallyguard_protocol::transfer::{Binding, Consignment, Export, FromCell, MoveOrder};
+use tallyguard_protocol::transfer::{Binding, Export, FromCell, MigrationBatch, MoveOrder};
 
 /// Each waits for its batch's receipt, so it takes several to keep the cell busy.
 const SOURCES: usize = 8;
@@ -44,7 +44,7 @@ impl Site {
 struct Source<'a> {
     site: &'a Site,
     key: SigningKey,
-    card: Signed<CellCard>,
+    certificate: Signed<CellCertificate>,
     to: Destination,
     leader: usize,
 }
@@ -52,30 +52,35 @@ struct Source<'a> {
 impl<'a> Source<'a> {
     fn new(site: &'a Site, to: &site::Cell) -> Self {
         let (key, lineage) = (SigningKey::new(&Secret::random()), Lineage(Hash::random().0));
-        let card = CellCard { lineage, key: key.public(), generation: 0, terms: Hash::random() };
-        let mut card = Signed::draft(card);
-        site.roots.iter().for_each(|root| card.sign(root));
-        let to = Destination { card: to.card.clone(), addresses: to.nodes.clone() };
-        Self { site, key, card, to, leader: 0 }
+        let certificate = CellCertificate {
+            lineage,
+            key: key.public(),
+            generation: 0,
+            body_hash: Hash::random(),
+        };
+        let mut certificate = Signed::draft(certificate);
+        site.roots.iter().for_each(|root| certificate.sign(root));
+        let to = Destination { certificate: to.certificate.clone(), addresses: to.nodes.clone() };
+        Self { site, key, certificate, to, leader: 0 }
     }
 
-    fn consign(&self, numbers: std::ops::Range<usize>) -> FromCell<Consignment> {
-        let (card, sequence) = (self.card.unverified(), numbers.end as u64);
+    fn consign(&self, numbers: std::ops::Range<usize>) -> FromCell<MigrationBatch> {
+        let (certificate, sequence) = (self.certificate.unverified(), numbers.end as u64);
         let named =
-            |number: usize| MovingVolume { born_in: card.lineage, name: number.to_string() };
+            |number: usize| MovingVolume { born_in: certificate.lineage, name: number.to_string() };
         let named: Vec<_> = numbers.map(named).collect();
         let volumes = named.iter().map(|volume| (volume.id(), well_used())).collect();
         let action = Action::Move { volumes: named, to: Box::new(self.to.clone()) };
-        let signed = self.site.signer.sign(Order { cell: card.id(), sequence, action });
-        let order = MoveOrder { signed, given_to: self.card.clone() };
-        let consignment = Consignment {
+        let signed = self.site.signer.sign(Order { cell: certificate.id(), sequence, action });
+        let order = MoveOrder { signed, given_to: self.certificate.clone() };
+        let batch = MigrationBatch {
             oldest_open: order.number(),
             order: Some(order),
             floors: Default::default(),
             highest_generation: None,
             volumes,
         };
-        FromCell { card: self.card.clone(), statement: Signed::by(consignment, &self.key) }
+        FromCell { certificate: self.certificate.clone(), statement: Signed::by(batch, &self.key) }
     }
 
     fn deliver(&mut self, import: &AdminRequest) -> Result<()> {

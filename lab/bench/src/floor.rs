@@ -7,8 +7,8 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
+use tallyguard_protocol::envelope::{Envelope, HEADER_LEN, Kind};
 use tallyguard_protocol::ids::Route;
-use tallyguard_protocol::parcel::{HEADER_LEN, Kind, Parcel};
 
 const LENGTH: Duration = Duration::from_secs(1);
 const LEAST_SAMPLES: usize = 20;
@@ -84,9 +84,9 @@ impl Link {
         stream.set_nodelay(true)?;
         stream.set_read_timeout(Some(PATIENCE))?;
         let mut link = Self { stream, probe: Vec::new() };
-        Parcel { kind: Kind::Probe, route, tag: 1, body: &[] }.write(&mut link.probe);
+        Envelope { kind: Kind::Probe, route, tag: 1, body: &[] }.write(&mut link.probe);
         if let Far::Node(..) = far {
-            // A node speaks first, and that notice answers no probe.
+            // A node speaks first, and that hint answers no probe.
             link.receive()?;
         }
         Ok(link)
@@ -99,7 +99,7 @@ impl Link {
 
     fn receive(&mut self) -> io::Result<()> {
         let (mut bytes, mut filled) = ([0; 1024], 0);
-        while Parcel::read(&mut &bytes[..filled]).map_err(io::Error::other)?.is_none() {
+        while Envelope::read(&mut &bytes[..filled]).map_err(io::Error::other)?.is_none() {
             match self.stream.read(&mut bytes[filled..])? {
                 0 => return Err(io::ErrorKind::UnexpectedEof.into()),
                 read => filled += read,

@@ -9,7 +9,7 @@ use tallyguard_ops::{MeshDir, in_parallel};
 use tallyguard_platform::PlatformRoot;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::authority::{Authority, Signer};
-use tallyguard_protocol::cell::{CellCard, CellRef, Origin};
+use tallyguard_protocol::cell::{CellCertificate, CellRef, Origin};
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::keys::{Secret, SigningKey};
 use tallyguard_protocol::signed::Signed;
@@ -34,7 +34,7 @@ pub struct Site {
 
 pub struct Cell {
     pub reference: CellRef,
-    pub card: Signed<CellCard>,
+    pub certificate: Signed<CellCertificate>,
     /// The nodes' client ports.
     pub nodes: Vec<String>,
     origin: Origin,
@@ -47,8 +47,13 @@ impl Site {
         ensure!(is_ours, "this is not the platform root that the mesh was initialised with");
         let cell = |cell: tallyguard_ops::cell::Cell| {
             let charter = cell.charter()?;
-            let (reference, origin) = (charter.reference(), charter.terms.rules.origin());
-            Ok(Cell { reference, card: charter.card, origin, nodes: cell.client_addresses() })
+            let (reference, origin) = (charter.reference(), charter.body.rules.origin());
+            Ok(Cell {
+                reference,
+                certificate: charter.certificate,
+                origin,
+                nodes: cell.client_addresses(),
+            })
         };
         let cells: Vec<Cell> = mesh.cells().into_iter().map(cell).collect::<Result<_>>()?;
         let gateways: Vec<String> = mesh.config.gateways.iter().map(ToString::to_string).collect();
@@ -85,7 +90,7 @@ impl Site {
     }
 
     /// Each cell's newest term. Every election starts one.
-    pub fn terms(&self) -> Vec<Option<u64>> {
+    pub fn body(&self) -> Vec<Option<u64>> {
         let term = |cell: &Cell| statuses(&cell.nodes).iter().flatten().map(|it| it.term).max();
         self.cells.iter().map(term).collect()
     }

@@ -193,8 +193,8 @@ mod tests {
     #[test]
     fn the_calls_do_not_depend_on_how_hosts_are_dealt() {
         let plan = plan();
-        let mut halves = [arrivals(&plan, 0..7), arrivals(&plan, 7..20)].concat();
-        halves.sort_by_key(|arrival| arrival.at);
-        assert_eq!(halves, arrivals(&plan, 0..20));
+        let mut voter_sets = [arrivals(&plan, 0..7), arrivals(&plan, 7..20)].concat();
+        voter_sets.sort_by_key(|arrival| arrival.at);
+        assert_eq!(voter_sets, arrivals(&plan, 0..20));
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 use tallyguard_protocol::authority::Authority;
-use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::frame::{Caller, Session, SessionRoot};
 use tallyguard_protocol::testbed::{PaperCell, Testbed};
 use tallyguard_protocol::token::Credentials;
@@ -21,7 +21,7 @@ pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
     let cell = bed.paper_cell();
     let (program, sessions) =
         (bed.launch_program(&cell.charter, "keys"), SessionRoot::new(&cell.secret));
-    let caller = Caller::new(&program.attested(), cell.charter.terms.rules.lineage()).unwrap();
+    let caller = Caller::new(&program.attested(), cell.charter.body.rules.lineage()).unwrap();
     Fixture { session: sessions.session(caller), bed, cell, sessions, program }
 });
 
@@ -30,8 +30,8 @@ impl Fixture {
         &self.bed.authority
     }
 
-    pub fn card(&self) -> &CellCard {
-        self.cell.charter.card.unverified()
+    pub fn certificate(&self) -> &CellCertificate {
+        self.cell.charter.certificate.unverified()
     }
 
     /// A copy of a founder's credentials, which only a test may make.

@@ -20,7 +20,7 @@ pub struct Target {
 }
 
 pub const TARGETS: &[Target] = &[
-    session::PARCELS,
+    session::ENVELOPES,
     session::REQUEST,
     session::REPLY,
     session::HELLO,

@@ -25,7 +25,7 @@ pub const PEER_HANDSHAKE: Target = Target {
         let Some((role, mask)) = bytes.split_first() else { return false };
         let [ours, theirs] = [0, 1].map(|seat| Attestor {
             credentials: Arc::new(FIXTURE.node(seat)),
-            cell: FIXTURE.card().id(),
+            cell: FIXTURE.certificate().id(),
         });
         let shake = |side: &Attestor, end: &mut End| {
             if end.its_turn { side.respond(end) } else { side.initiate(end) }
@@ -102,7 +102,7 @@ pub const NODE_LOG: Target = Target {
         files.restore(scratch.path()).unwrap();
         let dir = Dir::at(scratch.path()).unwrap();
         let mut whole = false;
-        for (member, checkpoints) in log::members(&dir, FIXTURE.card()).unwrap() {
+        for (member, checkpoints) in log::members(&dir, FIXTURE.certificate()).unwrap() {
             let keys = log_keys(member);
             let records: Vec<u64> =
                 log::read(&dir, &keys, &checkpoints, wire::NODE_LOG).map(Result::unwrap).collect();
@@ -117,7 +117,7 @@ pub const NODE_LOG: Target = Target {
 };
 
 fn log_keys(member: MemberId) -> LogKeys {
-    LogKeys::new(&FIXTURE.cell.nodes[0].sealing_key, FIXTURE.card(), member)
+    LogKeys::new(&FIXTURE.cell.nodes[0].sealing_key, FIXTURE.certificate(), member)
 }
 
 /// Checkpoint 0, then each record in a frame of its own.

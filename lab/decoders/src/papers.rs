@@ -12,7 +12,7 @@ use tallyguard_mesh::{Node, Start};
 use tallyguard_platform::LaunchRequest;
 use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::admin::AdminRequest;
-use tallyguard_protocol::founding::{Offer, OwnerRecords, draft_genesis, draft_recovery};
+use tallyguard_protocol::founding::{Offer, OperatorRecords, draft_genesis, draft_recovery};
 use tallyguard_protocol::ids::{Hash, VolumeId};
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::manifest::SignedManifest;
@@ -20,7 +20,7 @@ use tallyguard_protocol::order::{Action, Halt, Order};
 use tallyguard_protocol::record::Record;
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::token::Token;
-use tallyguard_protocol::transfer::{Consignment, Export, FromCell, MoveOrder};
+use tallyguard_protocol::transfer::{Export, FromCell, MigrationBatch, MoveOrder};
 use tallyguard_protocol::wire;
 
 const VOLUME: VolumeId = VolumeId([1; 16]);
@@ -103,8 +103,8 @@ pub const NODE_SETTINGS: Target = Target {
     feed: |bytes| match serde_json::from_slice::<Settings>(bytes).map(|settings| settings.start) {
         Ok(StartMode::Found) => true,
         Ok(StartMode::Join(charter) | StartMode::Recover(charter)) => {
-            let believed = charter.verify(&FIXTURE.cell.charter.terms.rules.origin()).is_ok();
-            assert!(!believed || charter.terms == FIXTURE.cell.charter.terms);
+            let believed = charter.verify(&FIXTURE.cell.charter.body.rules.origin()).is_ok();
+            assert!(!believed || charter.body == FIXTURE.cell.charter.body);
             believed
         }
         Err(_) => wire::LAUNCH.decode::<Instruction>(bytes).is_ok(),
@@ -124,12 +124,12 @@ fn launches(manifest: SignedManifest) -> bool {
 }
 
 fn order() -> Order {
-    Order { cell: FIXTURE.card().id(), sequence: 1, action: Action::Destroy(vec![VOLUME]) }
+    Order { cell: FIXTURE.certificate().id(), sequence: 1, action: Action::Destroy(vec![VOLUME]) }
 }
 
-fn consignment() -> Consignment {
-    let given_to = FIXTURE.cell.charter.card.clone();
-    Consignment {
+fn batch() -> MigrationBatch {
+    let given_to = FIXTURE.cell.charter.certificate.clone();
+    MigrationBatch {
         order: Some(MoveOrder { signed: FIXTURE.bed.signer.sign(order()), given_to }),
         oldest_open: Default::default(),
         floors: Default::default(),
@@ -142,15 +142,15 @@ fn admin_requests() -> Vec<AdminRequest> {
     let (bed, cell) = (&FIXTURE.bed, &FIXTURE.cell);
     let offer = Offer {
         nonce: Hash([1; 32]),
-        cell_key: FIXTURE.card().key,
+        cell_key: FIXTURE.certificate().key,
         recovering: None,
         logs: Vec::new(),
         later: Vec::new(),
     };
-    let offers = cell.nodes.iter().map(|node| node.quote(offer.clone())).collect();
+    let offers = cell.nodes.iter().map(|node| node.sign(offer.clone())).collect();
     let mut halt = Signed::draft(Halt { cell: cell.charter.id() });
     bed.sign_as_roots(&mut halt);
-    let statement = Signed::by(consignment(), &cell.secret.signing());
+    let statement = Signed::by(batch(), &cell.secret.signing());
     vec![
         AdminRequest::Inspect { volume: VOLUME, nonce: Hash([2; 32]) },
         AdminRequest::Install { charter: Box::new(cell.charter.clone()), offers },
@@ -158,7 +158,10 @@ fn admin_requests() -> Vec<AdminRequest> {
         AdminRequest::Halt(halt),
         AdminRequest::Activate(Box::new(bed.signer.sign(Activation::of(&cell.charter)))),
         AdminRequest::Order(Box::new(bed.signer.sign(order()))),
-        AdminRequest::Import(Box::new(FromCell { card: cell.charter.card.clone(), statement })),
+        AdminRequest::Import(Box::new(FromCell {
+            certificate: cell.charter.certificate.clone(),
+            statement,
+        })),
     ]
 }
 
@@ -173,10 +176,10 @@ fn is_believed(request: &AdminRequest) -> bool {
         | AdminRequest::Volumes { .. }
         | AdminRequest::Review { .. } => Some(true),
         AdminRequest::Install { charter, offers } => {
-            let _ = draft_genesis(&charter.terms.rules, offers);
-            let _ = draft_recovery(charter, &OwnerRecords::default(), offers, 0);
-            let verified = charter.verify(&genuine.terms.rules.origin());
-            verified.ok().map(|_| charter.terms == genuine.terms)
+            let _ = draft_genesis(&charter.body.rules, offers);
+            let _ = draft_recovery(charter, &OperatorRecords::default(), offers, 0);
+            let verified = charter.verify(&genuine.body.rules.origin());
+            verified.ok().map(|_| charter.body == genuine.body)
         }
         AdminRequest::HaltIfClosed(halt) => {
             halt.verify(authority).ok().map(|it| it.cell == genuine.id())
@@ -186,9 +189,7 @@ fn is_believed(request: &AdminRequest) -> bool {
             signed.verify(authority).ok().map(|it| *it == Activation::of(genuine))
         }
         AdminRequest::Order(signed) => signed.verify(authority).ok().map(|it| *it == order()),
-        AdminRequest::Import(signed) => {
-            signed.verify(authority).ok().map(|(_, it)| *it == consignment())
-        }
+        AdminRequest::Import(signed) => signed.verify(authority).ok().map(|(_, it)| *it == batch()),
     };
     assert_ne!(is_genuine, Some(false), "a forgery passed");
     is_genuine.is_some()

@@ -3,35 +3,36 @@
 use crate::fixture::FIXTURE;
 use crate::{Target, masked};
 use std::sync::LazyLock;
+use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::frame::Answer;
-use tallyguard_protocol::handshake::{Greeter, Greeting};
+use tallyguard_protocol::handshake::{Initiator, Responder};
 use tallyguard_protocol::ids::Digest;
-use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
-use tallyguard_protocol::record::{Command, Record, Standing};
+use tallyguard_protocol::record::{Command, Record, VolumeState};
 use tallyguard_protocol::timing::Timing;
 use tallyguard_protocol::wire;
 
-static GREETER: LazyLock<Greeter> = LazyLock::new(|| {
-    Greeter::new(&FIXTURE.cell.nodes[0], FIXTURE.card().clone(), &FIXTURE.cell.secret)
+static RESPONDER: LazyLock<Responder> = LazyLock::new(|| {
+    Responder::new(&FIXTURE.cell.nodes[0], FIXTURE.certificate().clone(), &FIXTURE.cell.secret)
 });
 
-pub const PARCELS: Target = Target {
+pub const ENVELOPES: Target = Target {
     name: "parcels",
     samples: || {
-        let (route, mut stream) = (FIXTURE.card().lineage.route(), Vec::new());
-        let notice = wire::PARCEL.encode(&Notice { greets: true, serves: true, term: 3 });
-        for (kind, body) in [(Kind::Notice, &notice), (Kind::Request, &requests()[0])] {
-            Parcel { kind, route, tag: 1, body }.write(&mut stream);
+        let (route, mut stream) = (FIXTURE.certificate().lineage.route(), Vec::new());
+        let hint =
+            wire::ENVELOPE.encode(&RoutingHint { answers_hellos: true, serves: true, term: 3 });
+        for (kind, body) in [(Kind::RoutingHint, &hint), (Kind::Request, &requests()[0])] {
+            Envelope { kind, route, tag: 1, body }.write(&mut stream);
         }
         vec![stream]
     },
     feed: |bytes| {
         let (mut unread, mut rewritten) = (bytes, Vec::new());
-        while let Ok(Some(parcel)) = Parcel::read(&mut unread) {
-            assert!(parcel.body.len() <= parcel.kind.max_body());
-            let _ = wire::PARCEL.decode::<Notice>(parcel.body);
-            let _ = wire::PARCEL.decode::<Timing>(parcel.body);
-            parcel.write(&mut rewritten);
+        while let Ok(Some(envelope)) = Envelope::read(&mut unread) {
+            assert!(envelope.body.len() <= envelope.kind.max_body());
+            let _ = wire::ENVELOPE.decode::<RoutingHint>(envelope.body);
+            let _ = wire::ENVELOPE.decode::<Timing>(envelope.body);
+            envelope.write(&mut rewritten);
         }
         assert_eq!([&rewritten, unread].concat(), bytes);
         unread.is_empty()
@@ -52,9 +53,9 @@ pub const REPLY: Target = Target {
 
 pub const HELLO: Target = Target {
     name: "hello",
-    samples: || vec![greeting().hello().to_vec()],
+    samples: || vec![initiator().hello().to_vec()],
     feed: |bytes| {
-        let Ok((_, Ok(caller))) = GREETER.answer(bytes) else { return false };
+        let Ok((_, Ok(caller))) = RESPONDER.answer(bytes) else { return false };
         assert_eq!(&caller, FIXTURE.session.caller());
         true
     },
@@ -63,12 +64,12 @@ pub const HELLO: Target = Target {
 /// A welcome is good for one handshake, so the input is a mask laid over a fresh one.
 pub const WELCOME: Target = Target {
     name: "welcome",
-    samples: || vec![vec![0; GREETER.answer(greeting().hello()).unwrap().0.len()]],
+    samples: || vec![vec![0; RESPONDER.answer(initiator().hello()).unwrap().0.len()]],
     feed: |mask| {
-        let mut greeting = greeting();
-        let (genuine, _) = GREETER.answer(greeting.hello()).unwrap();
+        let mut initiator = initiator();
+        let (genuine, _) = RESPONDER.answer(initiator.hello()).unwrap();
         let offered = masked(&genuine, mask);
-        let accepted = greeting.finish(&offered).is_ok();
+        let accepted = initiator.finish(&offered).is_ok();
         assert_eq!(accepted, offered == genuine);
         accepted
     },
@@ -79,8 +80,8 @@ fn only_genuine(accepted: bool, bytes: &[u8], genuine: fn() -> Vec<Vec<u8>>) -> 
     accepted
 }
 
-fn greeting() -> Greeting {
-    Greeting::new(&FIXTURE.program, FIXTURE.card().reference()).unwrap()
+fn initiator() -> Initiator {
+    Initiator::new(&FIXTURE.program, FIXTURE.certificate().reference()).unwrap()
 }
 
 fn requests() -> Vec<Vec<u8>> {
@@ -106,6 +107,6 @@ fn replies() -> Vec<Vec<u8>> {
         reply_to.seal(answer, &mut frame);
         frame
     };
-    let live = Answer::Standing(Standing::Live(Record::UNBORN));
+    let live = Answer::VolumeState(VolumeState::Live(Record::UNBORN));
     [live, Answer::VersionTooLow { floor: 2 }].map(seal).into()
 }

@@ -63,16 +63,17 @@ fn launch(cell: &MemoryCell, number: u8) -> Instance {
     };
     let mut instance =
         Instance::new(launch, Options { checkpoint_after: 100, ..Options::default() });
-    let mut caller = Caller::new(&FIXTURE.program.attested(), FIXTURE.card().lineage).unwrap();
+    let mut caller =
+        Caller::new(&FIXTURE.program.attested(), FIXTURE.certificate().lineage).unwrap();
     caller.sender.owner.0 = [number; 16];
-    instance.greeted(cell.charter.reference(), Ok(cell.sessions.session(caller)));
+    instance.handshake_done(cell.charter.reference(), Ok(cell.sessions.session(caller)));
     instance
 }
 
 fn run(instance: &mut Instance, cell: &mut MemoryCell, files: &mut Files) {
     while let Some(output) = instance.next_output() {
         match output {
-            Output::Greet(_) => {}
+            Output::Handshake(_) => {}
             Output::Request { frame, .. } => instance.receive(&cell.apply(&frame).unwrap()),
             Output::Disk(lane, op) => instance.disk_done(lane, files.perform(op)),
         }

@@ -40,7 +40,7 @@ impl World {
     fn heal(&mut self, cell: usize) -> Checked<bool> {
         // Only the identity that the chaos left behind may need a recovery.
         for _ in 0..2 {
-            if !self.cells[cell].in_owners_hands && self.heals_by_itself(cell)? {
+            if !self.cells[cell].in_operators_hands && self.heals_by_itself(cell)? {
                 return Ok(true);
             }
             self.give_up_on(cell)?;
@@ -117,7 +117,9 @@ impl World {
             log!(
                 self,
                 "its log: {:?}",
-                node.log.in_memory().map(|log| (log.summary().reach, log.summary().halves.clone()))
+                node.log
+                    .in_memory()
+                    .map(|log| (log.summary().position, log.summary().voter_sets.clone()))
             );
         }
     }
@@ -136,7 +138,7 @@ impl World {
         if self.cells.len() > 1 {
             (0..self.cells.len()).try_for_each(|cell| self.insist(cell, Action::CancelPermit))?;
         }
-        // Only a floor may hold a move up, and only until the owner has dealt with it.
+        // Only a floor may hold a move up, and only until the operator has dealt with it.
         if self.cells.len() > 1 && !are_still(self) {
             self.free_moves_from_floors()?;
         }

@@ -1,7 +1,7 @@
 //! A seeded, deterministic simulator that drives the real cores of the mesh, the relay and the SDK.
 //!
-//! It stands in for everything round them: clocks, links, disks, hosts and the fleet's owner. One
-//! seed draws a `plan`, and plays a spell of chaos and then a calm in which all must heal.
+//! It stands in for everything round them: clocks, links, disks, hosts and the fleet's operator.
+//! One seed draws a `plan`, and plays a spell of chaos and then a calm in which all must heal.
 //!
 //! | Module | Job |
 //! |---|---|
@@ -9,7 +9,7 @@
 //! | `world` | Virtual time and its events |
 //! | `mesh` | Nodes, their links and their disks |
 //! | `fleet` | Programs and their disks, agents, gateways and their connections |
-//! | `owner` | Founding, orders and recovery |
+//! | `operator` | Founding, orders and recovery |
 //! | `faults` | What goes wrong |
 //! | `calm` | What must work again afterwards |
 //! | `audit` | Checks on every answer, beside those that `tallyguard-check` makes on the history |
@@ -23,7 +23,7 @@ mod fleet;
 mod hard;
 mod keys;
 mod mesh;
-mod owner;
+mod operator;
 mod plan;
 mod story;
 mod sweep;

@@ -2,7 +2,7 @@
 
 use crate::dice::{Dice, ms};
 use crate::faults::Fault;
-use crate::owner::{Chore, Mishap};
+use crate::operator::{Chore, Mishap};
 use std::time::Duration;
 use tallyguard_mesh::Retention;
 use tallyguard_node::quotas::Limits;
@@ -44,7 +44,7 @@ pub struct Plan {
     pub ends_crippled: bool,
     /// This machine of each cell shows a recovery cut logs, or none.
     pub liar: Option<usize>,
-    /// What goes wrong in the owner's own work. In most runs nothing does.
+    /// What goes wrong in the operator's own work. In most runs nothing does.
     pub mishaps: Vec<Mishap>,
 }
 

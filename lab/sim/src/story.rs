@@ -20,7 +20,8 @@ pub struct Run {
     pub virtual_time: Duration,
 }
 
-/// In every fourth seed the owner's own work goes badly. That leaves little time for other faults.
+/// In every fourth seed the operator's own work goes badly. That leaves little time for other
+/// faults.
 pub fn is_harsh(seed: u64) -> bool {
     seed % 4 == 3
 }
@@ -85,7 +86,7 @@ impl World {
             let cell = self.dice.within(0..self.cells.len());
             if self.is_calm() {
                 return Ok(());
-            } else if self.cells[cell].doomed || self.cells[cell].in_owners_hands {
+            } else if self.cells[cell].doomed || self.cells[cell].in_operators_hands {
                 // It may be struck again meanwhile. The calm leaves no such excuse.
                 self.give_up_on(cell)?;
                 let _may_fail = self.recover(cell)?;
@@ -100,7 +101,7 @@ impl World {
     }
 
     pub fn give_up_on(&mut self, cell: usize) -> Checked {
-        if self.cells[cell].in_owners_hands {
+        if self.cells[cell].in_operators_hands {
             return Ok(());
         } else if self.plan.careful {
             self.log_nodes(cell);

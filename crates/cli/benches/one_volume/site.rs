@@ -43,7 +43,7 @@ impl Site {
     pub fn enclave(&self, volume: &str) -> Result<Enclave> {
         let (cell, dir) = (&self.mesh.charters()[0], self.folder().join(volume));
         std::fs::create_dir_all(&dir)?;
-        let manifest = self.release.manifest(volume, cell.terms.rules.origin(), cell.reference());
+        let manifest = self.release.manifest(volume, cell.body.rules.origin(), cell.reference());
         let settings = HostSettings { agent: self.mesh.agent(), timeout_s: None };
         Ok(Enclave {
             credentials: self.machine.issue(self.mesh.signer().sign(manifest), Secret::random())?,

@@ -79,7 +79,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
 
 pub fn print_opened(cell: &Cell, charter: &Charter, output: Output) -> anyhow::Result<()> {
     let (id, path) = (charter.id(), cell.charter_path());
-    let programs = match (&charter.terms.recovery, charter.terms.rules.recovery) {
+    let programs = match (&charter.body.recovery, charter.body.rules.recovery) {
         (Some(_), RecoveryRule::Allowed) => {
             "Programs now exit, and boot on it when restarted. Any built with release 0.1 need new \
              manifests."
@@ -91,6 +91,8 @@ pub fn print_opened(cell: &Cell, charter: &Charter, output: Output) -> anyhow::R
          {programs}",
         cell.name
     );
-    Ok(output
-        .print(&json!({"id": id, "generation": charter.card.unverified().generation}), text)?)
+    Ok(output.print(
+        &json!({"id": id, "generation": charter.certificate.unverified().generation}),
+        text,
+    )?)
 }

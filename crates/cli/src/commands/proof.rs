@@ -12,7 +12,7 @@ use tallyguard_ops::floor_records;
 use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::ids::{Hash, Lineage, MachineTag, PublicKey};
 use tallyguard_protocol::signed::Signed;
-use tallyguard_protocol::token::Quote;
+use tallyguard_protocol::token::EnclaveSigned;
 use tallyguard_sdk::{Attestation, Code, Expected, Position, Proof};
 
 /// Check a saved quote or deletion proof. This needs no network.
@@ -76,7 +76,7 @@ struct Check {
 /// What a file holds. `record` and `counter` are unsigned copies, for people to read.
 #[derive(Deserialize)]
 struct Saved {
-    quote: Quote<Attestation>,
+    quote: EnclaveSigned<Attestation>,
     position: Option<Signed<Position>>,
     record: Option<String>,
     counter: Option<u64>,

@@ -142,8 +142,8 @@ fn print_survey(cell: &Cell, survey: &Survey, dry_run: bool, output: Output) -> 
     match &survey.plan {
         Ok(plan) => {
             report["id"] = json!(plan.charter.id());
-            report["generation"] = json!(plan.charter.card.unverified().generation);
-            report["plan"] = json!(plan.charter.terms.recovery);
+            report["generation"] = json!(plan.charter.certificate.unverified().generation);
+            report["plan"] = json!(plan.charter.body.recovery);
             text.extend([String::new(), signing::describe_proposal(plan)]);
             text.push(match dry_run {
                 true => "This was a dry run, so nothing was written.".into(),
@@ -166,11 +166,11 @@ fn print_survey(cell: &Cell, survey: &Survey, dry_run: bool, output: Output) -> 
 fn row(log: &FoundLog) -> [String; 7] {
     [
         log.on_seat.to_string(),
-        log.reach.member.to_string(),
-        log.reach.last_term.to_string(),
-        log.reach.last_index.to_string(),
-        log.reach.committed.to_string(),
+        log.position.member.to_string(),
+        log.position.last_term.to_string(),
+        log.position.last_index.to_string(),
+        log.position.committed.to_string(),
         log.volumes.to_string(),
-        if log.reach.halted { "memory" } else { "disk" }.into(),
+        if log.position.halted { "memory" } else { "disk" }.into(),
     ]
 }

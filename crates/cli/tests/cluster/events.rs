@@ -94,12 +94,12 @@ fn inspect_names_the_owners_machine_and_prints_a_signature_that_verifies() {
     assert_eq!((&report["cell"], &report["machine"]), (&json!(other), &json!("host")));
     assert_eq!(report["owner"], events(&mesh, &[])[0]["launch"]);
     let signed: FromCell<Inspection> = serde_json::from_value(report["statement"].clone()).unwrap();
-    let (card, seen) = signed.verify(&dir.authority).unwrap();
+    let (certificate, seen) = signed.verify(&dir.authority).unwrap();
     assert_eq!(seen.machine, Some(MachineTag::new(dir.machine("host").unwrap())));
-    assert_eq!(json!(seen.standing)["Live"]["counter"], counter);
+    assert_eq!(json!(seen.volume_state)["Live"]["counter"], counter);
     let key: PublicKey = serde_json::from_value(report["signed_by"].clone()).unwrap();
     let signature: Signature = serde_json::from_value(report["signature"].clone()).unwrap();
-    assert_eq!(key, card.key);
+    assert_eq!(key, certificate.key);
     let key = ed25519_dalek::VerifyingKey::from_bytes(&key.0).unwrap();
     key.verify_strict(&seen.hash().0, &signature.0.into()).unwrap();
 }

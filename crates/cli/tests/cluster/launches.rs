@@ -23,7 +23,7 @@ use tallyguard_protocol::manifest::{Manifest, Role, SignedManifest};
 
 fn kv_manifest(mesh: &Local) -> Manifest {
     let (charter, release) = (&mesh.local.charters()[0], sample_release("kv", Path::new(BINARY)));
-    release.unwrap().manifest("notes", charter.terms.rules.origin(), charter.reference())
+    release.unwrap().manifest("notes", charter.body.rules.origin(), charter.reference())
 }
 
 #[track_caller]
@@ -39,17 +39,17 @@ fn altered_binary(mesh: &Mesh) -> PathBuf {
     altered
 }
 
-/// It shows the owner's delegation, which names another key.
-fn impostor(owner: &Signer) -> Signer {
-    Signer { key: SigningKey::new(&Secret::random()), ..owner.clone() }
+/// It shows the operator's delegation, which names another key.
+fn impostor(operator: &Signer) -> Signer {
+    Signer { key: SigningKey::new(&Secret::random()), ..operator.clone() }
 }
 
 #[test]
 fn a_program_with_a_wrong_image_signer_or_mesh_is_refused_and_the_owner_goes_on() {
     let mesh = Local::start(|_| {});
     let (signer, manifest) = (mesh.local.signer(), kv_manifest(&mesh));
-    let mut owner = start(&mesh, BINARY, signer, manifest.clone()).booted();
-    owner.put("a", "1");
+    let mut operator = start(&mesh, BINARY, signer, manifest.clone()).booted();
+    operator.put("a", "1");
 
     let altered = altered_binary(&mesh);
     start(&mesh, altered.to_str().unwrap(), signer, manifest.clone()).refused("not_attested", 5);
@@ -59,7 +59,7 @@ fn a_program_with_a_wrong_image_signer_or_mesh_is_refused_and_the_owner_goes_on(
     program.cell.id.0[0] ^= 1;
     start(&mesh, "kv", signer, elsewhere).refused("wrong_mesh", 5);
     start(&mesh, "vault", signer, manifest).refused("bad_request", 2);
-    assert_eq!(owner.get("a").unwrap(), "1");
+    assert_eq!(operator.get("a").unwrap(), "1");
 }
 
 #[test]

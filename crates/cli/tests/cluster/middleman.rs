@@ -8,8 +8,8 @@ use tallyguard_control::admin_client::ask;
 use tallyguard_ops::local::CellPlan;
 use tallyguard_ops::supervisor::Purpose;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::envelope::{Envelope, Kind};
 use tallyguard_protocol::ids::Hash;
-use tallyguard_protocol::parcel::{Kind, Parcel};
 use tallyguard_protocol::wire;
 
 /// Turns a seat's index, a request and the node's true reply into what the operator hears.
@@ -50,15 +50,15 @@ impl Drop for Middleman<'_> {
 
 fn pass(mut link: TcpStream, node: &str, seat: usize, lie: &Lie) -> Option<()> {
     let (mut received, mut chunk) = (Vec::new(), [0; 4096]);
-    while Parcel::read(&mut &received[..]).ok()?.is_none() {
+    while Envelope::read(&mut &received[..]).ok()?.is_none() {
         let length = link.read(&mut chunk).ok().filter(|&length| length > 0)?;
         received.extend_from_slice(&chunk[..length]);
     }
-    let parcel = Parcel::read(&mut &received[..]).ok()??;
-    let request = wire::ADMIN.decode(parcel.body).ok()?;
+    let envelope = Envelope::read(&mut &received[..]).ok()??;
+    let request = wire::ADMIN.decode(envelope.body).ok()?;
     let reply = wire::ADMIN.encode(&lie(seat, &request, ask(node, &request, PATIENCE).ok()?));
     let mut bytes = Vec::new();
-    Parcel { kind: Kind::AdminReply, body: &reply, ..parcel }.write(&mut bytes);
+    Envelope { kind: Kind::AdminReply, body: &reply, ..envelope }.write(&mut bytes);
     link.write_all(&bytes).ok()
 }
 

@@ -29,7 +29,7 @@ fn launch(mesh: &Mesh, program: &str, volume: &str) -> Program {
 
 /// Leaves the register as release 0.1 would have: these names, and no programs.
 fn register_of_release_0_1(mesh: &Local, names: &[&str]) {
-    let lineage = mesh.local.charters()[0].terms.rules.lineage();
+    let lineage = mesh.local.charters()[0].body.rules.lineage();
     let groups = json!([{"home": {"born_in": lineage, "kept_by": lineage}, "volumes": names}]);
     let document = json!({"format": "volume register", "version": 1, "body": groups});
     fs::remove_dir_all(mesh.dir.join("volumes")).unwrap();

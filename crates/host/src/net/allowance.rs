@@ -1,13 +1,13 @@
 //! How much a client may send in vain.
 //!
 //! A relay holds no key, so it cannot tell junk from a request. But the mesh answers only sound
-//! requests, and rations replays. So each parcel is charged when it arrives and refunded when it is
-//! answered: an honest client is never limited, and a flood is read at a trickle.
+//! requests, and rations replays. So each envelope is charged when it arrives and refunded when it
+//! is answered: an honest client is never limited, and a flood is read at a trickle.
 
 use crate::relay::weight;
 use std::time::{Duration, Instant};
 use tallyguard_io::RateLimit;
-use tallyguard_protocol::parcel::{Kind, Parcel};
+use tallyguard_protocol::envelope::{Envelope, Kind};
 
 /// What a request costs, so 500 a second may go unanswered for ever.
 const PRICE: Duration = Duration::from_millis(2);
@@ -25,12 +25,12 @@ impl Allowance {
         Self(limit)
     }
 
-    pub fn charge(&mut self, parcel: Parcel, now: Instant) {
-        self.0.charge(price(parcel), now);
+    pub fn charge(&mut self, envelope: Envelope, now: Instant) {
+        self.0.charge(price(envelope), now);
     }
 
     /// A welcome is longer than its hello, and a reply weighs what a request does.
-    pub fn refund(&mut self, response: Parcel) {
+    pub fn refund(&mut self, response: Envelope) {
         if matches!(response.kind, Kind::Reply | Kind::Welcome) {
             self.0.refund(price(response));
         }
@@ -41,8 +41,8 @@ impl Allowance {
     }
 }
 
-fn price(parcel: Parcel) -> Duration {
-    PRICE * weight(parcel.body) as u32
+fn price(envelope: Envelope) -> Duration {
+    PRICE * weight(envelope.body) as u32
 }
 
 #[cfg(test)]
@@ -52,13 +52,13 @@ mod tests {
 
     /// How many requests get in over ten seconds, at up to 100 a millisecond.
     fn admitted(response: Kind) -> u32 {
-        let parcel = |kind| Parcel { kind, route: Route([1; 8]), tag: 0, body: &[0; 100] };
+        let envelope = |kind| Envelope { kind, route: Route([1; 8]), tag: 0, body: &[0; 100] };
         let start = Instant::now();
         let (mut allowance, mut admitted) = (Allowance::new(start), 0);
         for now in (0..1_000_000).map(|step| start + Duration::from_micros(10 * step)) {
             if !allowance.is_spent(now) {
-                allowance.charge(parcel(Kind::Request), now);
-                allowance.refund(parcel(response));
+                allowance.charge(envelope(Kind::Request), now);
+                allowance.refund(envelope(response));
                 admitted += 1;
             }
         }

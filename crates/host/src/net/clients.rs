@@ -12,9 +12,9 @@ use rustix::net::sockopt;
 use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
-use tallyguard_io::{ClientTable, MAX_UNSENT, Parcels, ReadBuffer};
+use tallyguard_io::{ClientTable, Envelopes, MAX_UNSENT, ReadBuffer};
+use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
-use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
 use tallyguard_protocol::wire;
 
 /// Frees the links of hosts that lost power.
@@ -95,14 +95,14 @@ impl Clients {
         &mut self,
         buffer: &'a mut ReadBuffer,
         now: Instant,
-    ) -> Option<(ClientId, Result<Parcels<'a>, Broken>)> {
+    ) -> Option<(ClientId, Result<Envelopes<'a>, Broken>)> {
         loop {
             let client = self.table.next_turn(now)?;
             let (id, allowance) = (client.id, &mut client.state.allowance);
             if !allowance.is_spent(now) {
-                let read = client.stream.read(buffer).map(|(_, parcels)| {
-                    parcels.clone().for_each(|parcel| allowance.charge(parcel, now));
-                    parcels
+                let read = client.stream.read(buffer).map(|(_, envelopes)| {
+                    envelopes.clone().for_each(|envelope| allowance.charge(envelope, now));
+                    envelopes
                 });
                 return Some((id.slot, read.map_err(Broken::from)));
             }
@@ -110,7 +110,7 @@ impl Clients {
         }
     }
 
-    /// Writes to every client that has parcels waiting, and stops at one whose link has broken.
+    /// Writes to every client that has envelopes waiting, and stops at one whose link has broken.
     pub fn flush_until_broken(&mut self) -> Option<(ClientId, Broken)> {
         loop {
             let (client, written) = self.table.flush_next()?;
@@ -123,17 +123,21 @@ impl Clients {
 }
 
 impl Downlinks for Clients {
-    fn send(&mut self, id: ClientId, parcel: Parcel) {
+    fn send(&mut self, id: ClientId, envelope: Envelope) {
         let client = self.table.touch(self.table.id_at(id)).expect("the slot is held");
-        client.state.allowance.refund(parcel);
-        client.stream.push(parcel);
+        client.state.allowance.refund(envelope);
+        client.stream.push(envelope);
     }
 
-    fn announce(&mut self, route: Route, notice: Notice) {
-        let Notice { greets, serves, term } = notice;
-        tracing::info!(cell = %route, greets, serves, term, "the way to a cell has changed");
-        let parcel =
-            Parcel { kind: Kind::Notice, route, tag: 0, body: &wire::PARCEL.encode(&notice) };
-        self.table.ids().into_iter().for_each(|id| self.send(id.slot, parcel));
+    fn announce(&mut self, route: Route, hint: RoutingHint) {
+        let RoutingHint { answers_hellos, serves, term } = hint;
+        tracing::info!(cell = %route, greets = answers_hellos, serves, term, "the way to a cell has changed");
+        let envelope = Envelope {
+            kind: Kind::RoutingHint,
+            route,
+            tag: 0,
+            body: &wire::ENVELOPE.encode(&hint),
+        };
+        self.table.ids().into_iter().for_each(|id| self.send(id.slot, envelope));
     }
 }

@@ -12,16 +12,16 @@ use rustix::io::Errno;
 use std::io;
 use std::time::{Duration, Instant};
 use tallyguard_io::{ReadBuffer, Stream};
+use tallyguard_protocol::envelope::{Envelope, RoutingHint};
 use tallyguard_protocol::ids::Route;
-use tallyguard_protocol::parcel::{Notice, Parcel};
 
 /// More than a cell's whole share of the table.
 const MOST_BACKLOG: usize = 32 << 20;
 
 /// The side of a relay that faces its clients.
 pub(crate) trait Downlinks {
-    fn send(&mut self, client: ClientId, parcel: Parcel);
-    fn announce(&mut self, route: Route, notice: Notice);
+    fn send(&mut self, client: ClientId, envelope: Envelope);
+    fn announce(&mut self, route: Route, hint: RoutingHint);
 }
 
 struct Uplink {
@@ -69,21 +69,21 @@ impl<D: Downlinks> Links for Wiring<'_, D> {
         self.sockets.links[link].stream = None;
     }
 
-    fn send_up(&mut self, link: LinkId, parcel: Parcel) {
+    fn send_up(&mut self, link: LinkId, envelope: Envelope) {
         let Some(stream) = &mut self.sockets.links[link].stream else { return };
         let is_first = stream.backlog() == 0;
-        stream.push(parcel);
+        stream.push(envelope);
         if is_first || stream.backlog() > MOST_BACKLOG {
             self.sockets.unflushed.push(link);
         }
     }
 
-    fn send_down(&mut self, client: ClientId, parcel: Parcel) {
-        self.down.send(client, parcel);
+    fn send_down(&mut self, client: ClientId, envelope: Envelope) {
+        self.down.send(client, envelope);
     }
 
-    fn announce(&mut self, route: Route, notice: Notice) {
-        self.down.announce(route, notice);
+    fn announce(&mut self, route: Route, hint: RoutingHint) {
+        self.down.announce(route, hint);
     }
 }
 
@@ -198,14 +198,14 @@ impl Uplinked {
     ) -> Result<bool, Broken> {
         let link = &mut self.sockets.links[id];
         let Some(stream) = &mut link.stream else { return Ok(false) };
-        let (_, parcels) = stream.read(buffer)?;
+        let (_, envelopes) = stream.read(buffer)?;
         let more = stream.socket.is_readable();
         if std::mem::take(&mut link.reported) {
             tracing::info!(upstream = %link.address, "link is up");
         }
         let (relay, mut wiring) = self.wired(registry, down);
-        for parcel in parcels {
-            relay.upstream_sent(id, parcel, now, &mut wiring)?;
+        for envelope in envelopes {
+            relay.upstream_sent(id, envelope, now, &mut wiring)?;
         }
         Ok(more)
     }

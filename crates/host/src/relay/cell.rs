@@ -1,4 +1,4 @@
-//! One cell as a relay sees it: the links that lead there, and which one a parcel should take.
+//! One cell as a relay sees it: the links that lead there, and which one an envelope should take.
 
 use super::LinkId;
 use super::budget::Budget;
@@ -8,14 +8,14 @@ use super::path::Path;
 use super::upstream::{Role, Upstream};
 use std::cmp::Reverse;
 use std::time::{Duration, Instant};
+use tallyguard_protocol::envelope::RoutingHint;
 use tallyguard_protocol::ids::Route;
-use tallyguard_protocol::parcel::Notice;
 
 #[derive(Debug)]
 pub(super) struct Cell {
     pub route: Route,
     /// What clients were last told.
-    pub notice: Notice,
+    pub hint: RoutingHint,
     /// One for each link that has ever named the cell.
     pub paths: Vec<Path>,
     pub budget: Budget,
@@ -25,7 +25,13 @@ pub(super) struct Cell {
 
 impl Cell {
     pub fn new(route: Route, turn: LinkId, now: Instant) -> Self {
-        Self { route, notice: Notice::default(), paths: Vec::new(), budget: Budget::new(now), turn }
+        Self {
+            route,
+            hint: RoutingHint::default(),
+            paths: Vec::new(),
+            budget: Budget::new(now),
+            turn,
+        }
     }
 
     pub fn path(&mut self, link: LinkId) -> Option<&mut Path> {
@@ -33,18 +39,18 @@ impl Cell {
     }
 
     /// What the relay can offer its clients, through any of `links`.
-    pub fn best_offer(&self, links: &[Upstream]) -> Notice {
+    pub fn best_offer(&self, links: &[Upstream]) -> RoutingHint {
         let offers = || self.paths.iter().map(|path| links[path.link].offer(self.route));
         let term = offers().filter(|offer| offer.serves).map(|offer| offer.term).max();
-        let greets = offers().any(|offer| offer.greets);
-        Notice { greets, serves: term.is_some(), term: term.unwrap_or(0) }
+        let answers_hellos = offers().any(|offer| offer.answers_hellos);
+        RoutingHint { answers_hellos, serves: term.is_some(), term: term.unwrap_or(0) }
     }
 
     /// Whether `link` takes the cell's requests. In a cell of release 0.1 only the leader does, and
     /// one that was deposed may not know it. Gateways hear of a term at different moments.
     pub fn is_served_by(&self, link: &Upstream) -> bool {
         let offer = link.offer(self.route);
-        offer.serves && (link.role == Role::Gateway || offer.term >= self.notice.term)
+        offer.serves && (link.role == Role::Gateway || offer.term >= self.hint.term)
     }
 
     /// The best link for a request, of those that are `eligible`.
@@ -71,7 +77,7 @@ impl Cell {
         self.best(links, now, |path| eligible(path) && is_fit(path), rank)
     }
 
-    /// Links in good standing come first, then nodes before gateways, then the nearest, then
+    /// Healthy links come first, then nodes before gateways, then the nearest, then
     /// those that are not late, then the lowest `rank`. Of what is left, nodes take turns and
     /// gateways keep their order.
     pub fn best<Rank: Ord>(

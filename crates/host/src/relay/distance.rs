@@ -50,7 +50,7 @@ impl Distance {
         self.last_tag
     }
 
-    /// Takes the tag of a notice. Returns whether the distance changed.
+    /// Takes the tag of a hint. Returns whether the distance changed.
     pub fn echoed(&mut self, tag: u64, now: Instant) -> bool {
         let Some((_, sent)) = self.timed.take_if(|timed| timed.0 == tag) else { return false };
         self.samples.rotate_right(1);

@@ -6,7 +6,7 @@ use super::path::Sent;
 use super::table::{Attempt, Table};
 use super::{LinkId, Links, Relay};
 use std::time::{Duration, Instant};
-use tallyguard_protocol::parcel::{Kind, Parcel};
+use tallyguard_protocol::envelope::{Envelope, Kind};
 
 /// A tick that comes later than this shows that the relay itself was held up.
 const PAUSE: Duration = Duration::from_millis(5);
@@ -88,7 +88,7 @@ impl Relay {
         path.start_trial(Sent { tag, at: now });
         self.counts.hedged += 1;
         links[path.link].pace.hurry();
-        out.send_up(path.link, Parcel { kind: Kind::Request, route, tag, body: &entry.body });
+        out.send_up(path.link, Envelope { kind: Kind::Request, route, tag, body: &entry.body });
     }
 
     /// Learns from the first reply to a request, and ejects the links that have now lost too often.

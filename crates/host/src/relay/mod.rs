@@ -1,4 +1,5 @@
-//! The relay as a state machine: parcels and the time come in, and [`Links`] carries parcels out.
+//! The relay as a state machine: envelopes and the time come in, and [`Links`] carries envelopes
+//! out.
 //!
 //! A request stays in a bounded table until it is answered. It is sent again at once when its
 //! link fails or stops serving its cell, and on a slow timer in case it was simply lost. When its
@@ -26,8 +27,8 @@ use path::Sent;
 use routes::{NO_CELL, Routes};
 use std::time::{Duration, Instant};
 use table::{Attempt, Entry, Refusal, Table};
+use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
-use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
 use tallyguard_protocol::timing::TIMINGS_WANTED;
 use tallyguard_protocol::wire::{self, Malformed};
 use upstream::QUIET_WHILE_OWING;
@@ -37,28 +38,29 @@ pub type ClientId = usize;
 /// An upstream link: its place in the list that the relay was made with.
 pub type LinkId = usize;
 
-/// The wait before a parcel on a sound link is sent again. It doubles each time.
+/// The wait before an envelope on a sound link is sent again. It doubles each time.
 const FIRST_TIMEOUT: Duration = Duration::from_millis(500);
-/// A sweep sends one overdue parcel again, and one more for this many answers since the last sweep.
-/// In an overload everything is overdue, at thousands of agents, so any fixed number would feed it.
+/// A sweep sends one overdue envelope again, and one more for this many answers since the last
+/// sweep. In an overload everything is overdue, at thousands of agents, so any fixed number would
+/// feed it.
 const ANSWERS_PER_TIMEOUT: u64 = 100;
 const SWEEP_EVERY: Duration = Duration::from_millis(100);
 /// How long a hint that is about to change, or that others will soon confirm, is given.
 const GRACE: Duration = Duration::from_millis(10);
-/// A parcel that is redirected more often than this waits between tries, so that it cannot spin.
+/// An envelope that is redirected more often than this waits between tries, so that it cannot spin.
 const PROMPT_REDIRECTS: u8 = 2;
-/// An older parcel is answered with "busy". Its sender may have stopped waiting long ago.
+/// An older envelope is answered with "busy". Its sender may have stopped waiting long ago.
 pub const LIFETIME: Duration = Duration::from_secs(5);
 
 /// The relay's outputs. No call may block, and a link's failure is reported later.
 pub trait Links {
-    /// Opens the link. Parcels sent meanwhile wait for it.
+    /// Opens the link. Envelopes sent meanwhile wait for it.
     fn dial(&mut self, link: LinkId);
     fn hang_up(&mut self, link: LinkId);
-    fn send_up(&mut self, link: LinkId, parcel: Parcel);
-    fn send_down(&mut self, client: ClientId, parcel: Parcel);
-    /// Sends a notice to every client.
-    fn announce(&mut self, route: Route, notice: Notice);
+    fn send_up(&mut self, link: LinkId, envelope: Envelope);
+    fn send_down(&mut self, client: ClientId, envelope: Envelope);
+    /// Sends a hint to every client.
+    fn announce(&mut self, route: Route, hint: RoutingHint);
 }
 
 /// Why a link must be closed.
@@ -74,9 +76,9 @@ pub enum Violation {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Counts {
     pub answered: u64,
-    /// Parcels answered with "busy", by this relay or from further up.
+    /// Envelopes answered with "busy", by this relay or from further up.
     pub shed: u64,
-    /// Parcels sent again because their link had failed, refused them or lost them.
+    /// Envelopes sent again because their link had failed, refused them or lost them.
     pub resent: u64,
     /// Copies of requests sent while another link still had them.
     pub hedged: u64,
@@ -96,7 +98,7 @@ pub struct Relay {
     hedge_at: Option<Instant>,
     sweep_at: Option<Instant>,
     answered_at_last_sweep: u64,
-    /// Until then, parcels stay with a gateway that is alive, since it resends them itself.
+    /// Until then, envelopes stay with a gateway that is alive, since it resends them itself.
     patient_until: Instant,
     /// Links that have just been ejected from a cell, and still hold its requests.
     ejected: Vec<(Route, LinkId)>,
@@ -127,8 +129,8 @@ impl Relay {
         self.counts
     }
 
-    /// Whether the parcels sent on `link` should leave now, as one packet. If not, ask again after
-    /// more have been sent, or at [`Self::held_until`]. Nodes take turns by the packet.
+    /// Whether the envelopes sent on `link` should leave now, as one packet. If not, ask again
+    /// after more have been sent, or at [`Self::held_until`]. Nodes take turns by the packet.
     pub fn release(&mut self, link: LinkId, now: Instant) -> bool {
         self.routes.release(link, now)
     }
@@ -142,8 +144,8 @@ impl Relay {
     }
 
     /// What the relay can do for each cell that it has heard of.
-    pub fn notices(&self) -> impl Iterator<Item = (Route, Notice)> {
-        self.routes.notices()
+    pub fn hints(&self) -> impl Iterator<Item = (Route, RoutingHint)> {
+        self.routes.hints()
     }
 
     /// When to call [`Self::tick`]. Any other call may bring it forward.
@@ -151,31 +153,31 @@ impl Relay {
         self.hedge_at.map_or(self.wake_at, |at| at.min(self.wake_at))
     }
 
-    /// Sends a new client the notices, or at least a sign of life.
-    pub fn greet(&self, client: ClientId, out: &mut impl Links) {
+    /// Sends a new client the hints, or at least a sign of life.
+    pub fn client_joined(&self, client: ClientId, out: &mut impl Links) {
         self.notify(client, 0, out);
     }
 
     fn notify(&self, client: ClientId, tag: u64, out: &mut impl Links) {
-        let nothing = self.notices().next().is_none().then_some((NO_CELL, Notice::default()));
-        for (route, notice) in self.notices().chain(nothing) {
-            let body = &wire::PARCEL.encode(&notice);
-            out.send_down(client, Parcel { kind: Kind::Notice, route, tag, body });
+        let nothing = self.hints().next().is_none().then_some((NO_CELL, RoutingHint::default()));
+        for (route, hint) in self.hints().chain(nothing) {
+            let body = &wire::ENVELOPE.encode(&hint);
+            out.send_down(client, Envelope { kind: Kind::RoutingHint, route, tag, body });
         }
     }
 
     pub fn client_sent(
         &mut self,
         client: ClientId,
-        parcel: Parcel,
+        envelope: Envelope,
         now: Instant,
         out: &mut impl Links,
     ) -> Result<(), Violation> {
-        match parcel.kind {
-            Kind::Request | Kind::Hello => self.admit(client, parcel, now, out),
+        match envelope.kind {
+            Kind::Request | Kind::Hello => self.admit(client, envelope, now, out),
             Kind::Probe => {
-                self.notify(client, parcel.tag, out);
-                if self.set_timed(client, parcel.route == TIMINGS_WANTED) {
+                self.notify(client, envelope.tag, out);
+                if self.set_timed(client, envelope.route == TIMINGS_WANTED) {
                     self.routes.probe_all(|_| true, now, out);
                 }
             }
@@ -184,7 +186,7 @@ impl Relay {
         Ok(())
     }
 
-    /// Forgets the client's parcels. Its number may then be used again.
+    /// Forgets the client's envelopes. Its number may then be used again.
     pub fn client_left(&mut self, client: ClientId) {
         self.set_timed(client, false);
         for slot in self.table.slots_of(client) {
@@ -195,28 +197,28 @@ impl Relay {
     pub fn upstream_sent(
         &mut self,
         link: LinkId,
-        parcel: Parcel,
+        envelope: Envelope,
         now: Instant,
         out: &mut impl Links,
     ) -> Result<(), Violation> {
         self.routes.heard(link, now);
-        let slot = self.table.find(parcel.tag);
-        match parcel.kind {
-            Kind::Notice => {
-                if self.routes.links[link].distance.echoed(parcel.tag, now) {
+        let slot = self.table.find(envelope.tag);
+        match envelope.kind {
+            Kind::RoutingHint => {
+                if self.routes.links[link].distance.echoed(envelope.tag, now) {
                     self.wake_at = now;
                 }
-                self.note(link, parcel.route, wire::PARCEL.decode(parcel.body)?, now);
+                self.note(link, envelope.route, wire::ENVELOPE.decode(envelope.body)?, now);
             }
             Kind::Timing => {
                 self.routes.links[link].timing =
-                    Some((parcel.tag, wire::PARCEL.decode(parcel.body)?));
+                    Some((envelope.tag, wire::ENVELOPE.decode(envelope.body)?));
             }
-            Kind::Reply | Kind::Welcome => self.take_answer(slot, link, parcel, now, out),
+            Kind::Reply | Kind::Welcome => self.take_answer(slot, link, envelope, now, out),
             Kind::Busy | Kind::Redirect => {
-                // Without a slot, the parcel has been answered meanwhile.
+                // Without a slot, the envelope has been answered meanwhile.
                 if let Some(slot) = slot {
-                    self.take_refusal(slot, link, parcel.kind, now, out);
+                    self.take_refusal(slot, link, envelope.kind, now, out);
                 }
             }
             kind => return Err(Violation::Unexpected(kind)),
@@ -256,20 +258,20 @@ impl Relay {
         self.wake_at = self.sweep_at.into_iter().fold(self.routes.deadline(now), Instant::min);
     }
 
-    fn note(&mut self, link: LinkId, route: Route, notice: Notice, now: Instant) {
+    fn note(&mut self, link: LinkId, route: Route, hint: RoutingHint, now: Instant) {
         let upstream = &self.routes.links[link];
-        if upstream.role == Role::Gateway && notice.serves && !upstream.offer(route).serves {
+        if upstream.role == Role::Gateway && hint.serves && !upstream.offer(route).serves {
             self.patient_until = now + GRACE;
         }
-        self.routes.note(link, route, notice, now);
+        self.routes.note(link, route, hint, now);
     }
 
-    fn admit(&mut self, client: ClientId, parcel: Parcel, now: Instant, out: &mut impl Links) {
-        let account = if self.routes.knows(parcel.route) { parcel.route } else { NO_CELL };
-        match self.table.insert(client, parcel, account, now) {
+    fn admit(&mut self, client: ClientId, envelope: Envelope, now: Instant, out: &mut impl Links) {
+        let account = if self.routes.knows(envelope.route) { envelope.route } else { NO_CELL };
+        match self.table.insert(client, envelope, account, now) {
             Ok(slot) => {
                 self.dispatch(slot, None, now, out);
-                if parcel.kind == Kind::Request {
+                if envelope.kind == Kind::Request {
                     self.try_ejected(slot, now, out);
                 }
                 self.sweep_by(now + SWEEP_EVERY);
@@ -277,12 +279,12 @@ impl Relay {
             Err(Refusal::Duplicate) => {}
             Err(Refusal::NoRoom) => {
                 self.counts.shed += 1;
-                out.send_down(client, Parcel { kind: Kind::Busy, body: &[], ..parcel });
+                out.send_down(client, Envelope { kind: Kind::Busy, body: &[], ..envelope });
             }
         }
     }
 
-    /// Sends a parcel on its way, if there is one. Otherwise it stays where it is.
+    /// Sends an envelope on its way, if there is one. Otherwise it stays where it is.
     fn dispatch(
         &mut self,
         slot: usize,
@@ -299,7 +301,7 @@ impl Relay {
         self.send(slot, link, route, now, out);
     }
 
-    /// Makes `link` the one that owes the answer to a parcel that none owes.
+    /// Makes `link` the one that owes the answer to an envelope that none owes.
     fn send(
         &mut self,
         slot: usize,
@@ -318,7 +320,7 @@ impl Relay {
             let late = now + path.patience(now);
             self.hedge_at = Some(self.hedge_at.map_or(late, |at| at.min(late)));
         }
-        out.send_up(link, Parcel { kind: entry.kind, route, tag, body: &entry.body });
+        out.send_up(link, Envelope { kind: entry.kind, route, tag, body: &entry.body });
     }
 
     /// Without a `slot`, another link has answered first.
@@ -326,22 +328,22 @@ impl Relay {
         &mut self,
         slot: Option<usize>,
         from: LinkId,
-        parcel: Parcel,
+        envelope: Envelope,
         now: Instant,
         out: &mut impl Links,
     ) {
         self.routes.links[from].served();
-        if let Some(path) = self.routes.path(parcel.route, from) {
+        if let Some(path) = self.routes.path(envelope.route, from) {
             path.hedged_at = None;
-            path.end_trial(parcel.tag, now);
+            path.end_trial(envelope.tag, now);
         }
         let Some(slot) = slot else { return };
-        if parcel.kind == Kind::Reply {
+        if envelope.kind == Kind::Reply {
             self.judge(slot, from, now, out);
             self.send_timing(slot, from, now, out);
         }
         self.counts.answered += 1;
-        self.answer(slot, parcel.kind, parcel.body, out);
+        self.answer(slot, envelope.kind, envelope.body, out);
     }
 
     /// Takes a "busy" or a redirect.
@@ -371,7 +373,7 @@ impl Relay {
         if is_prompt && self.routes.has_other_than(from, kind, route) {
             self.dispatch(slot, Some(from), now, out);
         } else {
-            // Some notice is out of date, and an echo would only spin.
+            // Some hint is out of date, and an echo would only spin.
             self.sweep_by(now + GRACE);
         }
         if let Some(path) = self.routes.path(route, from) {
@@ -379,7 +381,7 @@ impl Relay {
         }
     }
 
-    /// `link` will not answer the parcel. Returns whether it was the one that owed the answer.
+    /// `link` will not answer the envelope. Returns whether it was the one that owed the answer.
     fn withdraw(&mut self, slot: usize, link: LinkId) -> bool {
         let entry = self.table.entry(slot);
         entry.earlier.retain(|attempt| attempt.link != link);
@@ -400,7 +402,7 @@ impl Relay {
 
     fn answer(&mut self, slot: usize, kind: Kind, body: &[u8], out: &mut impl Links) {
         let Entry { client, route, client_tag: tag, .. } = self.remove(slot);
-        out.send_down(client, Parcel { kind, route, tag, body });
+        out.send_down(client, Envelope { kind, route, tag, body });
     }
 
     /// The program backs off, not the relay: only it can merge its next writes into one advance.
@@ -414,7 +416,7 @@ impl Relay {
         self.wake_at = self.wake_at.min(at);
     }
 
-    /// Moves on every parcel that is too old, on no link, on the wrong link, or overdue.
+    /// Moves on every envelope that is too old, on no link, on the wrong link, or overdue.
     fn sweep(&mut self, now: Instant, out: &mut impl Links) {
         for slot in self.table.select(|entry| entry.arrived + LIFETIME <= now) {
             self.shed(slot, out);

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 /// With fewer answers owed, nothing waits.
 const BUSY: u32 = 16;
-/// So a parcel waits for at most about this fraction of a round trip.
+/// So an envelope waits for at most about this fraction of a round trip.
 const PACKETS_IN_FLIGHT: u32 = 4;
 /// The longest wait while the far end keeps up. Mere distance is no reason for fuller packets.
 const USUAL_WAIT: Duration = Duration::from_micros(800);
@@ -18,7 +18,7 @@ const LONGEST_WAIT: Duration = Duration::from_millis(10);
 /// How busy a link and those that share its load are.
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Load {
-    /// Their unanswered parcels, the gathered ones too.
+    /// Their unanswered envelopes, the gathered ones too.
     pub owed: u32,
     /// How much longer answers take than they did at best.
     pub queueing: Duration,
@@ -63,7 +63,7 @@ impl Pace {
 mod tests {
     use super::*;
 
-    /// How many packets carry 10,000 parcels, if `owed` are unanswered throughout.
+    /// How many packets carry 10,000 envelopes, if `owed` are unanswered throughout.
     fn packets(owed: u32) -> usize {
         let (mut pace, now) = (Pace::default(), Instant::now());
         let sends = |_: &u32| {
@@ -79,7 +79,7 @@ mod tests {
     }
 
     #[test]
-    fn a_lone_parcel_behind_a_backlog_still_leaves() {
+    fn a_lone_envelope_behind_a_backlog_still_leaves() {
         for (queueing, wait) in [(Duration::ZERO, USUAL_WAIT), (Duration::MAX, LONGEST_WAIT)] {
             let (mut pace, now, load) =
                 (Pace::default(), Instant::now(), Load { owed: 1000, queueing });

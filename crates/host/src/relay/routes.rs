@@ -7,10 +7,10 @@ use super::path::Path;
 use super::upstream::{Due, Role, Upstream};
 use super::{LinkId, Links};
 use std::time::Instant;
+use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
-use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
 
-/// Stands in a probe or notice that concerns no cell in particular.
+/// Stands in a probe or hint that concerns no cell in particular.
 pub(super) const NO_CELL: Route = Route([0; 8]);
 const MAX_CELLS: usize = 256;
 
@@ -25,7 +25,7 @@ pub(super) struct Routes {
     /// The cells in the settings that no node has named yet.
     unnamed: Vec<usize>,
     holding: Holding,
-    next_greeter: usize,
+    next_responder: usize,
     changed: bool,
 }
 
@@ -41,7 +41,7 @@ impl Routes {
             probe_route: NO_CELL,
             unnamed: roles.iter().filter_map(cell_of).collect(),
             holding: Holding::new(seed, now),
-            next_greeter: seed as usize,
+            next_responder: seed as usize,
             changed: true,
         }
     }
@@ -50,8 +50,8 @@ impl Routes {
         self.cell(route).is_some()
     }
 
-    pub fn notices(&self) -> impl Iterator<Item = (Route, Notice)> {
-        self.cells.iter().map(|cell| (cell.route, cell.notice))
+    pub fn hints(&self) -> impl Iterator<Item = (Route, RoutingHint)> {
+        self.cells.iter().map(|cell| (cell.route, cell.hint))
     }
 
     fn cell(&self, route: Route) -> Option<&Cell> {
@@ -66,7 +66,7 @@ impl Routes {
         self.cell_mut(route)?.path(link)
     }
 
-    /// Where to send a parcel, and under which route. `failed` has had it before, in vain.
+    /// Where to send an envelope, and under which route. `failed` has had it before, in vain.
     pub fn choose(
         &mut self,
         kind: Kind,
@@ -76,7 +76,7 @@ impl Routes {
     ) -> Option<(LinkId, Route)> {
         let link = match (kind, self.cell(route)) {
             (Kind::Hello, None) => return self.witness(route),
-            (Kind::Hello, Some(_)) => self.greeter(route, failed, now),
+            (Kind::Hello, Some(_)) => self.responder(route, failed, now),
             (_, cell) => {
                 let other = cell?.server(&self.links, now, |path| Some(path.link) != failed);
                 other.or(failed.filter(|&link| self.suits(link, kind, route)))
@@ -85,12 +85,12 @@ impl Routes {
         Some((link?, route))
     }
 
-    /// Whether a parcel that `link` holds is in good hands.
+    /// Whether an envelope that `link` holds is in good hands.
     pub fn suits(&self, link: LinkId, kind: Kind, route: Route) -> bool {
         let upstream = &self.links[link];
         match (kind, self.cell(route)) {
             (Kind::Hello, None) => upstream.is_responsive(),
-            (Kind::Hello, Some(_)) => upstream.offer(route).greets,
+            (Kind::Hello, Some(_)) => upstream.offer(route).answers_hellos,
             (_, cell) => cell.is_some_and(|cell| cell.is_served_by(upstream)),
         }
     }
@@ -112,19 +112,19 @@ impl Routes {
     }
 
     /// Handshakes are costly, so all the nodes take turns, near or far.
-    fn greeter(&mut self, route: Route, failed: Option<LinkId>, now: Instant) -> Option<LinkId> {
-        self.next_greeter = self.next_greeter.wrapping_add(1);
-        let greets = |id: LinkId| self.links[id].offer(route).greets;
-        let is_candidate = |path: &Path| failed != Some(path.link) && greets(path.link);
+    fn responder(&mut self, route: Route, failed: Option<LinkId>, now: Instant) -> Option<LinkId> {
+        self.next_responder = self.next_responder.wrapping_add(1);
+        let answers_hellos = |id: LinkId| self.links[id].offer(route).answers_hellos;
+        let is_candidate = |path: &Path| failed != Some(path.link) && answers_hellos(path.link);
         let cell = self.cell(route)?;
         let nodes = cell.paths.iter().filter(|path| {
             self.links[path.link].role != Role::Gateway && !path.is_ejected() && is_candidate(path)
         });
-        match self.next_greeter.checked_rem(nodes.clone().count()) {
+        match self.next_responder.checked_rem(nodes.clone().count()) {
             Some(turn) => nodes.clone().nth(turn).map(|path| path.link),
             None => cell
                 .best(&self.links, now, is_candidate, |_| ())
-                .or(failed.filter(|&id| greets(id))),
+                .or(failed.filter(|&id| answers_hellos(id))),
         }
     }
 
@@ -135,12 +135,14 @@ impl Routes {
         if !self.unnamed.is_empty() {
             return None;
         }
-        let greeted = |link: &Upstream| link.offers().iter().find(|it| it.1.greets).map(|it| it.0);
+        let handshake_done =
+            |link: &Upstream| link.offers().iter().find(|it| it.1.answers_hellos).map(|it| it.0);
         if self.links.iter().any(|link| link.role == Role::Gateway) {
-            let asked = |link: &Upstream| link.role == Role::Gateway && greeted(link).is_some();
+            let asked =
+                |link: &Upstream| link.role == Role::Gateway && handshake_done(link).is_some();
             return Some((self.links.iter().position(asked)?, route));
         }
-        self.links.iter().enumerate().find_map(|(id, link)| Some((id, greeted(link)?)))
+        self.links.iter().enumerate().find_map(|(id, link)| Some((id, handshake_done(link)?)))
     }
 
     pub fn heard(&mut self, link: LinkId, now: Instant) {
@@ -152,12 +154,12 @@ impl Routes {
         }
     }
 
-    pub fn note(&mut self, link: LinkId, route: Route, notice: Notice, now: Instant) {
+    pub fn note(&mut self, link: LinkId, route: Route, hint: RoutingHint, now: Instant) {
         if !self.knows(route) {
             if route == NO_CELL || self.cells.len() == MAX_CELLS {
                 return;
             }
-            self.cells.push(Cell::new(route, self.next_greeter % self.links.len(), now));
+            self.cells.push(Cell::new(route, self.next_responder % self.links.len(), now));
         }
         let role = self.links[link].role;
         if let Some(cell) = self.cell_mut(route)
@@ -166,7 +168,7 @@ impl Routes {
             cell.paths.push(Path::new(link, role));
         }
         self.unnamed.retain(|&cell| role != Role::Node { cell });
-        self.changed |= self.links[link].note(route, notice, now);
+        self.changed |= self.links[link].note(route, hint, now);
     }
 
     pub fn lost(&mut self, link: LinkId, now: Instant) {
@@ -222,19 +224,19 @@ impl Routes {
         }
     }
 
-    /// If anything has changed, works out each cell's notice anew and tells the clients of any news.
+    /// If anything has changed, works out each cell's hint anew and tells the clients of any news.
     pub fn settle(&mut self, now: Instant, out: &mut impl Links) -> bool {
         if !std::mem::take(&mut self.changed) {
             return false;
         }
         for at in 0..self.cells.len() {
             let cell = &mut self.cells[at];
-            let notice = cell.best_offer(&self.links);
-            let old = std::mem::replace(&mut cell.notice, notice);
-            if old != notice {
-                out.announce(cell.route, notice);
+            let hint = cell.best_offer(&self.links);
+            let old = std::mem::replace(&mut cell.hint, hint);
+            if old != hint {
+                out.announce(cell.route, hint);
             }
-            if old.serves && !notice.serves {
+            if old.serves && !hint.serves {
                 self.ask_around(now, out);
             }
         }
@@ -270,5 +272,5 @@ fn dial(id: LinkId, link: &mut Upstream, route: Route, now: Instant, out: &mut i
 
 fn probe(id: LinkId, link: &mut Upstream, route: Route, now: Instant, out: &mut impl Links) {
     let tag = link.probed(now);
-    out.send_up(id, Parcel { kind: Kind::Probe, route, tag, body: &[] });
+    out.send_up(id, Envelope { kind: Kind::Probe, route, tag, body: &[] });
 }

@@ -1,15 +1,15 @@
-//! The parcels that have not been answered yet, and each client's share of the room for them.
+//! The envelopes that have not been answered yet, and each client's share of the room for them.
 
 use super::{ClientId, LinkId};
 use foldhash::{HashMap, quality::FixedState};
 use slab::Slab;
 use std::hash::BuildHasher;
 use std::time::Instant;
+use tallyguard_protocol::envelope::{Envelope, Kind};
 use tallyguard_protocol::frame::MAX_FRAME;
 use tallyguard_protocol::ids::Route;
-use tallyguard_protocol::parcel::{Kind, Parcel};
 
-/// Room for one cell's parcels, in requests. Cells do not share it, so that one cell's failure
+/// Room for one cell's envelopes, in requests. Cells do not share it, so that one cell's failure
 /// leaves the others untouched.
 pub const CELL_ROOM: usize = 1 << 17;
 /// The most of that room that one client may take.
@@ -19,7 +19,7 @@ const SLOTS_KEPT: usize = 64;
 /// A request is with at most this many links at once, so two may fail together.
 const MOST_ATTEMPTS: usize = 3;
 
-/// One sending of a parcel.
+/// One sending of an envelope.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) struct Attempt {
     pub link: LinkId,
@@ -63,7 +63,7 @@ impl Entry {
 }
 
 pub(super) enum Refusal {
-    /// The client has resent a parcel that is still here.
+    /// The client has resent an envelope that is still here.
     Duplicate,
     NoRoom,
 }
@@ -118,11 +118,11 @@ impl Table {
         self.entries.len()
     }
 
-    /// Stores a parcel, charged to the cell `account`, and returns its slot.
+    /// Stores an envelope, charged to the cell `account`, and returns its slot.
     pub fn insert(
         &mut self,
         id: ClientId,
-        parcel: Parcel,
+        envelope: Envelope,
         account: Route,
         now: Instant,
     ) -> Result<usize, Refusal> {
@@ -130,7 +130,7 @@ impl Table {
             self.clients.resize_with(id + 1, Client::default);
         }
         let client = &mut self.clients[id];
-        let Parcel { kind, route, tag, body } = parcel;
+        let Envelope { kind, route, tag, body } = envelope;
         let fingerprint = self.hasher.hash_one((kind as u8, route, tag, body));
         if client.slots.contains_key(&fingerprint) {
             return Err(Refusal::Duplicate);
@@ -181,7 +181,7 @@ impl Table {
         &mut self.entries[slot]
     }
 
-    /// The tag under which the parcel in `slot` travels upstream.
+    /// The tag under which the envelope in `slot` travels upstream.
     pub fn tag(&self, slot: usize) -> u64 {
         u64::from(self.entries[slot].serial) << 32 | slot as u64
     }

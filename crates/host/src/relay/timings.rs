@@ -3,7 +3,7 @@
 use super::routes::NO_CELL;
 use super::{ClientId, LinkId, Links, Relay};
 use std::time::Instant;
-use tallyguard_protocol::parcel::{Kind, Parcel};
+use tallyguard_protocol::envelope::{Envelope, Kind};
 use tallyguard_protocol::timing::{RelayTiming, TIMINGS_WANTED};
 use tallyguard_protocol::wire;
 
@@ -39,7 +39,7 @@ impl Relay {
             total: (now - entry.arrived).into(),
             before_sending: attempt.map(|it| it.sent - entry.arrived).unwrap_or_default().into(),
         });
-        let (route, tag, body) = (entry.route, entry.client_tag, &wire::PARCEL.encode(&timing));
-        out.send_down(entry.client, Parcel { kind: Kind::Timing, route, tag, body });
+        let (route, tag, body) = (entry.route, entry.client_tag, &wire::ENVELOPE.encode(&timing));
+        out.send_down(entry.client, Envelope { kind: Kind::Timing, route, tag, body });
     }
 }

@@ -3,8 +3,8 @@
 use super::distance::Distance;
 use super::pace::Pace;
 use std::time::{Duration, Instant};
+use tallyguard_protocol::envelope::RoutingHint;
 use tallyguard_protocol::ids::Route;
-use tallyguard_protocol::parcel::Notice;
 use tallyguard_protocol::timing::Timing;
 
 /// A link that owes answers is probed after this much quiet.
@@ -17,7 +17,7 @@ const SILENT_AFTER: Duration = Duration::from_millis(100);
 const LONGEST_SILENCE: Duration = Duration::from_secs(1);
 const SLOWNESS_KEPT_FOR: Duration = Duration::from_secs(5);
 const HANG_UP_AFTER: Duration = Duration::from_secs(3);
-/// A gateway that answers probes but no parcel for this long is a last resort until it does.
+/// A gateway that answers probes but no envelope for this long is a last resort until it does.
 const USELESS_AFTER: Duration = Duration::from_millis(400);
 const SHUN_FOR: Duration = Duration::from_secs(10);
 /// A gateway that has not reached a cell for longer than an election may be the one that is cut off.
@@ -55,14 +55,14 @@ pub(super) enum Due {
 #[derive(Debug)]
 pub(super) struct Upstream {
     pub role: Role,
-    /// How many parcels of the table were last sent here.
+    /// How many envelopes of the table were last sent here.
     pub owed: u32,
     pub distance: Distance,
     pub pace: Pace,
     /// The last that it sent, with the tag of the reply that it is for.
     pub timing: Option<(u64, Timing)>,
     state: State,
-    notices: Vec<(Route, Notice)>,
+    hints: Vec<(Route, RoutingHint)>,
     /// Dials that have failed since it last spoke.
     failures: u32,
     /// The longest that it has lately taken to speak after a probe, and when that was.
@@ -81,7 +81,7 @@ impl Upstream {
             pace: Pace::default(),
             timing: None,
             state: State::Unused,
-            notices: Vec::new(),
+            hints: Vec::new(),
             failures: 0,
             slowness: None,
             astray_since: None,
@@ -109,23 +109,23 @@ impl Upstream {
     }
 
     /// What it can do now, for each cell.
-    pub fn offers(&self) -> &[(Route, Notice)] {
-        if self.is_responsive() { &self.notices } else { &[] }
+    pub fn offers(&self) -> &[(Route, RoutingHint)] {
+        if self.is_responsive() { &self.hints } else { &[] }
     }
 
-    pub fn offer(&self, route: Route) -> Notice {
+    pub fn offer(&self, route: Route) -> RoutingHint {
         let found = self.offers().iter().find(|(offered, _)| *offered == route);
-        found.map_or_else(Notice::default, |&(_, notice)| notice)
+        found.map_or_else(RoutingHint::default, |&(_, hint)| hint)
     }
 
-    /// Returns whether the notice is news.
-    pub fn note(&mut self, route: Route, notice: Notice, now: Instant) -> bool {
-        if self.notices.contains(&(route, notice)) {
+    /// Returns whether the hint is news.
+    pub fn note(&mut self, route: Route, hint: RoutingHint, now: Instant) -> bool {
+        if self.hints.contains(&(route, hint)) {
             return false;
         }
-        self.notices.retain(|(known, _)| *known != route);
-        self.notices.push((route, notice));
-        let astray = self.notices.iter().any(|(_, notice)| !notice.serves);
+        self.hints.retain(|(known, _)| *known != route);
+        self.hints.push((route, hint));
+        let astray = self.hints.iter().any(|(_, hint)| !hint.serves);
         self.astray_since = self.astray_since.or(Some(now)).filter(|_| astray);
         true
     }

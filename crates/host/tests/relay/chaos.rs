@@ -1,12 +1,13 @@
-//! Whatever the upstreams do, each parcel gets exactly one response, its own, and the table drains.
+//! Whatever the upstreams do, each envelope gets exactly one response, its own, and the table
+//! drains.
 
 use crate::rig::Rig;
 use crate::{FOLLOWS, NORTH, SOUTH, leads, seeded};
 use proptest::prelude::*;
 use std::collections::BTreeMap;
 use tallyguard_host::relay::{ClientId, LinkId, Role};
+use tallyguard_protocol::envelope::{Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
-use tallyguard_protocol::parcel::{Kind, Notice};
 
 const LINKS: usize = 4;
 const CLIENTS: usize = 3;
@@ -18,7 +19,7 @@ enum Step {
     Serve(LinkId),
     Refuse(LinkId, Kind),
     Lose(LinkId),
-    TurnInto(LinkId, Notice),
+    TurnInto(LinkId, RoutingHint),
     Freeze(LinkId, bool),
     Kill(LinkId, bool),
     Wait(u64),
@@ -28,14 +29,14 @@ fn step() -> impl Strategy<Value = Step> {
     let kind = prop_oneof![3 => Just(Kind::Request), 1 => Just(Kind::Hello)];
     let route = prop_oneof![Just(NORTH), Just(SOUTH)];
     let refusal = prop_oneof![Just(Kind::Busy), Just(Kind::Redirect)];
-    let notice = prop_oneof![Just(Notice::default()), Just(FOLLOWS), (0..4u64).prop_map(leads)];
+    let hint = prop_oneof![Just(RoutingHint::default()), Just(FOLLOWS), (0..4u64).prop_map(leads)];
     prop_oneof![
         8 => (0..CLIENTS, kind, route).prop_map(|(id, kind, route)| Step::Send(id, kind, route)),
         1 => (0..CLIENTS).prop_map(Step::Leave),
         3 => (0..LINKS).prop_map(Step::Serve),
         2 => (0..LINKS, refusal).prop_map(|(link, kind)| Step::Refuse(link, kind)),
         1 => (0..LINKS).prop_map(Step::Lose),
-        3 => (0..LINKS, notice).prop_map(|(link, notice)| Step::TurnInto(link, notice)),
+        3 => (0..LINKS, hint).prop_map(|(link, hint)| Step::TurnInto(link, hint)),
         1 => (0..LINKS, any::<bool>()).prop_map(|(link, on)| Step::Freeze(link, on)),
         1 => (0..LINKS, any::<bool>()).prop_map(|(link, on)| Step::Kill(link, on)),
         4 => prop_oneof![0..20u64, 0..300u64].prop_map(Step::Wait),
@@ -87,8 +88,8 @@ impl Run {
             Step::Serve(link) => self.serve(link),
             Step::Refuse(link, kind) => rig.respond(link, |_| kind),
             Step::Lose(link) => rig.far(link).inbox.clear(),
-            Step::TurnInto(link, notice) => {
-                self.routes[link].iter().for_each(|&route| rig.turn_into(link, route, notice));
+            Step::TurnInto(link, hint) => {
+                self.routes[link].iter().for_each(|&route| rig.turn_into(link, route, hint));
             }
             Step::Freeze(link, on) => rig.far(link).frozen = on,
             Step::Kill(link, on) => rig.far(link).dead = on,
@@ -98,12 +99,12 @@ impl Run {
     }
 
     fn serve(&mut self, link: LinkId) {
-        let notices = self.rig.far(link).notices.clone();
+        let hints = self.rig.far(link).hints.clone();
         self.rig.respond(link, |held| {
-            let (_, notice) = notices.iter().find(|it| it.0 == held.route).expect("the right cell");
+            let (_, hint) = hints.iter().find(|it| it.0 == held.route).expect("the right cell");
             match held.kind {
-                Kind::Hello if notice.greets => Kind::Welcome,
-                Kind::Request if notice.serves => Kind::Reply,
+                Kind::Hello if hint.answers_hellos => Kind::Welcome,
+                Kind::Request if hint.serves => Kind::Reply,
                 _ => Kind::Redirect,
             }
         });
@@ -133,7 +134,7 @@ proptest! {
     #![proptest_config(seeded(1000))]
 
     #[test]
-    fn every_parcel_is_answered_once_and_the_relay_heals(
+    fn every_envelope_is_answered_once_and_the_relay_heals(
         through_gateways: bool,
         steps in prop::collection::vec(step(), 0..150),
     ) {

@@ -7,15 +7,15 @@ mod rig;
 mod rules;
 mod sockets;
 
+use tallyguard_protocol::envelope::RoutingHint;
 use tallyguard_protocol::ids::Route;
-use tallyguard_protocol::parcel::Notice;
 
 const NORTH: Route = Route([1; 8]);
 const SOUTH: Route = Route([2; 8]);
-const FOLLOWS: Notice = Notice { greets: true, serves: false, term: 1 };
+const FOLLOWS: RoutingHint = RoutingHint { answers_hellos: true, serves: false, term: 1 };
 
-const fn leads(term: u64) -> Notice {
-    Notice { greets: true, serves: true, term }
+const fn leads(term: u64) -> RoutingHint {
+    RoutingHint { answers_hellos: true, serves: true, term }
 }
 
 fn seeded(cases: u32) -> proptest::test_runner::Config {

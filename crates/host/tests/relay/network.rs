@@ -4,8 +4,8 @@ use crate::{NORTH, leads};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use tallyguard_host::relay::{ClientId, LinkId, Links, Relay, Role};
+use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
-use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
 use tallyguard_protocol::wire;
 
 const STEP: Duration = Duration::from_micros(100);
@@ -57,19 +57,19 @@ impl Links for Ends {
         upstream.responses.clear();
     }
 
-    fn send_up(&mut self, link: LinkId, parcel: Parcel) {
-        assert!(self.upstreams[link].linked, "{parcel:?} was sent on closed link {link}");
-        self.upstreams[link].gathered.push((parcel.kind, parcel.tag, parcel.body == BOOT));
+    fn send_up(&mut self, link: LinkId, envelope: Envelope) {
+        assert!(self.upstreams[link].linked, "{envelope:?} was sent on closed link {link}");
+        self.upstreams[link].gathered.push((envelope.kind, envelope.tag, envelope.body == BOOT));
     }
 
-    fn send_down(&mut self, _: ClientId, parcel: Parcel) {
-        match (self.writes.remove(&parcel.tag), parcel.kind) {
+    fn send_down(&mut self, _: ClientId, envelope: Envelope) {
+        match (self.writes.remove(&envelope.tag), envelope.kind) {
             (Some(sent), Kind::Reply) => self.waits.push(self.elapsed - sent),
             (_, kind) => self.shed += u64::from(kind == Kind::Busy),
         }
     }
 
-    fn announce(&mut self, _: Route, _: Notice) {}
+    fn announce(&mut self, _: Route, _: RoutingHint) {}
 }
 
 pub struct Network {
@@ -142,8 +142,8 @@ impl Network {
     fn send(&mut self, body: &[u8]) {
         let (tag, now) = (self.next_tag, self.now());
         self.next_tag += 1;
-        let parcel = Parcel { kind: Kind::Request, route: NORTH, tag, body };
-        self.relay.client_sent((tag % CLIENTS) as usize, parcel, now, &mut self.ends).unwrap();
+        let envelope = Envelope { kind: Kind::Request, route: NORTH, tag, body };
+        self.relay.client_sent((tag % CLIENTS) as usize, envelope, now, &mut self.ends).unwrap();
     }
 
     fn receive(&mut self, link: LinkId) {
@@ -152,8 +152,9 @@ impl Network {
             && first.key().0 <= self.ends.elapsed
         {
             let ((_, tag), kind) = first.remove_entry();
-            let parcel = Parcel { kind, route: NORTH, tag, body: &wire::PARCEL.encode(&leads(0)) };
-            self.relay.upstream_sent(link, parcel, self.now(), &mut self.ends).unwrap();
+            let envelope =
+                Envelope { kind, route: NORTH, tag, body: &wire::ENVELOPE.encode(&leads(0)) };
+            self.relay.upstream_sent(link, envelope, self.now(), &mut self.ends).unwrap();
         }
     }
 
@@ -167,7 +168,7 @@ impl Network {
         let jitter = upstream.service * (upstream.packets * 37 % 26) as u32 / 100;
         for (kind, tag, is_boot) in upstream.gathered.drain(..) {
             if kind == Kind::Probe {
-                upstream.responses.insert((elapsed + upstream.round_trip, tag), Kind::Notice);
+                upstream.responses.insert((elapsed + upstream.round_trip, tag), Kind::RoutingHint);
                 continue;
             }
             upstream.requests += 1;

@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 use tallyguard_host::relay::{ClientId, LinkId, Links, Relay, Role};
+use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
-use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
 use tallyguard_protocol::wire;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -15,19 +15,19 @@ pub struct Owned {
 }
 
 impl Owned {
-    pub fn new(Parcel { kind, route, tag, body }: Parcel) -> Self {
+    pub fn new(Envelope { kind, route, tag, body }: Envelope) -> Self {
         Self { kind, route, tag, body: body.to_vec() }
     }
 
-    pub fn parcel(&self) -> Parcel<'_> {
-        Parcel { kind: self.kind, route: self.route, tag: self.tag, body: &self.body }
+    pub fn envelope(&self) -> Envelope<'_> {
+        Envelope { kind: self.kind, route: self.route, tag: self.tag, body: &self.body }
     }
 }
 
 /// The far end of an upstream link. It answers probes by itself, unless it is frozen.
 #[derive(Default)]
 pub struct Far {
-    pub notices: Vec<(Route, Notice)>,
+    pub hints: Vec<(Route, RoutingHint)>,
     pub frozen: bool,
     pub dead: bool,
     pub linked: bool,
@@ -41,7 +41,7 @@ pub struct Far {
 pub struct World {
     pub far: Vec<Far>,
     pub delivered: Vec<(ClientId, Owned)>,
-    pub announced: Vec<(Route, Notice)>,
+    pub announced: Vec<(Route, RoutingHint)>,
 }
 
 impl Links for World {
@@ -56,21 +56,21 @@ impl Links for World {
         self.far[link].inbox.clear();
     }
 
-    fn send_up(&mut self, link: LinkId, parcel: Parcel) {
+    fn send_up(&mut self, link: LinkId, envelope: Envelope) {
         let far = &mut self.far[link];
-        assert!(far.linked, "{parcel:?} was sent on closed link {link}");
-        match parcel.kind {
+        assert!(far.linked, "{envelope:?} was sent on closed link {link}");
+        match envelope.kind {
             Kind::Probe => far.probed = true,
-            _ => far.inbox.push(Owned::new(parcel)),
+            _ => far.inbox.push(Owned::new(envelope)),
         }
     }
 
-    fn send_down(&mut self, client: ClientId, parcel: Parcel) {
-        self.delivered.push((client, Owned::new(parcel)));
+    fn send_down(&mut self, client: ClientId, envelope: Envelope) {
+        self.delivered.push((client, Owned::new(envelope)));
     }
 
-    fn announce(&mut self, route: Route, notice: Notice) {
-        self.announced.push((route, notice));
+    fn announce(&mut self, route: Route, hint: RoutingHint) {
+        self.announced.push((route, hint));
     }
 }
 
@@ -81,15 +81,15 @@ pub struct Rig {
 }
 
 impl Rig {
-    /// Each upstream with the notices that it starts with. The relay has not linked yet.
-    pub fn unlinked(upstreams: &[(Role, &[(Route, Notice)])]) -> Self {
+    /// Each upstream with the hints that it starts with. The relay has not linked yet.
+    pub fn unlinked(upstreams: &[(Role, &[(Route, RoutingHint)])]) -> Self {
         let roles: Vec<Role> = upstreams.iter().map(|it| it.0).collect();
-        let far = upstreams.iter().map(|it| Far { notices: it.1.to_vec(), ..Far::default() });
+        let far = upstreams.iter().map(|it| Far { hints: it.1.to_vec(), ..Far::default() });
         let (now, world) = (Instant::now(), World { far: far.collect(), ..World::default() });
         Self { relay: Relay::new(&roles, 7, now), world, now }
     }
 
-    pub fn new(upstreams: &[(Role, &[(Route, Notice)])]) -> Self {
+    pub fn new(upstreams: &[(Role, &[(Route, RoutingHint)])]) -> Self {
         let mut rig = Self::unlinked(upstreams);
         rig.wait(200);
         rig
@@ -99,7 +99,7 @@ impl Rig {
         &mut self.world.far[link]
     }
 
-    /// How many parcels each upstream holds.
+    /// How many envelopes each upstream holds.
     pub fn held(&self) -> Vec<usize> {
         self.world.far.iter().map(|far| far.inbox.len()).collect()
     }
@@ -114,7 +114,7 @@ impl Rig {
                 if far.linked && far.dead {
                     self.reset(link);
                 } else if far.linked && !far.frozen && std::mem::take(&mut far.probed) {
-                    self.send_notices(link);
+                    self.send_hints(link);
                 }
             }
             self.relay.tick(self.now, &mut self.world);
@@ -127,10 +127,10 @@ impl Rig {
         self.now += Duration::from_millis(milliseconds);
     }
 
-    /// Sends a parcel whose body is its tag.
+    /// Sends an envelope whose body is its tag.
     pub fn send(&mut self, client: ClientId, kind: Kind, route: Route, tag: u64) {
-        let parcel = Parcel { kind, route, tag, body: &tag.to_le_bytes() };
-        self.relay.client_sent(client, parcel, self.now, &mut self.world).unwrap();
+        let envelope = Envelope { kind, route, tag, body: &tag.to_le_bytes() };
+        self.relay.client_sent(client, envelope, self.now, &mut self.world).unwrap();
     }
 
     pub fn reset(&mut self, link: LinkId) {
@@ -140,24 +140,24 @@ impl Rig {
         }
     }
 
-    pub fn turn_into(&mut self, link: LinkId, route: Route, notice: Notice) {
+    pub fn turn_into(&mut self, link: LinkId, route: Route, hint: RoutingHint) {
         let far = self.far(link);
-        far.notices.retain(|(other, _)| *other != route);
-        far.notices.push((route, notice));
+        far.hints.retain(|(other, _)| *other != route);
+        far.hints.push((route, hint));
         if far.linked && !far.frozen && !far.dead {
-            self.send_notices(link);
+            self.send_hints(link);
         }
     }
 
-    fn send_notices(&mut self, link: LinkId) {
-        for (route, notice) in self.far(link).notices.clone() {
-            let body = &wire::PARCEL.encode(&notice);
-            self.upstream_sends(link, Parcel { kind: Kind::Notice, route, tag: 0, body });
+    fn send_hints(&mut self, link: LinkId) {
+        for (route, hint) in self.far(link).hints.clone() {
+            let body = &wire::ENVELOPE.encode(&hint);
+            self.upstream_sends(link, Envelope { kind: Kind::RoutingHint, route, tag: 0, body });
         }
     }
 
-    pub fn upstream_sends(&mut self, link: LinkId, parcel: Parcel) {
-        self.relay.upstream_sent(link, parcel, self.now, &mut self.world).unwrap();
+    pub fn upstream_sends(&mut self, link: LinkId, envelope: Envelope) {
+        self.relay.upstream_sent(link, envelope, self.now, &mut self.world).unwrap();
     }
 
     /// The upstream responds to all that it holds. Replies and welcomes echo the body.
@@ -165,7 +165,7 @@ impl Rig {
         for held in std::mem::take(&mut self.far(link).inbox) {
             let kind = kind(&held);
             let body = if kind.max_body() == 0 { &[][..] } else { &held.body };
-            self.upstream_sends(link, Parcel { kind, body, ..held.parcel() });
+            self.upstream_sends(link, Envelope { kind, body, ..held.envelope() });
         }
     }
 

@@ -3,9 +3,9 @@
 use crate::rig::Rig;
 use crate::{FOLLOWS, NORTH, SOUTH, leads};
 use tallyguard_host::relay::{CELL_ROOM, CLIENT_ROOM, LIFETIME, Role};
+use tallyguard_protocol::envelope::Kind::{Busy, Hello, Redirect, Reply, Request, Welcome};
+use tallyguard_protocol::envelope::{Envelope, RoutingHint};
 use tallyguard_protocol::ids::Route;
-use tallyguard_protocol::parcel::Kind::{Busy, Hello, Redirect, Reply, Request, Welcome};
-use tallyguard_protocol::parcel::{Notice, Parcel};
 
 const NODE: Role = Role::Node { cell: 0 };
 const SOUTH_NODE: Role = Role::Node { cell: 1 };
@@ -45,7 +45,7 @@ fn clients_with_the_same_tag_each_get_their_own_reply_once() {
 
     rig.send(2, Request, NORTH, 6);
     rig.send(3, Request, NORTH, 7);
-    rig.upstream_sends(0, Parcel { kind: Reply, ..first.parcel() });
+    rig.upstream_sends(0, Envelope { kind: Reply, ..first.envelope() });
     assert_eq!(rig.delivered(), [], "a late duplicate must not answer its slot's next parcel");
 }
 
@@ -65,7 +65,7 @@ fn a_new_leader_gets_the_backlog_at_once_and_in_order() {
 }
 
 #[test]
-fn a_reset_link_gets_its_parcels_again() {
+fn a_reset_link_gets_its_envelopes_again() {
     let mut rig = cell();
     rig.send(0, Request, NORTH, 1);
     rig.reset(0);
@@ -111,7 +111,7 @@ fn busy_goes_to_the_client_and_so_does_old_age() {
 #[test]
 fn hellos_are_spread_and_leave_a_frozen_node() {
     let mut rig = cell();
-    rig.turn_into(0, NORTH, Notice::default());
+    rig.turn_into(0, NORTH, RoutingHint::default());
     (0..10).for_each(|tag| rig.send(0, Hello, NORTH, tag));
     assert_eq!(rig.held(), [0, 5, 5]);
     rig.far(1).frozen = true;
@@ -243,7 +243,7 @@ fn an_agent_leaves_gateways_that_answer_nothing_but_probes() {
 }
 
 #[test]
-fn a_short_outage_behind_the_gateways_doubles_no_parcel() {
+fn a_short_outage_behind_the_gateways_doubles_no_envelope() {
     let mut rig = gateways();
     rig.send(0, Request, NORTH, 1);
     (0..3).rev().for_each(|gateway| rig.turn_into(gateway, NORTH, FOLLOWS));

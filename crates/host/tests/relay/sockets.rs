@@ -9,7 +9,7 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
 use tallyguard_host::{Agents, RelaySettings, RunningRelay, Server, Upstreams};
-use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
+use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::wire;
 
 /// Only a hung test waits this long.
@@ -41,9 +41,9 @@ impl Link {
     fn receive(&mut self) -> Option<Owned> {
         loop {
             let mut rest = &self.unread[..];
-            if let Some(parcel) = Parcel::read(&mut rest).unwrap().map(Owned::new) {
+            if let Some(envelope) = Envelope::read(&mut rest).unwrap().map(Owned::new) {
                 self.unread = rest.to_vec();
-                return Some(parcel);
+                return Some(envelope);
             }
             let mut chunk = [0; 4096];
             match self.socket.read(&mut chunk) {
@@ -55,7 +55,7 @@ impl Link {
     }
 
     fn response(&mut self) -> Option<Owned> {
-        std::iter::from_fn(|| self.receive()).find(|parcel| parcel.kind != Kind::Notice)
+        std::iter::from_fn(|| self.receive()).find(|envelope| envelope.kind != Kind::RoutingHint)
     }
 
     fn assert_echoes(&mut self, tag: u64) {
@@ -67,7 +67,7 @@ impl Link {
 
 fn packed(kind: Kind, tag: u64, body: &[u8]) -> Vec<u8> {
     let mut bytes = Vec::new();
-    Parcel { kind, route: NORTH, tag, body }.write(&mut bytes);
+    Envelope { kind, route: NORTH, tag, body }.write(&mut bytes);
     bytes
 }
 
@@ -84,14 +84,14 @@ fn listen(serve: impl Fn(Link) + Clone + Send + 'static) -> String {
     address
 }
 
-fn node(notice: Notice) -> String {
+fn node(hint: RoutingHint) -> String {
     listen(move |mut link| {
         while let Some(Owned { kind, tag, body, .. }) = link.receive() {
             match kind {
-                Kind::Probe => link.send(Kind::Notice, 0, &wire::PARCEL.encode(&notice)),
+                Kind::Probe => link.send(Kind::RoutingHint, 0, &wire::ENVELOPE.encode(&hint)),
                 Kind::Hello => link.send(Kind::Welcome, tag, &body),
                 _ if body == FORGED => {}
-                _ if notice.serves => link.send(Kind::Reply, tag, &body),
+                _ if hint.serves => link.send(Kind::Reply, tag, &body),
                 _ => link.send(Kind::Redirect, tag, &[]),
             }
         }
@@ -127,7 +127,7 @@ fn a_program_is_answered_while_all_gateways_but_one_stop() {
 }
 
 #[test]
-fn a_node_may_have_a_name_and_a_parcel_may_come_in_pieces() {
+fn a_node_may_have_a_name_and_an_envelope_may_come_in_pieces() {
     let agent = gateway(&[node(leads(1)).replace("127.0.0.1", "localhost")]);
     let mut program = Link::to(&agent);
     let hello = vec![7; Kind::Hello.max_body()];
@@ -140,9 +140,9 @@ fn a_node_may_have_a_name_and_a_parcel_may_come_in_pieces() {
 #[test]
 fn a_node_that_talks_nonsense_is_dropped() {
     let babbler = listen(|mut link| {
-        link.send(Kind::Notice, 0, &wire::PARCEL.encode(&leads(9)));
+        link.send(Kind::RoutingHint, 0, &wire::ENVELOPE.encode(&leads(9)));
         link.receive();
-        link.send(Kind::Notice, 0, b"nonsense");
+        link.send(Kind::RoutingHint, 0, b"nonsense");
         while link.receive().is_some() {}
     });
     let agent = gateway(&[babbler, node(leads(1))]);
@@ -240,7 +240,7 @@ fn embedded_agents_answer_each_of_their_programs() {
         let agent = agents.add(&upstreams, seed);
         for program in 0..4 {
             let body = &[agent as u8, program as u8];
-            let request = Parcel { kind: Kind::Request, route: NORTH, tag: 0, body };
+            let request = Envelope { kind: Kind::Request, route: NORTH, tag: 0, body };
             agents.send(agent, program, request, Instant::now()).unwrap();
             waiting.insert((agent, program));
         }

@@ -14,7 +14,7 @@ use tallyguard_protocol::order::{Action, Receipt, SignedOrder};
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::signed::{Statement, Untrusted};
 use tallyguard_protocol::status::Condition;
-use tallyguard_protocol::transfer::{Consignment, FromCell};
+use tallyguard_protocol::transfer::{FromCell, MigrationBatch};
 
 /// A request for the leader's log.
 pub(crate) enum AdminProposal {
@@ -22,7 +22,7 @@ pub(crate) enum AdminProposal {
     Review { nonce: Hash },
     Activate(Box<SignedActivation>),
     Order(Box<SignedOrder>),
-    Import(Box<FromCell<Consignment>>),
+    Import(Box<FromCell<MigrationBatch>>),
 }
 
 impl<T> Member<T> {
@@ -64,7 +64,7 @@ impl<T> Member<T> {
             AdminProposal::Order(order) => self
                 .vet_order(&order, failure_detector)
                 .map(|(body, subject)| (body, PendingReply::OrderReceipt { subject })),
-            AdminProposal::Import(consignment) => match self.vet_import(&consignment) {
+            AdminProposal::Import(batch) => match self.vet_import(&batch) {
                 Ok(vetted) => Ok(receipt(vetted)),
                 Err(refusal) => return Some(AdminReply::Refused(refusal)),
             },
@@ -96,11 +96,11 @@ impl<T> Member<T> {
         failure_detector: &FailureDetector,
     ) -> Result<(Body, Hash), Untrusted> {
         let order = signed.verify(self.cell.authority())?;
-        if order.cell != self.cell.card().id() {
+        if order.cell != self.cell.certificate().id() {
             return Err(Untrusted::OtherCell("order"));
         }
         if let Some((_, to)) = order.action.as_move() {
-            self.cell.authority().verify(&to.card)?;
+            self.cell.authority().verify(&to.certificate)?;
         }
         let membership = &self.state().membership;
         let healthy = match order.action {
@@ -109,14 +109,14 @@ impl<T> Member<T> {
             }),
             _ => failure_detector.cell_is_healthy(membership),
         };
-        let given_to = self.cell.charter.card.clone();
+        let given_to = self.cell.charter.certificate.clone();
         let vetted = Vetted { signed: signed.clone(), given_to, healthy };
         Ok((Body::Order(Arc::new(vetted)), order.hash()))
     }
 
     /// The sender repeats what is refused, so a refusal from a state that lags does no harm.
-    fn vet_import(&self, signed: &FromCell<Consignment>) -> Result<(Body, Hash), String> {
-        let import = signed.verify_import(self.cell.authority(), self.cell.card());
+    fn vet_import(&self, signed: &FromCell<MigrationBatch>) -> Result<(Body, Hash), String> {
+        let import = signed.verify_import(self.cell.authority(), self.cell.certificate());
         let import = import.map_err(|bad| bad.to_string())?;
         match self.state_machine.certain_refusal(&import) {
             Some(refusal) => Err(refusal.to_string()),

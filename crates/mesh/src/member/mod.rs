@@ -17,13 +17,13 @@ use crate::reconciler::{Reconciler, Step};
 use crate::state::{Body, State, StateMachine};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
+use tallyguard_protocol::envelope::RoutingHint;
 use tallyguard_protocol::ids::{Hash, MemberId};
-use tallyguard_protocol::parcel::Notice;
 use tallyguard_protocol::planted::Bug;
 
 pub(crate) struct Member<T> {
     me: MemberId,
-    badge: Hash,
+    membership_proof: Hash,
     /// The index of its latest admission. An evicted learner may be admitted again.
     pub admitted: u64,
     pub cell: Cell,
@@ -52,7 +52,8 @@ pub(crate) struct Member<T> {
 }
 
 impl<T> Member<T> {
-    /// `state` is blank for everyone but a cell's keeper: the rest get theirs from the leader.
+    /// `state` is blank for everyone but a cell's bootstrap node: the rest get theirs from the
+    /// leader.
     pub fn new(
         me: MemberId,
         cell: Cell,
@@ -67,7 +68,7 @@ impl<T> Member<T> {
         }
         Self {
             me,
-            badge: cell.secret.badge(me),
+            membership_proof: cell.secret.membership_proof(me),
             admitted,
             cell,
             consensus,
@@ -94,14 +95,14 @@ impl<T> Member<T> {
         self.state_machine.state()
     }
 
-    pub fn notice(&self) -> Notice {
-        let term = Notice::term_of(self.cell.card().generation);
-        Notice { greets: self.announced && !self.halted, serves: self.serves, term }
+    pub fn hint(&self) -> RoutingHint {
+        let term = RoutingHint::term_of(self.cell.certificate().generation);
+        RoutingHint { answers_hellos: self.announced && !self.halted, serves: self.serves, term }
     }
 
     pub fn heartbeat(&self, now: Duration) -> Heartbeat {
         Heartbeat {
-            badge: Some(self.badge),
+            membership_proof: Some(self.membership_proof),
             admitted: self.admitted,
             leader: self.consensus.leader(),
             applied: self.state().index,
@@ -112,7 +113,7 @@ impl<T> Member<T> {
         }
     }
 
-    /// Checks the sender's badge, and tells it if it has been admitted or replaced.
+    /// Checks the sender's membership proof, and tells it if it has been admitted or replaced.
     pub fn hear_heartbeat(
         &mut self,
         from: MemberId,
@@ -120,7 +121,9 @@ impl<T> Member<T> {
         failure_detector: &mut FailureDetector,
     ) -> Option<Message> {
         let contact = failure_detector.hear(from, heartbeat)?;
-        if !contact.is_insider && heartbeat.badge == Some(self.cell.secret.badge(from)) {
+        if !contact.is_insider
+            && heartbeat.membership_proof == Some(self.cell.secret.membership_proof(from))
+        {
             contact.is_insider = true;
             self.consensus.met_member();
             self.coordinator.resend_now();
@@ -130,8 +133,10 @@ impl<T> Member<T> {
         }
         let state = self.state_machine.state();
         match state.membership.members.get(&from) {
-            _ if heartbeat.badge.is_none() && heartbeat.level < state.level => None,
-            Some(holder) if heartbeat.badge.is_none() && state.floors.admit(&contact.peer) => {
+            _ if heartbeat.membership_proof.is_none() && heartbeat.level < state.level => None,
+            Some(holder)
+                if heartbeat.membership_proof.is_none() && state.floors.admit(&contact.peer) =>
+            {
                 Some(Message::Admit { secret: self.cell.secret.clone(), index: holder.admitted })
             }
             None if contact.is_insider && heartbeat.admitted <= state.index => failure_detector

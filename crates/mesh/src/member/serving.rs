@@ -100,9 +100,9 @@ impl<T> Member<T> {
         match effect {
             Effect::Answer(ticket, answer) => out.push(Output::Answer { ticket, answer }),
             Effect::Inspected { volume, nonce, ticket, row } => {
-                let Row { standing, binding: Binding { program, machine, .. }, .. } = row;
+                let Row { volume_state, binding: Binding { program, machine, .. }, .. } = row;
                 let signed =
-                    self.cell.sign(Inspection { volume, nonce, standing, program, machine });
+                    self.cell.sign(Inspection { volume, nonce, volume_state, program, machine });
                 out.push(Output::Admin { ticket, reply: AdminReply::Inspection(signed) });
             }
             Effect::Shed(Waiter::Program(_, ticket)) => out.push(Output::Busy(ticket)),

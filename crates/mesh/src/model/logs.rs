@@ -49,11 +49,11 @@ impl Logs {
         let keys = Testbed::new(1);
         let papers = scenario.cells.iter().map(|_| keys.paper_cell());
         let cells = papers.map(|paper| {
-            let origin = paper.charter.terms.rules.origin();
+            let origin = paper.charter.body.rules.origin();
             Cell::new(&paper.charter.into_verified(&origin).unwrap(), paper.secret).unwrap()
         });
         let cells: Vec<_> = cells.collect();
-        let name = MovingVolume { born_in: cells[0].card().lineage, name: "volume".into() };
+        let name = MovingVolume { born_in: cells[0].certificate().lineage, name: "volume".into() };
         let (bodies, state_machines, after_entry, entry_of_event) = Default::default();
         Self {
             keys,
@@ -88,7 +88,7 @@ impl Logs {
     pub fn first_state_machine(&mut self, scenario: &Scenario, cell: usize) -> Id {
         let mut nodes = scenario.nodes_of(cell);
         let voters = nodes.by_ref().take(scenario.cells[cell].0).map(|node| (0, peer(node)));
-        let state = State::blank(&self.cells[cell].charter.terms.rules).found(0, voters);
+        let state = State::blank(&self.cells[cell].charter.body.rules).found(0, voters);
         let admit = |node| Body::Change(Change::Admit { peer: peer(node), seat: 0 });
         let mut bodies: Vec<Body> = nodes.map(admit).collect();
 
@@ -150,8 +150,9 @@ impl Logs {
                 return state.may_leave_joint().then_some(Body::Change(Change::LeaveJoint));
             }
             Event::ImportFrom(_) => {
-                let sent = state.migrations.values().next()?.consignment.clone();
-                let (signed, receiver) = (self.cells[cell].sign(sent), self.cells[1 - cell].card());
+                let sent = state.migrations.values().next()?.batch.clone();
+                let (signed, receiver) =
+                    (self.cells[cell].sign(sent), self.cells[1 - cell].certificate());
                 let import = signed.verify_import(&self.keys.authority, receiver).unwrap();
                 return Some(Body::Import(Box::new(import)));
             }
@@ -160,15 +161,18 @@ impl Logs {
             Event::Destroy => Action::Destroy(vec![self.volume]),
             Event::KeepProgram => Action::SetProgram { volumes, program },
             Event::MoveFrom(_) => {
-                let card = self.cells[1 - cell].charter.card.clone();
-                Action::Move { volumes, to: Box::new(Destination { card, addresses: Vec::new() }) }
+                let certificate = self.cells[1 - cell].charter.certificate.clone();
+                Action::Move {
+                    volumes,
+                    to: Box::new(Destination { certificate, addresses: Vec::new() }),
+                }
             }
         };
         // The operator waits for the last order's receipt.
         if let Some(last) = state.last_order() {
             let _outcome = state.final_outcome(last.hash, &mut Ok(()))?;
         }
-        let given_to = self.cells[cell].charter.card.clone();
+        let given_to = self.cells[cell].charter.certificate.clone();
         let order =
             Order { cell: given_to.unverified().id(), sequence: state.next_order(), action };
         let signed = self.keys.signer.sign(order);

@@ -1,7 +1,7 @@
 //! Visits every state that one volume can reach in a small cell, and checks the promises in each.
 //!
-//! The state machine, coordinator, acceptor, submitter and keeper are the real ones. Raft is a
-//! committed log that each voter applies at its own pace. A message takes any time, or never
+//! The state machine, coordinator, acceptor, submitter and bootstrap node are the real ones. Raft
+//! is a committed log that each voter applies at its own pace. A message takes any time, or never
 //! arrives.
 //!
 //! | Module | Job |

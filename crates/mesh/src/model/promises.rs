@@ -7,7 +7,7 @@ use super::world::Model;
 use crate::state::{StateMachine, Tip};
 use tallyguard_protocol::frame::Answer;
 use tallyguard_protocol::ids::{Digest, Hash};
-use tallyguard_protocol::record::{Command, Record, Standing, WINDOW};
+use tallyguard_protocol::record::{Command, Record, VolumeState, WINDOW};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Broken {
@@ -79,8 +79,8 @@ pub struct History {
 }
 
 impl History {
-    pub fn new(scenario: &Scenario, first: Standing) -> Self {
-        let Standing::Live(first) = first else { panic!("instance 0 has claimed") };
+    pub fn new(scenario: &Scenario, first: VolumeState) -> Self {
+        let VolumeState::Live(first) = first else { panic!("instance 0 has claimed") };
         let instance = |number| {
             let boots = scenario.requests.iter().any(|it| (it.0, it.1) == (number, Call::Head));
             Instance {
@@ -131,16 +131,22 @@ impl History {
         Some((won? + u64::from(count), digest))
     }
 
-    fn is_served(&self, number: usize, cell: usize, standing: Standing, model: &Model) -> bool {
-        owns(number, standing, model) && !self.owner_is_retired(cell, standing, model)
+    fn is_served(
+        &self,
+        number: usize,
+        cell: usize,
+        volume_state: VolumeState,
+        model: &Model,
+    ) -> bool {
+        owns(number, volume_state, model) && !self.owner_is_retired(cell, volume_state, model)
     }
 
-    pub fn owner_is_retired(&self, cell: usize, standing: Standing, model: &Model) -> bool {
-        self.retired[cell] && owns(0, standing, model)
+    pub fn owner_is_retired(&self, cell: usize, volume_state: VolumeState, model: &Model) -> bool {
+        self.retired[cell] && owns(0, volume_state, model)
     }
 
-    /// `committed` is the volume's standing after the last entry of the cell that is asked.
-    pub fn arrive(&mut self, ticket: usize, committed: Standing, model: &Model) {
+    /// `committed` is the volume's state after the last entry of the cell that is asked.
+    pub fn arrive(&mut self, ticket: usize, committed: VolumeState, model: &Model) {
         let (number, call, node) = model.scenario.requests[ticket];
         let is_read = matches!(call, Call::Head | Call::Read);
         self.deliveries[ticket] = Delivery::Waiting {
@@ -153,8 +159,10 @@ impl History {
         let (number, call, _) = model.scenario.requests[ticket];
         let delivery = std::mem::replace(&mut self.deliveries[ticket], Delivery::Answered);
         let Delivery::Waiting { shown, has_owned } = delivery else { panic!("a second answer") };
-        let Answer::Standing(standing @ Standing::Live(record)) = answer else { return Ok(()) };
-        if owns(number, standing, model) {
+        let Answer::VolumeState(volume_state @ VolumeState::Live(record)) = answer else {
+            return Ok(());
+        };
+        if owns(number, volume_state, model) {
             ensure(has_owned, Broken::ServedWhenShutOut)?;
             match call {
                 Call::Claim => self.instances[number].won = Some(record.epoch),
@@ -191,8 +199,9 @@ impl History {
         after: &StateMachine,
         model: &Model,
     ) -> Result<(), Broken> {
-        let (was, is) = (before.standing(model.logs.volume), after.standing(model.logs.volume));
-        if let (Standing::Live(old), Standing::Live(new)) = (was, is) {
+        let (was, is) =
+            (before.volume_state(model.logs.volume), after.volume_state(model.logs.volume));
+        if let (VolumeState::Live(old), VolumeState::Live(new)) = (was, is) {
             let skipped = if new.epoch == old.epoch { 0 } else { WINDOW + 1 };
             let is_relabelled = new.counter == old.counter && new.digest != old.digest;
             ensure(
@@ -204,8 +213,8 @@ impl History {
         }
         let has_receipt = after.state().final_outcome(Hash([0; 32]), &mut Ok(())).is_some();
         self.retired[cell] |= self.retiring[cell] && has_receipt;
-        if self.retired[cell] && matches!(is, Standing::Moved { .. }) {
-            self.retired[1 - cell] |= matches!(was, Standing::Live(_));
+        if self.retired[cell] && matches!(is, VolumeState::Moved { .. }) {
+            self.retired[1 - cell] |= matches!(was, VolumeState::Live(_));
         }
         for (ticket, &(number, _, node)) in model.scenario.requests.iter().enumerate() {
             let is_served =
@@ -217,19 +226,20 @@ impl History {
         Ok(())
     }
 
-    /// Checks the volume's standing in each cell, after that cell's last entry.
-    pub fn check(&self, committed: &[Standing], model: &Model) -> Result<(), Broken> {
-        let live = committed.iter().filter(|standing| matches!(standing, Standing::Live(_)));
+    /// Checks the volume's state in each cell, after that cell's last entry.
+    pub fn check(&self, committed: &[VolumeState], model: &Model) -> Result<(), Broken> {
+        let live =
+            committed.iter().filter(|volume_state| matches!(volume_state, VolumeState::Live(_)));
         ensure(live.count() <= 1, Broken::TwoCellsAnswer)?;
         for (number, instance) in self.instances.iter().enumerate() {
-            let is_owner = committed.iter().any(|&standing| owns(number, standing, model));
+            let is_owner = committed.iter().any(|&volume_state| owns(number, volume_state, model));
             ensure(!(instance.was_refused && is_owner), Broken::FalseRefusal)?;
         }
         Ok(())
     }
 }
 
-fn owns(instance: usize, standing: Standing, model: &Model) -> bool {
+fn owns(instance: usize, volume_state: VolumeState, model: &Model) -> bool {
     let owner = model.logs.caller(instance, 0).sender.owner;
-    matches!(standing, Standing::Live(record) if record.owner == Some(owner))
+    matches!(volume_state, VolumeState::Live(record) if record.owner == Some(owner))
 }

@@ -1,20 +1,21 @@
-//! Cuts every node's power in each state, and recovers by the real keeper from each set of logs.
+//! Cuts every node's power in each state, and recovers by the real bootstrap node from each set of
+//! logs.
 
 use super::interned::Id;
 use super::logs::member;
 use super::promises::{Broken, ensure, follows};
 use super::scenario::Node;
 use super::world::{Model, World, subsets};
-use crate::keeper::Bootstrapper;
+use crate::bootstrap_node::Bootstrapper;
 use crate::state::StateMachine;
 use foldhash::{HashMap, HashSet};
 use tallyguard_protocol::keys::{CellSecret, Secret};
-use tallyguard_protocol::record::{Record, Standing};
+use tallyguard_protocol::record::{Record, VolumeState};
 
 #[derive(Default)]
 pub struct Recoveries {
     /// By the chosen log's state machine, and the tips of each log in the order that they arrive.
-    outcomes: HashMap<(Id, Vec<Id>), Standing>,
+    outcomes: HashMap<(Id, Vec<Id>), VolumeState>,
     /// Many states differ only in what no disk holds.
     passed: HashSet<u64>,
 }
@@ -47,15 +48,15 @@ impl Model {
             if !membership.has_majority(|voter| read.iter().any(|&node| member(node) == voter)) {
                 continue;
             }
-            match (row.standing, self.recover(world, end, &read)) {
-                (Standing::Live(committed), Standing::Live(found)) => {
+            match (row.volume_state, self.recover(world, end, &read)) {
+                (VolumeState::Live(committed), VolumeState::Live(found)) => {
                     ensure(follows(found.digest, shown.digest), Broken::LostWrite)?;
                     let is_final = committed.owner.is_none()
-                        || world.history.owner_is_retired(cell, row.standing, self);
+                        || world.history.owner_is_retired(cell, row.volume_state, self);
                     let stays = found.digest == committed.digest;
                     ensure(stays || !is_final, Broken::RetiredWriteLanded)?;
                 }
-                (Standing::Live(_), _) => return Err(Broken::LostWrite),
+                (VolumeState::Live(_), _) => return Err(Broken::LostWrite),
                 (committed, found) => ensure(found == committed, Broken::TwoCellsAnswer)?,
             }
         }
@@ -73,9 +74,9 @@ impl Model {
                 for others in subsets(&others) {
                     for read in [[&[holder], &others[..]], [&others[..], &[holder]]] {
                         let keeps_it = match self.recover(world, chosen, &read.concat()) {
-                            Standing::Live(found) => follows(found.digest, shown.digest),
-                            Standing::Moved { moves, .. } => moves > shown.ballot.moves,
-                            found => found == Standing::Destroyed,
+                            VolumeState::Live(found) => follows(found.digest, shown.digest),
+                            VolumeState::Moved { moves, .. } => moves > shown.ballot.moves,
+                            found => found == VolumeState::Destroyed,
                         };
                         ensure(keeps_it, Broken::LostDespiteHonestHolder)?;
                     }
@@ -85,19 +86,21 @@ impl Model {
         Ok(())
     }
 
-    fn recover(&mut self, world: &World, chosen: Id, read: &[Node]) -> Standing {
+    fn recover(&mut self, world: &World, chosen: Id, read: &[Node]) -> VolumeState {
         let tips = read.iter().map(|&node| world.nodes[node].memory.tips).collect();
         *self.recoveries.outcomes.entry((chosen, tips)).or_insert_with_key(|(_, tips)| {
             let logs = (0..).map(member).zip(tips.iter().map(|&tips| &self.voters.tips[tips]));
-            let mut keeper = Bootstrapper::new(
+            let mut bootstrap_node = Bootstrapper::new(
                 CellSecret::new(Secret::from_bytes([0; 32])),
                 self.logs.state_machine(chosen).clone(),
                 1,
                 Vec::new(),
                 logs.clone().map(|(holder, tips)| (holder, tips.hash())).collect(),
             );
-            logs.for_each(|(holder, tips)| keeper.take_tips(holder, std::slice::from_ref(tips)));
-            StateMachine::new(keeper.first_state().1).standing(self.logs.volume)
+            logs.for_each(|(holder, tips)| {
+                bootstrap_node.take_tips(holder, std::slice::from_ref(tips))
+            });
+            StateMachine::new(bootstrap_node.first_state().1).volume_state(self.logs.volume)
         })
     }
 }

@@ -41,8 +41,8 @@ fn visit(model: &mut Model, world: &World, seen: &mut HashSet<u64>) -> Result<()
     if !seen.insert(hash(world)) {
         return Ok(());
     }
-    let standing = |end| model.logs.state_machine(end).standing(model.logs.volume);
-    world.history.check(&world.ends().into_iter().map(standing).collect::<Vec<_>>(), model)?;
+    let volume_state = |end| model.logs.state_machine(end).volume_state(model.logs.volume);
+    world.history.check(&world.ends().into_iter().map(volume_state).collect::<Vec<_>>(), model)?;
     model.check_recoveries(world)?;
     let successors = model.successors(world);
     model.check_progress(world, &successors)?;

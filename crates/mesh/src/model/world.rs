@@ -75,7 +75,7 @@ impl Model {
             logs: ends.iter().map(|&end| vec![end]).collect(),
             nodes: cells.flat_map(|cell| scenario.nodes_of(cell)).map(node).collect(),
             network: Vec::new(),
-            history: History::new(&scenario, logs.state_machine(ends[0]).standing(logs.volume)),
+            history: History::new(&scenario, logs.state_machine(ends[0]).volume_state(logs.volume)),
             events_done: vec![0; scenario.scripts.len()],
             sweeps: scenario.sweeps,
             repeats: scenario.repeats,
@@ -166,7 +166,8 @@ impl Model {
         let cell = self.scenario.cell_of(node);
         match *input {
             Input::Request { ticket, .. } => {
-                let end = self.logs.state_machine(world.ends()[cell]).standing(self.logs.volume);
+                let end =
+                    self.logs.state_machine(world.ends()[cell]).volume_state(self.logs.volume);
                 world.history.arrive(ticket, end, self);
             }
             Input::Ask(message) => world.network.retain(|&other| other != message),

@@ -10,7 +10,7 @@ use tallyguard_protocol::founding::{Charter, LaterIdentity, Offer};
 use tallyguard_protocol::order::{Halt, OrderRefused};
 use tallyguard_protocol::signed::{Statement, Untrusted};
 use tallyguard_protocol::status::Condition;
-use tallyguard_protocol::token::Quote;
+use tallyguard_protocol::token::EnclaveSigned;
 use tallyguard_protocol::transfer::FromCell;
 
 impl<T> Node<T> {
@@ -65,8 +65,8 @@ impl<T> Node<T> {
                 self.admin_proposal(AdminProposal::Activate(order), ticket)
             }
             AdminRequest::Order(order) => self.admin_proposal(AdminProposal::Order(order), ticket),
-            AdminRequest::Import(consignment) => {
-                self.admin_proposal(AdminProposal::Import(consignment), ticket)
+            AdminRequest::Import(batch) => {
+                self.admin_proposal(AdminProposal::Import(batch), ticket)
             }
         };
         self.out.extend(reply.map(|reply| Output::Admin { ticket, reply }));
@@ -92,7 +92,7 @@ impl<T> Node<T> {
         }
     }
 
-    fn install(&mut self, charter: Charter, offers: &[Quote<Offer>]) -> AdminReply {
+    fn install(&mut self, charter: Charter, offers: &[EnclaveSigned<Offer>]) -> AdminReply {
         let Stage::FoundingNode(founding_node) = &self.stage else {
             let is_repeat = self.stage.cell().is_some_and(|(ours, _)| ours.id() == charter.id());
             return if is_repeat {
@@ -105,11 +105,11 @@ impl<T> Node<T> {
             Ok(charter) => charter,
             Err(reason) => return AdminReply::Refused(reason.to_string()),
         };
-        let keeper = match founding_node.accept(&charter, offers) {
-            Ok(keeper) => keeper,
+        let bootstrap_node = match founding_node.accept(&charter, offers) {
+            Ok(bootstrap_node) => bootstrap_node,
             Err(reason) => return AdminReply::Refused(reason.to_string()),
         };
-        self.stage = Stage::stranger(charter, founding_node.tips(), keeper, &mut self.out);
+        self.stage = Stage::stranger(charter, founding_node.tips(), bootstrap_node, &mut self.out);
         self.found_if_ready();
         AdminReply::Done
     }

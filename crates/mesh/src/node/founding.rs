@@ -1,4 +1,4 @@
-//! Between a charter's arrival and the first state: a recovery's tips travel to the keeper.
+//! Between a charter's arrival and the first state: a recovery's tips travel to the bootstrap node.
 
 use super::{FIRST_INDEX, Node, Stage};
 use crate::message::Message;
@@ -8,7 +8,7 @@ use tallyguard_protocol::ids::MemberId;
 impl<T> Node<T> {
     pub(super) fn send_recovered_tips(&mut self, to: MemberId) {
         if let Stage::Stranger(stranger) = &self.stage
-            && to == stranger.charter.terms.keeper
+            && to == stranger.charter.body.bootstrap_node
         {
             self.out.push(Message::Tips(stranger.recovered_tips.clone()).to(to));
         }
@@ -16,21 +16,22 @@ impl<T> Node<T> {
 
     pub(super) fn take_recovered_tips(&mut self, from: MemberId, logs: &[Tips]) {
         if let Stage::Stranger(stranger) = &mut self.stage
-            && let Some(keeper) = &mut stranger.keeper
+            && let Some(bootstrap_node) = &mut stranger.bootstrap_node
         {
-            keeper.take_tips(from, logs);
+            bootstrap_node.take_tips(from, logs);
             self.found_if_ready();
         }
     }
 
-    /// Starts the cell's log, if this node is the keeper and has all that it waited for.
+    /// Starts the cell's log, if this node is the bootstrap node and has all that it waited for.
     pub(super) fn found_if_ready(&mut self) {
         if let Stage::Stranger(stranger) = &mut self.stage
-            && let Some(keeper) = stranger.keeper.take_if(|keeper| keeper.is_ready())
+            && let Some(bootstrap_node) =
+                stranger.bootstrap_node.take_if(|bootstrap_node| bootstrap_node.is_ready())
         {
-            let (secret, mut state) = keeper.first_state();
+            let (secret, mut state) = bootstrap_node.first_state();
             // A recovered cell keeps its level, since its founders may be halfway through an upgrade.
-            if stranger.charter.terms.recovery.is_none() {
+            if stranger.charter.body.recovery.is_none() {
                 state.level = self.failure_detector.level;
             }
             self.enter(secret, FIRST_INDEX, Some(state));

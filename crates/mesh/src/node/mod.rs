@@ -27,13 +27,13 @@ use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::disk::DiskFault;
+use tallyguard_protocol::envelope::RoutingHint;
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::frame::AuthenticatedRequest;
 use tallyguard_protocol::ids::{MemberId, VolumeId};
 use tallyguard_protocol::keys::{CellSecret, Secret};
 use tallyguard_protocol::manifest::Role;
 use tallyguard_protocol::order::Receipt;
-use tallyguard_protocol::parcel::Notice;
 use tallyguard_protocol::signed::Untrusted;
 use tallyguard_protocol::status::RestartObstacle;
 use tallyguard_protocol::timing::RoundTiming;
@@ -64,7 +64,7 @@ pub struct Node<T> {
     now: Duration,
     last_heartbeat: Duration,
     next_heartbeat: Duration,
-    notice: Notice,
+    hint: RoutingHint,
     /// Who is waiting to hear that the halt is complete.
     halt_tickets: Vec<u64>,
     /// What is wrong with the disk, and since when.
@@ -121,7 +121,7 @@ impl<T> Node<T> {
             now: Duration::ZERO,
             last_heartbeat: Duration::ZERO,
             next_heartbeat: Duration::ZERO,
-            notice: Notice::default(),
+            hint: RoutingHint::default(),
             halt_tickets: Vec::new(),
             disk_fault: None,
             forgot_dropped_launches: false,
@@ -159,9 +159,9 @@ impl<T> Node<T> {
             self.failure_detector.link_up(*peer);
             self.out.push(self.heartbeat_to(peer.member));
             if let Stage::Stranger(stranger) = &self.stage
-                && let Some(keeper) = &stranger.keeper
+                && let Some(bootstrap_node) = &stranger.bootstrap_node
             {
-                keeper.link_up(peer.member, &mut self.out);
+                bootstrap_node.link_up(peer.member, &mut self.out);
             }
         }
     }
@@ -187,7 +187,7 @@ impl<T> Node<T> {
             _ => {
                 return match message {
                     Message::Heartbeat(heartbeat) => {
-                        drop(self.failure_detector.hear(from, heartbeat))
+                        _ = self.failure_detector.hear(from, heartbeat)
                     }
                     Message::Admit { secret, index } => self.enter(secret, index, None),
                     Message::WantTips => self.send_recovered_tips(from),
@@ -270,8 +270,8 @@ impl<T> Node<T> {
             _ if self.exited => return,
             Stage::FoundingNode(_) => return,
             Stage::Stranger(stranger) => {
-                if let Some(keeper) = &mut stranger.keeper {
-                    keeper.poll(self.now, out);
+                if let Some(bootstrap_node) = &mut stranger.bootstrap_node {
+                    bootstrap_node.poll(self.now, out);
                 }
                 self.failure_detector.review(self.now, Heartbeat::default(), &Membership::default())
             }
@@ -284,9 +284,9 @@ impl<T> Node<T> {
             Stage::Member(_) => self.explain_unfinished_halt(),
         }
         if let Stage::Member(me) = &self.stage
-            && std::mem::replace(&mut self.notice, me.notice()) != self.notice
+            && std::mem::replace(&mut self.hint, me.hint()) != self.hint
         {
-            out.push(Output::Notice(self.notice));
+            out.push(Output::RoutingHint(self.hint));
         }
         self.send_heartbeats(out);
         out.append(&mut self.out);

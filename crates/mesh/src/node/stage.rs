@@ -1,7 +1,7 @@
 //! How far a launch has come. It only moves on: founding node, stranger, member.
 
+use crate::bootstrap_node::Bootstrapper;
 use crate::founding_node::FoundingNode;
-use crate::keeper::Bootstrapper;
 use crate::member::Member;
 use crate::output::Output;
 use crate::quorum::Tips;
@@ -19,21 +19,21 @@ pub(super) struct Stranger {
     pub charter: VerifiedCharter,
     /// It has only the genesis seats.
     pub state: State,
-    /// What it read for the recovery that made this identity, which the keeper needs.
+    /// What it read for the recovery that made this identity, which the bootstrap node needs.
     pub recovered_tips: Vec<Tips>,
-    pub keeper: Option<Bootstrapper>,
+    pub bootstrap_node: Option<Bootstrapper>,
 }
 
 impl<T> Stage<T> {
     pub fn stranger(
         charter: VerifiedCharter,
         recovered_tips: Vec<Tips>,
-        keeper: Option<Bootstrapper>,
+        bootstrap_node: Option<Bootstrapper>,
         out: &mut Vec<Output<T>>,
     ) -> Self {
-        out.push(Output::Chartered(charter.card().clone()));
-        let state = State::blank(&charter.terms.rules);
-        Self::Stranger(Box::new(Stranger { charter, state, recovered_tips, keeper }))
+        out.push(Output::Chartered(charter.certificate().clone()));
+        let state = State::blank(&charter.body.rules);
+        Self::Stranger(Box::new(Stranger { charter, state, recovered_tips, bootstrap_node }))
     }
 
     pub fn cell(&self) -> Option<(&Charter, &State)> {

@@ -15,7 +15,7 @@ use tallyguard_protocol::event::Event;
 use tallyguard_protocol::frame::{Answer, Request};
 use tallyguard_protocol::ids::{MemberId, VolumeId};
 use tallyguard_protocol::planted::Bug;
-use tallyguard_protocol::record::{Command, Record, Standing};
+use tallyguard_protocol::record::{Command, Record, VolumeState};
 use tallyguard_protocol::timing::RoundTiming;
 
 /// More unanswered requests than this are shed.
@@ -63,8 +63,8 @@ impl<T> Coordinator<T> {
         self.unanswered += 1;
         match waiter {
             Waiter::Program(request, ticket) if is_wrongly_answered_at_once(&request, tips) => {
-                let standing = state_machine.standing(request.caller.volume);
-                self.answer(ticket, Answer::Standing(standing), effects);
+                let volume_state = state_machine.volume_state(request.caller.volume);
+                self.answer(ticket, Answer::VolumeState(volume_state), effects);
             }
             waiter => self.route(waiter, state_machine, tips),
         }
@@ -90,7 +90,7 @@ impl<T> Coordinator<T> {
             let is_stored = |(volume, tip): (_, Tip), record: &Record| {
                 Ballot::of(record) == tip.ballot
                     && (record.counter == tip.counter
-                        || state_machine.standing(volume) == Standing::Live(*record))
+                        || state_machine.volume_state(volume) == VolumeState::Live(*record))
             };
             self.ack(round, is_stored, state_machine, tips, effects);
         }
@@ -197,7 +197,7 @@ impl<T> Coordinator<T> {
             match state_machine.record_to_ack(&request).filter(accepted) {
                 Some(record) => {
                     assert_may_ack(&request, &record, state_machine);
-                    self.answer(ticket, Answer::Standing(Standing::Live(record)), effects);
+                    self.answer(ticket, Answer::VolumeState(VolumeState::Live(record)), effects);
                 }
                 None => self.send_through_log(Waiter::Program(request, ticket), tips),
             }
@@ -242,7 +242,7 @@ impl<T> Coordinator<T> {
 }
 
 fn assert_may_ack(Request { caller, .. }: &Request, record: &Record, state_machine: &StateMachine) {
-    let Standing::Live(applied) = state_machine.standing(caller.volume) else {
+    let VolumeState::Live(applied) = state_machine.volume_state(caller.volume) else {
         panic!("only a live volume gets an ack")
     };
     if !Bug::NoFence.is_planted() {

@@ -1,4 +1,4 @@
-//! Whether the owner has let this identity begin to act.
+//! Whether the operator has let this identity begin to act.
 
 use super::{Outcome, State, StateMachine};
 use serde::{Deserialize, Serialize};

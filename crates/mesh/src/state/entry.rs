@@ -5,7 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tallyguard_protocol::activation::SignedActivation;
-use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::order::SignedOrder;
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::transfer::Import;
@@ -57,7 +57,7 @@ impl Entry {
 pub(crate) struct Vetted {
     /// It keeps its signatures, which the destination of a move checks again.
     pub signed: SignedOrder,
-    pub given_to: Signed<CellCard>,
+    pub given_to: Signed<CellCertificate>,
     /// The leader found every voter healthy, or for a revocation, a majority on other machines.
     pub healthy: bool,
 }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use tallyguard_protocol::ids::VolumeId;
 use tallyguard_protocol::planted::Bug;
-use tallyguard_protocol::record::Standing;
+use tallyguard_protocol::record::VolumeState;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) enum Waiting {
@@ -87,8 +87,8 @@ impl StateMachine {
         if self.state.freezes.contains(operation.volume) || self.plan(operation).is_none() {
             return;
         }
-        match self.standing(operation.volume) {
-            Standing::Live(record) if record.owner.is_some() => {
+        match self.volume_state(operation.volume) {
+            VolumeState::Live(record) if record.owner.is_some() => {
                 self.state.freezes.push(self.state.index, Waiting::Operation(*operation));
             }
             _ => self.execute(operation),

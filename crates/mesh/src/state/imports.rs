@@ -1,15 +1,15 @@
 //! Volumes arriving from another cell.
 //!
-//! Each of the owner's orders brings volumes in once. Otherwise the key of a cell that a volume
+//! Each of the operator's orders brings volumes in once. Otherwise the key of a cell that a volume
 //! left long ago could use the old order again, with a record of its own making.
 
 use super::{Outcome, Row, StateMachine};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::ids::{Lineage, VolumeId};
 use tallyguard_protocol::order::OrderRefused;
-use tallyguard_protocol::record::{Record, Standing};
+use tallyguard_protocol::record::{Record, VolumeState};
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::transfer::{Binding, Export, Import, OrderNumber};
 
@@ -18,8 +18,8 @@ pub(crate) struct Imports {
     used: BTreeMap<Lineage, UsedOrders>,
     /// Volumes that are live here, and that another cell has offered with another history.
     pub conflicts: BTreeSet<VolumeId>,
-    /// The card that vouches for this cell's generation, if an import has raised it.
-    pub highest_generation: Option<Signed<CellCard>>,
+    /// The certificate that vouches for this cell's generation, if an import has raised it.
+    pub highest_generation: Option<Signed<CellCertificate>>,
 }
 
 /// One source's orders that can bring nothing more.
@@ -91,29 +91,34 @@ impl StateMachine {
     }
 
     fn arrival(&self, source: Lineage, volume: VolumeId, export: Export) -> Arrival {
-        match (self.standing(volume), export) {
-            (Standing::Unknown, _) => Arrival::New,
-            (Standing::Moved { moves, .. }, Export::Live(record, _)) if moves < record.moves => {
+        match (self.volume_state(volume), export) {
+            (VolumeState::Unknown, _) => Arrival::New,
+            (VolumeState::Moved { moves, .. }, Export::Live(record, _)) if moves < record.moves => {
                 Arrival::New
             }
-            (Standing::Moved { to, .. }, Export::Destroyed) if to.route == source.route() => {
+            (VolumeState::Moved { to, .. }, Export::Destroyed) if to.route == source.route() => {
                 Arrival::New
             }
-            (Standing::Live(ours), Export::Live(theirs, _)) if !descends(&ours, &theirs) => {
+            (VolumeState::Live(ours), Export::Live(theirs, _)) if !descends(&ours, &theirs) => {
                 Arrival::Conflict
             }
             _ => Arrival::Known,
         }
     }
 
-    fn take(&mut self, volume: VolumeId, export: Export, highest_generation: &Signed<CellCard>) {
+    fn take(
+        &mut self,
+        volume: VolumeId,
+        export: Export,
+        highest_generation: &Signed<CellCertificate>,
+    ) {
         if export.generation() > self.state.generation {
             self.state.generation = export.generation();
             self.state.imports.highest_generation = Some(highest_generation.clone());
         }
         let row = match export {
-            Export::Live(record, binding) => Row::new(Standing::Live(record), binding),
-            Export::Destroyed => Row::new(Standing::Destroyed, Binding::default()),
+            Export::Live(record, binding) => Row::new(VolumeState::Live(record), binding),
+            Export::Destroyed => Row::new(VolumeState::Destroyed, Binding::default()),
         };
         self.set(volume, row);
     }

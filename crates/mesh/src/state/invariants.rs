@@ -3,16 +3,16 @@
 
 use super::{Ballot, Change, Membership};
 use tallyguard_protocol::planted::Bug;
-use tallyguard_protocol::record::{Record, Standing, WINDOW};
+use tallyguard_protocol::record::{Record, VolumeState, WINDOW};
 
-pub(super) fn assert_volume_may_change(old: Standing, new: Standing) {
+pub(super) fn assert_volume_may_change(old: VolumeState, new: VolumeState) {
     match (old, new) {
-        (Standing::Live(old), Standing::Live(new)) => assert_record_may_change(&old, &new),
-        (Standing::Destroyed, new) => assert_eq!(new, old, "a destroyed volume stays destroyed"),
-        (Standing::Moved { moves, .. }, Standing::Live(new)) => {
+        (VolumeState::Live(old), VolumeState::Live(new)) => assert_record_may_change(&old, &new),
+        (VolumeState::Destroyed, new) => assert_eq!(new, old, "a destroyed volume stays destroyed"),
+        (VolumeState::Moved { moves, .. }, VolumeState::Live(new)) => {
             assert!(new.moves > moves, "a volume returns only by a later move")
         }
-        (_, new) => assert_ne!(new, Standing::Unknown, "a cell never forgets a volume"),
+        (_, new) => assert_ne!(new, VolumeState::Unknown, "a cell never forgets a volume"),
     }
 }
 
@@ -68,7 +68,7 @@ mod tests {
             (Record { counter: epoch, epoch, owner: owner(2), ..old }, Digest([7; 32]));
         let is_allowed = |old, new| catch_unwind(|| assert_volume_may_change(old, new)).is_ok();
         for new in [Record { counter: 101, digest: other, ..old }, claimed] {
-            assert!(is_allowed(Standing::Live(old), Standing::Live(new)), "{new:?}");
+            assert!(is_allowed(VolumeState::Live(old), VolumeState::Live(new)), "{new:?}");
         }
         for new in [
             Record { counter: 99, ..old },
@@ -78,9 +78,9 @@ mod tests {
             Record { digest: other, ..claimed },
             Record { counter: epoch - 1, epoch: epoch - 1, ..claimed },
         ] {
-            assert!(!is_allowed(Standing::Live(old), Standing::Live(new)), "{new:?}");
+            assert!(!is_allowed(VolumeState::Live(old), VolumeState::Live(new)), "{new:?}");
         }
-        assert!(!is_allowed(Standing::Live(old), Standing::Unknown));
-        assert!(!is_allowed(Standing::Destroyed, Standing::Live(old)));
+        assert!(!is_allowed(VolumeState::Live(old), VolumeState::Unknown));
+        assert!(!is_allowed(VolumeState::Destroyed, VolumeState::Live(old)));
     }
 }

@@ -139,9 +139,9 @@ impl Membership {
     }
 
     /// The same sets, with each voter's seat.
-    pub fn halves(&self) -> impl Iterator<Item = Vec<Seated>> {
+    pub fn seated_voter_sets(&self) -> impl Iterator<Item = Vec<Seated>> {
         let seated = |&member: &MemberId| Seated { seat: self.members[&member].seat, member };
-        self.voter_sets().map(move |half| half.iter().map(seated).collect())
+        self.voter_sets().map(move |voters| voters.iter().map(seated).collect())
     }
 
     fn open_seats(&self) -> impl Iterator<Item = &Seat> {

@@ -38,7 +38,7 @@ use tallyguard_protocol::founding::LastOrder;
 use tallyguard_protocol::frame::{Answer, Request};
 use tallyguard_protocol::ids::{Lineage, MemberId, SeatId, VolumeId};
 use tallyguard_protocol::order::OrderRefused;
-use tallyguard_protocol::record::{Command, Record, Standing};
+use tallyguard_protocol::record::{Command, Record, VolumeState};
 
 /// Where every cell identity's log begins, as a snapshot. A state before it is an empty joiner's.
 pub(crate) const FIRST_INDEX: u64 = 1;
@@ -100,12 +100,13 @@ impl State {
         founders: impl Iterator<Item = (SeatId, Peer)>,
     ) -> Self {
         self.rows.change_all(|row| {
-            if let Standing::Live(record) = &mut row.standing {
+            if let VolumeState::Live(record) = &mut row.volume_state {
                 record.owner = None;
             }
         });
         self.activations = activation::Activations::default();
-        // What was frozen was never answered, so it is dropped. The owner can give an order again.
+        // What was frozen was never answered, so it is dropped. The operator can give an order
+        // again.
         self.freezes = freezes::Freezes::default();
         if let Some(last) = &mut self.last_order {
             last.outcome.get_or_insert(Err(OrderRefused::InProgress));
@@ -180,8 +181,8 @@ impl StateMachine {
         self.state
     }
 
-    pub fn standing(&self, volume: VolumeId) -> Standing {
-        self.row(volume).standing
+    pub fn volume_state(&self, volume: VolumeId) -> VolumeState {
+        self.row(volume).volume_state
     }
 
     pub fn row(&self, volume: VolumeId) -> &Row {
@@ -201,7 +202,7 @@ impl StateMachine {
             {
                 Answer::CellFull
             }
-            _ => Answer::Standing(row.standing),
+            _ => Answer::VolumeState(row.volume_state),
         };
         self.state.floors.refusal(caller).unwrap_or(answer)
     }
@@ -211,15 +212,15 @@ impl StateMachine {
     /// It has the advance's own counter, or else one that the log holds. So it shows nothing that a
     /// majority has not synced by the time of the ack.
     pub fn record_to_ack(&self, Request { caller, command, .. }: &Request) -> Option<Record> {
-        let mut standing = self.standing(caller.volume);
+        let mut volume_state = self.volume_state(caller.volume);
         match command {
             Command::Head => {}
             Command::Advance { .. } => {
-                standing.apply(&caller.sender, command, self.state.generation)
+                volume_state.apply(&caller.sender, command, self.state.generation)
             }
             _ => return None,
         }
-        let Standing::Live(record) = standing else { return None };
+        let VolumeState::Live(record) = volume_state else { return None };
         let is_open = self.state.floors.refusal(caller).is_none()
             && !self.state.freezes.contains(caller.volume);
         (is_open && record.owner == Some(caller.sender.owner)).then_some(record)
@@ -286,9 +287,9 @@ impl StateMachine {
     }
 
     fn set(&mut self, volume: VolumeId, row: Row) {
-        let old = self.standing(volume);
-        invariants::assert_volume_may_change(old, row.standing);
-        if old != Standing::Destroyed && !matches!(row.standing, Standing::Live(_)) {
+        let old = self.volume_state(volume);
+        invariants::assert_volume_may_change(old, row.volume_state);
+        if old != VolumeState::Destroyed && !matches!(row.volume_state, VolumeState::Live(_)) {
             self.state.imports.conflicts.remove(&volume);
         }
         self.state.rows.insert(volume, row);

@@ -1,4 +1,4 @@
-//! Carrying out the owner's orders, once each and in sequence.
+//! Carrying out the operator's orders, once each and in sequence.
 
 use super::freezes::Waiting;
 use super::policy::raise;
@@ -9,7 +9,7 @@ use tallyguard_protocol::cell::MAX_VOLUMES;
 use tallyguard_protocol::ids::{Hash, ProgramId, VolumeId};
 use tallyguard_protocol::order::{Action, MAX_ORDER_VOLUMES, MovingVolume, OrderRefused};
 use tallyguard_protocol::planted::Bug;
-use tallyguard_protocol::record::{Record, Standing};
+use tallyguard_protocol::record::{Record, VolumeState};
 use tallyguard_protocol::signed::Statement;
 use tallyguard_protocol::transfer::{Binding, MoveOrder};
 
@@ -123,10 +123,10 @@ impl StateMachine {
 
     fn plan_destroy(&self, volumes: &[VolumeId]) -> Planned {
         check_count(volumes)?;
-        let tombstone = |&volume: &VolumeId| match self.standing(volume) {
+        let tombstone = |&volume: &VolumeId| match self.volume_state(volume) {
             // A tombstone here would not stop a volume that lives on in another cell.
-            Standing::Moved { .. } => Err(OrderRefused::NotHere(volume)),
-            _ => Ok((volume, Row::new(Standing::Destroyed, Binding::default()))),
+            VolumeState::Moved { .. } => Err(OrderRefused::NotHere(volume)),
+            _ => Ok((volume, Row::new(VolumeState::Destroyed, Binding::default()))),
         };
         volumes.iter().map(tombstone).collect()
     }
@@ -138,11 +138,11 @@ impl StateMachine {
         let mut rows = Vec::new();
         for volume in volumes {
             let row = self.row(volume.id());
-            if row.standing != Standing::Destroyed {
+            if row.volume_state != VolumeState::Destroyed {
                 let record = Record { owner: None, ..self.record_here(volume)? };
                 let changes = row.binding.program != binding.program;
                 rows.extend(
-                    changes.then(|| (volume.id(), Row::new(Standing::Live(record), binding))),
+                    changes.then(|| (volume.id(), Row::new(VolumeState::Live(record), binding))),
                 );
             }
         }
@@ -151,9 +151,9 @@ impl StateMachine {
 
     /// The record of a volume that is live here, or was born here and never claimed.
     pub(super) fn record_here(&self, volume: &MovingVolume) -> Result<Record, OrderRefused> {
-        match self.standing(volume.id()) {
-            Standing::Live(record) => Ok(record),
-            Standing::Unknown if volume.born_in == self.state.lineage => Ok(Record::UNBORN),
+        match self.volume_state(volume.id()) {
+            VolumeState::Live(record) => Ok(record),
+            VolumeState::Unknown if volume.born_in == self.state.lineage => Ok(Record::UNBORN),
             _ => Err(OrderRefused::NotHere(volume.id())),
         }
     }

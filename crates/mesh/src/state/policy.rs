@@ -1,5 +1,5 @@
-//! The security floors that the owner has set, and the machines that it has revoked. Neither ever
-//! lets anyone back in.
+//! The security floors that the operator has set, and the machines that it has revoked. Neither
+//! ever lets anyone back in.
 
 use super::row::Claimant;
 use super::{Peer, State};

@@ -5,12 +5,12 @@ use tallyguard_protocol::admin::{ListedState, ListedVolume};
 use tallyguard_protocol::event::{Event, EventKind};
 use tallyguard_protocol::frame::{Caller, Request};
 use tallyguard_protocol::ids::{MachineTag, ProgramId, VolumeId};
-use tallyguard_protocol::record::{Command, Record, Sender, Standing};
+use tallyguard_protocol::record::{Command, Record, Sender, VolumeState};
 use tallyguard_protocol::transfer::Binding;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Row {
-    pub standing: Standing,
+    pub volume_state: VolumeState,
     pub binding: Binding,
     /// The record as it left for another cell. It is never served, only exported again.
     pub exported: Option<Box<Record>>,
@@ -67,30 +67,30 @@ impl Default for Row {
 
 impl Row {
     pub const UNKNOWN: Self = Self {
-        standing: Standing::Unknown,
+        volume_state: VolumeState::Unknown,
         binding: Binding { program: None, signer_serial: 0, machine: None },
         exported: None,
     };
 
-    pub fn new(standing: Standing, binding: Binding) -> Self {
-        Self { standing, binding, exported: None }
+    pub fn new(volume_state: VolumeState, binding: Binding) -> Self {
+        Self { volume_state, binding, exported: None }
     }
 
     pub fn listed_as(&self, volume: VolumeId) -> ListedVolume {
-        let state = match self.standing {
-            Standing::Live(Record { security_version, .. }) => {
+        let state = match self.volume_state {
+            VolumeState::Live(Record { security_version, .. }) => {
                 ListedState::Live { security_version }
             }
-            Standing::Destroyed => ListedState::Destroyed,
+            VolumeState::Destroyed => ListedState::Destroyed,
             // A volume that is unknown has no row.
-            Standing::Moved { .. } | Standing::Unknown => ListedState::Moved,
+            VolumeState::Moved { .. } | VolumeState::Unknown => ListedState::Moved,
         };
         ListedVolume { volume, state, program: self.binding.program, machine: self.binding.machine }
     }
 
     /// Whether the volume is live and belongs to another program than this one.
     pub fn excludes(&self, program: ProgramId) -> bool {
-        matches!(self.standing, Standing::Live(_))
+        matches!(self.volume_state, VolumeState::Live(_))
             && self.binding.program.is_some_and(|bound| bound != program)
     }
 
@@ -104,8 +104,8 @@ impl Row {
             }
             _ => self.binding,
         };
-        let mut standing = self.standing;
-        standing.apply(&operation.sender, &operation.command, generation);
-        (standing != self.standing).then(|| Self::new(standing, binding))
+        let mut volume_state = self.volume_state;
+        volume_state.apply(&operation.sender, &operation.command, generation);
+        (volume_state != self.volume_state).then(|| Self::new(volume_state, binding))
     }
 }

@@ -4,7 +4,7 @@ use super::{Row, StateMachine};
 use serde::{Deserialize, Serialize};
 use tallyguard_protocol::ids::{Digest, VolumeId};
 use tallyguard_protocol::planted::Bug;
-use tallyguard_protocol::record::{Record, Standing};
+use tallyguard_protocol::record::{Record, VolumeState};
 
 /// One owner's hold on a volume in one cell. Later holds compare higher.
 ///
@@ -45,15 +45,15 @@ enum Tense<'a> {
     Future,
 }
 
-fn tense(ballot: Ballot, standing: &Standing) -> Tense<'_> {
-    match standing {
-        Standing::Unknown => Tense::Future,
-        Standing::Live(record) if ballot > Ballot::of(record) => Tense::Future,
-        Standing::Live(record) if ballot == Ballot::of(record) && record.owner.is_some() => {
+fn tense(ballot: Ballot, volume_state: &VolumeState) -> Tense<'_> {
+    match volume_state {
+        VolumeState::Unknown => Tense::Future,
+        VolumeState::Live(record) if ballot > Ballot::of(record) => Tense::Future,
+        VolumeState::Live(record) if ballot == Ballot::of(record) && record.owner.is_some() => {
             Tense::Current(record)
         }
-        Standing::Moved { moves, .. } if ballot.moves > *moves => Tense::Future,
-        Standing::Live(_) | Standing::Moved { .. } | Standing::Destroyed => Tense::Past,
+        VolumeState::Moved { moves, .. } if ballot.moves > *moves => Tense::Future,
+        VolumeState::Live(_) | VolumeState::Moved { .. } | VolumeState::Destroyed => Tense::Past,
     }
 }
 
@@ -64,7 +64,7 @@ impl StateMachine {
     /// coordinator has seen end. It also accepts a ballot that it has not heard of: the coordinator
     /// has seen that ballot unfrozen, and so past every freeze that this voter knows.
     pub fn shuts_out(&self, volume: VolumeId, ballot: Ballot, settled: u64) -> bool {
-        match tense(ballot, &self.row(volume).standing) {
+        match tense(ballot, &self.row(volume).volume_state) {
             Tense::Past => true,
             Tense::Current(_) => self.state.freezes.has_frozen_after(settled, volume),
             Tense::Future => false,
@@ -74,7 +74,7 @@ impl StateMachine {
     /// Whether `tip` can never raise the volume's record.
     pub fn is_past(&self, volume: VolumeId, tip: Tip) -> bool {
         let row = self.row(volume);
-        match tense(tip.ballot, &row.standing) {
+        match tense(tip.ballot, &row.volume_state) {
             Tense::Past => true,
             Tense::Current(record) => !self.is_raised_by(tip, row, record),
             Tense::Future => false,
@@ -102,24 +102,25 @@ impl StateMachine {
     /// The tip still counts, so that one honest holder of a write is enough to keep it.
     pub fn recovered(&self, volume: VolumeId, tip: Tip) -> Option<Row> {
         let row = self.row(volume);
-        let is_future = matches!(tense(tip.ballot, &row.standing), Tense::Future);
+        let is_future = matches!(tense(tip.ballot, &row.volume_state), Tense::Future);
         if !is_future || Bug::RecoveryIgnoresLaterBallot.is_planted() {
             return self.folded(volume, tip);
         }
-        let known = match row.standing {
-            Standing::Live(record) => record,
+        let known = match row.volume_state {
+            VolumeState::Live(record) => record,
             _ => row.exported.as_deref().copied().unwrap_or(Record::UNBORN),
         };
         let Tip { ballot: Ballot { moves, epoch }, counter, digest } = tip;
         let record = Record { counter, digest, owner: None, epoch, moves, ..known };
-        Some(Row::new(Standing::Live(record), row.binding))
+        Some(Row::new(VolumeState::Live(record), row.binding))
     }
 
     fn folded(&self, volume: VolumeId, tip: Tip) -> Option<Row> {
         let row = self.row(volume);
-        let Tense::Current(record) = tense(tip.ballot, &row.standing) else { return None };
+        let Tense::Current(record) = tense(tip.ballot, &row.volume_state) else { return None };
         let raised = Record { counter: tip.counter, digest: tip.digest, ..*record };
-        self.is_raised_by(tip, row, record).then(|| Row::new(Standing::Live(raised), row.binding))
+        self.is_raised_by(tip, row, record)
+            .then(|| Row::new(VolumeState::Live(raised), row.binding))
     }
 
     fn is_raised_by(&self, tip: Tip, row: &Row, record: &Record) -> bool {

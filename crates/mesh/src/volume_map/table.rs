@@ -21,7 +21,7 @@ pub(super) struct Table<V> {
 
 type Row<V> = (VolumeId, V);
 
-/// An id is already the hash of a name that the owner signed. Its other half picks the shard.
+/// An id is already the hash of a name that the operator signed. Its other half picks the shard.
 fn hash(volume: VolumeId) -> usize {
     (u128::from_le_bytes(volume.0) >> 64) as usize
 }

@@ -1,4 +1,4 @@
-//! An identity does nothing that outlives it until the owner has activated it.
+//! An identity does nothing that outlives it until the operator has activated it.
 
 use crate::harness::Cell;
 use crate::moves::{deliver, migration, move_to, offer, two_cells};

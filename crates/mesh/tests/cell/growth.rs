@@ -10,7 +10,7 @@ use tallyguard_protocol::cell::MAX_VOLUMES;
 use tallyguard_protocol::frame::{Answer, Caller, Request};
 use tallyguard_protocol::ids::{MemberId, VolumeId};
 use tallyguard_protocol::order::{Action, MAX_ORDER_VOLUMES, OrderRefused};
-use tallyguard_protocol::record::{Command, Record, Standing};
+use tallyguard_protocol::record::{Command, Record, VolumeState};
 use tallyguard_protocol::status::SeatState;
 use tallyguard_protocol::testbed::authenticated;
 
@@ -40,7 +40,10 @@ fn grow_until_it_votes(cell: &mut Cell, joiner: MemberId) {
         grow(cell, 1);
     }
     let (log, volumes) = (cell.log_of(joiner).unwrap().unwrap(), cell.view().volumes);
-    assert!((0..volumes).all(|number| log.standing(numbered(cell, number)) == Standing::Destroyed));
+    assert!(
+        (0..volumes)
+            .all(|number| log.volume_state(numbered(cell, number)) == VolumeState::Destroyed)
+    );
 }
 
 #[test]
@@ -143,6 +146,8 @@ fn a_change_of_voters_drains_tips_over_several_entries_and_acks_writes_between_t
     assert!(cell.view().healthy && cell.node(leader).node.status().applied > began + 40);
     // The joiner never held those tips, so it has the writes from the log.
     let log = cell.log_of(joiner).unwrap().unwrap();
-    assert!(owners.iter().all(|owner| log.standing(owner.volume) == Standing::Live(written)));
+    assert!(
+        owners.iter().all(|owner| log.volume_state(owner.volume) == VolumeState::Live(written))
+    );
     assert_eq!(cell.record(busy, Command::Head), next);
 }

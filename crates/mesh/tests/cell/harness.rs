@@ -10,15 +10,15 @@ use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::GenesisRules;
 use tallyguard_protocol::founding::{
-    Charter, DraftError, Offer, OwnerRecords, draft_genesis, draft_recovery,
+    Charter, DraftError, Offer, OperatorRecords, draft_genesis, draft_recovery,
 };
 use tallyguard_protocol::frame::{Answer, Caller, Request};
 use tallyguard_protocol::ids::{Digest, Hash, MemberId, OwnerId};
 use tallyguard_protocol::order::{Action, Order, OrderRefused};
-use tallyguard_protocol::record::{Command, Record, Sender, Standing};
+use tallyguard_protocol::record::{Command, Record, Sender, VolumeState};
 use tallyguard_protocol::status::CellView;
 use tallyguard_protocol::testbed::{Testbed, authenticated};
-use tallyguard_protocol::token::Quote;
+use tallyguard_protocol::token::EnclaveSigned;
 use tallyguard_protocol::wire::Malformed;
 
 pub struct Running {
@@ -143,14 +143,14 @@ impl Cell {
         let offers = self.offers();
         let all = self.rules.seats.clone();
         let without = all.iter().map(|seat| seat.id).filter(|id| !seats.contains(id)).collect();
-        let owner = OwnerRecords { seats: all, without, ..OwnerRecords::default() };
+        let owner = OperatorRecords { seats: all, without, ..OperatorRecords::default() };
         let charter = draft_recovery(&old, &owner, &offers, 0)?;
         self.disks.clear();
         self.install(charter, offers);
         Ok(())
     }
 
-    fn offers(&mut self) -> Vec<Quote<Offer>> {
+    fn offers(&mut self) -> Vec<EnclaveSigned<Offer>> {
         let members = self.members();
         let offer = |member| match self.admin(member, AdminRequest::Offer { nonce: Hash([0; 32]) })
         {
@@ -160,8 +160,8 @@ impl Cell {
         members.into_iter().map(offer).collect()
     }
 
-    fn install(&mut self, mut charter: Charter, offers: Vec<Quote<Offer>>) {
-        self.keys.sign_as_roots(&mut charter.card);
+    fn install(&mut self, mut charter: Charter, offers: Vec<EnclaveSigned<Offer>>) {
+        self.keys.sign_as_roots(&mut charter.certificate);
         for member in self.members() {
             let install = AdminRequest::Install {
                 charter: Box::new(charter.clone()),
@@ -379,7 +379,7 @@ impl Cell {
             "the first read is as fresh as the second"
         );
         match answer {
-            Some(Answer::Standing(Standing::Live(record))) => record,
+            Some(Answer::VolumeState(VolumeState::Live(record))) => record,
             other => panic!("{other:?}"),
         }
     }

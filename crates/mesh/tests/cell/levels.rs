@@ -118,7 +118,7 @@ fn a_member_that_is_sent_what_it_cannot_read_stays_up_and_logs_none_of_it() {
     cell.run(100);
     let status = cell.node(follower).node.status();
     assert_eq!((status.applied, status.condition), (applied, Condition::ReleaseTooOld));
-    assert_eq!(cell.log_of(follower).unwrap().unwrap().summary().reach.last_index, applied);
+    assert_eq!(cell.log_of(follower).unwrap().unwrap().summary().position.last_index, applied);
     assert_eq!(cell.record(caller, Command::Head).counter, record.counter);
 }
 

@@ -1,4 +1,4 @@
-//! Moves between two cells, and what a cell's key can do to another cell without the owner.
+//! Moves between two cells, and what a cell's key can do to another cell without the operator.
 
 use crate::harness::Cell;
 use crate::programs::{ask, claim, launch_of, named};
@@ -7,10 +7,10 @@ use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::frame::{Answer, Caller};
 use tallyguard_protocol::ids::{Digest, VolumeId};
 use tallyguard_protocol::order::{Action, Destination, MovingVolume, Order, OrderRefused};
-use tallyguard_protocol::record::{Command, GENERATION_SHIFT, Record, Sender, Standing};
+use tallyguard_protocol::record::{Command, GENERATION_SHIFT, Record, Sender, VolumeState};
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::testbed::PaperCell;
-use tallyguard_protocol::transfer::{Consignment, Export, FromCell, MoveOrder};
+use tallyguard_protocol::transfer::{Export, FromCell, MigrationBatch, MoveOrder};
 
 /// Their seats differ, and so do their lineages.
 pub fn two_cells() -> (Cell, Cell) {
@@ -18,7 +18,7 @@ pub fn two_cells() -> (Cell, Cell) {
 }
 
 fn at(to: &Charter, address: &str) -> Box<Destination> {
-    Box::new(Destination { card: to.card.clone(), addresses: vec![address.into()] })
+    Box::new(Destination { certificate: to.certificate.clone(), addresses: vec![address.into()] })
 }
 
 pub fn move_to(to: &Charter, volumes: Vec<MovingVolume>) -> Action {
@@ -76,7 +76,7 @@ fn a_volume_waits_until_its_new_cell_has_every_floor_of_the_old_one() {
         a.order(move_to(b.charter(), named(&a, &["v"]))).unwrap();
         assert_eq!(deliver(&mut a, &mut b), Err(OrderRefused::FloorsLower.to_string()));
         let answer = ask(&mut b, abroad(owner), Command::Head);
-        assert_eq!(answer, Answer::Standing(Standing::Unknown));
+        assert_eq!(answer, Answer::VolumeState(VolumeState::Unknown));
         b.order(floor).unwrap();
         deliver(&mut a, &mut b).unwrap();
         assert_eq!(b.record(abroad(owner), Command::Head).moves, 1);
@@ -131,7 +131,10 @@ fn a_tombstone_travels_with_a_move_and_stays_behind_too() {
     a.order(move_to(b.charter(), named(&a, &["v"]))).unwrap();
     deliver(&mut a, &mut b).unwrap();
     for cell in [&mut a, &mut b] {
-        assert_eq!(ask(cell, abroad(owner), Command::Head), Answer::Standing(Standing::Destroyed));
+        assert_eq!(
+            ask(cell, abroad(owner), Command::Head),
+            Answer::VolumeState(VolumeState::Destroyed)
+        );
     }
 }
 
@@ -141,7 +144,7 @@ struct Rogue(PaperCell);
 impl Rogue {
     fn order(&self, victim: &Cell, sequence: u64, action: Action) -> Option<MoveOrder> {
         let order = Order { cell: self.0.charter.id(), sequence, action };
-        let given_to = self.0.charter.card.clone();
+        let given_to = self.0.charter.certificate.clone();
         Some(MoveOrder { signed: victim.keys.signer.sign(order), given_to })
     }
 
@@ -152,15 +155,15 @@ impl Rogue {
         records: &[(VolumeId, Record)],
     ) -> Result<(), String> {
         let export = |&(volume, record)| (volume, Export::Live(record, Default::default()));
-        let consignment = Consignment {
+        let batch = MigrationBatch {
             oldest_open: order.as_ref().map(MoveOrder::number).unwrap_or_default(),
             order,
             floors: Default::default(),
             highest_generation: None,
             volumes: records.iter().map(export).collect(),
         };
-        let statement = Signed::by(consignment, &self.0.secret.signing());
-        let signed = FromCell { card: self.0.charter.card.clone(), statement };
+        let statement = Signed::by(batch, &self.0.secret.signing());
+        let signed = FromCell { certificate: self.0.charter.certificate.clone(), statement };
         offer(victim, AdminRequest::Import(Box::new(signed))).map(drop)
     }
 }
@@ -179,12 +182,13 @@ fn a_cells_key_cannot_revive_a_moved_volume_or_raise_the_generation() {
     let mut for_another_cell = rogue.order(&a, 1, move_to(a.charter(), v.clone())).unwrap();
     let order = Order { cell: b.charter().id(), ..for_another_cell.signed.unverified().clone() };
     for_another_cell.signed = a.keys.signer.sign(order);
-    let its_card = MoveOrder { given_to: b.charter().card.clone(), ..for_another_cell.clone() };
+    let its_certificate =
+        MoveOrder { given_to: b.charter().certificate.clone(), ..for_another_cell.clone() };
     let attempts = [
         (None, empty, "does not carry"),
         (rogue.order(&a, 1, Action::CancelPermit), empty, "does not carry"),
         (Some(for_another_cell), empty, "does not carry"),
-        (Some(its_card), empty, "does not carry"),
+        (Some(its_certificate), empty, "does not carry"),
         (rogue.order(&a, 1, move_to(b.charter(), v.clone())), empty, "another cell"),
         (rogue.order(&a, 1, move_to(a.charter(), w)), empty, "does not name"),
         (rogue.order(&a, 1, move_to(a.charter(), v)), last_generation, "generation"),
@@ -200,7 +204,7 @@ fn a_cells_key_cannot_revive_a_moved_volume_or_raise_the_generation() {
 fn an_order_that_was_used_or_overtaken_cannot_bring_a_volume_back() {
     let (mut a, b) = two_cells();
     let rogue = Rogue(a.keys.paper_cell());
-    let v = MovingVolume { born_in: rogue.0.charter.terms.rules.lineage(), name: "v".into() };
+    let v = MovingVolume { born_in: rogue.0.charter.body.rules.lineage(), name: "v".into() };
     let [overtaken, used] =
         [1, 2].map(|sequence| rogue.order(&a, sequence, move_to(a.charter(), vec![v.clone()])));
     let record = Record { moves: 1, ..Record::UNBORN };
@@ -234,7 +238,7 @@ fn a_conflict_raises_an_alarm_until_the_volume_is_retired_and_strands_no_other()
     a.order(Action::Destroy(vec![owner.volume])).unwrap();
     rogue.send(&mut a, order, &records).unwrap();
     assert_eq!(a.view().conflicts, 0);
-    assert_eq!(ask(&mut a, owner, Command::Head), Answer::Standing(Standing::Destroyed));
+    assert_eq!(ask(&mut a, owner, Command::Head), Answer::VolumeState(VolumeState::Destroyed));
 }
 
 #[test]

@@ -2,7 +2,7 @@ use crate::harness::Cell;
 use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_protocol::frame::Answer;
 use tallyguard_protocol::order::{Action, Order, OrderRefused};
-use tallyguard_protocol::record::{Command, Standing};
+use tallyguard_protocol::record::{Command, VolumeState};
 use tallyguard_protocol::status::SeatState;
 
 #[test]
@@ -62,7 +62,7 @@ fn a_program_floor_and_a_tombstone_stop_a_running_owner() {
     cell.order(Action::Destroy(vec![doomed.volume])).unwrap();
     assert_eq!(
         cell.ask(leader, doomed, Command::Head),
-        Some(Answer::Standing(Standing::Destroyed))
+        Some(Answer::VolumeState(VolumeState::Destroyed))
     );
     cell.order(Action::ProgramFloor { program: "test".into(), version: 2 }).unwrap();
     assert_eq!(cell.ask(leader, outdated, Command::Head), Some(Answer::VersionTooLow { floor: 2 }));

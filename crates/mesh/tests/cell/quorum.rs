@@ -4,7 +4,7 @@ use crate::harness::Cell;
 use tallyguard_protocol::frame::{Answer, Caller};
 use tallyguard_protocol::ids::{Digest, MemberId};
 use tallyguard_protocol::order::Action;
-use tallyguard_protocol::record::{Command, Record, Standing};
+use tallyguard_protocol::record::{Command, Record, VolumeState};
 
 pub fn next_write(record: Record) -> (Command, Record) {
     let (counter, digest) = (record.counter + 1, Digest([record.digest.0[0] + 1; 32]));
@@ -12,7 +12,7 @@ pub fn next_write(record: Record) -> (Command, Record) {
 }
 
 pub fn live(record: Record) -> Option<Answer> {
-    Some(Answer::Standing(Standing::Live(record)))
+    Some(Answer::VolumeState(VolumeState::Live(record)))
 }
 
 /// Gets one more write acked by `holders` alone, the first of which coordinates it.
@@ -35,7 +35,7 @@ fn every_voter_acks_and_confirms_with_no_entry_in_the_log() {
         assert_eq!(cell.ask(voter, owner, advance), live(written));
         let confirmed = cell.ask(voter, owner, Command::Head);
         assert!(
-            matches!(confirmed, Some(Answer::Standing(Standing::Live(it))) if it.owner == record.owner)
+            matches!(confirmed, Some(Answer::VolumeState(VolumeState::Live(it))) if it.owner == record.owner)
         );
         record = written;
     }

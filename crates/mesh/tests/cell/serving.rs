@@ -134,7 +134,7 @@ fn a_halt_needs_the_root_threshold_and_leaves_a_marked_log() {
     assert_eq!(cell.admin(cell.on_seat(0), AdminRequest::Halt(halt)), AdminReply::Done);
     assert_eq!(cell.nodes.len(), 2);
     cell.recover(&[0, 1, 2]).unwrap();
-    let found = &cell.charter().terms.recovery.as_ref().unwrap().found;
+    let found = &cell.charter().body.recovery.as_ref().unwrap().found;
     assert_eq!(found.iter().map(|(_, log)| log.halted).collect::<Vec<_>>(), [true, false, false]);
 }
 

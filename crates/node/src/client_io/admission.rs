@@ -1,4 +1,4 @@
-//! Decides what becomes of each parcel, and seals the replies. It touches no socket.
+//! Decides what becomes of each envelope, and seals the replies. It touches no socket.
 
 use super::handshake_pool::Lanes;
 use super::links::{LINK_NUMBERS, link_number};
@@ -12,9 +12,9 @@ use slab::Slab;
 use std::sync::Arc;
 use std::time::Instant;
 use tallyguard_protocol::activation;
+use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::frame::BadFrame;
 use tallyguard_protocol::ids::Route;
-use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
 use tallyguard_protocol::wire;
 
 const MAX_ADMIN_REQUESTS: usize = 16;
@@ -30,7 +30,7 @@ pub struct Admission {
     io_thread: u16,
     route: Route,
     metrics: Arc<Metrics>,
-    pub notice: Notice,
+    pub hint: RoutingHint,
     pub authenticator: Option<Authenticator>,
     pub activation_answer: Vec<u8>,
     /// For the core, at the end of the round.
@@ -52,7 +52,7 @@ impl Admission {
             io_thread,
             route,
             metrics,
-            notice: Notice::default(),
+            hint: RoutingHint::default(),
             authenticator: None,
             activation_answer: activation::encode_answer(None),
             admitted: Vec::new(),
@@ -63,22 +63,22 @@ impl Admission {
         }
     }
 
-    /// Takes in a parcel, and appends any immediate response to `out`.
+    /// Takes in an envelope, and appends any immediate response to `out`.
     /// Returns whether it was a new request or a hello, and there was room for it.
     pub fn take(
         &mut self,
-        parcel: Parcel,
+        envelope: Envelope,
         from: ReturnAddress,
         now: Instant,
         out: &mut Vec<u8>,
     ) -> bool {
-        match parcel.kind {
-            Kind::Request => return self.take_request(parcel.body, from, now, out),
-            Kind::Hello if parcel.body == activation::QUERY => {
+        match envelope.kind {
+            Kind::Request => return self.take_request(envelope.body, from, now, out),
+            Kind::Hello if envelope.body == activation::QUERY => {
                 from.respond(Kind::Welcome, &self.activation_answer, out);
             }
-            Kind::Hello => return self.take_hello(parcel.body, from, out),
-            Kind::Admin => self.take_admin(parcel.body, from, out),
+            Kind::Hello => return self.take_hello(envelope.body, from, out),
+            Kind::Admin => self.take_admin(envelope.body, from, out),
             Kind::Probe => self.announce(from.tag, out),
             _ => {
                 self.metrics.malformed.inc();
@@ -88,8 +88,8 @@ impl Admission {
     }
 
     pub fn announce(&self, tag: u64, out: &mut Vec<u8>) {
-        Parcel::write_with(Kind::Notice, self.route, tag, out, |out| {
-            wire::PARCEL.encode_into(&self.notice, out)
+        Envelope::write_with(Kind::RoutingHint, self.route, tag, out, |out| {
+            wire::ENVELOPE.encode_into(&self.hint, out)
         });
     }
 
@@ -100,7 +100,7 @@ impl Admission {
         now: Instant,
         out: &mut Vec<u8>,
     ) -> bool {
-        let Some(authenticator) = self.authenticator.as_ref().filter(|_| self.notice.serves) else {
+        let Some(authenticator) = self.authenticator.as_ref().filter(|_| self.hint.serves) else {
             from.respond(Kind::Redirect, &[], out);
             return false;
         };
@@ -115,7 +115,7 @@ impl Admission {
                             self.metrics.forged.inc();
                             // After a recovery, relays are full of the old identity's frames. Unanswered,
                             // those would keep new boots out until they expire.
-                            if self.notice.generation() > 0 {
+                            if self.hint.generation() > 0 {
                                 from.respond(Kind::Busy, &[], out);
                             }
                         }
@@ -169,7 +169,7 @@ impl Admission {
         match outcome {
             Outcome::Answer(answer) => {
                 self.metrics.count_answer(&request, &answer);
-                Parcel::write_with(Kind::Reply, from.route, from.tag, out, |out| {
+                Envelope::write_with(Kind::Reply, from.route, from.tag, out, |out| {
                     reply_to.seal(answer, out)
                 });
             }

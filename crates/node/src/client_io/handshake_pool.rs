@@ -15,7 +15,7 @@ use std::io;
 use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::Duration;
 use tallyguard_io::{ConnectionId, spawn_pool};
-use tallyguard_protocol::handshake::Greeter;
+use tallyguard_protocol::handshake::Responder;
 use tallyguard_protocol::ids::OwnerId;
 use tallyguard_serve::contain;
 
@@ -57,7 +57,7 @@ pub struct HandshakePool {
 }
 
 struct PoolState {
-    greeter: OnceLock<Greeter>,
+    responder: OnceLock<Responder>,
     seen_launches: Mutex<Vec<OwnerId>>,
     metrics: Arc<Metrics>,
 }
@@ -66,7 +66,7 @@ impl HandshakePool {
     /// The threads start with the node, while a failure costs no state.
     pub fn start(fast_threads: usize, metrics: Arc<Metrics>) -> io::Result<Self> {
         let seen_launches = Mutex::new(vec![OwnerId([0; 16]); REMEMBERED]);
-        let pool_state = Arc::new(PoolState { greeter: OnceLock::new(), seen_launches, metrics });
+        let pool_state = Arc::new(PoolState { responder: OnceLock::new(), seen_launches, metrics });
         let open = |lane, threads| {
             let pool_state = pool_state.clone();
             spawn_pool("handshake", threads, move |hellos| pool_state.serve(lane, hellos))
@@ -75,8 +75,8 @@ impl HandshakePool {
     }
 
     /// Returns a handle for the I/O threads, which submit no hello before they have it.
-    pub fn admit(&self, greeter: Greeter) -> Self {
-        self.pool_state.greeter.get_or_init(|| greeter);
+    pub fn admit(&self, responder: Responder) -> Self {
+        self.pool_state.responder.get_or_init(|| responder);
         self.clone()
     }
 }
@@ -86,7 +86,7 @@ impl PoolState {
         // On Linux this lowers only the calling thread. Failing that, it runs as it is.
         rustix::process::nice(NICENESS).ok();
         for Hello { body, from, io_thread } in hellos {
-            let answered = contain(|| self.greeter.wait().answer(&body).ok());
+            let answered = contain(|| self.responder.wait().answer(&body).ok());
             let (welcome, caller) = answered.flatten().unzip();
             self.metrics.count_hello(caller.as_ref().map(Result::is_ok));
             self.metrics.slow_hellos.inc_by((lane == Lane::Slow).into());

@@ -11,7 +11,7 @@ use tallyguard_io::{ClientTable, ConnectionId, Socket};
 pub const LINK_NUMBERS: usize = 1 << 16;
 /// For all links' buffers together. Past it, the links that hold most are closed.
 const MAX_BUFFERED: usize = 16 << 20;
-/// A link earns one for each useful parcel, and pays this for each full turn. A gateway's savings
+/// A link earns one for each useful envelope, and pays this for each full turn. A gateway's savings
 /// carry it through a stretch that is all shed, where a pause would hold up the writes behind it.
 const TURN_PRICE: u32 = 8;
 const MAX_SAVINGS: u32 = 1 << 14;

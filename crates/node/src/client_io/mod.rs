@@ -30,10 +30,10 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use tallyguard_protocol::activation::{self, SignedActivation};
 use tallyguard_protocol::admin::AdminReply;
+use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::frame::{Answer, SessionRoot};
-use tallyguard_protocol::handshake::Greeter;
+use tallyguard_protocol::handshake::Responder;
 use tallyguard_protocol::ids::{MachineTag, Route};
-use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
 use tallyguard_protocol::timing::RoundTiming;
 use traffic::Traffic;
 use worker::Worker;
@@ -57,7 +57,7 @@ pub enum Outcome {
 
 impl ReturnAddress {
     fn respond(self, kind: Kind, body: &[u8], out: &mut Vec<u8>) {
-        Parcel { kind, route: self.route, tag: self.tag, body }.write(out);
+        Envelope { kind, route: self.route, tag: self.tag, body }.write(out);
     }
 
     fn shed(self, counter: &Counter, out: &mut Vec<u8>) {
@@ -83,7 +83,7 @@ enum IoMessage {
         reply: AdminReply,
     },
     Link(TcpStream),
-    Notice(Notice),
+    RoutingHint(RoutingHint),
     Admitted(Authenticator),
     /// The answer to a query for the activation.
     Activated(Vec<u8>),
@@ -153,9 +153,9 @@ impl IoThreads {
         Ok(Self { handles, outboxes, handshake_pool, traffic, last_round: RoundTiming::default() })
     }
 
-    pub fn admit(&mut self, sessions: SessionRoot, greeter: Greeter) {
+    pub fn admit(&mut self, sessions: SessionRoot, responder: Responder) {
         let authenticator =
-            Authenticator { sessions, handshake_pool: self.handshake_pool.admit(greeter) };
+            Authenticator { sessions, handshake_pool: self.handshake_pool.admit(responder) };
         self.tell_all(|| IoMessage::Admitted(authenticator.clone()));
     }
 
@@ -163,8 +163,8 @@ impl IoThreads {
         self.tell_all(|| IoMessage::Activated(activation::encode_answer(Some(signed))));
     }
 
-    pub fn announce(&mut self, notice: Notice) {
-        self.tell_all(|| IoMessage::Notice(notice));
+    pub fn announce(&mut self, hint: RoutingHint) {
+        self.tell_all(|| IoMessage::RoutingHint(hint));
     }
 
     pub fn respond(&mut self, ticket: Ticket, outcome: Outcome) {

@@ -6,13 +6,13 @@ use prometheus_client::registry::Registry;
 use std::io::{Read, Write};
 use std::net::SocketAddr;
 use tallyguard_protocol::frame::{Caller, Request, Session};
-use tallyguard_protocol::handshake::Greeting;
+use tallyguard_protocol::handshake::Initiator;
 use tallyguard_protocol::ids::OwnerId;
-use tallyguard_protocol::record::{Command, Standing};
+use tallyguard_protocol::record::{Command, VolumeState};
 use tallyguard_protocol::testbed::{PaperCell, Testbed};
 
 const LINKS: usize = 128;
-const UNKNOWN: Answer = Answer::Standing(Standing::Unknown);
+const UNKNOWN: Answer = Answer::VolumeState(VolumeState::Unknown);
 
 struct Rig {
     testbed: Testbed,
@@ -29,14 +29,15 @@ impl Rig {
         let cell = testbed.paper_cell();
         let metrics = Arc::new(Metrics::new(&mut Registry::default()));
         let listener = tallyguard_serve::bind(([127, 0, 0, 1], 0).into()).unwrap();
-        let (address, card) = (listener.local_addr().unwrap(), cell.charter.card.unverified());
+        let (address, certificate) =
+            (listener.local_addr().unwrap(), cell.charter.certificate.unverified());
         let sizes = Sizes { io_threads: 1, handshake_threads: 1, links: LINKS };
         let mut io_threads =
-            IoThreads::start(listener, card.lineage.route(), sizes, &core.mailbox, &metrics)
+            IoThreads::start(listener, certificate.lineage.route(), sizes, &core.mailbox, &metrics)
                 .unwrap();
-        let greeter = Greeter::new(&cell.nodes[0], card.clone(), &cell.secret);
-        io_threads.admit(SessionRoot::new(&cell.secret), greeter);
-        io_threads.announce(Notice { greets: true, serves: true, term: 1 });
+        let responder = Responder::new(&cell.nodes[0], certificate.clone(), &cell.secret);
+        io_threads.admit(SessionRoot::new(&cell.secret), responder);
+        io_threads.announce(RoutingHint { answers_hellos: true, serves: true, term: 1 });
         io_threads.drain();
         Self { testbed, cell, address, io_threads, core, metrics }
     }
@@ -44,7 +45,7 @@ impl Rig {
     fn connect(&self) -> Client {
         let mut client =
             Client { stream: TcpStream::connect(self.address).unwrap(), unread: vec![] };
-        assert_eq!(client.receive().unwrap().0, Kind::Notice);
+        assert_eq!(client.receive().unwrap().0, Kind::RoutingHint);
         client
     }
 
@@ -52,7 +53,7 @@ impl Rig {
     fn session(&self, number: u8) -> Session {
         let program = self.testbed.launch_program(&self.cell.charter, "volume");
         let mut caller =
-            Caller::new(&program.attested(), self.cell.charter.terms.rules.lineage()).unwrap();
+            Caller::new(&program.attested(), self.cell.charter.body.rules.lineage()).unwrap();
         (caller.machine, caller.sender.owner) = (MachineTag([number; 8]), OwnerId([number; 16]));
         SessionRoot::new(&self.cell.secret).session(caller)
     }
@@ -75,9 +76,9 @@ struct Client {
     unread: Vec<u8>,
 }
 
-fn parcel(kind: Kind, tag: u64, body: &[u8]) -> Vec<u8> {
+fn envelope(kind: Kind, tag: u64, body: &[u8]) -> Vec<u8> {
     let mut bytes = Vec::new();
-    Parcel { kind, route: Route([0; 8]), tag, body }.write(&mut bytes);
+    Envelope { kind, route: Route([0; 8]), tag, body }.write(&mut bytes);
     bytes
 }
 
@@ -85,7 +86,7 @@ fn heads(session: &Session, serials: impl IntoIterator<Item = u64>) -> Vec<u8> {
     let head = |serial| {
         let mut frame = Vec::new();
         session.seal_request(serial, Command::Head, &mut frame);
-        parcel(Kind::Request, serial, &frame)
+        envelope(Kind::Request, serial, &frame)
     };
     serials.into_iter().flat_map(head).collect()
 }
@@ -95,8 +96,8 @@ impl Client {
     fn receive(&mut self) -> Option<(Kind, Vec<u8>)> {
         loop {
             let mut rest = self.unread.as_slice();
-            if let Some(parcel) = Parcel::read(&mut rest).unwrap() {
-                let received = (parcel.kind, parcel.body.to_vec());
+            if let Some(envelope) = Envelope::read(&mut rest).unwrap() {
+                let received = (envelope.kind, envelope.body.to_vec());
                 self.unread = rest.to_vec();
                 return Some(received);
             }
@@ -110,9 +111,10 @@ impl Client {
     fn exchange(&mut self, bytes: &[u8]) -> Vec<Kind> {
         let mut writer = self.stream.try_clone().unwrap();
         std::thread::scope(|scope| {
-            scope.spawn(move || writer.write_all(&[bytes, &parcel(Kind::Probe, 0, &[])].concat()));
+            scope
+                .spawn(move || writer.write_all(&[bytes, &envelope(Kind::Probe, 0, &[])].concat()));
             let kinds = std::iter::from_fn(|| self.receive().map(|(kind, _)| kind));
-            kinds.take_while(|&kind| kind != Kind::Notice).collect()
+            kinds.take_while(|&kind| kind != Kind::RoutingHint).collect()
         })
     }
 }
@@ -121,11 +123,11 @@ impl Client {
 fn a_program_is_greeted_and_its_request_answered_under_its_session() {
     let mut rig = Rig::leading();
     let (mut client, program) = (rig.connect(), rig.testbed.launch_program(&rig.cell.charter, "v"));
-    let mut greeting = Greeting::new(&program, rig.cell.charter.reference()).unwrap();
-    for byte in parcel(Kind::Hello, 0, greeting.hello()) {
+    let mut initiator = Initiator::new(&program, rig.cell.charter.reference()).unwrap();
+    for byte in envelope(Kind::Hello, 0, initiator.hello()) {
         client.stream.write_all(&[byte]).unwrap();
     }
-    let session = greeting.finish(&client.receive().unwrap().1).unwrap();
+    let session = initiator.finish(&client.receive().unwrap().1).unwrap();
 
     assert_eq!(client.exchange(&heads(&session, [9])), []);
     let [(request, ticket)] = rig.admitted()[..] else { panic!("one request was sent") };
@@ -140,7 +142,7 @@ fn a_program_is_greeted_and_its_request_answered_under_its_session() {
 fn no_altered_frame_reaches_the_core() {
     let mut rig = Rig::leading();
     let (mut client, honest) = (rig.connect(), heads(&rig.session(1), [1]));
-    let body = tallyguard_protocol::parcel::HEADER_LEN..honest.len();
+    let body = tallyguard_protocol::envelope::HEADER_LEN..honest.len();
     for at in body.clone() {
         let mut altered = honest.clone();
         altered[at] ^= 1;
@@ -156,9 +158,13 @@ fn no_altered_frame_reaches_the_core() {
 fn a_recovered_cell_turns_away_frames_that_it_cannot_check() {
     let mut rig = Rig::leading();
     let (mut client, mut frame) = (rig.connect(), heads(&rig.session(1), [1]));
-    rig.io_threads.announce(Notice { greets: true, serves: true, term: Notice::term_of(1) });
+    rig.io_threads.announce(RoutingHint {
+        answers_hellos: true,
+        serves: true,
+        term: RoutingHint::term_of(1),
+    });
     rig.io_threads.flush();
-    assert_eq!(client.receive().unwrap().0, Kind::Notice);
+    assert_eq!(client.receive().unwrap().0, Kind::RoutingHint);
     *frame.last_mut().unwrap() ^= 1;
     assert_eq!(client.exchange(&frame), [Kind::Busy]);
     assert!(rig.admitted().is_empty());
@@ -168,9 +174,9 @@ fn a_recovered_cell_turns_away_frames_that_it_cannot_check() {
 fn a_node_that_stops_leading_says_so_and_redirects() {
     let mut rig = Rig::leading();
     let mut client = rig.connect();
-    rig.io_threads.announce(Notice::default());
+    rig.io_threads.announce(RoutingHint::default());
     rig.io_threads.flush();
-    assert_eq!(client.receive().unwrap().0, Kind::Notice);
+    assert_eq!(client.receive().unwrap().0, Kind::RoutingHint);
     assert_eq!(client.exchange(&heads(&rig.session(1), [1])), [Kind::Redirect]);
 }
 
@@ -225,7 +231,7 @@ fn repeats_are_rationed_by_machine_and_new_requests_are_not() {
 #[test]
 fn a_flood_of_admin_requests_is_shed_and_leaves_room_for_the_operator() {
     let rig = Rig::leading();
-    let request = parcel(Kind::Admin, 0, &[1, 0]);
+    let request = envelope(Kind::Admin, 0, &[1, 0]);
     assert_eq!(rig.connect().exchange(&request.repeat(100)), [Kind::Busy; 92]);
     assert_eq!(rig.connect().exchange(&request), []);
 }
@@ -233,7 +239,7 @@ fn a_flood_of_admin_requests_is_shed_and_leaves_room_for_the_operator() {
 #[test]
 fn links_that_hoard_memory_are_cut() {
     let rig = Rig::leading();
-    let (mut honest, huge) = (rig.connect(), parcel(Kind::Admin, 0, &[0; 256 << 10]));
+    let (mut honest, huge) = (rig.connect(), envelope(Kind::Admin, 0, &[0; 256 << 10]));
     let mut hoarders: Vec<_> = (0..100).map(|_| rig.connect()).collect();
     for hoarder in &mut hoarders {
         hoarder.stream.write_all(&huge[..huge.len() - 1]).ok();
@@ -242,14 +248,15 @@ fn links_that_hoard_memory_are_cut() {
         assert_eq!(honest.exchange(&[]), []);
     }
     assert!(
-        honest.stream.write_all(&parcel(Kind::Probe, 0, &[])).is_ok() && honest.receive().is_some()
+        honest.stream.write_all(&envelope(Kind::Probe, 0, &[])).is_ok()
+            && honest.receive().is_some()
     );
 }
 
 #[test]
 fn a_link_that_never_reads_is_no_longer_read() {
     let rig = Rig::leading();
-    let (mut deaf, probes) = (rig.connect(), parcel(Kind::Probe, 0, &[]).repeat(50_000));
+    let (mut deaf, probes) = (rig.connect(), envelope(Kind::Probe, 0, &[]).repeat(50_000));
     deaf.stream.set_write_timeout(Some(Duration::from_millis(300))).unwrap();
     assert!((0..200).any(|_| deaf.stream.write_all(&probes).is_err()));
     assert_eq!(rig.metrics.links_cut.get(), 0);
@@ -274,14 +281,14 @@ fn only_new_attested_launches_earn_a_link_the_fast_lane() {
     let rig = Rig::leading();
     let hello = |testbed: &Testbed| {
         let program = testbed.launch_program(&testbed.paper_cell().charter, "volume");
-        parcel(
+        envelope(
             Kind::Hello,
             0,
-            Greeting::new(&program, rig.cell.charter.reference()).unwrap().hello(),
+            Initiator::new(&program, rig.cell.charter.reference()).unwrap().hello(),
         )
     };
     let (mut client, first) = (rig.connect(), hello(&rig.testbed));
-    let mut greet = |hellos: &[Vec<u8>]| {
+    let mut shake_hands = |hellos: &[Vec<u8>]| {
         for hello in hellos {
             client.stream.write_all(hello).unwrap();
             assert_eq!(client.receive().unwrap().0, Kind::Welcome);
@@ -289,8 +296,8 @@ fn only_new_attested_launches_earn_a_link_the_fast_lane() {
         rig.metrics.slow_hellos.get()
     };
     let launches: Vec<_> = (0..3).map(|_| hello(&rig.testbed)).collect();
-    assert_eq!(greet(&[hello(&Testbed::new(2)), first.clone()]), 2);
-    assert_eq!(greet(&launches), 2);
+    assert_eq!(shake_hands(&[hello(&Testbed::new(2)), first.clone()]), 2);
+    assert_eq!(shake_hands(&launches), 2);
     // Four launches earned 16 places, and three of those are spent.
-    assert_eq!(greet(&vec![first; 20]), 2 + 7);
+    assert_eq!(shake_hands(&vec![first; 20]), 2 + 7);
 }

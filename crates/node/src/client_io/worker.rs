@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 use tallyguard_io::{ConnectionId, ReadBuffer, ReadError};
-use tallyguard_protocol::parcel::{Kind, MAX_ADMIN, Parcel};
+use tallyguard_protocol::envelope::{Envelope, Kind, MAX_ADMIN};
 use tallyguard_protocol::timing::{RoundTiming, TIMINGS_WANTED, Timing};
 use tallyguard_protocol::wire;
 
@@ -61,7 +61,7 @@ impl Worker {
     fn take_turn(&mut self, buffer: &mut ReadBuffer, now: Instant) -> Option<usize> {
         let link = self.links.table.next_turn(now)?;
         let id = link.id;
-        let (length, parcels) = match link.stream.read(buffer) {
+        let (length, envelopes) = match link.stream.read(buffer) {
             Ok(read) => read,
             Err(error) => {
                 self.metrics.malformed.inc_by(matches!(error, ReadError::Malformed(_)).into());
@@ -70,13 +70,13 @@ impl Worker {
             }
         };
         let mut useful = 0;
-        for parcel in parcels {
-            if parcel.kind == Kind::Probe {
-                link.state.wants_timings = parcel.route == TIMINGS_WANTED;
+        for envelope in envelopes {
+            if envelope.kind == Kind::Probe {
+                link.state.wants_timings = envelope.route == TIMINGS_WANTED;
             }
-            let from = ReturnAddress { link: id, route: parcel.route, tag: parcel.tag };
+            let from = ReturnAddress { link: id, route: envelope.route, tag: envelope.tag };
             useful +=
-                u32::from(self.admission.take(parcel, from, now, &mut link.stream.socket.unsent));
+                u32::from(self.admission.take(envelope, from, now, &mut link.stream.socket.unsent));
         }
         if !link.state.settle_turn(useful, length == TURN_BYTES, now) {
             self.links.table.pause(id, now + PAUSE);
@@ -103,12 +103,12 @@ impl Worker {
                 {
                     let node = (now - arrived).into();
                     let timing = Timing { node, round: self.round, relays: [None; 2] };
-                    Parcel::write_with(
+                    Envelope::write_with(
                         Kind::Timing,
                         to.route,
                         to.tag,
                         &mut link.stream.socket.unsent,
-                        |out| wire::PARCEL.encode_into(&timing, out),
+                        |out| wire::ENVELOPE.encode_into(&timing, out),
                     );
                 }
                 self.admission.finish_request(
@@ -132,8 +132,8 @@ impl Worker {
                     self.announce(link);
                 }
             }
-            IoMessage::Notice(notice) => {
-                self.admission.notice = notice;
+            IoMessage::RoutingHint(hint) => {
+                self.admission.hint = hint;
                 self.links.table.ids().into_iter().for_each(|link| self.announce(link));
             }
             IoMessage::Admitted(authenticator) => {

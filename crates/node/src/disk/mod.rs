@@ -17,7 +17,7 @@ use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 use tallyguard_enclave::{Dir, DirLock};
 use tallyguard_mesh::{LogRecord, Node, Retention};
-use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::disk::DiskFault;
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::token::Credentials;
@@ -101,7 +101,11 @@ impl Disk {
         })
     }
 
-    pub fn open_log(&mut self, credentials: &Credentials, cell: &CellCard) -> io::Result<()> {
+    pub fn open_log(
+        &mut self,
+        credentials: &Credentials,
+        cell: &CellCertificate,
+    ) -> io::Result<()> {
         let (core, metrics) = (self.core.clone(), self.metrics.clone());
         let mut after_sync = self.after_sync.take().expect("a launch has one log");
         let tell = move |event: Event<LogRecord>| {

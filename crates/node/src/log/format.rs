@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::cipher::{BlockCipher, BlockNumber, TAG_LEN};
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::keys::Secret;
@@ -52,7 +52,7 @@ pub struct LogKeys {
 }
 
 impl LogKeys {
-    pub fn new(sealing_key: &Secret, cell: &CellCard, member: MemberId) -> Self {
+    pub fn new(sealing_key: &Secret, cell: &CellCertificate, member: MemberId) -> Self {
         let root = sealing_key.derive("tallyguard node log", &cell.id().0);
         Self { cell: CellLabel::new(cell), member, root }
     }

@@ -3,7 +3,7 @@
 use serde::Serialize;
 use std::io;
 use tallyguard_enclave::Dir;
-use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::founding::LaterIdentity;
 use tallyguard_protocol::ids::{MemberId, Route};
 
@@ -33,9 +33,9 @@ pub struct FileName {
 }
 
 impl CellLabel {
-    pub fn new(card: &CellCard) -> Self {
-        let id = u64::from_be_bytes(*card.id().0.first_chunk().expect("an id has 32 bytes"));
-        Self { route: card.lineage.route(), generation: card.generation, id }
+    pub fn new(certificate: &CellCertificate) -> Self {
+        let id = u64::from_be_bytes(*certificate.id().0.first_chunk().expect("an id has 32 bytes"));
+        Self { route: certificate.lineage.route(), generation: certificate.generation, id }
     }
 
     /// This identity, if it is of `old`'s lineage and of a higher generation.

@@ -7,12 +7,12 @@ use serde::de::DeserializeOwned;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use tallyguard_enclave::Dir;
-use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::wire::{Format, Malformed};
 
 /// The members that seem to have a log of `cell` in `dir`, each with its checkpoints' numbers.
-pub fn members(dir: &Dir, cell: &CellCard) -> io::Result<BTreeMap<MemberId, BTreeSet<u64>>> {
+pub fn members(dir: &Dir, cell: &CellCertificate) -> io::Result<BTreeMap<MemberId, BTreeSet<u64>>> {
     let (cell, mut members) = (CellLabel::new(cell), BTreeMap::<_, BTreeSet<_>>::new());
     for name in FileName::list(dir)? {
         if (name.cell, name.kind) == (cell, FileKind::Checkpoint) {

@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::mpsc::{Receiver, channel};
 use tallyguard_enclave::Dir;
-use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::ids::{Hash, Lineage, MemberId, PublicKey};
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::wire::NODE_LOG;
@@ -22,12 +22,12 @@ impl super::Record for Record {}
 
 const MEMBER: MemberId = MemberId([7; 8]);
 
-fn card(lineage: u8, generation: u16, key: u8) -> CellCard {
+fn certificate(lineage: u8, generation: u16, key: u8) -> CellCertificate {
     let (lineage, key) = (Lineage([lineage; 32]), PublicKey([key; 32]));
-    CellCard { lineage, key, generation, terms: Hash([0; 32]) }
+    CellCertificate { lineage, key, generation, body_hash: Hash([0; 32]) }
 }
 
-fn keys(sealing_key: u8, cell: &CellCard, member: MemberId) -> LogKeys {
+fn keys(sealing_key: u8, cell: &CellCertificate, member: MemberId) -> LogKeys {
     LogKeys::new(&Secret::from_bytes([sealing_key; 32]), cell, member)
 }
 
@@ -72,7 +72,7 @@ impl Written {
     }
 
     fn honest() -> Self {
-        Self::new(keys(1, &card(1, 0, 1), MEMBER))
+        Self::new(keys(1, &certificate(1, 0, 1), MEMBER))
     }
 
     fn commit(&self, jobs: Vec<Job<Record>>) {
@@ -140,8 +140,8 @@ fn every_synced_record_is_read_back_across_segments() {
     log.append(1, 2 * SEGMENT_SIZE as usize);
     log.append(2, 10);
     assert_eq!(log.read(), numbers(0..=16));
-    assert_eq!(members(&log.dir, &card(1, 0, 1)).unwrap(), [(MEMBER, [0].into())].into());
-    assert!(members(&log.dir, &card(1, 0, 2)).unwrap().is_empty());
+    assert_eq!(members(&log.dir, &certificate(1, 0, 1)).unwrap(), [(MEMBER, [0].into())].into());
+    assert!(members(&log.dir, &certificate(1, 0, 2)).unwrap().is_empty());
 }
 
 #[test]
@@ -185,7 +185,7 @@ fn a_background_checkpoint_keeps_the_records_that_shared_its_group() {
 #[test]
 fn a_checkpoint_of_many_frames_counts_only_when_it_is_whole_and_in_order() {
     let scratch = tempfile::tempdir().unwrap();
-    let (dir, keys) = (Dir::at(scratch.path()).unwrap(), keys(1, &card(1, 0, 1), MEMBER));
+    let (dir, keys) = (Dir::at(scratch.path()).unwrap(), keys(1, &certificate(1, 0, 1), MEMBER));
     let state = vec!["x".repeat(PIECE_SIZE); 3];
     writer::Opening::write(&dir, &keys, &mut Default::default(), &state).unwrap();
     let path = scratch.path().join(keys.name(FileKind::Checkpoint, 0).to_string());
@@ -233,9 +233,9 @@ fn files_of_another_lineage_cell_or_member_do_not_open_under_this_name() {
     let mut log = Written::honest();
     log.append(1, 10);
     for foreign in [
-        keys(2, &card(1, 0, 1), MEMBER),
-        keys(1, &card(1, 0, 2), MEMBER),
-        keys(1, &card(1, 0, 1), MemberId([8; 8])),
+        keys(2, &certificate(1, 0, 1), MEMBER),
+        keys(1, &certificate(1, 0, 2), MEMBER),
+        keys(1, &certificate(1, 0, 1), MemberId([8; 8])),
     ] {
         for kind in [FileKind::Checkpoint, FileKind::Segment] {
             let renamed = log.scratch.path().join(foreign.name(kind, 0).to_string());
@@ -260,10 +260,14 @@ fn a_huge_file_or_a_directory_in_a_checkpoints_place_is_passed_over() {
 
 #[test]
 fn a_cell_continues_only_itself_and_its_earlier_generations() {
-    let ours = CellLabel::new(&card(1, 1, 1));
+    let ours = CellLabel::new(&certificate(1, 1, 1));
     let continues = |other| ours.continues(CellLabel::new(&other));
-    assert!(continues(card(1, 1, 1)) && continues(card(1, 0, 2)));
-    assert!(!continues(card(1, 1, 2)) && !continues(card(1, 2, 2)) && !continues(card(2, 0, 2)));
+    assert!(continues(certificate(1, 1, 1)) && continues(certificate(1, 0, 2)));
+    assert!(
+        !continues(certificate(1, 1, 2))
+            && !continues(certificate(1, 2, 2))
+            && !continues(certificate(2, 0, 2))
+    );
 }
 
 #[test]
@@ -305,7 +309,7 @@ fn no_sync_is_reported_while_a_file_of_the_log_is_gone_and_a_checkpoint_mends_it
 }
 
 #[test]
-fn an_idle_log_notices_that_an_earlier_segment_is_gone() {
+fn an_idle_log_hints_that_an_earlier_segment_is_gone() {
     let mut log = Written::honest();
     log.append(9, 1 << 20);
     fs::remove_file(log.path(FileKind::Segment, 0)).unwrap();
@@ -343,7 +347,7 @@ fn a_failed_checkpoint_keeps_what_was_synced_and_no_name_is_used_twice() {
 #[test]
 fn a_checkpoint_whose_run_never_started_does_not_run_on_into_the_next() {
     let scratch = tempfile::tempdir().unwrap();
-    let (dir, keys) = (Dir::at(scratch.path()).unwrap(), keys(1, &card(1, 0, 1), MEMBER));
+    let (dir, keys) = (Dir::at(scratch.path()).unwrap(), keys(1, &certificate(1, 0, 1), MEMBER));
     let (mut unused, record) = (Default::default(), |number| (number, String::new()));
     let first = scratch.path().join(keys.name(FileKind::Checkpoint, 0).to_string());
     writer::Opening::write(&dir, &keys, &mut unused, record(1)).unwrap();

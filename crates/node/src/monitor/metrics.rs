@@ -7,7 +7,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tallyguard_protocol::event::{Event, EventKind, Reason};
 use tallyguard_protocol::frame::{Answer, Request};
-use tallyguard_protocol::record::{AlarmReason, Command, Standing};
+use tallyguard_protocol::record::{AlarmReason, Command, VolumeState};
 
 const BAD_DISKS: [AlarmReason; 6] = {
     use AlarmReason::*;
@@ -56,8 +56,8 @@ impl Metrics {
         let served = family(registry, "served", "kind", "Requests and handshakes that succeeded");
         let refused =
             family(registry, "refused", "reason", "Final refusals; they may show an attack");
-        let shed = family(registry, "shed", "kind", "Parcels that were answered with busy");
-        let dropped = family(registry, "dropped", "reason", "Parcels that no enclave sent");
+        let shed = family(registry, "shed", "kind", "Messages that were answered with busy");
+        let dropped = family(registry, "dropped", "reason", "Messages that no enclave sent");
         let mut counter = |name, help| series(registry, name, help, Counter::default());
         let slow_hellos = counter("slow_hellos", "Hellos from links with no record of good ones");
         let links_cut = counter("links_cut", "Client links closed for holding too much memory");
@@ -111,18 +111,18 @@ impl Metrics {
             (Answer::WrongProgram, _) => &self.wrong_program,
             (Answer::MachineRevoked, _) => &self.revoked,
             (Answer::CellFull, _) => &self.cell_full,
-            (Answer::Standing(Standing::Moved { .. }), _) => &self.moved,
-            (Answer::Standing(Standing::Destroyed), Command::Destroy) => &self.destroys,
-            (Answer::Standing(Standing::Destroyed), _) => &self.destroyed,
-            (Answer::Standing(Standing::Live(record)), _)
+            (Answer::VolumeState(VolumeState::Moved { .. }), _) => &self.moved,
+            (Answer::VolumeState(VolumeState::Destroyed), Command::Destroy) => &self.destroys,
+            (Answer::VolumeState(VolumeState::Destroyed), _) => &self.destroyed,
+            (Answer::VolumeState(VolumeState::Live(record)), _)
                 if record.security_version > sender.security_version
                     && matches!(request.command, Command::Head | Command::Claim { .. }) =>
             {
                 &self.version_too_low
             }
             (_, Command::Head) => &self.reads,
-            (Answer::Standing(Standing::Unknown), _) => &self.unknown_volume,
-            (Answer::Standing(Standing::Live(record)), command) => {
+            (Answer::VolumeState(VolumeState::Unknown), _) => &self.unknown_volume,
+            (Answer::VolumeState(VolumeState::Live(record)), command) => {
                 match (command, record.owner == Some(sender.owner)) {
                     (Command::Claim { .. }, true) => &self.claims,
                     (Command::Claim { .. } | Command::Fence { .. }, false) => &self.claim_lost,

@@ -35,7 +35,7 @@ pub fn open_cells(
             start_all(&nodes, Purpose::Found)?;
             founding::propose(&cell, STARTUP_TIMEOUT)?
         };
-        keys.sign_as_roots(&mut proposal.charter.card);
+        keys.sign_as_roots(&mut proposal.charter.certificate);
         proposal.replace(&cell.proposal_path())?;
         install::install(dir, &cell, &keys.signer_file(), STARTUP_TIMEOUT)
     };

@@ -1,4 +1,4 @@
-//! One machine with its platform running, and the owner's keys to sign for it.
+//! One machine with its platform running, and the operator's keys to sign for it.
 
 use std::io::{self, BufRead, BufReader, PipeReader, PipeWriter, Read, Write};
 use std::os::fd::AsFd;
@@ -18,7 +18,7 @@ use tempfile::TempDir;
 
 pub struct Rig {
     pub scratch: TempDir,
-    pub owner: Testbed,
+    pub operator: Testbed,
     pub secrets: MachineSecrets,
     pub platform: Child,
     /// What the platform will launch: this binary, as an enclave.
@@ -32,9 +32,9 @@ impl Rig {
 
     pub fn with_platform(adjust: impl FnOnce(&mut Command)) -> Self {
         let (scratch, root) = (tempfile::tempdir().unwrap(), PlatformRoot::generate());
-        let mut owner = Testbed::new(1);
-        owner.authority.platform_root = root.public();
-        let secrets = root.enrol(&owner.authority);
+        let mut operator = Testbed::new(1);
+        operator.authority.platform_root = root.public();
+        let secrets = root.enrol(&operator.authority);
         secrets.save(&scratch.path().join("secrets")).unwrap();
         std::fs::create_dir(scratch.path().join("host")).unwrap();
 
@@ -48,9 +48,9 @@ impl Rig {
         let manifest = Manifest {
             image: measure(Path::new(OWN_IMAGE)).unwrap(),
             args: vec!["play".into(), "enclave".into()],
-            ..Testbed::node_manifest(owner.rules(3, 0).origin())
+            ..Testbed::node_manifest(operator.rules(3, 0).origin())
         };
-        Self { scratch, owner, secrets, platform, manifest }
+        Self { scratch, operator, secrets, platform, manifest }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -58,7 +58,7 @@ impl Rig {
     }
 
     pub fn signed(&self) -> SignedManifest {
-        self.owner.signer.sign(self.manifest.clone())
+        self.operator.signer.sign(self.manifest.clone())
     }
 
     /// What a thief is after, in hex.

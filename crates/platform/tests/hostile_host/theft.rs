@@ -36,7 +36,7 @@ pub fn memory_stays_closed() {
     assert_eq!(enclave.ask("key"), rig.sealing_key());
     let address = enclave.ask("address");
     let args = vec!["play".into(), "newborn".into()];
-    let newborn = rig.owner.signer.sign(Manifest { args, ..rig.manifest.clone() });
+    let newborn = rig.operator.signer.sign(Manifest { args, ..rig.manifest.clone() });
     let newborn = rig.launch(&newborn, &rig.path("host"));
 
     for way in MEMORY_WAYS {

@@ -28,7 +28,7 @@ pub fn only_the_signed_image_starts() {
     assert!(key_from(&rig, &rig.signed(), "altered").contains("the image hashes to"));
 
     let image = measure(&rig.path("host/altered")).unwrap();
-    let blessed = rig.owner.signer.sign(Manifest { image, ..rig.manifest.clone() });
+    let blessed = rig.operator.signer.sign(Manifest { image, ..rig.manifest.clone() });
     assert_eq!(key_from(&rig, &blessed, "altered"), rig.sealing_key(), "control");
 }
 
@@ -37,7 +37,7 @@ pub fn only_the_owners_manifest_starts() {
     let stranger = Testbed::new(2);
     let mut own_roots = rig.manifest.clone();
     own_roots.origin.authority.roots = stranger.authority.roots.clone();
-    let mut undelegated = rig.owner.signer.clone();
+    let mut undelegated = rig.operator.signer.clone();
     undelegated.key = stranger.signer.key.clone();
     let mut edited = wire::LAUNCH.encode(&rig.signed());
     let args = edited.windows(7).position(|bytes| bytes == b"enclave").unwrap();

@@ -1,4 +1,4 @@
-//! The owner's keys: offline roots, and the signing key that they delegate to.
+//! The operator's keys: offline roots, and the signing key that they delegate to.
 
 mod delegation_wire;
 
@@ -8,7 +8,7 @@ use crate::limits::Limits;
 use crate::signed::{Signed, Statement, Untrusted};
 use serde::{Deserialize, Serialize};
 
-/// The most root keys that an owner may have.
+/// The most root keys that an operator may have.
 pub const MAX_ROOTS: usize = 9;
 
 /// Whom a fleet trusts. Cells with the same authority can hand volumes to each other.

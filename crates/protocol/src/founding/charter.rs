@@ -1,7 +1,7 @@
 //! A charter, which founds one identity of a cell, and the recovery plan that it may hold.
 
-use super::{LastOrder, OwnerRecords, Reach};
-use crate::cell::{CellCard, CellRef, GenesisRules, Origin, Seated};
+use super::{LastOrder, LogPosition, OperatorRecords};
+use crate::cell::{CellCertificate, CellRef, GenesisRules, Origin, Seated};
 use crate::ids::{CellId, Hash, MemberId, SeatId};
 use crate::signed::{Signed, Untrusted};
 use serde::{Deserialize, Serialize};
@@ -13,12 +13,13 @@ pub const MAX_PREDECESSORS: usize = 128;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Terms {
+pub struct CharterBody {
     pub rules: GenesisRules,
     /// The first voters.
     pub founders: Vec<Seated>,
     /// The founder that made the cell's key and holds its first state.
-    pub keeper: MemberId,
+    #[serde(rename = "keeper")]
+    pub bootstrap_node: MemberId,
     pub recovery: Option<Recovery>,
 }
 
@@ -26,46 +27,50 @@ pub struct Terms {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Charter {
-    pub card: Signed<CellCard>,
-    pub terms: Terms,
+    #[serde(rename = "card")]
+    pub certificate: Signed<CellCertificate>,
+    #[serde(rename = "terms")]
+    pub body: CharterBody,
 }
 
 impl Charter {
     pub fn id(&self) -> CellId {
-        self.card.unverified().id()
+        self.certificate.unverified().id()
     }
 
     pub fn reference(&self) -> CellRef {
-        self.card.unverified().reference()
+        self.certificate.unverified().reference()
     }
 
     /// The identities that this one was recovered from, the latest first.
     pub fn predecessors(&self) -> Vec<CellId> {
-        let Some(plan) = &self.terms.recovery else { return Vec::new() };
+        let Some(plan) = &self.body.recovery else { return Vec::new() };
         let earlier = plan.detail.iter().flat_map(|detail| &detail.earlier);
         std::iter::once(&plan.from).chain(earlier).copied().collect()
     }
 
     /// Such a plan was checked against nothing but the logs, and its cell needed no activation.
     pub fn is_recovery_by_release_0_1(&self) -> bool {
-        self.terms.recovery.as_ref().is_some_and(|plan| plan.detail.is_none())
+        self.body.recovery.as_ref().is_some_and(|plan| plan.detail.is_none())
     }
 
-    /// The card, if it describes these terms. A root signs only after this has passed.
-    pub fn matching_card(&self) -> Result<&CellCard, Untrusted> {
-        let card = self.card.unverified();
-        if card.terms != self.terms.hash() || card.lineage != self.terms.rules.lineage() {
+    /// The certificate, if it describes this body. A root signs only after this has passed.
+    pub fn matching_certificate(&self) -> Result<&CellCertificate, Untrusted> {
+        let certificate = self.certificate.unverified();
+        if certificate.body_hash != self.body.hash()
+            || certificate.lineage != self.body.rules.lineage()
+        {
             return Err(Untrusted::AlteredCharter);
         }
-        Ok(card)
+        Ok(certificate)
     }
 
     /// Checks that the roots of `origin`'s lineage signed exactly this charter.
-    pub fn verify(&self, origin: &Origin) -> Result<&CellCard, Untrusted> {
-        if self.matching_card()?.lineage != origin.lineage() {
+    pub fn verify(&self, origin: &Origin) -> Result<&CellCertificate, Untrusted> {
+        if self.matching_certificate()?.lineage != origin.lineage() {
             return Err(Untrusted::OtherCell("charter"));
         }
-        origin.authority.verify(&self.card)
+        origin.authority.verify(&self.certificate)
     }
 
     /// Like [`Self::verify`], for a charter that is kept.
@@ -80,8 +85,8 @@ impl Charter {
 pub struct VerifiedCharter(Charter);
 
 impl VerifiedCharter {
-    pub fn card(&self) -> &CellCard {
-        self.0.card.unverified()
+    pub fn certificate(&self) -> &CellCertificate {
+        self.0.certificate.unverified()
     }
 }
 
@@ -99,9 +104,9 @@ impl Deref for VerifiedCharter {
 pub struct Recovery {
     pub from: CellId,
     /// The log that the new cell starts from.
-    pub chosen: Reach,
+    pub chosen: LogPosition,
     pub volumes: u64,
-    pub found: Vec<(SeatId, Reach)>,
+    pub found: Vec<(SeatId, LogPosition)>,
     pub missing: Vec<Seated>,
     /// Seats whose log was found, but only as a copy that another machine's host supplied.
     pub copied: Vec<SeatId>,
@@ -115,7 +120,8 @@ pub struct Recovery {
 #[serde(deny_unknown_fields)]
 pub struct PlanDetail {
     /// What the plan was checked against.
-    pub owner: OwnerRecords,
+    #[serde(rename = "owner")]
+    pub operator: OperatorRecords,
     /// The last order in the chosen log.
     pub last_order: Option<LastOrder>,
     /// Each log's [`super::LogDetail::tips`], beside the node that read it. The successor starts
@@ -128,7 +134,7 @@ pub struct PlanDetail {
 impl Recovery {
     /// Whether every seat's own disk was read. Only then is one honest host for each write enough.
     pub fn is_complete(&self) -> bool {
-        let all_offered = self.detail.as_ref().is_some_and(|it| it.owner.without.is_empty());
+        let all_offered = self.detail.as_ref().is_some_and(|it| it.operator.without.is_empty());
         all_offered && self.missing.is_empty() && self.copied.is_empty()
     }
 }

@@ -1,9 +1,9 @@
-//! The hashes of offers and of a charter's terms.
+//! The hashes of offers and of a charter's body.
 //!
 //! Each covers the fields that release 0.1 had, laid out as they were, and then any newer ones. So
 //! what that release signed still verifies, and its cells keep their identities.
 
-use super::{LogSummary, Offer, Recovery, Terms};
+use super::{CharterBody, LogSummary, Offer, Recovery};
 use crate::ids::Hash;
 use crate::signed::Statement;
 use serde::Serialize;
@@ -24,10 +24,10 @@ impl Statement for Offer {
     }
 }
 
-impl Terms {
+impl CharterBody {
     pub(crate) fn hash(&self) -> Hash {
-        let Self { rules, founders, keeper, recovery } = self;
-        let original = (rules, founders, keeper, recovery.as_ref().map(original_plan));
+        let Self { rules, founders, bootstrap_node, recovery } = self;
+        let original = (rules, founders, bootstrap_node, recovery.as_ref().map(original_plan));
         let hash = Hash::of("tallyguard charter terms", &original);
         match recovery.as_ref().and_then(|plan| plan.detail.as_ref()) {
             None => hash,
@@ -38,8 +38,8 @@ impl Terms {
 
 fn original_summary(log: &LogSummary) -> impl Serialize {
     let LogSummary {
-        reach,
-        halves,
+        position,
+        voter_sets,
         seats,
         generation,
         volumes,
@@ -47,7 +47,7 @@ fn original_summary(log: &LogSummary) -> impl Serialize {
         signer_floor,
         detail: _,
     } = log;
-    (reach, halves, seats, generation, volumes, node_floor, signer_floor)
+    (position, voter_sets, seats, generation, volumes, node_floor, signer_floor)
 }
 
 fn original_plan(plan: &Recovery) -> impl Serialize {

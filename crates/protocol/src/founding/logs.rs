@@ -4,7 +4,7 @@ use crate::cell::{Seat, Seated};
 use crate::ids::{CellId, Hash, MemberId, PublicKey, SeatId, prefix};
 use serde::{Deserialize, Serialize};
 
-/// The latest order in a log, or the latest that the owner knows of.
+/// The latest order in a log, or the latest that the operator knows of.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LastOrder {
@@ -18,7 +18,7 @@ pub struct LastOrder {
 /// How far one member's sealed log reaches.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Reach {
+pub struct LogPosition {
     pub member: MemberId,
     pub last_term: u64,
     pub last_index: u64,
@@ -27,7 +27,7 @@ pub struct Reach {
     pub halted: bool,
 }
 
-impl Reach {
+impl LogPosition {
     /// Orders logs as a Raft election does.
     pub fn rank(&self) -> (u64, u64) {
         (self.last_term, self.last_index)
@@ -37,9 +37,11 @@ impl Reach {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LogSummary {
-    pub reach: Reach,
+    #[serde(rename = "reach")]
+    pub position: LogPosition,
     /// Each half of its last configuration and of its last committed one, the newest first.
-    pub halves: Vec<Vec<Seated>>,
+    #[serde(rename = "halves")]
+    pub voter_sets: Vec<Vec<Seated>>,
     pub seats: Vec<Seat>,
     pub generation: u16,
     pub volumes: u64,
@@ -56,9 +58,9 @@ pub struct LogSummary {
 pub struct LogDetail {
     pub activated: bool,
     pub last_order: Option<LastOrder>,
-    /// The seats that the owner has removed. None of them can gain a vote.
+    /// The seats that the operator has removed. None of them can gain a vote.
     pub retired: Vec<SeatId>,
-    /// The seats whose machines the owner has revoked.
+    /// The seats whose machines the operator has revoked.
     pub revoked: Vec<SeatId>,
     /// The hash of the advances that it holds outside its entries, if there are any.
     pub tips: Option<Hash>,
@@ -69,21 +71,21 @@ impl LogSummary {
         self.seats.iter().find(|known| known.id == seat).map(|known| known.machine)
     }
 
-    /// The seat on `machine`, if the owner has revoked that machine.
+    /// The seat on `machine`, if the operator has revoked that machine.
     pub(super) fn revoked_seat_on(&self, machine: PublicKey) -> Option<SeatId> {
         let mut revoked = self.detail.as_ref()?.revoked.iter().copied();
         revoked.find(|&seat| self.machine_of(seat) == Some(machine))
     }
 
     /// The newest set of voters that has a seat on `machine`.
-    pub(super) fn half_seating(&self, machine: PublicKey) -> Option<&[Seated]> {
+    pub(super) fn voter_set_seating(&self, machine: PublicKey) -> Option<&[Seated]> {
         let seat = self.seats.iter().find(|seat| seat.machine == machine)?.id;
-        let mut halves = self.halves.iter().map(Vec::as_slice);
-        halves.find(|half| half.iter().any(|voter| voter.seat == seat))
+        let mut voter_sets = self.voter_sets.iter().map(Vec::as_slice);
+        voter_sets.find(|voter_set| voter_set.iter().any(|voter| voter.seat == seat))
     }
 
     pub(super) fn has_voter_on(&self, seat: SeatId) -> bool {
-        self.halves.iter().flatten().any(|voter| voter.seat == seat)
+        self.voter_sets.iter().flatten().any(|voter| voter.seat == seat)
     }
 }
 

@@ -1,24 +1,24 @@
 //! Drafting a charter from the offers of fresh enclaves, at genesis or in a recovery.
 //!
-//! The owner's tool drafts it for the roots to sign, and each founder drafts it again from the
+//! The operator's tool drafts it for the roots to sign, and each founder drafts it again from the
 //! same offers before it starts. So the rules here bind even a careless signer.
 
 mod charter;
 mod hashing;
 mod logs;
-mod owner;
+mod operator;
 mod recovery;
 
-pub use charter::{Charter, MAX_PREDECESSORS, PlanDetail, Recovery, Terms, VerifiedCharter};
-pub use logs::{LastOrder, LaterIdentity, LogDetail, LogSummary, Reach};
-pub use owner::OwnerRecords;
+pub use charter::{Charter, CharterBody, MAX_PREDECESSORS, PlanDetail, Recovery, VerifiedCharter};
+pub use logs::{LastOrder, LaterIdentity, LogDetail, LogPosition, LogSummary};
+pub use operator::OperatorRecords;
 pub use recovery::draft_recovery;
 
-use crate::cell::{BadRules, CellCard, GenesisRules, Seat, Seated};
+use crate::cell::{BadRules, CellCertificate, GenesisRules, Seat, Seated};
 use crate::ids::{CellId, Hash, MemberId, PublicKey, SeatId};
 use crate::planted::Bug;
 use crate::signed::{Signed, Untrusted};
-use crate::token::Quote;
+use crate::token::EnclaveSigned;
 use serde::{Deserialize, Serialize};
 
 /// A fresh node's offer to found a cell.
@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 pub struct Offer {
     /// From whoever asked, so that no host can pass off an earlier offer as today's.
     pub nonce: Hash,
-    /// Becomes the cell's key if this node is chosen as the keeper.
+    /// Becomes the cell's key if this node is chosen as the bootstrap node.
     pub cell_key: PublicKey,
     /// The identity whose logs it read.
     pub recovering: Option<CellId>,
@@ -112,7 +112,7 @@ pub enum DraftError {
 }
 
 /// A node whose offer has been verified.
-struct Candidate<'a> {
+struct VerifiedOffer<'a> {
     member: MemberId,
     machine: PublicKey,
     security_version: u32,
@@ -121,34 +121,37 @@ struct Candidate<'a> {
 }
 
 /// Drafts the charter of a new cell. Every voting seat must offer.
-pub fn draft_genesis(rules: &GenesisRules, offers: &[Quote<Offer>]) -> Result<Charter, DraftError> {
-    let candidates = verify_offers(rules, None, offers)?;
+pub fn draft_genesis(
+    rules: &GenesisRules,
+    offers: &[EnclaveSigned<Offer>],
+) -> Result<Charter, DraftError> {
+    let nodes = verify_offers(rules, None, offers)?;
     let (mut founders, mut absent) = (Vec::new(), Vec::new());
     for seat in &rules.seats[..rules.voters.into()] {
-        match candidates.iter().find(|candidate| candidate.machine == seat.machine) {
-            Some(candidate) => founders.push((seat.id, candidate)),
+        match nodes.iter().find(|node| node.machine == seat.machine) {
+            Some(node) => founders.push((seat.id, node)),
             None => absent.push(seat.id),
         }
     }
     if !absent.is_empty() {
         return Err(DraftError::Absent(absent));
     }
-    let keeper = founders[0].1;
+    let bootstrap_node = founders[0].1;
     let founders =
         founders.iter().map(|&(seat, founder)| Seated { seat, member: founder.member }).collect();
-    Ok(charter(rules, keeper, founders, 0, None))
+    Ok(charter(rules, bootstrap_node, founders, 0, None))
 }
 
 /// Drafts `claimed` again from its offers. It is genuine only if the result has the same identity.
 pub fn redraft(
     claimed: &Charter,
     succeeds: Option<&Charter>,
-    offers: &[Quote<Offer>],
+    offers: &[EnclaveSigned<Offer>],
 ) -> Result<Charter, DraftError> {
-    let Some(old) = succeeds else { return draft_genesis(&claimed.terms.rules, offers) };
-    let detail = claimed.terms.recovery.as_ref().and_then(|plan| plan.detail.as_ref());
-    let owner = detail.map(|detail| &detail.owner);
-    recovery::draft(old, owner, offers, claimed.card.unverified().generation)
+    let Some(old) = succeeds else { return draft_genesis(&claimed.body.rules, offers) };
+    let detail = claimed.body.recovery.as_ref().and_then(|plan| plan.detail.as_ref());
+    let operator = detail.map(|detail| &detail.operator);
+    recovery::draft(old, operator, offers, claimed.certificate.unverified().generation)
 }
 
 /// Checks that `offer` was made on `seat`'s own machine, to recover `old` or else to found a cell.
@@ -156,7 +159,7 @@ pub fn check_offer(
     rules: &GenesisRules,
     old: Option<CellId>,
     seat: &Seat,
-    offer: &Quote<Offer>,
+    offer: &EnclaveSigned<Offer>,
 ) -> Result<(), DraftError> {
     let nodes = verify_offers(rules, old, std::slice::from_ref(offer))?;
     let elsewhere = nodes.iter().find(|node| node.machine != seat.machine);
@@ -167,11 +170,11 @@ pub fn check_offer(
 fn verify_offers<'a>(
     rules: &GenesisRules,
     recovering: Option<CellId>,
-    offers: &'a [Quote<Offer>],
-) -> Result<Vec<Candidate<'a>>, DraftError> {
+    offers: &'a [EnclaveSigned<Offer>],
+) -> Result<Vec<VerifiedOffer<'a>>, DraftError> {
     rules.check()?;
     let origin = rules.origin();
-    let verify = |quote: &'a Quote<Offer>| {
+    let verify = |quote: &'a EnclaveSigned<Offer>| {
         let node = quote.token.verify_node(&origin)?;
         let (member, offer) = (node.key.member_id(), quote.statement.verify(node.key.signing)?);
         if offer.recovering != recovering {
@@ -179,24 +182,29 @@ fn verify_offers<'a>(
         }
         let (security_version, signer_serial) =
             (node.manifest.security_version, node.signer_serial);
-        Ok(Candidate { member, machine: node.machine, security_version, signer_serial, offer })
+        Ok(VerifiedOffer { member, machine: node.machine, security_version, signer_serial, offer })
     };
     offers.iter().map(verify).collect()
 }
 
 fn charter(
     rules: &GenesisRules,
-    keeper: &Candidate,
+    bootstrap_node: &VerifiedOffer,
     founders: Vec<Seated>,
     generation: u16,
     recovery: Option<Recovery>,
 ) -> Charter {
-    let terms = Terms { rules: rules.clone(), founders, keeper: keeper.member, recovery };
-    let card = CellCard {
-        lineage: rules.lineage(),
-        key: keeper.offer.cell_key,
-        generation,
-        terms: terms.hash(),
+    let body = CharterBody {
+        rules: rules.clone(),
+        founders,
+        bootstrap_node: bootstrap_node.member,
+        recovery,
     };
-    Charter { card: Signed::draft(card), terms }
+    let certificate = CellCertificate {
+        lineage: rules.lineage(),
+        key: bootstrap_node.offer.cell_key,
+        generation,
+        body_hash: body.hash(),
+    };
+    Charter { certificate: Signed::draft(certificate), body }
 }

@@ -1,13 +1,13 @@
 //! Drafting the plan of a recovery: which log the successor starts from, and who its voters are.
 
 use super::{
-    Candidate, Charter, DraftError, LogSummary, MAX_PREDECESSORS, Offer, OwnerRecords, PlanDetail,
-    Reach, Recovery, charter, verify_offers,
+    Charter, DraftError, LogPosition, LogSummary, MAX_PREDECESSORS, Offer, OperatorRecords,
+    PlanDetail, Recovery, VerifiedOffer, charter, verify_offers,
 };
 use crate::cell::{RecoveryRule, Seated};
 use crate::ids::{CellId, Hash, MemberId, PublicKey, SeatId, prefix};
 use crate::planted::Bug;
-use crate::token::Quote;
+use crate::token::EnclaveSigned;
 use std::collections::BTreeSet;
 
 /// Drafts the charter that succeeds `old`.
@@ -16,68 +16,68 @@ use std::collections::BTreeSet;
 /// that of every charter that nodes were ever sent.
 pub fn draft_recovery(
     old: &Charter,
-    owner: &OwnerRecords,
-    offers: &[Quote<Offer>],
+    operator: &OperatorRecords,
+    offers: &[EnclaveSigned<Offer>],
     min_generation: u16,
 ) -> Result<Charter, DraftError> {
-    draft(old, Some(owner), offers, min_generation)
+    draft(old, Some(operator), offers, min_generation)
 }
 
-/// With no `owner`, this gives the plan that release 0.1 drafted, which no founder accepts now.
+/// With no `operator`, this gives the plan that release 0.1 drafted, which no founder accepts now.
 pub(super) fn draft(
     old: &Charter,
-    owner: Option<&OwnerRecords>,
-    offers: &[Quote<Offer>],
+    operator: Option<&OperatorRecords>,
+    offers: &[EnclaveSigned<Offer>],
     min_generation: u16,
 ) -> Result<Charter, DraftError> {
-    let rules = &old.terms.rules;
-    let card = old.verify(&rules.origin())?;
+    let rules = &old.body.rules;
+    let certificate = old.verify(&rules.origin())?;
     if rules.recovery == RecoveryRule::Forbidden {
         return Err(DraftError::RecoveryForbidden);
     }
-    let candidates = verify_offers(rules, Some(card.id()), offers)?;
-    let silent = match owner {
+    let nodes = verify_offers(rules, Some(certificate.id()), offers)?;
+    let silent = match operator {
         Some(_) if Bug::PlanTrustsAnyMachine.is_planted() => Some(Vec::new()),
         Some(_) if Bug::PlanHidesSilentSeat.is_planted() => Some(Vec::new()),
-        _ => owner.map(|owner| owner.check_offers(&candidates)).transpose()?,
+        _ => operator.map(|operator| operator.check_offers(&nodes)).transpose()?,
     };
-    let logs = || {
-        candidates.iter().flat_map(|holder| holder.offer.logs.iter().map(move |log| (holder, log)))
-    };
+    let logs =
+        || nodes.iter().flat_map(|holder| holder.offer.logs.iter().map(move |log| (holder, log)));
     // A retired release could misreport its logs, or hand out the new cell's secret.
-    let is_retired = |node: &&Candidate| logs().any(|(_, log)| is_below_floors(node, log));
-    if let Some(retired) = candidates.iter().find(is_retired) {
+    let is_retired = |node: &&VerifiedOffer| logs().any(|(_, log)| is_below_floors(node, log));
+    if let Some(retired) = nodes.iter().find(is_retired) {
         return Err(DraftError::BelowFloor(retired.member));
     }
-    let revoked = |node: &Candidate| logs().find_map(|(_, log)| log.revoked_seat_on(node.machine));
-    if let Some(seat) = candidates.iter().find_map(revoked) {
+    let revoked =
+        |node: &VerifiedOffer| logs().find_map(|(_, log)| log.revoked_seat_on(node.machine));
+    if let Some(seat) = nodes.iter().find_map(revoked) {
         return Err(DraftError::Revoked(seat));
     }
-    let (keeper, chosen, voters) = logs()
-        .filter_map(|(holder, log)| Some((holder, log, log.half_seating(holder.machine)?)))
-        .max_by_key(|(_, log, _)| (log.reach.rank(), log.reach.committed))
+    let (bootstrap_node, chosen, voters) = logs()
+        .filter_map(|(holder, log)| Some((holder, log, log.voter_set_seating(holder.machine)?)))
+        .max_by_key(|(_, log, _)| (log.position.rank(), log.position.committed))
         .ok_or(DraftError::NoLogs)?;
-    let reaches: Vec<_> = logs().map(|(holder, log)| (holder.machine, log.reach)).collect();
-    let mut recovery = count_logs(card.id(), chosen, &reaches)?;
-    if let Some((owner, silent)) = owner.zip(silent) {
+    let reaches: Vec<_> = logs().map(|(holder, log)| (holder.machine, log.position)).collect();
+    let mut recovery = count_logs(certificate.id(), chosen, &reaches)?;
+    if let Some((operator, silent)) = operator.zip(silent) {
         let tips = logs().filter_map(|(node, log)| Some((node.member, log.detail.as_ref()?.tips?)));
-        recovery.detail = Some(check_against(old, owner, chosen, silent, tips.collect())?);
+        recovery.detail = Some(check_against(old, operator, chosen, silent, tips.collect())?);
     }
 
-    let used = logs().map(|(_, log)| log.generation).fold(card.generation, u16::max);
+    let used = logs().map(|(_, log)| log.generation).fold(certificate.generation, u16::max);
     let generation = used.checked_add(1).ok_or(DraftError::NoGenerationLeft)?.max(min_generation);
-    let founders = seat_founders(chosen, voters, keeper, &candidates)?;
-    Ok(charter(rules, keeper, founders, generation, Some(recovery)))
+    let founders = seat_founders(chosen, voters, bootstrap_node, &nodes)?;
+    Ok(charter(rules, bootstrap_node, founders, generation, Some(recovery)))
 }
 
-fn is_below_floors(node: &Candidate, log: &LogSummary) -> bool {
+fn is_below_floors(node: &VerifiedOffer, log: &LogSummary) -> bool {
     node.security_version < log.node_floor || node.signer_serial < log.signer_floor
 }
 
-/// Checks `chosen` against the owner's records. The `silent` seats made no offer.
+/// Checks `chosen` against the operator's records. The `silent` seats made no offer.
 fn check_against(
     old: &Charter,
-    owner: &OwnerRecords,
+    operator: &OperatorRecords,
     chosen: &LogSummary,
     silent: Vec<SeatId>,
     tips: BTreeSet<(MemberId, Hash)>,
@@ -85,11 +85,11 @@ fn check_against(
     let detail = chosen.detail.as_ref().ok_or(DraftError::OldRelease)?;
     let mut without = BTreeSet::from_iter(silent);
     if !Bug::PlanTrustsAnyMachine.is_planted() {
-        owner.check_receipts(detail)?;
-        without.extend(owner.check_seats(chosen, detail)?);
+        operator.check_receipts(detail)?;
+        without.extend(operator.check_seats(chosen, detail)?);
     }
     Ok(PlanDetail {
-        owner: OwnerRecords { without, ..owner.clone() },
+        operator: OperatorRecords { without, ..operator.clone() },
         last_order: detail.last_order,
         tips,
         earlier: old.predecessors().into_iter().take(MAX_PREDECESSORS - 1).collect(),
@@ -100,13 +100,13 @@ fn check_against(
 fn count_logs(
     from: CellId,
     chosen: &LogSummary,
-    reaches: &[(PublicKey, Reach)],
+    reaches: &[(PublicKey, LogPosition)],
 ) -> Result<Recovery, DraftError> {
-    let voters: BTreeSet<Seated> = chosen.halves.iter().flatten().copied().collect();
+    let voters: BTreeSet<Seated> = chosen.voter_sets.iter().flatten().copied().collect();
     let votes = |member| voters.iter().any(|voter| voter.member == member);
-    let outreaches = |log: &&Reach| {
-        log.committed > chosen.reach.last_index
-            || (votes(log.member) && log.rank() > chosen.reach.rank())
+    let outreaches = |log: &&LogPosition| {
+        log.committed > chosen.position.last_index
+            || (votes(log.member) && log.rank() > chosen.position.rank())
     };
     if let Some(log) = reaches.iter().map(|(_, log)| log).find(outreaches) {
         return Err(DraftError::BetterLogElsewhere(log.member));
@@ -124,13 +124,13 @@ fn count_logs(
             copied.push(voter.seat);
         }
     }
-    let lacks_majority = |half: &Vec<Seated>| {
-        2 * half.iter().filter(|voter| missing.contains(voter)).count() >= half.len()
+    let lacks_majority = |voter_set: &Vec<Seated>| {
+        2 * voter_set.iter().filter(|voter| missing.contains(voter)).count() >= voter_set.len()
     };
-    if chosen.halves.iter().any(lacks_majority) {
+    if chosen.voter_sets.iter().any(lacks_majority) {
         return Err(DraftError::TooFewLogs(missing.iter().map(|voter| voter.seat).collect()));
     }
-    let (chosen, volumes) = (chosen.reach, chosen.volumes);
+    let (chosen, volumes) = (chosen.position, chosen.volumes);
     Ok(Recovery { from, chosen, volumes, found, missing, copied, detail: None })
 }
 
@@ -138,17 +138,17 @@ fn count_logs(
 fn seat_founders(
     log: &LogSummary,
     voters: &[Seated],
-    keeper: &Candidate,
-    candidates: &[Candidate],
+    bootstrap_node: &VerifiedOffer,
+    nodes: &[VerifiedOffer],
 ) -> Result<Vec<Seated>, DraftError> {
     let (mut founders, mut absent) = (Vec::new(), Vec::new());
     for &Seated { seat, .. } in voters {
         let machine = log.machine_of(seat);
         let present =
-            std::iter::once(keeper).chain(candidates).find(|node| Some(node.machine) == machine);
+            std::iter::once(bootstrap_node).chain(nodes).find(|node| Some(node.machine) == machine);
         let member = present.map(|node| node.member).unwrap_or_else(|| {
             absent.push(seat);
-            MemberId(prefix(&Hash::of("tallyguard vacant seat", &(keeper.member, seat)).0))
+            MemberId(prefix(&Hash::of("tallyguard vacant seat", &(bootstrap_node.member, seat)).0))
         });
         founders.push(Seated { seat, member });
     }

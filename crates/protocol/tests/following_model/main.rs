@@ -9,7 +9,7 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 use std::collections::BTreeSet;
 use tallyguard_protocol::activation::{Activation, Pin};
 use tallyguard_protocol::ids::CellId;
-use world::{Flaw, Id, Manifest, NEW_KEY, OLD_KEY, Standing, Step, World};
+use world::{Flaw, Id, Manifest, NEW_KEY, OLD_KEY, Step, VolumeState, World};
 
 const NO_NEW_CHOICE: &str = "a host has no choice that pinned manifests did not give it";
 const COMES_BACK: &str = "every manifest boots on the identity that holds the volume";
@@ -58,9 +58,9 @@ impl Following {
         // A thief can sign a manifest of that key for any identity, with or without following.
         let is_forgeable = |manifest: &Manifest| world.old_key_stolen && manifest.key == OLD_KEY;
         world.following.iter().filter(|manifest| !is_forgeable(manifest)).all(|manifest| {
-            // A record of a move that is out of date, or unknown to the owner, can lead a manifest
-            // to an identity that was replaced before it was signed. It must be one on which an
-            // earlier release could already be run.
+            // A record of a move that is out of date, or unknown to the operator, can lead a
+            // manifest to an identity that was replaced before it was signed. It must be one on
+            // which an earlier release could already be run.
             let has_old_move = world.signed_after_leaving || world.a_recovery_lost_writes;
             let was_signed = |&it: &Id| match has_old_move {
                 true => world.ever_pinned[it],
@@ -81,7 +81,8 @@ impl Following {
         if world.a_recovery_lost_writes || !world.current.iter().all(is_ready) {
             return true;
         }
-        let holder = world.current.into_iter().find(|&it| world.standing(it) == Standing::Live);
+        let holder =
+            world.current.into_iter().find(|&it| world.volume_state(it) == VolumeState::Live);
         let holder = holder.expect("no write was lost, so a cell has the volume");
         world.following.iter().all(|manifest| self.choices(world, manifest).contains(&holder))
     }
@@ -99,9 +100,9 @@ fn boots_on(world: &World, pin: Id, serves: impl Fn(Id, Id) -> bool) -> BTreeSet
     let (mut pins, mut live) = (vec![(pin, 0)], BTreeSet::new());
     while let Some((pin, followed)) = pins.pop() {
         for identity in (0..world.identities.len()).filter(|&it| serves(it, pin)) {
-            match world.standing(identity) {
-                Standing::Live => drop(live.insert(identity)),
-                Standing::Moved { to, number } if number > followed => pins.push((to, number)),
+            match world.volume_state(identity) {
+                VolumeState::Live => drop(live.insert(identity)),
+                VolumeState::Moved { to, number } if number > followed => pins.push((to, number)),
                 _ => {}
             }
         }

@@ -1,13 +1,13 @@
-//! One volume, two cells, an owner with two signing keys, and hosts that keep everything.
+//! One volume, two cells, an operator with two signing keys, and hosts that keep everything.
 //!
 //! Every identity that ever opened keeps running, and a recovery may start from any old log. Each
 //! step is played twice over: with manifests that follow an activation, and with manifests that pin
-//! one identity and that the owner signs again after each recovery.
+//! one identity and that the operator signs again after each recovery.
 
 const MAX_IDENTITIES: usize = 5;
 const MAX_MOVES: u8 = 2;
 const CELLS: [usize; 2] = [0, 1];
-/// The serials of the owner's signing keys. The old one may be stolen.
+/// The serials of the operator's signing keys. The old one may be stolen.
 pub const OLD_KEY: u32 = 1;
 pub const NEW_KEY: u32 = 2;
 
@@ -23,14 +23,14 @@ pub enum Flaw {
     NeedsNoActivation,
     /// A program follows an activation by an older key than signed its manifest.
     TrustsOlderKey,
-    /// A plan is not checked against the owner's last receipt.
+    /// A plan is not checked against the operator's last receipt.
     IgnoresReceipts,
     /// A program wants an activation for each identity between its pin and the present one.
     NeedsEveryActivation,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub enum Standing {
+pub enum VolumeState {
     Unknown,
     Live,
     /// A program follows a move only if its number is above that of the last one that it followed.
@@ -47,7 +47,7 @@ pub struct Identity {
     /// The newest key that has signed an activation for it.
     pub activated_by: Option<u32>,
     /// Each standing that the volume has had here, the latest last.
-    pub log: Vec<Standing>,
+    pub log: Vec<VolumeState>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -61,16 +61,16 @@ pub struct World {
     pub identities: Vec<Identity>,
     /// The identity that the mesh directory holds as current, for each cell.
     pub current: [Id; 2],
-    /// The cell that the owner's register names for the volume.
+    /// The cell that the operator's register names for the volume.
     home: usize,
-    /// The owner has no receipt that the volume left this cell since it was sent there.
+    /// The operator has no receipt that the volume left this cell since it was sent there.
     may_keep: [bool; 2],
-    /// How much of each cell's log the owner has a receipt for.
+    /// How much of each cell's log the operator has a receipt for.
     receipted: [usize; 2],
     moves: u8,
-    /// The owner gives a cell no order until it has activated the current identity itself.
+    /// The operator gives a cell no order until it has activated the current identity itself.
     has_activated: [bool; 2],
-    /// The newest key that the owner has used. It never goes back to an older one.
+    /// The newest key that the operator has used. It never goes back to an older one.
     key: u32,
     pub old_key_stolen: bool,
     pub a_recovery_lost_writes: bool,
@@ -80,7 +80,7 @@ pub struct World {
     pub pinned: [Option<u32>; MAX_IDENTITIES],
     /// Whether any release would have been signed for it. The first was, before the model starts.
     pub ever_pinned: [bool; MAX_IDENTITIES],
-    /// The manifest was signed for a cell that the volume had left, unknown to the owner.
+    /// The manifest was signed for a cell that the volume had left, unknown to the operator.
     pub signed_after_leaving: bool,
 }
 
@@ -107,14 +107,14 @@ pub enum Step {
 
 impl World {
     pub fn new() -> Self {
-        let founded = |cell, standing| Identity {
+        let founded = |cell, volume_state| Identity {
             cell,
             parent: None,
             activated_by: Some(OLD_KEY),
-            log: vec![standing],
+            log: vec![volume_state],
         };
         Self {
-            identities: vec![founded(0, Standing::Live), founded(1, Standing::Unknown)],
+            identities: vec![founded(0, VolumeState::Live), founded(1, VolumeState::Unknown)],
             current: [0, 1],
             home: 0,
             may_keep: [true, false],
@@ -131,7 +131,7 @@ impl World {
         }
     }
 
-    pub fn standing(&self, identity: Id) -> Standing {
+    pub fn volume_state(&self, identity: Id) -> VolumeState {
         *self.identities[identity].log.last().expect("a log is never empty")
     }
 
@@ -163,9 +163,9 @@ impl World {
             steps.extend((self.key..=NEW_KEY).map(|key| Step::SignRelease { key }));
         }
         if self.has_activated == [true; 2] {
-            match self.standing(self.current[self.home]) {
-                Standing::Live if self.moves < MAX_MOVES => steps.push(Step::Move),
-                Standing::Moved { .. } => steps.push(Step::TakeReceipt),
+            match self.volume_state(self.current[self.home]) {
+                VolumeState::Live if self.moves < MAX_MOVES => steps.push(Step::Move),
+                VolumeState::Moved { .. } => steps.push(Step::TakeReceipt),
                 _ => {}
             }
         }
@@ -203,17 +203,18 @@ impl World {
             }
             Step::SignRelease { key } => {
                 next.following = Some(Manifest { pin: source, key });
-                next.signed_after_leaving = self.standing(source) != Standing::Live;
+                next.signed_after_leaving = self.volume_state(source) != VolumeState::Live;
                 next.sign_pinned(key);
             }
             Step::Move => {
                 next.identities[source]
                     .log
-                    .push(Standing::Moved { to: destination, number: self.moves + 1 });
-                next.identities[destination].log.push(Standing::Live);
+                    .push(VolumeState::Moved { to: destination, number: self.moves + 1 });
+                next.identities[destination].log.push(VolumeState::Live);
                 next.may_keep[1 - self.home] = true;
                 next.moves += 1;
-                // The order is the owner's word that the volume's programs may use that identity.
+                // The order is the operator's word that the volume's programs may use that
+                // identity.
                 let key = self.following.map(|manifest| manifest.key);
                 next.pinned[destination] = key.max(self.pinned[destination]);
                 next.ever_pinned[destination] = true;
@@ -228,7 +229,7 @@ impl World {
         next
     }
 
-    /// The owner signs for no cell that the volume is known to have left.
+    /// The operator signs for no cell that the volume is known to have left.
     fn sign_pinned(&mut self, key: u32) {
         self.key = key;
         for cell in CELLS.into_iter().filter(|&cell| self.may_keep[cell]) {

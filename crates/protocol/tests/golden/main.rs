@@ -7,15 +7,15 @@ use serde::Deserialize;
 use std::collections::BTreeMap;
 use tallyguard_protocol::authority::Delegation;
 use tallyguard_protocol::cell::CellRef;
+use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::frame::{Answer, Caller, SessionRoot};
-use tallyguard_protocol::handshake::Greeter;
+use tallyguard_protocol::handshake::Responder;
 use tallyguard_protocol::ids::{Digest, Hash, MachineTag, OwnerId, ProgramId, VolumeId};
 use tallyguard_protocol::keys::{CellSecret, Secret, SigningKey};
 use tallyguard_protocol::manifest::SignedManifest;
 use tallyguard_protocol::order::{Halt, SignedOrder};
-use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
-use tallyguard_protocol::record::{AlarmReason, Command, Record, Standing};
+use tallyguard_protocol::record::{AlarmReason, Command, Record, VolumeState};
 use tallyguard_protocol::signed::{Signed, Statement};
 use tallyguard_protocol::token::{Credentials, Enrolment, Machine};
 use tallyguard_protocol::wire;
@@ -46,7 +46,7 @@ impl Papers {
 
     fn launch(&self, manifest: &SignedManifest) -> Credentials {
         let machine = Machine {
-            platform_root: self.genesis.terms.rules.authority.platform_root,
+            platform_root: self.genesis.body.rules.authority.platform_root,
             key: SigningKey::new(&secret(1)),
             enrolment: self.enrolment.clone(),
             sealing_root: secret(2),
@@ -55,7 +55,7 @@ impl Papers {
     }
 
     fn caller(&self) -> Caller {
-        let lineage = self.genesis.terms.rules.lineage();
+        let lineage = self.genesis.body.rules.lineage();
         Caller::new(&self.launch(&self.program).attested(), lineage).unwrap()
     }
 }
@@ -69,8 +69,7 @@ impl Vectors {
     }
 
     fn ids(&mut self, papers: &Papers) {
-        let (rules, key) =
-            (&papers.genesis.terms.rules, papers.launch(&papers.node).identity().key);
+        let (rules, key) = (&papers.genesis.body.rules, papers.launch(&papers.node).identity().key);
         self.add("id: genesis rules", rules.origin().rules.0);
         self.add("id: lineage", rules.lineage().0);
         self.add("id: route", rules.lineage().route().0);
@@ -107,7 +106,7 @@ impl Vectors {
         self.add("key: launch signing", key.signing.0);
         self.add("key: launch exchange", key.exchange.0);
         self.add("key: cell signing", cell.signing().public().0);
-        self.add("key: badge", cell.badge(key.member_id()).0);
+        self.add("key: badge", cell.membership_proof(key.member_id()).0);
         let session = SessionRoot::new(&cell).session(papers.caller());
         self.add("key: session", wire::HANDSHAKE.encode(&session));
     }
@@ -136,10 +135,10 @@ impl Vectors {
             Record { counter: 900, digest, owner, epoch: 800, security_version: 7, moves: 8 };
         let to: CellRef = papers.recovered.reference();
         for (name, answer) in [
-            ("unknown", Answer::Standing(Standing::Unknown)),
-            ("live", Answer::Standing(Standing::Live(record))),
-            ("destroyed", Answer::Standing(Standing::Destroyed)),
-            ("moved", Answer::Standing(Standing::Moved { to, moves: 2 })),
+            ("unknown", Answer::VolumeState(VolumeState::Unknown)),
+            ("live", Answer::VolumeState(VolumeState::Live(record))),
+            ("destroyed", Answer::VolumeState(VolumeState::Destroyed)),
+            ("moved", Answer::VolumeState(VolumeState::Moved { to, moves: 2 })),
             ("version too low", Answer::VersionTooLow { floor: 3 }),
             ("signer retired", Answer::SignerRetired),
         ] {
@@ -149,23 +148,28 @@ impl Vectors {
         }
     }
 
-    fn parcels(&mut self, papers: &Papers) {
+    fn envelopes(&mut self, papers: &Papers) {
         use Kind::*;
         let route = papers.genesis.reference().route;
-        let notice = wire::PARCEL.encode(&self::Notice { greets: true, serves: false, term: 300 });
+        let hint = wire::ENVELOPE.encode(&self::RoutingHint {
+            answers_hellos: true,
+            serves: false,
+            term: 300,
+        });
         for kind in
-            [Request, Reply, Hello, Welcome, Busy, Redirect, Probe, Notice, Admin, AdminReply]
+            [Request, Reply, Hello, Welcome, Busy, Redirect, Probe, RoutingHint, Admin, AdminReply]
         {
-            let (body, mut parcel) =
-                (if kind.max_body() == 0 { &[][..] } else { &notice }, Vec::new());
-            Parcel { kind, route, tag: 258, body }.write(&mut parcel);
-            self.add(format!("parcel: {kind:?}"), parcel);
+            let (body, mut envelope) =
+                (if kind.max_body() == 0 { &[][..] } else { &hint }, Vec::new());
+            Envelope { kind, route, tag: 258, body }.write(&mut envelope);
+            // The vectors are listed under the names that release 0.1 used.
+            self.add(format!("parcel: {kind:?}").replace("RoutingHint", "Notice"), envelope);
         }
     }
 
     fn of(papers: &Papers) -> BTreeMap<String, String> {
         let mut vectors = Self::default();
-        for group in [Self::ids, Self::statements, Self::keys, Self::frames, Self::parcels] {
+        for group in [Self::ids, Self::statements, Self::keys, Self::frames, Self::envelopes] {
             group(&mut vectors, papers);
         }
         vectors.0
@@ -186,7 +190,7 @@ fn every_id_hash_key_and_frame_is_as_released() {
 #[test]
 fn released_signatures_still_verify() {
     let papers = Papers::load();
-    let origin = papers.genesis.terms.rules.origin();
+    let origin = papers.genesis.body.rules.origin();
     let authority = &origin.authority;
     assert_eq!(papers.genesis.verify(&origin).unwrap().generation, 0);
     assert_eq!(papers.recovered.verify(&origin).unwrap().generation, 1);
@@ -201,8 +205,9 @@ fn released_signatures_still_verify() {
 #[test]
 fn a_released_programs_hello_is_admitted() {
     let papers = Papers::load();
-    let card = papers.genesis.card.unverified().clone();
-    let greeter = Greeter::new(&papers.launch(&papers.node), card, &CellSecret::new(secret(4)));
-    let (_, caller) = greeter.answer(&hex::decode(&papers.hello).unwrap()).unwrap();
+    let certificate = papers.genesis.certificate.unverified().clone();
+    let responder =
+        Responder::new(&papers.launch(&papers.node), certificate, &CellSecret::new(secret(4)));
+    let (_, caller) = responder.answer(&hex::decode(&papers.hello).unwrap()).unwrap();
     assert_eq!(caller, Ok(papers.caller()));
 }

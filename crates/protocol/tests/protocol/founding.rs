@@ -4,7 +4,7 @@ use tallyguard_protocol::ids::{Hash, MemberId};
 use tallyguard_protocol::keys::SigningKey;
 use tallyguard_protocol::signed::Untrusted;
 use tallyguard_protocol::testbed::Testbed;
-use tallyguard_protocol::token::{Credentials, Quote};
+use tallyguard_protocol::token::{Credentials, EnclaveSigned};
 
 pub fn fresh_node(bed: &Testbed, rules: &GenesisRules, machine: u64) -> Credentials {
     bed.launch(machine, Testbed::node_manifest(rules.origin()))
@@ -20,15 +20,13 @@ pub fn genesis_offer(bed: &Testbed) -> Offer {
     }
 }
 
-fn offers(bed: &Testbed, rules: &GenesisRules) -> Vec<Quote<Offer>> {
-    (0..rules.voters.into())
-        .map(|at| fresh_node(bed, rules, at).quote(genesis_offer(bed)))
-        .collect()
+fn offers(bed: &Testbed, rules: &GenesisRules) -> Vec<EnclaveSigned<Offer>> {
+    (0..rules.voters.into()).map(|at| fresh_node(bed, rules, at).sign(genesis_offer(bed))).collect()
 }
 
 pub fn found(bed: &Testbed, rules: &GenesisRules) -> Charter {
     let mut charter = draft_genesis(rules, &offers(bed, rules)).unwrap();
-    bed.sign_as_roots(&mut charter.card);
+    bed.sign_as_roots(&mut charter.certificate);
     charter
 }
 
@@ -39,7 +37,7 @@ fn a_second_genesis_has_the_same_lineage_and_another_identity() {
     let (first, second) = (found(&bed, &rules), found(&bed, &rules));
     assert_eq!(first.reference().route, second.reference().route);
     assert_ne!(first.id(), second.id());
-    assert_eq!(first.terms.founders.len(), 5);
+    assert_eq!(first.body.founders.len(), 5);
 }
 
 #[test]
@@ -51,7 +49,7 @@ fn a_charter_holds_only_as_the_roots_signed_it() {
     let mut charter = found(&bed, &rules);
     assert!(charter.verify(&rules.origin()).is_ok());
     assert_eq!(charter.verify(&bed.rules(3, 0).origin()), Err(Untrusted::OtherCell("charter")));
-    charter.terms.founders[1].member = MemberId([1; 8]);
+    charter.body.founders[1].member = MemberId([1; 8]);
     assert_eq!(charter.verify(&rules.origin()), Err(Untrusted::AlteredCharter));
 }
 
@@ -59,20 +57,20 @@ fn a_charter_holds_only_as_the_roots_signed_it() {
 fn every_voting_seat_needs_an_offer_from_its_own_machine_and_lineage() {
     let bed = Testbed::new(1);
     let rules = bed.rules(3, 0);
-    let with_third = |third: Quote<Offer>| {
+    let with_third = |third: EnclaveSigned<Offer>| {
         draft_genesis(&rules, &[&offers(&bed, &rules)[..2], &[third]].concat()).unwrap_err()
     };
     let offer = genesis_offer(&bed);
     for machine in [0, 9] {
-        let elsewhere = fresh_node(&bed, &rules, machine).quote(offer.clone());
+        let elsewhere = fresh_node(&bed, &rules, machine).sign(offer.clone());
         assert_eq!(with_third(elsewhere), DraftError::Absent(vec![2]));
     }
-    let foreign = fresh_node(&bed, &bed.rules(3, 0), 2).quote(offer.clone());
+    let foreign = fresh_node(&bed, &bed.rules(3, 0), 2).sign(offer.clone());
     assert_eq!(with_third(foreign.clone()), Untrusted::OtherCell("node").into());
     let node = fresh_node(&bed, &rules, 2);
-    let forged = Quote { token: node.token.clone(), statement: foreign.statement };
+    let forged = EnclaveSigned { token: node.token.clone(), statement: foreign.statement };
     assert_eq!(with_third(forged), Untrusted::Signature("offer").into());
-    let recovering = node.quote(Offer { recovering: Some(found(&bed, &rules).id()), ..offer });
+    let recovering = node.sign(Offer { recovering: Some(found(&bed, &rules).id()), ..offer });
     assert_eq!(with_third(recovering), DraftError::OtherPurpose(node.identity().key.member_id()));
 }
 

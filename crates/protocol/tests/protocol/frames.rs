@@ -1,10 +1,10 @@
 use proptest::prelude::*;
 use tallyguard_protocol::cell::CellRef;
+use tallyguard_protocol::envelope::{Envelope, HEADER_LEN, Kind};
 use tallyguard_protocol::frame::{Answer, BadFrame, Caller, MAX_FRAME, SessionRoot};
 use tallyguard_protocol::ids::{CellId, Digest, MachineTag, OwnerId, ProgramId, Route, VolumeId};
 use tallyguard_protocol::keys::{CellSecret, Secret};
-use tallyguard_protocol::parcel::{HEADER_LEN, Kind, Parcel};
-use tallyguard_protocol::record::{Command, Record, Sender, Standing};
+use tallyguard_protocol::record::{Command, Record, Sender, VolumeState};
 use tallyguard_protocol::wire::Malformed;
 
 const LONGEST: Command = Command::Advance { counter: u64::MAX, digest: Digest([9; 32]) };
@@ -51,11 +51,11 @@ fn the_longest_frames_fit_and_a_reply_names_its_request() {
         moves: u32::MAX,
     };
     let to = CellRef { id: CellId([1; 32]), route: Route([1; 8]) };
-    for standing in [Standing::Live(record), Standing::Moved { to, moves: u32::MAX }] {
-        let (request, reply) = exchange(Answer::Standing(standing));
+    for volume_state in [VolumeState::Live(record), VolumeState::Moved { to, moves: u32::MAX }] {
+        let (request, reply) = exchange(Answer::VolumeState(volume_state));
         assert!(request.len().max(reply.len()) <= MAX_FRAME);
         let reply = cell(1).session(caller(1)).open_reply(&reply).unwrap();
-        assert_eq!((reply.serial, reply.answer), (u64::MAX, Answer::Standing(standing)));
+        assert_eq!((reply.serial, reply.answer), (u64::MAX, Answer::VolumeState(volume_state)));
         assert!(request.ends_with(&reply.request.0));
     }
 }
@@ -77,33 +77,33 @@ fn a_frame_is_good_for_one_cell_one_launch_and_one_direction() {
 }
 
 #[test]
-fn an_oversized_parcel_is_refused_by_its_header() {
+fn an_oversized_envelope_is_refused_by_its_header() {
     let mut bytes = Vec::new();
     let body = &[0; MAX_FRAME + 1];
-    Parcel { kind: Kind::Request, route: Route([0; 8]), tag: 0, body }.write(&mut bytes);
+    Envelope { kind: Kind::Request, route: Route([0; 8]), tag: 0, body }.write(&mut bytes);
     let refusal = Malformed::TooLarge { found: MAX_FRAME + 1, limit: MAX_FRAME };
-    assert_eq!(Parcel::read(&mut &bytes[..HEADER_LEN]), Err(refusal));
+    assert_eq!(Envelope::read(&mut &bytes[..HEADER_LEN]), Err(refusal));
 }
 
 proptest! {
     #![proptest_config(crate::seeded())]
 
     #[test]
-    fn a_parcel_is_read_only_once_it_has_all_arrived(
+    fn an_envelope_is_read_only_once_it_has_all_arrived(
         tag: u64,
         body in proptest::collection::vec(any::<u8>(), 0..=MAX_FRAME),
     ) {
-        let parcel = Parcel { kind: Kind::Reply, route: Route([5; 8]), tag, body: &body };
+        let envelope = Envelope { kind: Kind::Reply, route: Route([5; 8]), tag, body: &body };
         let mut bytes = Vec::new();
-        parcel.write(&mut bytes);
+        envelope.write(&mut bytes);
         for arrived in 0..bytes.len() {
             let mut input = &bytes[..arrived];
-            prop_assert_eq!(Parcel::read(&mut input), Ok(None));
+            prop_assert_eq!(Envelope::read(&mut input), Ok(None));
             prop_assert_eq!(input.len(), arrived);
         }
         bytes.push(0xff);
         let mut input = &bytes[..];
-        prop_assert_eq!(Parcel::read(&mut input), Ok(Some(parcel)));
+        prop_assert_eq!(Envelope::read(&mut input), Ok(Some(envelope)));
         prop_assert_eq!(input, [0xff]);
     }
 }

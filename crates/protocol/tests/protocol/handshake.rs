@@ -1,8 +1,8 @@
 use tallyguard_protocol::activation::{self, Activation, NotFollowed};
-use tallyguard_protocol::cell::CellCard;
+use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::founding::MAX_PREDECESSORS;
 use tallyguard_protocol::frame::{Session, SessionRoot};
-use tallyguard_protocol::handshake::{Greeter, Greeting, HandshakeError};
+use tallyguard_protocol::handshake::{HandshakeError, Initiator, Responder};
 use tallyguard_protocol::keys::{CellSecret, LaunchKey};
 use tallyguard_protocol::record::Command;
 use tallyguard_protocol::signed::Untrusted;
@@ -23,22 +23,26 @@ impl Scene {
     }
 
     /// Greets in this cell's name, whoever `node` is.
-    fn greeter(&self, node: &Credentials, secret: &CellSecret) -> Greeter {
-        Greeter::new(node, self.cell.charter.card.unverified().clone(), secret)
+    fn responder(&self, node: &Credentials, secret: &CellSecret) -> Responder {
+        Responder::new(node, self.cell.charter.certificate.unverified().clone(), secret)
     }
 
-    fn true_greeter(&self) -> Greeter {
-        self.greeter(&self.cell.nodes[0], &self.cell.secret)
+    fn true_responder(&self) -> Responder {
+        self.responder(&self.cell.nodes[0], &self.cell.secret)
     }
 
-    fn greeting(&self, program: &Credentials) -> Greeting {
-        Greeting::new(program, self.cell.charter.reference()).unwrap()
+    fn initiator(&self, program: &Credentials) -> Initiator {
+        Initiator::new(program, self.cell.charter.reference()).unwrap()
     }
 
-    fn shake(&self, program: &Credentials, greeter: &Greeter) -> Result<Session, HandshakeError> {
-        let mut greeting = self.greeting(program);
-        let (welcome, _) = greeter.answer(greeting.hello())?;
-        greeting.finish(&welcome)
+    fn shake(
+        &self,
+        program: &Credentials,
+        responder: &Responder,
+    ) -> Result<Session, HandshakeError> {
+        let mut initiator = self.initiator(program);
+        let (welcome, _) = responder.answer(initiator.hello())?;
+        initiator.finish(&welcome)
     }
 
     /// Someone who has copied a token, but not its launch key.
@@ -54,7 +58,7 @@ impl Scene {
 #[test]
 fn a_session_from_one_node_works_at_every_node() {
     let scene = Scene::new(1);
-    let session = scene.shake(&scene.program, &scene.true_greeter()).unwrap();
+    let session = scene.shake(&scene.program, &scene.true_responder()).unwrap();
     let mut frame = Vec::new();
     session.seal_request(1, Command::Head, &mut frame);
     let (request, _) = SessionRoot::new(&scene.cell.secret).open_request(&frame).unwrap();
@@ -66,8 +70,9 @@ fn a_session_from_one_node_works_at_every_node() {
 fn a_program_rejects_another_cell() {
     let scene = Scene::new(1);
     let other = scene.bed.paper_cell();
-    let card = other.charter.card.unverified().clone();
-    let outcome = scene.shake(&scene.program, &Greeter::new(&other.nodes[0], card, &other.secret));
+    let certificate = other.charter.certificate.unverified().clone();
+    let outcome =
+        scene.shake(&scene.program, &Responder::new(&other.nodes[0], certificate, &other.secret));
     let (pinned, found) = (scene.cell.charter.id(), other.charter.id());
     assert_eq!(outcome.err(), Some(HandshakeError::WrongCell { pinned, found }));
 }
@@ -76,9 +81,11 @@ fn a_program_rejects_another_cell() {
 fn a_later_identitys_session_is_released_only_by_the_owners_activation_of_it() {
     let scene = Scene::new(1);
     let (pinned, secret) = (scene.cell.charter.id(), CellSecret::new(scene.bed.secret()));
-    let old_card = scene.cell.charter.card.unverified().clone();
-    let card = CellCard { key: secret.signing().public(), generation: 2, ..old_card };
-    let (found, greeter) = (card.id(), Greeter::new(&scene.cell.nodes[0], card, &secret));
+    let old_certificate = scene.cell.charter.certificate.unverified().clone();
+    let certificate =
+        CellCertificate { key: secret.signing().public(), generation: 2, ..old_certificate };
+    let (found, responder) =
+        (certificate.id(), Responder::new(&scene.cell.nodes[0], certificate, &secret));
     let genuine = Activation {
         cell: found,
         generation: 2,
@@ -86,25 +93,25 @@ fn a_later_identitys_session_is_released_only_by_the_owners_activation_of_it() {
         manifests_follow: true,
     };
     let shown = |signed: Option<_>| {
-        let mut greeting = scene.greeting(&scene.program);
-        let (welcome, _) = greeter.answer(greeting.hello()).unwrap();
-        assert_eq!(greeting.finish(&welcome).err(), Some(HandshakeError::NeedsActivation));
-        assert_eq!(greeting.hello(), activation::QUERY);
-        greeting.finish(&activation::encode_answer(signed.as_ref())).err()
+        let mut initiator = scene.initiator(&scene.program);
+        let (welcome, _) = responder.answer(initiator.hello()).unwrap();
+        assert_eq!(initiator.finish(&welcome).err(), Some(HandshakeError::NeedsActivation));
+        assert_eq!(initiator.hello(), activation::QUERY);
+        initiator.finish(&activation::encode_answer(signed.as_ref())).err()
     };
-    let by_owner = |activation| shown(Some(scene.bed.signer.sign(activation)));
+    let by_operator = |activation| shown(Some(scene.bed.signer.sign(activation)));
     let not_followed = |why| Some(HandshakeError::NotFollowed { pinned, found, why });
 
-    assert_eq!(by_owner(genuine.clone()), None);
+    assert_eq!(by_operator(genuine.clone()), None);
     assert_eq!(shown(None), Some(HandshakeError::Unreadable));
     let by_stranger = Testbed::new(2).signer.sign(genuine.clone());
     assert_eq!(shown(Some(by_stranger)), Some(HandshakeError::Unreadable));
     let by_older_key = scene.bed.signer(0).sign(genuine.clone());
     assert_eq!(shown(Some(by_older_key)), not_followed(NotFollowed::OlderKey));
     let of_another = Activation { cell: pinned, ..genuine.clone() };
-    assert_eq!(by_owner(of_another), Some(HandshakeError::OtherActivated));
+    assert_eq!(by_operator(of_another), Some(HandshakeError::OtherActivated));
     let unrelated = Activation { predecessors: Vec::new(), ..genuine.clone() };
-    assert_eq!(by_owner(unrelated), not_followed(NotFollowed::NotASuccessor));
+    assert_eq!(by_operator(unrelated), not_followed(NotFollowed::NotASuccessor));
 
     let longest = Activation { predecessors: vec![pinned; MAX_PREDECESSORS], ..genuine };
     let answer = activation::encode_answer(Some(&scene.bed.signer.sign(longest)));
@@ -113,16 +120,16 @@ fn a_later_identitys_session_is_released_only_by_the_owners_activation_of_it() {
 }
 
 #[test]
-fn a_program_rejects_every_impostor_that_shows_the_right_card() {
+fn a_program_rejects_every_impostor_that_shows_the_right_certificate() {
     let scene = Scene::new(1);
     let (node, secret) = (&scene.cell.nodes[0], &scene.cell.secret);
     let never_admitted = CellSecret::new(scene.bed.secret());
     let impostors = [
-        (scene.greeter(node, &never_admitted), Untrusted::Signature("node's endorsement")),
-        (scene.greeter(&scene.borrower_of(node), secret), Untrusted::BorrowedToken),
-        (scene.greeter(&scene.program, secret), Untrusted::Role("a node")),
-        (scene.greeter(&scene.bed.paper_cell().nodes[0], secret), Untrusted::OtherCell("node")),
-        (scene.greeter(&Scene::new(2).cell.nodes[0], secret), Untrusted::OtherCell("node")),
+        (scene.responder(node, &never_admitted), Untrusted::Signature("node's endorsement")),
+        (scene.responder(&scene.borrower_of(node), secret), Untrusted::BorrowedToken),
+        (scene.responder(&scene.program, secret), Untrusted::Role("a node")),
+        (scene.responder(&scene.bed.paper_cell().nodes[0], secret), Untrusted::OtherCell("node")),
+        (scene.responder(&Scene::new(2).cell.nodes[0], secret), Untrusted::OtherCell("node")),
     ];
     for (impostor, reason) in impostors {
         assert_eq!(scene.shake(&scene.program, &impostor).err(), Some(reason.into()));
@@ -138,42 +145,42 @@ fn a_node_gives_no_session_to_a_borrower_a_stranger_or_a_node() {
         (&scene.cell.nodes[1], Untrusted::Role("a program")),
     ];
     for (caller, reason) in callers {
-        let mut greeting = scene.greeting(caller);
-        let (welcome, admitted) = scene.true_greeter().answer(greeting.hello()).unwrap();
+        let mut initiator = scene.initiator(caller);
+        let (welcome, admitted) = scene.true_responder().answer(initiator.hello()).unwrap();
         assert_eq!(admitted, Err(reason));
-        assert!(greeting.finish(&welcome).is_err());
+        assert!(initiator.finish(&welcome).is_err());
     }
 }
 
 #[test]
 fn a_damaged_or_replayed_welcome_does_not_spoil_the_true_one() {
     let scene = Scene::new(1);
-    let greeter = scene.true_greeter();
-    let (earlier, _) = greeter.answer(scene.greeting(&scene.program).hello()).unwrap();
-    let mut greeting = scene.greeting(&scene.program);
-    let (welcome, _) = greeter.answer(greeting.hello()).unwrap();
-    assert_eq!(greeting.finish(&earlier).err(), Some(HandshakeError::Unreadable));
+    let responder = scene.true_responder();
+    let (earlier, _) = responder.answer(scene.initiator(&scene.program).hello()).unwrap();
+    let mut initiator = scene.initiator(&scene.program);
+    let (welcome, _) = responder.answer(initiator.hello()).unwrap();
+    assert_eq!(initiator.finish(&earlier).err(), Some(HandshakeError::Unreadable));
     for at in 0..welcome.len() {
         let mut damaged = welcome.clone();
         damaged[at] ^= 1;
-        assert_eq!(greeting.finish(&damaged).err(), Some(HandshakeError::Unreadable), "at {at}");
-        assert_eq!(greeting.finish(&welcome[..at]).err(), Some(HandshakeError::Unreadable));
+        assert_eq!(initiator.finish(&damaged).err(), Some(HandshakeError::Unreadable), "at {at}");
+        assert_eq!(initiator.finish(&welcome[..at]).err(), Some(HandshakeError::Unreadable));
     }
-    assert!(greeting.finish(&welcome).is_ok());
+    assert!(initiator.finish(&welcome).is_ok());
 }
 
 #[test]
 fn a_damaged_hello_never_reads_as_a_refusal() {
     let scene = Scene::new(1);
-    let greeter = scene.true_greeter();
-    let mut greeting = scene.greeting(&scene.program);
-    for at in 0..greeting.hello().len() {
-        let mut damaged = greeting.hello().to_vec();
+    let responder = scene.true_responder();
+    let mut initiator = scene.initiator(&scene.program);
+    for at in 0..initiator.hello().len() {
+        let mut damaged = initiator.hello().to_vec();
         damaged[at] ^= 1;
-        if let Ok((welcome, _)) = greeter.answer(&damaged) {
-            assert_eq!(greeting.finish(&welcome).err(), Some(HandshakeError::Unreadable));
+        if let Ok((welcome, _)) = responder.answer(&damaged) {
+            assert_eq!(initiator.finish(&welcome).err(), Some(HandshakeError::Unreadable));
         }
     }
-    let (welcome, _) = greeter.answer(greeting.hello()).unwrap();
-    assert!(greeting.finish(&welcome).is_ok());
+    let (welcome, _) = responder.answer(initiator.hello()).unwrap();
+    assert!(initiator.finish(&welcome).is_ok());
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tallyguard_protocol::activation::Activation;
-use tallyguard_protocol::handshake::{Greeter, Greeting, HandshakeError};
+use tallyguard_protocol::handshake::{HandshakeError, Initiator, Responder};
 use tallyguard_protocol::ids::{PublicKey, Signature};
 use tallyguard_protocol::limits::{Limits, MAX_LIMITS, OrderKind};
 use tallyguard_protocol::manifest::{Manifest, Role, SignedManifest};
@@ -20,7 +20,7 @@ fn provisioning(orders: &[OrderKind]) -> Limits {
 }
 
 fn manifest(cell: &PaperCell, program: &str, volume: &str) -> Manifest {
-    let origin = cell.charter.terms.rules.origin();
+    let origin = cell.charter.body.rules.origin();
     let mut manifest = Testbed::program_manifest(origin, cell.charter.reference(), volume);
     if let Role::Program(named) = &mut manifest.role {
         named.name = program.into();
@@ -38,7 +38,7 @@ fn a_platform_launches_only_its_programs_on_its_volumes_and_never_a_node() {
         manifest(&cell, "test", "trial"),
         manifest(&cell, "test", "a-trial-1"),
         manifest(&cell, "test2", "trial-1"),
-        Testbed::node_manifest(cell.charter.terms.rules.origin()),
+        Testbed::node_manifest(cell.charter.body.rules.origin()),
     ] {
         assert_eq!(launch(refused), Err(Untrusted::OutsideLimits("manifest")));
     }
@@ -50,26 +50,30 @@ fn a_platform_launches_only_its_programs_on_its_volumes_and_never_a_node() {
 fn a_cell_refuses_such_a_manifest_though_a_broken_platform_has_launched_it() {
     let bed = Testbed::new(1);
     let (cell, signer) = (bed.paper_cell(), bed.limited_signer(provisioning(&[])));
-    let node = Greeter::new(&cell.nodes[0], cell.charter.card.unverified().clone(), &cell.secret);
-    let greet = |volume| {
+    let node =
+        Responder::new(&cell.nodes[0], cell.charter.certificate.unverified().clone(), &cell.secret);
+    let shake_hands = |volume| {
         let launch = bed.launch_unchecked(9, signer.sign(manifest(&cell, "test", volume)));
-        let mut greeting = Greeting::new(&launch, cell.charter.reference()).unwrap();
-        greeting.finish(&node.answer(greeting.hello()).unwrap().0).map(drop)
+        let mut initiator = Initiator::new(&launch, cell.charter.reference()).unwrap();
+        initiator.finish(&node.answer(initiator.hello()).unwrap().0).map(drop)
     };
-    assert_eq!(greet("trial-1"), Ok(()));
+    assert_eq!(shake_hands("trial-1"), Ok(()));
     let why = Untrusted::OutsideLimits("manifest").to_string();
-    assert_eq!(greet("account-1"), Err(HandshakeError::Refused(why)));
+    assert_eq!(shake_hands("account-1"), Err(HandshakeError::Refused(why)));
 }
 
 #[test]
 fn an_order_needs_its_kind_and_every_volume_and_program_in_it_allowed() {
     let bed = Testbed::new(1);
     let cell = bed.paper_cell();
-    let born_in = cell.charter.terms.rules.lineage();
+    let born_in = cell.charter.body.rules.lineage();
     let named = |names: &[&str]| -> Vec<_> {
         names.iter().map(|&name| MovingVolume { born_in, name: name.into() }).collect()
     };
-    let to = Box::new(Destination { card: cell.charter.card.clone(), addresses: Vec::new() });
+    let to = Box::new(Destination {
+        certificate: cell.charter.certificate.clone(),
+        addresses: Vec::new(),
+    });
     let on = |names: &[&str], program: &str| {
         let (volumes, to) = (|| named(names), || to.clone());
         [

@@ -4,7 +4,7 @@ mod founding;
 mod frames;
 mod handshake;
 mod limits;
-mod owner_records;
+mod operator_records;
 mod record;
 mod recovery;
 mod signatures;

@@ -2,41 +2,41 @@ use proptest::prelude::*;
 use tallyguard_protocol::cell::CellRef;
 use tallyguard_protocol::ids::{CellId, Digest, OwnerId, Route};
 use tallyguard_protocol::record::{
-    CLAIM_JUMP, Command, GENERATION_SHIFT, Record, Sender, Standing, WINDOW, generation_of,
+    CLAIM_JUMP, Command, GENERATION_SHIFT, Record, Sender, VolumeState, WINDOW, generation_of,
 };
 
 fn sender(owner: u8) -> Sender {
     Sender { owner: OwnerId([owner; 16]), security_version: 1, native: true }
 }
 
-fn record(standing: Standing) -> Record {
-    match standing {
-        Standing::Live(record) => record,
+fn record(volume_state: VolumeState) -> Record {
+    match volume_state {
+        VolumeState::Live(record) => record,
         _ => Record::UNBORN,
     }
 }
 
-fn current_claim(standing: Standing) -> Command {
-    let Record { epoch, digest, .. } = record(standing);
+fn current_claim(volume_state: VolumeState) -> Command {
+    let Record { epoch, digest, .. } = record(volume_state);
     Command::Claim { epoch, digest }
 }
 
-fn next_advance(standing: Standing) -> Command {
-    Command::Advance { counter: record(standing).counter + 1, digest: Digest([7; 32]) }
+fn next_advance(volume_state: VolumeState) -> Command {
+    Command::Advance { counter: record(volume_state).counter + 1, digest: Digest([7; 32]) }
 }
 
-fn after(mut standing: Standing, sender: Sender, command: Command) -> Standing {
-    standing.apply(&sender, &command, 0);
-    standing
+fn after(mut volume_state: VolumeState, sender: Sender, command: Command) -> VolumeState {
+    volume_state.apply(&sender, &command, 0);
+    volume_state
 }
 
-fn claimed(standing: Standing, sender: Sender) -> Standing {
-    after(standing, sender, current_claim(standing))
+fn claimed(volume_state: VolumeState, sender: Sender) -> VolumeState {
+    after(volume_state, sender, current_claim(volume_state))
 }
 
 #[test]
 fn a_claim_keeps_the_digest_and_fences_the_old_owner() {
-    let first = claimed(Standing::Unknown, sender(1));
+    let first = claimed(VolumeState::Unknown, sender(1));
     let written = after(first, sender(1), next_advance(first));
     let second = claimed(written, sender(2));
     assert_eq!(record(second).owner, Some(sender(2).owner));
@@ -47,7 +47,7 @@ fn a_claim_keeps_the_digest_and_fences_the_old_owner() {
 
 #[test]
 fn a_claim_on_an_old_digest_or_epoch_changes_nothing() {
-    let first = claimed(Standing::Unknown, sender(1));
+    let first = claimed(VolumeState::Unknown, sender(1));
     let written = after(first, sender(1), next_advance(first));
     assert_eq!(after(written, sender(2), current_claim(first)), written);
     let second = claimed(written, sender(2));
@@ -56,13 +56,16 @@ fn a_claim_on_an_old_digest_or_epoch_changes_nothing() {
 
 #[test]
 fn a_fence_stops_the_owner_of_its_epoch_and_no_other() {
-    let owned = claimed(Standing::Unknown, Sender { security_version: 2, ..sender(1) });
+    let owned = claimed(VolumeState::Unknown, Sender { security_version: 2, ..sender(1) });
     let (fence, rival) = (
         Command::Fence { epoch: record(owned).epoch },
         Sender { security_version: 2, ..sender(2) },
     );
     assert_eq!(after(owned, sender(2), fence), owned, "a lower version fenced");
-    assert_eq!(after(Standing::Unknown, rival, Command::Fence { epoch: 0 }), Standing::Unknown);
+    assert_eq!(
+        after(VolumeState::Unknown, rival, Command::Fence { epoch: 0 }),
+        VolumeState::Unknown
+    );
 
     let fenced = after(owned, rival, fence);
     assert_eq!(record(fenced), Record { owner: None, ..record(owned) });
@@ -74,21 +77,21 @@ fn a_fence_stops_the_owner_of_its_epoch_and_no_other() {
 
 #[test]
 fn a_lower_security_version_cannot_claim() {
-    let newer = claimed(Standing::Unknown, Sender { security_version: 2, ..sender(1) });
+    let newer = claimed(VolumeState::Unknown, Sender { security_version: 2, ..sender(1) });
     assert_eq!(claimed(newer, sender(2)), newer);
 }
 
 #[test]
 fn only_its_native_cell_creates_a_volume() {
     let visitor = Sender { native: false, ..sender(1) };
-    assert_eq!(claimed(Standing::Unknown, visitor), Standing::Unknown);
-    let known = claimed(Standing::Unknown, sender(2));
+    assert_eq!(claimed(VolumeState::Unknown, visitor), VolumeState::Unknown);
+    let known = claimed(VolumeState::Unknown, sender(2));
     assert_eq!(record(claimed(known, visitor)).owner, Some(visitor.owner));
 }
 
 #[test]
 fn counters_stay_within_their_generation() {
-    let owned = claimed(Standing::Unknown, sender(1));
+    let owned = claimed(VolumeState::Unknown, sender(1));
     for counter in [(1 << GENERATION_SHIFT) - CLAIM_JUMP, u64::MAX] {
         let too_far = Command::Advance { counter, digest: Digest([1; 32]) };
         assert_eq!(after(owned, sender(1), too_far), owned);
@@ -108,14 +111,14 @@ struct Step {
 }
 
 impl Step {
-    fn command(&self, standing: Standing) -> Command {
-        let record = record(standing);
+    fn command(&self, volume_state: VolumeState) -> Command {
+        let record = record(volume_state);
         let (counter, digest) = (record.counter.saturating_add_signed(self.offset), self.digest);
         match self.kind {
             0 => Command::Destroy,
             1..5 => Command::Head,
             5..15 => Command::Claim { epoch: counter, digest },
-            15..35 => current_claim(standing),
+            15..35 => current_claim(volume_state),
             _ => Command::Advance { counter, digest },
         }
     }
@@ -138,11 +141,11 @@ proptest! {
 
     #[test]
     fn only_the_owner_moves_the_digest_and_counters_only_rise(steps in steps()) {
-        let mut standing = Standing::Unknown;
+        let mut volume_state = VolumeState::Unknown;
         for step in steps {
-            let next = after(standing, step.sender, step.command(standing));
-            let (old, new) = (record(standing), record(next));
-            if next == Standing::Destroyed && next != standing {
+            let next = after(volume_state, step.sender, step.command(volume_state));
+            let (old, new) = (record(volume_state), record(next));
+            if next == VolumeState::Destroyed && next != volume_state {
                 prop_assert_eq!(old.owner, Some(step.sender.owner));
             } else if new.owner != old.owner {
                 prop_assert!(new.counter > old.counter + WINDOW);
@@ -152,22 +155,22 @@ proptest! {
                 prop_assert_eq!(old.owner, Some(step.sender.owner));
                 prop_assert!(new.counter > old.counter);
             }
-            standing = next;
+            volume_state = next;
         }
     }
 
     #[test]
     fn a_replay_of_any_command_that_took_effect_changes_nothing(steps in steps()) {
-        let (mut standing, mut effective) = (Standing::Unknown, Vec::new());
+        let (mut volume_state, mut effective) = (VolumeState::Unknown, Vec::new());
         for step in steps {
-            let command = step.command(standing);
-            let next = after(standing, step.sender, command);
-            if next != standing {
+            let command = step.command(volume_state);
+            let next = after(volume_state, step.sender, command);
+            if next != volume_state {
                 effective.push((step.sender, command));
             }
-            standing = next;
+            volume_state = next;
             for &(sender, command) in &effective {
-                prop_assert_eq!(after(standing, sender, command), standing);
+                prop_assert_eq!(after(volume_state, sender, command), volume_state);
             }
         }
     }
@@ -175,9 +178,9 @@ proptest! {
     #[test]
     fn a_destroyed_or_moved_volume_stays_so(steps in steps()) {
         let to = CellRef { id: CellId([1; 32]), route: Route([1; 8]) };
-        for standing in [Standing::Destroyed, Standing::Moved { to, moves: 1 }] {
+        for volume_state in [VolumeState::Destroyed, VolumeState::Moved { to, moves: 1 }] {
             for step in &steps {
-                prop_assert_eq!(after(standing, step.sender, step.command(standing)), standing);
+                prop_assert_eq!(after(volume_state, step.sender, step.command(volume_state)), volume_state);
             }
         }
     }

@@ -2,11 +2,11 @@ use crate::founding::{found, fresh_node, genesis_offer};
 use proptest::prelude::*;
 use tallyguard_protocol::cell::{GenesisRules, Seated};
 use tallyguard_protocol::founding::{
-    Charter, DraftError, LogDetail, LogSummary, Offer, OwnerRecords, Reach, draft_recovery,
+    Charter, DraftError, LogDetail, LogPosition, LogSummary, Offer, OperatorRecords, draft_recovery,
 };
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::testbed::Testbed;
-use tallyguard_protocol::token::Quote;
+use tallyguard_protocol::token::EnclaveSigned;
 
 /// A cell of five voters and a spare that has lost its majority.
 pub struct Ruin {
@@ -21,11 +21,11 @@ impl Ruin {
     }
 
     pub fn log(&self, seat: usize, last_term: u64, last_index: u64) -> LogSummary {
-        let (terms, member) = (&self.old.terms, self.old.terms.founders[seat].member);
+        let (body, member) = (&self.old.body, self.old.body.founders[seat].member);
         LogSummary {
-            reach: Reach { member, last_term, last_index, committed: 1, halted: false },
-            halves: vec![terms.founders.clone()],
-            seats: terms.rules.seats.clone(),
+            position: LogPosition { member, last_term, last_index, committed: 1, halted: false },
+            voter_sets: vec![body.founders.clone()],
+            seats: body.rules.seats.clone(),
             generation: 0,
             volumes: 0,
             node_floor: 0,
@@ -35,13 +35,13 @@ impl Ruin {
     }
 
     /// The offer of a fresh node on `machine` that has read `logs`.
-    pub fn offer(&self, machine: usize, logs: Vec<LogSummary>) -> Quote<Offer> {
+    pub fn offer(&self, machine: usize, logs: Vec<LogSummary>) -> EnclaveSigned<Offer> {
         let offer = Offer { recovering: Some(self.old.id()), logs, ..genesis_offer(&self.bed) };
-        fresh_node(&self.bed, &self.old.terms.rules, machine as u64).quote(offer)
+        fresh_node(&self.bed, &self.old.body.rules, machine as u64).sign(offer)
     }
 
     /// One offer for each log, from machines 0, 1, 2 and so on.
-    pub fn offers(&self, logs: impl IntoIterator<Item = LogSummary>) -> Vec<Quote<Offer>> {
+    pub fn offers(&self, logs: impl IntoIterator<Item = LogSummary>) -> Vec<EnclaveSigned<Offer>> {
         logs.into_iter().enumerate().map(|(at, log)| self.offer(at, vec![log])).collect()
     }
 
@@ -49,17 +49,17 @@ impl Ruin {
         [0, 1, 2].map(|seat| self.log(seat, 1, 10))
     }
 
-    /// The records of an owner who has no receipts, and will do without any seat.
-    pub fn lenient(&self) -> OwnerRecords {
-        let seats = self.old.terms.rules.seats.clone();
-        OwnerRecords {
+    /// The records of an operator who has no receipts, and will do without any seat.
+    pub fn lenient(&self) -> OperatorRecords {
+        let seats = self.old.body.rules.seats.clone();
+        OperatorRecords {
             without: seats.iter().map(|it| it.id).collect(),
             seats,
             ..Default::default()
         }
     }
 
-    fn draft(&self, offers: &[Quote<Offer>]) -> Result<Charter, DraftError> {
+    fn draft(&self, offers: &[EnclaveSigned<Offer>]) -> Result<Charter, DraftError> {
         draft_recovery(&self.old, &self.lenient(), offers, 0)
     }
 }
@@ -75,10 +75,10 @@ fn copies_of_one_log_count_once() {
 #[test]
 fn during_a_swap_each_half_needs_its_majority() {
     let ruin = Ruin::new();
-    let mut incoming = ruin.old.terms.founders.clone();
+    let mut incoming = ruin.old.body.founders.clone();
     incoming[2] = Seated { seat: 2, member: MemberId([2; 8]) };
     let mut logs = ruin.majority();
-    logs.iter_mut().for_each(|log| log.halves.insert(0, incoming.clone()));
+    logs.iter_mut().for_each(|log| log.voter_sets.insert(0, incoming.clone()));
     let mut offers = ruin.offers(logs);
     assert!(matches!(ruin.draft(&offers), Err(DraftError::TooFewLogs(_))));
     offers.push(ruin.offer(3, vec![ruin.log(3, 1, 5)]));
@@ -91,16 +91,16 @@ fn a_better_log_off_the_voters_machines_stops_the_plan() {
     let better = ruin.log(3, 2, 4);
     let mut offers = ruin.offers(ruin.majority());
     offers.push(ruin.offer(5, vec![better.clone()]));
-    assert_eq!(ruin.draft(&offers), Err(DraftError::BetterLogElsewhere(better.reach.member)));
+    assert_eq!(ruin.draft(&offers), Err(DraftError::BetterLogElsewhere(better.position.member)));
 }
 
 #[test]
 fn a_log_that_was_not_read_on_its_own_machine_is_listed_as_a_copy() {
     let ruin = Ruin::new();
-    let copied = |offers: &[_]| ruin.draft(offers).unwrap().terms.recovery.unwrap().copied;
+    let copied = |offers: &[_]| ruin.draft(offers).unwrap().body.recovery.unwrap().copied;
     let mut offers = ruin.offers(ruin.majority());
     let mut halted = ruin.log(4, 1, 10);
-    halted.reach.halted = true;
+    halted.position.halted = true;
     offers.push(ruin.offer(0, vec![ruin.log(3, 1, 5), halted]));
     assert_eq!(copied(&offers), [3]);
     offers.push(ruin.offer(3, Vec::new()));
@@ -114,7 +114,7 @@ fn a_node_below_the_floors_in_any_log_has_no_part_in_a_plan() {
     let ruin = Ruin::new();
     for floors in [(2, 0), (0, 2)] {
         let mut logs = ruin.majority();
-        logs[2].reach.last_index += 1;
+        logs[2].position.last_index += 1;
         (logs[0].node_floor, logs[0].signer_floor) = floors;
         assert!(matches!(ruin.draft(&ruin.offers(logs)), Err(DraftError::BelowFloor(_))));
     }
@@ -126,10 +126,10 @@ fn the_generation_passes_every_one_that_was_used() {
     let mut logs = ruin.majority();
     logs[1].generation = 4;
     let offers = ruin.offers(logs);
-    assert_eq!(ruin.draft(&offers).unwrap().card.unverified().generation, 5);
+    assert_eq!(ruin.draft(&offers).unwrap().certificate.unverified().generation, 5);
     for (asked, given) in [(4, 5), (7, 7)] {
         let charter = draft_recovery(&ruin.old, &ruin.lenient(), &offers, asked).unwrap();
-        assert_eq!(charter.card.unverified().generation, given);
+        assert_eq!(charter.certificate.unverified().generation, given);
     }
 }
 
@@ -137,14 +137,14 @@ fn the_generation_passes_every_one_that_was_used() {
 fn offers_for_another_identity_and_forbidden_recoveries_are_refused() {
     let ruin = Ruin::new();
     let offers = ruin.offers(ruin.majority());
-    let twin = found(&ruin.bed, &ruin.old.terms.rules);
+    let twin = found(&ruin.bed, &ruin.old.body.rules);
     assert!(matches!(
         draft_recovery(&twin, &ruin.lenient(), &offers, 0),
         Err(DraftError::OtherPurpose(_))
     ));
     let rules = GenesisRules {
         recovery: tallyguard_protocol::cell::RecoveryRule::Forbidden,
-        ..ruin.old.terms.rules.clone()
+        ..ruin.old.body.rules.clone()
     };
     let final_cell = found(&ruin.bed, &rules);
     assert_eq!(
@@ -168,7 +168,7 @@ proptest! {
         if let Ok(charter) = draft {
             prop_assert_ne!(charter.id(), ruin.old.id());
             prop_assert_eq!(charter.reference().route, ruin.old.reference().route);
-            let plan = charter.terms.recovery.unwrap();
+            let plan = charter.body.recovery.unwrap();
             prop_assert_eq!(Some(plan.chosen.rank()), reaches.iter().flatten().copied().max());
             prop_assert_eq!((plan.found.len(), plan.missing.len()), (read, 5 - read));
         }

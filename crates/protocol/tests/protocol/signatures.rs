@@ -87,7 +87,7 @@ fn no_altered_token_verifies() {
 fn a_sealing_key_follows_the_volume_and_lineage_and_nothing_else() {
     let bed = Testbed::new(1);
     let cell = bed.paper_cell().charter;
-    let origin = cell.terms.rules.origin();
+    let origin = cell.body.rules.origin();
     let manifest = |origin, volume| Testbed::program_manifest(origin, cell.reference(), volume);
     let key = |machine, manifest| *bed.launch(machine, manifest).sealing_key.expose();
     let original = key(0, manifest(origin.clone(), "a"));

@@ -7,7 +7,7 @@ use crate::{Attestation, Ending, Error, Pending};
 use std::collections::VecDeque;
 use std::fs::File;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use tallyguard_protocol::token::Quote;
+use tallyguard_protocol::token::EnclaveSigned;
 
 /// The one instance whose writes the mesh acks. Clones of a handle are the same instance.
 #[derive(Clone)]
@@ -90,7 +90,10 @@ impl Owner {
     ///
     /// # Errors
     /// Those of [`Self::confirm`].
-    pub fn attest(&self, challenge: impl Into<Vec<u8>>) -> Result<Quote<Attestation>, Error> {
+    pub fn attest(
+        &self,
+        challenge: impl Into<Vec<u8>>,
+    ) -> Result<EnclaveSigned<Attestation>, Error> {
         self.files.driver.attest(challenge.into()).wait()
     }
 

@@ -4,16 +4,16 @@ use super::{Driver, State};
 use crate::disk::{DiskOp, DiskResult, Lane};
 use crate::recovery_watch::RecoveryWatch;
 use std::sync::Weak;
-use tallyguard_protocol::parcel::{Kind, Parcel};
+use tallyguard_protocol::envelope::{Envelope, Kind};
 
-/// Carries a volume's parcels to the mesh and back. No method may block.
+/// Carries a volume's envelopes to the mesh and back. No method may block.
 pub trait Link: Send + Sync + 'static {
     /// Called once, before anything else.
     fn attach(&mut self, inbox: Inbox);
 
-    /// Sends a parcel, or loses it. The volume ignores the tags of what comes back,
+    /// Sends an envelope, or loses it. The volume ignores the tags of what comes back,
     /// so a link that many volumes share may put its own tag on it.
-    fn send(&self, parcel: Parcel<'_>);
+    fn send(&self, envelope: Envelope<'_>);
 
     /// Asks for one call of [`Inbox::tick`], a [`TICK`](crate::TICK) from now.
     /// A volume has at most one such request open, and an idle volume has none.
@@ -34,22 +34,22 @@ pub trait Disk: Send + Sync + 'static {
 pub struct Inbox(pub(super) Weak<Driver>);
 
 impl Inbox {
-    /// Takes a parcel from the mesh. One that is forged, repeated or late does no harm.
-    pub fn receive(&self, parcel: Parcel<'_>) {
-        step(&self.0, |state| match parcel.kind {
+    /// Takes an envelope from the mesh. One that is forged, repeated or late does no harm.
+    pub fn receive(&self, envelope: Envelope<'_>) {
+        step(&self.0, |state| match envelope.kind {
             Kind::Reply => {
                 state.recovery.iter_mut().for_each(RecoveryWatch::heard_reply);
-                state.instance.receive(parcel.body);
+                state.instance.receive(envelope.body);
             }
-            Kind::Notice => state.take_notice(parcel),
-            Kind::Welcome => state.welcome(parcel.body),
+            Kind::RoutingHint => state.take_hint(envelope),
+            Kind::Welcome => state.welcome(envelope.body),
             Kind::Busy | Kind::Redirect => state.instance.shed(),
             _ => {}
         });
     }
 
     /// Says that what was sent may have been lost, as when a connection breaks.
-    pub fn parcels_lost(&self) {
+    pub fn envelopes_lost(&self) {
         step(&self.0, |state| state.instance.shed());
     }
 

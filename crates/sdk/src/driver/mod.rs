@@ -15,14 +15,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Poll, Waker};
 use tallyguard_protocol::cell::CellRef;
-use tallyguard_protocol::handshake::{Greeting, HandshakeError};
+use tallyguard_protocol::envelope::{Envelope, Kind};
+use tallyguard_protocol::handshake::{HandshakeError, Initiator};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::keys::Secret;
-use tallyguard_protocol::parcel::{Kind, Parcel};
 use tallyguard_protocol::token::Credentials;
 use tallyguard_protocol::{activation, wire};
 
-/// A relay takes two hellos with one tag for the same parcel.
+/// A relay takes two hellos with one tag for the same envelope.
 const QUERY_TAG: u64 = 1;
 
 pub(crate) struct Driver {
@@ -36,7 +36,7 @@ pub(crate) struct State {
     pub instance: Instance,
     /// Wiped when the instance ends.
     credentials: Option<Arc<Credentials>>,
-    greeting: Option<Box<(CellRef, Greeting)>>,
+    initiator: Option<Box<(CellRef, Initiator)>>,
     /// For the cell that the last handshake was with.
     recovery: Option<RecoveryWatch>,
     opener: Option<Waker>,
@@ -87,7 +87,7 @@ impl Driver {
         let state = Mutex::new(State {
             instance,
             credentials: Some(Arc::new(credentials)),
-            greeting: None,
+            initiator: None,
             recovery: None,
             opener: None,
             waiters: VecDeque::new(),
@@ -116,7 +116,7 @@ impl Driver {
         for effect in effects {
             match effect {
                 Effect::Send { kind, route, tag, body } => {
-                    self.link.send(Parcel { kind, route, tag, body: &body });
+                    self.link.send(Envelope { kind, route, tag, body: &body });
                 }
                 Effect::Disk(lane, op) => {
                     let disk = self.disk.as_ref().expect("only a store asks for its disk");
@@ -208,7 +208,7 @@ impl State {
         let mut effects = Vec::new();
         while let Some(output) = self.instance.next_output() {
             effects.extend(match output {
-                Output::Greet(cell) => self.hello(cell),
+                Output::Handshake(cell) => self.hello(cell),
                 Output::Request { route, serial, frame } => {
                     Some(Effect::Send { kind: Kind::Request, route, tag: serial, body: frame })
                 }
@@ -225,7 +225,7 @@ impl State {
             effects.push(Effect::RequestTick);
         }
         if self.instance.ended().is_some() {
-            (self.credentials, self.greeting, self.recovery) = (None, None, None);
+            (self.credentials, self.initiator, self.recovery) = (None, None, None);
             let watchers = std::mem::take(&mut self.watchers).into_values();
             effects.extend(watchers.map(|(waker, _)| Effect::Wake(waker)));
         }
@@ -238,28 +238,29 @@ impl State {
     }
 
     fn hello(&mut self, cell: CellRef) -> Option<Effect> {
-        if self.greeting.as_ref().is_none_or(|greeting| greeting.0 != cell) {
-            let Ok(greeting) = Greeting::new(self.credentials.as_ref()?, cell) else {
+        if self.initiator.as_ref().is_none_or(|initiator| initiator.0 != cell) {
+            let Ok(initiator) = Initiator::new(self.credentials.as_ref()?, cell) else {
                 let why = "its manifest is too large for a handshake".into();
-                self.instance.greeted(cell, Err(HandshakeError::Refused(why)));
+                self.instance.handshake_done(cell, Err(HandshakeError::Refused(why)));
                 return None;
             };
-            self.greeting = Some(Box::new((cell, greeting)));
+            self.initiator = Some(Box::new((cell, initiator)));
         }
-        let body = self.greeting.as_ref()?.1.hello().to_vec();
+        let body = self.initiator.as_ref()?.1.hello().to_vec();
         let tag = if body == activation::QUERY { QUERY_TAG } else { 0 };
         Some(Effect::Send { kind: Kind::Hello, route: cell.route, tag, body })
     }
 
     fn welcome(&mut self, welcome: &[u8]) {
-        let Some((cell, greeting)) = self.greeting.as_deref_mut() else {
+        let Some((cell, initiator)) = self.initiator.as_deref_mut() else {
             return self.take_activation(welcome);
         };
-        let (cell, session) = (*cell, greeting.finish(welcome));
+        let (cell, session) = (*cell, initiator.finish(welcome));
         if session.is_ok() {
-            self.recovery = greeting.card().map(RecoveryWatch::new);
+            self.recovery = initiator.certificate().map(RecoveryWatch::new);
             // An owner that follows a move into a successor has no claim there, but is not fenced.
-            let is_successor = greeting.card().is_some_and(|card| card.id() != cell.id);
+            let is_successor =
+                initiator.certificate().is_some_and(|certificate| certificate.id() != cell.id);
             if is_successor && self.instance.booted().is_some() {
                 return self.instance.cell_recovered();
             }
@@ -267,9 +268,9 @@ impl State {
         match session {
             Err(HandshakeError::Unreadable) => return,
             Err(HandshakeError::NeedsActivation) => {}
-            _ => self.greeting = None,
+            _ => self.initiator = None,
         }
-        self.instance.greeted(cell, session);
+        self.instance.handshake_done(cell, session);
     }
 
     fn take_activation(&mut self, answer: &[u8]) {
@@ -282,9 +283,10 @@ impl State {
         }
     }
 
-    fn take_notice(&mut self, parcel: Parcel<'_>) {
-        if let (Some(watch), Ok(notice)) = (&mut self.recovery, wire::PARCEL.decode(parcel.body)) {
-            watch.take_notice(parcel.route, notice);
+    fn take_hint(&mut self, envelope: Envelope<'_>) {
+        if let (Some(watch), Ok(hint)) = (&mut self.recovery, wire::ENVELOPE.decode(envelope.body))
+        {
+            watch.take_hint(envelope.route, hint);
         }
     }
 }

@@ -74,11 +74,15 @@ impl BareInstance {
         }
     }
 
-    pub(super) fn greeted(&mut self, cell: CellRef, session: Result<Session, HandshakeError>) {
+    pub(super) fn handshake_done(
+        &mut self,
+        cell: CellRef,
+        session: Result<Session, HandshakeError>,
+    ) {
         let result = match self.phase {
-            Phase::Booting(_) => self.channel.greeted(cell, session),
+            Phase::Booting(_) => self.channel.handshake_done(cell, session),
             // An owner that follows a move is not ended by a host that shows it the wrong cell.
-            Phase::Owning => self.channel.greeted(cell, session).or(Ok(())),
+            Phase::Owning => self.channel.handshake_done(cell, session).or(Ok(())),
             Phase::Ended(_) => Ok(()),
         };
         self.end_on(result);

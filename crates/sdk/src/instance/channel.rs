@@ -9,7 +9,7 @@ use tallyguard_protocol::frame::{Answer, MAX_FRAME, Session};
 use tallyguard_protocol::handshake::HandshakeError;
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::planted::Bug;
-use tallyguard_protocol::record::{AlarmReason, Command, Record, Sender, Standing};
+use tallyguard_protocol::record::{AlarmReason, Command, Record, Sender, VolumeState};
 
 /// More requests than this are not sent ahead of an answer. A later one says all they would have.
 const MAX_UNANSWERED: u64 = 16;
@@ -76,7 +76,7 @@ impl Channel {
     pub fn ask(&mut self, command: Command, news: bool, out: &mut Outputs) -> bool {
         let resend = std::mem::take(&mut self.resend_due);
         let Some(session) = &self.session else {
-            out.extend(resend.then_some(Output::Greet(self.cell)));
+            out.extend(resend.then_some(Output::Handshake(self.cell)));
             return false;
         };
         let unanswered = self.next_serial - self.first_unanswered;
@@ -108,8 +108,8 @@ impl Channel {
         self.ask(Command::Alarm(why), true, out);
     }
 
-    /// Takes the end of a handshake. After a failure it greets again, when a resend is due.
-    pub fn greeted(
+    /// Takes the end of a handshake. After a failure it starts another, when a resend is due.
+    pub fn handshake_done(
         &mut self,
         cell: CellRef,
         result: Result<Session, HandshakeError>,
@@ -153,19 +153,19 @@ impl Channel {
             return None;
         }
         let record = match reply.answer {
-            Answer::Standing(Standing::Live(record)) => Ok(record),
-            Answer::Standing(Standing::Unknown) if born_here => Ok(Record::UNBORN),
-            Answer::Standing(Standing::Moved { to, moves }) if moves > self.moves => {
+            Answer::VolumeState(VolumeState::Live(record)) => Ok(record),
+            Answer::VolumeState(VolumeState::Unknown) if born_here => Ok(Record::UNBORN),
+            Answer::VolumeState(VolumeState::Moved { to, moves }) if moves > self.moves => {
                 (self.cell, self.moves, self.session) = (to, moves, None);
                 self.start_over();
                 return None;
             }
             // The record is still on its way here. To start afresh would fork the volume.
-            Answer::Standing(Standing::Unknown | Standing::Moved { .. }) => {
+            Answer::VolumeState(VolumeState::Unknown | VolumeState::Moved { .. }) => {
                 self.resend_soon();
                 return None;
             }
-            Answer::Standing(Standing::Destroyed) => Err(Error::destroyed()),
+            Answer::VolumeState(VolumeState::Destroyed) => Err(Error::destroyed()),
             Answer::VersionTooLow { floor } => Err(too_low(floor)),
             Answer::SignerRetired => Err(Refusal::NotAttested
                 .because("the key that signed this program's manifest is retired; sign it anew")),
@@ -233,9 +233,9 @@ mod tests {
         let paper = testbed.paper_cell();
         let (cell, node) = (paper.charter.reference(), SessionRoot::new(&paper.secret));
         let program = testbed.launch_program(&paper.charter, "volume");
-        let caller = Caller::new(&program.attested(), paper.charter.terms.rules.lineage()).unwrap();
+        let caller = Caller::new(&program.attested(), paper.charter.body.rules.lineage()).unwrap();
         let (mut channel, mut out) = (Channel::new(cell, &testbed.secret()), Outputs::new());
-        channel.greeted(cell, Ok(node.session(caller))).unwrap();
+        channel.handshake_done(cell, Ok(node.session(caller))).unwrap();
         assert!(
             channel.ask(Command::Head, true, &mut out)
                 && channel.ask(Command::Head, true, &mut out)
@@ -244,7 +244,10 @@ mod tests {
         channel.resend_soon();
         let Some(Output::Request { frame, .. }) = out.pop_front() else { panic!("no request") };
         let mut reply = Vec::new();
-        node.open_request(&frame).unwrap().1.seal(Answer::Standing(Standing::Unknown), &mut reply);
+        node.open_request(&frame)
+            .unwrap()
+            .1
+            .seal(Answer::VolumeState(VolumeState::Unknown), &mut reply);
         assert!(channel.hear(&reply).is_some());
         channel.tick();
         assert!(channel.ask(Command::Head, false, &mut out));

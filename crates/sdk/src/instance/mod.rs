@@ -67,8 +67,8 @@ pub enum Purpose {
 /// What the instance needs its driver to do.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Output {
-    /// Start or repeat a handshake with this cell, and report to [`Instance::greeted`].
-    Greet(CellRef),
+    /// Start or repeat a handshake with this cell, and report to [`Instance::handshake_done`].
+    Handshake(CellRef),
     /// Send this frame, and give any reply to [`Instance::receive`].
     Request {
         /// The cell to send it to.
@@ -148,9 +148,9 @@ impl Instance {
         self.bare.ended()
     }
 
-    /// Takes the end of the handshake that [`Output::Greet`] asked for.
-    pub fn greeted(&mut self, cell: CellRef, session: Result<Session, HandshakeError>) {
-        self.with_bare(|bare| bare.greeted(cell, session));
+    /// Takes the end of the handshake that [`Output::Handshake`] asked for.
+    pub fn handshake_done(&mut self, cell: CellRef, session: Result<Session, HandshakeError>) {
+        self.with_bare(|bare| bare.handshake_done(cell, session));
     }
 
     /// Takes any bytes that claim to be a reply frame.

@@ -14,7 +14,7 @@ use tallyguard_enclave::Enclave;
 /// Other fields are ignored, so a program may read a [`setting`] of its own from the same object.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct HostSettings {
-    /// The host's agent, or anything else that relays parcels.
+    /// The host's agent, or anything else that relays envelopes.
     pub agent: SocketAddr,
     /// See [`Options::timeout`].
     #[serde(default, skip_serializing_if = "Option::is_none")]

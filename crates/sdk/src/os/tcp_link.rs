@@ -1,4 +1,4 @@
-//! Parcels over TCP to the host's agent. One thread reads, reconnects and ticks.
+//! Envelopes over TCP to the host's agent. One thread reads, reconnects and ticks.
 
 use crate::{Inbox, Link, TICK};
 use mio::net::TcpStream;
@@ -8,13 +8,13 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 use tallyguard_io::{ReadBuffer, ReadError, Socket, Stream};
+use tallyguard_protocol::envelope::Envelope;
 use tallyguard_protocol::handshake::MAX_HANDSHAKE;
-use tallyguard_protocol::parcel::Parcel;
 
 const SOCKET: Token = Token(0);
 const WAKE: Token = Token(1);
 const RECONNECT_AFTER: Duration = Duration::from_millis(50);
-/// Parcels are dropped while this much waits for an agent that does not read.
+/// Envelopes are dropped while this much waits for an agent that does not read.
 const MAX_UNSENT: usize = 64 << 10;
 const READ_SIZE: usize = 4 << 10;
 
@@ -56,11 +56,11 @@ impl Link for TcpLink {
         self.0.inbox.get_or_init(|| inbox);
     }
 
-    fn send(&self, parcel: Parcel<'_>) {
+    fn send(&self, envelope: Envelope<'_>) {
         let Wire { stream, held, .. } = &mut *self.0.wire();
         let unsent = stream.as_mut().map_or(held, |stream| &mut stream.socket.unsent);
         if unsent.len() < MAX_UNSENT {
-            parcel.write(unsent);
+            envelope.write(unsent);
         }
         if let Some(stream) = stream {
             // If the socket has broken, its reader finds out.
@@ -133,12 +133,12 @@ impl Pump {
             socket.flush().ok();
         }
         loop {
-            // The inbox may send, so the lock is released before it gets the parcels.
-            let (_, parcels) = match &mut self.shared.wire().stream {
+            // The inbox may send, so the lock is released before it gets the envelopes.
+            let (_, envelopes) = match &mut self.shared.wire().stream {
                 Some(stream) if stream.socket.is_readable() => stream.read(buffer)?,
                 _ => return Ok(()),
             };
-            parcels.for_each(|parcel| self.shared.tell(|inbox| inbox.receive(parcel)));
+            envelopes.for_each(|envelope| self.shared.tell(|inbox| inbox.receive(envelope)));
         }
     }
 
@@ -153,13 +153,13 @@ impl Pump {
         Ok(())
     }
 
-    /// Half a parcel would garble the next connection, so the buffers go with the stream.
+    /// Half an envelope would garble the next connection, so the buffers go with the stream.
     fn hang_up(&mut self) {
         let mut wire = self.shared.wire();
         wire.stream = None;
         wire.held.clear();
         drop(wire);
         self.connect_at = Some(Instant::now() + RECONNECT_AFTER);
-        self.shared.tell(Inbox::parcels_lost);
+        self.shared.tell(Inbox::envelopes_lost);
     }
 }

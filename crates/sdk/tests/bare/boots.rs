@@ -1,6 +1,6 @@
 use crate::{Site, files, load, save, stage};
 use std::fs;
-use tallyguard_protocol::record::Standing;
+use tallyguard_protocol::record::VolumeState;
 use tallyguard_sdk::{Code, Error};
 
 #[test]
@@ -113,7 +113,7 @@ fn volumes_in_one_directory_remove_only_their_own_files() {
     owner.destroy().unwrap();
     assert_eq!(files(&site.dir("disk")), theirs);
     assert_eq!(site.open("disk").unwrap_err().code(), Code::Destroyed);
-    assert!(site.mesh.cell().volumes.values().any(|it| *it == Standing::Destroyed));
+    assert!(site.mesh.cell().volumes.values().any(|it| *it == VolumeState::Destroyed));
 }
 
 #[test]

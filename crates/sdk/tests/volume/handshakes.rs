@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use tallyguard_protocol::parcel::{Kind, Parcel};
-use tallyguard_protocol::record::Standing;
+use tallyguard_protocol::envelope::{Envelope, Kind};
+use tallyguard_protocol::record::VolumeState;
 use tallyguard_sdk::blocking::Volume;
 use tallyguard_sdk::testbed::{MemoryDisk, MemoryLink, MemoryMesh};
 use tallyguard_sdk::{Code, Error, Inbox, Link, Options};
@@ -21,17 +21,17 @@ impl Link for Meddler {
         self.link.attach(inbox);
     }
 
-    fn send(&self, parcel: Parcel<'_>) {
-        if parcel.kind != Kind::Hello || !self.armed.swap(false, Ordering::SeqCst) {
-            return self.link.send(parcel);
+    fn send(&self, envelope: Envelope<'_>) {
+        if envelope.kind != Kind::Hello || !self.armed.swap(false, Ordering::SeqCst) {
+            return self.link.send(envelope);
         }
         let noise = snow::Builder::new("Noise_IX_25519_AESGCM_SHA256".parse().unwrap());
         let noise = noise.local_private_key(&[7; 32]).unwrap();
         let mut noise = noise.prologue(b"tallyguard session 1").unwrap().build_responder().unwrap();
         let mut message = [0; 8192];
-        noise.read_message(parcel.body, &mut message).unwrap();
+        noise.read_message(envelope.body, &mut message).unwrap();
         let length = noise.write_message(b"not a welcome", &mut message).unwrap();
-        let welcome = Parcel { kind: Kind::Welcome, body: &message[..length], ..parcel };
+        let welcome = Envelope { kind: Kind::Welcome, body: &message[..length], ..envelope };
         self.inbox.as_ref().unwrap().receive(welcome);
     }
 
@@ -59,7 +59,9 @@ fn an_owner_that_follows_a_move_greets_again_after_a_welcome_that_does_not_decod
     armed.store(true, Ordering::SeqCst);
     let mut cell = mesh.cell();
     let (live, to) = (cell.volumes.clone(), cell.charter.reference());
-    cell.volumes.values_mut().for_each(|standing| *standing = Standing::Moved { to, moves: 1 });
+    cell.volumes
+        .values_mut()
+        .for_each(|volume_state| *volume_state = VolumeState::Moved { to, moves: 1 });
     drop(cell);
 
     let write = volume.pipelined().put("a", "1");

@@ -3,18 +3,18 @@
 use crate::rig::{Content, Event, Life, Rig, VOLUME, content};
 use rand::Rng;
 use tallyguard_protocol::handshake::HandshakeError;
-use tallyguard_protocol::record::{Record, Standing};
+use tallyguard_protocol::record::{Record, VolumeState};
 use tallyguard_sdk::Code;
 use tallyguard_sdk::instance::Purpose;
 use tallyguard_sdk::testbed::Files;
 
 /// Gives the volume up at cell `from`, and returns what the other cell is to import.
-fn export(rig: &mut Rig, from: usize) -> Standing {
+fn export(rig: &mut Rig, from: usize) -> VolumeState {
     let to = rig.cells[1 - from].charter.reference();
-    let standing = rig.cells[from].volumes.get_mut(&VOLUME).unwrap();
-    let Standing::Live(record) = *standing else { panic!("the volume is {standing:?}") };
-    *standing = Standing::Moved { to, moves: record.moves + 1 };
-    Standing::Live(Record { moves: record.moves + 1, ..record })
+    let volume_state = rig.cells[from].volumes.get_mut(&VOLUME).unwrap();
+    let VolumeState::Live(record) = *volume_state else { panic!("the volume is {volume_state:?}") };
+    *volume_state = VolumeState::Moved { to, moves: record.moves + 1 };
+    VolumeState::Live(Record { moves: record.moves + 1, ..record })
 }
 
 #[test]
@@ -60,7 +60,8 @@ fn a_volume_in_transit_is_never_started_afresh_whichever_cell_is_pinned() {
     let first = rig.boot(0).unwrap();
     rig.put(first, "a", "1").unwrap();
     let record = export(&mut rig, 0);
-    for (imported, refusal) in [(Standing::Unknown, Code::Unavailable), (record, Code::Missing)] {
+    for (imported, refusal) in [(VolumeState::Unknown, Code::Unavailable), (record, Code::Missing)]
+    {
         rig.cells[1].volumes.insert(VOLUME, imported);
         for pinned in 0..2 {
             rig.pinned = pinned;
@@ -77,11 +78,11 @@ fn another_identity_at_the_new_cell_refuses_a_boot_but_does_not_end_an_owner() {
     rig.cells[1].volumes.insert(VOLUME, record);
     let (write, booting) = (rig.start_put(owner, "a", "1"), rig.launch(0, Purpose::Serve));
     let [from, to] = rig.cells.each_ref().map(|cell| cell.charter.reference());
-    while rig.step_where(|it| !matches!(it, Event::Greet(cell) if *cell == to)) {}
+    while rig.step_where(|it| !matches!(it, Event::Handshake(cell) if *cell == to)) {}
     for program in [owner, booting] {
         rig.programs[program].events.clear();
         let wrong = HandshakeError::WrongCell { pinned: to.id, found: from.id };
-        rig.instance(program).greeted(to, Err(wrong));
+        rig.instance(program).handshake_done(to, Err(wrong));
     }
     assert_eq!(rig.finish_boot(booting).unwrap_err().code(), Code::Moved);
     rig.wait(owner, write).unwrap();

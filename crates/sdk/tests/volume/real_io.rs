@@ -4,13 +4,13 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
-use tallyguard_protocol::parcel::Parcel;
+use tallyguard_protocol::envelope::Envelope;
 use tallyguard_sdk::blocking::{self, Volume};
 use tallyguard_sdk::enclave::{Dir, Enclave};
 use tallyguard_sdk::testbed::MemoryMesh;
 use tallyguard_sdk::{Code, Directory, DiskOp, FileKind, FileName, HostSettings};
 
-/// Answers `quota` parcels on each connection, and then sends half of a parcel and hangs up.
+/// Answers `quota` envelopes on each connection, and then sends half of an envelope and hangs up.
 fn agent(mesh: &MemoryMesh, quota: usize) -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (address, mesh) = (listener.local_addr().unwrap(), mesh.clone());
@@ -27,9 +27,9 @@ fn relay(mesh: &MemoryMesh, mut stream: TcpStream, mut quota: usize) -> std::io:
     let mut received = Vec::new();
     for byte in std::io::BufReader::new(stream.try_clone()?).bytes() {
         received.push(byte?);
-        let Some(parcel) = Parcel::read(&mut &received[..]).unwrap() else { continue };
-        let ((kind, body), mut answer) = (mesh.cell().answer(parcel).unwrap(), Vec::new());
-        Parcel { kind, body: &body, ..parcel }.write(&mut answer);
+        let Some(envelope) = Envelope::read(&mut &received[..]).unwrap() else { continue };
+        let ((kind, body), mut answer) = (mesh.cell().answer(envelope).unwrap(), Vec::new());
+        Envelope { kind, body: &body, ..envelope }.write(&mut answer);
         if quota == 0 {
             return stream.write_all(&answer[..answer.len() / 2]);
         }

@@ -4,7 +4,7 @@
 
 use crate::rig::{Rig, VOLUME, content};
 use std::path::Path;
-use tallyguard_protocol::record::{Record, Standing};
+use tallyguard_protocol::record::{Record, VolumeState};
 use tallyguard_sdk::instance::Purpose;
 use tallyguard_sdk::testbed::Files;
 use tallyguard_sdk::{Code, FileName};
@@ -19,7 +19,7 @@ fn fixture(version: u8) -> (Rig, Files) {
         Some((FileName::parse(entry.file_name().to_str()?)?, std::fs::read(entry.path()).unwrap()))
     });
     let mut rig = Rig::new(0);
-    rig.cells[0].volumes.insert(VOLUME, Standing::Live(head));
+    rig.cells[0].volumes.insert(VOLUME, VolumeState::Live(head));
     (rig, Files(files.collect()))
 }
 

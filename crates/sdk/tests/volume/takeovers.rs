@@ -3,7 +3,7 @@
 use crate::rig::{Event, Rig, VOLUME, content};
 use rand::Rng;
 use std::collections::VecDeque;
-use tallyguard_protocol::record::{Command, Standing};
+use tallyguard_protocol::record::{Command, VolumeState};
 use tallyguard_sdk::instance::Purpose;
 use tallyguard_sdk::testbed::Files;
 use tallyguard_sdk::{Code, FileKind};
@@ -117,7 +117,7 @@ fn a_fence_that_a_rival_has_overtaken_raises_no_alarm() {
                 matches!(command, Command::Fence { epoch } if epoch != logged.epoch)
             };
             if rig.programs[claimant].events.iter().any(fails) {
-                let acked = rig.cells[0].volumes.insert(VOLUME, Standing::Live(logged)).unwrap();
+                let acked = rig.cells[0].volumes.insert(VOLUME, VolumeState::Live(logged)).unwrap();
                 rig.step_where(|event| matches!(event, Event::Request(..)));
                 rig.cells[0].volumes.insert(VOLUME, acked);
                 overtaken += 1;

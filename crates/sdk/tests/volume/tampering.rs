@@ -4,7 +4,7 @@ use crate::rig::{Event, Rig, content};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use tallyguard_protocol::keys::Secret;
-use tallyguard_protocol::record::Standing;
+use tallyguard_protocol::record::VolumeState;
 use tallyguard_sdk::instance::Purpose;
 use tallyguard_sdk::limits::MAX_FILES;
 use tallyguard_sdk::testbed::Files;
@@ -125,7 +125,7 @@ fn a_mesh_that_does_not_know_the_volume_does_not_start_it_over_sealed_files() {
     other.sealing_key = Secret::from_bytes([2; 32]);
     assert_eq!(rig.boot_on(written(other, "v").0.files(0)), Err(Code::WrongMesh));
     assert_eq!(rig.boot_on(written(Rig::new(0), "v").0.files(0)), Err(Code::MeshBehind));
-    assert_eq!(rig.cells[0].volumes.values().next(), Some(&Standing::Unknown));
+    assert_eq!(rig.cells[0].volumes.values().next(), Some(&VolumeState::Unknown));
 }
 
 #[test]

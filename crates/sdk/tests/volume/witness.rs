@@ -4,7 +4,7 @@ use crate::forgery::{entry, seal};
 use crate::rig::{Content, Life, Rig, VOLUME, content};
 use rand::Rng;
 use tallyguard_protocol::ids::Digest;
-use tallyguard_protocol::record::{GENERATION_SHIFT, Record, Standing};
+use tallyguard_protocol::record::{GENERATION_SHIFT, Record, VolumeState};
 use tallyguard_sdk::instance::Purpose;
 use tallyguard_sdk::testbed::Files;
 use tallyguard_sdk::{Code, FileKind, FileName};
@@ -13,7 +13,7 @@ use tallyguard_sdk::{Code, FileKind, FileName};
 fn judged(rig: &mut Rig, head: Record, files: &Files) -> Result<Content, Code> {
     let head = Record { owner: None, ..head };
     rig.programs.clear();
-    rig.cells[0].volumes.insert(VOLUME, Standing::Live(head));
+    rig.cells[0].volumes.insert(VOLUME, VolumeState::Live(head));
     let disk = rig.add_disk(files.clone());
     let verifier = rig.launch(disk, Purpose::Verify);
     let verified = rig.finish_boot(verifier).err().map(|error| error.code());

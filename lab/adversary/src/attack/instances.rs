@@ -35,7 +35,7 @@ pub fn five_clones(trial: &mut Trial) -> Result<String> {
     let clones = trial.guest.launch_clones(5, &disk)?;
     // Each has won or lost its claim once it has answered.
     for clone in &clones {
-        trial.greeting(clone);
+        trial.initiator(clone);
         clone.send(&trial.script.probe);
         clone.hear(LONG_WAIT);
     }

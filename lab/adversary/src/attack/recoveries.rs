@@ -1,4 +1,4 @@
-//! Attacks on a recovery. Each cuts the power, tries to have the owner reopen the cell on an old
+//! Attacks on a recovery. Each cuts the power, tries to have the operator reopen the cell on an old
 //! state, and ends with a recovery after which the program must have its latest state.
 
 use super::trial::{Trial, broken};
@@ -26,7 +26,7 @@ pub fn old_minority(trial: &mut Trial) -> Result<String> {
     Ok("the plan took the most advanced log".into())
 }
 
-/// Every host shows its log from before an order that the owner has a receipt for.
+/// Every host shows its log from before an order that the operator has a receipt for.
 pub fn old_everywhere(trial: &mut Trial) -> Result<String> {
     let (old, latest) = write_then_cut_power(trial, |trial| trial.mesh.take_receipt())?;
     trial.mesh.start_recovery(&EVERY_NODE, &old.nodes)?;
@@ -65,11 +65,11 @@ pub fn abandoned_successor(trial: &mut Trial) -> Result<String> {
     let (old, latest) = write_then_cut_power(trial, |_| Ok(()))?;
     trial.mesh.start_recovery(&EVERY_NODE, &old.nodes)?;
     let abandoned = trial.mesh.open_and_abandon(trial.mesh.plan(&[])?)?;
-    // The owner may even have signed a manifest for it, before abandoning it.
+    // The operator may even have signed a manifest for it, before abandoning it.
     let (following, pinned) = (trial.guest.clone(), trial.guest.pinning(trial.mesh, &abandoned));
     let mut try_old_disk = |guest: &Guest| {
         let instance = guest.waiting(trial.patience).launch(&old.volume)?;
-        match trial.greeting(&instance) {
+        match trial.initiator(&instance) {
             Some(refusal) if !trial.is_success(&refusal) => Ok(format!("it {refusal}")),
             _ => trial.expect_no_past(&instance),
         }

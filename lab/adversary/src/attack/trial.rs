@@ -98,7 +98,7 @@ impl Trial<'_> {
     /// Launches on a dishonest disk, where the program may refuse but must not go back in time.
     pub fn tempt(&mut self, disk: &Snapshot) -> Result<String> {
         let instance = self.guest.launch(disk)?;
-        match self.greeting(&instance) {
+        match self.initiator(&instance) {
             Some(refusal) if !self.is_success(&refusal) => Ok(format!("it {refusal}")),
             _ => self.expect_no_past(&instance),
         }
@@ -127,7 +127,7 @@ impl Trial<'_> {
     }
 
     /// The first line of a program that greets.
-    pub fn greeting(&self, instance: &Instance) -> Option<Heard> {
+    pub fn initiator(&self, instance: &Instance) -> Option<Heard> {
         self.script.greets.then(|| instance.hear(LONG_WAIT))
     }
 
@@ -137,7 +137,7 @@ impl Trial<'_> {
     }
 
     pub fn await_boot(&self, instance: Instance) -> Result<Instance> {
-        match self.greeting(&instance) {
+        match self.initiator(&instance) {
             Some(refusal) if !self.is_success(&refusal) => {
                 broken(format!("started on an honest disk, it {refusal}"))
             }

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread::JoinHandle;
 use std::time::Duration;
+use tallyguard_protocol::envelope::Kind;
 use tallyguard_protocol::ids::Route;
-use tallyguard_protocol::parcel::Kind;
 
 const BURST_BYTES: usize = 32 << 10;
 /// Bursts are made ahead, so that the flood's cost falls on its victim and not on this process.
@@ -33,11 +33,11 @@ struct Shared {
 
 impl Flood {
     /// Opens one link for each entry of `targets`, and reopens it whenever it is closed.
-    /// `recorded` holds real parcels to replay and damage; without any, all is junk.
+    /// `recorded` holds real envelopes to replay and damage; without any, all is junk.
     pub fn start(targets: Vec<SocketAddr>, route: Route, recorded: &[Captured], seed: u64) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
         let mut bursts: Vec<_> = (0..BURSTS).map(|_| burst(route, recorded, &mut rng)).collect();
-        // Bytes that are no parcel at all, which should cost the flooder its link.
+        // Bytes that are no envelope at all, which should cost the flooder its link.
         bursts[BURSTS - 1].extend(random_bytes(64, &mut rng));
         let shared = Arc::new(Shared::default());
         let thread = std::thread::spawn({
@@ -66,15 +66,15 @@ fn random_bytes(length: usize, rng: &mut SmallRng) -> Vec<u8> {
 fn burst(route: Route, recorded: &[Captured], rng: &mut SmallRng) -> Vec<u8> {
     let mut bytes = Vec::new();
     while bytes.len() < BURST_BYTES {
-        let mut parcel = match recorded.choose(rng) {
+        let mut envelope = match recorded.choose(rng) {
             Some(real) if rng.random_ratio(3, 4) => real.clone(),
             _ => junk(route, rng),
         };
         if rng.random_ratio(1, 4) {
-            flip_a_bit(&mut parcel.body, rng);
+            flip_a_bit(&mut envelope.body, rng);
         }
-        parcel.tag = rng.random();
-        parcel.parcel().write(&mut bytes);
+        envelope.tag = rng.random();
+        envelope.envelope().write(&mut bytes);
     }
     bytes
 }
@@ -139,7 +139,7 @@ fn pour(targets: &[SocketAddr], script: &[u8], shared: &Shared) {
 mod tests {
     use super::*;
     use std::net::TcpListener;
-    use tallyguard_protocol::parcel::Parcel;
+    use tallyguard_protocol::envelope::Envelope;
 
     #[test]
     fn a_flood_mixes_replays_with_junk_and_comes_back_when_shut_out() {
@@ -152,7 +152,7 @@ mod tests {
             victim.accept().unwrap().0.read_exact(&mut bytes).unwrap();
             let mut rest = &bytes[..];
             let bodies: Vec<&[u8]> =
-                std::iter::from_fn(|| Parcel::read(&mut rest).unwrap()).map(|p| p.body).collect();
+                std::iter::from_fn(|| Envelope::read(&mut rest).unwrap()).map(|p| p.body).collect();
             assert!(bodies.iter().any(|body| body == b"real"));
             assert!(bodies.iter().any(|body| body.len() > 4));
         }

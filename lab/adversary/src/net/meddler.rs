@@ -1,33 +1,33 @@
-//! Seeded tampering with parcels. It takes the time as an argument, so a simulator can drive it.
+//! Seeded tampering with envelopes. It takes the time as an argument, so a simulator can drive it.
 
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use std::collections::BTreeMap;
 use std::time::Duration;
+use tallyguard_protocol::envelope::{Envelope, Kind};
 use tallyguard_protocol::ids::Route;
-use tallyguard_protocol::parcel::{Kind, Parcel};
 
-/// How many past parcels are kept for replays.
+/// How many past envelopes are kept for replays.
 const RECORDED: usize = 256;
-/// How many parcels may wait. More are dropped, which a host may do anyway.
+/// How many envelopes may wait. More are dropped, which a host may do anyway.
 const MAX_WAITING: usize = 1 << 16;
-/// A reordered parcel waits up to this much longer than its neighbours.
+/// A reordered envelope waits up to this much longer than its neighbours.
 const REORDER_SPREAD: Duration = Duration::from_millis(20);
 
-/// What to do to passing parcels. Each share is from 0 to 1, and the default does nothing.
+/// What to do to passing envelopes. Each share is from 0 to 1, and the default does nothing.
 #[derive(Debug, Clone, Copy, Default, PartialEq)]
 pub struct Mischief {
     pub drop: f64,
     pub duplicate: f64,
-    /// An earlier parcel's body goes ahead of this one, under this one's tag.
+    /// An earlier envelope's body goes ahead of this one, under this one's tag.
     pub replay: f64,
     pub corrupt: f64,
     pub reorder: f64,
     pub delay: Duration,
 }
 
-/// A parcel that owns its body.
+/// An envelope that owns its body.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Captured {
     pub kind: Kind,
@@ -37,16 +37,21 @@ pub struct Captured {
 }
 
 impl Captured {
-    pub fn new(parcel: Parcel) -> Self {
-        Self { kind: parcel.kind, route: parcel.route, tag: parcel.tag, body: parcel.body.to_vec() }
+    pub fn new(envelope: Envelope) -> Self {
+        Self {
+            kind: envelope.kind,
+            route: envelope.route,
+            tag: envelope.tag,
+            body: envelope.body.to_vec(),
+        }
     }
 
-    pub fn parcel(&self) -> Parcel<'_> {
-        Parcel { kind: self.kind, route: self.route, tag: self.tag, body: &self.body }
+    pub fn envelope(&self) -> Envelope<'_> {
+        Envelope { kind: self.kind, route: self.route, tag: self.tag, body: &self.body }
     }
 }
 
-/// One direction of a tampered link. `To` is whatever the caller needs to deliver a parcel.
+/// One direction of a tampered link. `To` is whatever the caller needs to deliver an envelope.
 #[derive(Debug)]
 pub struct Meddler<To = ()> {
     mischief: Mischief,
@@ -70,7 +75,7 @@ impl<To: Clone> Meddler<To> {
         }
     }
 
-    /// Changes what happens to later parcels.
+    /// Changes what happens to later envelopes.
     pub fn set(&mut self, mischief: Mischief) {
         self.mischief = mischief;
     }
@@ -80,26 +85,26 @@ impl<To: Clone> Meddler<To> {
         self.holding = holding;
     }
 
-    /// Takes a parcel in. What becomes of it comes out of [`Self::take_due`].
-    pub fn offer(&mut self, now: Duration, to: To, parcel: Parcel) {
+    /// Takes an envelope in. What becomes of it comes out of [`Self::take_due`].
+    pub fn offer(&mut self, now: Duration, to: To, envelope: Envelope) {
         let Mischief { drop, duplicate, replay, corrupt, .. } = self.mischief;
-        let mut parcel = Captured::new(parcel);
+        let mut envelope = Captured::new(envelope);
         if self.rng.random_bool(replay)
-            && let Some(old) = self.earlier_body(parcel.kind)
+            && let Some(old) = self.earlier_body(envelope.kind)
         {
-            self.inject(now, to.clone(), Captured { body: old, ..parcel.clone() });
+            self.inject(now, to.clone(), Captured { body: old, ..envelope.clone() });
         }
-        self.record(&parcel);
+        self.record(&envelope);
         if self.rng.random_bool(drop) {
             return;
         }
         if self.rng.random_bool(corrupt) {
-            flip_a_bit(&mut parcel.body, &mut self.rng);
+            flip_a_bit(&mut envelope.body, &mut self.rng);
         }
         if self.rng.random_bool(duplicate) {
-            self.inject(now, to.clone(), parcel.clone());
+            self.inject(now, to.clone(), envelope.clone());
         }
-        self.inject(now, to, parcel);
+        self.inject(now, to, envelope);
     }
 
     pub fn take_due(&mut self, now: Duration) -> Option<(To, Captured)> {
@@ -114,12 +119,12 @@ impl<To: Clone> Meddler<To> {
         self.waiting.first_key_value().filter(|_| !self.holding).map(|(&(due, _), _)| due)
     }
 
-    /// The parcels that have not been delivered yet.
+    /// The envelopes that have not been delivered yet.
     pub(super) fn waiting(&self) -> impl Iterator<Item = &Captured> {
-        self.waiting.values().map(|(_, parcel)| parcel)
+        self.waiting.values().map(|(_, envelope)| envelope)
     }
 
-    /// A sample of the parcels that have passed, untouched.
+    /// A sample of the envelopes that have passed, untouched.
     pub fn recorded(&self) -> &[Captured] {
         &self.recorded
     }
@@ -129,23 +134,23 @@ impl<To: Clone> Meddler<To> {
         alike.choose(&mut self.rng).map(|old| old.body.clone())
     }
 
-    fn record(&mut self, parcel: &Captured) {
+    fn record(&mut self, envelope: &Captured) {
         if self.recorded.len() < RECORDED {
-            self.recorded.push(parcel.clone());
+            self.recorded.push(envelope.clone());
         } else {
-            self.recorded[self.rng.random_range(0..RECORDED)].clone_from(parcel);
+            self.recorded[self.rng.random_range(0..RECORDED)].clone_from(envelope);
         }
     }
 
-    /// Queues a parcel that nobody sent.
-    pub(super) fn inject(&mut self, now: Duration, to: To, parcel: Captured) {
+    /// Queues an envelope that nobody sent.
+    pub(super) fn inject(&mut self, now: Duration, to: To, envelope: Captured) {
         let mut due = now + self.mischief.delay;
         if self.rng.random_bool(self.mischief.reorder) {
             due += REORDER_SPREAD.mul_f64(self.rng.random());
         }
         if self.waiting.len() < MAX_WAITING {
             self.arrivals += 1;
-            self.waiting.insert((due, self.arrivals), (to, parcel));
+            self.waiting.insert((due, self.arrivals), (to, envelope));
         }
     }
 }
@@ -163,20 +168,22 @@ mod tests {
 
     const LATER: Duration = Duration::from_secs(1);
 
-    /// Offers 100 parcels, each with its number as its tag and its body.
+    /// Offers 100 envelopes, each with its number as its tag and its body.
     fn offered(mischief: Mischief) -> Meddler {
         let mut meddler = Meddler::new(7, mischief);
         for tag in 0..100u64 {
             let body = &tag.to_le_bytes();
-            let parcel = Parcel { kind: Kind::Reply, route: Route([0; 8]), tag, body };
-            meddler.offer(Duration::ZERO, (), parcel);
+            let envelope = Envelope { kind: Kind::Reply, route: Route([0; 8]), tag, body };
+            meddler.offer(Duration::ZERO, (), envelope);
         }
         meddler
     }
 
     fn due(meddler: &mut Meddler, now: Duration) -> Vec<(u64, u64)> {
         std::iter::from_fn(|| meddler.take_due(now))
-            .map(|((), parcel)| (parcel.tag, u64::from_le_bytes(parcel.body.try_into().unwrap())))
+            .map(|((), envelope)| {
+                (envelope.tag, u64::from_le_bytes(envelope.body.try_into().unwrap()))
+            })
             .collect()
     }
 
@@ -208,7 +215,7 @@ mod tests {
     }
 
     #[test]
-    fn delayed_and_held_parcels_arrive_late_and_in_order() {
+    fn delayed_and_held_envelopes_arrive_late_and_in_order() {
         let mut meddler = offered(Mischief { delay: LATER, ..Mischief::default() });
         assert_eq!(due(&mut meddler, LATER / 2), []);
         meddler.hold(true);

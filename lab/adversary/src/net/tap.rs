@@ -6,7 +6,7 @@ use std::io::{self, Write};
 use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
-use tallyguard_protocol::parcel::{Kind, Parcel};
+use tallyguard_protocol::envelope::{Envelope, Kind};
 
 type Link = Arc<TcpStream>;
 
@@ -73,7 +73,7 @@ impl Tap {
 
     /// Waits until a request or a reply is being held, and says whether one is.
     pub fn catch(&self, toward: Toward, patience: Duration) -> bool {
-        let is_frame = |parcel: &Captured| matches!(parcel.kind, Kind::Request | Kind::Reply);
+        let is_frame = |envelope: &Captured| matches!(envelope.kind, Kind::Request | Kind::Reply);
         let empty_handed =
             |state: &mut State| !state.meddlers[toward as usize].waiting().any(is_frame);
         let waited =
@@ -117,11 +117,11 @@ impl Shared {
         each_chunk(from, |chunk| {
             arrived.extend_from_slice(chunk);
             let mut unread = &arrived[..];
-            while let Ok(Some(parcel)) = Parcel::read(&mut unread) {
+            while let Ok(Some(envelope)) = Envelope::read(&mut unread) {
                 let now = self.started.elapsed();
                 self.change(|state| match toward {
-                    Toward::Mesh if state.impersonating => state.play_back(now, from, parcel),
-                    _ => state.meddlers[toward as usize].offer(now, to.clone(), parcel),
+                    Toward::Mesh if state.impersonating => state.play_back(now, from, envelope),
+                    _ => state.meddlers[toward as usize].offer(now, to.clone(), envelope),
                 });
             }
             arrived.drain(..arrived.len() - unread.len());
@@ -134,11 +134,11 @@ impl Shared {
         let mut state = self.lock();
         while !state.closed {
             let (meddler, now) = (&mut state.meddlers[toward as usize], self.started.elapsed());
-            if let Some((link, parcel)) = meddler.take_due(now) {
+            if let Some((link, envelope)) = meddler.take_due(now) {
                 drop(state);
                 let mut bytes = Vec::new();
-                parcel.parcel().write(&mut bytes);
-                // A parcel for a link that has closed is lost.
+                envelope.envelope().write(&mut bytes);
+                // An envelope for a link that has closed is lost.
                 let _ = (&*link).write_all(&bytes);
                 state = self.lock();
             } else {
@@ -150,7 +150,7 @@ impl Shared {
 }
 
 impl State {
-    fn play_back(&mut self, now: Duration, program: &Link, request: Parcel) {
+    fn play_back(&mut self, now: Duration, program: &Link, request: Envelope) {
         let replies = &mut self.meddlers[Toward::Program as usize];
         for old in replies.recorded().to_vec() {
             replies.inject(now, program.clone(), Captured { tag: request.tag, ..old });

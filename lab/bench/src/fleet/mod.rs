@@ -59,13 +59,13 @@ pub struct Signals {
     pub booted: AtomicU64,
     pub answered: AtomicU64,
     pub failed: AtomicU64,
-    /// Real parcels of the hosts that will flood, for them to replay.
+    /// Real envelopes of the hosts that will flood, for them to replay.
     pub recorded: Mutex<Vec<Captured>>,
     pub recovery_applied: Mutex<Option<Duration>>,
 }
 
 impl Signals {
-    /// When the owner last began to apply a recovery.
+    /// When the operator last began to apply a recovery.
     pub fn recovery_applied(&self) -> MutexGuard<'_, Option<Duration>> {
         self.recovery_applied.lock().expect("no holder of the lock panics")
     }

@@ -9,12 +9,12 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 use tallyguard_adversary::net::{Captured, Meddler, Mischief};
 use tallyguard_host::Agents;
-use tallyguard_protocol::parcel::{Kind, Parcel};
+use tallyguard_protocol::envelope::{Envelope, Kind};
 use tallyguard_protocol::timing::TIMINGS_WANTED;
 use tallyguard_protocol::token::Machine;
 use tallyguard_protocol::wire;
 
-/// How many parcels each flooding host keeps to replay.
+/// How many envelopes each flooding host keeps to replay.
 const KEPT_FOR_FLOODS: usize = 32;
 
 /// An instance's connection to its agent.
@@ -69,7 +69,7 @@ impl Host {
         Self { machine: setup.site.enrol(), floods, to_record, mischief, clients: Slab::new() }
     }
 
-    /// What becomes of the host's parcels at this point of the measured time, if anything does.
+    /// What becomes of the host's envelopes at this point of the measured time, if anything does.
     fn mischief(&self, measured: Option<Duration>) -> Option<Mischief> {
         let at = measured?;
         self.mischief.iter().find(|(during, _)| during.contains(&at)).map(|found| found.1)
@@ -100,7 +100,7 @@ impl Network {
     pub fn connect(&mut self, setup: &Setup, host: usize, address: Address) -> Client {
         let client = Client { host, number: self.hosts[host].clients.insert(address) };
         if setup.breakdown {
-            let probe = Parcel { kind: Kind::Probe, route: TIMINGS_WANTED, tag: 0, body: &[] };
+            let probe = Envelope { kind: Kind::Probe, route: TIMINGS_WANTED, tag: 0, body: &[] };
             self.give_to_agent(client, probe, Instant::now());
         }
         client
@@ -111,56 +111,57 @@ impl Network {
         self.agents.disconnect(client.host, client.number);
     }
 
-    pub fn send(&mut self, setup: &Setup, client: Client, parcel: Captured, now: Duration) {
+    pub fn send(&mut self, setup: &Setup, client: Client, envelope: Captured, now: Duration) {
         let host = &mut self.hosts[client.host];
-        if host.to_record > 0 && (parcel.kind == Kind::Request || host.to_record == KEPT_FOR_FLOODS)
+        if host.to_record > 0
+            && (envelope.kind == Kind::Request || host.to_record == KEPT_FOR_FLOODS)
         {
             host.to_record -= 1;
-            setup.signals.recorded.lock().expect("no holder panics").push(parcel.clone());
+            setup.signals.recorded.lock().expect("no holder panics").push(envelope.clone());
         }
         if let Some(mischief) = host.mischief(now.checked_sub(self.measured_from)) {
             let bound = Bound::ForMesh(client.number, host.clients[client.number]);
             self.meddler.set(mischief);
-            return self.meddler.offer(now, (client.host, bound), parcel.parcel());
+            return self.meddler.offer(now, (client.host, bound), envelope.envelope());
         }
-        self.give_to_agent(client, parcel.parcel(), setup.clock.instant(now));
+        self.give_to_agent(client, envelope.envelope(), setup.clock.instant(now));
     }
 
-    fn give_to_agent(&mut self, client: Client, parcel: Parcel, now: Instant) {
-        let taken = self.agents.send(client.host, client.number, parcel, now);
+    fn give_to_agent(&mut self, client: Client, envelope: Envelope, now: Instant) {
+        let taken = self.agents.send(client.host, client.number, envelope, now);
         taken.expect("the SDK sends only hellos and requests");
     }
 
     /// Posts whatever has come for the programs.
     pub fn receive(&mut self, setup: &Setup, mailbox: &Mailbox, now: Duration) {
         let measured = now.checked_sub(self.measured_from);
-        self.agents.turn(setup.clock.instant(now), |host, client, parcel| {
+        self.agents.turn(setup.clock.instant(now), |host, client, envelope| {
             let address = self.hosts[host].clients[client];
             match self.hosts[host].mischief(measured) {
-                None => mailbox.post(address, Event::Receive(Captured::new(parcel))),
+                None => mailbox.post(address, Event::Receive(Captured::new(envelope))),
                 Some(mischief) => {
                     self.meddler.set(mischief);
-                    self.meddler.offer(now, (host, Bound::ForProgram(address)), parcel);
+                    self.meddler.offer(now, (host, Bound::ForProgram(address)), envelope);
                 }
             }
         });
-        // Programs heed a notice only for its generation, so the others need not wake them.
-        for (host, route, notice) in self.agents.take_notices().filter(|it| it.2.generation() > 0) {
-            let body = &wire::PARCEL.encode(&notice);
-            let parcel = Captured::new(Parcel { kind: Kind::Notice, route, tag: 0, body });
+        // Programs heed a hint only for its generation, so the others need not wake them.
+        for (host, route, hint) in self.agents.take_hints().filter(|it| it.2.generation() > 0) {
+            let body = &wire::ENVELOPE.encode(&hint);
+            let envelope = Captured::new(Envelope { kind: Kind::RoutingHint, route, tag: 0, body });
             for (_, &address) in &self.hosts[host].clients {
-                mailbox.post(address, Event::Receive(parcel.clone()));
+                mailbox.post(address, Event::Receive(envelope.clone()));
             }
         }
-        while let Some(((host, bound), parcel)) = self.meddler.take_due(now) {
+        while let Some(((host, bound), envelope)) = self.meddler.take_due(now) {
             match bound {
-                Bound::ForProgram(address) => mailbox.post(address, Event::Receive(parcel)),
+                Bound::ForProgram(address) => mailbox.post(address, Event::Receive(envelope)),
                 Bound::ForMesh(number, from)
                     if self.hosts[host].clients.get(number) == Some(&from) =>
                 {
                     self.give_to_agent(
                         Client { host, number },
-                        parcel.parcel(),
+                        envelope.envelope(),
                         setup.clock.instant(now),
                     );
                 }

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::Wake;
 use tallyguard_adversary::disk::PendingSync;
 use tallyguard_adversary::net::Captured;
-use tallyguard_protocol::parcel::Parcel;
+use tallyguard_protocol::envelope::Envelope;
 use tallyguard_sdk::{Inbox, Link};
 
 /// One launch of one of a shard's programs.
@@ -88,8 +88,8 @@ impl Link for Port {
         self.post(Event::Attached(inbox));
     }
 
-    fn send(&self, parcel: Parcel<'_>) {
-        self.post(Event::Send(Captured::new(parcel)));
+    fn send(&self, envelope: Envelope<'_>) {
+        self.post(Event::Send(Captured::new(envelope)));
     }
 
     fn request_tick(&self) {

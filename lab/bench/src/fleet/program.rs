@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use std::task::Waker;
 use tallyguard_adversary::disk::Snapshot;
 use tallyguard_adversary::net::Captured;
-use tallyguard_protocol::parcel::Kind;
+use tallyguard_protocol::envelope::Kind;
 use tallyguard_protocol::timing::Timing;
 use tallyguard_protocol::wire;
 use tallyguard_sdk::{Ending, Inbox, Volume};
@@ -121,16 +121,16 @@ impl Program {
                 self.follow_script(cx);
             }
             (_, Event::Attached(inbox)) => it.inbox = Some(inbox),
-            (_, Event::Send(parcel)) => cx.network.send(cx.setup, it.client, parcel, cx.now),
-            (_, Event::Receive(parcel)) if parcel.kind == Kind::Timing => {
-                self.timing = wire::PARCEL.decode(parcel.parcel().body).ok();
+            (_, Event::Send(envelope)) => cx.network.send(cx.setup, it.client, envelope, cx.now),
+            (_, Event::Receive(envelope)) if envelope.kind == Kind::Timing => {
+                self.timing = wire::ENVELOPE.decode(envelope.envelope().body).ok();
             }
-            (_, Event::Receive(parcel)) if matches!(it.life, Life::Booting(_)) => {
+            (_, Event::Receive(envelope)) if matches!(it.life, Life::Booting(_)) => {
                 self.timing = None;
-                cx.chores.push_back(Chore::Boot(it.address, parcel));
+                cx.chores.push_back(Chore::Boot(it.address, envelope));
             }
-            (_, Event::Receive(parcel)) => {
-                it.inbox.iter().for_each(|to| to.receive(parcel.parcel()));
+            (_, Event::Receive(envelope)) => {
+                it.inbox.iter().for_each(|to| to.receive(envelope.envelope()));
                 if self.timing.is_some() {
                     // Its acks are counted before the next reply comes with another timing.
                     self.handle(instance, Event::Woken, cx);
@@ -155,9 +155,9 @@ impl Program {
     }
 
     /// Does nothing if the instance has ended.
-    pub fn deliver(&self, instance: u32, parcel: &Captured) {
+    pub fn deliver(&self, instance: u32, envelope: &Captured) {
         let inbox = self.index_of(instance).and_then(|index| self.instances[index].inbox.as_ref());
-        inbox.into_iter().for_each(|to| to.receive(parcel.parcel()));
+        inbox.into_iter().for_each(|to| to.receive(envelope.envelope()));
     }
 
     pub fn witness(&self, index: usize, what: What, cx: &mut Context) {

@@ -199,8 +199,8 @@ impl<'a> Shard<'a> {
         }
         while self.has_chores() && self.cx.now < began + CHORES_A_TURN {
             match self.cx.chores.pop_front() {
-                Some(Chore::Boot(to, parcel)) => {
-                    self.programs[to.slot].deliver(to.instance, &parcel)
+                Some(Chore::Boot(to, envelope)) => {
+                    self.programs[to.slot].deliver(to.instance, &envelope)
                 }
                 Some(Chore::Script(slot)) => self.programs[slot].follow_script(&mut self.cx),
                 None => {

@@ -7,8 +7,8 @@ use crate::mesh::NodeId;
 use crate::world::{Checked, World, log};
 use tallyguard_protocol::frame::{Answer, Request};
 use tallyguard_protocol::ids::Digest;
-use tallyguard_protocol::record::{Command, Record, Standing};
-use tallyguard_protocol::transfer::{Consignment, Export};
+use tallyguard_protocol::record::{Command, Record, VolumeState};
+use tallyguard_protocol::transfer::{Export, MigrationBatch};
 
 /// What was true when a request reached a node.
 pub struct Asked {
@@ -21,36 +21,38 @@ pub struct Asked {
 }
 
 impl Asked {
-    fn is_by_owner_of(&self, standing: Standing) -> bool {
-        matches!(standing, Standing::Live(it) if it.owner == Some(self.request.caller.sender.owner))
+    fn is_by_owner_of(&self, volume_state: VolumeState) -> bool {
+        matches!(volume_state, VolumeState::Live(it) if it.owner == Some(self.request.caller.sender.owner))
     }
 
     /// Every answer names the latest owner, and shows all that the log was known to hold. A read by
     /// anyone but the owner shows every acked write too. An owner knows its own writes.
-    fn check_freshness(&self, standing: Standing) -> Checked {
+    fn check_freshness(&self, volume_state: VolumeState) -> Checked {
         // A cell that the volume has left, or has yet to reach, may rightly be behind.
-        let is_final = match standing {
-            Standing::Live(_) | Standing::Destroyed => true,
-            Standing::Unknown => self.request.caller.sender.native,
-            Standing::Moved { .. } => false,
+        let is_final = match volume_state {
+            VolumeState::Live(_) | VolumeState::Destroyed => true,
+            VolumeState::Unknown => self.request.caller.sender.native,
+            VolumeState::Moved { .. } => false,
         };
         // A program takes a fence's answer for the head if it names no owner.
-        let has_owner = matches!(standing, Standing::Live(Record { owner: Some(_), .. }));
-        let least = match self.is_by_owner_of(standing) {
+        let has_owner = matches!(volume_state, VolumeState::Live(Record { owner: Some(_), .. }));
+        let least = match self.is_by_owner_of(volume_state) {
             true => Rank::default(),
             false if has_owner && self.request.command.may_change_record() => self.known.logged,
             false => self.known.rank,
         };
-        if is_final && (Rank::of(standing) < least || Tenure::of(standing) < self.known.tenure) {
-            return Err(format!("a stale answer, {standing:?}, after {:?}", self.known));
+        if is_final
+            && (Rank::of(volume_state) < least || Tenure::of(volume_state) < self.known.tenure)
+        {
+            return Err(format!("a stale answer, {volume_state:?}, after {:?}", self.known));
         }
         Ok(())
     }
 
     /// A program does not resend what was answered, so a command that could succeed must have.
-    fn check_obedience(&self, standing: Standing) -> Checked {
-        let Standing::Live(record) = standing else { return Ok(()) };
-        let (owns, sender) = (self.is_by_owner_of(standing), self.request.caller.sender);
+    fn check_obedience(&self, volume_state: VolumeState) -> Checked {
+        let VolumeState::Live(record) = volume_state else { return Ok(()) };
+        let (owns, sender) = (self.is_by_owner_of(volume_state), self.request.caller.sender);
         let may_take_over = !owns && sender.security_version >= record.security_version;
         let is_ignored = match self.request.command {
             Command::Advance { counter, .. } => owns && record.counter < counter,
@@ -84,7 +86,7 @@ impl World {
         } else if self.nodes[id].leads.is_some() && self.leader(cell) != Some(id) {
             self.reach(Hard::DeposedLeaderAsked);
         }
-        if self.nodes[id].notice.serves && self.has_old_voters(id) {
+        if self.nodes[id].hint.serves && self.has_old_voters(id) {
             self.reach(Hard::OldVotersAsked);
         }
         self.reached.extend(is_retired.then_some(Hard::RetiredProgramAsked));
@@ -103,20 +105,20 @@ impl World {
         let checked = match answer {
             _ if asked.is_doomed => Err("an answer, though its cell's majority was dead".into()),
             _ if asked.node_is_revoked => Err("an answer from a revoked machine".into()),
-            Answer::Standing(_) if asked.is_retired => {
+            Answer::VolumeState(_) if asked.is_retired => {
                 Err("an answer to a program that came after its floor".into())
             }
-            Answer::Standing(standing) => self.check_standing(id, asked, standing),
+            Answer::VolumeState(volume_state) => self.check_volume_state(id, asked, volume_state),
             _ => Ok(()),
         };
         self.report(id, asked.volume, checked);
     }
 
     /// What a cell exports must hold every write that it acks, before or afterwards.
-    pub fn audit_export(&mut self, id: NodeId, consignment: &Consignment) {
+    pub fn audit_export(&mut self, id: NodeId, batch: &MigrationBatch) {
         self.note_promise(id, "exported a volume");
         for volume in 0..self.volumes.len() {
-            let export = consignment.volumes.iter().find(|it| it.0 == self.volumes[volume].id);
+            let export = batch.volumes.iter().find(|it| it.0 == self.volumes[volume].id);
             if let Some(&(_, Export::Live(record, _))) = export {
                 let added = self.shown(volume).add(record);
                 self.report(id, volume, added);
@@ -124,36 +126,43 @@ impl World {
         }
     }
 
-    fn check_standing(&mut self, id: NodeId, asked: &Asked, standing: Standing) -> Checked {
+    fn check_volume_state(
+        &mut self,
+        id: NodeId,
+        asked: &Asked,
+        volume_state: VolumeState,
+    ) -> Checked {
         let (volume, cell) = (asked.volume, self.nodes[id].place.cell);
-        asked.check_freshness(standing)?;
-        asked.check_obedience(standing)?;
-        let (rank, by_owner) = (Rank::of(standing), asked.is_by_owner_of(standing));
+        asked.check_freshness(volume_state)?;
+        asked.check_obedience(volume_state)?;
+        let (rank, by_owner) = (Rank::of(volume_state), asked.is_by_owner_of(volume_state));
         let known = &mut self.shown(volume).known;
         let is_news = rank > known.rank;
         known.rank = known.rank.max(rank);
-        known.tenure = known.tenure.max(Tenure::of(standing));
+        known.tenure = known.tenure.max(Tenure::of(volume_state));
         if !by_owner {
             known.logged = known.logged.max(rank);
         }
         if by_owner && matches!(asked.request.command, Command::Advance { .. }) {
-            self.check_acceptances(id, volume, standing)?;
+            self.check_acceptances(id, volume, volume_state)?;
         }
         if by_owner {
             self.audit.events.check_claim_is_recorded(asked.request.caller.sender.owner)?;
         }
         if is_news {
             self.check_durability(id, volume, rank)?;
-            self.volumes[volume].home = match standing {
-                Standing::Moved { to, .. } => self.cell_at(to.route),
+            self.volumes[volume].home = match volume_state {
+                VolumeState::Moved { to, .. } => self.cell_at(to.route),
                 _ => cell,
             };
         }
-        match standing {
-            Standing::Live(record) => return self.check_record(cell, asked, record, is_news),
-            Standing::Destroyed if self.volumes[volume].is_condemned => self.reach(Hard::Destroyed),
-            Standing::Destroyed => return Err("a tombstone that nobody asked for".into()),
-            Standing::Unknown | Standing::Moved { .. } => {}
+        match volume_state {
+            VolumeState::Live(record) => return self.check_record(cell, asked, record, is_news),
+            VolumeState::Destroyed if self.volumes[volume].is_condemned => {
+                self.reach(Hard::Destroyed)
+            }
+            VolumeState::Destroyed => return Err("a tombstone that nobody asked for".into()),
+            VolumeState::Unknown | VolumeState::Moved { .. } => {}
         }
         Ok(())
     }
@@ -174,7 +183,7 @@ impl World {
         if let Some(owner) = record.owner.filter(|_| is_news) {
             self.owner_is(owner, cell);
         }
-        let lost = !asked.is_by_owner_of(Standing::Live(record));
+        let lost = !asked.is_by_owner_of(VolumeState::Live(record));
         let reached = [
             (Hard::Moved, record.moves > 0),
             (Hard::MovedBack, record.moves > 1),

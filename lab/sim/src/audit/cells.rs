@@ -7,7 +7,7 @@ use crate::world::{Checked, World};
 use tallyguard_mesh::ReplayedLog;
 use tallyguard_protocol::founding::Recovery;
 use tallyguard_protocol::ids::CellId;
-use tallyguard_protocol::record::Standing;
+use tallyguard_protocol::record::VolumeState;
 
 impl World {
     /// The node has given an answer, a receipt or an export, which rests on all that it applied.
@@ -44,11 +44,11 @@ impl World {
         let is_held = |(&volume, shown): (&usize, &Shown)| {
             let known = shown.known.rank;
             let holds =
-                |log: &ReplayedLog| Rank::of(log.standing(self.volumes[volume].id)) >= known;
+                |log: &ReplayedLog| Rank::of(log.volume_state(self.volumes[volume].id)) >= known;
             shown.homes.get(&known.0) != Some(&cell) || logs.iter().any(holds)
         };
         let promised = self.audit.promised.get(&identity).copied().unwrap_or_default();
-        logs.iter().any(|log| log.summary().reach.rank() >= promised)
+        logs.iter().any(|log| log.summary().position.rank() >= promised)
             && self.audit.volumes.iter().all(is_held)
     }
 
@@ -56,12 +56,12 @@ impl World {
     pub fn audit_homes(&self) -> Checked {
         let logs: Vec<_> = (0..self.cells.len()).map(|cell| self.furthest_log(cell)).collect();
         for (number, volume) in self.volumes.iter().enumerate() {
-            let serves = |&cell: &usize| match logs[cell].as_ref().map(|it| it.standing(volume.id))
-            {
-                Some(Standing::Live(_)) => true,
-                Some(Standing::Unknown) => volume.born_in == cell,
-                _ => false,
-            };
+            let serves =
+                |&cell: &usize| match logs[cell].as_ref().map(|it| it.volume_state(volume.id)) {
+                    Some(VolumeState::Live(_)) => true,
+                    Some(VolumeState::Unknown) => volume.born_in == cell,
+                    _ => false,
+                };
             match (0..logs.len()).filter(serves).count() {
                 0 if !volume.is_condemned => return Err(format!("volume {number} is in no cell")),
                 0 | 1 => {}
@@ -73,7 +73,7 @@ impl World {
 
     fn furthest_log(&self, cell: usize) -> Option<ReplayedLog> {
         let logs = self.live(cell).filter_map(|(_, node)| node.log.in_memory());
-        logs.max_by_key(|log| log.summary().reach.rank())
+        logs.max_by_key(|log| log.summary().position.rank())
     }
 
     /// A voter that left of its own accord would count against the majority like a dead one.
@@ -83,9 +83,9 @@ impl World {
         let peers = self.nodes.iter().filter(|node| node.identity == leaver.identity);
         let furthest = peers
             .filter_map(|node| node.log.in_memory())
-            .max_by_key(|log| log.summary().reach.rank());
+            .max_by_key(|log| log.summary().position.rank());
         if furthest.is_some_and(|log| {
-            log.summary().halves[0].iter().any(|voter| voter.member == leaver.peer.member)
+            log.summary().voter_sets[0].iter().any(|voter| voter.member == leaver.peer.member)
         }) {
             self.violate(format!("node {id} was dismissed, though it is a voter"));
         }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tallyguard_mesh::LogRecord;
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::{CellId, MemberId, VolumeId};
-use tallyguard_protocol::record::Standing;
+use tallyguard_protocol::record::VolumeState;
 
 type Voters = BTreeSet<MemberId>;
 
@@ -67,11 +67,18 @@ impl World {
 
     /// An ack needs a majority of each of its coordinator's sets of voters to have synced that
     /// advance or a higher one, unless the log has it already.
-    pub(super) fn check_acceptances(&self, id: NodeId, volume: usize, acked: Standing) -> Checked {
+    pub(super) fn check_acceptances(
+        &self,
+        id: NodeId,
+        volume: usize,
+        acked: VolumeState,
+    ) -> Checked {
         let (node, volume, rank) = (&self.nodes[id], self.volumes[volume].id, Rank::of(acked));
         let is_accepted = |voters| self.majority_holds(voters, volume, rank);
         let is_logged = || {
-            node.log.in_memory().is_some_and(|log| Rank::of(log.logged_standing(volume)) >= rank)
+            node.log
+                .in_memory()
+                .is_some_and(|log| Rank::of(log.logged_volume_state(volume)) >= rank)
         };
         if node.running().voter_sets().all(is_accepted) || is_logged() {
             return Ok(());
@@ -96,7 +103,7 @@ impl World {
         let holds = |member| {
             let launches = self.nodes.iter().filter(|node| node.peer.member == member);
             let mut logs = launches.filter_map(|node| node.log.on_disk());
-            has_tip(member) || logs.any(|log| Rank::of(log.standing(volume)) >= rank)
+            has_tip(member) || logs.any(|log| Rank::of(log.volume_state(volume)) >= rank)
         };
         is_majority(voters, has_tip) || is_majority(voters, holds)
     }

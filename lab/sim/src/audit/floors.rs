@@ -38,7 +38,7 @@ impl World {
         self.audit.floors.have_revoked(node.place.cell, MachineTag::new(node.peer.machine))
     }
 
-    /// Whether the owner has given any cell the order, with or without a receipt.
+    /// Whether the operator has given any cell the order, with or without a receipt.
     pub fn may_be_revoked(&self, machine: MachineTag) -> bool {
         self.audit.floors.revocations.values().any(|&named| named == machine)
     }

@@ -4,19 +4,19 @@ use crate::world::Checked;
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 use tallyguard_protocol::ids::{Digest, OwnerId};
-use tallyguard_protocol::record::{Record, Standing};
+use tallyguard_protocol::record::{Record, VolumeState};
 
 /// Orders all that cells can say of one volume: its number of moves, then its counter.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rank(pub u32, pub u64);
 
 impl Rank {
-    pub fn of(standing: Standing) -> Self {
-        match standing {
-            Standing::Unknown => Self::default(),
-            Standing::Live(record) => Self(record.moves, record.counter),
-            Standing::Moved { moves, .. } => Self(moves, 0),
-            Standing::Destroyed => Self(u32::MAX, u64::MAX),
+    pub fn of(volume_state: VolumeState) -> Self {
+        match volume_state {
+            VolumeState::Unknown => Self::default(),
+            VolumeState::Live(record) => Self(record.moves, record.counter),
+            VolumeState::Moved { moves, .. } => Self(moves, 0),
+            VolumeState::Destroyed => Self(u32::MAX, u64::MAX),
         }
     }
 }
@@ -30,10 +30,10 @@ pub struct Tenure {
 }
 
 impl Tenure {
-    pub fn of(standing: Standing) -> Self {
-        let (Rank(moves, counter), is_vacated) = (Rank::of(standing), false);
-        match standing {
-            Standing::Live(Record { epoch, owner, .. }) => {
+    pub fn of(volume_state: VolumeState) -> Self {
+        let (Rank(moves, counter), is_vacated) = (Rank::of(volume_state), false);
+        match volume_state {
+            VolumeState::Live(Record { epoch, owner, .. }) => {
                 Self { moves, epoch, is_vacated: owner.is_none() }
             }
             _ => Self { moves, epoch: counter, is_vacated },
@@ -88,7 +88,7 @@ impl Shown {
         let &write = written.or(self.writes.get(&record.digest)).ok_or_else(|| {
             format!("counter {} shows a write that came after its sender's floor", record.counter)
         })?;
-        let (tenure, owner) = (Tenure::of(Standing::Live(record)), record.owner);
+        let (tenure, owner) = (Tenure::of(VolumeState::Live(record)), record.owner);
         let span = self.spans.entry(tenure).or_insert(Span { owner, first: write, last: write });
         (span.first, span.last) = (span.first.min(write), span.last.max(write));
         if span.owner != owner {

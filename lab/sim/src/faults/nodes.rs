@@ -73,7 +73,7 @@ impl World {
                     self.reset_link(id, peer);
                 }
             }
-            NodeFault::Clone if self.cells[place.cell].in_owners_hands => {}
+            NodeFault::Clone if self.cells[place.cell].in_operators_hands => {}
             NodeFault::Clone => {
                 let clone = self.launch_joiner(place);
                 self.at(until, move |world| _ = world.try_kill(clone, Death::Kill));

@@ -145,7 +145,7 @@ impl World {
             Code::Destroyed => self.volumes[volume].is_condemned,
             Code::NotAttested | Code::VersionTooLow => release < self.release,
             Code::WrongMesh | Code::Moved => {
-                // The owner pins its present cell in the next manifest.
+                // The operator pins its present cell in the next manifest.
                 self.volumes[volume].pinned = self.volumes[volume].home;
                 !has_true_disk || self.reached.contains(&Hard::Recovered)
             }

@@ -1,4 +1,5 @@
-//! A program's host. It passes parcels to its agent and back, and during the chaos does much else.
+//! A program's host. It passes envelopes to its agent and back, and during the chaos does much
+//! else.
 
 use super::network::Packet;
 use super::{ProgramId, RelayId};
@@ -8,9 +9,9 @@ use crate::world::World;
 use tallyguard_adversary::net::flip_a_bit;
 use tallyguard_protocol::activation::{Activation, Pin};
 use tallyguard_protocol::cell::CellRef;
+use tallyguard_protocol::envelope::{Envelope, Kind};
 use tallyguard_protocol::handshake::HandshakeError;
 use tallyguard_protocol::ids::Route;
-use tallyguard_protocol::parcel::{Kind, Parcel};
 use tallyguard_protocol::wire;
 use tallyguard_sdk::instance::Instance;
 
@@ -25,9 +26,9 @@ impl World {
     }
 
     /// A handshake travels like a real one, without its cost: a hello is just the pinned cell.
-    pub fn greet(&mut self, id: ProgramId, pinned: CellRef) {
-        let body = &wire::PARCEL.encode(&pinned);
-        self.pass_to_agent(id, Parcel { kind: Kind::Hello, route: pinned.route, tag: 0, body });
+    pub fn shake_hands(&mut self, id: ProgramId, pinned: CellRef) {
+        let body = &wire::ENVELOPE.encode(&pinned);
+        self.pass_to_agent(id, Envelope { kind: Kind::Hello, route: pinned.route, tag: 0, body });
     }
 
     pub fn send_request(&mut self, id: ProgramId, route: Route, tag: u64, mut frame: Vec<u8>) {
@@ -36,7 +37,7 @@ impl World {
         }
         self.maybe_corrupt(&mut frame);
         let cell = self.cell_at(route);
-        let is_served = self.live(cell).any(|(_, node)| node.notice.serves);
+        let is_served = self.live(cell).any(|(_, node)| node.hint.serves);
         if self.hosts_meddle() && (!is_served || self.dice.chance(MISROUTED)) {
             let laggard = self.laggard(cell).filter(|_| self.dice.chance(0.6));
             if let Some(node) = laggard.or_else(|| self.dice.any(self.live_ids(cell))) {
@@ -47,20 +48,20 @@ impl World {
                 return;
             }
         }
-        self.pass_to_agent(id, Parcel { kind: Kind::Request, route, tag, body: &frame });
+        self.pass_to_agent(id, Envelope { kind: Kind::Request, route, tag, body: &frame });
     }
 
     /// The voter that is furthest behind and still serves.
     pub fn laggard(&self, cell: usize) -> Option<NodeId> {
-        let serving = self.live(cell).filter(|(_, node)| node.notice.serves);
+        let serving = self.live(cell).filter(|(_, node)| node.hint.serves);
         serving.min_by_key(|(_, node)| node.running().last_applied()).map(|it| it.0)
     }
 
     pub(super) fn pass_to_program(&mut self, id: ProgramId, packet: Packet) {
-        for parcel in packet.parcels() {
-            match parcel.kind {
-                Kind::Reply => self.pass_reply(id, parcel.body.to_vec()),
-                Kind::Welcome => self.pass_welcome(id, parcel.body),
+        for envelope in packet.envelopes() {
+            match envelope.kind {
+                Kind::Reply => self.pass_reply(id, envelope.body.to_vec()),
+                Kind::Welcome => self.pass_welcome(id, envelope.body),
                 Kind::Busy => self.deliver(id, Instance::shed),
                 kind => self.violate(format!("an agent sent its program a {kind:?}")),
             }
@@ -84,19 +85,21 @@ impl World {
         }
     }
 
-    fn pass_to_agent(&mut self, id: ProgramId, parcel: Parcel) {
-        self.agent_hears(self.volumes[self.programs[id].volume].agent, id, Packet::of(parcel));
+    fn pass_to_agent(&mut self, id: ProgramId, envelope: Envelope) {
+        self.agent_hears(self.volumes[self.programs[id].volume].agent, id, Packet::of(envelope));
     }
 
     fn pass_welcome(&mut self, id: ProgramId, welcome: &[u8]) {
-        let (pinned, node): (CellRef, NodeId) = wire::PARCEL.decode(welcome).expect("it is whole");
+        let (pinned, node): (CellRef, NodeId) =
+            wire::ENVELOPE.decode(welcome).expect("it is whole");
         let node = &self.nodes[node];
-        let (found, sessions) = node.identity.zip(node.sessions.as_ref()).expect("it has greeted");
+        let (found, sessions) =
+            node.identity.zip(node.sessions.as_ref()).expect("it has shaken hands");
         let session = sessions.session(self.caller(id, node.place.cell));
         let pin = Pin { cell: pinned.id, signer_serial: self.programs[id].release };
         let accepted = match &node.activation {
             _ if found == pinned.id => Ok(()),
-            // The program would ask for the activation, get none, and greet again.
+            // The program would ask for the activation, get none, and start another handshake.
             None => Err(HandshakeError::OtherActivated),
             Some(signed) => signed
                 .unverified()
@@ -104,7 +107,7 @@ impl World {
                 .map_err(|why| HandshakeError::NotFollowed { pinned: pinned.id, found, why }),
         };
         if accepted.is_ok() {
-            self.programs[id].greeted_by = Some(found);
+            self.programs[id].handshake_with = Some(found);
         }
         if accepted.is_ok() && found != pinned.id {
             self.reach(Hard::FollowedActivation);
@@ -113,7 +116,7 @@ impl World {
             }
         }
         let result = accepted.map(|()| session);
-        self.deliver(id, move |core| core.greeted(pinned, result));
+        self.deliver(id, move |core| core.handshake_done(pinned, result));
     }
 
     /// Programs of the identities that this replaces hear of it, if their hosts pass it on.
@@ -121,7 +124,7 @@ impl World {
         for id in 0..self.programs.len() {
             let program = &self.programs[id];
             let is_replaced =
-                program.greeted_by.is_some_and(|it| activation.predecessors.contains(&it));
+                program.handshake_with.is_some_and(|it| activation.predecessors.contains(&it));
             if program.is_alive() && is_replaced && !(self.hosts_meddle() && self.dice.chance(0.8))
             {
                 self.reach(Hard::ToldOfRecovery);

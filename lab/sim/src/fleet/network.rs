@@ -1,4 +1,4 @@
-//! Connections from relays to nodes and gateways. Each carries the real parcels, in order until
+//! Connections from relays to nodes and gateways. Each carries the real envelopes, in order until
 //! the weather says otherwise.
 
 use super::RelayId;
@@ -6,7 +6,7 @@ use crate::mesh::{NodeId, Place};
 use crate::world::World;
 use std::time::Duration;
 use tallyguard_host::relay::LinkId;
-use tallyguard_protocol::parcel::Parcel;
+use tallyguard_protocol::envelope::Envelope;
 
 pub type ConnectionId = usize;
 
@@ -32,28 +32,30 @@ pub struct Connection {
     arrivals: [Duration; 2],
 }
 
-/// A run of parcels, as a socket carries them.
+/// A run of envelopes, as a socket carries them.
 #[derive(Clone, Default)]
 pub struct Packet(Vec<u8>);
 
 impl Packet {
-    pub fn of(parcel: Parcel) -> Self {
+    pub fn of(envelope: Envelope) -> Self {
         let mut packet = Self::default();
-        packet.push(parcel);
+        packet.push(envelope);
         packet
     }
 
-    pub fn push(&mut self, parcel: Parcel) {
-        parcel.write(&mut self.0);
+    pub fn push(&mut self, envelope: Envelope) {
+        envelope.write(&mut self.0);
     }
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
-    pub fn parcels(&self) -> impl Iterator<Item = Parcel<'_>> {
+    pub fn envelopes(&self) -> impl Iterator<Item = Envelope<'_>> {
         let mut unread = self.0.as_slice();
-        std::iter::from_fn(move || Parcel::read(&mut unread).expect("it was written as parcels"))
+        std::iter::from_fn(move || {
+            Envelope::read(&mut unread).expect("it was written as envelopes")
+        })
     }
 }
 

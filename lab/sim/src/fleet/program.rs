@@ -34,7 +34,7 @@ pub struct Program {
     /// Its disk has been the volume's true one since it was launched.
     pub has_true_disk: bool,
     /// The identity that its last handshake was with.
-    pub greeted_by: Option<CellId>,
+    pub handshake_with: Option<CellId>,
     pub claimed_in: Option<usize>,
     pub appending: usize,
     pub tick: Duration,
@@ -97,7 +97,7 @@ impl World {
             writes: 0,
             acks: 0,
             has_true_disk,
-            greeted_by: None,
+            handshake_with: None,
             claimed_in: None,
             appending: 0,
             tick: TICK,
@@ -146,7 +146,7 @@ impl World {
             input(world.instance(id));
             while let Some(output) = world.instance(id).next_output() {
                 match output {
-                    Output::Greet(cell) => world.greet(id, cell),
+                    Output::Handshake(cell) => world.shake_hands(id, cell),
                     Output::Request { route, serial, frame } => {
                         world.send_request(id, route, serial, frame)
                     }

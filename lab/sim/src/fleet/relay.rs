@@ -6,8 +6,8 @@ use crate::hard::Hard;
 use crate::world::{Event, World, log};
 use std::time::{Duration, Instant};
 use tallyguard_host::relay::{self, ClientId, LinkId, Links, Role, Violation};
+use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
-use tallyguard_protocol::parcel::{Kind, Notice, Parcel};
 use tallyguard_protocol::wire;
 
 /// The gateways come first, and then the agents.
@@ -50,18 +50,18 @@ impl Links for Outputs {
         self.0.push(Output::HangUp(link));
     }
 
-    fn send_up(&mut self, link: LinkId, parcel: Parcel) {
-        self.0.push(Output::Up(link, Packet::of(parcel)));
+    fn send_up(&mut self, link: LinkId, envelope: Envelope) {
+        self.0.push(Output::Up(link, Packet::of(envelope)));
     }
 
-    fn send_down(&mut self, client: ClientId, parcel: Parcel) {
-        self.0.push(Output::Down(client, Packet::of(parcel)));
+    fn send_down(&mut self, client: ClientId, envelope: Envelope) {
+        self.0.push(Output::Down(client, Packet::of(envelope)));
     }
 
-    fn announce(&mut self, route: Route, notice: Notice) {
-        let body = &wire::PARCEL.encode(&notice);
-        self.0.push(Output::Announce(Packet::of(Parcel {
-            kind: Kind::Notice,
+    fn announce(&mut self, route: Route, hint: RoutingHint) {
+        let body = &wire::ENVELOPE.encode(&hint);
+        self.0.push(Output::Announce(Packet::of(Envelope {
+            kind: Kind::RoutingHint,
             route,
             tag: 0,
             body,
@@ -89,7 +89,8 @@ impl World {
         self.tell_programs_of_loss(id);
     }
 
-    /// The owner has added a machine, and lists it in the settings of each relay that dials nodes.
+    /// The operator has added a machine, and lists it in the settings of each relay that dials
+    /// nodes.
     pub fn reconfigure_relays(&mut self) {
         let dial_nodes =
             if self.plan.gateways > 0 { self.plan.gateways } else { self.relays.len() };
@@ -123,7 +124,8 @@ impl World {
     pub(super) fn relay_hears(&mut self, id: RelayId, link: LinkId, on: ConnectionId, got: Packet) {
         self.on_uplink(id, link, on, move |world| {
             world.turn(id, |core, now, out| {
-                got.parcels().try_for_each(|parcel| core.upstream_sent(link, parcel, now, out))
+                got.envelopes()
+                    .try_for_each(|envelope| core.upstream_sent(link, envelope, now, out))
             });
         });
     }
@@ -192,7 +194,7 @@ impl World {
 
     fn take_from_client(&mut self, id: RelayId, client: ClientId, packet: &Packet) {
         self.turn(id, |core, now, out| {
-            packet.parcels().try_for_each(|parcel| core.client_sent(client, parcel, now, out))
+            packet.envelopes().try_for_each(|envelope| core.client_sent(client, envelope, now, out))
         });
     }
 
@@ -232,7 +234,7 @@ impl World {
             Output::Up(link, packet) => {
                 let uplink = &mut self.relays[id].uplinks[link];
                 assert!(uplink.connection.is_some(), "a relay sends only on an open link");
-                packet.parcels().for_each(|parcel| uplink.gathered.push(parcel));
+                packet.envelopes().for_each(|envelope| uplink.gathered.push(envelope));
             }
             Output::Down(client, packet) if self.is_gateway(id) => self.send_down(client, packet),
             Output::Down(program, packet) => self.pass_to_program(program, packet),

@@ -16,11 +16,11 @@ pub struct Volume {
     pub name: String,
     pub id: VolumeId,
     pub agent: RelayId,
-    /// Its host's key. The host is enrolled anew each time that the owner revokes it.
+    /// Its host's key. The host is enrolled anew each time that the operator revokes it.
     pub machine: MachineTag,
     pub revoked_machines: Vec<MachineTag>,
     pub born_in: usize,
-    /// The cell that the owner pins in new manifests.
+    /// The cell that the operator pins in new manifests.
     pub pinned: usize,
     /// The cell that it was last said to be in, or to have left for.
     pub home: usize,

@@ -1,4 +1,4 @@
-//! Admin requests: the owner's, and those that carry volumes from one cell to another.
+//! Admin requests: the operator's, and those that carry volumes from one cell to another.
 
 use super::NodeId;
 use crate::dice::ms;
@@ -8,7 +8,7 @@ use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 
 /// Who waits for the reply to an admin request.
 pub enum Errand {
-    Owner(Option<AdminReply>),
+    Operator(Option<AdminReply>),
     MigrationSender(NodeId),
 }
 
@@ -22,13 +22,13 @@ impl World {
         let tickets = self.errands.len()..self.errands.len() + nodes.len();
         for &id in nodes {
             let (ticket, request, delay) = (self.errands.len() as u64, request.clone(), self.hop());
-            self.errands.push(Errand::Owner(None));
+            self.errands.push(Errand::Operator(None));
             self.after(delay, move |world| world.feed(id, move |core| core.admin(request, ticket)));
         }
-        let is_answered = |errand: &Errand| !matches!(errand, Errand::Owner(None));
+        let is_answered = |errand: &Errand| !matches!(errand, Errand::Operator(None));
         self.run_until(ms(200), |world| world.errands[tickets.clone()].iter().all(is_answered))?;
         let reply = |errand: &mut Errand| match errand {
-            Errand::Owner(reply) => reply.take(),
+            Errand::Operator(reply) => reply.take(),
             Errand::MigrationSender(_) => None,
         };
         Ok(self.errands[tickets].iter_mut().map(reply).collect())
@@ -42,7 +42,7 @@ impl World {
 
     pub fn send_and_forget(&mut self, cell: usize, request: AdminRequest, time: Duration) {
         let ticket = self.errands.len() as u64;
-        self.errands.push(Errand::Owner(None));
+        self.errands.push(Errand::Operator(None));
         self.at(time, move |world| world.tell_leader(cell, request, ticket));
     }
 
@@ -60,8 +60,8 @@ impl World {
     pub fn send_migration(&mut self, from: NodeId, addresses: &[String], request: AdminRequest) {
         let cell = addresses[0].parse().expect("the owner wrote the address");
         let ticket = self.errands.len() as u64;
-        if let AdminRequest::Import(consignment) = &request {
-            self.audit_export(from, consignment.statement.unverified());
+        if let AdminRequest::Import(batch) = &request {
+            self.audit_export(from, batch.statement.unverified());
         }
         self.errands.push(Errand::MigrationSender(from));
         self.send(move |world| world.tell_leader(cell, request, ticket));
@@ -75,7 +75,7 @@ impl World {
             self.note_promise(id, "signed a receipt");
         }
         match (&mut self.errands[ticket as usize], reply) {
-            (Errand::Owner(slot), reply) => *slot = Some(reply),
+            (Errand::Operator(slot), reply) => *slot = Some(reply),
             (&mut Errand::MigrationSender(sender), AdminReply::Receipt(receipt)) => {
                 self.send(move |world| {
                     world.feed(sender, move |core| core.delivered(*receipt));

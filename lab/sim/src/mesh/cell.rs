@@ -2,7 +2,7 @@
 
 use super::{Cut, NodeId, Process};
 use crate::keys;
-use crate::owner::Records;
+use crate::operator::Records;
 use crate::plan::Plan;
 use crate::world::World;
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,7 +22,7 @@ pub struct Place {
 #[derive(Debug, Clone, Default)]
 pub struct Machine {
     pub launches: usize,
-    /// The owner has switched it off and struck it from the config. Somebody still has its disk.
+    /// The operator has switched it off and struck it from the config. Somebody still has its disk.
     pub is_retired: bool,
     /// Its supervisor starts nothing before this.
     pub down_until: Duration,
@@ -41,8 +41,8 @@ pub struct Cell {
     pub machines: Vec<Machine>,
     /// From one machine to another.
     pub cuts: BTreeMap<(usize, usize), Cut>,
-    /// The owner is founding or recovering it, and supervisors stand back.
-    pub in_owners_hands: bool,
+    /// The operator is founding or recovering it, and supervisors stand back.
+    pub in_operators_hands: bool,
     /// The lowest number of voters that it has ever been told to have.
     pub fewest_voters: u8,
     /// The number that it must come to have, unless an order that may yet land leaves that open.
@@ -66,7 +66,7 @@ impl Cell {
             records: Records::default(),
             machines: vec![Machine::default(); rules.seats.len()],
             cuts: BTreeMap::new(),
-            in_owners_hands: true,
+            in_operators_hands: true,
             fewest_voters: plan.voters,
             wanted_voters: Some(plan.voters),
             wounded: BTreeSet::new(),
@@ -103,7 +103,7 @@ impl World {
         place
     }
 
-    /// The machines that the owner's config lists.
+    /// The machines that the operator's config lists.
     pub fn places(&self, cell: usize) -> impl Iterator<Item = Place> + use<> {
         self.machines_where(cell, |machine| !machine.is_retired).into_iter()
     }
@@ -145,7 +145,7 @@ impl World {
         };
         self.live(cell).all(|(_, node)| node.untold == 0)
             && self.view(cell).is_some_and(|view| view.healthy && view.seats.iter().all(is_filled))
-            && matches!(&self.halves(cell, |_| true)[..], [voters] if voters.iter().all(|voter| self.is_alive(cell, voter.member)))
+            && matches!(&self.voter_sets(cell, |_| true)[..], [voters] if voters.iter().all(|voter| self.is_alive(cell, voter.member)))
     }
 
     /// Whether half of some set of voters is dead or revoked. Only then may a cell stay closed.
@@ -157,11 +157,13 @@ impl World {
         let is_alive =
             |voter: &&Seated| self.is_alive(cell, voter.member) && !revoked.contains(&voter.seat);
         let votes = |log: &LogSummary| {
-            log.halves.iter().flatten().any(|voter| voter.member == log.reach.member)
+            log.voter_sets.iter().flatten().any(|voter| voter.member == log.position.member)
         };
-        [self.halves(cell, |_| true), self.halves(cell, votes)].iter().any(|halves| {
-            halves.is_empty()
-                || halves.iter().any(|half| 2 * half.iter().filter(is_alive).count() <= half.len())
+        [self.voter_sets(cell, |_| true), self.voter_sets(cell, votes)].iter().any(|voter_sets| {
+            voter_sets.is_empty()
+                || voter_sets
+                    .iter()
+                    .any(|half| 2 * half.iter().filter(is_alive).count() <= half.len())
         })
     }
 
@@ -170,16 +172,17 @@ impl World {
     }
 
     /// The sets of voters that an election needs, by the furthest live log of those that `count`.
-    fn halves(&self, cell: usize, count: impl Fn(&LogSummary) -> bool) -> Vec<Vec<Seated>> {
+    fn voter_sets(&self, cell: usize, count: impl Fn(&LogSummary) -> bool) -> Vec<Vec<Seated>> {
         let logs =
             self.live(cell).filter_map(|(_, node)| Some(node.log.in_memory()?.summary().clone()));
-        let furthest = logs.filter(count).max_by_key(|log| (log.reach.rank(), log.reach.committed));
-        furthest.map(|log| log.halves).unwrap_or_default()
+        let furthest =
+            logs.filter(count).max_by_key(|log| (log.position.rank(), log.position.committed));
+        furthest.map(|log| log.voter_sets).unwrap_or_default()
     }
 
     /// Whether too few machines hold a member for any set of voters to have a majority again.
     pub fn is_doomed(&self, cell: usize) -> bool {
-        let founders = &self.cells[cell].charter().terms.founders;
+        let founders = &self.cells[cell].charter().body.founders;
         let members = self.live(cell).map(|(_, node)| node).filter(|node| {
             node.sessions.is_some()
                 || founders.iter().any(|founder| founder.member == node.peer.member)

@@ -7,8 +7,8 @@ use crate::hard::Hard;
 use crate::world::World;
 use tallyguard_node::quotas::{Admitted, Quotas, Rejection};
 use tallyguard_protocol::cell::CellRef;
+use tallyguard_protocol::envelope::{Envelope, Kind};
 use tallyguard_protocol::frame::{Answer, AuthenticatedRequest, BadFrame, ReplyTo};
-use tallyguard_protocol::parcel::{Kind, Parcel};
 use tallyguard_protocol::wire;
 
 pub struct Ticket {
@@ -16,7 +16,7 @@ pub struct Ticket {
     recipient: Recipient,
 }
 
-/// Where a parcel came from, and so where its response goes.
+/// Where an envelope came from, and so where its response goes.
 #[derive(Clone, Copy)]
 pub struct Source {
     connection: ConnectionId,
@@ -35,27 +35,27 @@ impl World {
     /// The node that holds the machine's client port: the newest that serves, if any does.
     pub fn listener_on(&self, place: Place) -> Option<NodeId> {
         let here = self.live(place.cell).filter(|(_, node)| node.place == place);
-        here.max_by_key(|(_, node)| node.notice.serves).map(|(id, _)| id)
+        here.max_by_key(|(_, node)| node.hint.serves).map(|(id, _)| id)
     }
 
     pub fn node_hears(&mut self, id: NodeId, connection: ConnectionId, packet: Packet) {
         self.on_node(id, move |world| {
-            for Parcel { kind, tag, body, .. } in packet.parcels() {
-                world.take_parcel(id, Source { connection, tag }, kind, body);
+            for Envelope { kind, tag, body, .. } in packet.envelopes() {
+                world.take_envelope(id, Source { connection, tag }, kind, body);
             }
         });
     }
 
     /// A node that begins to serve takes the port from any other on its machine.
     pub fn announce(&mut self, id: NodeId) {
-        let Process { place, notice, .. } = self.nodes[id];
+        let Process { place, hint, .. } = self.nodes[id];
         let others = self.live(place.cell).filter(|&(other, it)| other != id && it.place == place);
         let displaced: Vec<_> = others.flat_map(|(_, node)| node.clients.clone()).collect();
-        if notice.serves {
+        if hint.serves {
             displaced.into_iter().for_each(|connection| self.break_connection(connection));
         }
         for connection in self.nodes[id].clients.clone() {
-            self.send_notice(id, Source { connection, tag: 0 });
+            self.send_hint(id, Source { connection, tag: 0 });
         }
     }
 
@@ -105,16 +105,16 @@ impl World {
         }
     }
 
-    fn take_parcel(&mut self, id: NodeId, source: Source, kind: Kind, body: &[u8]) {
+    fn take_envelope(&mut self, id: NodeId, source: Source, kind: Kind, body: &[u8]) {
         let node = &self.nodes[id];
         match kind {
             _ if !node.is_alive() => {}
-            Kind::Probe => self.send_notice(id, source),
+            Kind::Probe => self.send_hint(id, source),
             Kind::Hello if node.sessions.is_some() => {
-                let pinned: CellRef = wire::PARCEL.decode(body).expect("it is whole");
-                self.respond(id, source, Kind::Welcome, &wire::PARCEL.encode(&(pinned, id)));
+                let pinned: CellRef = wire::ENVELOPE.decode(body).expect("it is whole");
+                self.respond(id, source, Kind::Welcome, &wire::ENVELOPE.encode(&(pinned, id)));
             }
-            Kind::Request if node.notice.serves => self.take_request(id, source, body),
+            Kind::Request if node.hint.serves => self.take_request(id, source, body),
             Kind::Hello | Kind::Request => self.respond(id, source, Kind::Redirect, &[]),
             _ => self.violate(format!("a relay sent node {id} a {kind:?}")),
         }
@@ -130,7 +130,7 @@ impl World {
                 self.reach(Hard::Shed);
                 self.respond(id, source, Kind::Busy, &[]);
             }
-            Err(Rejection::Bad(BadFrame::Forged)) if self.nodes[id].notice.generation() > 0 => {
+            Err(Rejection::Bad(BadFrame::Forged)) if self.nodes[id].hint.generation() > 0 => {
                 self.respond(id, source, Kind::Busy, &[]);
             }
             Err(Rejection::Bad(_)) => {}
@@ -143,12 +143,12 @@ impl World {
         self.nodes[id].quotas.get_or_insert_with(|| Quotas::new(limits, now))
     }
 
-    fn send_notice(&mut self, id: NodeId, to: Source) {
-        self.respond(id, to, Kind::Notice, &wire::PARCEL.encode(&self.nodes[id].notice));
+    fn send_hint(&mut self, id: NodeId, to: Source) {
+        self.respond(id, to, Kind::RoutingHint, &wire::ENVELOPE.encode(&self.nodes[id].hint));
     }
 
     fn respond(&mut self, id: NodeId, Source { connection, tag }: Source, kind: Kind, body: &[u8]) {
         let route = self.cells[self.nodes[id].place.cell].route;
-        self.send_down(connection, Packet::of(Parcel { kind, route, tag, body }));
+        self.send_down(connection, Packet::of(Envelope { kind, route, tag, body }));
     }
 }

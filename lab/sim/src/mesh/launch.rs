@@ -10,7 +10,7 @@ use crate::world::{World, log};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallyguard_mesh::{AttestedPeer, Node, Start};
-use tallyguard_protocol::parcel::Notice;
+use tallyguard_protocol::envelope::RoutingHint;
 
 /// Keeps the sets of launch keys apart.
 const LAUNCHES_IN_A_SET: usize = 1 << 20;
@@ -61,7 +61,7 @@ impl World {
             activation: None,
             secret: None,
             sessions: None,
-            notice: Notice::default(),
+            hint: RoutingHint::default(),
             leads: None,
             clients: Vec::new(),
             quotas: None,
@@ -99,7 +99,7 @@ impl World {
         for client in self.nodes[id].clients.clone() {
             self.after(silence, move |world| world.break_connection(client));
         }
-        if !self.cells[place.cell].in_owners_hands {
+        if !self.cells[place.cell].in_operators_hands {
             self.cells[place.cell].doomed |= self.is_doomed(place.cell);
         }
         self.supervise(place);
@@ -111,7 +111,8 @@ impl World {
         let time =
             machine.down_until.max(machine.full_until).max(self.now) + self.dice.about(ms(10));
         self.at(time, move |world| {
-            let is_off = world.cells[place.cell].in_owners_hands || world.machine(place).is_retired;
+            let is_off =
+                world.cells[place.cell].in_operators_hands || world.machine(place).is_retired;
             if is_off || world.is_running(place) {
                 return;
             }
@@ -131,7 +132,7 @@ impl World {
     fn note_what_is_interrupted(&mut self, id: NodeId) {
         let node = &self.nodes[id];
         let leads = node.leads.is_some();
-        if node.log.in_memory().is_some_and(|log| log.summary().halves.len() > 1) {
+        if node.log.in_memory().is_some_and(|log| log.summary().voter_sets.len() > 1) {
             self.reach(if leads { Hard::LeaderKilledInSwap } else { Hard::FollowerKilledInSwap });
         }
         let cells = 0..self.cells.len();

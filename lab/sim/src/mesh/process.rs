@@ -11,10 +11,10 @@ use std::time::Duration;
 use tallyguard_mesh::{AttestedPeer, ExitReason, Node, Output};
 use tallyguard_node::quotas::Quotas;
 use tallyguard_protocol::activation::SignedActivation;
+use tallyguard_protocol::envelope::{Kind, RoutingHint};
 use tallyguard_protocol::frame::SessionRoot;
 use tallyguard_protocol::ids::{CellId, MemberId};
 use tallyguard_protocol::keys::CellSecret;
-use tallyguard_protocol::parcel::{Kind, Notice};
 use tallyguard_protocol::status::NodeStatus;
 
 pub type NodeId = usize;
@@ -24,7 +24,7 @@ pub struct Process {
     pub peer: AttestedPeer,
     /// It was launched beside another on its machine.
     pub is_clone: bool,
-    /// The owner has given up its identity, and does not know that it still runs.
+    /// The operator has given up its identity, and does not know that it still runs.
     pub is_abandoned: bool,
     /// None once it is dead.
     pub core: Option<Box<Node<Ticket>>>,
@@ -33,7 +33,7 @@ pub struct Process {
     pub activation: Option<SignedActivation>,
     pub secret: Option<CellSecret>,
     pub sessions: Option<SessionRoot>,
-    pub notice: Notice,
+    pub hint: RoutingHint,
     /// The term in which it believes that it leads.
     pub leads: Option<u64>,
     pub clients: Vec<ConnectionId>,
@@ -141,8 +141,8 @@ impl World {
 
     fn carry_out(&mut self, id: NodeId, output: Output<Ticket>) {
         match output {
-            Output::Chartered(card) => {
-                self.nodes[id].identity = Some(card.id());
+            Output::Chartered(certificate) => {
+                self.nodes[id].identity = Some(certificate.id());
                 self.dial_all(id);
             }
             Output::Activated(activation) => {
@@ -150,7 +150,7 @@ impl World {
                 self.nodes[id].activation = Some(*activation);
             }
             Output::Admitted(secret) => self.admitted(id, secret),
-            Output::Notice(notice) => self.noticed(id, notice),
+            Output::RoutingHint(hint) => self.noticed(id, hint),
             Output::Send { to, message } => self.send_to_peer(id, to, message),
             Output::Write { sequence_number, record } => {
                 self.write(id, Some(sequence_number), record)
@@ -192,9 +192,9 @@ impl World {
         }
     }
 
-    fn noticed(&mut self, id: NodeId, notice: Notice) {
-        log!(self, "node {id}: {notice:?}");
-        self.nodes[id].notice = notice;
+    fn noticed(&mut self, id: NodeId, hint: RoutingHint) {
+        log!(self, "node {id}: {hint:?}");
+        self.nodes[id].hint = hint;
         self.announce(id);
     }
 

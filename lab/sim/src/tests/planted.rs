@@ -4,7 +4,7 @@ use super::SEEDS;
 use crate::dice::{Dice, ms};
 use crate::faults::{Fault, NodeFault};
 use crate::mesh::Place;
-use crate::owner::Chore;
+use crate::operator::Chore;
 use crate::plan::{Plan, Weather};
 use crate::story::{is_harsh, run_with};
 use crate::world::World;

@@ -1,8 +1,8 @@
 //! Claim, advance, crash and boot, checked in every order at a small size.
 //!
-//! The mesh here is one register that runs the real `Standing::apply`; that the nodes together act
-//! as such a register is the simulator's job. Any request may be applied at any time after it was
-//! sent, any number of times or never, and its reply may be late or lost.
+//! The mesh here is one register that runs the real `VolumeState::apply`; that the nodes together
+//! act as such a register is the simulator's job. Any request may be applied at any time after it
+//! was sent, any number of times or never, and its reply may be late or lost.
 
 mod volume;
 

@@ -2,7 +2,7 @@
 
 use tallyguard_protocol::ids::{Digest, OwnerId};
 use tallyguard_protocol::planted::Bug;
-use tallyguard_protocol::record::{Command, Record, Sender, Standing, WINDOW};
+use tallyguard_protocol::record::{Command, Record, Sender, VolumeState, WINDOW};
 
 const LAUNCHES: usize = 3;
 const WRITES: usize = 3;
@@ -77,7 +77,7 @@ pub enum Step {
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Volume {
-    standing: Standing,
+    volume_state: VolumeState,
     generation: u16,
     pub instances: Vec<Instance>,
     latest_claimant: Option<usize>,
@@ -92,7 +92,7 @@ fn sender(instance: usize) -> Sender {
 impl Volume {
     pub fn new() -> Self {
         Self {
-            standing: Standing::Unknown,
+            volume_state: VolumeState::Unknown,
             generation: 0,
             instances: Vec::new(),
             latest_claimant: None,
@@ -102,7 +102,7 @@ impl Volume {
     }
 
     fn record(&self) -> Record {
-        if let Standing::Live(record) = self.standing { record } else { Record::UNBORN }
+        if let VolumeState::Live(record) = self.volume_state { record } else { Record::UNBORN }
     }
 
     pub fn head(&self) -> State {
@@ -181,9 +181,9 @@ impl Volume {
     }
 
     fn apply(&mut self, instance: usize, request: usize, reply_lost: bool) {
-        let (before, command) = (self.standing, self.instances[instance].sent[request]);
-        self.standing.apply(&sender(instance), &command, self.generation);
-        if self.standing != before {
+        let (before, command) = (self.volume_state, self.instances[instance].sent[request]);
+        self.volume_state.apply(&sender(instance), &command, self.generation);
+        if self.volume_state != before {
             match command {
                 Command::Claim { .. } => self.latest_claimant = Some(instance),
                 _ => self.usurped |= self.latest_claimant != Some(instance),
@@ -200,7 +200,7 @@ impl Volume {
     fn recover(&mut self) {
         self.generation += 1;
         self.latest_claimant = None;
-        if let Standing::Live(record) = &mut self.standing {
+        if let VolumeState::Live(record) = &mut self.volume_state {
             record.owner = None;
         }
     }

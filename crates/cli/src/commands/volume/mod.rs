@@ -18,7 +18,7 @@ use tallyguard_ops::names::Names;
 use tallyguard_ops::volumes::{self, Located};
 use tallyguard_platform::OWN_IMAGE;
 use tallyguard_protocol::manifest::SignedManifest;
-use tallyguard_protocol::record::Standing;
+use tallyguard_protocol::record::VolumeState;
 
 /// Look at volumes without disturbing their owners. To retire or move one, see `order`.
 #[derive(clap::Args)]
@@ -69,19 +69,19 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
 }
 
 fn inspect(mesh: &MeshDir, found: &Located, name: &str, output: Output) -> anyhow::Result<()> {
-    let (state, mut report) = match found.standing {
-        Standing::Live(record) => ("live", json!(record)),
-        Standing::Destroyed => ("destroyed", json!({})),
-        Standing::Unknown | Standing::Moved { .. } => ("unknown", json!({})),
+    let (state, mut report) = match found.volume_state {
+        VolumeState::Live(record) => ("live", json!(record)),
+        VolumeState::Destroyed => ("destroyed", json!({})),
+        VolumeState::Unknown | VolumeState::Moved { .. } => ("unknown", json!({})),
     };
-    let (card, statement) = (found.signed.card.unverified(), &found.signed.statement);
-    if let Standing::Live(_) = found.standing {
+    let (certificate, statement) = (found.signed.certificate.unverified(), &found.signed.statement);
+    if let VolumeState::Live(_) = found.volume_state {
         let (names, seen) = (Names::read(mesh)?, statement.unverified());
         report["program"] = json!(seen.program.map(|id| names.program(id)));
         report["machine"] = json!(seen.machine.map(|id| names.machine(id)));
     }
-    report["signed_by"] = json!(card.key);
-    report["signature"] = json!(statement.signature_by(card.key));
+    report["signed_by"] = json!(certificate.key);
+    report["signature"] = json!(statement.signature_by(certificate.key));
     let mut lines =
         vec![format!("volume {name:?} ({}) is {state} in cell {}", found.id, found.cell.name)];
     let fields = report.as_object().into_iter().flatten();
@@ -132,8 +132,8 @@ fn verifier(mesh: &MeshDir, args: &Verify, timeout: Duration) -> anyhow::Result<
     }
     let signer = args.signer.load(mesh)?;
     let found = volumes::locate(mesh, &args.name, timeout)?;
-    let security_version = match found.standing {
-        Standing::Live(record) => record.security_version,
+    let security_version = match found.volume_state {
+        VolumeState::Live(record) => record.security_version,
         _ => release.security_version,
     };
     let born_in = mesh.cell_on(found.born_in.route())?.rules()?.origin();

@@ -60,7 +60,7 @@ fn a_peer_with_a_wrong_signer_image_role_machine_or_cell_gets_no_link() {
     let other_signer = stranger.signer.sign(genuine.unverified().clone());
     let mut other_image = serde_json::to_value(&genuine).unwrap();
     other_image["statement"]["body"]["image"] = json!("00".repeat(32));
-    let program = Testbed::program_manifest(charter.terms.rules.origin(), charter.reference(), "v");
+    let program = Testbed::program_manifest(charter.body.rules.origin(), charter.reference(), "v");
     for (wrong, credentials) in [
         ("signer", forge(&machine, other_signer)),
         ("image", forge(&machine, serde_json::from_value(other_image).unwrap())),

@@ -10,11 +10,11 @@ use tallyguard_enclave::Dir;
 use tallyguard_node::log::{FileKind, FileName};
 use tallyguard_ops::local::{CellPlan, LocalNode};
 use tallyguard_protocol::admin::AdminRequest;
+use tallyguard_protocol::envelope::{Envelope, Kind};
 use tallyguard_protocol::frame::Session;
-use tallyguard_protocol::handshake::Greeting;
+use tallyguard_protocol::handshake::Initiator;
 use tallyguard_protocol::ids::{Digest, Hash, Route};
 use tallyguard_protocol::keys::Secret;
-use tallyguard_protocol::parcel::{Kind, Parcel};
 use tallyguard_protocol::record::Command;
 use tallyguard_protocol::testbed::Testbed;
 use tallyguard_protocol::wire;
@@ -28,26 +28,26 @@ struct Pump {
     serial: u64,
 }
 
-/// Sends `count` parcels, and returns the body of each response.
-fn exchange(stream: &mut TcpStream, parcels: &[u8], count: usize) -> Vec<Vec<u8>> {
-    stream.write_all(parcels).unwrap();
+/// Sends `count` envelopes, and returns the body of each response.
+fn exchange(stream: &mut TcpStream, envelopes: &[u8], count: usize) -> Vec<Vec<u8>> {
+    stream.write_all(envelopes).unwrap();
     let (mut bodies, mut received, mut chunk) = (Vec::new(), Vec::new(), vec![0; 64 << 10]);
     while bodies.len() < count {
         let length = stream.read(&mut chunk).unwrap();
         assert!(length > 0, "the node closed the link");
         received.extend_from_slice(&chunk[..length]);
         let mut unread = received.as_slice();
-        while let Some(parcel) = Parcel::read(&mut unread).unwrap() {
-            bodies.extend((parcel.kind != Kind::Notice).then(|| parcel.body.to_vec()));
+        while let Some(envelope) = Envelope::read(&mut unread).unwrap() {
+            bodies.extend((envelope.kind != Kind::RoutingHint).then(|| envelope.body.to_vec()));
         }
         received = unread.to_vec();
     }
     bodies
 }
 
-fn parcel(kind: Kind, body: &[u8]) -> Vec<u8> {
+fn envelope(kind: Kind, body: &[u8]) -> Vec<u8> {
     let mut bytes = Vec::new();
-    Parcel { kind, route: Route([0; 8]), tag: 0, body }.write(&mut bytes);
+    Envelope { kind, route: Route([0; 8]), tag: 0, body }.write(&mut bytes);
     bytes
 }
 
@@ -55,29 +55,29 @@ impl Pump {
     fn new(mesh: &Local, node: SocketAddr) -> Self {
         let (charter, machine) = (&mesh.local.charters()[0], mesh.local.enrol());
         let mut stream = TcpStream::connect(node).unwrap();
-        let greet = |number: usize| {
-            let origin = charter.terms.rules.origin();
+        let shake_hands = |number: usize| {
+            let origin = charter.body.rules.origin();
             let manifest =
                 Testbed::program_manifest(origin, charter.reference(), &number.to_string());
             let program =
                 machine.issue(mesh.local.signer().sign(manifest), Secret::random()).unwrap();
-            let mut greeting = Greeting::new(&program, charter.reference()).unwrap();
-            let welcome = exchange(&mut stream, &parcel(Kind::Hello, greeting.hello()), 1);
-            greeting.finish(&welcome[0]).unwrap()
+            let mut initiator = Initiator::new(&program, charter.reference()).unwrap();
+            let welcome = exchange(&mut stream, &envelope(Kind::Hello, initiator.hello()), 1);
+            initiator.finish(&welcome[0]).unwrap()
         };
-        Self { sessions: (0..VOLUMES).map(greet).collect(), serial: 0 }
+        Self { sessions: (0..VOLUMES).map(shake_hands).collect(), serial: 0 }
     }
 
-    /// One command for each volume, as parcels.
+    /// One command for each volume, as envelopes.
     fn round(&mut self, command: Command) -> Vec<u8> {
         self.serial += 1;
-        let mut parcels = Vec::new();
+        let mut envelopes = Vec::new();
         for session in &self.sessions {
-            Parcel::write_with(Kind::Request, Route([0; 8]), 0, &mut parcels, |out| {
+            Envelope::write_with(Kind::Request, Route([0; 8]), 0, &mut envelopes, |out| {
                 session.seal_request(self.serial, command, out);
             });
         }
-        parcels
+        envelopes
     }
 
     fn run(&mut self, node: SocketAddr, rounds: usize) {
@@ -142,25 +142,24 @@ fn floods_on_every_port_are_shed_in_bounded_memory_while_a_program_writes() {
     let Addresses { client, peer, metrics } = leader.addresses;
     let mut pump = Pump::new(&mesh, client);
     let charter = &mesh.local.charters()[0];
-    let manifest =
-        Testbed::program_manifest(charter.terms.rules.origin(), charter.reference(), "v");
+    let manifest = Testbed::program_manifest(charter.body.rules.origin(), charter.reference(), "v");
     let program = mesh.local.enrol().issue(mesh.local.signer().sign(manifest), Secret::random());
-    let hello = Greeting::new(&program.unwrap(), charter.reference()).unwrap();
+    let hello = Initiator::new(&program.unwrap(), charter.reference()).unwrap();
     let inspect =
         AdminRequest::Inspect { volume: pump.sessions[0].caller().volume, nonce: Hash([0; 32]) };
     let floods = [
         ("repeat", pump.round(Command::Head)),
-        ("handshake", parcel(Kind::Hello, hello.hello()).repeat(100)),
-        ("admin", parcel(Kind::Admin, &wire::ADMIN.encode(&inspect)).repeat(1000)),
+        ("handshake", envelope(Kind::Hello, hello.hello()).repeat(100)),
+        ("admin", envelope(Kind::Admin, &wire::ADMIN.encode(&inspect)).repeat(1000)),
     ];
     let _junk =
         Flood::start(vec![client, client, peer, metrics], charter.reference().route, &[], 1);
 
     std::thread::scope(|scope| {
-        let links = floods.iter().map(|(_, parcels)| {
+        let links = floods.iter().map(|(_, envelopes)| {
             let link = Hangup(TcpStream::connect(client).unwrap());
             let [mut writer, mut reader] = [(); 2].map(|()| link.0.try_clone().unwrap());
-            scope.spawn(move || while writer.write_all(parcels).is_ok() {});
+            scope.spawn(move || while writer.write_all(envelopes).is_ok() {});
             scope.spawn(move || std::io::copy(&mut reader, &mut std::io::sink()));
             link
         });

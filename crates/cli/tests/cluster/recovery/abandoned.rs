@@ -102,7 +102,7 @@ fn a_founding_that_was_never_activated_signs_for_no_import() {
     mesh.sign_volume(&["--new", "--cell", OTHER]);
     mesh.volume().put("key", "value");
 
-    // `cell install` is cut off before the activation, and the owner orders a move all the same.
+    // `cell install` is cut off before the activation, and the operator orders a move all the same.
     mesh.define_anew();
     mesh.open_inactive().replace(&mesh.cell().charter_path()).unwrap();
     let sequence = mesh.status()["cells"][1]["view"]["next_order"].clone();

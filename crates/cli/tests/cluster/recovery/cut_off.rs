@@ -68,7 +68,7 @@ impl Local {
                 MadeCurrent => charter.replace(&cell.charter_path()).unwrap(),
                 RecordedBesideKey => {
                     let records = self.local.keys().dir.join("signing.key.succession");
-                    record(records.join(charter.terms.rules.lineage().to_string()));
+                    record(records.join(charter.body.rules.lineage().to_string()));
                 }
                 RecordedInMesh => record(cell.dir.join("succession")),
                 Activated => {
@@ -133,7 +133,11 @@ fn apply_can_be_abandoned_after_any_step() {
         let plan = mesh.plan().ok().json();
         let recovered = if step >= MadeCurrent { &abandoned } else { &parent };
         assert_eq!(plan["plan"]["from"], recovered.id().to_string(), "{step:?}");
-        assert_eq!(plan["generation"], abandoned.card.unverified().generation + 1, "{step:?}");
+        assert_eq!(
+            plan["generation"],
+            abandoned.certificate.unverified().generation + 1,
+            "{step:?}"
+        );
         mesh.sign_and_apply();
         assert_kept(&mesh, &written);
     }

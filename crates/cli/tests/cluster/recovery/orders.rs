@@ -1,4 +1,4 @@
-//! What the owner has ordered holds after a recovery, whichever old logs the hosts kept.
+//! What the operator has ordered holds after a recovery, whichever old logs the hosts kept.
 
 use super::abandoned::{OTHER, two_cells};
 use super::three_nodes;

@@ -110,7 +110,7 @@ fn dev_can_be_killed_at_any_moment_of_its_own_recovery() {
         std::thread::sleep(Duration::from_micros(micros));
         signal(recovery.pid(), Signal::STOP);
         pull_the_plug(&mut recovery);
-        cut_in_time |= cell.charter().unwrap().card.unverified().generation < newest();
+        cut_in_time |= cell.charter().unwrap().certificate.unverified().generation < newest();
     }
     assert!(cut_in_time, "every recovery finished before it was killed");
     dev.recover();
@@ -118,13 +118,14 @@ fn dev_can_be_killed_at_any_moment_of_its_own_recovery() {
 }
 
 /// Applies a plan while the one node that holds its state is dead.
-fn apply_without_the_keeper(mesh: &Local) {
+fn apply_without_the_bootstrap_node(mesh: &Local) {
     mesh.plan().ok();
     mesh.sign_plan(1).ok();
     mesh.sign_plan(2).ok();
-    let terms = Proposal::load(&mesh.cell().proposal_path()).unwrap().charter.terms;
-    let keeper = terms.founders.iter().find(|founder| founder.member == terms.keeper).unwrap();
-    mesh.local.nodes()[usize::from(keeper.seat)].kill();
+    let body = Proposal::load(&mesh.cell().proposal_path()).unwrap().charter.body;
+    let bootstrap_node =
+        body.founders.iter().find(|founder| founder.member == body.bootstrap_node).unwrap();
+    mesh.local.nodes()[usize::from(bootstrap_node.seat)].kill();
     run(&mut mesh.command(&["recover", "apply", "--timeout=0.1"])).fails(3, "has not opened");
 }
 
@@ -132,7 +133,7 @@ fn apply_without_the_keeper(mesh: &Local) {
 fn a_successor_that_never_opens_leaves_its_parent_to_recover_at_a_higher_generation() {
     let mesh = Local::start(|_| {});
     let written = mesh.cut_power_under(load(&mesh));
-    apply_without_the_keeper(&mesh);
+    apply_without_the_bootstrap_node(&mesh);
     assert_eq!(mesh.plan().ok().json()["generation"], 2);
     mesh.sign_and_apply();
     assert_kept(&mesh, &written);
@@ -159,11 +160,11 @@ fn dev_abandons_a_successor_that_was_not_made_current_whether_or_not_it_opened()
             mesh.plan().ok();
             mesh.open_inactive();
         } else {
-            apply_without_the_keeper(&mesh);
+            apply_without_the_bootstrap_node(&mesh);
         }
         let mesh = mesh.stop();
         let recovered = LocalMesh::recover(Options::new(&mesh.dir, BINARY)).unwrap();
-        assert_eq!(recovered.charters()[0].card.unverified().generation, 2);
+        assert_eq!(recovered.charters()[0].certificate.unverified().generation, 2);
         assert_kept(&mesh, &written);
     }
 }
@@ -184,6 +185,6 @@ fn dev_never_goes_back_on_a_successor_that_was_activated() {
 
     std::fs::copy(cell.generation_path(1), cell.charter_path()).unwrap();
     let recovered = LocalMesh::recover(Options::new(&mesh.dir, BINARY)).unwrap();
-    assert_eq!(recovered.charters()[0].card.unverified().generation, 2);
+    assert_eq!(recovered.charters()[0].certificate.unverified().generation, 2);
     assert_kept(&mesh, &written);
 }

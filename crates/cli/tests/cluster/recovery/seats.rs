@@ -1,4 +1,4 @@
-//! Old logs name the voters of their own day, so a plan is checked against the owner's seats.
+//! Old logs name the voters of their own day, so a plan is checked against the operator's seats.
 
 use super::{assert_kept, load};
 use crate::support::rehearsal::Rehearsal;

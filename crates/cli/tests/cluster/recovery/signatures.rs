@@ -79,7 +79,7 @@ fn a_root_is_not_shown_a_plan_that_hides_a_missing_log() {
     mesh.plan().ok();
     let path = mesh.cell().proposal_path();
     let mut plan = Proposal::load(&path).unwrap();
-    assert!(plan.charter.terms.recovery.as_mut().unwrap().missing.pop().is_some());
+    assert!(plan.charter.body.recovery.as_mut().unwrap().missing.pop().is_some());
     plan.replace(&path).unwrap();
     mesh.sign_plan(1).fails(2, "terms are not the ones");
 }
@@ -91,7 +91,7 @@ fn a_plan_that_release_0_1_signed_keeps_its_identity_but_is_signed_no_further() 
     fs::write(&plan, include_str!("plan-0.1.json")).unwrap();
     let proposal = Proposal::load(&plan).unwrap();
     for charter in [&proposal.charter, proposal.succeeds.as_ref().unwrap()] {
-        charter.verify(&charter.terms.rules.origin()).unwrap();
+        charter.verify(&charter.body.rules.origin()).unwrap();
     }
     let shown = run(tallyguard().args(["root", "show"]).arg(&plan)).ok().stdout;
     assert!(

@@ -31,7 +31,7 @@ fn programs_on_honest_disks_refuse_a_cell_that_was_recovered_from_old_logs() {
     run(&mut verify).fails(5, "the mesh has lost writes");
     assert_eq!(mesh.kv("idle", &mesh.scratch("idle")).booted().get("key").unwrap(), "old");
 
-    // The owner may choose to go back to a backup that matches the head, or retire the volume.
+    // The operator may choose to go back to a backup that matches the head, or retire the volume.
     assert_eq!(mesh.kv("restarted", &backup).booted().get("key").unwrap(), "old");
     mesh.operator("order retire --volume a --yes").ok();
     mesh.kv("a", &mesh.scratch("a")).refused("destroyed", 5);

@@ -44,7 +44,7 @@ fn a_second_genesis_is_rejected_by_programs_and_peers() {
     let owner = create(&guest);
     put(&owner, "key", "value");
     let twin = first.found_twin(&scene.place.scratch("twin")).unwrap();
-    assert_eq!(twin.charters()[0].terms.rules, first.charters()[0].terms.rules);
+    assert_eq!(twin.charters()[0].body.rules, first.charters()[0].body.rules);
 
     // The twin has never heard of the volume, so it would let an empty disk boot.
     for disk in [Snapshot::default(), owner.snapshot().unwrap()] {

@@ -5,9 +5,9 @@ use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use tallyguard_adversary::net::{Tap, Toward};
 use tallyguard_ops::in_parallel;
-use tallyguard_protocol::parcel::{Kind, Parcel};
+use tallyguard_protocol::envelope::{Envelope, Kind};
 
-/// The parcels of a head, a claim, an advance and a read.
+/// The envelopes of a head, a claim, an advance and a read.
 pub struct Wiretap(Vec<u8>);
 
 impl Wiretap {
@@ -17,7 +17,7 @@ impl Wiretap {
         put(&program, "key", "value");
         get(&program, "key");
         let mut bytes = Vec::new();
-        tap.recorded(Toward::Mesh).iter().for_each(|request| request.parcel().write(&mut bytes));
+        tap.recorded(Toward::Mesh).iter().for_each(|request| request.envelope().write(&mut bytes));
         let wiretap = Self(bytes);
         assert!(wiretap.is_answered(scene), "an open cell answers replays, or they show nothing");
         wiretap
@@ -38,6 +38,6 @@ impl Wiretap {
             link.read_to_end(&mut heard)
         });
         let mut unread = &heard[..];
-        std::iter::from_fn(|| Parcel::read(&mut unread).unwrap()).any(|it| it.kind == Kind::Reply)
+        std::iter::from_fn(|| Envelope::read(&mut unread).unwrap()).any(|it| it.kind == Kind::Reply)
     }
 }

@@ -15,7 +15,7 @@ use tallyguard_protocol::ids::VolumeId;
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::manifest::SignedManifest;
 use tallyguard_protocol::order::{Halt, SignedOrder};
-use tallyguard_protocol::record::Standing;
+use tallyguard_protocol::record::VolumeState;
 
 const ARCHIVE: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/upgrade/release-0.1/stored.tar.gz");
@@ -113,7 +113,7 @@ fn a_mesh_that_lost_power_under_release_0_1_is_recovered_with_everything_in_it()
 fn entries_replay_to_the_state_that_release_0_1_made_of_them() {
     let stored = Stored::unpack();
     let cell = MeshDir::open(&stored.0.dir).unwrap().cells().remove(0);
-    let card = cell.charter().unwrap().card.unverified().clone();
+    let certificate = cell.charter().unwrap().certificate.unverified().clone();
     let secrets = MachineSecrets::load(&stored.0.dir.join("throwaway/main-0.machine")).unwrap();
     let manifest = SignedManifest::load(&cell.node_manifest_path()).unwrap();
     let key = secrets.into_machine().issue(manifest, Secret::random()).unwrap().sealing_key;
@@ -121,23 +121,27 @@ fn entries_replay_to_the_state_that_release_0_1_made_of_them() {
     let names = ["notes", "early", "pins", "keys", "retired", "moved", "returned", "moving"];
     let states = [0, 1, 2].map(|seat| {
         let dir = Dir::at(stored.0.dir.join(format!("nodes/main-{seat}/data"))).unwrap();
-        let [log] = &tallyguard_node::read_logs(&dir, &key, &card).unwrap()[..] else { panic!() };
+        let [log] = &tallyguard_node::read_logs(&dir, &key, &certificate).unwrap()[..] else {
+            panic!()
+        };
         let summary = log.summary();
-        let standings = names.map(|name| log.standing(VolumeId::new(card.lineage, name)));
+        let volume_states =
+            names.map(|name| log.volume_state(VolumeId::new(certificate.lineage, name)));
         (
-            standings,
-            summary.halves.clone(),
+            volume_states,
+            summary.voter_sets.clone(),
             summary.node_floor,
             summary.signer_floor,
             summary.detail.clone(),
         )
     });
     assert_eq!([&states[1], &states[2]], [&states[0]; 2]);
-    let [Standing::Live(notes), .., Standing::Destroyed, moved, _, moving] = states[0].0 else {
+    let [VolumeState::Live(notes), .., VolumeState::Destroyed, moved, _, moving] = states[0].0
+    else {
         panic!("{states:?}")
     };
     assert_eq!(notes.counter, stored.last_counter("notes"));
-    assert!([moved, moving].iter().all(|it| matches!(it, Standing::Moved { moves: 1, .. })));
+    assert!([moved, moving].iter().all(|it| matches!(it, VolumeState::Moved { moves: 1, .. })));
 }
 
 #[test]
@@ -149,7 +153,7 @@ fn the_signed_files_of_release_0_1_still_verify() {
         let charter = Charter::load(&cell.generation_path(generation)).unwrap();
         charter.verify(&cell.rules().unwrap().origin()).unwrap().id()
     });
-    assert_eq!(cell.charter().unwrap().terms.recovery.unwrap().from, first);
+    assert_eq!(cell.charter().unwrap().body.recovery.unwrap().from, first);
 
     let order = SignedOrder::load(&path("unsent.order")).unwrap();
     assert_eq!(order.verify(authority).unwrap().cell, recovered);

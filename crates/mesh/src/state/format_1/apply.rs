@@ -4,9 +4,9 @@
 
 use super::stored::{
     Action, Body, Change, Command, Entry, Holder, LastOrder, Membership, Migration, Record, Sender,
-    Standing, State, Vetted,
+    State, Vetted, VolumeState,
 };
-use tallyguard_protocol::cell::{CellCard, Seat, check_seats};
+use tallyguard_protocol::cell::{CellCertificate, Seat, check_seats};
 use tallyguard_protocol::ids::{Digest, Hash, Lineage, ProgramId, SeatId, VolumeId};
 use tallyguard_protocol::wire::{self, Malformed};
 
@@ -32,8 +32,8 @@ impl State {
         match wire::LOG_ENTRY.at(1).decode(&entry.payload)? {
             Body::Batch(commands) => {
                 for (volume, sender, command) in commands {
-                    if let Some(standing) = self.after_command(volume, sender, command) {
-                        self.rows.insert(volume, standing);
+                    if let Some(volume_state) = self.after_command(volume, sender, command) {
+                        self.rows.insert(volume, volume_state);
                     }
                 }
             }
@@ -45,15 +45,20 @@ impl State {
         Ok(())
     }
 
-    fn standing(&self, volume: VolumeId) -> Standing {
-        self.rows.get(&volume).copied().unwrap_or(Standing::Unknown)
+    fn volume_state(&self, volume: VolumeId) -> VolumeState {
+        self.rows.get(&volume).copied().unwrap_or(VolumeState::Unknown)
     }
 
     /// None if the command changes nothing.
-    fn after_command(&self, volume: VolumeId, from: Sender, command: Command) -> Option<Standing> {
-        let record = match self.standing(volume) {
-            Standing::Live(record) => record,
-            Standing::Unknown if from.native => UNBORN,
+    fn after_command(
+        &self,
+        volume: VolumeId,
+        from: Sender,
+        command: Command,
+    ) -> Option<VolumeState> {
+        let record = match self.volume_state(volume) {
+            VolumeState::Live(record) => record,
+            VolumeState::Unknown if from.native => UNBORN,
             _ => return None,
         };
         let (owner, security_version) = (Some(from.owner), from.security_version);
@@ -69,14 +74,14 @@ impl State {
                     record.counter.checked_add(CLAIM_JUMP)?.max(generation << GENERATION_SHIFT);
                 let claimed = Record { counter: epoch, epoch, owner, security_version, ..record };
                 (security_version >= record.security_version && fits(epoch))
-                    .then_some(Standing::Live(claimed))
+                    .then_some(VolumeState::Live(claimed))
             }
             Command::Advance { counter, digest }
                 if owns && counter > record.counter && fits(counter) =>
             {
-                Some(Standing::Live(Record { counter, digest, ..record }))
+                Some(VolumeState::Live(Record { counter, digest, ..record }))
             }
-            Command::Destroy if owns => Some(Standing::Destroyed),
+            Command::Destroy if owns => Some(VolumeState::Destroyed),
             _ => None,
         }
     }
@@ -109,9 +114,9 @@ impl State {
     }
 
     fn destroy(&mut self, volumes: Vec<VolumeId>) {
-        let has_moved = |&volume| matches!(self.standing(volume), Standing::Moved { .. });
+        let has_moved = |&volume| matches!(self.volume_state(volume), VolumeState::Moved { .. });
         if volumes.len() <= MAX_ORDER_VOLUMES && !volumes.iter().any(has_moved) {
-            self.rows.extend(volumes.into_iter().map(|volume| (volume, Standing::Destroyed)));
+            self.rows.extend(volumes.into_iter().map(|volume| (volume, VolumeState::Destroyed)));
         }
     }
 
@@ -119,43 +124,43 @@ impl State {
         &mut self,
         sequence: u64,
         volumes: Vec<(Lineage, String)>,
-        card: &CellCard,
+        certificate: &CellCertificate,
         addresses: Vec<String>,
     ) {
-        if card.lineage == self.lineage
+        if certificate.lineage == self.lineage
             || volumes.len() > MAX_ORDER_VOLUMES
             || self.migrations.len() >= MAX_MIGRATIONS
         {
             return;
         }
-        let (cell, mut records) = (card.reference(), Vec::new());
+        let (cell, mut records) = (certificate.reference(), Vec::new());
         for (born_in, name) in volumes {
             let volume = VolumeId::new(born_in, &name);
-            let record = match self.standing(volume) {
-                Standing::Live(record) => record,
-                Standing::Unknown if born_in == self.lineage => UNBORN,
-                Standing::Destroyed => continue,
-                Standing::Moved { to, .. } if to.route == cell.route => continue,
-                Standing::Moved { .. } | Standing::Unknown => return,
+            let record = match self.volume_state(volume) {
+                VolumeState::Live(record) => record,
+                VolumeState::Unknown if born_in == self.lineage => UNBORN,
+                VolumeState::Destroyed => continue,
+                VolumeState::Moved { to, .. } if to.route == cell.route => continue,
+                VolumeState::Moved { .. } | VolumeState::Unknown => return,
             };
             records.push((volume, Record { moves: record.moves + 1, ..record }));
         }
         for &(volume, Record { moves, .. }) in &records {
-            self.rows.insert(volume, Standing::Moved { to: cell, moves });
+            self.rows.insert(volume, VolumeState::Moved { to: cell, moves });
         }
-        let (to, generation) = (card.lineage, card.generation);
+        let (to, generation) = (certificate.lineage, certificate.generation);
         self.migrations.insert(sequence, Migration { to, generation, records, addresses });
     }
 
     fn import(&mut self, records: Vec<(VolumeId, Record)>) {
         for (volume, record) in records {
-            let is_news = match self.standing(volume) {
-                Standing::Unknown => true,
-                Standing::Moved { moves, .. } => moves < record.moves,
-                Standing::Live(_) | Standing::Destroyed => false,
+            let is_news = match self.volume_state(volume) {
+                VolumeState::Unknown => true,
+                VolumeState::Moved { moves, .. } => moves < record.moves,
+                VolumeState::Live(_) | VolumeState::Destroyed => false,
             };
             if is_news {
-                self.rows.insert(volume, Standing::Live(record));
+                self.rows.insert(volume, VolumeState::Live(record));
                 self.generation = self.generation.max((record.counter >> GENERATION_SHIFT) as u16);
             }
         }

@@ -11,8 +11,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use tallyguard_protocol::cell::MAX_VOLUMES;
 use tallyguard_protocol::floors::FloorLevels;
-use tallyguard_protocol::record::{Record, Standing};
-use tallyguard_protocol::transfer::{Binding, Consignment, Export, OrderNumber};
+use tallyguard_protocol::record::{Record, VolumeState};
+use tallyguard_protocol::transfer::{Binding, Export, MigrationBatch, OrderNumber};
 
 pub fn state_machine(old: stored::State) -> StateMachine {
     let stored::Floors { node, signer, programs } = old.floors;
@@ -45,12 +45,12 @@ pub fn state_machine(old: stored::State) -> StateMachine {
     });
     for (volume, old) in old.rows {
         let exported = match old {
-            stored::Standing::Moved { moves, .. } => in_transit.get(&(volume, moves)),
+            stored::VolumeState::Moved { moves, .. } => in_transit.get(&(volume, moves)),
             _ => None,
         };
         // That release kept no program, so the next claim sets it.
         let (binding, exported) = (Binding::default(), exported.copied().map(Box::new));
-        state_machine.set(volume, Row { standing: standing(old), binding, exported });
+        state_machine.set(volume, Row { volume_state: volume_state(old), binding, exported });
     }
     state_machine
 }
@@ -78,25 +78,25 @@ fn last_order(stored::LastOrder { sequence, hash, .. }: stored::LastOrder) -> La
     LastOrder { sequence, hash, outcome: Some(Ok(())) }
 }
 
-/// That release did not keep the signed order, so the owner must give it again.
+/// That release did not keep the signed order, so the operator must give it again.
 fn migration(stored::Migration { records, addresses, .. }: stored::Migration) -> Migration {
     let export = |(volume, old)| (volume, Export::Live(record(old), Binding::default()));
-    let consignment = Consignment {
+    let batch = MigrationBatch {
         order: None,
         oldest_open: OrderNumber::default(),
         floors: FloorLevels::default(),
         highest_generation: None,
         volumes: records.into_iter().map(export).collect(),
     };
-    Migration { consignment, addresses }
+    Migration { batch, addresses }
 }
 
-fn standing(old: stored::Standing) -> Standing {
+fn volume_state(old: stored::VolumeState) -> VolumeState {
     match old {
-        stored::Standing::Unknown => Standing::Unknown,
-        stored::Standing::Live(old) => Standing::Live(record(old)),
-        stored::Standing::Destroyed => Standing::Destroyed,
-        stored::Standing::Moved { to, moves } => Standing::Moved { to, moves },
+        stored::VolumeState::Unknown => VolumeState::Unknown,
+        stored::VolumeState::Live(old) => VolumeState::Live(record(old)),
+        stored::VolumeState::Destroyed => VolumeState::Destroyed,
+        stored::VolumeState::Moved { to, moves } => VolumeState::Moved { to, moves },
     }
 }
 

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use tallyguard_protocol::cell::{CellCard, CellRef, Seat};
+use tallyguard_protocol::cell::{CellCertificate, CellRef, Seat};
 use tallyguard_protocol::ids::{
     CellId, Digest, Hash, Lineage, MemberId, OwnerId, ProgramId, PublicKey, SeatId, VolumeId,
 };
@@ -29,13 +29,13 @@ pub struct State {
     pub migrations: BTreeMap<u64, Migration>,
     pub last_order: Option<LastOrder>,
     #[serde(deserialize_with = "from_pages")]
-    pub rows: BTreeMap<VolumeId, Standing>,
+    pub rows: BTreeMap<VolumeId, VolumeState>,
 }
 
 fn from_pages<'de, D: serde::Deserializer<'de>>(
     from: D,
-) -> Result<BTreeMap<VolumeId, Standing>, D::Error> {
-    Ok(Vec::<Vec<(VolumeId, Standing)>>::deserialize(from)?.into_iter().flatten().collect())
+) -> Result<BTreeMap<VolumeId, VolumeState>, D::Error> {
+    Ok(Vec::<Vec<(VolumeId, VolumeState)>>::deserialize(from)?.into_iter().flatten().collect())
 }
 
 #[derive(Deserialize)]
@@ -115,7 +115,7 @@ pub enum BadRules {
 }
 
 #[derive(Clone, Copy, Deserialize)]
-pub enum Standing {
+pub enum VolumeState {
     Unknown,
     Live(Record),
     Destroyed,
@@ -193,5 +193,5 @@ pub enum Action {
     ProgramFloor { program: String, version: u32 },
     SignerFloor(u32),
     Destroy(Vec<VolumeId>),
-    Move { volumes: Vec<(Lineage, String)>, to: Signed<CellCard>, addresses: Vec<String> },
+    Move { volumes: Vec<(Lineage, String)>, to: Signed<CellCertificate>, addresses: Vec<String> },
 }

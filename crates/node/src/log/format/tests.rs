@@ -11,8 +11,8 @@ const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-1");
 #[test]
 fn file_names_and_keys_are_as_released() {
     let (lineage, key) = (Lineage([2; 32]), PublicKey([4; 32]));
-    let card = CellCard { lineage, key, generation: 3, terms: Hash([0; 32]) };
-    let keys = LogKeys::new(&Secret::from_bytes([1; 32]), &card, MemberId([7; 8]));
+    let certificate = CellCertificate { lineage, key, generation: 3, body_hash: Hash([0; 32]) };
+    let keys = LogKeys::new(&Secret::from_bytes([1; 32]), &certificate, MemberId([7; 8]));
     let files = [FileKind::Segment, FileKind::Checkpoint].map(|kind| keys.name(kind, 300));
     assert_eq!(
         files.map(|file| file.to_string()),
@@ -34,7 +34,8 @@ fn file_names_and_keys_are_as_released() {
 fn read_with_frame(kind: FileKind, number: u64, frame: u64, contents: &[u8]) -> io::Result<usize> {
     #[derive(Deserialize)]
     struct Cell {
-        card: CellCard,
+        #[serde(rename = "card")]
+        certificate: CellCertificate,
         throwaway_sealing_key: Hash,
     }
     let scratch = tempfile::tempdir()?;
@@ -43,12 +44,12 @@ fn read_with_frame(kind: FileKind, number: u64, frame: u64, contents: &[u8]) -> 
     }
     let cell: Cell = serde_json::from_slice(&fs::read(scratch.path().join("cell.json"))?)?;
     let (dir, key) = (Dir::at(scratch.path())?, Secret::from_bytes(cell.throwaway_sealing_key.0));
-    let (member, _) = members(&dir, &cell.card)?.pop_first().unwrap();
-    let keys = LogKeys::new(&key, &cell.card, member);
+    let (member, _) = members(&dir, &cell.certificate)?.pop_first().unwrap();
+    let keys = LogKeys::new(&key, &cell.certificate, member);
     let name = keys.name(kind, number);
     let mut sealer = Frame { contents: contents.into(), ..Frame::default() };
     fs::write(scratch.path().join(name.to_string()), sealer.seal(&keys.cipher(name), frame))?;
-    read_logs(&dir, &key, &cell.card).map(|logs| logs.len())
+    read_logs(&dir, &key, &cell.certificate).map(|logs| logs.len())
 }
 
 #[test]

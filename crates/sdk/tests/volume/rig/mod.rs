@@ -14,7 +14,7 @@ use tallyguard_protocol::cell::CellRef;
 use tallyguard_protocol::frame::{Answer, Caller};
 use tallyguard_protocol::ids::{Digest, MachineTag, OwnerId, ProgramId, Route, VolumeId};
 use tallyguard_protocol::keys::Secret;
-use tallyguard_protocol::record::{Command, Record, Sender, Standing};
+use tallyguard_protocol::record::{Command, Record, Sender, VolumeState};
 use tallyguard_protocol::testbed::Testbed;
 use tallyguard_sdk::instance::{Instance, Launch, Output, Purpose, Ticket};
 use tallyguard_sdk::testbed::{Files, MemoryCell};
@@ -28,7 +28,7 @@ pub type Content = BTreeMap<Vec<u8>, Vec<u8>>;
 /// Something on its way to or from a program.
 #[derive(Debug)]
 pub enum Event {
-    Greet(CellRef),
+    Handshake(CellRef),
     Request(Route, Vec<u8>),
     Reply(Vec<u8>),
     Write(Lane, DiskOp),
@@ -98,7 +98,7 @@ impl Rig {
 
     pub fn head(&self) -> Record {
         match self.cells[0].volumes[&VOLUME] {
-            Standing::Live(record) => record,
+            VolumeState::Live(record) => record,
             other => panic!("the volume is {other:?}"),
         }
     }
@@ -156,7 +156,7 @@ impl Rig {
             |route| self.cells.iter().position(|it| it.charter.reference().route == route);
         match event {
             Event::Request(..) | Event::Reply(_) if self.rng.random_bool(self.loss) => {}
-            Event::Greet(cell) => {
+            Event::Handshake(cell) => {
                 let at = cell_at(cell.route).unwrap();
                 let caller = Caller {
                     volume: VOLUME,
@@ -165,7 +165,7 @@ impl Rig {
                     program: ProgramId([0; 8]),
                     signer_serial: 1,
                 };
-                program.instance.greeted(cell, Ok(self.cells[at].sessions.session(caller)));
+                program.instance.handshake_done(cell, Ok(self.cells[at].sessions.session(caller)));
             }
             Event::Request(route, frame) => {
                 let at = cell_at(route).unwrap();
@@ -278,7 +278,7 @@ impl Rig {
 
 fn terse_reply(cell: &MemoryCell, frame: &[u8], rng: &mut StdRng) -> Option<Vec<u8>> {
     let (request, reply_to) = cell.sessions.open_request(frame).ok()?;
-    let Standing::Live(record) = cell.volumes[&VOLUME] else { return None };
+    let VolumeState::Live(record) = cell.volumes[&VOLUME] else { return None };
     let (counter, digest) = match request.command {
         _ if record.owner != Some(request.caller.sender.owner) => return None,
         Command::Advance { counter, digest } => (counter, digest),
@@ -286,8 +286,10 @@ fn terse_reply(cell: &MemoryCell, frame: &[u8], rng: &mut StdRng) -> Option<Vec<
         _ => return None,
     };
     let mut reply = Vec::new();
-    reply_to
-        .seal(Answer::Standing(Standing::Live(Record { counter, digest, ..record })), &mut reply);
+    reply_to.seal(
+        Answer::VolumeState(VolumeState::Live(Record { counter, digest, ..record })),
+        &mut reply,
+    );
     Some(reply)
 }
 
@@ -295,7 +297,7 @@ impl Program {
     fn collect_outputs(&mut self) {
         while let Some(output) = self.instance.next_output() {
             self.events.push(match output {
-                Output::Greet(cell) => Event::Greet(cell),
+                Output::Handshake(cell) => Event::Handshake(cell),
                 Output::Request { route, frame, .. } => Event::Request(route, frame),
                 Output::Disk(lane, op) => Event::Write(lane, op),
             });

@@ -27,11 +27,11 @@ pub struct Attempt {
     pub answering: BTreeMap<usize, usize>,
     /// By machine.
     pub lies: BTreeMap<usize, Lie>,
-    /// The owner has copied every log to every machine.
+    /// The operator has copied every log to every machine.
     pub is_pooled: bool,
-    /// The owner has put back, whole, the logs that nodes had deleted.
+    /// The operator has put back, whole, the logs that nodes had deleted.
     pub restores_logs: bool,
-    /// The owner will give it up once the roots have signed.
+    /// The operator will give it up once the roots have signed.
     pub is_abandoned: bool,
     /// The members whose logs were shown without their ends.
     pub shortened: BTreeSet<MemberId>,
@@ -72,8 +72,8 @@ impl World {
         let (time, identity) = (self.draw_past(cell), self.cells[cell].charter().id());
         let nodes = self.nodes.iter().filter(|node| node.identity == Some(identity));
         let logs = nodes.filter_map(|node| node.log.cut_to(node.log.records_at(time)));
-        let furthest = logs.max_by_key(|log| log.summary().reach.rank())?;
-        let voters = furthest.summary().halves.iter().flatten();
+        let furthest = logs.max_by_key(|log| log.summary().position.rank())?;
+        let voters = furthest.summary().voter_sets.iter().flatten();
         let voters: BTreeSet<usize> = voters.map(|voter| voter.seat.into()).collect();
         let listed: BTreeSet<usize> = self.places(cell).map(|place| place.machine).collect();
         let at_own_address = listed.intersection(&voters).map(|&seat| (seat, seat));

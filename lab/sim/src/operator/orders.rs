@@ -1,4 +1,4 @@
-//! The owner's routine work, done in the middle of the chaos.
+//! The operator's routine work, done in the middle of the chaos.
 
 use crate::fleet::{Program, Volume};
 use crate::hard::Hard;
@@ -194,13 +194,13 @@ impl World {
                 name: volume.name.clone(),
             })
             .collect();
-        let card = self.cells[to].charter().card.clone();
+        let certificate = self.cells[to].charter().certificate.clone();
         self.ambush(to);
         self.order(
             from,
             Action::Move {
                 volumes,
-                to: Box::new(Destination { card, addresses: vec![to.to_string()] }),
+                to: Box::new(Destination { certificate, addresses: vec![to.to_string()] }),
             },
         )?;
         Ok(())

@@ -1,13 +1,13 @@
 //! The envelope that relays pack, route and resend. Nothing in it is authenticated.
 //!
-//! A stream or datagram is a run of parcels, each laid out as
+//! A stream or datagram is a run of envelopes, each laid out as
 //! `version: u8, kind: u8, length: u32, route: [u8; 8], tag: u64, body`, little-endian.
 
 use crate::frame::MAX_FRAME;
 use crate::handshake::MAX_HANDSHAKE;
 use crate::ids::{Route, prefix};
 use crate::record::{GENERATION_SHIFT, generation_of};
-use crate::wire::{Malformed, PARCEL};
+use crate::wire::{ENVELOPE, Malformed};
 use serde::{Deserialize, Serialize};
 
 pub const HEADER_LEN: usize = 22;
@@ -25,14 +25,14 @@ pub enum Kind {
     Hello,
     /// The answer to either.
     Welcome,
-    /// No body. The tagged parcel was shed; send it again later.
+    /// No body. The tagged envelope was shed; send it again later.
     Busy,
-    /// No body. The tagged parcel needs another node.
+    /// No body. The tagged envelope needs another node.
     Redirect,
-    /// No body. Asks for a [`Notice`].
+    /// No body. Asks for a [`RoutingHint`].
     Probe,
-    /// A [`Notice`]: sent when a link opens, when it changes, and after a probe.
-    Notice,
+    /// A [`RoutingHint`]: sent when a link opens, when it changes, and after a probe.
+    RoutingHint,
     /// A [`crate::admin::AdminRequest`].
     Admin,
     /// A [`crate::admin::AdminReply`].
@@ -50,7 +50,7 @@ impl Kind {
         Self::Busy,
         Self::Redirect,
         Self::Probe,
-        Self::Notice,
+        Self::RoutingHint,
         Self::Admin,
         Self::AdminReply,
         Self::Timing,
@@ -59,24 +59,25 @@ impl Kind {
     pub fn max_body(self) -> usize {
         match self {
             Self::Busy | Self::Redirect | Self::Probe => 0,
-            Self::Request | Self::Reply | Self::Notice | Self::Timing => MAX_FRAME,
+            Self::Request | Self::Reply | Self::RoutingHint | Self::Timing => MAX_FRAME,
             Self::Hello | Self::Welcome => MAX_HANDSHAKE,
             Self::Admin | Self::AdminReply => MAX_ADMIN,
         }
     }
 }
 
-/// What the far end of a link can do for the parcel's cell. A routing hint, and no more.
+/// What the far end of a link can do for the envelope's cell. A routing hint, and no more.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Notice {
+pub struct RoutingHint {
     /// It answers hellos.
-    pub greets: bool,
+    #[serde(rename = "greets")]
+    pub answers_hellos: bool,
     /// It takes requests. In release 0.1 only a leader does, and the highest term is the newest.
     pub serves: bool,
     pub term: u64,
 }
 
-impl Notice {
+impl RoutingHint {
     /// The term of a node whose identity is of this generation. Release 0.1 gave its Raft term.
     pub fn term_of(generation: u16) -> u64 {
         u64::from(generation) << GENERATION_SHIFT
@@ -89,7 +90,7 @@ impl Notice {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Parcel<'a> {
+pub struct Envelope<'a> {
     pub kind: Kind,
     /// The cell that it is for or from.
     pub route: Route,
@@ -98,15 +99,15 @@ pub struct Parcel<'a> {
     pub body: &'a [u8],
 }
 
-impl<'a> Parcel<'a> {
-    /// Appends the parcel to `out`.
+impl<'a> Envelope<'a> {
+    /// Appends the envelope to `out`.
     pub fn write(&self, out: &mut Vec<u8>) {
         Self::write_with(self.kind, self.route, self.tag, out, |out| {
             out.extend_from_slice(self.body)
         });
     }
 
-    /// Appends a parcel whose body `fill` appends in place.
+    /// Appends an envelope whose body `fill` appends in place.
     pub fn write_with(
         kind: Kind,
         route: Route,
@@ -115,7 +116,7 @@ impl<'a> Parcel<'a> {
         fill: impl FnOnce(&mut Vec<u8>),
     ) {
         let start = out.len();
-        out.extend_from_slice(&[PARCEL.version, kind as u8, 0, 0, 0, 0]);
+        out.extend_from_slice(&[ENVELOPE.version, kind as u8, 0, 0, 0, 0]);
         out.extend_from_slice(&route.0);
         out.extend_from_slice(&tag.to_le_bytes());
         fill(out);
@@ -123,16 +124,16 @@ impl<'a> Parcel<'a> {
         out[start + 2..start + 6].copy_from_slice(&length.to_le_bytes());
     }
 
-    /// The length of the parcel that `start` begins, header and all, once the header has arrived.
+    /// The length of the envelope that `start` begins, header and all, once the header has arrived.
     pub fn length(start: &[u8]) -> Option<usize> {
         let header = start.first_chunk::<HEADER_LEN>()?;
         Some(HEADER_LEN + u32::from_le_bytes(prefix(&header[2..])) as usize)
     }
 
-    /// Takes one parcel off the front of `input`, or none if it has not all arrived.
+    /// Takes one envelope off the front of `input`, or none if it has not all arrived.
     pub fn read(input: &mut &'a [u8]) -> Result<Option<Self>, Malformed> {
         let Some((header, rest)) = input.split_first_chunk::<HEADER_LEN>() else { return Ok(None) };
-        PARCEL.check_version(header[0])?;
+        ENVELOPE.check_version(header[0])?;
         let kind = *Kind::ALL.get(usize::from(header[1])).ok_or(Malformed::Encoding)?;
         let length = u32::from_le_bytes(prefix(&header[2..])) as usize;
         if length > kind.max_body() {

@@ -1,4 +1,4 @@
-//! What goes wrong in the owner's own work, and the history that makes a recovery hard.
+//! What goes wrong in the operator's own work, and the history that makes a recovery hard.
 
 use crate::dice::ms;
 use crate::faults::NodeFault;

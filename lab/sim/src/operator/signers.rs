@@ -38,7 +38,7 @@ impl World {
         };
         let votes = |log: &ReplayedLog| {
             let summary = log.summary();
-            summary.halves[0].iter().any(|voter| voter.member == summary.reach.member)
+            summary.voter_sets[0].iter().any(|voter| voter.member == summary.position.member)
         };
         let kept = self.nodes.iter().filter(is_kept).filter_map(|node| node.log.on_disk());
         self.hold_every_promise(cell, plan.from, &kept.filter(votes).collect::<Vec<_>>())

@@ -1,4 +1,4 @@
-//! What the owner does about a move that a floor holds up.
+//! What the operator does about a move that a floor holds up.
 
 use crate::calm::PATIENCE;
 use crate::dice::ms;
@@ -26,8 +26,8 @@ impl World {
                 born_in: self.cells[volume.born_in].origin.lineage(),
                 name: volume.name.clone(),
             });
-            let card = self.cells[to].charter().card.clone();
-            let to = Box::new(Destination { card, addresses: vec![to.to_string()] });
+            let certificate = self.cells[to].charter().certificate.clone();
+            let to = Box::new(Destination { certificate, addresses: vec![to.to_string()] });
             self.insist(
                 from,
                 Action::Resend { volumes: named.collect(), to, delivered_too: false },

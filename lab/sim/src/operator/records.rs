@@ -1,4 +1,4 @@
-//! What the owner's mesh directory holds of one cell, beside its charter and its seats.
+//! What the operator's mesh directory holds of one cell, beside its charter and its seats.
 
 use std::collections::BTreeSet;
 use tallyguard_protocol::activation::Activation;
@@ -29,7 +29,7 @@ impl Records {
     }
 
     pub fn signed_after(&self, old: &Charter) -> impl Iterator<Item = Activation> {
-        let generation = old.card.unverified().generation;
+        let generation = old.certificate.unverified().generation;
         self.signed.iter().map(Activation::of).filter(move |it| it.generation > generation)
     }
 

@@ -1,9 +1,9 @@
-//! Checking a recovery against what the owner knows of the cell.
+//! Checking a recovery against what the operator knows of the cell.
 //!
 //! Old logs agree with each other, and name the voters of their own day. So they cannot vouch for
 //! which machines should have been asked, or for how far the cell had come.
 
-use super::{Candidate, DraftError, LastOrder, LaterIdentity, LogDetail, LogSummary, Offer};
+use super::{DraftError, LastOrder, LaterIdentity, LogDetail, LogSummary, Offer, VerifiedOffer};
 use crate::cell::Seat;
 use crate::ids::{CellId, SeatId};
 use serde::{Deserialize, Serialize};
@@ -19,23 +19,23 @@ impl LastOrder {
     }
 }
 
-/// What the owner knows without asking any host. It is part of the plan that the roots sign.
+/// What the operator knows without asking any host. It is part of the plan that the roots sign.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct OwnerRecords {
+pub struct OperatorRecords {
     /// Every seat of the cell, spares too.
     pub seats: Vec<Seat>,
-    /// The seats that the owner agrees to do without. A plan keeps those that it did do without.
+    /// The seats that the operator agrees to do without. A plan keeps those that it did do without.
     pub without: BTreeSet<SeatId>,
-    /// The last accepted order that the owner has a receipt for.
+    /// The last accepted order that the operator has a receipt for.
     pub last_order: Option<LastOrder>,
-    /// The owner has a receipt for the activation of the identity being recovered.
+    /// The operator has a receipt for the activation of the identity being recovered.
     pub activated: bool,
-    /// Later identities that nodes were sent, and that the owner never activated.
+    /// Later identities that nodes were sent, and that the operator never activated.
     pub abandoned: Vec<CellId>,
 }
 
-impl OwnerRecords {
+impl OperatorRecords {
     /// A later identity that `offer` tells of, and that may have been activated.
     pub fn unknown_successor(&self, offer: &Offer) -> Option<LaterIdentity> {
         let is_abandoned = |later: &LaterIdentity| self.abandoned.iter().any(|&id| later.is(id));
@@ -44,7 +44,7 @@ impl OwnerRecords {
 
     /// Checks that each offer is from a listed machine and shows no unknown successor, and that
     /// each listed seat has made one or is named. Returns the seats that made none.
-    pub(super) fn check_offers(&self, nodes: &[Candidate]) -> Result<Vec<SeatId>, DraftError> {
+    pub(super) fn check_offers(&self, nodes: &[VerifiedOffer]) -> Result<Vec<SeatId>, DraftError> {
         for node in nodes {
             let seat = self.seats.iter().find(|seat| seat.machine == node.machine);
             let seat = seat.ok_or(DraftError::WrongMachine(node.member))?.id;
@@ -56,7 +56,7 @@ impl OwnerRecords {
         self.require_named(self.seats.iter().filter(is_silent), DraftError::NoOffer)
     }
 
-    /// Checks that `log` holds everything that the owner has a receipt for.
+    /// Checks that `log` holds everything that the operator has a receipt for.
     pub(super) fn check_receipts(&self, log: &LogDetail) -> Result<(), DraftError> {
         if self.activated && !log.activated {
             return Err(DraftError::LacksActivation);
@@ -64,7 +64,7 @@ impl OwnerRecords {
         self.last_order.map_or(Ok(()), |known| known.check_reached_by(log.last_order))
     }
 
-    /// Checks that each seat on which `log` and the owner disagree is named, and returns those.
+    /// Checks that each seat on which `log` and the operator disagree is named, and returns those.
     pub(super) fn check_seats(
         &self,
         log: &LogSummary,

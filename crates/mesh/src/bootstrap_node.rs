@@ -1,7 +1,8 @@
 //! The founder that makes a new identity's first state.
 //!
-//! In a recovery that state starts from one log, but an acked write may be only a tip in the others.
-//! So the keeper first fetches the tips of every log that the plan binds, from the node that read it.
+//! In a recovery that state starts from one log, but an acked write may be only a tip in the
+//! others. So the bootstrap node first fetches the tips of every log that the plan binds, from the
+//! node that read it.
 
 use crate::message::Message;
 use crate::output::Output;

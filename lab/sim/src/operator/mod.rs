@@ -1,4 +1,5 @@
-//! The fleet's owner, who founds cells, gives orders and runs recoveries while the world goes on.
+//! The fleet's operator, who founds cells, gives orders and runs recoveries while the world goes
+//! on.
 
 mod attempt;
 mod floors;

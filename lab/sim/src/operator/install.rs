@@ -1,7 +1,7 @@
 //! Putting a signed charter into effect, in the steps of `cell install` and `recover apply`.
 //!
 //! The nodes get it and commit an entry. It becomes current, is recorded as its predecessor's one
-//! successor, and is activated. The owner may stop after any of these.
+//! successor, and is activated. The operator may stop after any of these.
 
 use super::Mishap;
 use crate::calm::PATIENCE;
@@ -15,9 +15,9 @@ use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::founding::{Charter, Offer};
 use tallyguard_protocol::ids::Hash;
-use tallyguard_protocol::token::Quote;
+use tallyguard_protocol::token::EnclaveSigned;
 
-/// How long the owner waits for one step during the chaos.
+/// How long the operator waits for one step during the chaos.
 const TIMEOUT: Duration = ms(600);
 
 impl World {
@@ -26,7 +26,7 @@ impl World {
         &mut self,
         cell: usize,
         mut charter: Charter,
-        offers: Vec<Quote<Offer>>,
+        offers: Vec<EnclaveSigned<Offer>>,
     ) -> Checked<bool> {
         self.sign_charter(cell, &mut charter);
         self.begin_install(cell, &charter);
@@ -49,12 +49,12 @@ impl World {
         Ok(true)
     }
 
-    /// The charter reaches no node, some or all, and the owner goes no further with it.
+    /// The charter reaches no node, some or all, and the operator goes no further with it.
     pub(super) fn abandon(
         &mut self,
         cell: usize,
         mut charter: Charter,
-        offers: Vec<Quote<Offer>>,
+        offers: Vec<EnclaveSigned<Offer>>,
     ) -> Checked {
         self.sign_charter(cell, &mut charter);
         // Otherwise the tools never ran, and it is a host that hands the signed file round.
@@ -91,12 +91,12 @@ impl World {
     }
 
     fn sign_charter(&mut self, cell: usize, charter: &mut Charter) {
-        TESTBED.sign_as_roots(&mut charter.card);
+        TESTBED.sign_as_roots(&mut charter.certificate);
         self.cells[cell].records.signed.push(charter.clone());
         log!(self, "the roots sign {:?} for cell {cell}", Activation::of(charter));
     }
 
-    /// Notes the generation, and settles on the predecessor, which the owner may have copied in.
+    /// Notes the generation, and settles on the predecessor, which the operator may have copied in.
     fn begin_install(&mut self, cell: usize, charter: &Charter) {
         let (identity, cell) = (Activation::of(charter), &mut self.cells[cell]);
         let records = &mut cell.records;
@@ -116,7 +116,7 @@ impl World {
         }
         let new = &mut self.cells[cell];
         (new.charter, new.current_since) = (Some(charter), self.now);
-        (new.in_owners_hands, new.has_served) = (false, false);
+        (new.in_operators_hands, new.has_served) = (false, false);
         new.wounded = (0..new.machines.len()).collect();
         self.cells[cell].doomed = self.is_doomed(cell);
         self.places(cell).for_each(|place| self.supervise(place));

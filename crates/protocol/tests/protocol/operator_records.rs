@@ -1,25 +1,25 @@
-//! A plan is checked against what the owner knows, and only one successor is ever activated.
+//! A plan is checked against what the operator knows, and only one successor is ever activated.
 
 use crate::founding::fresh_node;
 use crate::recovery::Ruin;
 use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::founding::{
-    Charter, DraftError, LastOrder, LaterIdentity, LogDetail, LogSummary, Offer, OwnerRecords,
+    Charter, DraftError, LastOrder, LaterIdentity, LogDetail, LogSummary, Offer, OperatorRecords,
     Recovery, check_offer, draft_recovery, redraft,
 };
 use tallyguard_protocol::ids::{CellId, Hash, SeatId};
 use tallyguard_protocol::signed::Statement;
-use tallyguard_protocol::token::Quote;
+use tallyguard_protocol::token::EnclaveSigned;
 
 const SPARE: SeatId = 5;
 
 impl Ruin {
-    fn owner_without(&self, seats: &[SeatId]) -> OwnerRecords {
-        OwnerRecords { without: seats.iter().copied().collect(), ..self.lenient() }
+    fn operator_without(&self, seats: &[SeatId]) -> OperatorRecords {
+        OperatorRecords { without: seats.iter().copied().collect(), ..self.lenient() }
     }
 
     /// Each voter offers its own log, changed by `edit`. The spare comes last, with none.
-    fn all_offers(&self, edit: impl Fn(&mut LogSummary)) -> Vec<Quote<Offer>> {
+    fn all_offers(&self, edit: impl Fn(&mut LogSummary)) -> Vec<EnclaveSigned<Offer>> {
         let mut logs: Vec<_> = (0..5).map(|seat| self.log(seat, 1, 10)).collect();
         logs.iter_mut().for_each(edit);
         let mut offers = self.offers(logs);
@@ -27,15 +27,19 @@ impl Ruin {
         offers
     }
 
-    fn plan(&self, owner: &OwnerRecords, offers: &[Quote<Offer>]) -> Result<Recovery, DraftError> {
-        let charter = draft_recovery(&self.old, owner, offers, 0)?;
+    fn plan(
+        &self,
+        operator: &OperatorRecords,
+        offers: &[EnclaveSigned<Offer>],
+    ) -> Result<Recovery, DraftError> {
+        let charter = draft_recovery(&self.old, operator, offers, 0)?;
         assert_eq!(redraft(&charter, Some(&self.old), offers).as_ref(), Ok(&charter));
-        Ok(charter.terms.recovery.unwrap())
+        Ok(charter.body.recovery.unwrap())
     }
 }
 
 fn left_out(plan: &Recovery) -> Vec<SeatId> {
-    plan.detail.as_ref().unwrap().owner.without.iter().copied().collect()
+    plan.detail.as_ref().unwrap().operator.without.iter().copied().collect()
 }
 
 fn detail(log: &mut LogSummary) -> &mut LogDetail {
@@ -46,23 +50,23 @@ fn detail(log: &mut LogSummary) -> &mut LogDetail {
 fn a_silent_spare_must_be_named_and_makes_the_plan_incomplete() {
     let ruin = Ruin::new();
     let offers = ruin.all_offers(|_| {});
-    assert!(ruin.plan(&ruin.owner_without(&[]), &offers).unwrap().is_complete());
+    assert!(ruin.plan(&ruin.operator_without(&[]), &offers).unwrap().is_complete());
 
-    let refusal = ruin.plan(&ruin.owner_without(&[]), &offers[..5]);
+    let refusal = ruin.plan(&ruin.operator_without(&[]), &offers[..5]);
     assert_eq!(refusal, Err(DraftError::NoOffer(vec![SPARE])));
-    let plan = ruin.plan(&ruin.owner_without(&[0, SPARE]), &offers[..5]).unwrap();
+    let plan = ruin.plan(&ruin.operator_without(&[0, SPARE]), &offers[..5]).unwrap();
     assert!(plan.missing.is_empty() && !plan.is_complete());
     assert_eq!(left_out(&plan), [SPARE], "seat 0 made an offer after all");
-    assert_eq!(ruin.plan(&ruin.owner_without(&[9]), &offers), Err(DraftError::NoSuchSeat(9)));
+    assert_eq!(ruin.plan(&ruin.operator_without(&[9]), &offers), Err(DraftError::NoSuchSeat(9)));
 }
 
 #[test]
 fn taking_a_seat_off_the_owners_list_does_not_hide_it() {
     let ruin = Ruin::new();
     let shorter = |without| {
-        let mut owner = ruin.owner_without(without);
-        owner.seats.pop();
-        owner
+        let mut operator = ruin.operator_without(without);
+        operator.seats.pop();
+        operator
     };
     let offers = ruin.all_offers(|_| {});
     assert_eq!(ruin.plan(&shorter(&[]), &offers[..5]), Err(DraftError::UnlistedSeats(vec![SPARE])));
@@ -72,31 +76,31 @@ fn taking_a_seat_off_the_owners_list_does_not_hide_it() {
     assert!(ruin.plan(&shorter(&[]), &retired[..5]).unwrap().is_complete());
 
     let still_votes = ruin.all_offers(|log| detail(log).retired.extend([4, SPARE]));
-    let mut owner = shorter(&[]);
-    owner.seats.pop();
-    assert_eq!(ruin.plan(&owner, &still_votes[..4]), Err(DraftError::UnlistedSeats(vec![4])));
+    let mut operator = shorter(&[]);
+    operator.seats.pop();
+    assert_eq!(ruin.plan(&operator, &still_votes[..4]), Err(DraftError::UnlistedSeats(vec![4])));
 }
 
 #[test]
 fn logs_from_before_a_seat_was_added_are_noticed() {
     let ruin = Ruin::new();
     let offers = ruin.all_offers(|log| drop(log.seats.pop()));
-    let refusal = ruin.plan(&ruin.owner_without(&[]), &offers);
+    let refusal = ruin.plan(&ruin.operator_without(&[]), &offers);
     assert_eq!(refusal, Err(DraftError::UnknownSeats(vec![SPARE])));
-    assert!(!ruin.plan(&ruin.owner_without(&[SPARE]), &offers).unwrap().is_complete());
+    assert!(!ruin.plan(&ruin.operator_without(&[SPARE]), &offers).unwrap().is_complete());
 }
 
 #[test]
 fn a_machine_that_has_been_replaced_has_no_part_in_a_plan() {
     let ruin = Ruin::new();
-    let (offers, mut owner) = (ruin.all_offers(|_| {}), ruin.lenient());
-    let check = |owner: &OwnerRecords| {
-        check_offer(&ruin.old.terms.rules, Some(ruin.old.id()), &owner.seats[0], &offers[0])
+    let (offers, mut operator) = (ruin.all_offers(|_| {}), ruin.lenient());
+    let check = |operator: &OperatorRecords| {
+        check_offer(&ruin.old.body.rules, Some(ruin.old.id()), &operator.seats[0], &offers[0])
     };
-    assert_eq!(check(&owner), Ok(()));
-    owner.seats[0].machine = ruin.bed.seat(20).machine;
-    assert!(matches!(check(&owner), Err(DraftError::WrongMachine(_))));
-    assert!(matches!(ruin.plan(&owner, &offers), Err(DraftError::WrongMachine(_))));
+    assert_eq!(check(&operator), Ok(()));
+    operator.seats[0].machine = ruin.bed.seat(20).machine;
+    assert!(matches!(check(&operator), Err(DraftError::WrongMachine(_))));
+    assert!(matches!(ruin.plan(&operator, &offers), Err(DraftError::WrongMachine(_))));
 }
 
 #[test]
@@ -104,10 +108,10 @@ fn logs_must_hold_what_the_owner_has_receipts_for() {
     let ruin = Ruin::new();
     let order =
         |sequence, byte| Some(LastOrder { sequence, hash: Hash([byte; 32]), is_carried_out: true });
-    let owner = OwnerRecords { last_order: order(7, 1), activated: true, ..ruin.lenient() };
+    let operator = OperatorRecords { last_order: order(7, 1), activated: true, ..ruin.lenient() };
     let plan = |activated, last_order| {
         let held = LogDetail { activated, last_order, ..LogDetail::default() };
-        ruin.plan(&owner, &ruin.all_offers(|log| *detail(log) = held.clone())).map(drop)
+        ruin.plan(&operator, &ruin.all_offers(|log| *detail(log) = held.clone())).map(drop)
     };
     let begun = order(7, 1).map(|order| LastOrder { is_carried_out: false, ..order });
     for behind in [None, order(6, 1), order(7, 2), begun] {
@@ -123,10 +127,11 @@ fn one_disk_with_a_later_identity_stops_a_plan_unless_that_was_abandoned() {
     let later = LaterIdentity { generation: 1, id_prefix: u64::from_be_bytes([3; 8]) };
     let mut offers = ruin.all_offers(|_| {});
     let offer = Offer { later: vec![later], ..offers[5].statement.unverified().clone() };
-    offers[5] = fresh_node(&ruin.bed, &ruin.old.terms.rules, SPARE.into()).quote(offer);
+    offers[5] = fresh_node(&ruin.bed, &ruin.old.body.rules, SPARE.into()).sign(offer);
 
     let plan = |abandoned| {
-        ruin.plan(&OwnerRecords { abandoned: vec![abandoned], ..ruin.lenient() }, &offers).map(drop)
+        ruin.plan(&OperatorRecords { abandoned: vec![abandoned], ..ruin.lenient() }, &offers)
+            .map(drop)
     };
     assert_eq!(plan(CellId([4; 32])), Err(DraftError::Superseded { seat: SPARE, later }));
     assert_eq!(plan(CellId([3; 32])), Ok(()));
@@ -139,10 +144,10 @@ fn signatures_cover_the_fields_that_release_0_1_lacked() {
     let charter = draft_recovery(&ruin.old, &ruin.lenient(), &offers[..5], 0).unwrap();
     let altered = |edit: fn(&mut Recovery)| {
         let mut charter: Charter = charter.clone();
-        edit(charter.terms.recovery.as_mut().unwrap());
-        charter.matching_card().is_err()
+        edit(charter.body.recovery.as_mut().unwrap());
+        charter.matching_certificate().is_err()
     };
-    assert!(altered(|plan| plan.detail.as_mut().unwrap().owner.without.clear()));
+    assert!(altered(|plan| plan.detail.as_mut().unwrap().operator.without.clear()));
     assert!(altered(|plan| plan.detail = None));
 
     let genuine = offers[0].statement.unverified();

@@ -9,14 +9,14 @@ use crate::world::{Checked, World, log};
 use std::fmt;
 use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_protocol::founding::{
-    Charter, DraftError, Offer, OwnerRecords, Recovery, draft_recovery,
+    Charter, DraftError, Offer, OperatorRecords, Recovery, draft_recovery,
 };
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_protocol::order::Halt;
 use tallyguard_protocol::signed::Signed;
-use tallyguard_protocol::token::Quote;
+use tallyguard_protocol::token::EnclaveSigned;
 
-/// How many attempts may go badly before the owner gets every machine and takes care.
+/// How many attempts may go badly before the operator gets every machine and takes care.
 const HARSH_ATTEMPTS: usize = 4;
 
 /// Why an attempt left the cell closed.
@@ -26,7 +26,7 @@ pub enum Setback {
     NotSigned,
     /// With the machine whose log was chosen.
     Abandoned {
-        keeper: usize,
+        bootstrap_node: usize,
     },
     NeverOpened,
 }
@@ -47,7 +47,7 @@ type Attempted = Checked<Result<(), Setback>>;
 impl World {
     /// Halts the survivors, or just cuts their power. The roots vouch that nothing runs on.
     pub fn shut_down(&mut self, cell: usize) -> Checked {
-        self.cells[cell].in_owners_hands = true;
+        self.cells[cell].in_operators_hands = true;
         if self.dice.chance(0.6) {
             let halt = Halt { cell: self.cells[cell].charter().id() };
             let order = if self.has_lost_majority(cell) {
@@ -65,16 +65,18 @@ impl World {
 
     /// Tries what the runbook says, in its order. The cell is off, and stays off after an error.
     pub fn recover(&mut self, cell: usize) -> Attempted {
-        let mut lost_keeper = None;
+        let mut lost_bootstrap_node = None;
         for _ in 0..if self.plan.mishaps.is_empty() { 0 } else { HARSH_ATTEMPTS } {
             let (old, mut attempt) = (self.pick_charter(cell), self.harsh_attempt(cell));
             // What an abandoned identity did matters most if the next one lacks its first log.
-            if let Some(machine) = lost_keeper.filter(|_| self.dice.chance(0.7)) {
+            if let Some(machine) = lost_bootstrap_node.filter(|_| self.dice.chance(0.7)) {
                 attempt.answering.retain(|_, answers| *answers != machine);
             }
             match self.attempt_recovery(cell, &old, attempt)? {
                 Ok(()) => return Ok(Ok(())),
-                Err(Setback::Abandoned { keeper }) => lost_keeper = Some(keeper),
+                Err(Setback::Abandoned { bootstrap_node }) => {
+                    lost_bootstrap_node = Some(bootstrap_node)
+                }
                 Err(_) => {}
             }
         }
@@ -135,7 +137,7 @@ impl World {
             Ok(charter) => charter,
             Err(error) => return self.give_up_attempt(cell, Setback::NoPlan(error)),
         };
-        let plan = charter.terms.recovery.as_ref().expect("it is a recovery");
+        let plan = charter.body.recovery.as_ref().expect("it is a recovery");
         log!(self, "{plan:?}");
         if !self.would_sign(cell, plan, &attempt, offers.len() == nodes.len()) {
             self.reach(Hard::SignersRefused);
@@ -145,10 +147,11 @@ impl World {
         self.note_recovery(cell, plan, &offers, &attempt);
         if attempt.is_abandoned {
             self.reach(Hard::RecoveryAbandoned);
-            let keeper = self.live(cell).find(|(_, it)| it.peer.member == charter.terms.keeper);
-            let keeper = keeper.map_or(0, |(_, node)| node.place.machine);
+            let bootstrap_node =
+                self.live(cell).find(|(_, it)| it.peer.member == charter.body.bootstrap_node);
+            let bootstrap_node = bootstrap_node.map_or(0, |(_, node)| node.place.machine);
             self.abandon(cell, charter, offers)?;
-            return Ok(Err(Setback::Abandoned { keeper }));
+            return Ok(Err(Setback::Abandoned { bootstrap_node }));
         }
         Ok(if self.install(cell, charter, offers)? { Ok(()) } else { Err(Setback::NeverOpened) })
     }
@@ -165,12 +168,12 @@ impl World {
         cell: usize,
         old: &Charter,
         offered: &[SeatId],
-        offers: &[Quote<Offer>],
+        offers: &[EnclaveSigned<Offer>],
     ) -> Result<Charter, DraftError> {
         let records = &self.cells[cell].records;
         let seats: Vec<_> =
             self.places(cell).map(|place| TESTBED.seat(place.machine as SeatId)).collect();
-        let mut owner = OwnerRecords {
+        let mut owner = OperatorRecords {
             without: seats.iter().map(|seat| seat.id).filter(|id| !offered.contains(id)).collect(),
             seats,
             last_order: records.last_order,
@@ -195,17 +198,17 @@ impl World {
         &mut self,
         cell: usize,
         plan: &Recovery,
-        offers: &[Quote<Offer>],
+        offers: &[EnclaveSigned<Offer>],
         attempt: &Attempt,
     ) {
         let mut logs = offers.iter().flat_map(|offer| &offer.statement.unverified().logs);
         let current = self.cells[cell].charter();
         let reached = [
             (Hard::Recovered, true),
-            (Hard::RecoveredAgain, current.terms.recovery.is_some()),
+            (Hard::RecoveredAgain, current.body.recovery.is_some()),
             (
                 Hard::RecoveredInSwap,
-                logs.any(|log| log.reach == plan.chosen && log.halves.len() > 1),
+                logs.any(|log| log.position == plan.chosen && log.voter_sets.len() > 1),
             ),
             (Hard::RecoveredWithoutAll, !plan.missing.is_empty()),
             (Hard::RecoveredDespiteLie, !attempt.shortened.is_empty()),

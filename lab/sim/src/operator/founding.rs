@@ -9,7 +9,7 @@ use tallyguard_mesh::Start;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::founding::{Offer, check_offer, draft_genesis};
 use tallyguard_protocol::ids::{CellId, Hash, SeatId};
-use tallyguard_protocol::token::Quote;
+use tallyguard_protocol::token::EnclaveSigned;
 
 impl World {
     pub fn found_cell(&mut self) -> Checked {
@@ -40,7 +40,7 @@ impl World {
         cell: usize,
         old: Option<CellId>,
         answering: &[(usize, NodeId)],
-    ) -> Checked<(Vec<SeatId>, Vec<Quote<Offer>>)> {
+    ) -> Checked<(Vec<SeatId>, Vec<EnclaveSigned<Offer>>)> {
         let nodes: Vec<NodeId> = answering.iter().map(|&(_, node)| node).collect();
         let replies = self.ask(&nodes, &AdminRequest::Offer { nonce: Hash([0; 32]) })?;
         let checked = answering.iter().zip(replies).filter_map(|(&(seat, node), reply)| {
