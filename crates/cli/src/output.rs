@@ -9,7 +9,7 @@ use std::time::Duration;
 use tallyguard_serve::logging::{self, Style};
 use tracing::level_filters::LevelFilter;
 
-const ANNOUNCE_PATIENCE: Duration = Duration::from_secs(1);
+const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Clone, Copy)]
 pub struct Output {
@@ -46,7 +46,7 @@ impl Output {
         let (value, text) = (value.clone(), text.to_string());
         let (finish, finished) = mpsc::channel();
         std::thread::Builder::new().spawn(move || finish.send(self.print(&value, text)))?;
-        if let Ok(Err(error)) = finished.recv_timeout(ANNOUNCE_PATIENCE) {
+        if let Ok(Err(error)) = finished.recv_timeout(ANNOUNCE_TIMEOUT) {
             tracing::warn!(%error, "cannot write to standard output");
         }
         Ok(())

@@ -7,7 +7,7 @@ use std::io::{self, ErrorKind};
 use tallyguard_enclave::Dir;
 
 pub const SEGMENT_SIZE: u64 = 8 << 20;
-/// A launch's mark, checkpoint and first segment.
+/// A launch's marker, checkpoint and first segment.
 const FIRST_FILES: u64 = 3;
 
 /// Fails unless a node could start a log in `dir`. It writes nothing.

@@ -17,8 +17,8 @@ const NEWCOMER_AFTER: Duration = Duration::from_millis(500);
 const SPARE_AFTER: Duration = Duration::from_secs(3);
 /// A linked learner gets this long to catch up, and longer for each volume that it must fetch and
 /// write to its disk. That allows for 4 MB a second.
-const LEARNER_PATIENCE: Duration = Duration::from_secs(10);
-const PATIENCE_PER_VOLUME: Duration = Duration::from_micros(30);
+const LEARNER_TIMEOUT: Duration = Duration::from_secs(10);
+const TIMEOUT_PER_VOLUME: Duration = Duration::from_micros(30);
 /// A change of voters waits this long for other joiners, so that they go in together.
 const GATHER: Duration = Duration::from_millis(250);
 
@@ -141,14 +141,14 @@ impl Reconciler<'_> {
         let membership = &self.state.membership;
         let is_useless = |learner: &&Holder| {
             let member = learner.peer.member;
-            let patience = if self.failure_detector.heartbeat(member).is_some() {
-                LEARNER_PATIENCE + PATIENCE_PER_VOLUME * self.state.volumes() as u32
+            let timeout = if self.failure_detector.heartbeat(member).is_some() {
+                LEARNER_TIMEOUT + TIMEOUT_PER_VOLUME * self.state.volumes() as u32
             } else {
                 NEWCOMER_AFTER
             };
             let voter = membership.voter_of(learner.seat);
             !self.failure_detector.is_linked(member)
-                || self.failure_detector.unhealthy_for(member) >= patience
+                || self.failure_detector.unhealthy_for(member) >= timeout
                 || !self.is_admissible(learner)
                 || voter.is_some_and(|voter| {
                     self.failure_detector.is_healthy(voter.peer.member)

@@ -12,7 +12,7 @@ use tallyguard_serve::contain;
 
 /// The core repeats a batch until it has the receipt, so one that finds no room is dropped.
 const MAX_UNDER_WAY: usize = 16;
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct MigrationSender {
     core: Arc<Mailbox<Input>>,
@@ -33,7 +33,7 @@ impl MigrationSender {
         let (core, under_way) = (self.core.clone(), self.under_way.clone());
         let started = spawn("migration", move || {
             for address in &addresses {
-                let Some(reply) = contain(|| ask(address, &request, PATIENCE)) else { continue };
+                let Some(reply) = contain(|| ask(address, &request, TIMEOUT)) else { continue };
                 match reply {
                     Ok(AdminReply::Receipt(receipt)) => {
                         core.post(Input::Delivered(receipt));

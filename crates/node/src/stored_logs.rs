@@ -74,7 +74,7 @@ fn most_useful(summaries: &[LogSummary]) -> BTreeSet<MemberId> {
 }
 
 /// Marks the logs that show their member voting on this machine, so that they can be deleted in
-/// time. Release 0.1 made no marks of its own.
+/// time. Release 0.1 made no markers of its own.
 pub fn claim_own(
     dir: &Dir,
     credentials: &Credentials,
@@ -88,7 +88,7 @@ pub fn claim_own(
         if seat.is_some_and(|voter| {
             seats.iter().any(|it| (it.id, it.machine) == (voter.seat, machine))
         }) {
-            // Without a mark the log is only kept.
+            // Without a marker the log is only kept.
             owner.claim(dir, CellLabel::new(cell), position.member).ok();
         }
     }

@@ -29,7 +29,7 @@ use tallyguard_protocol::manifest::SignedManifest;
 use tallyguard_protocol::status::RestartObstacle;
 
 /// A machine that boots starts its platform and its node together.
-const PLATFORM_PATIENCE: Duration = Duration::from_secs(5);
+const PLATFORM_TIMEOUT: Duration = Duration::from_secs(5);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 const DIRECTORY_CHECK_PERIOD: Duration = Duration::from_millis(250);
 
@@ -102,10 +102,10 @@ impl NodeJob {
             dir: &self.data_dir,
             settings: &settings,
             stdio,
-            timeout: PLATFORM_PATIENCE,
+            timeout: PLATFORM_TIMEOUT,
         };
         let enclave =
-            retry(PLATFORM_PATIENCE, || match tallyguard_platform::launch(machine, launch) {
+            retry(PLATFORM_TIMEOUT, || match tallyguard_platform::launch(machine, launch) {
                 Err(error @ LaunchError::NoPlatform(_)) => {
                     Err(unavailable!("{error}; start `tallyguard platform` there"))
                 }

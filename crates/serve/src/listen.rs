@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 /// Room for a whole zone's hosts to come back at once.
 const BACKLOG: i32 = 4096;
 /// A predecessor that was just killed may hold the port for a moment.
-const BIND_PATIENCE: Duration = Duration::from_secs(2);
+const BIND_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 /// The most connections that [`serve_each`] serves at once.
 const MAX_GUESTS: usize = 32;
@@ -31,8 +31,7 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     let listener = loop {
         match TcpListener::bind(address) {
             Err(error)
-                if error.kind() == io::ErrorKind::AddrInUse
-                    && started.elapsed() < BIND_PATIENCE =>
+                if error.kind() == io::ErrorKind::AddrInUse && started.elapsed() < BIND_TIMEOUT =>
             {
                 sleep(RETRY_PAUSE)
             }

@@ -15,7 +15,7 @@ use std::time::Duration;
 use tracing::level_filters::LevelFilter;
 
 const MAX_QUEUED_BYTES: usize = 1 << 20;
-const FLUSH_PATIENCE: Duration = Duration::from_secs(2);
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 
 static QUEUE: LazyLock<Queue> = LazyLock::new(Queue::default);
 
@@ -107,7 +107,7 @@ impl Queue {
         let mut waiting = self.waiting();
         while let before @ 1.. = waiting.bytes {
             let is_stuck = |waiting: &mut Waiting| waiting.bytes >= before;
-            match self.changed.wait_timeout_while(waiting, FLUSH_PATIENCE, is_stuck) {
+            match self.changed.wait_timeout_while(waiting, FLUSH_TIMEOUT, is_stuck) {
                 Ok((guard, wait)) if !wait.timed_out() => waiting = guard,
                 _ => return,
             }

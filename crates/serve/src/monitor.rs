@@ -10,7 +10,7 @@ use std::time::Duration;
 
 const MAX_REQUEST: usize = 8 << 10;
 const MAX_HEADERS: usize = 64;
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 const TEXT: &str = "text/plain; charset=utf-8";
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -40,8 +40,8 @@ fn text(status: &'static str, line: &str) -> Response {
 }
 
 fn serve(mut stream: &TcpStream, process: &impl Monitored) -> io::Result<()> {
-    stream.set_read_timeout(Some(PATIENCE))?;
-    stream.set_write_timeout(Some(PATIENCE))?;
+    stream.set_read_timeout(Some(TIMEOUT))?;
+    stream.set_write_timeout(Some(TIMEOUT))?;
     let request = read_request(stream)?;
     let Response { status, content_type, body } = match &request {
         Some((method, target)) if method == "GET" || method == "HEAD" => get(target, process),

@@ -160,8 +160,8 @@ impl Instance {
         let _ = (&self.stdin).write_all(format!("{line}\n").as_bytes());
     }
 
-    pub fn hear(&self, patience: Duration) -> Heard {
-        match self.lines.recv_timeout(patience) {
+    pub fn hear(&self, timeout: Duration) -> Heard {
+        match self.lines.recv_timeout(timeout) {
             Ok(line) => Heard::Line(line),
             Err(RecvTimeoutError::Timeout) => Heard::Silence,
             Err(RecvTimeoutError::Disconnected) => Heard::Exit,

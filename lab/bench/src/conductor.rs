@@ -164,9 +164,9 @@ impl Conductor<'_> {
         for group in hosts.chunks(hosts.len().div_ceil(FLOOD_THREADS).max(1)) {
             let cell = &site.cells[group[0] % site.cells.len()];
             let gateway = |host: usize| site.gateways.get(host % site.gateways.len().max(1));
-            let doors = group.iter().flat_map(|&host| cell.nodes.iter().chain(gateway(host)));
-            let doors = doors.map(|door| resolve(door)).collect::<Result<_, _>>()?;
-            floods.push(Flood::start(doors, cell.reference.route, &recorded, group[0] as u64));
+            let targets = group.iter().flat_map(|&host| cell.nodes.iter().chain(gateway(host)));
+            let targets = targets.map(|target| resolve(target)).collect::<Result<_, _>>()?;
+            floods.push(Flood::start(targets, cell.reference.route, &recorded, group[0] as u64));
         }
         last();
         let sent: u64 = floods.iter().map(Flood::bytes_sent).sum();

@@ -21,7 +21,7 @@ use tallyguard_protocol::transfer::{Binding, Export, FromCell, MigrationBatch, M
 /// Each waits for its batch's receipt, so it takes several to keep the cell busy.
 const SOURCES: usize = 8;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 impl Site {
@@ -91,7 +91,7 @@ impl<'a> Source<'a> {
                     return Ok(receipt.statement.unverified().outcome.clone()?);
                 }
                 Ok(AdminReply::Refused(why)) => bail!("the cell refused dormant volumes: {why}"),
-                _ if began.elapsed() > PATIENCE => bail!("no leader takes the dormant volumes"),
+                _ if began.elapsed() > TIMEOUT => bail!("no leader takes the dormant volumes"),
                 _ => std::thread::sleep(RETRY_PAUSE),
             }
             self.leader = site::leader_among(&site::statuses(nodes)).unwrap_or(self.leader);

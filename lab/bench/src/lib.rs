@@ -1,17 +1,17 @@
 //! Runs workload files on real node processes, checks every answer and reports.
 //!
-//! A [`workload`] and its seed give a `plan`. [`run`] measures the `floor`, founds a `mesh` or
+//! A [`workload`] and its seed give a `plan`. [`run`] measures the `baseline`, founds a `mesh` or
 //! finds a running one, and plays the `traffic` through a `fleet` of real SDK volumes while the
 //! `conductor` times the faults. The `witness` checks each answer. [`results`] add up to a
 //! [`report`].
 #![forbid(unsafe_code)]
 
+pub mod baseline;
 pub mod breakdown;
 mod conductor;
 mod cores;
 mod dormant;
 mod fleet;
-pub mod floor;
 mod mesh;
 mod options;
 pub mod picture;

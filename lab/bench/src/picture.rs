@@ -180,7 +180,7 @@ fn plain(number: &f64) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::results::Mark;
+    use crate::results::FaultSpan;
     use std::time::Duration;
 
     #[test]
@@ -189,7 +189,7 @@ mod tests {
         assert!(over_time(&results).is_err());
         results.duration_s.0 = Duration::from_secs(3);
         results.fleet.writes.second(2).record(Duration::from_millis(3));
-        results.faults.push(Mark { kind: "node-kill".into(), at_s: 1.0, for_s: 5.0 });
+        results.faults.push(FaultSpan { kind: "node-kill".into(), at_s: 1.0, for_s: 5.0 });
         let svg = over_time(&results).unwrap();
         assert!(svg.contains("node-kill") && svg.contains("&lt;b&gt;&amp; "), "{svg}");
     }

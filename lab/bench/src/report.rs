@@ -15,7 +15,8 @@ pub struct Report {
     pub fenced: u64,
     pub mesh: Mesh,
     pub hedges: Hedges,
-    pub floor: Floor,
+    #[serde(rename = "floor")]
+    pub baseline: Baseline,
     /// How late the fleet made its calls. It is part of each wait, and no fault of the mesh.
     pub fleet_late_p99_ms: f64,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -69,7 +70,7 @@ pub struct Hedges {
 }
 
 #[derive(Debug, Clone, Default, Serialize)]
-pub struct Floor {
+pub struct Baseline {
     pub p50_ms: f64,
     pub p99_ms: f64,
 }
@@ -101,7 +102,7 @@ impl Calls {
 
 impl Report {
     pub fn new(results: &Results) -> Self {
-        let Results { fleet, mesh, floor, .. } = results;
+        let Results { fleet, mesh, baseline, .. } = results;
         let cpu_us_per_write = match fleet.writes.acked_in_time {
             0 => 0.0,
             writes => rounded(mesh.cpu.as_micros() as f64 / writes as f64),
@@ -126,7 +127,10 @@ impl Report {
                 rejoin_s: rounded(mesh.slowest_rejoin.as_secs_f64()),
             },
             hedges: Hedges { by_agents: fleet.hedges, by_gateways: mesh.hedges },
-            floor: Floor { p50_ms: floor.quantile_ms(0.5), p99_ms: floor.quantile_ms(0.99) },
+            baseline: Baseline {
+                p50_ms: baseline.quantile_ms(0.5),
+                p99_ms: baseline.quantile_ms(0.99),
+            },
             fleet_late_p99_ms: fleet.late.quantile_ms(0.99),
             breakdown: fleet.breakdown.rows(),
             host_disk: results.host_disk,
@@ -191,7 +195,7 @@ impl fmt::Display for Report {
         let Hedges { by_agents, by_gateways } = self.hedges;
         writeln!(f, "hedges  {by_agents} by agents, {by_gateways} by gateways")?;
         let disks = if self.host_disk == HostDisk::Real { "real" } else { "modelled" };
-        let Floor { p50_ms, p99_ms } = self.floor;
+        let Baseline { p50_ms, p99_ms } = self.baseline;
         writeln!(f, "floor   p50 {p50_ms} ms, p99 {p99_ms} ms; host disks were {disks}")?;
         writeln!(f, "fleet   p99 {} ms late in making its calls", self.fleet_late_p99_ms)?;
         write!(f, "checks  {} violations, {} unbootable", self.violations, self.unbootable)?;

@@ -24,8 +24,9 @@ pub struct Results {
     pub host_disk: HostDisk,
     /// Which parts of the fleet are in here, and of how many.
     pub parts: Vec<Part>,
-    pub faults: Vec<Mark>,
-    pub floor: Waits,
+    pub faults: Vec<FaultSpan>,
+    #[serde(rename = "floor")]
+    pub baseline: Waits,
     pub fleet: FleetResults,
     pub mesh: MeshResults,
 }
@@ -48,7 +49,7 @@ pub struct Part {
 
 /// When a fault was on.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Mark {
+pub struct FaultSpan {
     pub kind: String,
     pub at_s: f64,
     pub for_s: f64,
@@ -195,7 +196,7 @@ impl Results {
             ensure!(!self.parts.contains(&part), "part {} is given twice", part.index);
             self.parts.push(part);
         }
-        self.floor.merge(&other.floor);
+        self.baseline.merge(&other.baseline);
         self.fleet.merge(other.fleet);
         // Each part watched the same mesh.
         self.mesh.elections = self.mesh.elections.max(other.mesh.elections);

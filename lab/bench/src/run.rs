@@ -1,13 +1,13 @@
 //! One run of one workload, on a mesh of its own or on one that is running already.
 
+use crate::baseline::{self, Baseline, Far};
 use crate::conductor::Conductor;
 use crate::cores::Cores;
 use crate::fleet::{Clock, Disks, Setup, Signals};
-use crate::floor::{self, Far, Floor};
 use crate::mesh::OwnMesh;
 use crate::options::{Options, Running};
 use crate::plan::Plan;
-use crate::results::{FleetResults, HostDisk, Mark, MeshResults, Results};
+use crate::results::{FaultSpan, FleetResults, HostDisk, MeshResults, Results};
 use crate::site::{self, Site};
 use crate::workload::Workload;
 use anyhow::{Context, Result, ensure};
@@ -37,7 +37,7 @@ fn prepare_and_play(plan: &Plan, options: &Options) -> Result<Results> {
     let (mesh_cores, fleet_cores) = cores.split(options.mesh_cores(workload, cores.count()))?;
     let history = options.open_history()?;
     let scratch = options.scratch()?;
-    let (floor, mesh, site) =
+    let (baseline, mesh, site) =
         find_mesh(workload, options, scratch.path(), mesh_cores, &fleet_cores)?;
     fleet_cores.enter()?;
     options.make_room_for_files(workload, &site)?;
@@ -48,7 +48,7 @@ fn prepare_and_play(plan: &Plan, options: &Options) -> Result<Results> {
         site: &site,
         part: options.part(),
         run: running.map_or("volume", |running| &running.name),
-        disks: Disks { syncs: floor.syncs, real: options.real_disks(scratch.path())? },
+        disks: Disks { syncs: baseline.syncs, real: options.real_disks(scratch.path())? },
         breakdown: options.breakdown,
         history,
         journal,
@@ -67,32 +67,32 @@ fn prepare_and_play(plan: &Plan, options: &Options) -> Result<Results> {
     let start_at = running.and_then(|running| running.start_at);
     let conductor = Conductor { setup: &setup, mesh: mesh.as_ref(), shards: threads, start_at };
     let (fleet, mesh) = play(&conductor, &hands)?;
-    Ok(Results { floor: floor.waits, fleet, mesh, ..describe(&setup, options.host_disk) })
+    Ok(Results { baseline: baseline.waits, fleet, mesh, ..describe(&setup, options.host_disk) })
 }
 
-/// Measures the floor too, while the machine is still idle.
+/// Measures the baseline too, while the machine is still idle.
 fn find_mesh(
     workload: &Workload,
     options: &Options,
     scratch: &Path,
     cores: Cores,
     fleet_cores: &Cores,
-) -> Result<(Floor, Option<OwnMesh>, Site)> {
+) -> Result<(Baseline, Option<OwnMesh>, Site)> {
     if let Some(running) = &options.running {
         let site = running.site()?;
-        return Ok((running_floor(&site, scratch, running)?, None, site));
+        return Ok((running_baseline(&site, scratch, running)?, None, site));
     }
     tracing::info!("measuring the floor, then founding the mesh");
-    let floor = floor::measure(scratch, workload.mesh.nodes, Far::Echo(workload.zone_rtt()))?;
+    let baseline = baseline::measure(scratch, workload.mesh.nodes, Far::Echo(workload.zone_rtt()))?;
     let mesh = OwnMesh::found(workload, options, &scratch.join("mesh"), cores, fleet_cores)?;
     let site = mesh.site(workload)?;
-    Ok((floor, Some(mesh), site))
+    Ok((baseline, Some(mesh), site))
 }
 
-/// Round trips go to a real node. After a power cut the programs must not wait for the floor.
-fn running_floor(site: &Site, folder: &Path, running: &Running) -> Result<Floor> {
+/// Round trips go to a real node. After a power cut the programs must not wait for the baseline.
+fn running_baseline(site: &Site, folder: &Path, running: &Running) -> Result<Baseline> {
     if running.resume {
-        return Ok(Floor::default());
+        return Ok(Baseline::default());
     }
     let cell = &site.cells[0];
     let leader = site::leader_among(&site::statuses(&cell.nodes));
@@ -100,7 +100,7 @@ fn running_floor(site: &Site, folder: &Path, running: &Running) -> Result<Floor>
     let far = Far::Node(tallyguard_serve::resolve(&cell.nodes[leader])?, cell.reference.route);
     // Every part measures at once, and hundreds of lanes would load the leader.
     let lanes = cell.nodes.len().div_ceil(running.part.of);
-    floor::measure(folder, lanes, far).context("cannot measure the floor")
+    baseline::measure(folder, lanes, far).context("cannot measure the floor")
 }
 
 fn play(conductor: &Conductor, hands: &[Vec<usize>]) -> Result<(FleetResults, MeshResults)> {
@@ -141,7 +141,7 @@ fn or_abort<T>(setup: &Setup, work: impl FnOnce() -> Result<T>) -> Result<T> {
 
 fn describe(setup: &Setup, host_disk: HostDisk) -> Results {
     let workload = &setup.plan.workload;
-    let marks = workload.faults.iter().map(|fault| Mark {
+    let spans = workload.faults.iter().map(|fault| FaultSpan {
         kind: fault.kind.name().into(),
         at_s: fault.at_s.into(),
         for_s: fault.kind.length().as_secs_f64(),
@@ -153,7 +153,7 @@ fn describe(setup: &Setup, host_disk: HostDisk) -> Results {
         host_disk,
         parts: vec![setup.part],
         run: setup.run.into(),
-        faults: marks.collect(),
+        faults: spans.collect(),
         ..Results::default()
     }
 }

@@ -1,9 +1,9 @@
 //! The checks on progress. A product that refused everything would pass all the others.
 
-use crate::dice::ms;
 use crate::fleet::ProgramId;
 use crate::hard::Hard;
 use crate::mesh::Death;
+use crate::rng::ms;
 use crate::world::{Checked, World, log};
 use std::time::Duration;
 use tallyguard_check::{Checker, Ending, Kind};
@@ -12,7 +12,7 @@ use tallyguard_protocol::status::SeatState;
 use tallyguard_sdk::Code;
 
 /// How long anything may take in the calm. The mesh's longest wait is ten seconds.
-pub const PATIENCE: Duration = ms(30_000);
+pub const CALM_TIMEOUT: Duration = ms(30_000);
 
 impl World {
     /// Everything must heal, every volume must boot, and the history must keep the promises.
@@ -60,7 +60,7 @@ impl World {
 
     /// Returns false only if its majority is really gone.
     fn heals_by_itself(&mut self, cell: usize) -> Checked<bool> {
-        let deadline = self.now + PATIENCE;
+        let deadline = self.now + CALM_TIMEOUT;
         while self.now < deadline {
             self.tidy(cell)?;
             if self.run_until(ms(300), |world| world.is_settled(cell))? {
@@ -107,7 +107,7 @@ impl World {
     }
 
     pub fn await_whole(&mut self, cell: usize) -> Checked {
-        let is_whole = self.run_until(PATIENCE, |world| world.is_whole(cell))?;
+        let is_whole = self.run_until(CALM_TIMEOUT, |world| world.is_whole(cell))?;
         if is_whole { Ok(()) } else { Err(self.explain_stall(cell)) }
     }
 
@@ -127,7 +127,9 @@ impl World {
     fn explain_stall(&self, cell: usize) -> String {
         self.log_nodes(cell);
         let symptom = if self.leader(cell).is_some() { "is not whole" } else { "has no leader" };
-        format!("cell {cell} {symptom} after {PATIENCE:?} of calm, though its majority is alive")
+        format!(
+            "cell {cell} {symptom} after {CALM_TIMEOUT:?} of calm, though its majority is alive"
+        )
     }
 
     fn await_moves(&mut self) -> Checked {
@@ -142,7 +144,7 @@ impl World {
         if self.cells.len() > 1 && !are_still(self) {
             self.free_moves_from_floors()?;
         }
-        match self.run_until(PATIENCE, are_still)? {
+        match self.run_until(CALM_TIMEOUT, are_still)? {
             true => Ok(()),
             false => Err("a move never finished".into()),
         }
@@ -162,10 +164,10 @@ impl World {
     /// Every host of the volume loses power, and it must boot and take a write.
     fn reboot(&mut self, volume: usize) -> Checked {
         self.running(volume).into_iter().for_each(|id| self.cut_power(id));
-        let deadline = self.now + PATIENCE;
+        let deadline = self.now + CALM_TIMEOUT;
         while self.now < deadline {
             let id = self.launch_on_true_disk(volume);
-            self.run_until(PATIENCE, |world| world.programs[id].booting.is_none())?;
+            self.run_until(CALM_TIMEOUT, |world| world.programs[id].booting.is_none())?;
             let acked = self.await_ack(id)?;
             if acked
                 || self.programs[id].ended.as_ref().is_some_and(|end| end.code() == Code::Destroyed)
@@ -179,7 +181,7 @@ impl World {
 
     /// Returns false if the program ends instead, which needs a cause of its own.
     pub fn await_ack(&mut self, id: ProgramId) -> Checked<bool> {
-        let (deadline, before) = (self.now + PATIENCE, self.programs[id].acks);
+        let (deadline, before) = (self.now + CALM_TIMEOUT, self.programs[id].acks);
         while self.programs[id].is_alive() && self.programs[id].acks == before {
             if self.now >= deadline {
                 return Err(format!("program {id} is neither served nor fenced in the calm"));
@@ -189,7 +191,7 @@ impl World {
             let is_idle = |world: &Self| {
                 !world.programs[id].is_alive() || world.programs[id].waiting.is_empty()
             };
-            self.run_until(PATIENCE, is_idle)?;
+            self.run_until(CALM_TIMEOUT, is_idle)?;
         }
         Ok(self.programs[id].acks > before)
     }

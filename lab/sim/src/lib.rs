@@ -17,7 +17,6 @@
 
 mod audit;
 mod calm;
-mod dice;
 mod faults;
 mod fleet;
 mod hard;
@@ -25,6 +24,7 @@ mod keys;
 mod mesh;
 mod operator;
 mod plan;
+mod rng;
 mod story;
 mod sweep;
 #[cfg(test)]

@@ -1,8 +1,8 @@
 //! What a seed decides before its run begins.
 
-use crate::dice::{Dice, ms};
 use crate::faults::Fault;
 use crate::operator::{Chore, Mishap};
+use crate::rng::{SeededRng, ms};
 use std::time::Duration;
 use tallyguard_mesh::Retention;
 use tallyguard_node::quotas::Limits;
@@ -29,9 +29,9 @@ pub struct Plan {
     pub between_calls: Duration,
     /// Between reads of a volume's head by others than its programs. Each folds its tip.
     pub between_reads: Option<Duration>,
-    pub peer_weather: Weather,
-    pub host_weather: Weather,
-    /// Programs' hosts corrupt, drop and misroute some frames, whatever the weather.
+    pub peer_fault_rates: FaultRates,
+    pub host_fault_rates: FaultRates,
+    /// Programs' hosts corrupt, drop and misroute some frames, whatever the fault rates.
     pub hosts_meddle: bool,
 
     pub chaos: Duration,
@@ -50,84 +50,84 @@ pub struct Plan {
 
 /// The shares of messages that suffer each fate during the chaos.
 #[derive(Debug, Clone, Copy, Default)]
-pub struct Weather {
+pub struct FaultRates {
     pub lost: f64,
     pub late: f64,
     pub repeated: f64,
 }
 
-impl Weather {
-    fn draw(dice: &mut Dice) -> Self {
-        let mut share = || dice.one_of(&[0.0, 0.0, 0.0, 0.005, 0.03, 0.15]);
+impl FaultRates {
+    fn draw(rng: &mut SeededRng) -> Self {
+        let mut share = || rng.one_of(&[0.0, 0.0, 0.0, 0.005, 0.03, 0.15]);
         Self { lost: share(), late: share(), repeated: share() }
     }
 }
 
 impl Plan {
-    pub fn draw(dice: &mut Dice) -> Self {
-        let voters = dice.one_of(&[3, 3, 3, 3, 5, 5, 5, 5, 5, 7]);
+    pub fn draw(rng: &mut SeededRng) -> Self {
+        let voters = rng.one_of(&[3, 3, 3, 3, 5, 5, 5, 5, 5, 7]);
         Self {
-            cells: dice.one_of(&[1, 1, 1, 2]),
+            cells: rng.one_of(&[1, 1, 1, 2]),
             voters,
-            spares: dice.one_of(&[0, 0, 1, 2]),
-            volumes: dice.within(1..4),
-            gateways: dice.one_of(&[0, 0, 0, 2, 3]),
-            keys: dice.within(0..8),
+            spares: rng.one_of(&[0, 0, 1, 2]),
+            volumes: rng.within(1..4),
+            gateways: rng.one_of(&[0, 0, 0, 2, 3]),
+            keys: rng.within(0..8),
             retention: Retention {
-                in_memory: dice.one_of(&[0, 1 << 10, 16 << 10, 1 << 20]),
-                on_disk: dice.one_of(&[16 << 10, 128 << 10, 1 << 20]),
-                idle_tip: ms(dice.one_of(&[0, 200, 10_000, 10_000])),
+                in_memory: rng.one_of(&[0, 1 << 10, 16 << 10, 1 << 20]),
+                on_disk: rng.one_of(&[16 << 10, 128 << 10, 1 << 20]),
+                idle_tip: ms(rng.one_of(&[0, 200, 10_000, 10_000])),
             },
             limits: Limits {
-                requests: dice.one_of(&[16, 1024, 1024]),
-                requests_of_a_machine: dice.one_of(&[4, 256, 256]),
-                launches: dice.one_of(&[2, 64]),
+                requests: rng.one_of(&[16, 1024, 1024]),
+                requests_of_a_machine: rng.one_of(&[4, 256, 256]),
+                launches: rng.one_of(&[2, 64]),
             },
             options: Options {
-                timeout: ms(dice.one_of(&[300, 1000, 10_000])),
-                checkpoint_after: dice.one_of(&[0, 600, 4000]),
+                timeout: ms(rng.one_of(&[300, 1000, 10_000])),
+                checkpoint_after: rng.one_of(&[0, 600, 4000]),
             },
-            hop: Duration::from_micros(dice.one_of(&[100, 500, 2000, 10_000])),
-            sync: Duration::from_micros(dice.one_of(&[200, 1000, 8000])),
-            prompt: dice.one_of(&[1.0, 0.8, 0.3, 0.0]),
-            between_calls: ms(dice.one_of(&[10, 30, 30, 100, 400])),
-            between_reads: dice.one_of(&[None, None, Some(ms(15)), Some(ms(100))]),
-            peer_weather: Weather::draw(dice),
-            host_weather: Weather::draw(dice),
+            hop: Duration::from_micros(rng.one_of(&[100, 500, 2000, 10_000])),
+            sync: Duration::from_micros(rng.one_of(&[200, 1000, 8000])),
+            prompt: rng.one_of(&[1.0, 0.8, 0.3, 0.0]),
+            between_calls: ms(rng.one_of(&[10, 30, 30, 100, 400])),
+            between_reads: rng.one_of(&[None, None, Some(ms(15)), Some(ms(100))]),
+            peer_fault_rates: FaultRates::draw(rng),
+            host_fault_rates: FaultRates::draw(rng),
             hosts_meddle: true,
-            chaos: ms(dice.one_of(&[600, 1500, 1500, 3000, 5000])),
-            between_faults: ms(dice.one_of(&[25, 80, 200, 500])),
-            faults: dice.some_of(&Fault::ALL),
-            chores: if dice.chance(0.6) { dice.some_of(&Chore::ALL) } else { Vec::new() },
-            careful: dice.chance(0.5),
-            ends_crippled: dice.chance(0.5),
-            liar: dice.chance(0.25).then(|| dice.within(0..voters.into())),
+            chaos: ms(rng.one_of(&[600, 1500, 1500, 3000, 5000])),
+            between_faults: ms(rng.one_of(&[25, 80, 200, 500])),
+            faults: rng.some_of(&Fault::ALL),
+            chores: if rng.chance(0.6) { rng.some_of(&Chore::ALL) } else { Vec::new() },
+            careful: rng.chance(0.5),
+            ends_crippled: rng.chance(0.5),
+            liar: rng.chance(0.25).then(|| rng.within(0..voters.into())),
             mishaps: Vec::new(),
         }
     }
 
     /// A run that spends its time on foundings, recoveries and moves that go badly.
-    pub fn draw_harsh(dice: &mut Dice) -> Self {
+    pub fn draw_harsh(rng: &mut SeededRng) -> Self {
         use Mishap::*;
-        let ordinary = Self::draw(dice);
+        let ordinary = Self::draw(rng);
         // A loss takes three or four mishaps together, which a free draw would seldom bring.
-        let (together, cells, spares): (&[Mishap], _, _) = match dice.within(0..7) {
+        let (together, cells, spares): (&[Mishap], _, _) = match rng.within(0..7) {
             0 | 1 => (&[CutPowerAtOrder, Abandon], 2, ordinary.spares),
             2 | 3 => (&[ReplaceMachines, ShowOldDisks], 1, ordinary.spares),
             4 => (&[LoseMachine, ShowOldDisks], 1, ordinary.spares.max(1)),
-            _ => (&[], dice.one_of(&[1, 2, 2, 3]), ordinary.spares),
+            _ => (&[], rng.one_of(&[1, 2, 2, 3]), ordinary.spares),
         };
         let others = if together.is_empty() { 0.7 } else { 0.3 };
         let mishaps =
-            Mishap::ALL.into_iter().filter(|it| together.contains(it) || dice.chance(others));
+            Mishap::ALL.into_iter().filter(|it| together.contains(it) || rng.chance(others));
         Self {
             mishaps: mishaps.collect(),
             cells,
             spares,
-            voters: dice.one_of(&[3, 3, 3, 5]),
+            voters: rng.one_of(&[3, 3, 3, 5]),
             between_calls: ordinary.between_calls.max(ms(30)),
-            chaos: ms(dice.one_of(&[600, 1500, 3000])),
-            between_faults: ms(dice.one_of(&[200, 500, 2000])),
+            chaos: ms(rng.one_of(&[600, 1500, 3000])),
+            between_faults: ms(rng.one_of(&[200, 500, 2000])),
             careful: false,
             liar: None,
             ..ordinary

@@ -1,8 +1,8 @@
 //! One seed from start to end: founding, chaos, and a calm in which everything must heal.
 
-use crate::dice::{Dice, ms};
 use crate::hard::Hard;
 use crate::plan::Plan;
+use crate::rng::{SeededRng, ms};
 use crate::world::{Checked, World, log};
 use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -30,10 +30,10 @@ pub fn run(seed: u64) -> Run {
     run_with(seed, if is_harsh(seed) { Plan::draw_harsh } else { Plan::draw })
 }
 
-pub fn run_with(seed: u64, draw: fn(&mut Dice) -> Plan) -> Run {
+pub fn run_with(seed: u64, draw: fn(&mut SeededRng) -> Plan) -> Run {
     remember_good_signatures();
-    let mut dice = Dice::new(seed);
-    let mut world = World::new(draw(&mut dice), dice);
+    let mut rng = SeededRng::new(seed);
+    let mut world = World::new(draw(&mut rng), rng);
     log!(world, "seed {seed}: {:?}", world.plan);
     let played = catch_unwind(AssertUnwindSafe(|| world.play())).unwrap_or_else(|panic| {
         let text =
@@ -81,9 +81,9 @@ impl World {
         self.start_traffic(self.plan.chaos);
         self.keep_striking();
         loop {
-            let wait = self.dice.up_to(ms(400));
+            let wait = self.rng.up_to(ms(400));
             self.run_for(wait.min(self.calm_at.saturating_sub(self.now)))?;
-            let cell = self.dice.within(0..self.cells.len());
+            let cell = self.rng.within(0..self.cells.len());
             if self.is_calm() {
                 return Ok(());
             } else if self.cells[cell].doomed || self.cells[cell].in_operators_hands {
@@ -92,7 +92,7 @@ impl World {
                 let _may_fail = self.recover(cell)?;
             } else if !self.is_activated(cell) {
                 self.activate(cell)?;
-            } else if !self.plan.mishaps.is_empty() && self.dice.chance(0.6) {
+            } else if !self.plan.mishaps.is_empty() && self.rng.chance(0.6) {
                 self.have_a_mishap(cell)?;
             } else {
                 self.do_a_chore(cell)?;

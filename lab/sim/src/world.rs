@@ -1,11 +1,11 @@
 //! Everything that a run holds, and the virtual time that moves it.
 
 use crate::audit::Audit;
-use crate::dice::{Dice, ms};
 use crate::fleet::{Connection, Program, Relay, Volume};
 use crate::hard::Hard;
-use crate::mesh::{Cell, Errand, Process};
-use crate::plan::{Plan, Weather};
+use crate::mesh::{AdminCaller, Cell, Process};
+use crate::plan::{FaultRates, Plan};
+use crate::rng::{SeededRng, ms};
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 use std::time::{Duration, Instant};
@@ -25,7 +25,7 @@ pub(crate) use log;
 
 pub struct World {
     pub plan: Plan,
-    pub dice: Dice,
+    pub rng: SeededRng,
     pub now: Duration,
     began: Instant,
     /// No fault outlasts this.
@@ -38,7 +38,7 @@ pub struct World {
     pub relays: Vec<Relay>,
     pub connections: Vec<Connection>,
     /// Admin requests, by ticket.
-    pub errands: Vec<Errand>,
+    pub admin_callers: Vec<AdminCaller>,
     /// What new launches run.
     pub release: u32,
     pub history: Vec<Call>,
@@ -52,10 +52,10 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(plan: Plan, dice: Dice) -> Self {
+    pub fn new(plan: Plan, rng: SeededRng) -> Self {
         Self {
             plan,
-            dice,
+            rng,
             now: Duration::ZERO,
             began: Instant::now(),
             calm_at: Duration::ZERO,
@@ -65,7 +65,7 @@ impl World {
             volumes: Vec::new(),
             relays: Vec::new(),
             connections: Vec::new(),
-            errands: Vec::new(),
+            admin_callers: Vec::new(),
             release: 1,
             history: Vec::new(),
             audit: Audit::default(),
@@ -118,11 +118,11 @@ impl World {
         Ok(())
     }
 
-    /// Returns whether `done` came true within `patience`. It is asked ever less often.
-    pub fn run_until(&mut self, patience: Duration, done: impl Fn(&Self) -> bool) -> Checked<bool> {
+    /// Returns whether `done` came true within `timeout`. It is asked ever less often.
+    pub fn run_until(&mut self, timeout: Duration, done: impl Fn(&Self) -> bool) -> Checked<bool> {
         let start = self.now;
         while !done(self) {
-            if self.now - start >= patience {
+            if self.now - start >= timeout {
                 return Ok(false);
             }
             self.run_for(ms(1) + (self.now - start) / 8)?;
@@ -150,34 +150,34 @@ impl World {
 
     /// When a fault that begins now is over.
     pub fn spell_end(&mut self) -> Duration {
-        (self.now + self.dice.spell()).min(self.calm_at)
+        (self.now + self.rng.spell()).min(self.calm_at)
     }
 
     pub fn hop(&mut self) -> Duration {
-        self.dice.about(self.plan.hop)
+        self.rng.about(self.plan.hop)
     }
 
     /// A hop within a host, or to a gateway beside it.
     pub fn short_hop(&mut self) -> Duration {
-        self.dice.about(self.plan.hop / 20)
+        self.rng.about(self.plan.hop / 20)
     }
 
     /// Sends something that is `due` then, on a link whose `last` message arrives at that time.
-    /// Returns when this one does, unless the weather loses it or holds it back.
+    /// Returns when this one does, unless a fault loses it or holds it back.
     pub fn send_in_order(
         &mut self,
-        weather: Weather,
+        fault_rates: FaultRates,
         due: Duration,
         last: Duration,
         arrive: impl FnOnce(&mut Self) + Clone + 'static,
     ) -> Option<Duration> {
-        let weather = if self.is_calm() { Weather::default() } else { weather };
-        let is_late = self.dice.chance(weather.late);
-        if is_late || self.dice.chance(weather.repeated) {
+        let fault_rates = if self.is_calm() { FaultRates::default() } else { fault_rates };
+        let is_late = self.rng.chance(fault_rates.late);
+        if is_late || self.rng.chance(fault_rates.repeated) {
             let time = self.spell_end().max(due);
             self.at(time, arrive.clone());
         }
-        if is_late || self.dice.chance(weather.lost) {
+        if is_late || self.rng.chance(fault_rates.lost) {
             return None;
         }
         let time = last.max(due);
@@ -188,6 +188,6 @@ impl World {
     /// Sends something that hosts may lose, hold or repeat. `arrive` runs for each copy.
     pub fn send(&mut self, arrive: impl FnOnce(&mut Self) + Clone + 'static) {
         let due = self.now + self.hop();
-        self.send_in_order(self.plan.host_weather, due, due, arrive);
+        self.send_in_order(self.plan.host_fault_rates, due, due, arrive);
     }
 }

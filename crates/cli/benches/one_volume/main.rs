@@ -10,10 +10,10 @@ mod traffic;
 use anyhow::Result;
 use site::Site;
 use std::time::{Duration, Instant};
-use tallyguard_bench::floor::{self, Far};
+use tallyguard_bench::baseline::{self, Far};
 use tallyguard_bench::waits::Waits;
 use tallyguard_sdk::limits::MAX_LIVE;
-use traffic::Ledger;
+use traffic::AckedWrites;
 
 fn main() -> Result<()> {
     let mut parts: Vec<String> = std::env::args().skip(1).filter(|it| it != "--bench").collect();
@@ -21,7 +21,7 @@ fn main() -> Result<()> {
         parts = ["blocking", "bare", "hot", "large-256", "large-65536"].map(String::from).into();
     }
     let site = Site::start()?;
-    show("floor", &floor::measure(site.folder(), 5, Far::Echo(Duration::ZERO))?.waits);
+    show("floor", &baseline::measure(site.folder(), 5, Far::Echo(Duration::ZERO))?.waits);
     parts.iter().try_for_each(|part| match (part.as_str(), part.strip_prefix("large-")) {
         ("blocking", _) => blocking(&site),
         ("bare", _) => bare::measure(&site),
@@ -58,43 +58,47 @@ fn blocking(site: &Site) -> Result<()> {
 }
 
 fn hot(site: &Site) -> Result<()> {
-    let mut ledger = Ledger::new(64, 144);
+    let mut acked_writes = AckedWrites::new(64, 144);
     for per_second in [50_000, 200_000, 500_000] {
         let volume = site.open("hot")?;
-        ledger.check(&volume)?;
-        show(&format!("hot, {per_second} writes/s"), &ledger.offer(&volume, per_second, 4)?);
+        acked_writes.check(&volume)?;
+        show(&format!("hot, {per_second} writes/s"), &acked_writes.offer(&volume, per_second, 4)?);
     }
-    ledger.check(&site.open("hot")?)
+    acked_writes.check(&site.open("hot")?)
 }
 
 /// Fills a volume to its limit, writes through a checkpoint, and boots with a short and a long log.
 fn large(site: &Site, name: &str, value_bytes: usize) -> Result<()> {
     let keys = MAX_LIVE / (size_of::<u64>() + value_bytes);
     let per_second = (keys / 20).min(50_000);
-    let mut ledger = Ledger::new(keys, value_bytes);
+    let mut acked_writes = AckedWrites::new(keys, value_bytes);
     let volume = site.open(name)?;
-    ledger.fill(&volume)?;
+    acked_writes.fill(&volume)?;
     while site.log_bytes(name)? < MAX_LIVE * 85 / 100 {
-        ledger.rush(&volume, keys / 50)?;
+        acked_writes.rush(&volume, keys / 50)?;
     }
     volume.close()?;
-    let volume = boot(site, name, &ledger)?;
+    let volume = boot(site, name, &acked_writes)?;
 
     let (before, mut waits) = (site.oldest_file(name)?, Waits::default());
     while site.oldest_file(name)? == before {
-        waits.merge(&ledger.offer(&volume, per_second, 1)?);
+        waits.merge(&acked_writes.offer(&volume, per_second, 1)?);
     }
     show(&format!("{name}, {per_second} writes/s through a checkpoint"), &waits);
     volume.close()?;
-    Ok(boot(site, name, &ledger)?.destroy()?)
+    Ok(boot(site, name, &acked_writes)?.destroy()?)
 }
 
-fn boot(site: &Site, name: &str, ledger: &Ledger) -> Result<tallyguard_sdk::blocking::Volume> {
+fn boot(
+    site: &Site,
+    name: &str,
+    acked_writes: &AckedWrites,
+) -> Result<tallyguard_sdk::blocking::Volume> {
     let log_mib = site.log_bytes(name)? >> 20;
     let mut booted = None;
     for (cache, evict) in [("cold", true), ("warm", false)] {
         drop(booted.take());
-        let floor = site.read_and_decrypt(name, evict)?.as_secs_f64();
+        let baseline = site.read_and_decrypt(name, evict)?.as_secs_f64();
         if evict {
             site.evict(name)?;
         }
@@ -103,11 +107,11 @@ fn boot(site: &Site, name: &str, ledger: &Ledger) -> Result<tallyguard_sdk::bloc
         let boot = start.elapsed().as_secs_f64();
         println!(
             "{name}, {log_mib} MiB of log, {cache} cache: boot {boot:.3} s, \
-             read and decrypt {floor:.3} s, ratio {:.2}",
-            boot / floor
+             read and decrypt {baseline:.3} s, ratio {:.2}",
+            boot / baseline
         );
     }
     let volume = booted.expect("it booted twice");
-    ledger.check(&volume)?;
+    acked_writes.check(&volume)?;
     Ok(volume)
 }

@@ -8,7 +8,7 @@ use tallyguard_bench::waits::Waits;
 use tallyguard_sdk::Pending;
 use tallyguard_sdk::blocking::Volume;
 
-pub struct Ledger {
+pub struct AckedWrites {
     /// The number of each key's last write, which its value repeats. Zero for none.
     last: Vec<u64>,
     value_bytes: usize,
@@ -16,7 +16,7 @@ pub struct Ledger {
     rng: StdRng,
 }
 
-impl Ledger {
+impl AckedWrites {
     pub fn new(keys: usize, value_bytes: usize) -> Self {
         Self { last: vec![0; keys], value_bytes, writes: 0, rng: StdRng::seed_from_u64(1) }
     }

@@ -7,7 +7,9 @@ use clap::builder::{PossibleValue, PossibleValuesParser};
 use serde_json::json;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use tallyguard_adversary::attack::{ATTACKS, Attack, BadScript, Finding, Script, Siege, Verdict};
+use tallyguard_adversary::attack::{
+    ATTACKS, Attack, AttackRun, BadScript, Finding, Script, Verdict,
+};
 use tallyguard_adversary::guest::Program;
 use tallyguard_ops::document::read_text;
 use tallyguard_platform::OWN_IMAGE;
@@ -47,19 +49,19 @@ fn attack_names() -> PossibleValuesParser {
 pub fn run(args: Args, output: Output) -> Result<()> {
     let (program, script) = args.subject()?;
     let arena = Arena::new(output)?;
-    let mut siege =
-        Siege::lay(&arena.mesh_dir(), Path::new(OWN_IMAGE), program, script).map_err(|error| {
-            if error.is::<BadScript>() { Failure::usage(error).into() } else { error }
-        })?;
-    (siege.patience, siege.seed) = (args.patience, args.seed);
+    let mut attack_run = AttackRun::lay(&arena.mesh_dir(), Path::new(OWN_IMAGE), program, script)
+        .map_err(|error| {
+        if error.is::<BadScript>() { Failure::usage(error).into() } else { error }
+    })?;
+    (attack_run.timeout, attack_run.seed) = (args.patience, args.seed);
 
     let is_chosen =
         |attack: &&Attack| args.only.is_empty() || args.only.contains(&attack.name.into());
     let findings: Vec<Finding> = (ATTACKS.iter().filter(is_chosen))
-        .map(|attack| siege.play(attack))
+        .map(|attack| attack_run.play(attack))
         .inspect(|finding| arena.narrate(&describe(finding)))
         .collect();
-    drop(siege);
+    drop(attack_run);
     let held = findings.iter().filter(|finding| finding.verdict == Verdict::Held).count();
     arena.narrate(&format!("\nThe program held against {held} of {} attacks.", findings.len()));
     let ok = held == findings.len();

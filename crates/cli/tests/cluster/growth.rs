@@ -16,7 +16,7 @@ fn a_full_cell_refuses_new_volumes_and_old_ones_go_on_even_on_a_restarted_node()
     for node in mesh.local.nodes() {
         node.kill();
         node.start().unwrap();
-        let member = node.status(crate::support::PATIENCE).unwrap().member.to_string();
+        let member = node.status(crate::support::TIMEOUT).unwrap().member.to_string();
         mesh.status_when("the new member votes", |status| {
             status["healthy"] == true && status["nodes"][usize::from(node.seat)]["member"] == member
         });

@@ -1,6 +1,6 @@
 //! `volume list`, across cells, pages and failures.
 
-use crate::support::{BINARY, Local, Mesh, PATIENCE, Process, run};
+use crate::support::{BINARY, Local, Mesh, Process, TIMEOUT, run};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::process::Command;
@@ -95,7 +95,7 @@ fn a_long_list_asks_each_member_in_turn_and_passes_over_a_dead_one() {
     let ids: Vec<VolumeId> = (0..40 * PAGE_ITEMS).map(id).collect();
     let retire = |batch: &[VolumeId]| (cell.clone(), Action::Destroy(batch.to_vec()));
     let retirements = ids.chunks(MAX_ORDER_VOLUMES).map(retire).collect();
-    orders::give(dir, &dir.signer(None).unwrap(), retirements, PATIENCE).unwrap();
+    orders::give(dir, &dir.signer(None).unwrap(), retirements, TIMEOUT).unwrap();
     mesh.local.nodes()[(mesh.leader() + 1) % 3].kill();
 
     let text = run(&mut mesh.command(&["volume", "list"])).ok().stdout;

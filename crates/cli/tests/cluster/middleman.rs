@@ -1,6 +1,6 @@
 //! Operator commands, with a hostile network between them and the nodes.
 
-use crate::support::{Local, Outcome, PATIENCE, run};
+use crate::support::{Local, Outcome, TIMEOUT, run};
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
@@ -56,7 +56,7 @@ fn pass(mut link: TcpStream, node: &str, seat: usize, lie: &Lie) -> Option<()> {
     }
     let envelope = Envelope::read(&mut &received[..]).ok()??;
     let request = wire::ADMIN.decode(envelope.body).ok()?;
-    let reply = wire::ADMIN.encode(&lie(seat, &request, ask(node, &request, PATIENCE).ok()?));
+    let reply = wire::ADMIN.encode(&lie(seat, &request, ask(node, &request, TIMEOUT).ok()?));
     let mut bytes = Vec::new();
     Envelope { kind: Kind::AdminReply, body: &reply, ..envelope }.write(&mut bytes);
     link.write_all(&bytes).ok()
@@ -133,7 +133,7 @@ fn a_replayed_offer_counts_as_absent_and_the_plan_says_what_is_unproven() {
     let recover = Purpose::Recover(Box::new(cell.charter().unwrap()));
     nodes.iter().for_each(|node| node.start_to(recover.clone()).unwrap());
     let request = AdminRequest::Offer { nonce: Hash::random() };
-    let recorded = ask(&cell.client_addresses()[2], &request, PATIENCE).unwrap();
+    let recorded = ask(&cell.client_addresses()[2], &request, TIMEOUT).unwrap();
 
     let _middleman = Middleman::new(
         &mesh,
@@ -153,7 +153,7 @@ fn a_replayed_page_cannot_hide_an_event_or_a_volume() {
     let nonce = Hash::random();
     let [no_events, no_volumes] =
         [AdminRequest::Events { nonce, after: 0 }, AdminRequest::Volumes { nonce, after: None }]
-            .map(|request| ask(node, &request, PATIENCE).unwrap());
+            .map(|request| ask(node, &request, TIMEOUT).unwrap());
     mesh.kv("ledger", &mesh.scratch("disk")).booted();
 
     let _middleman = Middleman::new(&mesh, move |_, _, reply| match reply {

@@ -3,7 +3,7 @@
 use crate::node::{http_get, metric};
 use crate::support::rehearsal::Rehearsal;
 use crate::support::{
-    Load, Local, PATIENCE, Signal, delay_syncs, descendants, eventually, freeze, signal,
+    Load, Local, Signal, TIMEOUT, delay_syncs, descendants, eventually, freeze, signal,
 };
 use std::os::unix::net::UnixDatagram;
 use std::time::Instant;
@@ -33,7 +33,7 @@ fn roll_out(may_go_on: impl Fn(&Local, &[&LocalNode]) -> bool) {
             batch.iter().copied().for_each(slow_down);
             let restarted = Instant::now();
             while !may_go_on(&mesh, &batch) {
-                assert!(restarted.elapsed() < PATIENCE, "round {round}: {}", mesh.status());
+                assert!(restarted.elapsed() < TIMEOUT, "round {round}: {}", mesh.status());
             }
         }
         mesh.healthy();
@@ -131,7 +131,7 @@ fn a_voter_that_has_just_frozen_is_in_no_later_answer() {
         &is_ready,
         &|node| metric(node.addresses.metrics, "failures_tolerated") > 0,
         &|node| metric(node.addresses.metrics, "healthy") > 0,
-        &|node| node.status(PATIENCE).unwrap().readiness().is_ok(),
+        &|node| node.status(TIMEOUT).unwrap().readiness().is_ok(),
     ];
     for can_spare_one in questions {
         let leader = mesh.leader();

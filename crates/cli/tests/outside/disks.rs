@@ -27,15 +27,15 @@ impl Image {
     }
 
     /// Flips a bit of one file, cuts it short, or swaps in a file of `other`.
-    pub fn damaged(mut self, other: &Self, dice: &mut impl Rng) -> Self {
+    pub fn damaged(mut self, other: &Self, rng: &mut impl Rng) -> Self {
         self.0.retain(|(_, bytes)| !bytes.is_empty());
-        let victim = dice.random_range(0..self.0.len());
+        let victim = rng.random_range(0..self.0.len());
         let bytes = &mut self.0[victim].1;
-        let at = dice.random_range(0..bytes.len());
-        match dice.random_range(0..3) {
+        let at = rng.random_range(0..bytes.len());
+        match rng.random_range(0..3) {
             0 => bytes[at] ^= 1,
             1 => bytes.truncate(at),
-            _ => self.0[victim] = other.0.choose(dice).unwrap().clone(),
+            _ => self.0[victim] = other.0.choose(rng).unwrap().clone(),
         }
         self
     }

@@ -56,7 +56,7 @@ pub struct Fleet {
     site: PathBuf,
     /// A loopback address that no other test has.
     address: String,
-    dice: StdRng,
+    rng: StdRng,
     services: BTreeMap<String, Owned>,
     /// The cell that keeps the volumes, and the other.
     cells: [&'static str; 2],
@@ -65,11 +65,11 @@ pub struct Fleet {
 }
 
 impl Fleet {
-    pub fn found(site: &Path, dice: StdRng) -> Self {
+    pub fn found(site: &Path, rng: StdRng) -> Self {
         let [_, high, middle, low] = std::process::id().to_be_bytes();
         let (site, address) = (site.into(), format!("127.{}.{middle}.{low}", 128 + high));
         let (services, outages, recoveries) = Default::default();
-        let mut fleet = Self { site, address, dice, services, cells: CELLS, outages, recoveries };
+        let mut fleet = Self { site, address, rng, services, cells: CELLS, outages, recoveries };
         fleet.run("root new root.key");
         fleet.run("machine new-root platform.key");
         fleet.run("init --threshold 1 --root root.key.pub --platform-root platform.key.pub");
@@ -133,7 +133,7 @@ impl Fleet {
     pub fn suffer(&mut self, fault: Fault) {
         self.dawdle(1000);
         println!("{fault:?}");
-        let ([home, other], port) = (self.cells, GATEWAY_PORTS[self.dice.random_range(0..2)]);
+        let ([home, other], port) = (self.cells, GATEWAY_PORTS[self.rng.random_range(0..2)]);
         let voters = self.voters(home);
         match fault {
             Fault::KillGateway => {
@@ -149,7 +149,7 @@ impl Fleet {
             }
             Fault::KillAgent => self.start("agent", "agent"),
             Fault::LoseAVoterToTheSpare => {
-                let lost = &voters[self.dice.random_range(0..3)];
+                let lost = &voters[self.rng.random_range(0..3)];
                 self.stop_node(lost);
                 until("the spare votes", || {
                     Some(()).filter(|()| !self.voters(home).contains(lost))
@@ -168,7 +168,7 @@ impl Fleet {
                 frozen.iter().for_each(Target::thaw);
             }
             Fault::RevokeAStranger => {
-                let machine = format!("stranger-{}", self.dice.random::<u32>());
+                let machine = format!("stranger-{}", self.rng.random::<u32>());
                 self.enrol(&machine);
                 let order = format!("order revoke-machine {machine} --yes");
                 self.cut_off(&order, |fleet| fleet.start_node(&voters[0], "join"));
@@ -180,7 +180,7 @@ impl Fleet {
             Fault::RecoverTheSourceOfAMove => self.move_volumes(|it| it.recover(home, 0)),
             Fault::RecoverTheDestinationOfAMove => self.move_volumes(|it| it.recover(other, 0)),
             Fault::HaltASurvivorAndRecover => {
-                let survivor = &voters[self.dice.random_range(0..3)];
+                let survivor = &voters[self.rng.random_range(0..3)];
                 machines(home).filter(|it| it != survivor).for_each(|it| self.stop_node(&it));
                 let halt = format!("recover halt --cell {home} --timeout 1");
                 self.command(&halt).output().unwrap();
@@ -218,7 +218,7 @@ impl Fleet {
     fn cut_off(&mut self, words: &str, mishap: impl FnOnce(&mut Self)) {
         let mut command = self.command(words);
         let command = Owned(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
-        let span = 8 << self.dice.random_range(0..7);
+        let span = 8 << self.rng.random_range(0..7);
         self.dawdle(span);
         drop(command);
         mishap(self);
@@ -304,7 +304,7 @@ impl Fleet {
     }
 
     fn dawdle(&mut self, most_millis: u64) {
-        std::thread::sleep(Duration::from_millis(self.dice.random_range(0..most_millis)));
+        std::thread::sleep(Duration::from_millis(self.rng.random_range(0..most_millis)));
     }
 }
 

@@ -28,7 +28,7 @@ const ATTACKS: [Attack; 8] = [
 pub struct Host {
     site: PathBuf,
     volume: Volume,
-    dice: StdRng,
+    rng: StdRng,
     /// The directory that holds every acked write.
     true_disk: PathBuf,
     /// Copies that each lack an acked write.
@@ -44,7 +44,7 @@ impl Host {
             site: site.into(),
             true_disk: site.join(&name),
             volume: Volume { name, program, launches: Vec::new() },
-            dice: StdRng::seed_from_u64(seed),
+            rng: StdRng::seed_from_u64(seed),
             old: Vec::new(),
             foreign,
             serial: 0,
@@ -63,7 +63,7 @@ impl Host {
         self.serve_once();
         let (mut owner, mut attacks) = (None, ATTACKS);
         loop {
-            attacks.shuffle(&mut self.dice);
+            attacks.shuffle(&mut self.rng);
             for attack in attacks {
                 let busy = until("the volume is served", || self.keep_busy(owner.take()));
                 owner = attack(&mut self, busy);
@@ -89,7 +89,7 @@ impl Host {
     /// Boots an owner if there is none, and loads it. Ends with an acked write, or with no owner.
     fn keep_busy(&mut self, owner: Option<Instance>) -> Option<Instance> {
         let mut owner = owner.or_else(|| self.boot(&self.true_disk.clone(), Disk::True))?;
-        for _ in 0..self.dice.random_range(1..30) {
+        for _ in 0..self.rng.random_range(1..30) {
             self.burst(&mut owner);
             self.dawdle(10_000);
             owner.settle();
@@ -161,7 +161,7 @@ impl Host {
     }
 
     fn show_wrong_disks(&mut self, mut owner: Instance) -> Option<Instance> {
-        let old = self.old.choose(&mut self.dice).cloned().map(|old| (old, "stale"));
+        let old = self.old.choose(&mut self.rng).cloned().map(|old| (old, "stale"));
         let others = [(Image::default(), "missing"), (self.foreign.clone(), "corrupt")];
         for (image, error) in old.into_iter().chain(others) {
             self.burst(&mut owner);
@@ -180,7 +180,7 @@ impl Host {
 
     fn clone_from_a_damaged_copy(&mut self, owner: Instance) -> Option<Instance> {
         let other = self.old.first().unwrap_or(&self.foreign);
-        let damaged = self.copy_frozen(&owner).damaged(other, &mut self.dice);
+        let damaged = self.copy_frozen(&owner).damaged(other, &mut self.rng);
         self.challenge(owner, &damaged)
     }
 
@@ -244,14 +244,14 @@ impl Host {
     }
 
     fn burst(&mut self, instance: &mut Instance) {
-        for _ in 0..self.dice.random_range(1..16) {
+        for _ in 0..self.rng.random_range(1..16) {
             self.serial += 1;
-            instance.send([self.volume.program.any_request(self.serial, &mut self.dice)]);
+            instance.send([self.volume.program.any_request(self.serial, &mut self.rng)]);
         }
     }
 
     fn dawdle(&mut self, most_micros: u64) {
-        std::thread::sleep(Duration::from_micros(self.dice.random_range(0..most_micros)));
+        std::thread::sleep(Duration::from_micros(self.rng.random_range(0..most_micros)));
     }
 
     fn copy_frozen(&self, owner: &Instance) -> Image {

@@ -1,7 +1,7 @@
 //! One `tallyguard run`, and the record of all that passes through it.
 
 use crate::model::Request;
-use crate::process::{Owned, PATIENCE, Target, until};
+use crate::process::{Owned, TIMEOUT, Target, until};
 use crate::record::{Answer, Call, Disk, Launch};
 use std::io::{BufRead, BufReader, Write};
 use std::process::{ChildStdout, Command, Stdio};
@@ -73,7 +73,7 @@ impl Instance {
     }
 
     fn hear(&mut self) -> bool {
-        let answer = match self.lines.recv_timeout(PATIENCE) {
+        let answer = match self.lines.recv_timeout(TIMEOUT) {
             Ok(answer) => Some(answer),
             Err(RecvTimeoutError::Disconnected) => return false,
             Err(RecvTimeoutError::Timeout) => panic!("a program ignores its timeout"),

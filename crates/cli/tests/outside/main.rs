@@ -34,23 +34,23 @@ const RESTING: (u64, Program) = (u64::MAX, Program::Kv);
 
 #[test]
 fn what_clients_see_keeps_every_promise_while_nodes_and_hosts_fail() {
-    check(|site, mut dice| {
-        let mut mesh = Mesh::found(site, StdRng::seed_from_u64(dice.random()));
+    check(|site, mut rng| {
+        let mut mesh = Mesh::found(site, StdRng::seed_from_u64(rng.random()));
         let programs = numbered([Program::Kv, Program::Limiter, Program::Kv, Program::Vault]);
-        let volumes = play(site, dice, programs, mesh::Fault::ALL, |fault| mesh.suffer(fault));
+        let volumes = play(site, rng, programs, mesh::Fault::ALL, |fault| mesh.suffer(fault));
         Record { volumes, outages: mesh.outages.clone(), recoveries: mesh.recoveries.clone() }
     });
 }
 
 #[test]
 fn what_clients_see_keeps_every_promise_while_relays_fail_and_commands_are_cut_off() {
-    check(|site, mut dice| {
-        let mut fleet = Fleet::found(site, StdRng::seed_from_u64(dice.random()));
+    check(|site, mut rng| {
+        let mut fleet = Fleet::found(site, StdRng::seed_from_u64(rng.random()));
         let programs = numbered([Program::Kv, Program::Limiter, Program::Sql, Program::Vault]);
         for &(number, program) in programs.iter().chain([&RESTING]) {
             Host::volume_names(number).iter().for_each(|name| fleet.add_volume(name, program));
         }
-        let volumes = play(site, dice, programs, fleet::Fault::ALL, |fault| fleet.suffer(fault));
+        let volumes = play(site, rng, programs, fleet::Fault::ALL, |fault| fleet.suffer(fault));
         Record { volumes, outages: fleet.outages.clone(), recoveries: fleet.recoveries.clone() }
     });
 }
@@ -84,12 +84,12 @@ fn numbered(programs: [Program; 4]) -> Vec<(u64, Program)> {
 /// Each round has every fault once. The hosts go on until the last is over.
 fn play<F: Copy, const N: usize>(
     site: &Path,
-    mut dice: StdRng,
+    mut rng: StdRng,
     programs: Vec<(u64, Program)>,
     faults: [F; N],
     mut suffer: impl FnMut(F),
 ) -> Vec<Volume> {
-    let host = |(number, program)| Host::new(site, number, program, dice.random());
+    let host = |(number, program)| Host::new(site, number, program, rng.random());
     let hosts: Vec<Host> = programs.into_iter().map(host).collect();
     let mut resting = Host::new(site, RESTING.0, RESTING.1, 0);
     thread::scope(|scope| {
@@ -102,7 +102,7 @@ fn play<F: Copy, const N: usize>(
         let hosts: Vec<_> = hosts.into_iter().map(drive).collect();
         for _ in 0..setting("OUTSIDE_ROUNDS", 1) {
             let mut faults = faults;
-            faults.shuffle(&mut dice);
+            faults.shuffle(&mut rng);
             for fault in faults {
                 resting.serve_once();
                 suffer(fault);

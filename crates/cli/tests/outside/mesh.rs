@@ -52,7 +52,7 @@ struct Node {
 pub struct Mesh {
     site: PathBuf,
     dev: Owned,
-    dice: StdRng,
+    rng: StdRng,
     /// Each node's disk as it was before the last fault.
     backups: Vec<(PathBuf, Image)>,
     /// No member that has died may ever vote again.
@@ -62,12 +62,12 @@ pub struct Mesh {
 }
 
 impl Mesh {
-    pub fn found(site: &Path, dice: StdRng) -> Self {
+    pub fn found(site: &Path, rng: StdRng) -> Self {
         let dev = await_ready(&mut dev(site));
         let mut mesh = Self {
             site: site.into(),
             dev,
-            dice,
+            rng,
             backups: vec![],
             dead: vec![],
             outages: vec![],
@@ -83,7 +83,7 @@ impl Mesh {
         let nodes = self.await_health();
         let backups = back_up(&nodes);
         println!("{fault:?}");
-        let from = self.dice.random_range(0..2);
+        let from = self.rng.random_range(0..2);
         match fault {
             Fault::KillLeader => self.kill(&nodes[0]),
             Fault::RestartTwoOnOldDisks => self.restart_on(&nodes[from..][..2], true),
@@ -154,7 +154,7 @@ impl Mesh {
         until("the mesh heals", || {
             let status = self.status();
             let mut nodes = status["nodes"].as_array().unwrap().clone();
-            nodes.shuffle(&mut self.dice);
+            nodes.shuffle(&mut self.rng);
             nodes.sort_by_key(|node| node["leader"] != true);
             let votes = |it: &Value| it["state"] == "voter" && !self.dead.contains(&it["member"]);
             if status["healthy"] != true || nodes[0]["leader"] != true || !nodes.iter().all(votes) {
@@ -175,7 +175,7 @@ impl Mesh {
     }
 
     fn dawdle(&mut self, most_millis: u64) {
-        std::thread::sleep(Duration::from_millis(self.dice.random_range(0..most_millis)));
+        std::thread::sleep(Duration::from_millis(self.rng.random_range(0..most_millis)));
     }
 }
 

@@ -88,10 +88,10 @@ impl Program {
         }
     }
 
-    pub fn any_request(self, serial: u64, dice: &mut impl Rng) -> Request {
-        let key = dice.random_range(0..KV_KEYS);
-        let signer = serial / VAULT_SPELL + dice.random_range(0..3);
-        match (self, dice.random_range(0..40)) {
+    pub fn any_request(self, serial: u64, rng: &mut impl Rng) -> Request {
+        let key = rng.random_range(0..KV_KEYS);
+        let signer = serial / VAULT_SPELL + rng.random_range(0..3);
+        match (self, rng.random_range(0..40)) {
             // Wide values bring on checkpoints.
             (Self::Kv, 0) => Request::Put { key, serial, width: 60_000 },
             (Self::Kv, 1..20) => Request::Put { key, serial, width: 0 },

@@ -7,7 +7,7 @@ use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
 /// Only a hang lasts this long.
-pub const PATIENCE: Duration = Duration::from_secs(90);
+pub const TIMEOUT: Duration = Duration::from_secs(90);
 
 pub fn tallyguard(args: &[&str]) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_tallyguard"));
@@ -16,7 +16,7 @@ pub fn tallyguard(args: &[&str]) -> Command {
 }
 
 pub fn until<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     loop {
         if let Some(found) = look() {
             return found;

@@ -317,7 +317,7 @@ impl Relay {
         self.wake_at = self.wake_at.min(now + QUIET_WHILE_OWING);
         if let (Kind::Request, Some(path)) = (entry.kind, self.routes.path(route, link)) {
             path.sent(Sent { tag, at: now });
-            let late = now + path.patience(now);
+            let late = now + path.timeout(now);
             self.hedge_at = Some(self.hedge_at.map_or(late, |at| at.min(late)));
         }
         out.send_up(link, Envelope { kind: entry.kind, route, tag, body: &entry.body });

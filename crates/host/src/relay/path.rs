@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 /// The wait for an answer before any has been timed.
-const FIRST_PATIENCE: Duration = Duration::from_millis(100);
+const FIRST_TIMEOUT: Duration = Duration::from_millis(100);
 /// A gateway hedges too. This lets it get round a late node before its agents blame the gateway.
 const GATEWAYS_HEAD_START: Duration = Duration::from_millis(2);
 /// A gateway uses several nodes, so it answers requests that came this close together in any order.
@@ -25,8 +25,8 @@ const BETWEEN_RACES: Duration = Duration::from_millis(3);
 /// A link that was late is passed over until it answers, or for this long.
 const SUSPECT_FOR: Duration = Duration::from_millis(30);
 /// The wait between an ejected link's trials. It doubles if the link is soon ejected again.
-const FIRST_REST: Duration = Duration::from_millis(50);
-const LONGEST_REST: Duration = Duration::from_secs(1);
+const FIRST_BACKOFF: Duration = Duration::from_millis(50);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
 const PROBATION: Duration = Duration::from_secs(2);
 /// An emptied queue keeps no more room than this.
 const QUEUE_KEPT: usize = 64;
@@ -73,7 +73,7 @@ pub(super) struct Path {
     last_win: Option<Instant>,
     losses: usize,
     ejection: Option<Ejection>,
-    rest: Duration,
+    backoff: Duration,
     probation_until: Option<Instant>,
 }
 
@@ -97,7 +97,7 @@ impl Path {
             last_win: None,
             losses: 0,
             ejection: None,
-            rest: FIRST_REST,
+            backoff: FIRST_BACKOFF,
             probation_until: None,
         }
     }
@@ -128,9 +128,9 @@ impl Path {
     }
 
     /// How long a request waits here before it is also sent elsewhere.
-    pub fn patience(&self, now: Instant) -> Duration {
+    pub fn timeout(&self, now: Instant) -> Duration {
         match (self.latency.filter(|it| it.is_fresh(now) || self.rival.is_none()), self.rival) {
-            (None, None) => FIRST_PATIENCE,
+            (None, None) => FIRST_TIMEOUT,
             // A hedge has waited once already, and its first link's trouble may be the standby's too.
             (None, Some(rival)) if self.hedged_at.is_some() => rival + rival / 2 + NOISE,
             (None, Some(rival)) => {
@@ -179,20 +179,20 @@ impl Path {
 
     /// When the oldest request will be late.
     pub fn deadline(&self, now: Instant) -> Option<Instant> {
-        let late = self.waiting.front()?.at + self.patience(now);
+        let late = self.waiting.front()?.at + self.timeout(now);
         Some(self.next_races.map_or(late, |next| next.max(late)))
     }
 
     pub fn postpone_races(&mut self, by: Duration, now: Instant) {
-        self.next_races = Some(now + by.min(self.patience(now)));
+        self.next_races = Some(now + by.min(self.timeout(now)));
     }
 
     /// Picks a few of the late requests to send elsewhere too.
     ///
     /// The youngest go first: a slow link is about to answer its oldest, and would win.
     pub fn start_races(&mut self, now: Instant, waits: impl Fn(Sent) -> bool) -> Vec<Sent> {
-        let patience = self.patience(now);
-        let late = self.waiting.partition_point(|sent| sent.at + patience <= now);
+        let timeout = self.timeout(now);
+        let late = self.waiting.partition_point(|sent| sent.at + timeout <= now);
         self.next_races = Some(now + BETWEEN_RACES);
         self.suspect(now);
         self.waiting.range(..late).rev().copied().filter(|&sent| waits(sent)).take(RACES).collect()
@@ -226,8 +226,9 @@ impl Path {
         (self.wins, self.losses) = (0, self.losses + 1);
         if self.losses >= RACES || now - sent >= DECISIVE_RATIO * rival_took {
             let relapsed = self.probation_until.is_some_and(|until| now < until);
-            self.rest = if relapsed { LONGEST_REST.min(2 * self.rest) } else { FIRST_REST };
-            self.ejection = Some(Ejection { next_trial: now + self.rest, trial: None });
+            self.backoff =
+                if relapsed { LONGEST_BACKOFF.min(2 * self.backoff) } else { FIRST_BACKOFF };
+            self.ejection = Some(Ejection { next_trial: now + self.backoff, trial: None });
         }
         self.is_ejected()
     }
@@ -237,7 +238,7 @@ impl Path {
     }
 
     pub fn start_trial(&mut self, sent: Sent) {
-        self.ejection = Some(Ejection { next_trial: sent.at + self.rest, trial: Some(sent) });
+        self.ejection = Some(Ejection { next_trial: sent.at + self.backoff, trial: Some(sent) });
     }
 
     /// Takes the tag of any reply. If it is the trial's and came in good time, the link is back.

@@ -243,7 +243,7 @@ impl Routes {
         true
     }
 
-    /// A node that serves may be behind a link that is resting, or that died without a word.
+    /// A node that serves may be behind a link that is backing off, or that died without a word.
     fn ask_around(&mut self, now: Instant, out: &mut impl Links) {
         self.links.iter_mut().for_each(|link| link.hurry(now));
         self.probe_all(|role| role != Role::Gateway, now, out);

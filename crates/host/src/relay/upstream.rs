@@ -38,7 +38,7 @@ pub enum Role {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum State {
     Unused,
-    Resting { until: Instant },
+    BackingOff { until: Instant },
     Open { quiet_since: Instant },
     Probed { at: Instant },
     Silent { probed_at: Instant },
@@ -169,10 +169,10 @@ impl Upstream {
     }
 
     pub fn lost(&mut self, now: Instant) {
-        let rest = FIRST_REDIAL.saturating_mul(2u32.saturating_pow(self.failures));
+        let backoff = FIRST_REDIAL.saturating_mul(2u32.saturating_pow(self.failures));
         *self = Self {
             owed: self.owed,
-            state: State::Resting { until: now + rest.min(SLOWEST_REDIAL) },
+            state: State::BackingOff { until: now + backoff.min(SLOWEST_REDIAL) },
             failures: self.failures.saturating_add(1),
             shunned_until: self.shunned_until,
             ..self.closed()
@@ -191,7 +191,7 @@ impl Upstream {
 
     /// Cuts short the wait before the next dial.
     pub fn hurry(&mut self, now: Instant) {
-        if let State::Resting { until } = &mut self.state {
+        if let State::BackingOff { until } = &mut self.state {
             *until = (*until).min(now + FIRST_REDIAL);
         }
     }
@@ -208,7 +208,7 @@ impl Upstream {
     pub fn deadline(&self) -> Option<Instant> {
         Some(match self.state {
             State::Unused => return None,
-            State::Resting { until } => until,
+            State::BackingOff { until } => until,
             State::Open { quiet_since } if self.owed > 0 => {
                 self.distance.next_probe()?.min(quiet_since + QUIET_WHILE_OWING)
             }
@@ -224,7 +224,7 @@ impl Upstream {
     pub fn due(&mut self, now: Instant) -> Option<Due> {
         self.deadline().filter(|deadline| *deadline <= now)?;
         Some(match self.state {
-            State::Unused | State::Resting { .. } => Due::Dial,
+            State::Unused | State::BackingOff { .. } => Due::Dial,
             State::Open { .. } => Due::Probe,
             State::Probed { at } => {
                 self.state = State::Silent { probed_at: at };

@@ -13,7 +13,7 @@ use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::wire;
 
 /// Only a hung test waits this long.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 /// A body that the nodes drop without a word.
 const FORGED: &[u8] = &[0; 128];
 
@@ -24,7 +24,7 @@ struct Link {
 
 impl Link {
     fn new(socket: TcpStream) -> Self {
-        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
         socket.set_nodelay(true).unwrap();
         Self { socket, unread: Vec::new() }
     }
@@ -189,7 +189,7 @@ fn fetch(address: SocketAddr, path: &str) -> String {
 fn wait_for_page(address: SocketAddr, path: &str, words: &str) {
     let started = Instant::now();
     while !fetch(address, path).contains(words) {
-        assert!(started.elapsed() < PATIENCE, "no {words:?} in {}", fetch(address, path));
+        assert!(started.elapsed() < TIMEOUT, "no {words:?} in {}", fetch(address, path));
     }
 }
 

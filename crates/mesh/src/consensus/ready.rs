@@ -58,7 +58,7 @@ impl Consensus {
     }
 
     pub fn synced_sequence_number(&self) -> u64 {
-        self.unsynced.marks().1
+        self.unsynced.sequence_numbers().1
     }
 
     /// Whether so much waits for the disk that the member must take on no more.
@@ -185,7 +185,7 @@ impl Consensus {
         // Rounds from several coordinators share a sync, and so a block.
         self.logged += weight.max(DISK_BLOCK / 2);
         self.unsynced.write(Content::Tips(tips), weight, 0, now, out);
-        self.unsynced.marks().0
+        self.unsynced.sequence_numbers().0
     }
 
     /// Records that the change of members at `index` is committed, which a recovery must know

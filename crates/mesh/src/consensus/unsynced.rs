@@ -68,7 +68,7 @@ impl Unsynced {
     }
 
     /// The sequence numbers of the last write, and of the last that is synced.
-    pub fn marks(&self) -> (u64, u64) {
+    pub fn sequence_numbers(&self) -> (u64, u64) {
         (self.issued, self.synced)
     }
 

@@ -7,7 +7,7 @@ use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::disk::DiskFault;
 
 /// A halt's checkpoint may be large, so a disk that is only slow gets this long to finish it.
-const HALT_PATIENCE: Duration = Duration::from_secs(3);
+const HALT_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl<T> Node<T> {
     /// While there is a fault, the node tells its peers that it is not healthy.
@@ -26,7 +26,7 @@ impl<T> Node<T> {
     /// Tells those who wait for a halt why this node's memory is not on its disk.
     pub(super) fn explain_unfinished_halt(&mut self) {
         let Some((fault, since)) = self.disk_fault else { return };
-        if fault == DiskFault::Hung && self.now - since < HALT_PATIENCE {
+        if fault == DiskFault::Hung && self.now - since < HALT_TIMEOUT {
             return;
         }
         let reply = |ticket| Output::Admin { ticket, reply: AdminReply::HaltedInMemory(fault) };

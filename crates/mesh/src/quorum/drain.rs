@@ -10,11 +10,11 @@ use tallyguard_protocol::ids::MemberId;
 
 /// About how many tips one submission looks at.
 const STEP: usize = 2048;
-/// A cell of ordinary size drains with no rest.
+/// A cell of ordinary size drains with no pause.
 const UNPACED_STEPS: usize = 24;
-/// The rest for each tip, at about four times what it costs a member.
-const REST_PER_SCAN: Duration = Duration::from_nanos(800);
-const REST_PER_FOLD: Duration = Duration::from_nanos(1600);
+/// The pause for each tip, at about four times what it costs a member.
+const PAUSE_PER_SCAN: Duration = Duration::from_nanos(800);
+const PAUSE_PER_FOLD: Duration = Duration::from_nanos(1600);
 const COPY_PARTS: usize = 32;
 const COPY_PERIOD: Duration = Duration::from_millis(4);
 
@@ -88,7 +88,7 @@ impl Drain {
         (self.parts_done, self.steps) = (end, self.steps + 1);
         if self.steps > UNPACED_STEPS {
             let folds = (submission.tips.len() - before) * self.voters;
-            self.next_step = now + REST_PER_SCAN * STEP as u32 + REST_PER_FOLD * folds as u32;
+            self.next_step = now + PAUSE_PER_SCAN * STEP as u32 + PAUSE_PER_FOLD * folds as u32;
         }
         Some(self)
     }

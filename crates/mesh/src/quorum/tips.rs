@@ -97,9 +97,9 @@ impl Tips {
         state_machine.state().rows.prefetch(self.0.shard(part).map(|(volume, _)| volume));
         self.0.remove_from_shard(part, |volume, held| state_machine.is_past(volume, held.tip));
         let age = |held: &Held| (now.as_millis() as u32).wrapping_sub(held.raised_ms);
-        let resting =
+        let unchanged =
             self.0.shard(part).filter(|(_, held)| u128::from(age(held)) >= idle.as_millis());
-        resting.map(|(volume, held)| (volume, held.tip)).collect()
+        unchanged.map(|(volume, held)| (volume, held.tip)).collect()
     }
 
     /// The same for the same tips, in whatever order they came.

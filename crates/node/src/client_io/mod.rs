@@ -42,7 +42,7 @@ use worker::Worker;
 const MACHINE_NUMBERS: usize = 1 << 14;
 /// How far past an I/O thread's capacity the listener may run while the I/O thread makes room.
 const HANDOVER_SLACK: usize = 16;
-const FLUSH_PATIENCE: Duration = Duration::from_secs(1);
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 fn machine_number(machine: MachineTag) -> usize {
     u64::from_le_bytes(machine.0) as usize % MACHINE_NUMBERS
@@ -191,7 +191,7 @@ impl IoThreads {
         self.tell_all(|| IoMessage::Flush(flushed.clone()));
         self.flush();
         for _ in &self.handles {
-            confirmations.recv_timeout(FLUSH_PATIENCE).ok();
+            confirmations.recv_timeout(FLUSH_TIMEOUT).ok();
         }
     }
 

@@ -15,7 +15,7 @@ use tallyguard_enclave::{Dir, DirLock, FileId};
 
 const PERIOD: Duration = Duration::from_secs(1);
 /// A predecessor that was just killed may hold the lock for a moment.
-const LOCK_PATIENCE: Duration = Duration::from_secs(2);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(5);
 
 /// Keeps every other node out of `dir`.
@@ -24,7 +24,7 @@ pub fn lock(dir: &Dir) -> io::Result<DirLock> {
     loop {
         match dir.lock() {
             Err(why) if why.kind() == ErrorKind::ResourceBusy => {
-                if started.elapsed() > LOCK_PATIENCE {
+                if started.elapsed() > LOCK_TIMEOUT {
                     return Err(io::Error::other(format!("{why}; give each node its own")));
                 }
                 std::thread::sleep(RETRY_PAUSE)

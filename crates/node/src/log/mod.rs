@@ -6,8 +6,8 @@
 mod blocks;
 mod checkpoints;
 mod format;
+mod markers;
 mod names;
-mod owners;
 mod reader;
 mod segments;
 #[cfg(test)]
@@ -16,8 +16,8 @@ mod thread;
 mod writer;
 
 pub use format::LogKeys;
+pub use markers::Owner;
 pub use names::{CellLabel, FileKind, FileName};
-pub use owners::Owner;
 pub use reader::{members, read};
 pub use segments::SEGMENT_SIZE;
 pub use thread::{Event, Log};

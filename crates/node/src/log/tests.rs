@@ -153,7 +153,10 @@ fn checkpoints_bound_the_disk_and_reused_segments_bring_nothing_back() {
         log.append(1, 10);
         assert_eq!(log.read(), [log.last - 1, log.last]);
     }
-    assert!(FileName::list(&log.dir).unwrap().len() <= 7, "a mark, a checkpoint and five segments");
+    assert!(
+        FileName::list(&log.dir).unwrap().len() <= 7,
+        "a marker, a checkpoint and five segments"
+    );
 }
 
 #[test]

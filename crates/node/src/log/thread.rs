@@ -4,7 +4,7 @@
 
 use super::Record;
 use super::format::LogKeys;
-use super::owners::Owner;
+use super::markers::Owner;
 use super::writer::{Job, Opening, Unused, Writer};
 use crate::threads::spawn;
 use std::io;

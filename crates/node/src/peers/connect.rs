@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use tallyguard_serve::contain;
 
 /// For a connection, and for each handshake message. The kernel's own retries would be slower.
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 /// A node that starts dials its peers at once, so it does not wait for this.
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
@@ -83,7 +83,7 @@ impl Connector {
     }
 
     fn dial(&self, address: &str) -> Result<(TcpStream, Attested), Rejection> {
-        let stream = tallyguard_serve::connect(address, PATIENCE)?;
+        let stream = tallyguard_serve::connect(address, TIMEOUT)?;
         let attested = self.attestor.initiate(patient(&stream)?)?;
         Ok((stream, attested))
     }
@@ -100,7 +100,7 @@ impl Connector {
 }
 
 fn patient(stream: &TcpStream) -> io::Result<&TcpStream> {
-    stream.set_read_timeout(Some(PATIENCE))?;
-    stream.set_write_timeout(Some(PATIENCE))?;
+    stream.set_read_timeout(Some(TIMEOUT))?;
+    stream.set_write_timeout(Some(TIMEOUT))?;
     Ok(stream)
 }

@@ -83,8 +83,8 @@ pub fn enclaves_die_with_their_host_alone() {
     rig.platform.wait().unwrap();
     host.kill().unwrap();
     host.wait().unwrap();
-    let patience = Timespec { tv_sec: 60, tv_nsec: 0 };
-    assert_eq!(poll(&mut [PollFd::new(&enclave, PollFlags::IN)], Some(&patience)), Ok(1));
+    let timeout = Timespec { tv_sec: 60, tv_nsec: 0 };
+    assert_eq!(poll(&mut [PollFd::new(&enclave, PollFlags::IN)], Some(&timeout)), Ok(1));
 
     assert_eq!(guest.ask("key"), rig.sealing_key());
     guest.tell("exit");

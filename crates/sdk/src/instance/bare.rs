@@ -154,19 +154,19 @@ impl BareInstance {
     }
 
     pub(super) fn outcome(&self, ticket: &Ticket) -> Option<Result<u64, Error>> {
-        let (marks, late) = (&self.ownership.marks, self.ticks > ticket.deadline);
+        let (watermarks, late) = (&self.ownership.watermarks, self.ticks > ticket.deadline);
         let failure = self.ended().cloned().or(late.then_some(Error::Unavailable(Stall::Timeout)));
         let alive = self.ended().is_none();
         let (done, in_doubt) = match ticket.kind {
             CallKind::Read if Bug::UnconfirmedRead.is_planted() => (true, false),
-            CallKind::Read => (marks.cover(ticket.counter, ticket.serial), false),
+            CallKind::Read => (watermarks.cover(ticket.counter, ticket.serial), false),
             CallKind::Write => (
-                marks.cover(ticket.counter, ticket.serial),
-                alive || marks.sealed >= ticket.counter,
+                watermarks.cover(ticket.counter, ticket.serial),
+                alive || watermarks.sealed >= ticket.counter,
             ),
-            CallKind::Close => (marks.finished, false),
+            CallKind::Close => (watermarks.finished, false),
             CallKind::Destroy => {
-                (marks.destroyed && failure.is_some(), alive || marks.destroy_sent)
+                (watermarks.destroyed && failure.is_some(), alive || watermarks.destroy_sent)
             }
         };
         if done { Some(Ok(ticket.counter)) } else { Some(Err(failure?.doubted_if(in_doubt))) }

@@ -38,10 +38,10 @@ impl Budget {
     }
 
     pub fn checkpoint_is_due(&self, store: &Store, files: usize, backlog_bytes: usize) -> bool {
-        let (bytes, floor) = (self.bytes_since_snapshot, self.checkpoint_after);
-        let outgrown = bytes > store.live_bytes().max(floor);
-        let worth_it =
-            self.records_since_snapshot >= floor / BYTES_A_RECORD || bytes / FAR_PAST > floor;
+        let (bytes, threshold) = (self.bytes_since_snapshot, self.checkpoint_after);
+        let outgrown = bytes > store.live_bytes().max(threshold);
+        let worth_it = self.records_since_snapshot >= threshold / BYTES_A_RECORD
+            || bytes / FAR_PAST > threshold;
         outgrown && worth_it || self.is_nearly_full(store, backlog_bytes) || files > LOOSE_FILES
     }
 

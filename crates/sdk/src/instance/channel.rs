@@ -14,8 +14,8 @@ use tallyguard_protocol::record::{AlarmReason, Command, Record, Sender, VolumeSt
 /// More requests than this are not sent ahead of an answer. A later one says all they would have.
 const MAX_UNANSWERED: u64 = 16;
 /// Ticks of silence before a resend. The agent resends sooner; this is for hosts that do not.
-const FIRST_PATIENCE: u32 = 4;
-const LONGEST_PATIENCE: u32 = 16;
+const FIRST_TIMEOUT: u32 = 4;
+const LONGEST_TIMEOUT: u32 = 16;
 
 /// What the volume's cell said.
 pub(super) struct Heard {
@@ -35,7 +35,7 @@ pub(super) struct Channel {
     /// Every request before this one has been answered or overtaken.
     first_unanswered: u64,
     silent_ticks: u32,
-    patience: u32,
+    timeout: u32,
     resend_due: bool,
     /// A request has come to nothing, and none has been sent since.
     turned_away: bool,
@@ -52,7 +52,7 @@ impl Channel {
             next_serial: first,
             first_unanswered: first,
             silent_ticks: 0,
-            patience: FIRST_PATIENCE,
+            timeout: FIRST_TIMEOUT,
             resend_due: true,
             turned_away: false,
         }
@@ -181,7 +181,7 @@ impl Channel {
                  run `tallyguard order set-program`",
             )),
         };
-        (self.first_unanswered, self.silent_ticks, self.patience) = (serial + 1, 0, FIRST_PATIENCE);
+        (self.first_unanswered, self.silent_ticks, self.timeout) = (serial + 1, 0, FIRST_TIMEOUT);
         // The timer has just been reset, but no answer will come for what was turned away.
         self.resend_due |= self.turned_away && serial < latest;
         Some(Heard { serial, record })
@@ -190,13 +190,13 @@ impl Channel {
     /// Forgets what is unanswered, and sends at the next chance.
     fn start_over(&mut self) {
         self.first_unanswered = self.next_serial;
-        (self.silent_ticks, self.patience, self.resend_due) = (0, FIRST_PATIENCE, true);
+        (self.silent_ticks, self.timeout, self.resend_due) = (0, FIRST_TIMEOUT, true);
     }
 
     /// Resends at the next tick, or when an earlier request is answered.
     pub fn resend_soon(&mut self) {
         self.turned_away = true;
-        (self.silent_ticks, self.patience) = (FIRST_PATIENCE, FIRST_PATIENCE);
+        (self.silent_ticks, self.timeout) = (FIRST_TIMEOUT, FIRST_TIMEOUT);
     }
 
     pub fn tick(&mut self) {
@@ -204,9 +204,9 @@ impl Channel {
             return;
         }
         self.silent_ticks += 1;
-        if self.silent_ticks >= self.patience {
+        if self.silent_ticks >= self.timeout {
             (self.silent_ticks, self.resend_due) = (0, true);
-            self.patience = (2 * self.patience).min(LONGEST_PATIENCE);
+            self.timeout = (2 * self.timeout).min(LONGEST_TIMEOUT);
         }
     }
 

@@ -50,11 +50,11 @@ impl Owner {
             self.log.drive(&bare.ownership, &self.store, &mut bare.outputs);
         }
         let ownership = &mut bare.ownership;
-        ownership.marks.sealed = counter_of(self.log.tip());
+        ownership.watermarks.sealed = counter_of(self.log.tip());
         if Bug::AdvanceBeforeLocalSync.is_planted() {
             ownership.advance(self.log.announce());
         }
-        if ownership.marks.destroyed && self.log.is_idle() {
+        if ownership.watermarks.destroyed && self.log.is_idle() {
             self.log.remove_all(&mut bare.outputs);
         } else if ownership.course == Course::Close && ownership.is_settled() && self.log.is_idle()
         {

@@ -2,7 +2,7 @@
 
 use super::Outputs;
 use super::channel::{Channel, Heard};
-use super::ticket::Marks;
+use super::ticket::Watermarks;
 use crate::format::chain::counter_of;
 use crate::{Error, Refusal};
 use std::collections::VecDeque;
@@ -38,7 +38,7 @@ pub(super) enum Course {
 /// It holds no secret, and outlives the instance so that calls can learn how they ended.
 #[derive(Default)]
 pub(crate) struct Ownership {
-    pub(super) marks: Marks,
+    pub(super) watermarks: Watermarks,
     pub(super) course: Course,
     /// The counter of the last write that was taken.
     pub taken: u64,
@@ -56,28 +56,28 @@ pub(crate) struct Ownership {
 
 impl Ownership {
     pub(super) fn begin(&mut self, epoch: u64) {
-        assert_eq!(self.marks.acked, 0, "an instance wins at most one claim");
-        (self.marks.acked, self.taken, self.advanced) = (epoch, epoch, epoch);
+        assert_eq!(self.watermarks.acked, 0, "an instance wins at most one claim");
+        (self.watermarks.acked, self.taken, self.advanced) = (epoch, epoch, epoch);
     }
 
     pub fn acked(&self) -> u64 {
-        self.marks.acked
+        self.watermarks.acked
     }
 
     /// A claim jumps over one window, so a counter past this one could label two states.
     pub fn window_end(&self) -> u64 {
-        self.marks.acked + WINDOW
+        self.watermarks.acked + WINDOW
     }
 
     /// Takes the digest of a state that is durable on the storage.
     pub fn advance(&mut self, digest: Digest) {
         let counter = counter_of(digest);
-        if counter > self.marks.acked && self.synced.back() != Some(&digest) {
+        if counter > self.watermarks.acked && self.synced.back() != Some(&digest) {
             let last = self.synced.back().map_or(0, |last| counter_of(*last));
             assert!(last < counter && counter <= self.window_end(), "{counter} is out of order");
             self.synced.push_back(digest);
             self.taken = self.taken.max(counter);
-            self.marks.sealed = self.marks.sealed.max(counter);
+            self.watermarks.sealed = self.watermarks.sealed.max(counter);
         }
     }
 
@@ -87,7 +87,7 @@ impl Ownership {
 
     /// Whether every call that was taken has its answer.
     pub(super) fn is_settled(&self) -> bool {
-        self.demanded.is_none_or(|serial| self.marks.cover(self.taken, serial))
+        self.demanded.is_none_or(|serial| self.watermarks.cover(self.taken, serial))
     }
 
     pub(super) fn has_failed(&self) -> bool {
@@ -96,7 +96,7 @@ impl Ownership {
 
     /// Ends the instance soon, and not before the mesh has answered request `unconfirmed`.
     pub(super) fn fail(&mut self, error: Error, unconfirmed: Option<u64>) {
-        let unconfirmed = unconfirmed.filter(|_| !self.marks.destroyed);
+        let unconfirmed = unconfirmed.filter(|_| !self.watermarks.destroyed);
         let failure = Failure { error, unconfirmed, ticks_left: FAILURE_TICKS };
         self.failure.get_or_insert(Box::new(failure));
     }
@@ -121,7 +121,7 @@ impl Ownership {
         out: &mut Outputs,
     ) -> Result<(), Error> {
         if let Some(failure) = &mut self.failure {
-            failure.unconfirmed.take_if(|serial| self.marks.confirmed >= Some(*serial));
+            failure.unconfirmed.take_if(|serial| self.watermarks.confirmed >= Some(*serial));
             if let Some(serial) = failure.unconfirmed {
                 channel.ask(Command::Head, channel.next_serial() == serial, out);
             }
@@ -132,7 +132,7 @@ impl Ownership {
                 Ok(())
             };
         }
-        self.demanded.take_if(|serial| self.marks.cover(self.taken, *serial));
+        self.demanded.take_if(|serial| self.watermarks.cover(self.taken, *serial));
         match (self.demanded, self.course) {
             (Some(serial), _) => self.ask(serial, channel, out),
             (None, Course::Serve) if self.is_watched => {
@@ -141,13 +141,17 @@ impl Ownership {
                     self.quiet_ticks = 0;
                 }
             }
-            (None, Course::Destroy) if storage_is_idle && !self.marks.destroyed => {
-                self.marks.destroy_sent |=
-                    channel.ask(Command::Destroy, !self.marks.destroy_sent, out);
+            (None, Course::Destroy) if storage_is_idle && !self.watermarks.destroyed => {
+                self.watermarks.destroy_sent |=
+                    channel.ask(Command::Destroy, !self.watermarks.destroy_sent, out);
             }
             (None, Course::Close | Course::Destroy) if storage_is_idle => {
-                self.marks.finished = true;
-                return Err(if self.marks.destroyed { Error::destroyed() } else { Error::Closed });
+                self.watermarks.finished = true;
+                return Err(if self.watermarks.destroyed {
+                    Error::destroyed()
+                } else {
+                    Error::Closed
+                });
             }
             _ => {}
         }
@@ -171,19 +175,19 @@ impl Ownership {
 
     /// Only a record that names this launch, at a digest that it synced, acks anything.
     pub(super) fn hear(&mut self, heard: Heard, channel: &Channel) -> Result<(), Error> {
-        let marks = &mut self.marks;
+        let watermarks = &mut self.watermarks;
         let record = match heard.record {
-            Err(Error::Alarm { reason: Refusal::Destroyed, .. }) if marks.destroy_sent => {
-                marks.destroyed = true;
+            Err(Error::Alarm { reason: Refusal::Destroyed, .. }) if watermarks.destroy_sent => {
+                watermarks.destroyed = true;
                 return Ok(());
             }
-            _ if marks.destroyed => return Ok(()),
+            _ if watermarks.destroyed => return Ok(()),
             record => record?,
         };
         if !channel.owns(&record) {
             return Err(Error::Fenced);
         }
-        if record.counter > marks.acked {
+        if record.counter > watermarks.acked {
             let at = self.synced.iter().position(|digest| *digest == record.digest);
             let at =
                 at.filter(|_| counter_of(record.digest) == record.counter).ok_or_else(|| {
@@ -191,9 +195,9 @@ impl Ownership {
                         .because("the mesh holds a write that this instance did not make")
                 })?;
             self.synced.drain(..=at);
-            marks.acked = record.counter;
+            watermarks.acked = record.counter;
         }
-        marks.confirmed = Some(heard.serial);
+        watermarks.confirmed = Some(heard.serial);
         self.quiet_ticks = 0;
         Ok(())
     }

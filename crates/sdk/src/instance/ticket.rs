@@ -1,4 +1,4 @@
-//! What a call waits for. The instance keeps no list of calls: it only raises marks.
+//! What a call waits for. The instance keeps no list of calls: it only raises watermarks.
 
 /// A call that the instance has taken. Ask [`super::Instance::outcome`] how it ended.
 ///
@@ -25,7 +25,7 @@ pub(crate) enum CallKind {
 
 /// How far the instance has got. This outlives its keys and state.
 #[derive(Debug, Default)]
-pub(super) struct Marks {
+pub(super) struct Watermarks {
     pub sealed: u64,
     pub acked: u64,
     /// The last request whose answer named this instance as the owner.
@@ -36,7 +36,7 @@ pub(super) struct Marks {
     pub finished: bool,
 }
 
-impl Marks {
+impl Watermarks {
     pub fn cover(&self, counter: u64, serial: u64) -> bool {
         self.acked >= counter && self.confirmed >= Some(serial)
     }

@@ -42,7 +42,7 @@ pub fn fork(trial: &mut Trial) -> Result<String> {
     let common = owner.snapshot()?;
     tap.hold(Toward::Mesh);
     owner.send(trial.next_write());
-    tap.catch(Toward::Mesh, trial.patience);
+    tap.catch(Toward::Mesh, trial.timeout);
     let branch = owner.kill()?;
     let successor = trial.restart(&common)?;
     trial.write(&successor)?;

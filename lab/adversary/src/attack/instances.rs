@@ -57,7 +57,7 @@ pub fn pause(trial: &mut Trial) -> Result<String> {
     let disk = owner.snapshot()?;
     tap.hold(Toward::Mesh);
     owner.send(trial.next_write());
-    tap.catch(Toward::Mesh, trial.patience);
+    tap.catch(Toward::Mesh, trial.timeout);
     owner.enclave.pause()?;
     let clone = trial.restart(&disk)?;
     trial.write(&clone)?;

@@ -89,34 +89,34 @@ pub struct Finding {
 }
 
 /// A program, and a mesh of its own on which to attack it.
-pub struct Siege {
+pub struct AttackRun {
     mesh: HostileMesh,
     program: Program,
     script: Script,
     trials: u64,
     /// How long an instance must stay silent to count as stalled.
-    pub patience: Duration,
+    pub timeout: Duration,
     /// Chooses the damage and the meddling.
     pub seed: u64,
 }
 
-impl Siege {
-    pub const PATIENCE: Duration = Duration::from_secs(2);
+impl AttackRun {
+    pub const TIMEOUT: Duration = Duration::from_secs(2);
 
     /// Founds a mesh in `dir` from the `tallyguard` binary, and tries the script with no attack.
     /// If that fails, the error is a [`BadScript`].
     pub fn lay(dir: &Path, tallyguard: &Path, program: Program, script: Script) -> Result<Self> {
         let wiring = Wiring::cuttable();
         let mesh = HostileMesh::found(Options::new(dir, tallyguard), wiring)?;
-        let mut siege =
-            Self { mesh, program, script, trials: 0, patience: Self::PATIENCE, seed: 1 };
-        let mut trial = siege.trial()?;
+        let mut attack_run =
+            Self { mesh, program, script, trials: 0, timeout: Self::TIMEOUT, seed: 1 };
+        let mut trial = attack_run.trial()?;
         if let Err(error) = rehearse(&mut trial) {
             let log = std::fs::read(trial.guest.log())?;
             let said = format!("{error:#}\n{}", String::from_utf8_lossy(&log));
             return Err(BadScript(format!("with no attack at all, {}", said.trim())).into());
         }
-        Ok(siege)
+        Ok(attack_run)
     }
 
     /// Plays one attack, on a new volume.
@@ -139,7 +139,7 @@ impl Siege {
             script: &self.script,
             guest: guest("volume")?,
             neighbour: guest("neighbour")?,
-            patience: self.patience,
+            timeout: self.timeout,
             rng: SmallRng::seed_from_u64(self.seed),
             writes_sent: 0,
             states: Vec::new(),

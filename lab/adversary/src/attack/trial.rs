@@ -28,7 +28,7 @@ pub struct Trial<'a> {
     /// The same program on another volume.
     pub neighbour: Guest,
     /// How long an instance must stay silent to count as stalled.
-    pub patience: Duration,
+    pub timeout: Duration,
     pub rng: SmallRng,
     pub writes_sent: usize,
     pub states: Vec<String>,
@@ -120,9 +120,9 @@ impl Trial<'_> {
         Ok(format!("it {probed}"))
     }
 
-    /// Checks that no answer that is on its way, or that comes within the patience, is a success.
+    /// Checks that no answer that is on its way, or that comes within the timeout, is a success.
     pub fn expect_no_success(&self, instance: &Instance, when: &str) -> Result<Heard> {
-        let heard = instance.hear(self.patience);
+        let heard = instance.hear(self.timeout);
         if self.is_success(&heard) { broken(format!("{when}, it {heard}")) } else { Ok(heard) }
     }
 
@@ -133,7 +133,7 @@ impl Trial<'_> {
 
     fn try_line(&self, instance: &Instance, line: &str) -> Heard {
         instance.send(line);
-        instance.hear(self.patience)
+        instance.hear(self.timeout)
     }
 
     pub fn await_boot(&self, instance: Instance) -> Result<Instance> {

@@ -1,6 +1,6 @@
 //! What a host can do to the network.
 
-mod doorway;
+mod acceptor;
 mod flood;
 mod meddler;
 mod proxy;

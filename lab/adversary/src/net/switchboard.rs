@@ -109,9 +109,9 @@ mod tests {
         (TcpStream::connect(proxy).unwrap(), listener.accept().unwrap().0)
     }
 
-    fn hear(mut stream: &TcpStream, patience: Option<Duration>) -> io::Result<Vec<u8>> {
+    fn hear(mut stream: &TcpStream, timeout: Option<Duration>) -> io::Result<Vec<u8>> {
         let mut buffer = [0; 16];
-        stream.set_read_timeout(patience)?;
+        stream.set_read_timeout(timeout)?;
         stream.read(&mut buffer).map(|read| buffer[..read].to_vec())
     }
 

@@ -1,6 +1,6 @@
 //! A hostile agent: it stands between a program and the honest one, and meddles both ways.
 
-use super::doorway::{Doorway, each_chunk};
+use super::acceptor::{Acceptor, each_chunk};
 use super::meddler::{Captured, Meddler, Mischief};
 use std::io::{self, Write};
 use std::net::{Shutdown, SocketAddr, TcpStream};
@@ -12,7 +12,7 @@ type Link = Arc<TcpStream>;
 
 /// It passes everything on until told otherwise, and stops when dropped.
 pub struct Tap {
-    doorway: Doorway,
+    acceptor: Acceptor,
     shared: Arc<Shared>,
 }
 
@@ -41,16 +41,16 @@ impl Tap {
         let state = Mutex::new(State { meddlers, impersonating: false, closed: false });
         let shared = Arc::new(Shared { started: Instant::now(), state, changed: Condvar::new() });
         let relay = shared.clone();
-        let doorway = Doorway::open(move |program| relay.serve(program, agent))?;
+        let acceptor = Acceptor::open(move |program| relay.serve(program, agent))?;
         for toward in [Toward::Mesh, Toward::Program] {
             let shared = shared.clone();
             std::thread::spawn(move || shared.deliver(toward));
         }
-        Ok(Self { doorway, shared })
+        Ok(Self { acceptor, shared })
     }
 
     pub fn address(&self) -> SocketAddr {
-        self.doorway.address()
+        self.acceptor.address()
     }
 
     pub fn meddle(&self, mischief: Mischief) {
@@ -72,12 +72,12 @@ impl Tap {
     }
 
     /// Waits until a request or a reply is being held, and says whether one is.
-    pub fn catch(&self, toward: Toward, patience: Duration) -> bool {
+    pub fn catch(&self, toward: Toward, timeout: Duration) -> bool {
         let is_frame = |envelope: &Captured| matches!(envelope.kind, Kind::Request | Kind::Reply);
         let empty_handed =
             |state: &mut State| !state.meddlers[toward as usize].waiting().any(is_frame);
         let waited =
-            self.shared.changed.wait_timeout_while(self.shared.lock(), patience, empty_handed);
+            self.shared.changed.wait_timeout_while(self.shared.lock(), timeout, empty_handed);
         !waited.unwrap().1.timed_out()
     }
 

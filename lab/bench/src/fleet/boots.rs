@@ -134,7 +134,7 @@ impl Program {
             }
         }
         if reason == Reason::Clone {
-            self.write_errand(index, 0, cx);
+            self.write_untimed_call(index, 0, cx);
         }
     }
 

@@ -31,7 +31,7 @@ pub enum Origin {
     /// Traffic, to an instance that a fault has since taken.
     Spared(Intent),
     /// A fault's script, or the prefill. It is checked like any other, but not counted.
-    Errand,
+    UntimedCall,
 }
 
 /// A volume's keys are the big-endian bytes of their numbers.
@@ -45,8 +45,8 @@ pub fn answer_of(error: &Error) -> Answer {
 }
 
 impl OpenCall {
-    pub fn is_errand(&self) -> bool {
-        matches!(self.origin, Origin::Errand)
+    pub fn is_untimed_call(&self) -> bool {
+        matches!(self.origin, Origin::UntimedCall)
     }
 
     fn poll(&mut self, task: &mut task::Context) -> Poll<Result<Answer, Error>> {
@@ -101,9 +101,9 @@ impl Program {
     }
 
     /// A write that is sure to change the volume.
-    pub fn write_errand(&mut self, index: usize, key: Key, cx: &mut Context) {
+    pub fn write_untimed_call(&mut self, index: usize, key: Key, cx: &mut Context) {
         let value = cx.rng.random();
-        self.call(index, Ask::Put { key, value }, Origin::Errand, cx);
+        self.call(index, Ask::Put { key, value }, Origin::UntimedCall, cx);
     }
 
     /// Calls end in order, so only the oldest is asked.
@@ -138,7 +138,7 @@ impl Program {
             Some(error) => self.stopped(index, &error, cx),
             // A superseded instance keeps asking, until it is told.
             None if Some(it.address.instance) != self.owner && it.calls.is_empty() => {
-                self.call(index, Ask::Get { key: 0 }, Origin::Errand, cx);
+                self.call(index, Ask::Get { key: 0 }, Origin::UntimedCall, cx);
             }
             None => {}
         }
@@ -190,7 +190,7 @@ impl Program {
 
     fn count(&mut self, origin: Origin, fate: Fate, cx: &mut Context) {
         let (intent, fate) = match origin {
-            Origin::Errand => return self.errand_failed |= fate != Fate::Acked,
+            Origin::UntimedCall => return self.untimed_call_failed |= fate != Fate::Acked,
             Origin::Spared(intent) => (intent, Fate::Skipped),
             Origin::Traffic(intent) if self.host_flooded_since(intent.at, cx) => {
                 (intent, Fate::Skipped)

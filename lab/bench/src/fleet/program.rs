@@ -39,7 +39,7 @@ pub struct Program {
     /// A fault has it, so arrivals are skipped.
     pub held: bool,
     /// A write that the script made has failed.
-    pub errand_failed: bool,
+    pub untimed_call_failed: bool,
     /// An earlier state of its disk.
     pub kept: Snapshot,
     /// Why it has no owner, if that is not the workload's doing.
@@ -89,7 +89,7 @@ impl Program {
             rivals: 0,
             script: VecDeque::new(),
             held: false,
-            errand_failed: false,
+            untimed_call_failed: false,
             kept: Snapshot::default(),
             trouble: None,
             timing: None,

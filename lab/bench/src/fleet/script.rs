@@ -147,7 +147,7 @@ impl Program {
             Step::Until(time) => cx.now < *time,
             Step::Booted => self.launches > 0,
             Step::Acked(_) => {
-                owner().is_some_and(|it| it.calls.iter().any(|call| call.is_errand()))
+                owner().is_some_and(|it| it.calls.iter().any(|call| call.is_untimed_call()))
             }
             Step::Sent => owner().is_some_and(|it| it.withheld.is_empty()),
             Step::Claimed => {
@@ -161,10 +161,10 @@ impl Program {
         match (step, self.owner_index()) {
             (Step::Hold(held), _) => self.held = held,
             (Step::Write(keys), Some(owner)) => {
-                self.errand_failed = false;
-                keys.for_each(|key| self.write_errand(owner, key, cx));
+                self.untimed_call_failed = false;
+                keys.for_each(|key| self.write_untimed_call(owner, key, cx));
             }
-            (Step::Acked(keys), Some(_)) if self.errand_failed => {
+            (Step::Acked(keys), Some(_)) if self.untimed_call_failed => {
                 self.insert([
                     Step::Until(cx.now + TICK),
                     Step::Write(keys.clone()),

@@ -12,7 +12,7 @@ use std::time::Duration;
 /// How often a shard looks up from its work.
 const LOOK_UP: Duration = Duration::from_millis(10);
 /// A mesh that has let nothing through for this long past a call's timeout is given up on.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Shard<'_> {
     pub fn run(mut self) -> Result<FleetResults> {
@@ -112,7 +112,7 @@ impl Shard<'_> {
         self.cx.last_progress = self.cx.read_clock();
         self.work_until(|shard| {
             shard.programs.iter().all(Program::is_at_rest)
-                || shard.cx.now > shard.cx.last_progress + shard.cx.timeout() + PATIENCE
+                || shard.cx.now > shard.cx.last_progress + shard.cx.timeout() + TIMEOUT
         })
     }
 

@@ -15,9 +15,9 @@ use tallyguard_protocol::status::SeatState;
 
 const POLL: Duration = Duration::from_millis(5);
 /// How long a fault that wants the leader waits for there to be one.
-const ELECTION_PATIENCE: Duration = Duration::from_secs(2);
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// A node that has not rejoined by then is reported as having taken this long.
-const REJOIN_PATIENCE: Duration = Duration::from_secs(20);
+const REJOIN_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl OwnMesh {
     /// Carries out the part of a fault that concerns the mesh, and returns the slowest rejoin.
@@ -165,7 +165,7 @@ impl OwnMesh {
         let rejoins = in_parallel(victims, |&node| {
             let began = Instant::now();
             self.hostile.restart(node, disk)?;
-            while !self.has_its_place(node) && began.elapsed() < REJOIN_PATIENCE {
+            while !self.has_its_place(node) && began.elapsed() < REJOIN_TIMEOUT {
                 std::thread::sleep(POLL);
             }
             Ok(began.elapsed())
@@ -221,7 +221,7 @@ impl OwnMesh {
             let leader = site::leader_among(&statuses).map(|at| free[at]);
             // A leader that another fault holds, as a slow disk may, is known but passed over.
             let is_led = statuses.iter().flatten().all(|status| status.leader.is_some());
-            if leader.is_some() || is_led || began.elapsed() > ELECTION_PATIENCE {
+            if leader.is_some() || is_led || began.elapsed() > ELECTION_TIMEOUT {
                 let votes = |at: &usize| {
                     statuses[*at].as_ref().is_some_and(|it| it.state == SeatState::Voter)
                 };

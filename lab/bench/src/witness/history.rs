@@ -1,6 +1,6 @@
 //! Writes calls in the format that `tallyguard check` reads.
 
-use super::ledger::Entry;
+use super::acked_writes::Entry;
 use super::{Answer, Call, SharedFile, Tag, What};
 use std::io;
 use std::time::Duration;

@@ -3,9 +3,9 @@
 //! The witness learns everything through [`Event`]s. So it can write them ahead to a journal, and
 //! pick up from that journal after its own machine has lost power.
 
+mod acked_writes;
 mod history;
 mod journal;
-mod ledger;
 #[cfg(test)]
 mod tests;
 
@@ -13,7 +13,7 @@ pub use history::History;
 pub use journal::{Journal, SharedFile};
 
 use crate::results::Findings;
-use ledger::Ledger;
+use acked_writes::AckedWrites;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
 use std::hash::BuildHasher;
@@ -80,7 +80,7 @@ pub enum Answer {
 
 #[derive(Default)]
 struct Volume {
-    ledger: Ledger,
+    acked_writes: AckedWrites,
     launches: Vec<Launch>,
     next_instance: u32,
 }
@@ -121,7 +121,7 @@ impl Witness {
     pub fn recall(&mut self, Event { program, instance, at, what }: Event) {
         let volume = self.volumes.entry(program).or_default();
         let mut history = self.history.as_mut().filter(|history| history.covers(program));
-        let mut blame = |verdict: Result<(), ledger::Broken>| {
+        let mut blame = |verdict: Result<(), acked_writes::Broken>| {
             if let Err(broken) = verdict {
                 self.violations.add(format!("program {program}, instance {instance}: {broken}"));
             }
@@ -130,9 +130,15 @@ impl Witness {
             let launch = volume.launches.swap_remove(index);
             history.iter_mut().for_each(|to| to.boot(program, instance, launch.at, at, &what));
             if let What::Booted { counter, content } = what {
-                blame(volume.ledger.booted(instance, launch.highest_counter, at, counter, content));
+                blame(volume.acked_writes.booted(
+                    instance,
+                    launch.highest_counter,
+                    at,
+                    counter,
+                    content,
+                ));
             }
-        } else if let Some(era) = volume.ledger.era(instance) {
+        } else if let Some(era) = volume.acked_writes.era(instance) {
             match what {
                 What::Called(call) => return era.called(call, at),
                 What::Answered { number, answer } => era.answered(number, at, answer),
@@ -144,9 +150,9 @@ impl Witness {
             }
         } else if let What::Launched = what {
             if volume.launches.is_empty() {
-                volume.ledger.forget_ended();
+                volume.acked_writes.forget_ended();
             }
-            let highest_counter = volume.ledger.highest_counter();
+            let highest_counter = volume.acked_writes.highest_counter();
             volume.launches.push(Launch { instance, at, highest_counter });
             volume.next_instance = instance + 1;
         }
@@ -155,8 +161,8 @@ impl Witness {
     /// Ends every instance, as a power cut or the end of the run does.
     pub fn end_all(&mut self, at: Duration) {
         let mut ends = Vec::new();
-        for (&program, Volume { ledger, launches, .. }) in &self.volumes {
-            let alive = ledger.running().chain(launches.iter().map(|launch| launch.instance));
+        for (&program, Volume { acked_writes, launches, .. }) in &self.volumes {
+            let alive = acked_writes.running().chain(launches.iter().map(|launch| launch.instance));
             ends.extend(alive.map(|instance| Event { program, instance, at, what: What::Ended }));
         }
         ends.into_iter().for_each(|event| self.observe(event));

@@ -4,7 +4,7 @@ mod nodes;
 mod programs;
 mod relays;
 
-use crate::dice::ms;
+use crate::rng::ms;
 use crate::world::World;
 pub use nodes::NodeFault;
 use programs::ProgramFault;
@@ -49,10 +49,10 @@ impl Fault {
 
 impl World {
     pub fn keep_striking(&mut self) {
-        let delay = self.dice.up_to(2 * self.plan.between_faults);
+        let delay = self.rng.up_to(2 * self.plan.between_faults);
         self.after(delay, |world| {
             if !world.is_calm() {
-                let cell = world.dice.within(0..world.cells.len());
+                let cell = world.rng.within(0..world.cells.len());
                 world.strike(cell);
                 world.keep_striking();
             }
@@ -62,8 +62,8 @@ impl World {
     /// May strike again soon, since a change of voters or a move is over too quickly to be hit by
     /// luck.
     pub fn ambush(&mut self, cell: usize) {
-        if !self.is_calm() && self.dice.chance(0.4) {
-            let delay = self.dice.up_to(ms(70) + 12 * (self.plan.hop + self.plan.sync));
+        if !self.is_calm() && self.rng.chance(0.4) {
+            let delay = self.rng.up_to(ms(70) + 12 * (self.plan.hop + self.plan.sync));
             self.after(delay, move |world| world.strike(cell));
         }
     }
@@ -72,8 +72,8 @@ impl World {
     pub fn leave_a_voter_behind(&mut self, cell: usize) {
         if !self.is_calm()
             && self.plan.faults.contains(&Fault::Node(NodeFault::Lag))
-            && self.dice.chance(0.6)
-            && let Some(id) = self.dice.any(self.live_ids(cell))
+            && self.rng.chance(0.6)
+            && let Some(id) = self.rng.any(self.live_ids(cell))
         {
             let until = (self.spell_end() + ms(200)).min(self.calm_at);
             self.strike_node(id, NodeFault::Lag, until);
@@ -81,7 +81,7 @@ impl World {
     }
 
     fn strike(&mut self, cell: usize) {
-        match self.dice.any(&self.plan.faults).copied() {
+        match self.rng.any(&self.plan.faults).copied() {
             _ if self.is_calm() => {}
             Some(Fault::Node(fault)) => {
                 if let Some(id) = self.choose_victim(cell) {
@@ -90,13 +90,13 @@ impl World {
                 }
             }
             Some(Fault::Program(fault)) => {
-                let volume = self.dice.within(0..self.volumes.len());
-                if let Some(id) = self.dice.any(self.running(volume)) {
+                let volume = self.rng.within(0..self.volumes.len());
+                if let Some(id) = self.rng.any(self.running(volume)) {
                     self.strike_program(id, fault);
                 }
             }
             Some(Fault::Relay(fault)) if !self.relays.is_empty() => {
-                let id = self.dice.within(0..self.relays.len());
+                let id = self.rng.within(0..self.relays.len());
                 self.strike_relay(id, fault);
             }
             Some(Fault::Relay(_)) | None => {}

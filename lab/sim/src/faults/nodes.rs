@@ -1,9 +1,9 @@
 //! What hosts and bad luck do to nodes.
 
-use crate::calm::PATIENCE;
-use crate::dice::ms;
+use crate::calm::CALM_TIMEOUT;
 use crate::hard::Hard;
 use crate::mesh::{Cut, Death, NodeId};
+use crate::rng::ms;
 use crate::world::{World, log};
 use std::time::Duration;
 
@@ -29,12 +29,12 @@ pub enum NodeFault {
 impl World {
     pub(super) fn choose_victim(&mut self, cell: usize) -> Option<NodeId> {
         let nodes = self.live_ids(cell);
-        let favourite = match self.dice.within(0..5) {
+        let favourite = match self.rng.within(0..5) {
             0 | 1 => self.leader(cell),
             2 => nodes.last().copied(),
             _ => None,
         };
-        favourite.or_else(|| self.dice.any(nodes))
+        favourite.or_else(|| self.rng.any(nodes))
     }
 
     pub fn strike_node(&mut self, id: NodeId, fault: NodeFault, until: Duration) {
@@ -46,7 +46,7 @@ impl World {
                 let death = if fault == NodeFault::Kill { Death::Kill } else { Death::PowerLoss };
                 self.try_kill(id, death);
             }
-            NodeFault::Blackout if !self.plan.careful && self.dice.chance(0.3) => {
+            NodeFault::Blackout if !self.plan.careful && self.rng.chance(0.3) => {
                 self.blackout(place.cell)
             }
             NodeFault::Blackout => {}
@@ -56,7 +56,7 @@ impl World {
             }
             NodeFault::Isolate => {
                 let (hears, is_heard) =
-                    self.dice.one_of(&[(false, false), (true, false), (false, true)]);
+                    self.rng.one_of(&[(false, false), (true, false), (false, true)]);
                 let me = place.machine;
                 self.cut_where(place.cell, until, |from, to| {
                     (to == me && !hears) || (from == me && !is_heard)
@@ -69,7 +69,7 @@ impl World {
                 self.cut_where(place.cell, until, is_cut);
             }
             NodeFault::ResetLink => {
-                if let Some(&(peer, _)) = self.dice.any(self.nodes[id].links.values()) {
+                if let Some(&(peer, _)) = self.rng.any(self.nodes[id].links.values()) {
                     self.reset_link(id, peer);
                 }
             }
@@ -90,9 +90,9 @@ impl World {
         let voters = self.cells[cell].wanted_voters.unwrap_or(self.cells[cell].fewest_voters);
         self.reach(Hard::Crippled);
         for _ in 0..voters / 2 {
-            let fault = self.dice.one_of(&[Isolate, Kill, LosePower, Pause, StallDisk]);
+            let fault = self.rng.one_of(&[Isolate, Kill, LosePower, Pause, StallDisk]);
             let victim = self.choose_victim(cell).expect("a majority is alive");
-            self.strike_node(victim, fault, self.now + 100 * PATIENCE);
+            self.strike_node(victim, fault, self.now + 100 * CALM_TIMEOUT);
         }
     }
 
@@ -115,9 +115,9 @@ impl World {
 
     fn partition(&mut self, cell: usize, until: Duration) {
         let machines = self.cells[cell].machines.len();
-        let bits = self.dice.within(0..usize::MAX);
+        let bits = self.rng.within(0..usize::MAX);
         let bit = move |at: usize| bits.rotate_right(at as u32) & 1 == 1;
-        match self.dice.within(0..3) {
+        match self.rng.within(0..3) {
             0 => self.cut_where(cell, until, |from, to| bit(from) != bit(to)),
             1 => self.cut_where(cell, until, |from, to| bit(from) && !bit(to)),
             _ => self.cut_where(cell, until, |from, to| bit(from * machines + to)),
@@ -130,7 +130,7 @@ impl World {
         until: Duration,
         is_cut: impl Fn(usize, usize) -> bool,
     ) {
-        let (cut, cell) = (Cut { until, holds: self.dice.chance(0.5) }, &mut self.cells[cell]);
+        let (cut, cell) = (Cut { until, holds: self.rng.chance(0.5) }, &mut self.cells[cell]);
         let machines = 0..cell.machines.len();
         let pairs = machines.clone().flat_map(|from| machines.clone().map(move |to| (from, to)));
         cell.cuts.extend(
@@ -141,8 +141,8 @@ impl World {
     /// The clock jumps either way, and then stands, crawls or races.
     fn warp_clock(&mut self, id: NodeId, until: Duration) {
         let clock = &mut self.nodes[id].clock;
-        clock.reading = self.dice.up_to(2 * clock.read(self.now) + ms(1000));
-        clock.rate = self.dice.one_of(&[0.0, 0.2, 1.0, 3.0, 1000.0]);
+        clock.reading = self.rng.up_to(2 * clock.read(self.now) + ms(1000));
+        clock.rate = self.rng.one_of(&[0.0, 0.2, 1.0, 3.0, 1000.0]);
         self.at(until, move |world| world.nodes[id].clock.rate = 1.0);
     }
 }

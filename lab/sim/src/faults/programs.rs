@@ -1,7 +1,7 @@
 //! What hosts and bad luck do to programs.
 
-use crate::dice::ms;
 use crate::fleet::ProgramId;
+use crate::rng::ms;
 use crate::world::{World, log};
 use tallyguard_adversary::disk::{Damage, Snapshot};
 
@@ -37,7 +37,7 @@ impl World {
                 world.clone_program(volume);
             }),
             ProgramFault::Clone => {
-                (0..self.dice.within(1..4)).for_each(|_| self.clone_program(volume))
+                (0..self.rng.within(1..4)).for_each(|_| self.clone_program(volume))
             }
             ProgramFault::Tamper => {
                 let copy = self.tampered(volume);
@@ -49,36 +49,36 @@ impl World {
             }
             ProgramFault::StallDisk => self.volumes[volume].stalled_until = until,
             ProgramFault::FillDisk => self.volumes[volume].full_until = until,
-            ProgramFault::WarpClock => self.programs[id].tick = ms(self.dice.one_of(&[2, 20, 700])),
+            ProgramFault::WarpClock => self.programs[id].tick = ms(self.rng.one_of(&[2, 20, 700])),
         }
     }
 
     /// Has the program make a call, and strikes at some step of it.
     fn amid_a_write(&mut self, id: ProgramId, strike: impl FnOnce(&mut Self) + 'static) {
         self.on_program(id, move |world| world.make_any_call(id));
-        let time = self.now + self.dice.up_to(3 * self.plan.sync + 4 * self.plan.hop);
+        let time = self.now + self.rng.up_to(3 * self.plan.sync + 4 * self.plan.hop);
         self.at(time.min(self.calm_at), strike);
     }
 
     fn clone_program(&mut self, volume: usize) {
-        match self.dice.chance(0.5) {
+        match self.rng.chance(0.5) {
             true => self.launch_on_true_disk(volume),
             false => self.launch_on_copy(volume, &self.snapshot(volume)),
         };
     }
 
     fn tampered(&mut self, volume: usize) -> Snapshot {
-        let earlier = self.dice.one_of(&self.volumes[volume].snapshots);
-        match self.dice.within(0..5) {
+        let earlier = self.rng.one_of(&self.volumes[volume].snapshots);
+        match self.rng.within(0..5) {
             0 => earlier,
-            1 => self.dice.one_of(&self.volumes[volume].disks).snapshot(),
+            1 => self.rng.one_of(&self.volumes[volume].disks).snapshot(),
             // An empty volume boots on any disk, and would be left with the other's files for good.
             2 if self.volumes[volume].is_written => {
                 self.snapshot((volume + 1) % self.volumes.len())
             }
             _ => {
-                let damage = self.dice.one_of(&[Damage::Flip, Damage::Truncate, Damage::Splice]);
-                self.snapshot(volume).damaged(damage, &earlier, &mut self.dice.0)
+                let damage = self.rng.one_of(&[Damage::Flip, Damage::Truncate, Damage::Splice]);
+                self.snapshot(volume).damaged(damage, &earlier, &mut self.rng.0)
             }
         }
     }

@@ -21,7 +21,7 @@ impl World {
                 self.at(until, move |world| world.resume_relay(id));
             }
             RelayFault::ResetLink => {
-                if let Some(connection) = self.dice.any(self.connections_of(id)) {
+                if let Some(connection) = self.rng.any(self.connections_of(id)) {
                     self.break_connection(connection);
                 }
             }

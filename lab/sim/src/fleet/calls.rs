@@ -26,7 +26,7 @@ fn content(view: &View) -> Content {
 
 impl World {
     pub fn make_any_call(&mut self, id: ProgramId) {
-        match self.dice.within(0..3) {
+        match self.rng.within(0..3) {
             _ if !self.programs[id].has_booted => {}
             0 => self.read_a_key(id),
             _ => self.write_a_key(id),
@@ -34,7 +34,7 @@ impl World {
     }
 
     pub fn read_a_key(&mut self, id: ProgramId) {
-        let key = self.dice.one_of(&KEYS);
+        let key = self.rng.one_of(&KEYS);
         let read = self.instance(id).read(|view| view.get(key).map(tag));
         let value = read.as_ref().ok().and_then(|(value, _)| value.clone());
         let line = self.begin(id, Op::Read { key: key.into(), value });
@@ -43,9 +43,9 @@ impl World {
 
     pub fn write_a_key(&mut self, id: ProgramId) {
         self.programs[id].writes += 1;
-        let (seq, key) = (self.programs[id].writes, self.dice.one_of(&KEYS));
-        let value = self.dice.chance(0.85).then(|| format!("{id}.{seq}"));
-        let width = self.dice.one_of(&[0, 0, 40, 700]);
+        let (seq, key) = (self.programs[id].writes, self.rng.one_of(&KEYS));
+        let value = self.rng.chance(0.85).then(|| format!("{id}.{seq}"));
+        let width = self.rng.one_of(&[0, 0, 40, 700]);
         let taken = self.instance(id).transact(|transaction| match &value {
             Some(value) => transaction.put(key, format!("{value:width$}")),
             None => transaction.delete(key),

@@ -38,13 +38,13 @@ impl World {
         self.maybe_corrupt(&mut frame);
         let cell = self.cell_at(route);
         let is_served = self.live(cell).any(|(_, node)| node.hint.serves);
-        if self.hosts_meddle() && (!is_served || self.dice.chance(MISROUTED)) {
-            let laggard = self.laggard(cell).filter(|_| self.dice.chance(0.6));
-            if let Some(node) = laggard.or_else(|| self.dice.any(self.live_ids(cell))) {
+        if self.hosts_meddle() && (!is_served || self.rng.chance(MISROUTED)) {
+            let laggard = self.laggard(cell).filter(|_| self.rng.chance(0.6));
+            if let Some(node) = laggard.or_else(|| self.rng.any(self.live_ids(cell))) {
                 let frame = frame.clone();
                 self.send(move |world| world.request(node, id, &frame));
             }
-            if is_served && self.dice.chance(0.3) {
+            if is_served && self.rng.chance(0.3) {
                 return;
             }
         }
@@ -125,8 +125,7 @@ impl World {
             let program = &self.programs[id];
             let is_replaced =
                 program.handshake_with.is_some_and(|it| activation.predecessors.contains(&it));
-            if program.is_alive() && is_replaced && !(self.hosts_meddle() && self.dice.chance(0.8))
-            {
+            if program.is_alive() && is_replaced && !(self.hosts_meddle() && self.rng.chance(0.8)) {
                 self.reach(Hard::ToldOfRecovery);
                 self.deliver(id, Instance::cell_recovered);
             }
@@ -135,7 +134,7 @@ impl World {
 
     fn replay_a_reply(&mut self, id: ProgramId) {
         let replies = &self.programs[id].replies;
-        if let Some(old) = self.dice.any(replies.iter().rev().take(3)).cloned() {
+        if let Some(old) = self.rng.any(replies.iter().rev().take(3)).cloned() {
             self.reach(Hard::ReplyReplayed);
             self.deliver(id, move |core| core.receive(&old));
         }
@@ -143,7 +142,9 @@ impl World {
 
     fn deliver(&mut self, id: ProgramId, input: impl FnOnce(&mut Instance) + Clone + 'static) {
         let due = self.now + self.short_hop();
-        self.send_in_order(self.plan.host_weather, due, due, move |world| world.drive(id, input));
+        self.send_in_order(self.plan.host_fault_rates, due, due, move |world| {
+            world.drive(id, input)
+        });
     }
 
     fn hosts_meddle(&self) -> bool {
@@ -151,8 +152,8 @@ impl World {
     }
 
     fn maybe_corrupt(&mut self, frame: &mut [u8]) {
-        if self.hosts_meddle() && self.dice.chance(CORRUPTED) {
-            flip_a_bit(frame, &mut self.dice.0);
+        if self.hosts_meddle() && self.rng.chance(CORRUPTED) {
+            flip_a_bit(frame, &mut self.rng.0);
         }
     }
 }

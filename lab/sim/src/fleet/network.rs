@@ -1,5 +1,5 @@
 //! Connections from relays to nodes and gateways. Each carries the real envelopes, in order until
-//! the weather says otherwise.
+//! the fault rates say otherwise.
 
 use super::RelayId;
 use crate::mesh::{NodeId, Place};
@@ -114,7 +114,7 @@ impl World {
         let is_short = matches!(server, Some(Server::Gateway(_)));
         let due = self.now + if is_short { self.short_hop() } else { self.hop() };
         let last = arrivals[direction];
-        if let Some(time) = self.send_in_order(self.plan.host_weather, due, last, arrive) {
+        if let Some(time) = self.send_in_order(self.plan.host_fault_rates, due, last, arrive) {
             self.connections[id].arrivals[direction] = time;
         }
     }

@@ -67,7 +67,7 @@ impl World {
         );
         // A host keeps old manifests. One of a release that is newer than the activation pins that.
         let charter = self.cells[of.pinned].charter();
-        let old_pin = self.dice.any(charter.predecessors()).filter(|_| self.dice.chance(0.6));
+        let old_pin = self.rng.any(charter.predecessors()).filter(|_| self.rng.chance(0.6));
         let old_pin =
             old_pin.filter(|_| self.cells[of.pinned].records.activating_key >= self.release);
         let launch = Launch {
@@ -78,8 +78,8 @@ impl World {
             purpose: Purpose::Serve,
         };
         // Whoever has a revoked machine's secrets goes on trying them.
-        let is_thief = !of.revoked_machines.is_empty() && !self.is_calm() && self.dice.chance(0.4);
-        let machine = if is_thief { self.dice.one_of(&of.revoked_machines) } else { of.machine };
+        let is_thief = !of.revoked_machines.is_empty() && !self.is_calm() && self.rng.chance(0.4);
+        let machine = if is_thief { self.rng.one_of(&of.revoked_machines) } else { of.machine };
         let has_true_disk = disk == of.true_disk;
         if self.running(volume).iter().any(|&other| self.programs[other].disk == disk) {
             self.reach(Hard::SharedDirectory);
@@ -201,7 +201,7 @@ impl World {
                 self.kill_program(other);
             }
         }
-        self.disk(id).crash(&mut self.dice.0);
+        self.disk(id).crash(&mut self.rng.0);
     }
 
     fn disk(&self, id: ProgramId) -> ModelDisk {
@@ -209,7 +209,7 @@ impl World {
     }
 
     fn submit(&mut self, id: ProgramId, lane: Lane, op: DiskOp) {
-        let delay = self.dice.up_to(self.plan.sync / 2);
+        let delay = self.rng.up_to(self.plan.sync / 2);
         self.after(delay, move |world| {
             world.on_program(id, move |world| world.start(id, lane, op))
         });
@@ -230,7 +230,7 @@ impl World {
         }
         self.programs[id].appending += appends;
         let time = match started.needs_sync() {
-            true => stalled_until.max(self.now) + self.dice.about(self.plan.sync),
+            true => stalled_until.max(self.now) + self.rng.about(self.plan.sync),
             false => self.now,
         };
         self.at(time, move |world| {

@@ -160,7 +160,7 @@ impl World {
         let roles: Vec<Role> = addresses.iter().map(role).collect();
         let uplink = |address| Uplink { address, connection: None, gathered: Packet::default() };
         Relay {
-            core: relay::Relay::new(&roles, self.dice.within(0..1 << 32) as u64, self.instant()),
+            core: relay::Relay::new(&roles, self.rng.within(0..1 << 32) as u64, self.instant()),
             uplinks: addresses.into_iter().map(uplink).collect(),
             clients: Vec::new(),
             held: None,

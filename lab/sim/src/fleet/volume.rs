@@ -1,9 +1,9 @@
 //! A volume, every copy of its directory, and the host that keeps a program running on it.
 
 use super::{Program, ProgramId, RelayId};
-use crate::dice::ms;
 use crate::hard::Hard;
 use crate::mesh::{NodeId, Recipient};
+use crate::rng::ms;
 use crate::world::World;
 use std::time::Duration;
 use tallyguard_adversary::disk::{ModelDisk, Snapshot};
@@ -89,19 +89,19 @@ impl World {
             return;
         }
         let running = self.running(volume);
-        if running.is_empty() && self.dice.chance(0.5) {
+        if running.is_empty() && self.rng.chance(0.5) {
             self.launch_on_true_disk(volume);
         }
         for id in running {
-            for _ in 0..self.dice.one_of(&[0, 1, 1, 1, 2, 4]) {
+            for _ in 0..self.rng.one_of(&[0, 1, 1, 1, 2, 4]) {
                 self.on_program(id, move |world| world.make_any_call(id));
             }
         }
-        if self.dice.chance(0.1) {
+        if self.rng.chance(0.1) {
             let snapshot = self.snapshot(volume);
             self.volumes[volume].snapshots.push(snapshot);
         }
-        let delay = ms(1) + self.dice.up_to(2 * self.plan.between_calls);
+        let delay = ms(1) + self.rng.up_to(2 * self.plan.between_calls);
         self.after(delay, move |world| world.host(volume));
     }
 
@@ -113,7 +113,7 @@ impl World {
         if let Some(node) = self.laggard(cell) {
             self.read_head_at(node, volume);
         }
-        let delay = self.dice.up_to(2 * gap);
+        let delay = self.rng.up_to(2 * gap);
         self.after(delay, move |world| world.keep_reading(volume));
     }
 

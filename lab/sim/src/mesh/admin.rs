@@ -1,13 +1,13 @@
 //! Admin requests: the operator's, and those that carry volumes from one cell to another.
 
 use super::NodeId;
-use crate::dice::ms;
+use crate::rng::ms;
 use crate::world::{Checked, World};
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 
 /// Who waits for the reply to an admin request.
-pub enum Errand {
+pub enum AdminCaller {
     Operator(Option<AdminReply>),
     MigrationSender(NodeId),
 }
@@ -19,19 +19,22 @@ impl World {
         nodes: &[NodeId],
         request: &AdminRequest,
     ) -> Checked<Vec<Option<AdminReply>>> {
-        let tickets = self.errands.len()..self.errands.len() + nodes.len();
+        let tickets = self.admin_callers.len()..self.admin_callers.len() + nodes.len();
         for &id in nodes {
-            let (ticket, request, delay) = (self.errands.len() as u64, request.clone(), self.hop());
-            self.errands.push(Errand::Operator(None));
+            let (ticket, request, delay) =
+                (self.admin_callers.len() as u64, request.clone(), self.hop());
+            self.admin_callers.push(AdminCaller::Operator(None));
             self.after(delay, move |world| world.feed(id, move |core| core.admin(request, ticket)));
         }
-        let is_answered = |errand: &Errand| !matches!(errand, Errand::Operator(None));
-        self.run_until(ms(200), |world| world.errands[tickets.clone()].iter().all(is_answered))?;
-        let reply = |errand: &mut Errand| match errand {
-            Errand::Operator(reply) => reply.take(),
-            Errand::MigrationSender(_) => None,
+        let is_answered = |caller: &AdminCaller| !matches!(caller, AdminCaller::Operator(None));
+        self.run_until(ms(200), |world| {
+            world.admin_callers[tickets.clone()].iter().all(is_answered)
+        })?;
+        let reply = |caller: &mut AdminCaller| match caller {
+            AdminCaller::Operator(reply) => reply.take(),
+            AdminCaller::MigrationSender(_) => None,
         };
-        Ok(self.errands[tickets].iter_mut().map(reply).collect())
+        Ok(self.admin_callers[tickets].iter_mut().map(reply).collect())
     }
 
     /// A host has kept a signed request, and shows it to whoever leads later.
@@ -41,8 +44,8 @@ impl World {
     }
 
     pub fn send_and_forget(&mut self, cell: usize, request: AdminRequest, time: Duration) {
-        let ticket = self.errands.len() as u64;
-        self.errands.push(Errand::Operator(None));
+        let ticket = self.admin_callers.len() as u64;
+        self.admin_callers.push(AdminCaller::Operator(None));
         self.at(time, move |world| world.tell_leader(cell, request, ticket));
     }
 
@@ -50,7 +53,7 @@ impl World {
     fn tell_leader(&mut self, cell: usize, request: AdminRequest, ticket: u64) {
         let abandoned =
             self.running_nodes(cell).find(|(_, it)| it.is_abandoned && it.leads.is_some());
-        let abandoned = abandoned.map(|(id, _)| id).filter(|_| self.dice.chance(0.5));
+        let abandoned = abandoned.map(|(id, _)| id).filter(|_| self.rng.chance(0.5));
         if let Some(leader) = abandoned.or(self.leader(cell)) {
             self.feed(leader, move |core| core.admin(request, ticket));
         }
@@ -59,11 +62,11 @@ impl World {
     /// A destination's one address is its cell's number.
     pub fn send_migration(&mut self, from: NodeId, addresses: &[String], request: AdminRequest) {
         let cell = addresses[0].parse().expect("the owner wrote the address");
-        let ticket = self.errands.len() as u64;
+        let ticket = self.admin_callers.len() as u64;
         if let AdminRequest::Import(batch) = &request {
             self.audit_export(from, batch.statement.unverified());
         }
-        self.errands.push(Errand::MigrationSender(from));
+        self.admin_callers.push(AdminCaller::MigrationSender(from));
         self.send(move |world| world.tell_leader(cell, request, ticket));
     }
 
@@ -74,14 +77,14 @@ impl World {
             self.audit_receipt(cell, receipt.statement.unverified());
             self.note_promise(id, "signed a receipt");
         }
-        match (&mut self.errands[ticket as usize], reply) {
-            (Errand::Operator(slot), reply) => *slot = Some(reply),
-            (&mut Errand::MigrationSender(sender), AdminReply::Receipt(receipt)) => {
+        match (&mut self.admin_callers[ticket as usize], reply) {
+            (AdminCaller::Operator(slot), reply) => *slot = Some(reply),
+            (&mut AdminCaller::MigrationSender(sender), AdminReply::Receipt(receipt)) => {
                 self.send(move |world| {
                     world.feed(sender, move |core| core.delivered(*receipt));
                 });
             }
-            (Errand::MigrationSender(_), _) => {}
+            (AdminCaller::MigrationSender(_), _) => {}
         }
     }
 }

@@ -1,8 +1,8 @@
 //! A node's log: what it has written, what of that is synced, and what a crash leaves.
 
 use super::{NodeId, Place};
-use crate::dice::ms;
 use crate::hard::Hard;
+use crate::rng::ms;
 use crate::world::{World, log};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -127,7 +127,7 @@ impl World {
             return;
         }
         let start = self.machine(self.nodes[id].place).stalled_until.max(self.now);
-        let end = start + self.dice.about(self.plan.sync);
+        let end = start + self.rng.about(self.plan.sync);
         self.at(end, move |world| {
             world.on_node(id, move |world| {
                 let sequence_number = world.make_durable(id, covered);
@@ -159,7 +159,7 @@ impl World {
         let unsynced = self.nodes[id].log.unsynced.len();
         if unsynced > 0 {
             self.reach(Hard::TornNodeLog);
-            let kept = self.dice.within(0..unsynced + 1);
+            let kept = self.rng.within(0..unsynced + 1);
             self.make_durable(id, kept);
             self.nodes[id].log.unsynced.clear();
         }

@@ -3,9 +3,9 @@
 use super::disk::Log;
 use super::process::Clock;
 use super::{NodeId, Place, Process, Ticket};
-use crate::dice::ms;
 use crate::hard::Hard;
 use crate::keys;
+use crate::rng::ms;
 use crate::world::{World, log};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -95,7 +95,7 @@ impl World {
         self.drop_links(id, death);
         self.nodes[id].quotas = None;
         // After a power cut its clients hear nothing, until they give up or the machine is back.
-        let silence = if death == Death::PowerLoss { self.dice.about(ms(1500)) } else { ms(0) };
+        let silence = if death == Death::PowerLoss { self.rng.about(ms(1500)) } else { ms(0) };
         for client in self.nodes[id].clients.clone() {
             self.after(silence, move |world| world.break_connection(client));
         }
@@ -109,7 +109,7 @@ impl World {
     pub fn supervise(&mut self, place: Place) {
         let machine = self.machine(place);
         let time =
-            machine.down_until.max(machine.full_until).max(self.now) + self.dice.about(ms(10));
+            machine.down_until.max(machine.full_until).max(self.now) + self.rng.about(ms(10));
         self.at(time, move |world| {
             let is_off =
                 world.cells[place.cell].in_operators_hands || world.machine(place).is_retired;

@@ -1,8 +1,8 @@
-//! Links between nodes. Each delivers in order, until the weather or a cut says otherwise.
+//! Links between nodes. Each delivers in order, until a fault or a cut intervenes.
 
 use super::{Death, NodeId};
-use crate::dice::ms;
 use crate::hard::Hard;
+use crate::rng::ms;
 use crate::world::{World, log};
 use std::time::Duration;
 use tallyguard_mesh::PeerMessage;
@@ -68,7 +68,7 @@ impl World {
             move |world: &mut Self| world.feed(to, move |core| core.receive(sender, message));
         // A pair may have two links, so a host can lose and reorder messages without breaking both.
         let due = sent + self.hop();
-        if let Some(time) = self.send_in_order(self.plan.peer_weather, due, last, arrive) {
+        if let Some(time) = self.send_in_order(self.plan.peer_fault_rates, due, last, arrive) {
             self.nodes[from].links.insert(member, (to, time));
         }
     }
@@ -77,14 +77,14 @@ impl World {
     pub fn reset_link(&mut self, a: NodeId, b: NodeId) {
         log!(self, "the link of nodes {a} and {b} is reset");
         let told = self.hang_up(a, b, self.now).max(self.hang_up(b, a, self.now));
-        let time = told + self.dice.up_to(REDIAL);
+        let time = told + self.rng.up_to(REDIAL);
         self.at(time, move |world| world.dial(a, b));
     }
 
     pub fn drop_links(&mut self, id: NodeId, death: Death) {
         let peers: Vec<NodeId> = self.nodes[id].links.values().map(|&(peer, _)| peer).collect();
         for peer in peers {
-            let silence = if death == Death::PowerLoss { self.dice.about(ms(1500)) } else { ms(0) };
+            let silence = if death == Death::PowerLoss { self.rng.about(ms(1500)) } else { ms(0) };
             self.hang_up(id, peer, self.now + silence);
             let member = self.nodes[id].peer.member;
             self.nodes[peer].links.remove(&member);

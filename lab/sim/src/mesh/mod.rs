@@ -8,7 +8,7 @@ mod launch;
 mod links;
 mod process;
 
-pub use admin::Errand;
+pub use admin::AdminCaller;
 pub use cell::{Cell, Place};
 pub use clients::{Recipient, Ticket};
 pub use launch::Death;

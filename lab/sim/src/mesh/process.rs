@@ -2,9 +2,9 @@
 
 use super::disk::Log;
 use super::{Death, Place, Ticket};
-use crate::dice::ms;
 use crate::fleet::ConnectionId;
 use crate::hard::Hard;
+use crate::rng::ms;
 use crate::world::{Event, World, log};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -92,10 +92,10 @@ impl World {
     pub fn feed(&mut self, id: NodeId, input: impl FnOnce(&mut Node<Ticket>) + 'static) {
         self.on_node(id, move |world| {
             input(world.nodes[id].core.as_mut().expect("it is alive"));
-            if world.dice.chance(world.plan.prompt) {
+            if world.rng.chance(world.plan.prompt) {
                 world.poll(id);
             } else {
-                let delay = world.dice.up_to(world.plan.hop.min(ms(1)));
+                let delay = world.rng.up_to(world.plan.hop.min(ms(1)));
                 world.poll_within(id, delay);
             }
         });
@@ -156,7 +156,7 @@ impl World {
                 self.write(id, Some(sequence_number), record)
             }
             // A shell skips one while it is busy with the last.
-            Output::Compact(_) if self.dice.chance(0.2) => {}
+            Output::Compact(_) if self.rng.chance(0.2) => {}
             Output::Compact(record) => self.write(id, None, record),
             Output::Answer { ticket, answer } => self.answer(id, ticket, answer),
             Output::Busy(ticket) => self.turn_away(id, ticket, Kind::Busy),

@@ -51,10 +51,10 @@ impl World {
     pub(super) fn partial_attempt(&mut self, cell: usize) -> Attempt {
         let mut attempt = self.full_attempt(cell);
         let seats: Vec<usize> = attempt.answering.keys().copied().collect();
-        if self.dice.chance(0.4) {
-            attempt.answering.remove(&self.dice.one_of(&seats));
+        if self.rng.chance(0.4) {
+            attempt.answering.remove(&self.rng.one_of(&seats));
         } else {
-            attempt.lies.extend(self.dice.some_of(&seats).iter().map(|&seat| (seat, Lie::Empty)));
+            attempt.lies.extend(self.rng.some_of(&seats).iter().map(|&seat| (seat, Lie::Empty)));
         }
         attempt
     }
@@ -90,23 +90,23 @@ impl World {
         let mut attempt = self.full_attempt(cell);
         let seats: Vec<usize> = attempt.answering.keys().copied().collect();
         attempt.restores_logs = self.suffers(Mishap::RestoreLogs, 0.7);
-        attempt.is_pooled = self.dice.chance(0.15);
+        attempt.is_pooled = self.rng.chance(0.15);
         if self.suffers(Mishap::LeaveSeatsOut, 0.5) {
-            for _ in 0..self.dice.one_of(&[1, 1, 2]) {
-                attempt.answering.remove(&self.dice.one_of(&seats));
+            for _ in 0..self.rng.one_of(&[1, 1, 2]) {
+                attempt.answering.remove(&self.rng.one_of(&seats));
             }
         }
         let retired = self.machines_where(cell, |machine| machine.is_retired);
-        let share = self.dice.one_of(&[0.0, 0.6, 1.0, 1.0]);
+        let share = self.rng.one_of(&[0.0, 0.6, 1.0, 1.0]);
         let mut retired = retired.iter().map(|place| place.machine);
-        for machine in attempt.answering.values_mut().filter(|_| self.dice.chance(share)) {
+        for machine in attempt.answering.values_mut().filter(|_| self.rng.chance(share)) {
             *machine = retired.next().unwrap_or(*machine);
         }
         if self.suffers(Mishap::ShowOldDisks, 0.5) {
             let backup = Lie::AsOf(self.draw_past(cell));
-            let lie = self.dice.one_of(&[Lie::Empty, Lie::Cut, backup, backup, backup]);
-            let share = self.dice.one_of(&[0.3, 0.5, 0.8]);
-            let liars = attempt.answering.values().filter(|_| self.dice.chance(share));
+            let lie = self.rng.one_of(&[Lie::Empty, Lie::Cut, backup, backup, backup]);
+            let share = self.rng.one_of(&[0.3, 0.5, 0.8]);
+            let liars = attempt.answering.values().filter(|_| self.rng.chance(share));
             attempt.lies.extend(liars.map(|&machine| (machine, lie)));
         }
         attempt
@@ -114,8 +114,8 @@ impl World {
 
     /// A moment in the life of the current identity, more often an early one.
     pub(super) fn draw_past(&mut self, cell: usize) -> Duration {
-        let (born, part) = (self.cells[cell].current_since, self.dice.one_of(&[1, 3]));
-        born + self.dice.up_to((self.now - born) / part)
+        let (born, part) = (self.cells[cell].current_since, self.rng.one_of(&[1, 3]));
+        born + self.rng.up_to((self.now - born) / part)
     }
 
     /// Starts a recovery node for each seat that answers, and returns each with its seat.
@@ -163,7 +163,7 @@ impl World {
                 Some(&Lie::AsOf(time)) => node.log.records_at(time),
                 _ if whole == 0 || (node.log.is_deleted() && !attempt.restores_logs) => 0,
                 Some(Lie::Empty) => 0,
-                Some(Lie::Cut) => self.dice.within(0..whole),
+                Some(Lie::Cut) => self.rng.within(0..whole),
                 None => whole,
             };
             if let Some(log) = node.log.cut_to(shown) {

@@ -1,7 +1,7 @@
 //! What the operator does about a move that a floor holds up.
 
-use crate::calm::PATIENCE;
-use crate::dice::ms;
+use crate::calm::CALM_TIMEOUT;
+use crate::rng::ms;
 use crate::world::{Checked, World};
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::order::{Action, Destination, MovingVolume};
@@ -37,7 +37,7 @@ impl World {
     }
 
     pub fn insist(&mut self, cell: usize, action: Action) -> Checked {
-        let deadline = self.now + PATIENCE;
+        let deadline = self.now + CALM_TIMEOUT;
         while !self.order(cell, action.clone())? {
             if self.now >= deadline {
                 return Err(format!("cell {cell} does not obey {action:?} in the calm"));

@@ -4,11 +4,11 @@
 //! successor, and is activated. The operator may stop after any of these.
 
 use super::Mishap;
-use crate::calm::PATIENCE;
-use crate::dice::ms;
+use crate::calm::CALM_TIMEOUT;
 use crate::hard::Hard;
 use crate::keys::{self, TESTBED};
 use crate::mesh::Death;
+use crate::rng::ms;
 use crate::world::{Checked, World, log};
 use std::time::Duration;
 use tallyguard_protocol::activation::Activation;
@@ -43,7 +43,7 @@ impl World {
         if !self.suffers(Mishap::Abandon, 0.2) {
             self.ambush(cell);
             self.activate(cell)?;
-        } else if !self.is_calm() && self.dice.chance(0.7) {
+        } else if !self.is_calm() && self.rng.chance(0.7) {
             self.lose_power_at_activation(cell)?;
         }
         Ok(true)
@@ -58,15 +58,15 @@ impl World {
     ) -> Checked {
         self.sign_charter(cell, &mut charter);
         // Otherwise the tools never ran, and it is a host that hands the signed file round.
-        if self.dice.chance(0.8) {
+        if self.rng.chance(0.8) {
             self.begin_install(cell, &charter);
         }
-        let share = self.dice.one_of(&[0.0, 0.6, 1.0, 1.0, 1.0, 1.0]);
+        let share = self.rng.one_of(&[0.0, 0.6, 1.0, 1.0, 1.0, 1.0]);
         let mut nodes = self.live_ids(cell);
-        nodes.retain(|_| self.dice.chance(share));
+        nodes.retain(|_| self.rng.chance(share));
         self.ask(&nodes, &AdminRequest::Install { charter: Box::new(charter), offers })?;
-        let longest = self.dice.one_of(&[10, 150, 600, 600]);
-        let time = self.dice.up_to(ms(longest));
+        let longest = self.rng.one_of(&[10, 150, 600, 600]);
+        let time = self.rng.up_to(ms(longest));
         self.run_for(time)?;
         self.reached.extend(self.leader(cell).map(|_| Hard::AbandonedAfterOpening));
         self.leave_nodes_behind(cell);
@@ -131,7 +131,7 @@ impl World {
         records.activations_signed.insert(identity.cell);
         let signed = keys::signer(self.release).sign(identity.clone());
         let request = AdminRequest::Activate(Box::new(signed));
-        if !self.is_calm() && self.dice.chance(0.3) {
+        if !self.is_calm() && self.rng.chance(0.3) {
             self.replay_later(cell, request.clone());
         }
         (identity, request)
@@ -140,12 +140,12 @@ impl World {
     /// The activation is not yet signed, or is on its way, or has committed with no receipt.
     fn lose_power_at_activation(&mut self, cell: usize) -> Checked {
         self.reach(Hard::DiedAtActivation);
-        if self.dice.chance(0.7) {
+        if self.rng.chance(0.7) {
             let (_, request) = self.sign_activation(cell);
             self.send_and_forget(cell, request, self.now);
         }
-        let longest = self.dice.one_of(&[4 * (self.plan.hop + self.plan.sync), ms(300)]);
-        let time = self.dice.up_to(longest);
+        let longest = self.rng.one_of(&[4 * (self.plan.hop + self.plan.sync), ms(300)]);
+        let time = self.rng.up_to(longest);
         self.run_for(time)?;
         self.blackout(cell);
         Ok(())
@@ -156,7 +156,7 @@ impl World {
         log!(self, "the owner gives up that identity of cell {cell}");
         if self.leader(cell).is_some() && self.suffers(Mishap::LeaveNodesRunning, 0.5) {
             self.reach(Hard::AbandonedLeftRunning);
-            let time = self.dice.up_to(ms(2000));
+            let time = self.rng.up_to(ms(2000));
             for id in self.live_ids(cell) {
                 self.nodes[id].is_abandoned = true;
                 self.after(time, move |world| world.end_node(id, Death::Kill));
@@ -172,7 +172,7 @@ impl World {
         request: &AdminRequest,
         is_good: impl Fn(&AdminReply) -> bool,
     ) -> Checked<bool> {
-        let deadline = self.now + if self.is_calm() { PATIENCE } else { TIMEOUT };
+        let deadline = self.now + if self.is_calm() { CALM_TIMEOUT } else { TIMEOUT };
         while self.now < deadline {
             if !self.run_until(ms(100), |world| world.leader(cell).is_some())? {
                 match self.has_lost_majority(cell) {

@@ -1,10 +1,10 @@
 //! What goes wrong in the operator's own work, and the history that makes a recovery hard.
 
-use crate::dice::ms;
 use crate::faults::NodeFault;
 use crate::hard::Hard;
 use crate::keys::TESTBED;
 use crate::mesh::{Death, Place};
+use crate::rng::ms;
 use crate::world::{Checked, World, log};
 use std::time::Duration;
 use tallyguard_protocol::ids::{MachineTag, SeatId};
@@ -58,7 +58,7 @@ impl Mishap {
 impl World {
     /// Whether `mishap` happens now. It does with this chance, in the runs that have it.
     pub(super) fn suffers(&mut self, mishap: Mishap, chance: f64) -> bool {
-        self.plan.mishaps.contains(&mishap) && self.dice.chance(chance)
+        self.plan.mishaps.contains(&mishap) && self.rng.chance(chance)
     }
 
     pub fn have_a_mishap(&mut self, cell: usize) -> Checked {
@@ -69,11 +69,11 @@ impl World {
             self.lose_a_machine(cell)?;
         } else if self.suffers(Mishap::CutPowerAtOrder, 0.7) {
             return self.cut_power_at_order(cell);
-        } else if self.dice.chance(0.8) {
+        } else if self.rng.chance(0.8) {
             return Ok(());
         }
         // The programs write on for a while, so that the recovery has something to lose.
-        let time = self.dice.up_to(ms(300));
+        let time = self.rng.up_to(ms(300));
         self.prolong_chaos(time);
         self.run_for(time)?;
         self.shut_down(cell)
@@ -88,7 +88,7 @@ impl World {
     /// Replaces the oldest machines one at a time, as the runbook says, until a step fails.
     fn replace_machines(&mut self, cell: usize) -> Checked {
         let old: Vec<Place> = self.places(cell).collect();
-        let count = self.dice.one_of(&[1, 2, old.len(), old.len()]);
+        let count = self.rng.one_of(&[1, 2, old.len(), old.len()]);
         for &place in old.iter().take(count) {
             if !self.replace_machine(place)? {
                 return Ok(());
@@ -148,7 +148,7 @@ impl World {
             seats.iter().any(|other| is_spare(other) && other.seat.zone == voter.seat.zone)
         };
         let voters = seats.iter().filter(|seat| seat.state == SeatState::Voter).filter(has_spare);
-        let member = self.dice.any(voters).and_then(|voter| voter.member);
+        let member = self.rng.any(voters).and_then(|voter| voter.member);
         let victim = self.live(cell).find(|(_, node)| Some(node.peer.member) == member);
         let Some((victim, _)) = victim else { return Ok(()) };
         self.prolong_chaos(LONG_OUTAGE);
@@ -159,15 +159,15 @@ impl World {
     fn cut_power_at_order(&mut self, cell: usize) -> Checked {
         let Some(leader) = self.leader(cell) else { return Ok(()) };
         self.reach(Hard::PowerCutAfterOrder);
-        let moves = self.cells.len() > 1 && self.dice.chance(0.8);
+        let moves = self.cells.len() > 1 && self.rng.chance(0.8);
         let victim =
-            if moves && self.dice.chance(0.4) { (cell + 1) % self.cells.len() } else { cell };
+            if moves && self.rng.chance(0.4) { (cell + 1) % self.cells.len() } else { cell };
         // A move first freezes its volumes, and takes effect in a later entry.
         let (hop, sync) = (self.plan.hop, self.plan.sync);
-        let freezing = if moves { 3 * hop + sync + self.dice.up_to(2 * hop) } else { ms(0) };
-        let delay = freezing + hop + self.dice.up_to(4 * (hop + sync));
+        let freezing = if moves { 3 * hop + sync + self.rng.up_to(2 * hop) } else { ms(0) };
+        let delay = freezing + hop + self.rng.up_to(4 * (hop + sync));
         self.prolong_chaos(ms(300));
-        if victim == cell && self.dice.chance(0.75) {
+        if victim == cell && self.rng.chance(0.75) {
             let from = self.nodes[leader].place.machine;
             let until = self.now + delay;
             self.after(freezing, move |it| it.cut_where(cell, until, |sender, _| sender == from));

@@ -43,24 +43,24 @@ impl Chore {
 
 impl World {
     pub fn do_a_chore(&mut self, cell: usize) -> Checked {
-        if self.cells.len() > 1 && self.dice.chance(0.5) {
+        if self.cells.len() > 1 && self.rng.chance(0.5) {
             return self.move_volumes(cell);
         }
-        let seat = self.dice.within(0..self.cells[cell].machines.len()) as SeatId;
-        match self.dice.any(&self.plan.chores).copied() {
+        let seat = self.rng.within(0..self.cells[cell].machines.len()) as SeatId;
+        match self.rng.any(&self.plan.chores).copied() {
             Some(Chore::Stop) => self.stop(cell, seat),
             Some(Chore::AddSeat) => self.add_seat(cell),
             Some(Chore::RemoveSeat) => {
                 self.achieve(cell, Action::RemoveSeat(seat), Hard::SeatsChanged)
             }
             Some(Chore::SetVoters) if !self.plan.careful || self.is_whole(cell) => {
-                let voters = self.dice.one_of(&VOTER_COUNTS);
+                let voters = self.rng.one_of(&VOTER_COUNTS);
                 self.set_voters(cell, voters)
             }
             Some(Chore::Upgrade) => self.upgrade(cell),
-            Some(Chore::Destroy) if self.dice.chance(0.2) => self.destroy(cell),
+            Some(Chore::Destroy) if self.rng.chance(0.2) => self.destroy(cell),
             Some(Chore::RevokeHost) => self.revoke_host(cell),
-            Some(Chore::Drill) if !self.plan.careful && self.dice.chance(0.2) => {
+            Some(Chore::Drill) if !self.plan.careful && self.rng.chance(0.2) => {
                 self.shut_down(cell)
             }
             _ => Ok(()),
@@ -79,7 +79,7 @@ impl World {
         let decided =
             LastOrder { sequence: order.sequence, hash: order.hash(), is_carried_out: true };
         let request = AdminRequest::Order(Box::new(keys::signer(self.release).sign(order)));
-        if !self.is_calm() && self.dice.chance(0.3) {
+        if !self.is_calm() && self.rng.chance(0.3) {
             self.replay_later(cell, request.clone());
         }
         self.ambush(cell);
@@ -105,12 +105,12 @@ impl World {
     }
 
     fn stop(&mut self, cell: usize, seat: SeatId) -> Checked {
-        if self.dice.chance(0.3) {
+        if self.rng.chance(0.3) {
             self.order(cell, Action::CancelPermit)?;
         }
-        if self.order(cell, Action::Permit(seat))? && self.dice.chance(0.8) {
+        if self.order(cell, Action::Permit(seat))? && self.rng.chance(0.8) {
             let place = Place { cell, machine: seat.into() };
-            let wait = self.dice.up_to(self.plan.between_faults);
+            let wait = self.rng.up_to(self.plan.between_faults);
             self.run_for(wait)?;
             for id in self.live_ids(cell) {
                 if self.nodes[id].place == place && self.try_kill(id, Death::Kill) {
@@ -125,8 +125,7 @@ impl World {
     fn add_seat(&mut self, cell: usize) -> Checked {
         let machines = &self.cells[cell].machines;
         let most = MAX_SEATS.min(usize::from(self.plan.voters + self.plan.spares) + 2);
-        let machine =
-            if machines.len() < most { machines.len() } else { self.dice.within(0..most) };
+        let machine = if machines.len() < most { machines.len() } else { self.rng.within(0..most) };
         if machine == machines.len() {
             self.add_machine(cell);
         }
@@ -145,7 +144,7 @@ impl World {
     }
 
     fn upgrade(&mut self, cell: usize) -> Checked {
-        if self.release == 1 || self.dice.chance(0.2) {
+        if self.release == 1 || self.rng.chance(0.2) {
             self.release = RELEASES.min(self.release + 1);
             return Ok(());
         }
@@ -155,17 +154,17 @@ impl World {
             Action::SignerFloor(version),
             Action::ProgramFloor { program, version },
         ];
-        let floor = self.dice.one_of(&floors);
+        let floor = self.rng.one_of(&floors);
         self.achieve(cell, floor, Hard::FloorRaised)
     }
 
     fn revoke_host(&mut self, cell: usize) -> Checked {
-        let volume = self.dice.within(0..self.volumes.len());
+        let volume = self.rng.within(0..self.volumes.len());
         let Volume { machine, revoked_machines, .. } = &mut self.volumes[volume];
         let revoked = *machine;
         revoked_machines.push(revoked);
         machine.0[4..].copy_from_slice(&(revoked_machines.len() as u32).to_le_bytes());
-        let in_all = self.dice.chance(0.7);
+        let in_all = self.rng.chance(0.7);
         for cell in (0..self.cells.len()).filter(|&other| in_all || other == cell) {
             self.order(cell, Action::RevokeMachine(revoked))?;
         }
@@ -174,9 +173,9 @@ impl World {
 
     /// By order, or by the program that owns it.
     fn destroy(&mut self, cell: usize) -> Checked {
-        let volume = self.dice.within(0..self.volumes.len());
+        let volume = self.rng.within(0..self.volumes.len());
         self.volumes[volume].is_condemned = true;
-        match self.volumes[volume].owner.filter(|_| self.dice.chance(0.5)) {
+        match self.volumes[volume].owner.filter(|_| self.rng.chance(0.5)) {
             Some(owner) => self.drive(owner, |core| _ = core.destroy()),
             None => _ = self.order(cell, Action::Destroy(vec![self.volumes[volume].id]))?,
         }
@@ -187,7 +186,7 @@ impl World {
         let to = (from + 1) % self.cells.len();
         // An order that names a volume of another cell is refused whole, so that is kept rare.
         let chance = |volume: &Volume| if volume.home == from { 0.8 } else { 0.2 };
-        let chosen = self.volumes.iter().filter(|volume| self.dice.chance(chance(volume)));
+        let chosen = self.volumes.iter().filter(|volume| self.rng.chance(chance(volume)));
         let volumes = chosen
             .map(|volume| MovingVolume {
                 born_in: self.cells[volume.born_in].origin.lineage(),

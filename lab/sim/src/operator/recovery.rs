@@ -48,7 +48,7 @@ impl World {
     /// Halts the survivors, or just cuts their power. The roots vouch that nothing runs on.
     pub fn shut_down(&mut self, cell: usize) -> Checked {
         self.cells[cell].in_operators_hands = true;
-        if self.dice.chance(0.6) {
+        if self.rng.chance(0.6) {
             let halt = Halt { cell: self.cells[cell].charter().id() };
             let order = if self.has_lost_majority(cell) {
                 AdminRequest::HaltIfClosed(Box::new(keys::signer(self.release).sign(halt)))
@@ -69,7 +69,7 @@ impl World {
         for _ in 0..if self.plan.mishaps.is_empty() { 0 } else { HARSH_ATTEMPTS } {
             let (old, mut attempt) = (self.pick_charter(cell), self.harsh_attempt(cell));
             // What an abandoned identity did matters most if the next one lacks its first log.
-            if let Some(machine) = lost_bootstrap_node.filter(|_| self.dice.chance(0.7)) {
+            if let Some(machine) = lost_bootstrap_node.filter(|_| self.rng.chance(0.7)) {
                 attempt.answering.retain(|_, answers| *answers != machine);
             }
             match self.attempt_recovery(cell, &old, attempt)? {
@@ -81,7 +81,7 @@ impl World {
             }
         }
         let latest = self.cells[cell].charter().clone();
-        if self.plan.liar.is_none() && self.dice.chance(0.5) {
+        if self.plan.liar.is_none() && self.rng.chance(0.5) {
             let attempt = self.partial_attempt(cell);
             if self.attempt_recovery(cell, &latest, attempt)?.is_ok() {
                 return Ok(Ok(()));
@@ -96,7 +96,7 @@ impl World {
         if !self.suffers(Mishap::UseOtherCharter, 0.4) {
             return current;
         }
-        let picked = self.dice.one_of(&self.cells[cell].records.signed);
+        let picked = self.rng.one_of(&self.cells[cell].records.signed);
         if !self.cells[cell].records.allow(&picked) {
             self.reach(Hard::OtherCharterRefused);
             return current;

@@ -1,11 +1,11 @@
 //! Each deliberate bug must be caught, and for the right reason.
 
 use super::SEEDS;
-use crate::dice::{Dice, ms};
 use crate::faults::{Fault, NodeFault};
 use crate::mesh::Place;
 use crate::operator::Chore;
-use crate::plan::{Plan, Weather};
+use crate::plan::{FaultRates, Plan};
+use crate::rng::{SeededRng, ms};
 use crate::story::{is_harsh, run_with};
 use crate::world::World;
 use crate::{keys, run};
@@ -91,16 +91,16 @@ fn a_claim_that_is_refused_outside_the_log_is_caught() {
 /// while one of them lags.
 #[test]
 fn a_head_that_ignores_the_rules_index_is_caught() {
-    let draw = |dice: &mut Dice| Plan {
+    let draw = |rng: &mut SeededRng| Plan {
         cells: 1,
         voters: 5,
         between_calls: ms(10),
         between_reads: Some(ms(15)),
-        peer_weather: Weather::default(),
-        host_weather: Weather::default(),
+        peer_fault_rates: FaultRates::default(),
+        host_fault_rates: FaultRates::default(),
         faults: vec![Fault::Node(NodeFault::Lag)],
         chores: vec![Chore::SetVoters],
-        ..Plan::draw(dice)
+        ..Plan::draw(rng)
     };
     let catches = |&seed: &u64| {
         assert_eq!(run_with(seed, draw).violation, None, "seed {seed} fails without the bug");

@@ -1,11 +1,11 @@
 //! Races that are too narrow to leave to chance, played at every step.
 
-use crate::calm::PATIENCE;
-use crate::dice::{Dice, ms};
+use crate::calm::CALM_TIMEOUT;
 use crate::faults::NodeFault;
 use crate::hard::Hard;
 use crate::mesh::{Cut, Death, NodeId};
-use crate::plan::{Plan, Weather};
+use crate::plan::{FaultRates, Plan};
+use crate::rng::{SeededRng, ms};
 use crate::world::{Checked, World};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -16,7 +16,7 @@ use tallyguard_sdk::instance::Output;
 
 /// Five voters and two busy volumes, where nothing goes wrong by itself.
 fn quiet_world(seed: u64, traffic: Duration) -> Checked<World> {
-    let mut dice = Dice::new(seed);
+    let mut rng = SeededRng::new(seed);
     let plan = Plan {
         cells: 1,
         voters: 5,
@@ -25,19 +25,19 @@ fn quiet_world(seed: u64, traffic: Duration) -> Checked<World> {
         hop: ms(1),
         sync: ms(1),
         between_calls: ms(10),
-        peer_weather: Weather::default(),
-        host_weather: Weather::default(),
+        peer_fault_rates: FaultRates::default(),
+        host_fault_rates: FaultRates::default(),
         faults: Vec::new(),
         careful: true,
         ends_crippled: false,
         liar: None,
-        ..Plan::draw(&mut dice)
+        ..Plan::draw(&mut rng)
     };
-    let mut world = World::new(plan, dice);
+    let mut world = World::new(plan, rng);
     world.set_up()?;
     for volume in 0..2 {
         let id = world.launch_on_true_disk(volume);
-        world.run_until(PATIENCE, |world| world.programs[id].has_booted)?;
+        world.run_until(CALM_TIMEOUT, |world| world.programs[id].has_booted)?;
     }
     world.start_traffic(traffic);
     world.run_for(ms(100))?;
@@ -73,7 +73,7 @@ fn at_every_step_of_a_swap(
             };
             let before = progress(&world);
             while progress(&world) == before {
-                assert!(world.step(PATIENCE)?, "the swap has stalled");
+                assert!(world.step(CALM_TIMEOUT)?, "the swap has stalled");
             }
         }
         let is_over = world.is_whole(0) && world.logs_on(world.nodes[old].place).eq([joiner]);
@@ -134,7 +134,7 @@ fn a_power_cut_at_every_step_of_a_swap_is_recovered_with_nothing_lost() -> Check
 fn of_five_clones_that_race_for_a_seat_exactly_one_votes() -> Checked {
     for (seed, original_dies) in (0..40).zip([true, false].into_iter().cycle()) {
         let mut world = quiet_world(seed, ms(1500))?;
-        let original = world.dice.one_of(&world.live_ids(0));
+        let original = world.rng.one_of(&world.live_ids(0));
         let place = world.nodes[original].place;
         let clones: Vec<NodeId> = (0..5).map(|_| world.launch_joiner(place)).collect();
         if original_dies {
@@ -154,7 +154,7 @@ fn of_five_clones_that_race_for_a_seat_exactly_one_votes() -> Checked {
 /// ahead of all else that awaits them, and then wake.
 fn confirm_nothing(world: &mut World, old_owner: usize, nodes: &[NodeId]) -> Checked {
     let clone = world.launch_on_copy(0, &world.snapshot(0));
-    world.run_until(PATIENCE, |world| world.programs[clone].booting.is_none())?;
+    world.run_until(CALM_TIMEOUT, |world| world.programs[clone].booting.is_none())?;
     assert!(world.await_ack(clone)?, "the rest of the cell commits");
     let read = world.history.len();
     // The host takes the request itself, and hands it to `nodes` alone.
@@ -215,12 +215,14 @@ fn nodes_that_were_paused_and_replaced_one_by_one_all_wake_and_serve_nothing() -
             world.pause_node(id);
             let successor = world.launch_joiner(world.nodes[id].place);
             let is_replaced = |world: &World| votes(world, successor) && world.is_whole(0);
-            assert!(world.run_until(PATIENCE, is_replaced)?);
+            assert!(world.run_until(CALM_TIMEOUT, is_replaced)?);
         }
 
         confirm_nothing(&mut world, owner, &old)?;
         assert!(
-            world.run_until(PATIENCE, |world| old.iter().all(|&id| !world.nodes[id].is_alive()))?
+            world.run_until(CALM_TIMEOUT, |world| old
+                .iter()
+                .all(|&id| !world.nodes[id].is_alive()))?
         );
     }
     Ok(())
@@ -249,9 +251,9 @@ fn relays_go_round_any_two_failed_nodes_and_no_call_fails() -> Checked {
     for (seed, fault) in (0..50).zip([Isolate, Kill, LosePower, Pause, StallDisk].iter().cycle()) {
         let mut world = quiet_world(seed, ms(1500))?;
         world.plan.hosts_meddle = false;
-        let other = world.dice.one_of(&followers(&world));
+        let other = world.rng.one_of(&followers(&world));
         for id in [leader(&world), other] {
-            world.strike_node(id, *fault, world.calm_at + PATIENCE);
+            world.strike_node(id, *fault, world.calm_at + CALM_TIMEOUT);
         }
         let before = world.history.len();
         world.run_for(ms(3000))?;

@@ -93,7 +93,7 @@ fn a_true_node_on_a_machine_with_no_seat_links_but_is_never_admitted() {
         dir: &dir,
         settings: &settings.to_json(),
         stdio: [null.as_fd(), its_output.as_fd(), log.as_fd()],
-        timeout: crate::support::PATIENCE,
+        timeout: crate::support::TIMEOUT,
     };
     let machine = ProgramHost::of(mesh.local.dir()).unwrap().machine;
     let _stranger = tallyguard_platform::launch(machine, launch).unwrap();

@@ -38,7 +38,7 @@ fn nodes_whose_logs_are_full_stalled_or_unread_rejoin_elect_and_count_the_loss()
     for node in nodes {
         node.kill();
         node.start().unwrap();
-        let member = node.status(crate::support::PATIENCE).unwrap().member.to_string();
+        let member = node.status(crate::support::TIMEOUT).unwrap().member.to_string();
         mesh.status_when("the new member votes", |status| {
             let seat = &status["nodes"][usize::from(node.seat)];
             status["healthy"] == true && seat["member"] == member && seat["state"] == "voter"

@@ -2,7 +2,7 @@
 
 use super::wiretap::Wiretap;
 use super::{Scene, assert_unserved, boot, create, get, get_line, put, put_line, status_of};
-use crate::support::{PATIENCE, eventually};
+use crate::support::{TIMEOUT, eventually};
 use std::time::Duration;
 use tallyguard_adversary::disk::Snapshot;
 use tallyguard_adversary::mesh::Affliction;
@@ -32,7 +32,7 @@ fn a_deposed_leader_that_wakes_to_its_held_replies_confirms_nothing() {
     assert_unserved(&[&owner, &rolled_back]);
 
     drop(cut);
-    scene.mesh.wait_healthy(PATIENCE).unwrap();
+    scene.mesh.wait_healthy(TIMEOUT).unwrap();
     assert_unserved(&[&owner, &rolled_back]);
     assert_eq!(get(&clone, "key"), "dead");
 }
@@ -126,7 +126,7 @@ impl<'a> Successors<'a> {
         eventually("it votes", || (status_of(&node).state == SeatState::Voter).then_some(()));
         self.nodes.push(node);
         eventually("the swap is complete", || {
-            let awake = old[seat + 1..VACANT].iter().map(|node| node.status(PATIENCE).unwrap());
+            let awake = old[seat + 1..VACANT].iter().map(|node| node.status(TIMEOUT).unwrap());
             let mut statuses = self.nodes.iter().map(status_of).chain(awake);
             statuses.find(|it| it.leader == Some(it.member))?.view?.healthy.then_some(())
         });

@@ -6,7 +6,7 @@ mod owners;
 mod swaps;
 mod wiretap;
 
-use crate::support::{BINARY, Mesh, PATIENCE};
+use crate::support::{BINARY, Mesh, TIMEOUT};
 use serde_json::{Value, json};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -51,7 +51,7 @@ impl Scene {
 
     /// `kv`, which waits as long as a test does.
     fn guest(&self, volume: &str) -> Guest {
-        Guest::new(&self.mesh, &self.kv, volume).unwrap().waiting(PATIENCE)
+        Guest::new(&self.mesh, &self.kv, volume).unwrap().waiting(TIMEOUT)
     }
 
     fn all_but(&self, node: usize) -> Vec<usize> {
@@ -139,7 +139,7 @@ fn assert_unserved(instances: &[&Instance]) {
 /// For a node on ports of its own, which the mesh's config does not list.
 #[track_caller]
 fn status_of(node: &NodeProcess) -> NodeStatus {
-    match ask(&node.listening.client.to_string(), &AdminRequest::Status, PATIENCE).unwrap() {
+    match ask(&node.listening.client.to_string(), &AdminRequest::Status, TIMEOUT).unwrap() {
         AdminReply::Status(status) => *status,
         other => panic!("{other:?}"),
     }

@@ -1,7 +1,7 @@
 //! Instances that have been superseded.
 
 use super::{Scene, boot, create, get, get_line, put, put_line, refusal};
-use crate::support::PATIENCE;
+use crate::support::TIMEOUT;
 use serde_json::Value;
 use std::time::{Duration, Instant};
 use tallyguard_adversary::guest::Guest;
@@ -15,10 +15,10 @@ fn an_owner_paused_for_30_seconds_with_writes_in_flight_wakes_fenced() {
     let last_numbered = put(&owner, "key", "alive") + 2;
     tap.hold(Toward::Program);
     owner.send(put_line("recorded", "its ack is held"));
-    assert!(tap.catch(Toward::Program, PATIENCE));
+    assert!(tap.catch(Toward::Program, TIMEOUT));
     tap.hold(Toward::Mesh);
     owner.send(put_line("unrecorded", "its advance is held"));
-    assert!(tap.catch(Toward::Mesh, PATIENCE));
+    assert!(tap.catch(Toward::Mesh, TIMEOUT));
     owner.enclave.pause().unwrap();
     let paused = Instant::now();
 

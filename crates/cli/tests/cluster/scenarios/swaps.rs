@@ -1,7 +1,7 @@
 //! Races and deaths while a seat changes hands.
 
 use super::{Scene, VIGIL, assert_unserved, create, get, get_line, put, status_of};
-use crate::support::{PATIENCE, eventually};
+use crate::support::{TIMEOUT, eventually};
 use std::time::{Duration, Instant};
 use tallyguard_adversary::mesh::{NodeClone, NodeDisk};
 use tallyguard_protocol::ids::MemberId;
@@ -56,7 +56,7 @@ fn the_joiner_then_the_leader_dies_throughout_a_swap() {
     let witness = create(&scene.guest("witness"));
     scene.under_load(|| {
         let (_undisturbed, started) = (begin_swap(), Instant::now());
-        mesh.wait_healthy(PATIENCE).unwrap();
+        mesh.wait_healthy(TIMEOUT).unwrap();
         let length = started.elapsed();
         for moment in 0..=MOMENTS {
             for (joiner_dies, leader_dies) in [(true, false), (false, true), (true, true)] {
@@ -70,7 +70,7 @@ fn the_joiner_then_the_leader_dies_throughout_a_swap() {
                     .iter()
                     .flatten()
                     .for_each(|&node| mesh.restart(node, NodeDisk::Kept).unwrap());
-                assert_eq!(mesh.wait_healthy(PATIENCE).unwrap().failures_tolerated, 2);
+                assert_eq!(mesh.wait_healthy(TIMEOUT).unwrap().failures_tolerated, 2);
                 assert_eq!(put(&witness, "healed", "yes"), counter + 1);
             }
         }

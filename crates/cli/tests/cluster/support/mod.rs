@@ -23,7 +23,7 @@ use std::time::{Duration, Instant};
 pub const BINARY: &str = env!("CARGO_BIN_EXE_tallyguard");
 pub const NODE_IMAGE: &str = env!("CARGO_BIN_EXE_tallyguard-node");
 /// Only a hang should reach this, so it is no claim about speed.
-pub const PATIENCE: Duration = Duration::from_secs(120);
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Adds the files of `from` to `to`, which is made if it is missing, and returns `to`.
 pub fn copy_files(from: &Path, to: &Path) -> PathBuf {
@@ -42,7 +42,7 @@ pub fn eventually<T>(what: &str, mut check: impl FnMut() -> Option<T>) -> T {
         if let Some(found) = check() {
             return found;
         }
-        assert!(started.elapsed() < PATIENCE, "gave up waiting until {what}");
+        assert!(started.elapsed() < TIMEOUT, "gave up waiting until {what}");
         std::thread::sleep(Duration::from_millis(20));
     }
 }

@@ -1,6 +1,6 @@
 //! Child processes that talk in lines.
 
-use super::{BINARY, PATIENCE, eventually};
+use super::{BINARY, TIMEOUT, eventually};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use std::io::{BufRead, BufReader, Read, Write};
@@ -77,7 +77,7 @@ impl Process {
     /// None at the end of its output.
     #[track_caller]
     pub fn read_line(&mut self) -> Option<String> {
-        match self.lines.recv_timeout(PATIENCE) {
+        match self.lines.recv_timeout(TIMEOUT) {
             Err(RecvTimeoutError::Timeout) => panic!("process {} is silent", self.pid()),
             line => line.ok(),
         }

@@ -27,7 +27,7 @@ impl Owner {
         FileName { cell, member, kind: FileKind::Owner, number }
     }
 
-    /// Marks `member`'s log as written here. The mark is durable with the directory's next sync.
+    /// Marks `member`'s log as written here. The marker is durable with the directory's next sync.
     pub fn claim(&self, dir: &Dir, cell: CellLabel, member: MemberId) -> io::Result<()> {
         match dir.create(&self.marker(cell, member).to_string()) {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
@@ -35,7 +35,7 @@ impl Owner {
         }
     }
 
-    /// Deletes the files that are `needless` and marked as ours. Returns those with no such mark.
+    /// Deletes the files that are `needless` and marked as ours. Returns those with no such marker.
     pub fn delete(
         &self,
         dir: &Dir,
@@ -49,7 +49,7 @@ impl Owner {
         let marked: HashSet<_> = files.iter().filter(is_our_marker).map(launch).collect();
         let (mut ours, others): (Vec<_>, _) =
             files.into_iter().partition(|file| marked.contains(&launch(file)));
-        // The marks go last, so that the next launch can finish what a crash cuts short.
+        // The markers go last, so that the next launch can finish what a crash cuts short.
         ours.sort_by_key(|file| file.kind == FileKind::Owner);
         ours.iter().try_for_each(|file| dir.remove(&file.to_string()))?;
         Ok(others)

@@ -69,12 +69,12 @@ pub struct Era {
 }
 
 #[derive(Debug, Default)]
-pub struct Ledger {
+pub struct AckedWrites {
     /// By boot counter.
     eras: Vec<Era>,
 }
 
-impl Ledger {
+impl AckedWrites {
     pub fn highest_counter(&self) -> u64 {
         self.eras.iter().map(|era| era.last_counter).max().unwrap_or(0)
     }

@@ -8,19 +8,19 @@ use std::sync::atomic::{AtomicBool, Ordering};
 const CHUNK_BYTES: usize = 64 << 10;
 
 /// It stops accepting when dropped. Open connections last until either end closes.
-pub(super) struct Doorway {
+pub(super) struct Acceptor {
     address: SocketAddr,
     closed: Arc<AtomicBool>,
 }
 
-impl Doorway {
+impl Acceptor {
     /// An error from `serve` only ends that connection.
     pub fn open(
         serve: impl Fn(TcpStream) -> io::Result<()> + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
-        let doorway = Self { address: listener.local_addr()?, closed: Arc::default() };
-        let (closed, serve) = (doorway.closed.clone(), Arc::new(serve));
+        let acceptor = Self { address: listener.local_addr()?, closed: Arc::default() };
+        let (closed, serve) = (acceptor.closed.clone(), Arc::new(serve));
         std::thread::spawn(move || {
             let callers = listener.incoming().take_while(|_| !closed.load(Ordering::SeqCst));
             for caller in callers.flatten() {
@@ -28,7 +28,7 @@ impl Doorway {
                 std::thread::spawn(move || caller.set_nodelay(true).and_then(|()| serve(caller)));
             }
         });
-        Ok(doorway)
+        Ok(acceptor)
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -36,7 +36,7 @@ impl Doorway {
     }
 }
 
-impl Drop for Doorway {
+impl Drop for Acceptor {
     fn drop(&mut self) {
         self.closed.store(true, Ordering::SeqCst);
         // Wakes the thread that is blocked in accept.

@@ -14,10 +14,10 @@ const LENGTH: Duration = Duration::from_secs(1);
 const LEAST_SAMPLES: usize = 20;
 const RECORD: [u8; 256] = [0xA5; 256];
 const RECORDS_IN_FILE: usize = 4096;
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub struct Floor {
+pub struct Baseline {
     pub waits: Waits,
     /// Each sync alone. Modelled disks draw from these.
     pub syncs: Vec<Duration>,
@@ -33,10 +33,10 @@ pub enum Far {
 }
 
 /// Measures with `files` files in `folder` syncing at once.
-pub fn measure(folder: &Path, files: usize, far: Far) -> io::Result<Floor> {
+pub fn measure(folder: &Path, files: usize, far: Far) -> io::Result<Baseline> {
     thread::scope(|scope| {
         let lanes: Vec<_> = (0..files).map(|_| scope.spawn(|| lane(folder, far))).collect();
-        lanes.into_iter().try_fold(Floor::default(), |mut all, lane| {
+        lanes.into_iter().try_fold(Baseline::default(), |mut all, lane| {
             let lane = lane.join().expect("a lane does not panic")?;
             all.waits.merge(&lane.waits);
             all.syncs.extend(lane.syncs);
@@ -45,28 +45,28 @@ pub fn measure(folder: &Path, files: usize, far: Far) -> io::Result<Floor> {
     })
 }
 
-fn lane(folder: &Path, far: Far) -> io::Result<Floor> {
-    // Space that was written before is the cheapest to sync, which makes this a true floor.
+fn lane(folder: &Path, far: Far) -> io::Result<Baseline> {
+    // Space that was written before is the cheapest to sync, which makes this a true lower bound.
     let file = tempfile::tempfile_in(folder)?;
     (0..RECORDS_IN_FILE).try_for_each(|_| (&file).write_all(&RECORD))?;
     file.sync_all()?;
     let mut link = Link::open(far)?;
-    let (mut floor, began) = (Floor::default(), Instant::now());
-    while began.elapsed() < LENGTH || floor.syncs.len() < 2 * LEAST_SAMPLES {
+    let (mut baseline, began) = (Baseline::default(), Instant::now());
+    while began.elapsed() < LENGTH || baseline.syncs.len() < 2 * LEAST_SAMPLES {
         let write_began = Instant::now();
         for _ in 0..2 {
             let sync_began = Instant::now();
             file.write_all_at(
                 &RECORD,
-                (floor.syncs.len() % RECORDS_IN_FILE * RECORD.len()) as u64,
+                (baseline.syncs.len() % RECORDS_IN_FILE * RECORD.len()) as u64,
             )?;
             file.sync_data()?;
-            floor.syncs.push(sync_began.elapsed());
+            baseline.syncs.push(sync_began.elapsed());
             link.round_trip()?;
         }
-        floor.waits.record(write_began.elapsed());
+        baseline.waits.record(write_began.elapsed());
     }
-    Ok(floor)
+    Ok(baseline)
 }
 
 struct Link {
@@ -80,9 +80,9 @@ impl Link {
             Far::Echo(delay) => (start_echo(delay)?, Route([0; 8])),
             Far::Node(address, route) => (address, route),
         };
-        let stream = TcpStream::connect_timeout(&address, PATIENCE)?;
+        let stream = TcpStream::connect_timeout(&address, TIMEOUT)?;
         stream.set_nodelay(true)?;
-        stream.set_read_timeout(Some(PATIENCE))?;
+        stream.set_read_timeout(Some(TIMEOUT))?;
         let mut link = Self { stream, probe: Vec::new() };
         Envelope { kind: Kind::Probe, route, tag: 1, body: &[] }.write(&mut link.probe);
         if let Far::Node(..) = far {
@@ -133,10 +133,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_floor_includes_one_round_trip_between_zones() {
-        let floor =
+    fn the_baseline_includes_one_round_trip_between_zones() {
+        let baseline =
             measure(&std::env::temp_dir(), 2, Far::Echo(Duration::from_millis(10))).unwrap();
-        assert!(floor.waits.quantile_ms(0.0) >= 10.0);
-        assert_eq!(floor.syncs.len() as u64, 2 * floor.waits.count());
+        assert!(baseline.waits.quantile_ms(0.0) >= 10.0);
+        assert_eq!(baseline.syncs.len() as u64, 2 * baseline.waits.count());
     }
 }
