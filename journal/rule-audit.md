@@ -62,13 +62,13 @@ is applied was also sent before its receipt existed.
 | One attested handshake, and keys that any node can derive | `protocol/handshake.rs`, `SessionRoot::session` |
 | A MAC for each direction, and a reply tied to its request | `protocol/frame.rs`. The serial is the nonce; see [sessions](sessions.md) |
 | A restarted node is a new member | `Node::new` takes no log for a joiner; `steward.rs` swaps by joint consensus |
-| One vote for a seat, no displacement of the healthy, no zone with half | `Steward::choice`, `may_be_displaced`, `cheapest` |
+| One vote for a seat, no displacement of the healthy, no zone with half | `Reconciler::choice`, `may_be_displaced`, `cheapest` |
 | Peers attest each other, and the secret stays off disks | `node/peers/attest.rs`; `Member::hear_pulse` admits. No log record holds the secret |
 | Founding is explicit, signed and happens once | `protocol/founding.rs`, `mesh/candidate.rs`; `ops/supervisor.rs` relaunches only to join |
 | Orders are signed, numbered and logged, and floors only rise | `member/admin.rs`, `state/orders.rs`, `state/policy.rs` |
 | Every queue is bounded | `node/door`, `peers/link.rs`, `mesh/proposals.rs`, `consensus/unsynced.rs` |
 | One cell at most answers for a volume | `state/moves.rs`. A signature stands in for the attested link; see [moves](moves.md) |
-| A restarted majority stays closed, and a stop needs a permit | Strangers cannot vote, and there is no flag; `Roster::permit_stop` |
+| A restarted majority stays closed, and a stop needs a permit | Strangers cannot vote, and there is no flag; `Membership::permit_stop` |
 | Old logs stay until the swap is complete | `Member::has_succeeded_them`, `node/disk.rs` |
 | Recovery takes the best log of a majority, under a new identity | `draft_recovery`, `mesh/log.rs`, `ops/signing.rs` |
 

@@ -64,7 +64,7 @@ Each run alters its own record in eleven ways, and each must be caught. These bu
 | Recoveries that used to refuse old manifests | They now assert the opposite, as designed. Other tests show the refusal of an abandoned identity. |
 | `only_the_leader_answers`, and the stalled majority of disks | Stricter: every voter is asked. An owner's read is confirmed with stalled disks, which is right since it syncs nothing. |
 | `a_node_whose_disk_fails_ends_and_says_why` | Replaced by tests of the opposite, as designed. In those, the wait for a full disk was loosened, but a write must still stall. The dropped assertion checked only the test's own kill. |
-| `a_short_outage_behind_the_gateways_doubles_no_parcel` | Looser in time, 93 ms in place of 133, since a hedge is now due at 100 ms. It adds that only one answer is delivered. |
+| `a_short_outage_behind_the_gateways_doubles_no_envelope` | Looser in time, 93 ms in place of 133, since a hedge is now due at 100 ms. It adds that only one answer is delivered. |
 | `a_cut_at_each_step_of_a_swap_loses_nothing` | Yes. The third cut now comes as soon as the swap is open. |
 | The simulator's audit | Stricter on acceptances, tenures and floors, and looser in the one place above. It has as many ordinary seeds as before, and allows one recovery fewer. |
 

@@ -1,6 +1,6 @@
 //! Transactions for C. The SDK runs a closure under its lock, which foreign code must not be.
 
-use crate::error::{Failure, report, tg_code, tg_error};
+use crate::error::{CallFailure, report, tg_code, tg_error};
 use crate::handles;
 use crate::memory::{bad_argument, bytes, give, slice};
 use crate::volume::tg_volume;
@@ -28,12 +28,12 @@ pub struct tg_step {
 }
 
 /// `None` is an absent key.
-enum Step<'a> {
+enum BatchStep<'a> {
     Set(&'a [u8], Option<&'a [u8]>),
     Expect(&'a [u8], Option<&'a [u8]>),
 }
 
-impl<'a> Step<'a> {
+impl<'a> BatchStep<'a> {
     unsafe fn read(step: &'a tg_step) -> Result<Self, Error> {
         let key = unsafe { bytes("key", step.key, step.key_length) }?;
         let value = || unsafe { bytes("value", step.value, step.value_length) }.map(Some);
@@ -73,16 +73,16 @@ pub unsafe extern "C" fn tg_batch(
 ) -> tg_code {
     unsafe {
         report(error, || {
-            let steps = slice("steps", steps, count)?.iter().map(|step| Step::read(step));
+            let steps = slice("steps", steps, count)?.iter().map(|step| BatchStep::read(step));
             let steps = steps.collect::<Result<Vec<_>, _>>()?;
             let outcome = handles::get(volume)?.volume.transact(|tx| {
-                let take = |(index, step): (usize, &Step)| match step.take(tx)? {
+                let take = |(index, step): (usize, &BatchStep)| match step.take(tx)? {
                     true => Ok(()),
-                    false => Err(Failure::Conflict(index)),
+                    false => Err(CallFailure::Conflict(index)),
                 };
                 steps.iter().enumerate().try_for_each(take)
             });
-            if let Err(Failure::Conflict(index)) = outcome {
+            if let Err(CallFailure::Conflict(index)) = outcome {
                 give(failed, index);
             }
             give(counter, outcome?.counter);

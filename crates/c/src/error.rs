@@ -79,22 +79,22 @@ impl From<Code> for tg_code {
     }
 }
 
-pub(crate) enum Failure {
+pub(crate) enum CallFailure {
     Sdk(Error),
     /// The index of the condition that did not hold.
     Conflict(usize),
 }
 
-impl From<Error> for Failure {
+impl From<Error> for CallFailure {
     fn from(error: Error) -> Self {
         Self::Sdk(error)
     }
 }
 
-impl From<Failure> for tg_error {
-    fn from(failure: Failure) -> Self {
+impl From<CallFailure> for tg_error {
+    fn from(failure: CallFailure) -> Self {
         match failure {
-            Failure::Sdk(error) => Self {
+            CallFailure::Sdk(error) => Self {
                 code: error.code().into(),
                 in_doubt: error.in_doubt(),
                 fatal: error.is_fatal(),
@@ -102,7 +102,7 @@ impl From<Failure> for tg_error {
                 name: c_text(error.code().as_str()),
                 message: c_text(&error.to_string()),
             },
-            Failure::Conflict(index) => Self {
+            CallFailure::Conflict(index) => Self {
                 code: tg_code::TG_CONFLICT,
                 in_doubt: false,
                 fatal: false,
@@ -117,7 +117,7 @@ impl From<Failure> for tg_error {
 /// Runs the body of an exported function, and reports how it ended. No panic unwinds into C.
 pub(crate) unsafe fn report(
     error: *mut tg_error,
-    body: impl FnOnce() -> Result<(), Failure>,
+    body: impl FnOnce() -> Result<(), CallFailure>,
 ) -> tg_code {
     let panicked = |_| {
         let bug = std::io::Error::other("a bug made the Tallyguard library panic").into();

@@ -7,12 +7,12 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use tallyguard_sdk::Error;
 
-struct Table {
+struct HandleTable {
     issued: usize,
     values: BTreeMap<usize, Arc<dyn Any + Send + Sync>>,
 }
 
-static TABLE: Mutex<Table> = Mutex::new(Table { issued: 0, values: BTreeMap::new() });
+static TABLE: Mutex<HandleTable> = Mutex::new(HandleTable { issued: 0, values: BTreeMap::new() });
 /// The process that the handles belong to, or zero.
 static PROCESS: AtomicU32 = AtomicU32::new(0);
 

@@ -10,24 +10,24 @@ use std::sync::Mutex;
 use tallyguard_sdk::Error;
 use tallyguard_sdk::enclave::Enclave;
 
-struct Launch {
+struct EnteredEnclave {
     /// Copied out, because opening the volume uses the enclave up.
     settings: BTreeMap<String, Option<String>>,
     enclave: Option<Enclave>,
 }
 
-static LAUNCH: Mutex<Option<Launch>> = Mutex::new(None);
+static LAUNCH: Mutex<Option<EnteredEnclave>> = Mutex::new(None);
 
-fn enter() -> Result<Launch, Error> {
+fn enter() -> Result<EnteredEnclave, Error> {
     let enclave = tallyguard_sdk::enter()?;
     let names: BTreeMap<String, IgnoredAny> = serde_json::from_slice(&enclave.settings)
         .map_err(|why| Error::BadLaunch(format!("the host's settings are not valid: {why}")))?;
     let read = |name: String| tallyguard_sdk::setting(&enclave, &name).map(|value| (name, value));
     let settings = names.into_keys().map(read).collect::<Result<_, _>>()?;
-    Ok(Launch { settings, enclave: Some(enclave) })
+    Ok(EnteredEnclave { settings, enclave: Some(enclave) })
 }
 
-fn with_launch<T>(take: impl FnOnce(&mut Launch) -> T) -> Result<T, Error> {
+fn with_launch<T>(take: impl FnOnce(&mut EnteredEnclave) -> T) -> Result<T, Error> {
     check_process()?;
     match &mut *lock(&LAUNCH) {
         Some(launch) => Ok(take(launch)),

@@ -1,7 +1,7 @@
 //! A place for the adversarial host to work in, which leaves nothing behind.
 
 use crate::failure::Exit;
-use crate::output::Output;
+use crate::output::OutputMode;
 use anyhow::{Context, Result};
 use serde::Serialize;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
@@ -13,11 +13,11 @@ use tempfile::TempDir;
 /// A directory that goes when this is dropped, or when a signal ends the process.
 pub struct Arena {
     dir: TempDir,
-    output: Output,
+    output: OutputMode,
 }
 
 impl Arena {
-    pub fn new(output: Output) -> Result<Self> {
+    pub fn new(output: OutputMode) -> Result<Self> {
         let mut signals = Signals::new([SIGHUP, SIGINT, SIGTERM])?;
         let dir =
             TempDir::with_prefix("tallyguard-").context("cannot make a temporary directory")?;

@@ -1,6 +1,6 @@
 //! How an error becomes an exit code, and an `error` value under `--json`.
 
-use crate::output::Output;
+use crate::output::OutputMode;
 use serde_json::{Value, json};
 use std::fmt::Display;
 use std::io;
@@ -42,7 +42,7 @@ impl Failure {
 pub struct Exit(pub u8);
 
 /// Prints the error, and returns its exit code.
-pub fn report(error: &anyhow::Error, output: Output) -> u8 {
+pub fn report(error: &anyhow::Error, output: OutputMode) -> u8 {
     if let Some(&Exit(exit)) = error.downcast_ref() {
         return exit;
     }
@@ -96,7 +96,7 @@ pub fn to_json(error: &anyhow::Error) -> Value {
 
 fn print_json(error: &anyhow::Error) {
     // Standard error has the message already, should standard output be closed.
-    let _ = Output::new(true).print(&to_json(error), "");
+    let _ = OutputMode::new(true).print(&to_json(error), "");
 }
 
 #[cfg(test)]

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::local::ProgramHost;
-use tallyguard_platform::{Launch, LaunchError, Running};
+use tallyguard_platform::{LaunchError, LaunchSpec, Running};
 use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::manifest::SignedManifest;
 use tallyguard_sdk::HostSettings;
@@ -54,7 +54,7 @@ impl Launcher {
         dir: &Path,
         stdio: [BorrowedFd; 3],
     ) -> Result<Running> {
-        let launch = Launch {
+        let launch = LaunchSpec {
             manifest,
             image,
             files,

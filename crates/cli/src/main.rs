@@ -11,7 +11,7 @@ mod signals;
 mod table;
 
 use clap::Parser;
-use output::Output;
+use output::OutputMode;
 use std::process::ExitCode;
 use tracing::level_filters::LevelFilter;
 
@@ -27,7 +27,7 @@ struct Cli {
     #[arg(default_value = "info")]
     log: LevelFilter,
     #[command(subcommand)]
-    command: commands::Command,
+    command: commands::CliCommand,
 }
 
 fn main() -> ExitCode {
@@ -35,7 +35,7 @@ fn main() -> ExitCode {
         return enclave();
     }
     let cli = Cli::try_parse().unwrap_or_else(|error| failure::exit_on_bad_arguments(error));
-    let output = Output::new(cli.json);
+    let output = OutputMode::new(cli.json);
     if let Err(error) = output.log_to_stderr(cli.log) {
         eprintln!("error: cannot start a thread for the log: {error}");
         return ExitCode::FAILURE;

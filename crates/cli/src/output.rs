@@ -12,11 +12,11 @@ use tracing::level_filters::LevelFilter;
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Clone, Copy)]
-pub struct Output {
+pub struct OutputMode {
     pub json: bool,
 }
 
-impl Output {
+impl OutputMode {
     pub fn new(json: bool) -> Self {
         Self { json }
     }

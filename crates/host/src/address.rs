@@ -9,13 +9,13 @@ use std::{fmt, io, thread};
 const LOOK_UP_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Clone)]
-pub(crate) enum Address {
+pub(crate) enum UpstreamAddress {
     Literal(SocketAddr),
-    Named(Arc<Name>),
+    Named(Arc<HostName>),
 }
 
 #[derive(Debug)]
-pub(crate) struct Name {
+pub(crate) struct HostName {
     text: String,
     lookup: Mutex<Lookup>,
 }
@@ -27,7 +27,7 @@ struct Lookup {
     next: Option<Instant>,
 }
 
-impl Address {
+impl UpstreamAddress {
     pub fn parse(text: &str) -> Result<Self, RelayError> {
         let text = text.trim();
         if let Ok(address) = text.parse() {
@@ -35,7 +35,7 @@ impl Address {
         }
         tallyguard_serve::port_of(text).ok_or_else(|| RelayError::BadAddress(text.to_owned()))?;
         let lookup = Mutex::new(Lookup { found: Vec::new(), next: Some(Instant::now()) });
-        Ok(Self::Named(Arc::new(Name { text: text.to_owned(), lookup })))
+        Ok(Self::Named(Arc::new(HostName { text: text.to_owned(), lookup })))
     }
 
     /// Where to dial. Successive attempts try each of a name's addresses, as last looked up.
@@ -55,7 +55,7 @@ impl Address {
     }
 }
 
-impl Name {
+impl HostName {
     fn lock(&self) -> MutexGuard<'_, Lookup> {
         self.lookup.lock().expect("nothing panics with this lock")
     }
@@ -71,7 +71,7 @@ impl Name {
     }
 }
 
-impl fmt::Display for Address {
+impl fmt::Display for UpstreamAddress {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Literal(address) => address.fmt(f),

@@ -4,7 +4,7 @@
 //! packs the envelopes of many hosts into few packets.
 //!
 //! - [`relay`] decides everything, and touches no socket or clock.
-//! - [`Server`] runs one relay for clients that connect over TCP.
+//! - [`RelayServer`] runs one relay for clients that connect over TCP.
 //! - [`Agents`] runs many relays in the caller's event loop, for programs in the same process.
 #![forbid(unsafe_code)]
 
@@ -19,5 +19,5 @@ mod settings;
 
 pub use agents::{AgentId, Agents};
 pub use error::RelayError;
-pub use server::{RunningRelay, Server};
+pub use server::{RelayServer, RunningRelay};
 pub use settings::{RelaySettings, Upstreams};

@@ -26,7 +26,7 @@ pub(crate) struct ClientCounts {
 }
 
 #[derive(Debug)]
-struct Report {
+struct RelayReport {
     made: Instant,
     counts: Counts,
     clients: ClientCounts,
@@ -35,11 +35,11 @@ struct Report {
 }
 
 #[derive(Debug, Clone)]
-pub(crate) struct Monitor(Arc<Mutex<Report>>);
+pub(crate) struct Monitor(Arc<Mutex<RelayReport>>);
 
 impl Monitor {
     pub fn start(listener: TcpListener) -> io::Result<Self> {
-        let monitor = Self(Arc::new(Mutex::new(Report {
+        let monitor = Self(Arc::new(Mutex::new(RelayReport {
             made: Instant::now(),
             counts: Counts::default(),
             clients: ClientCounts::default(),
@@ -48,7 +48,7 @@ impl Monitor {
         })));
         let mut registry = Registry::with_prefix("tallyguard_relay");
         registry.register_collector(Box::new(monitor.clone()));
-        serve_monitoring(listener, Endpoints { registry, monitor: monitor.clone() })?;
+        serve_monitoring(listener, RelayEndpoints { registry, monitor: monitor.clone() })?;
         Ok(monitor)
     }
 
@@ -61,14 +61,14 @@ impl Monitor {
         report.cells.extend(relay.hints());
     }
 
-    fn latest(&self) -> MutexGuard<'_, Report> {
+    fn latest(&self) -> MutexGuard<'_, RelayReport> {
         self.0.lock().expect("nothing panics with this lock")
     }
 }
 
 impl Collector for Monitor {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let Report { counts, clients, unanswered, cells, .. } = &*self.latest();
+        let RelayReport { counts, clients, unanswered, cells, .. } = &*self.latest();
         for (name, help, value) in [
             ("answered", "Replies and welcomes passed on", counts.answered),
             ("shed", "Messages answered with busy, here or further up", counts.shed),
@@ -99,12 +99,12 @@ impl Collector for Monitor {
     }
 }
 
-struct Endpoints {
+struct RelayEndpoints {
     registry: Registry,
     monitor: Monitor,
 }
 
-impl Monitored for Endpoints {
+impl Monitored for RelayEndpoints {
     fn metrics(&self) -> &Registry {
         &self.registry
     }

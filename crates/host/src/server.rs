@@ -33,7 +33,7 @@ const RESERVED_FILES: usize = 64;
 /// Likewise for each node or gateway: its link, and the look-up of its name.
 const FILES_OF_AN_UPSTREAM: usize = 3;
 
-pub struct Server {
+pub struct RelayServer {
     poll: Poll,
     listener: TcpListener,
     address: SocketAddr,
@@ -47,7 +47,7 @@ pub struct Server {
     client_buffer: ReadBuffer,
 }
 
-impl Server {
+impl RelayServer {
     pub fn bind(settings: &RelaySettings) -> Result<Self, RelayError> {
         let upstreams = Upstreams::new(&settings.cells, &settings.gateways)?;
         let limit = usize::try_from(tallyguard_serve::raise_file_limit()?).unwrap_or(usize::MAX);

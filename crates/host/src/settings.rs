@@ -1,8 +1,8 @@
 //! What a relay is told when it starts.
 
-use crate::address::Address;
+use crate::address::UpstreamAddress;
 use crate::error::{MAX_UPSTREAMS, RelayError};
-use crate::relay::Role;
+use crate::relay::UpstreamRole;
 use rand::rngs::SmallRng;
 use rand::{SeedableRng, seq::SliceRandom};
 
@@ -22,8 +22,8 @@ pub struct RelaySettings {
 /// Checked addresses of nodes and gateways. Relays that share them share their name look-ups.
 #[derive(Debug, Clone)]
 pub struct Upstreams {
-    nodes: Vec<(Role, Address)>,
-    gateways: Vec<(Role, Address)>,
+    nodes: Vec<(UpstreamRole, UpstreamAddress)>,
+    gateways: Vec<(UpstreamRole, UpstreamAddress)>,
 }
 
 impl Upstreams {
@@ -34,11 +34,12 @@ impl Upstreams {
             count if count > MAX_UPSTREAMS => return Err(RelayError::TooManyUpstreams(count)),
             _ => {}
         }
-        let parse = |role, text: &String| Address::parse(text).map(|address| (role, address));
+        let parse =
+            |role, text: &String| UpstreamAddress::parse(text).map(|address| (role, address));
         let nodes = cells.iter().enumerate().flat_map(|(cell, nodes)| {
-            nodes.iter().map(move |text| parse(Role::Node { cell }, text))
+            nodes.iter().map(move |text| parse(UpstreamRole::Node { cell }, text))
         });
-        let gateways = gateways.iter().map(|text| parse(Role::Gateway, text));
+        let gateways = gateways.iter().map(|text| parse(UpstreamRole::Gateway, text));
         Ok(Self {
             nodes: nodes.collect::<Result<_, _>>()?,
             gateways: gateways.collect::<Result<_, _>>()?,
@@ -51,7 +52,7 @@ impl Upstreams {
 
     /// One relay's order of preference. Shuffling spreads a fleet over the gateways, and the
     /// agents of a failed gateway over all the others.
-    pub(crate) fn ranked(&self, seed: u64) -> (Vec<Role>, Vec<Address>) {
+    pub(crate) fn ranked(&self, seed: u64) -> (Vec<UpstreamRole>, Vec<UpstreamAddress>) {
         let mut gateways = self.gateways.clone();
         gateways.shuffle(&mut SmallRng::seed_from_u64(seed));
         self.nodes.iter().cloned().chain(gateways).unzip()

@@ -1,6 +1,6 @@
 //! Operators' and other cells' requests, on their way through the leader's log.
 
-use crate::cell::Cell;
+use crate::cell::CellIdentity;
 use crate::consensus::Consensus;
 use crate::failure_detector::FailureDetector;
 use crate::output::Output;
@@ -22,7 +22,7 @@ pub(crate) enum PendingReply {
     OrderReceipt { subject: Hash },
 }
 
-struct InFlight {
+struct ProposalInFlight {
     index: u64,
     term: u64,
     ticket: u64,
@@ -32,7 +32,7 @@ struct InFlight {
 }
 
 #[derive(Default)]
-pub(crate) struct AdminProposals(VecDeque<InFlight>);
+pub(crate) struct AdminProposals(VecDeque<ProposalInFlight>);
 
 impl AdminProposals {
     pub fn has_room(&self, consensus: &Consensus) -> bool {
@@ -48,7 +48,7 @@ impl AdminProposals {
         pending_reply: PendingReply,
     ) {
         let index = consensus.propose(body);
-        self.0.push_back(InFlight {
+        self.0.push_back(ProposalInFlight {
             index,
             term: consensus.term(),
             ticket,
@@ -63,7 +63,7 @@ impl AdminProposals {
         entry: &Entry,
         outcome: Outcome,
         state: &State,
-        cell: &Cell,
+        cell: &CellIdentity,
         failure_detector: &FailureDetector,
         out: &mut Vec<Output<T>>,
     ) {

@@ -7,13 +7,13 @@ use tallyguard_protocol::keys::{CellSecret, SigningKey};
 use tallyguard_protocol::signed::{Signed, Statement};
 use tallyguard_protocol::transfer::FromCell;
 
-pub(crate) struct Cell {
+pub(crate) struct CellIdentity {
     pub charter: VerifiedCharter,
     pub secret: CellSecret,
     key: SigningKey,
 }
 
-impl Cell {
+impl CellIdentity {
     /// None unless `secret` is the one that `charter` names.
     pub fn new(charter: &VerifiedCharter, secret: CellSecret) -> Option<Self> {
         let key = secret.signing();

@@ -39,12 +39,12 @@ pub(crate) struct Heartbeat {
     /// The highest level of entry that it reads, and the level of the cell's state that it holds.
     pub level: u8,
     pub cell_level: u8,
-    pub report: Report,
+    pub report: HealthReport,
 }
 
 /// The part of a heartbeat that only status reports use.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct Report {
+pub(crate) struct HealthReport {
     /// Equal at two nodes that have applied the same sets of voters.
     configuration: u64,
     /// The change of voters that made it a voter is complete.
@@ -133,11 +133,11 @@ impl FailureDetector {
     /// Completes our heartbeat for one recipient.
     pub fn heartbeat_for(&self, member: MemberId, heartbeat: Heartbeat) -> Heartbeat {
         let answers = self.last_report(member).asks;
-        let report = Report { answers, ..self.own.report };
+        let report = HealthReport { answers, ..self.own.report };
         Heartbeat { report, level: self.level, clients: self.clients, ..heartbeat }
     }
 
-    fn last_report(&self, member: MemberId) -> Report {
+    fn last_report(&self, member: MemberId) -> HealthReport {
         let heard = self.contacts.get(&member).and_then(|contact| contact.heartbeat);
         heard.map(|(heartbeat, _)| heartbeat.report).unwrap_or_default()
     }

@@ -77,10 +77,10 @@ impl ReplayedLog {
             match (content, &mut replay) {
                 (Content::Checkpoint { state, tail, tips, halted }, _) => {
                     let state_machine = StateMachine::new(*state);
-                    replay = Some(Replay { state_machine, tail: tail.into(), tips, halted });
+                    replay = Some(LogReplay { state_machine, tail: tail.into(), tips, halted });
                 }
                 (_, None) => break,
-                (Content::Tips(accepted), Some(Replay { tips, .. })) => {
+                (Content::Tips(accepted), Some(LogReplay { tips, .. })) => {
                     accepted
                         .iter()
                         .for_each(|&(volume, tip)| tips.raise(volume, tip, Duration::ZERO));
@@ -178,7 +178,7 @@ struct Replayed {
     pub halted: bool,
 }
 
-struct Replay {
+struct LogReplay {
     /// Has the entries known to be committed.
     state_machine: StateMachine,
     tail: VecDeque<Entry>,
@@ -186,7 +186,7 @@ struct Replay {
     halted: bool,
 }
 
-impl Replay {
+impl LogReplay {
     /// False if the entries leave a gap or rewrite what is committed.
     fn append(&mut self, entries: Vec<Entry>, committed: u64) -> Result<bool, Malformed> {
         if let Some(first) = entries.first() {

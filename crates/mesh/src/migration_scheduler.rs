@@ -1,6 +1,6 @@
 //! The leader's delivery of moved volumes, repeated until the other cell signs for them.
 
-use crate::cell::Cell;
+use crate::cell::CellIdentity;
 use crate::output::Output;
 use crate::state::State;
 use std::collections::BTreeMap;
@@ -22,7 +22,7 @@ impl MigrationScheduler {
     pub fn send_migration<T>(
         &mut self,
         state: &State,
-        cell: &Cell,
+        cell: &CellIdentity,
         now: Duration,
         out: &mut Vec<Output<T>>,
     ) {
@@ -39,7 +39,11 @@ impl MigrationScheduler {
 }
 
 /// The migration that `receipt` signs for, if it comes from that migration's destination.
-pub(crate) fn signed_for(receipt: &FromCell<Receipt>, state: &State, cell: &Cell) -> Option<u64> {
+pub(crate) fn signed_for(
+    receipt: &FromCell<Receipt>,
+    state: &State,
+    cell: &CellIdentity,
+) -> Option<u64> {
     let (signer, receipt) =
         receipt.verify(cell.authority()).ok().filter(|(_, receipt)| receipt.outcome.is_ok())?;
     let mut migrations = state.migrations.iter();

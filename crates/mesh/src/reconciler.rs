@@ -30,7 +30,7 @@ mod cost {
     pub const LOST: u32 = 1000;
 }
 
-pub(crate) enum Step {
+pub(crate) enum ReconcileStep {
     Change(Change),
     HandOver(MemberId),
     RaiseLevel(u8),
@@ -52,7 +52,7 @@ struct Choice<'a> {
 }
 
 impl Reconciler<'_> {
-    pub fn next_step(&self) -> Option<Step> {
+    pub fn next_step(&self) -> Option<ReconcileStep> {
         let membership = &self.state.membership;
         let must_leave = !membership.voters.contains(&self.me);
         if must_leave
@@ -68,9 +68,12 @@ impl Reconciler<'_> {
             return None;
         }
         if membership.is_swapping() {
-            return self.state.may_leave_joint().then_some(Step::Change(Change::LeaveJoint));
+            return self
+                .state
+                .may_leave_joint()
+                .then_some(ReconcileStep::Change(Change::LeaveJoint));
         }
-        let change = self.eviction().or_else(|| self.admission()).map(Step::Change);
+        let change = self.eviction().or_else(|| self.admission()).map(ReconcileStep::Change);
         change
             .or_else(|| self.swap())
             .or_else(|| self.higher_level())
@@ -78,7 +81,7 @@ impl Reconciler<'_> {
     }
 
     /// Any voter serves programs, but operators' orders must reach the leader.
-    fn hand_over_if_unreached(&self) -> Option<Step> {
+    fn hand_over_if_unreached(&self) -> Option<ReconcileStep> {
         if self.failure_detector.clients != ClientTraffic::Absent {
             return None;
         }
@@ -88,15 +91,15 @@ impl Reconciler<'_> {
     }
 
     /// A member is one launch, so what it has once said of its level stays true.
-    fn higher_level(&self) -> Option<Step> {
+    fn higher_level(&self) -> Option<ReconcileStep> {
         let level_of = |&member| {
             self.failure_detector.heartbeat(member).map_or(0, |heartbeat| heartbeat.level)
         };
         let level = self.state.membership.members.keys().map(level_of).min()?;
-        (level > self.state.level).then_some(Step::RaiseLevel(level))
+        (level > self.state.level).then_some(ReconcileStep::RaiseLevel(level))
     }
 
-    fn hand_over(&self, voters: &BTreeSet<MemberId>) -> Option<Step> {
+    fn hand_over(&self, voters: &BTreeSet<MemberId>) -> Option<ReconcileStep> {
         let membership = &self.state.membership;
         let able = |&&voter: &&MemberId| {
             voter != self.me
@@ -106,7 +109,7 @@ impl Reconciler<'_> {
         let transferees = voters.intersection(&membership.voters).filter(able);
         transferees
             .max_by_key(|&&voter| self.consensus.matched(voter))
-            .map(|&transferee| Step::HandOver(transferee))
+            .map(|&transferee| ReconcileStep::HandOver(transferee))
     }
 
     fn is_admissible(&self, holder: &Holder) -> bool {
@@ -172,7 +175,7 @@ impl Reconciler<'_> {
         )
     }
 
-    fn swap(&self) -> Option<Step> {
+    fn swap(&self) -> Option<ReconcileStep> {
         let membership = &self.state.membership;
         let is_arriving = |learner: &Holder| {
             let waited = self.failure_detector.unhealthy_for(learner.peer.member);
@@ -211,7 +214,7 @@ impl Reconciler<'_> {
         let seats: BTreeSet<_> =
             voters.iter().map(|voter| membership.members[voter].seat).collect();
         assert_eq!(seats.len(), voters.len(), "a seat has at most one vote");
-        (voters != membership.voters).then_some(Step::Change(Change::EnterJoint(voters)))
+        (voters != membership.voters).then_some(ReconcileStep::Change(Change::EnterJoint(voters)))
     }
 
     fn choice<'a>(&self, seat: &'a Seat) -> Option<Choice<'a>> {

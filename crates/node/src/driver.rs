@@ -2,10 +2,10 @@
 //! It waits in one place only, and never for a disk, a peer or a client.
 
 use crate::admin_queue::AdminQueue;
-use crate::client_io::{IoThreads, Outcome};
-use crate::disk::Disk;
+use crate::client_io::{IoThreads, RequestOutcome};
+use crate::disk::NodeDisk;
 use crate::input::{Input, Ticket};
-use crate::mailbox::{Inbox, Urgency};
+use crate::mailbox::{MailboxReceiver, Urgency};
 use crate::migration_sender::MigrationSender;
 use crate::monitor::{Metrics, Reporter};
 use crate::peers::attest::Attestor;
@@ -32,24 +32,24 @@ pub struct PeerPort {
     pub addresses: Vec<String>,
 }
 
-pub struct Driver {
+pub struct CoreLoop {
     pub node: Node<Ticket>,
     pub credentials: Arc<Credentials>,
     pub certificate: Option<CellCertificate>,
-    pub inbox: Inbox<Input>,
+    pub inbox: MailboxReceiver<Input>,
     /// Collected, but not yet given to the node. The I/O threads' quotas bound them.
     pub requests: VecDeque<(AuthenticatedRequest, Ticket)>,
     pub io_threads: IoThreads,
     pub peer_port: Option<PeerPort>,
     pub peers: Peers,
-    pub disk: Disk,
+    pub disk: NodeDisk,
     pub admin_queue: AdminQueue,
     pub migration_sender: MigrationSender,
     pub metrics: Arc<Metrics>,
     pub reporter: Reporter,
 }
 
-impl Driver {
+impl CoreLoop {
     pub fn run(mut self) -> io::Result<ExitReason> {
         let started = Instant::now();
         let (mut inputs, mut outputs) = (Vec::new(), Vec::new());
@@ -110,10 +110,10 @@ impl Driver {
     fn carry_out(&mut self, output: Output<Ticket>) -> io::Result<Option<ExitReason>> {
         match output {
             Output::Answer { ticket, answer } => {
-                self.io_threads.respond(ticket, Outcome::Answer(answer))
+                self.io_threads.respond(ticket, RequestOutcome::Answer(answer))
             }
-            Output::Busy(ticket) => self.io_threads.respond(ticket, Outcome::Busy),
-            Output::Redirect(ticket) => self.io_threads.respond(ticket, Outcome::Redirect),
+            Output::Busy(ticket) => self.io_threads.respond(ticket, RequestOutcome::Busy),
+            Output::Redirect(ticket) => self.io_threads.respond(ticket, RequestOutcome::Redirect),
             Output::RoutingHint(hint) => self.io_threads.announce(hint),
             Output::Admin { ticket, reply } => {
                 self.admin_queue.reply(ticket, reply, &mut self.io_threads)

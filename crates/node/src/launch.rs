@@ -2,10 +2,10 @@
 
 use crate::admin_queue::AdminQueue;
 use crate::client_io::{IoThreads, Sizes};
-use crate::disk::{self, AfterSync, Disk};
-use crate::driver::{Driver, PeerPort};
+use crate::disk::{self, AfterSync, NodeDisk};
+use crate::driver::{CoreLoop, PeerPort};
 use crate::input::Input;
-use crate::mailbox::Inbox;
+use crate::mailbox::MailboxReceiver;
 use crate::migration_sender::MigrationSender;
 use crate::monitor::Reporter;
 use crate::peers::Peers;
@@ -33,7 +33,7 @@ const RESERVED_FILES: u64 = 512;
 const MIN_FILES: u64 = 2 * RESERVED_FILES;
 
 #[derive(Debug, thiserror::Error)]
-enum Failure {
+enum LaunchFailure {
     #[error(transparent)]
     NotAttested(#[from] NotAttested),
     #[error("the node's settings are not valid: {0}")]
@@ -73,7 +73,7 @@ pub fn main_with_hook(
     }));
     // Or `top` would show the number of the descriptor that the platform ran.
     rustix::thread::set_name(c"tallyguard-node").ok();
-    let enclave = platform.enter().map_err(Failure::from);
+    let enclave = platform.enter().map_err(LaunchFailure::from);
     let exit = match enclave.and_then(|enclave| run(make_hook(&enclave)?, enclave)) {
         Ok(ExitReason::Replaced) => {
             tracing::warn!("a newer member holds this seat; start the node again to rejoin");
@@ -92,11 +92,11 @@ pub fn main_with_hook(
     exit
 }
 
-fn run(after_sync: AfterSync, enclave: Enclave) -> Result<ExitReason, Failure> {
+fn run(after_sync: AfterSync, enclave: Enclave) -> Result<ExitReason, LaunchFailure> {
     let Enclave { credentials, settings, dir } = enclave;
     let Settings { start, listen, peers } = serde_json::from_slice(&settings)?;
     if peers.len() > MAX_PEER_ADDRESSES {
-        return Err(Failure::TooManyPeers(peers.len()));
+        return Err(LaunchFailure::TooManyPeers(peers.len()));
     }
     let credentials = Arc::new(credentials);
     let lock = disk::lock(&dir)?;
@@ -124,15 +124,21 @@ fn run(after_sync: AfterSync, enclave: Enclave) -> Result<ExitReason, Failure> {
         .with_configured_seats(peers.len() + 1);
     let (sizes, [client, peer, monitoring]) = (sizes()?, open_ports(listen)?);
 
-    let inbox = Inbox::new()?;
+    let inbox = MailboxReceiver::new()?;
     let mailbox = &inbox.mailbox;
     let core = mailbox.clone();
     let (reporter, metrics) = Reporter::start(monitoring, node.status())?;
     let route = credentials.identity().manifest.origin.lineage().route();
-    Driver {
+    CoreLoop {
         reporter,
         io_threads: IoThreads::start(client, route, sizes, mailbox, &metrics)?,
-        disk: Disk::start((dir, lock), &credentials, after_sync, mailbox.clone(), metrics.clone())?,
+        disk: NodeDisk::start(
+            (dir, lock),
+            &credentials,
+            after_sync,
+            mailbox.clone(),
+            metrics.clone(),
+        )?,
         peers: Peers::new(move || core.post(Input::Coded)),
         peer_port: Some(PeerPort { listener: peer, addresses: peers }),
         migration_sender: MigrationSender::new(mailbox.clone()),
@@ -145,13 +151,14 @@ fn run(after_sync: AfterSync, enclave: Enclave) -> Result<ExitReason, Failure> {
         metrics,
     }
     .run()
-    .map_err(Failure::from)
+    .map_err(LaunchFailure::from)
 }
 
 /// Opens the client, peer and metrics ports, and tells the host which they are.
-fn open_ports(wanted: Addresses) -> Result<[TcpListener; 3], Failure> {
-    let bind =
-        |address| tallyguard_serve::bind(address).map_err(|why| Failure::Listen(address, why));
+fn open_ports(wanted: Addresses) -> Result<[TcpListener; 3], LaunchFailure> {
+    let bind = |address| {
+        tallyguard_serve::bind(address).map_err(|why| LaunchFailure::Listen(address, why))
+    };
     let (client, peer, metrics) = (bind(wanted.client)?, bind(wanted.peer)?, bind(wanted.metrics)?);
     let listening = Addresses {
         client: client.local_addr()?,
@@ -168,10 +175,10 @@ fn open_ports(wanted: Addresses) -> Result<[TcpListener; 3], Failure> {
     Ok([client, peer, metrics])
 }
 
-fn sizes() -> Result<Sizes, Failure> {
+fn sizes() -> Result<Sizes, LaunchFailure> {
     let files = tallyguard_serve::raise_file_limit()?;
     if files < MIN_FILES {
-        return Err(Failure::FileLimit(files));
+        return Err(LaunchFailure::FileLimit(files));
     }
     let cores = std::thread::available_parallelism()?.get();
     Ok(Sizes {

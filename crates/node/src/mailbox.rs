@@ -20,7 +20,7 @@ pub enum Urgency {
     Urgent,
 }
 
-struct Contents<T> {
+struct MailboxState<T> {
     messages: Vec<T>,
     /// Of all that has been posted since the last collection.
     highest: Option<Urgency>,
@@ -30,7 +30,7 @@ struct Contents<T> {
 
 /// Senders bound what they post by their own budgets.
 pub struct Mailbox<T> {
-    contents: Mutex<Contents<T>>,
+    contents: Mutex<MailboxState<T>>,
     waker: Waker,
 }
 
@@ -62,17 +62,17 @@ impl<T> Mailbox<T> {
 }
 
 /// The owner's side of a [`Mailbox`], and the poll for its sockets.
-pub struct Inbox<T> {
+pub struct MailboxReceiver<T> {
     pub mailbox: Arc<Mailbox<T>>,
     poll: Poll,
     events: Events,
 }
 
-impl<T> Inbox<T> {
+impl<T> MailboxReceiver<T> {
     pub fn new() -> io::Result<Self> {
         let poll = Poll::new()?;
         let contents =
-            Mutex::new(Contents { messages: Vec::new(), highest: None, wakes_for: None });
+            Mutex::new(MailboxState { messages: Vec::new(), highest: None, wakes_for: None });
         let mailbox = Mailbox { contents, waker: Waker::new(poll.registry(), Token(usize::MAX))? };
         Ok(Self { mailbox: Arc::new(mailbox), poll, events: Events::with_capacity(1024) })
     }

@@ -1,6 +1,6 @@
 //! The logs that earlier launches left in a node's directory, as a recovery reads them.
 
-use crate::log::{self, CellLabel, FileName, LogKeys, Owner};
+use crate::log::{self, CellLabel, LogFileName, LogKeys, SeatMarker};
 use serde::de::DeserializeOwned;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,7 +29,7 @@ pub fn read_logs(
     cell: &CellCertificate,
 ) -> io::Result<Vec<ReplayedLog>> {
     let files = |(member, checkpoints)| {
-        (member, Files { dir, keys: LogKeys::new(sealing_key, cell, member), checkpoints })
+        (member, MemberLog { dir, keys: LogKeys::new(sealing_key, cell, member), checkpoints })
     };
     let mut members: BTreeMap<_, _> = log::members(dir, cell)?.into_iter().map(files).collect();
     if members.len() > MAX_LOGS {
@@ -82,7 +82,7 @@ pub fn claim_own(
     logs: &[ReplayedLog],
 ) {
     let machine = credentials.identity().machine;
-    let owner = Owner::new(&credentials.sealing_key, machine);
+    let owner = SeatMarker::new(&credentials.sealing_key, machine);
     for LogSummary { position, voter_sets, seats, .. } in logs.iter().map(ReplayedLog::summary) {
         let seat = voter_sets.iter().flatten().find(|voter| voter.member == position.member);
         if seat.is_some_and(|voter| {
@@ -98,20 +98,20 @@ pub fn claim_own(
 pub fn later_identities(dir: &Dir, cell: &CellCertificate) -> io::Result<Vec<LaterIdentity>> {
     let old = CellLabel::new(cell);
     let later: BTreeSet<_> =
-        FileName::list(dir)?.iter().filter_map(|file| file.cell.after(old)).collect();
+        LogFileName::list(dir)?.iter().filter_map(|file| file.cell.after(old)).collect();
     Ok(later.into_iter().rev().take(MAX_LATER_IDENTITIES).collect())
 }
 
 /// One member's log on disk.
-struct Files<'a> {
+struct MemberLog<'a> {
     dir: &'a Dir,
     keys: LogKeys,
     checkpoints: BTreeSet<u64>,
 }
 
-type Replayed = Result<Option<ReplayedLog>, Malformed>;
+type ReplayResult = Result<Option<ReplayedLog>, Malformed>;
 
-impl Files<'_> {
+impl MemberLog<'_> {
     fn read(&self, member: MemberId) -> io::Result<Option<ReplayedLog>> {
         let read = match self.replay(wire::NODE_LOG, |all| ReplayedLog::replay(member, all)) {
             Err(Malformed::Version { found: 1, expected: wire::NODE_LOG }) => {
@@ -130,8 +130,8 @@ impl Files<'_> {
     fn replay<R: DeserializeOwned>(
         &self,
         format: Format,
-        replay: impl FnOnce(&mut dyn Iterator<Item = R>) -> Replayed,
-    ) -> Replayed {
+        replay: impl FnOnce(&mut dyn Iterator<Item = R>) -> ReplayResult,
+    ) -> ReplayResult {
         let mut unreadable = None;
         let records = log::read(self.dir, &self.keys, &self.checkpoints, format);
         let log = replay(

@@ -7,7 +7,7 @@ use crate::floor_records::{record, recorded};
 use crate::founding::Proposal;
 use crate::leader::Leader;
 use crate::names::Names;
-use crate::register::{Entry, Register};
+use crate::register::{Register, RegisterEntry};
 use crate::waiting::retry;
 use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
@@ -24,7 +24,7 @@ const BRIEF_TIMEOUT: Duration = Duration::from_secs(1);
 /// Refuses a floor that no signed manifest meets. Otherwise says what it will do, for a question.
 pub fn describe(mesh: &MeshDir, signer: &Signer, cell: &Cell, floor: &Action) -> Result<String> {
     let lineage = cell.rules()?.lineage();
-    let stranded = |is_below: &(dyn Fn(&Entry) -> bool + Sync)| {
+    let stranded = |is_below: &(dyn Fn(&RegisterEntry) -> bool + Sync)| {
         let count =
             Register::read(&mesh.path)?.count(|it| it.home.kept_by == lineage && is_below(it))?;
         anyhow::Ok(format!("{count} of the cell's volumes have no manifest that meets it yet."))
@@ -41,8 +41,9 @@ pub fn describe(mesh: &MeshDir, signer: &Signer, cell: &Cell, floor: &Action) ->
         ),
         Action::ProgramFloor { ref program, version } => {
             check_signed(&Register::read(&mesh.path)?, program, version)?;
-            let is_below =
-                |it: &Entry| it.program.as_ref() == Some(program) && it.security_version < version;
+            let is_below = |it: &RegisterEntry| {
+                it.program.as_ref() == Some(program) && it.security_version < version
+            };
             format!(
                 "serve {program:?} below security version {version}. Such instances stop at once. {}",
                 stranded(&is_below)?

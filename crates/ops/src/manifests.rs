@@ -4,7 +4,7 @@ use crate::cell::Cell;
 use crate::document::{Document, create_dir};
 use crate::image::check_executable;
 use crate::keys::{check_may_sign, check_name};
-use crate::register::{Entry, Home, REGISTER, Register};
+use crate::register::{Home, REGISTER, Register, RegisterEntry};
 use crate::waiting::in_parallel;
 use crate::{MeshDir, invalid, main_key};
 use anyhow::{Context, Result};
@@ -176,7 +176,7 @@ fn register(
         let had_no_program = listed.as_ref().is_some_and(|entry| entry.program.is_none());
         let mut entry = match listed {
             Some(entry) => entry,
-            None if may_be_placed => Entry::new(register.emptiest(&lineages)),
+            None if may_be_placed => RegisterEntry::new(register.emptiest(&lineages)),
             None => return Err(not_listed(volume)),
         };
         if !hints.only_verifies && release.args != VERIFIER_ARGS {

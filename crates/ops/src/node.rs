@@ -22,7 +22,7 @@ use tallyguard_control::settings::{
     Addresses, Instruction, JOINED, Listening, Settings, StartMode,
 };
 use tallyguard_enclave::{Dir, FileId, channel};
-use tallyguard_platform::{Launch, LaunchError, Measurer, Running};
+use tallyguard_platform::{LaunchError, LaunchSpec, Measurer, Running};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_protocol::manifest::SignedManifest;
@@ -70,7 +70,7 @@ pub struct NodeProcess {
 
 /// How a launch ended.
 #[derive(Debug)]
-pub struct Ending {
+pub struct LaunchEnd {
     pub exit: io::Result<ExitStatus>,
     /// It held its seat for a time.
     pub joined: bool,
@@ -95,7 +95,7 @@ impl NodeJob {
         let log = self.open_log()?;
         let stdio = [its_stdin.as_fd(), its_stdout.as_fd(), log.as_fd()];
         let image = self.image.find(manifest.unverified().image, &mut Measurer::default());
-        let launch = Launch {
+        let launch = LaunchSpec {
             manifest: &manifest,
             image: &image,
             files: &[],
@@ -175,7 +175,7 @@ impl NodeProcess {
     /// Waits for the node's exit. Until then, if another directory takes the data directory's path,
     /// the node is given that one: a restart would cost it its memory. It is also told of each
     /// change in what `find_obstacle` finds.
-    pub fn attend(&self, mut find_obstacle: impl FnMut() -> Option<RestartObstacle>) -> Ending {
+    pub fn attend(&self, mut find_obstacle: impl FnMut() -> Option<RestartObstacle>) -> LaunchEnd {
         let mut joined = false;
         let mut reported = None;
         loop {
@@ -189,7 +189,7 @@ impl NodeProcess {
                         reported = obstacle;
                     }
                 }
-                _ => return Ending { exit: self.enclave.wait(), joined },
+                _ => return LaunchEnd { exit: self.enclave.wait(), joined },
             }
         }
     }

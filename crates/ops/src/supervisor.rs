@@ -5,7 +5,7 @@
 
 use crate::cell::Cell;
 use crate::document::exists;
-use crate::node::{Ending, NodeJob, NodeProcess};
+use crate::node::{LaunchEnd, NodeJob, NodeProcess};
 use crate::restart::RestartCheck;
 use crate::{invalid, unavailable};
 use anyhow::Result;
@@ -25,7 +25,7 @@ const SOUND_RUN: Duration = Duration::from_secs(10);
 
 /// What the first launch is for.
 #[derive(Debug, Clone)]
-pub enum Purpose {
+pub enum FirstLaunch {
     Join,
     Found,
     /// Recovers this identity.
@@ -50,18 +50,18 @@ struct Watch {
     policy: Policy,
     /// The identity that the first launch was to recover. No later one may join it.
     superseded: Option<CellId>,
-    state: Mutex<State>,
+    state: Mutex<SupervisorState>,
     stopped: Condvar,
 }
 
 #[derive(Default)]
-struct State {
+struct SupervisorState {
     process: Option<Arc<NodeProcess>>,
     stopping: bool,
     crashes: u32,
 }
 
-struct Pace {
+struct RestartBackoff {
     launched: Instant,
     /// From then to the next launch.
     gap: Duration,
@@ -69,16 +69,16 @@ struct Pace {
 
 impl Supervisor {
     /// Returns once the node's ports are open.
-    pub fn start(job: NodeJob, purpose: Purpose, policy: Policy) -> Result<Self> {
+    pub fn start(job: NodeJob, purpose: FirstLaunch, policy: Policy) -> Result<Self> {
         let mut superseded = None;
         let first = job.launch(|cell| match purpose {
-            Purpose::Join => join(cell, None),
-            Purpose::Found if exists(&cell.charter_path())? => Err(invalid!(
+            FirstLaunch::Join => join(cell, None),
+            FirstLaunch::Found if exists(&cell.charter_path())? => Err(invalid!(
                 "cell {} is already founded; start this node without `--start found`",
                 cell.name
             )),
-            Purpose::Found => Ok(StartMode::Found),
-            Purpose::Recover(old) => {
+            FirstLaunch::Found => Ok(StartMode::Found),
+            FirstLaunch::Recover(old) => {
                 superseded = Some(old.id());
                 Ok(StartMode::Recover(old))
             }
@@ -135,14 +135,14 @@ fn join(cell: &Cell, superseded: Option<CellId>) -> Result<StartMode> {
 }
 
 impl Watch {
-    fn state(&self) -> MutexGuard<'_, State> {
+    fn state(&self) -> MutexGuard<'_, SupervisorState> {
         self.state.lock().expect("no holder of the lock panics")
     }
 
     fn run(&self, mut current: Option<Arc<NodeProcess>>) {
         let _span =
             tracing::info_span!("node", cell = %self.job.cell, seat = self.job.seat).entered();
-        let mut pace = Pace { launched: Instant::now(), gap: SHORTEST_GAP };
+        let mut pace = RestartBackoff { launched: Instant::now(), gap: SHORTEST_GAP };
         let mut check = RestartCheck::default();
         let mut obstacle =
             || check.obstacle(&self.job, |cell| join(cell, self.superseded).map(drop));
@@ -162,7 +162,7 @@ impl Watch {
     }
 
     /// Says whether to launch another.
-    fn record_ending(&self, Ending { exit, .. }: Ending) -> bool {
+    fn record_ending(&self, LaunchEnd { exit, .. }: LaunchEnd) -> bool {
         let mut state = self.state();
         state.process = None;
         self.record_pid(None);
@@ -183,14 +183,14 @@ impl Watch {
     }
 
     /// Waits until the next launch is due. False if the supervisor stops first.
-    fn await_turn(&self, pace: &mut Pace) -> bool {
+    fn await_turn(&self, pace: &mut RestartBackoff) -> bool {
         let rest = pace.gap.saturating_sub(pace.launched.elapsed());
         let waited = self.stopped.wait_timeout_while(self.state(), rest, |state| !state.stopping);
-        *pace = Pace { launched: Instant::now(), gap: (pace.gap * 2).min(LONGEST_GAP) };
+        *pace = RestartBackoff { launched: Instant::now(), gap: (pace.gap * 2).min(LONGEST_GAP) };
         !waited.expect("no holder of the lock panics").0.stopping
     }
 
-    fn relaunch(&self, pace: &mut Pace) -> Option<Arc<NodeProcess>> {
+    fn relaunch(&self, pace: &mut RestartBackoff) -> Option<Arc<NodeProcess>> {
         let mut last_problem = String::new();
         while self.await_turn(pace) {
             match self.job.launch(|cell| join(cell, self.superseded)) {

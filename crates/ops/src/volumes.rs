@@ -3,7 +3,7 @@
 use crate::cell::Cell;
 use crate::keys::check_name;
 use crate::leader::Leader;
-use crate::register::{Entry, Home, Register};
+use crate::register::{Home, Register, RegisterEntry};
 use crate::{MeshDir, invalid, unavailable};
 use anyhow::Result;
 use std::collections::BTreeMap;
@@ -108,17 +108,17 @@ pub fn record<'a>(mesh: &MeshDir, done: impl Iterator<Item = &'a Action>) -> Res
     })
 }
 
-fn after(mut entry: Entry, action: &Action) -> Entry {
+fn after(mut entry: RegisterEntry, action: &Action) -> RegisterEntry {
     match action {
         Action::Move { to, .. } if to.certificate.unverified().lineage != entry.home.kept_by => {
             entry.came_from = Some(entry.home.kept_by);
             entry.home.kept_by = to.certificate.unverified().lineage;
         }
         Action::SetProgram { program, .. } if entry.program.as_ref() != Some(program) => {
-            entry = Entry {
+            entry = RegisterEntry {
                 program: Some(program.clone()),
                 came_from: entry.came_from,
-                ..Entry::new(entry.home)
+                ..RegisterEntry::new(entry.home)
             };
         }
         _ => {}
@@ -127,7 +127,7 @@ fn after(mut entry: Entry, action: &Action) -> Entry {
 }
 
 /// Each volume's full name and entry. A name that was never signed for is an error.
-pub fn registered(mesh: &MeshDir, names: &[String]) -> Result<Vec<(MovingVolume, Entry)>> {
+pub fn registered(mesh: &MeshDir, names: &[String]) -> Result<Vec<(MovingVolume, RegisterEntry)>> {
     let mut register = Register::read(&mesh.path)?;
     let look_up = |name: &String| {
         let entry = register.get(name)?.ok_or_else(|| unregistered(name))?;

@@ -1,6 +1,8 @@
 //! The host's side: asking for a launch, and steering the process that results.
 
-use crate::messages::{Exited, FurtherFile, Handle, LaunchError, Reply, Request, address};
+use crate::messages::{
+    Exited, FurtherFile, LaunchError, LaunchReply, LaunchRequest, ProcessHandle, address,
+};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, socket_with};
@@ -27,7 +29,7 @@ const EXIT_STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Everything that a host has a say in.
 #[derive(Debug, Clone, Copy)]
-pub struct Launch<'a> {
+pub struct LaunchSpec<'a> {
     pub manifest: &'a SignedManifest,
     pub image: &'a Path,
     /// The further files that the manifest names, in its order.
@@ -43,7 +45,7 @@ pub struct Launch<'a> {
 }
 
 /// Asks the platform of `machine`, which must be running here, to start an enclave.
-pub fn launch(machine: PublicKey, launch: Launch) -> Result<Running, LaunchError> {
+pub fn launch(machine: PublicKey, launch: LaunchSpec) -> Result<Running, LaunchError> {
     let cannot_open = |path: &Path, why| LaunchError::Io(format!("cannot open {path:?}: {why}"));
     let image = File::open(launch.image).map_err(|why| cannot_open(launch.image, why))?;
     let dir = Dir::at(launch.dir).map_err(|why| cannot_open(launch.dir, why))?;
@@ -54,7 +56,8 @@ pub fn launch(machine: PublicKey, launch: Launch) -> Result<Running, LaunchError
     }
     let open = |path: &PathBuf| File::open(path).map_err(|why| cannot_open(path, why));
     let further = launch.files.iter().map(open).collect::<Result<Vec<_>, _>>()?;
-    let request = Request { manifest: launch.manifest.clone(), settings: launch.settings.to_vec() };
+    let request =
+        LaunchRequest { manifest: launch.manifest.clone(), settings: launch.settings.to_vec() };
     let [stdin, stdout, stderr] = launch.stdio;
     let files = [image.as_fd(), dir.as_fd(), stdin, stdout, stderr];
     let deadline = Instant::now() + launch.timeout.min(LONGEST_TIMEOUT);
@@ -90,7 +93,7 @@ fn knock(machine: PublicKey, deadline: Instant) -> io::Result<()> {
 
 fn ask(
     machine: PublicKey,
-    request: &Request,
+    request: &LaunchRequest,
     files: &[BorrowedFd],
     further: &[File],
     deadline: Instant,
@@ -102,10 +105,10 @@ fn ask(
     channel::send(&platform, request, files)?;
     FurtherFile::send_all(&platform, further)?;
     let pid = match channel::receive(&platform)? {
-        (Reply::Ok(pid), []) => pid,
-        (Reply::Err(refusal), []) => return Ok(Err(refusal)),
+        (LaunchReply::Ok(pid), []) => pid,
+        (LaunchReply::Err(refusal), []) => return Ok(Err(refusal)),
     };
-    let (Handle, [handle]) = channel::receive(&platform)?;
+    let (ProcessHandle, [handle]) = channel::receive(&platform)?;
     platform.set_read_timeout(Some(EXIT_STATUS_TIMEOUT))?;
     Ok(Ok(Running { pid, handle, platform, status: OnceLock::new() }))
 }

@@ -1,7 +1,7 @@
 //! How the operating system keeps host-role code from key files and from enclaves' memory.
 
 use crate::image;
-use crate::sys::{self, Step};
+use crate::sys::{self, PreExecStep};
 use landlock::{
     ABI, Access, AccessFs, PathBeneath, PathFd, Ruleset, RulesetAttr, RulesetCreated,
     RulesetCreatedAttr, path_beneath_rules,
@@ -76,7 +76,7 @@ impl Isolation {
         host: &UnixStream,
         dir: &OwnedFd,
     ) -> io::Result<()> {
-        sys::before_exec(enclave, Step::NewSession);
+        sys::before_exec(enclave, PreExecStep::NewSession);
         let caller = socket_peercred(host)?;
         if self == Self::Landlock {
             if caller.uid != geteuid() && !caller.uid.is_root() {
@@ -93,7 +93,7 @@ impl Isolation {
         };
         // No `NoNewPrivileges` here: under it, older kernels merge the two users at exec.
         let real = Uid::from_raw(ENCLAVE_USER);
-        sys::before_exec(enclave, Step::Become { real, effective, group, groups });
+        sys::before_exec(enclave, PreExecStep::Become { real, effective, group, groups });
         Ok(())
     }
 }
@@ -109,25 +109,25 @@ pub fn host_command(program: &Path, home: Option<&Path>) -> io::Result<Command> 
     let mut command = sys::command_for(Arc::new(copy));
     command.current_dir(home.unwrap_or(Path::new("/")));
     let confine = match Isolation::detect()? {
-        Isolation::Landlock => Step::Landlock(sandbox(home)?),
+        Isolation::Landlock => PreExecStep::Landlock(sandbox(home)?),
         Isolation::Users => {
             if let Some(home) = home {
                 std::os::unix::fs::chown(home, Some(HOST_USER), Some(HOST_USER))?;
             }
             let (user, group) = (Uid::from_raw(HOST_USER), Gid::from_raw(HOST_USER));
-            Step::Become { real: user, effective: user, group, groups: Vec::new() }
+            PreExecStep::Become { real: user, effective: user, group, groups: Vec::new() }
         }
     };
-    sys::before_exec(&mut command, Step::NoNewPrivileges);
+    sys::before_exec(&mut command, PreExecStep::NoNewPrivileges);
     sys::before_exec(&mut command, confine);
-    sys::before_exec(&mut command, Step::DieWith(getpid()));
+    sys::before_exec(&mut command, PreExecStep::DieWith(getpid()));
     Ok(command)
 }
 
 /// A command for trusted code, such as a platform, that dies with the thread that spawns it.
 pub fn tied_command(program: impl AsRef<OsStr>) -> Command {
     let mut command = Command::new(program);
-    sys::before_exec(&mut command, Step::DieWith(getpid()));
+    sys::before_exec(&mut command, PreExecStep::DieWith(getpid()));
     command
 }
 

@@ -15,10 +15,10 @@ pub mod shim;
 #[allow(unsafe_code)]
 mod sys;
 
-pub use client::{Launch, Running, launch, ping};
+pub use client::{LaunchSpec, Running, launch, ping};
 pub use image::{Measurer, OWN_IMAGE, measure};
 pub use isolation::{Isolation, host_command, tied_command};
-pub use messages::{LaunchError, Request as LaunchRequest};
+pub use messages::{LaunchError, LaunchRequest};
 pub use secrets::{MachineSecrets, PlatformRoot};
 pub use server::Server;
 pub use shim::OnExit;

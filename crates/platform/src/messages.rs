@@ -16,7 +16,7 @@ pub fn address(machine: PublicKey) -> String {
 /// Comes with five open files: the image, the directory and the three standard streams.
 /// One `FurtherFile` follows for each file that the manifest names.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Request {
+pub struct LaunchRequest {
     pub manifest: SignedManifest,
     pub settings: Vec<u8>,
 }
@@ -38,12 +38,12 @@ impl FurtherFile {
     }
 }
 
-/// The enclave's process id. After `Ok` come [`Handle`] and, in the end, [`Exited`].
-pub type Reply = Result<u32, LaunchError>;
+/// The enclave's process id. After `Ok` come [`ProcessHandle`] and, in the end, [`Exited`].
+pub type LaunchReply = Result<u32, LaunchError>;
 
 /// Comes with a pidfd, which cannot come to mean another process as an id can.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Handle;
+pub struct ProcessHandle;
 
 /// A raw wait status.
 #[derive(Debug, Serialize, Deserialize)]

@@ -3,9 +3,9 @@
 use crate::admission::{Place, Unread};
 use crate::image::Images;
 use crate::isolation::Isolation;
-use crate::messages::{FurtherFile, LaunchError, Reply, Request, address};
+use crate::messages::{FurtherFile, LaunchError, LaunchReply, LaunchRequest, address};
 use crate::secrets::MachineSecrets;
-use crate::shim::{Job, OnExit, Shim};
+use crate::shim::{OnExit, Shim, ShimJob};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::fs::File;
 use std::io;
@@ -41,7 +41,7 @@ pub struct Server {
 
 /// A launch that has passed every check.
 struct Approved {
-    job: Job,
+    job: ShimJob,
     image: Arc<File>,
     further: Vec<Arc<File>>,
     handover: Handover,
@@ -96,7 +96,8 @@ impl Server {
     /// The thread stays until the shim has gone: it must reap it, and may be what it dies with.
     fn attend(&self, host: Arc<UnixStream>, place: Place, on_exit: OnExit) -> io::Result<()> {
         host.set_read_timeout(Some(REQUEST_TIMEOUT))?;
-        let (request, [image, files @ ..]): (Request, [OwnedFd; 5]) = channel::receive(&host)?;
+        let (request, [image, files @ ..]): (LaunchRequest, [OwnedFd; 5]) =
+            channel::receive(&host)?;
         let further = FurtherFile::receive_all(&host, request.manifest.unverified().files().len())?;
         drop(place);
         let approved = self.approve(request, &File::from(image), &further);
@@ -107,18 +108,18 @@ impl Server {
             }
             Err(refusal) => {
                 tracing::warn!("{refusal}");
-                channel::send(&host, &Reply::Err(refusal), &[])
+                channel::send(&host, &LaunchReply::Err(refusal), &[])
             }
         }
     }
 
     fn approve(
         &self,
-        request: Request,
+        request: LaunchRequest,
         image: &File,
         further: &[File],
     ) -> Result<Approved, LaunchError> {
-        let Request { manifest, settings } = request;
+        let LaunchRequest { manifest, settings } = request;
         let untrusted = |why: Untrusted| LaunchError::Untrusted(why.to_string());
         if manifest.unverified().origin.authority != self.authority {
             return Err(untrusted(Untrusted::ForeignAuthority));
@@ -130,7 +131,7 @@ impl Server {
         Ok(Approved {
             image: self.images.admit(image, manifest.image)?,
             further: manifest.files().iter().zip(further).map(admit).collect::<Result<_, _>>()?,
-            job: Job { isolation: self.isolation, args: manifest.args.clone(), file_names },
+            job: ShimJob { isolation: self.isolation, args: manifest.args.clone(), file_names },
             handover: Handover { credentials, settings },
         })
     }

@@ -4,8 +4,8 @@
 //! duties outside the platform, the platform can crash, stop or be upgraded while enclaves run on.
 
 use crate::isolation::Isolation;
-use crate::messages::{Exited, FurtherFile, Handle, Reply};
-use crate::sys::{self, Step};
+use crate::messages::{Exited, FurtherFile, LaunchReply, ProcessHandle};
+use crate::sys::{self, PreExecStep};
 use crate::{OWN_IMAGE, ignore_stray_signals};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{FdFlags, fcntl_setfd};
@@ -32,9 +32,9 @@ pub enum OnExit {
     KillEnclaves,
 }
 
-/// Comes with the six [`Files`].
+/// Comes with the six [`ShimFiles`].
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Job {
+pub(crate) struct ShimJob {
     pub isolation: Isolation,
     pub args: Vec<String>,
     /// A [`FurtherFile`] follows for each.
@@ -42,7 +42,7 @@ pub(crate) struct Job {
 }
 
 /// The host's socket, the measured image, the directory, and the enclave's three standard streams.
-type Files<T> = [T; 6];
+type ShimFiles<T> = [T; 6];
 
 /// The enclave runs, and its host knows.
 #[derive(Serialize, Deserialize)]
@@ -60,9 +60,9 @@ impl Shim {
         let mut command = Command::new(OWN_IMAGE);
         command.arg0("tallyguard").arg(ARGUMENT).env_clear().current_dir("/");
         command.stdin(OwnedFd::from(its_end)).stdout(Stdio::null()).stderr(Stdio::null());
-        sys::before_exec(&mut command, Step::NewSession);
+        sys::before_exec(&mut command, PreExecStep::NewSession);
         if on_exit == OnExit::KillEnclaves {
-            sys::before_exec(&mut command, Step::DieWith(getpid()));
+            sys::before_exec(&mut command, PreExecStep::DieWith(getpid()));
         }
         Ok(Self { process: command.spawn()?, socket })
     }
@@ -70,8 +70,8 @@ impl Shim {
     /// Returns once the host has been told that its enclave runs.
     pub fn start(
         &self,
-        job: &Job,
-        files: Files<BorrowedFd>,
+        job: &ShimJob,
+        files: ShimFiles<BorrowedFd>,
         further: &[Arc<File>],
     ) -> io::Result<()> {
         channel::send(&self.socket, job, &files)?;
@@ -95,12 +95,12 @@ fn run() -> io::Result<()> {
     // The enclave inherits this, whichever release of the SDK it was built with.
     ignore_stray_signals(&[])?;
     rustix::thread::set_name(c"tallyguard-shim")?;
-    let (job, [host, files @ ..]): (Job, Files<OwnedFd>) = channel::receive(io::stdin())?;
+    let (job, [host, files @ ..]): (ShimJob, ShimFiles<OwnedFd>) = channel::receive(io::stdin())?;
     let further = FurtherFile::receive_all(io::stdin(), job.file_names.len())?;
     let host = UnixStream::from(host);
     let mut enclave = match spawn(&job, &host, files, further) {
         Ok(enclave) => enclave,
-        Err(error) => return channel::send(&host, &Reply::Err(error.into()), &[]),
+        Err(error) => return channel::send(&host, &LaunchReply::Err(error.into()), &[]),
     };
     let watched = watch(&enclave, &host);
     enclave.kill()?;
@@ -110,7 +110,7 @@ fn run() -> io::Result<()> {
 }
 
 fn spawn(
-    job: &Job,
+    job: &ShimJob,
     host: &UnixStream,
     files: [OwnedFd; 5],
     further: Vec<File>,
@@ -131,8 +131,8 @@ fn spawn(
 /// Returns when the enclave has exited or its host has gone.
 fn watch(enclave: &Child, host: &UnixStream) -> io::Result<()> {
     let handle = pidfd_open(Pid::from_child(enclave), PidfdFlags::empty())?;
-    channel::send(host, &Reply::Ok(enclave.id()), &[])?;
-    channel::send(host, &Handle, &[handle.as_fd()])?;
+    channel::send(host, &LaunchReply::Ok(enclave.id()), &[])?;
+    channel::send(host, &ProcessHandle, &[handle.as_fd()])?;
     channel::send(io::stdin(), &Started, &[])?;
     let mut either = [PollFd::new(host, PollFlags::IN), PollFd::new(&handle, PollFlags::IN)];
     Ok(rustix::io::retry_on_intr(|| poll(&mut either, None)).map(drop)?)

@@ -14,7 +14,7 @@ use std::process::Command;
 use std::sync::Arc;
 
 /// Something that a child does to itself just before exec.
-pub enum Step {
+pub enum PreExecStep {
     /// Leaves the terminal, whose signals and job control are meant for the host.
     NewSession,
     /// Gives up root. With `real` and `effective` apart, files are reached as `effective`, yet no
@@ -46,12 +46,12 @@ pub fn command_for(image: Arc<File>) -> Command {
     command
 }
 
-pub fn before_exec(command: &mut Command, step: Step) {
+pub fn before_exec(command: &mut Command, step: PreExecStep) {
     // SAFETY: `take` is safe after a fork; see the top of this file.
     unsafe { command.pre_exec(move || step.take()) };
 }
 
-impl Step {
+impl PreExecStep {
     fn take(&self) -> io::Result<()> {
         match self {
             Self::NewSession => drop(rustix::process::setsid()?),

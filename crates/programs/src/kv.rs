@@ -1,6 +1,6 @@
 //! A store of text: the volume's own calls, and nothing more.
 
-use crate::serve::Answer;
+use crate::serve::PendingAnswer;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tallyguard_sdk::limits::MAX_KEY;
@@ -14,21 +14,23 @@ pub enum Request {
     Delete { key: String },
 }
 
-pub fn answer(volume: &Volume, request: Request) -> Answer {
+pub fn answer(volume: &Volume, request: Request) -> PendingAnswer {
     let written = |counter| Ok(json!({"counter": counter}));
     match request {
-        Request::Put { key, value } => Answer::after(volume.put(key, value), written),
-        Request::Delete { key } => Answer::after(volume.delete(key), written),
-        Request::Get { key } if key.len() > MAX_KEY => {
-            Answer::ready(Err(Error::TooLarge { what: "key", found: key.len(), limit: MAX_KEY }))
-        }
+        Request::Put { key, value } => PendingAnswer::after(volume.put(key, value), written),
+        Request::Delete { key } => PendingAnswer::after(volume.delete(key), written),
+        Request::Get { key } if key.len() > MAX_KEY => PendingAnswer::ready(Err(Error::TooLarge {
+            what: "key",
+            found: key.len(),
+            limit: MAX_KEY,
+        })),
         Request::Get { key } => {
             // A short request can have a long answer, which waits in memory for the mesh.
             let mut bytes = 0;
             let read = volume.read(|view| {
                 view.get(key).inspect(|value| bytes = value.len()).map(<[u8]>::to_vec)
             });
-            Answer::after(read, as_text).holding(bytes)
+            PendingAnswer::after(read, as_text).holding(bytes)
         }
     }
 }

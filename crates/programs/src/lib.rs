@@ -15,15 +15,15 @@ pub mod verifier;
 use std::process::ExitCode;
 
 /// A program's `main`, for an enclave to run.
-pub type Entry = fn() -> ExitCode;
+pub type EntryPoint = fn() -> ExitCode;
 
-const SAMPLES: [(&str, Entry); 4] = [
+const SAMPLES: [(&str, EntryPoint); 4] = [
     ("kv", || serve::main(kv::answer)),
     ("limiter", || serve::main(limiter::answer)),
     ("sql", || serve::main(sql::program())),
     ("vault", || serve::main(vault::answer)),
 ];
 
-pub fn sample(name: &str) -> Option<Entry> {
+pub fn sample(name: &str) -> Option<EntryPoint> {
     SAMPLES.iter().find(|(sample, _)| *sample == name).map(|&(_, entry)| entry)
 }

@@ -2,7 +2,7 @@
 //!
 //! It has no clock, because the host owns the clock.
 
-use crate::serve::Answer;
+use crate::serve::PendingAnswer;
 use crate::stored::Stored;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -31,24 +31,24 @@ impl Stored for Account {
     const KIND: &'static str = "account";
 }
 
-pub fn answer(volume: &Volume, request: Request) -> Answer {
+pub fn answer(volume: &Volume, request: Request) -> PendingAnswer {
     match request {
         Request::Enrol { account: name, pin, secret, attempts } => {
             let attempts = attempts.get();
             let account = Account { pin: hash(&pin), secret, attempts, remaining: attempts };
             let saved = volume.transact(|tx| account.save_new(tx, &name));
-            Answer::after(saved, move |_| Ok(json!({"remaining": attempts})))
+            PendingAnswer::after(saved, move |_| Ok(json!({"remaining": attempts})))
         }
         // Guesses are not pipelined: a right one restores the budget that the next one draws on.
         Request::Guess { account, pin } => {
             let verdict = guess(volume, &account, &pin);
             let secret = verdict.as_ref().ok().and_then(|fields| fields["secret"].as_str());
             let bytes = secret.map_or(0, str::len);
-            Answer::ready(verdict).holding(bytes)
+            PendingAnswer::ready(verdict).holding(bytes)
         }
         Request::Remaining { account } => {
             let read = volume.read(|view| Account::load(view, &account).map(|it| it.remaining));
-            Answer::after(read, |remaining| Ok(json!({"remaining": remaining?})))
+            PendingAnswer::after(read, |remaining| Ok(json!({"remaining": remaining?})))
         }
     }
 }

@@ -23,12 +23,12 @@ const OVERHEAD: usize = 4 << 10;
 const BUFFER: usize = 64 << 10;
 
 /// The fields of a successful answer, once the mesh has vouched for them.
-pub struct Answer {
+pub struct PendingAnswer {
     fields: Pin<Box<dyn Future<Output = Result<Value, Error>> + Send>>,
     bytes: usize,
 }
 
-impl Answer {
+impl PendingAnswer {
     pub fn ready(fields: Result<Value, Error>) -> Self {
         Self::after(std::future::ready(fields), Ok)
     }
@@ -47,7 +47,7 @@ impl Answer {
 }
 
 pub fn main<R: DeserializeOwned>(
-    program: impl FnMut(&Volume, R) -> Answer + Send + 'static,
+    program: impl FnMut(&Volume, R) -> PendingAnswer + Send + 'static,
 ) -> ExitCode {
     let mut output = BufWriter::with_capacity(BUFFER, io::stdout());
     match serve(program, &mut output).and_then(|ended| output.flush().map(|()| ended)) {
@@ -61,7 +61,7 @@ pub fn main<R: DeserializeOwned>(
 
 /// Returns the error that ended the instance, if one did.
 fn serve<R: DeserializeOwned>(
-    mut program: impl FnMut(&Volume, R) -> Answer + Send + 'static,
+    mut program: impl FnMut(&Volume, R) -> PendingAnswer + Send + 'static,
     output: &mut impl Write,
 ) -> io::Result<Option<Code>> {
     let volume = match pollster::block_on(tallyguard_sdk::open_in_enclave()) {
@@ -89,19 +89,19 @@ fn serve<R: DeserializeOwned>(
 }
 
 /// Ends a program that is idle when its cell is recovered, with a last line that says why.
-fn report_recovery(volume: &Volume, made: Weak<Mutex<Sender<Answer>>>) {
+fn report_recovery(volume: &Volume, made: Weak<Mutex<Sender<PendingAnswer>>>) {
     let ending = volume.ended().without_asking();
     std::thread::spawn(move || {
         if let (error @ Error::Recovered, Some(made)) = (ending.wait(), made.upgrade()) {
             // The writer may have ended already, on an answer with the same error.
-            let _ = made.lock().map(|made| made.send(Answer::ready(Err(error))));
+            let _ = made.lock().map(|made| made.send(PendingAnswer::ready(Err(error))));
         }
     });
 }
 
 fn make_calls<R: DeserializeOwned>(
-    mut call: impl FnMut(R) -> Answer,
-    made: &Mutex<Sender<Answer>>,
+    mut call: impl FnMut(R) -> PendingAnswer,
+    made: &Mutex<Sender<PendingAnswer>>,
     released: &Receiver<usize>,
 ) -> io::Result<()> {
     let (mut input, mut held) = (BufReader::with_capacity(BUFFER, io::stdin()), 0);
@@ -109,7 +109,7 @@ fn make_calls<R: DeserializeOwned>(
         // Held during the call, so that no other line can pass for this request's answer.
         let sender = made.lock().expect("no holder of the lock panics");
         let answer =
-            request.map_or_else(|error| Answer::ready(Err(error)), &mut call).holding(bytes);
+            request.map_or_else(|error| PendingAnswer::ready(Err(error)), &mut call).holding(bytes);
         held += answer.bytes;
         sender.send(answer).map_err(|_| io::ErrorKind::BrokenPipe)?;
         drop(sender);
@@ -122,7 +122,7 @@ fn make_calls<R: DeserializeOwned>(
 
 /// Flushes only when it is about to wait, so that a burst of answers is one write.
 fn write_answers(
-    answers: &Receiver<Answer>,
+    answers: &Receiver<PendingAnswer>,
     release: &Sender<usize>,
     output: &mut impl Write,
 ) -> io::Result<Option<Code>> {
@@ -131,7 +131,7 @@ fn write_answers(
             Ok(answer) => Some(answer),
             Err(_) => output.flush().map(|()| answers.recv().ok())?,
         };
-        let Some(Answer { mut fields, bytes }) = next else { return Ok(None) };
+        let Some(PendingAnswer { mut fields, bytes }) = next else { return Ok(None) };
         let result = match fields.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
             Poll::Ready(result) => result,
             Poll::Pending => output.flush().map(|()| pollster::block_on(fields))?,

@@ -1,6 +1,6 @@
 //! SQLite on a sealed volume, one statement a request.
 
-use crate::serve::Answer;
+use crate::serve::PendingAnswer;
 use rusqlite::config::DbConfig;
 use rusqlite::limits::Limit;
 use rusqlite::types::{Value as SqlValue, ValueRef};
@@ -22,19 +22,19 @@ pub enum Request {
     Execute { sql: String, params: Option<Vec<Value>> },
 }
 
-pub fn program() -> impl FnMut(&Volume, Request) -> Answer {
+pub fn program() -> impl FnMut(&Volume, Request) -> PendingAnswer {
     let mut opened = None;
     move |volume, Request::Execute { sql, params }| {
         let db = match opened.take().map_or_else(|| open(volume), Ok) {
             Ok(db) => opened.insert(db),
-            Err(error) => return Answer::ready(Err(as_failure(error))),
+            Err(error) => return PendingAnswer::ready(Err(as_failure(error))),
         };
         // Every answer waits for the mesh, even one from inside an open transaction.
         let mut bytes = 0;
         let rows = db.run(|db| execute(db, &sql, params.unwrap_or_default(), &mut bytes));
         let bytes = bytes + rows.committed_bytes();
         let fields = |rows| Ok(Value::from_iter([("rows", rows)]));
-        Answer::after(async { rows.await.map_err(as_failure) }, fields).holding(bytes)
+        PendingAnswer::after(async { rows.await.map_err(as_failure) }, fields).holding(bytes)
     }
 }
 

@@ -3,7 +3,7 @@
 //! A paused instance still holds a deleted key in its memory. So a signature is made inside a read,
 //! and is released only once the mesh has confirmed that this instance still owns the volume.
 
-use crate::serve::Answer;
+use crate::serve::PendingAnswer;
 use crate::stored::Stored;
 use ed25519_dalek::{Signer, SigningKey};
 use serde::{Deserialize, Serialize};
@@ -23,16 +23,16 @@ pub enum Request {
 
 /// Without its seed it is the deletion record, which stays for ever and keeps the name taken.
 #[derive(Serialize, Deserialize)]
-struct Key {
+struct StoredKey {
     public: PublicKey,
     seed: Option<Secret>,
 }
 
-impl Stored for Key {
+impl Stored for StoredKey {
     const KIND: &'static str = "key";
 }
 
-impl Key {
+impl StoredKey {
     fn generate() -> Self {
         let seed = Secret::random();
         let public = SigningKey::from_bytes(seed.expose()).verifying_key();
@@ -44,32 +44,36 @@ impl Key {
     }
 }
 
-pub fn answer(volume: &Volume, request: Request) -> Answer {
+pub fn answer(volume: &Volume, request: Request) -> PendingAnswer {
     match request {
         Request::Create { key: name } => {
-            let key = Key::generate();
+            let key = StoredKey::generate();
             let created = volume.transact(|tx| key.save_new(tx, &name).map(|()| key.describe()));
-            Answer::after(created, |created| Ok(created.value))
+            PendingAnswer::after(created, |created| Ok(created.value))
         }
         Request::Sign { key, message } => {
-            Answer::after(volume.read(|view| sign(view, &key, &message)), |signed| signed)
+            PendingAnswer::after(volume.read(|view| sign(view, &key, &message)), |signed| signed)
         }
         Request::Delete { key: name } => {
             let deleted = volume.transact(|tx| {
-                let record = Key { seed: None, ..Key::load(tx, &name)? };
+                let record = StoredKey { seed: None, ..StoredKey::load(tx, &name)? };
                 record.save(tx, &name).map(|()| record.describe())
             });
-            Answer::after(deleted, |deleted| Ok(deleted.value))
+            PendingAnswer::after(deleted, |deleted| Ok(deleted.value))
         }
         Request::Describe { key } => {
-            Answer::after(volume.read(|view| Key::load(view, &key)), |key| Ok(key?.describe()))
+            PendingAnswer::after(volume.read(|view| StoredKey::load(view, &key)), |key| {
+                Ok(key?.describe())
+            })
         }
-        Request::ProveDeleted { key, nonce } => Answer::ready(prove_deleted(volume, &key, &nonce)),
+        Request::ProveDeleted { key, nonce } => {
+            PendingAnswer::ready(prove_deleted(volume, &key, &nonce))
+        }
     }
 }
 
 fn sign(view: &View, name: &str, message: &str) -> Result<Value, Error> {
-    let seed = Key::load(view, name)?.seed;
+    let seed = StoredKey::load(view, name)?.seed;
     let seed = seed.ok_or_else(|| Error::BadRequest(format!("the key {name:?} was deleted")))?;
     let signature = SigningKey::from_bytes(seed.expose()).sign(message.as_bytes());
     Ok(json!({"signature": hex::encode(signature.to_bytes())}))
@@ -81,7 +85,7 @@ fn prove_deleted(volume: &Volume, name: &str, nonce: &str) -> Result<Value, Erro
     if nonce.len() > MAX_NONCE {
         return Err(Error::TooLarge { what: "nonce", found: nonce.len(), limit: MAX_NONCE });
     }
-    let key = volume.read(|view| Key::load(view, name)).wait()??;
+    let key = volume.read(|view| StoredKey::load(view, name)).wait()??;
     if key.seed.is_some() {
         return Err(Error::BadRequest(format!("the key {name:?} has not been deleted")));
     }

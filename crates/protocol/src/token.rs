@@ -21,12 +21,12 @@ impl Statement for Enrolment {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-struct Launch {
+struct LaunchStatement {
     manifest: SignedManifest,
     key: LaunchPublic,
 }
 
-impl Statement for Launch {
+impl Statement for LaunchStatement {
     const KIND: &'static str = "identity token";
 }
 
@@ -34,7 +34,7 @@ impl Statement for Launch {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Token {
     enrolment: Signed<Enrolment>,
-    launch: Signed<Launch>,
+    launch: Signed<LaunchStatement>,
 }
 
 /// What a token says, whether or not it is true.
@@ -186,7 +186,8 @@ impl Machine {
         let sealed_to = crate::wire::canonical(&(manifest.origin.lineage(), volume));
         let sealing_key = self.sealing_root.derive("tallyguard sealing key", &sealed_to);
         let launch_key = LaunchKey::new(seed);
-        let launch = Signed::by(Launch { manifest: signed, key: launch_key.public() }, &self.key);
+        let launch =
+            Signed::by(LaunchStatement { manifest: signed, key: launch_key.public() }, &self.key);
         let token = Token { enrolment: self.enrolment.clone(), launch };
         Credentials { token, launch_key, sealing_key }
     }

@@ -21,9 +21,9 @@ use tallyguard_protocol::token::Credentials;
 
 /// Runs jobs in order on a thread of its own, so that no completion runs inside its submission.
 #[derive(Clone)]
-struct Worker(Sender<Box<dyn FnOnce() + Send>>);
+struct JobThread(Sender<Box<dyn FnOnce() + Send>>);
 
-impl Default for Worker {
+impl Default for JobThread {
     fn default() -> Self {
         let (jobs, queue) = mpsc::channel::<Box<dyn FnOnce() + Send>>();
         std::thread::spawn(|| queue.into_iter().for_each(|job| job()));
@@ -31,7 +31,7 @@ impl Default for Worker {
     }
 }
 
-impl Worker {
+impl JobThread {
     fn run(&self, job: impl FnOnce() + Send + 'static) {
         self.0.send(Box::new(job)).expect("no job has panicked");
     }
@@ -76,7 +76,7 @@ impl Files {
 #[derive(Clone, Default)]
 pub struct MemoryDisk {
     files: Arc<Mutex<Files>>,
-    worker: Worker,
+    worker: JobThread,
 }
 
 impl MemoryDisk {
@@ -149,7 +149,7 @@ pub struct MemoryMesh {
     /// The owner's keys and a machine.
     pub testbed: Arc<Testbed>,
     cell: Arc<Mutex<MemoryCell>>,
-    worker: Worker,
+    worker: JobThread,
 }
 
 impl MemoryMesh {
@@ -157,7 +157,7 @@ impl MemoryMesh {
     pub fn new(seed: u64) -> Self {
         let testbed = Arc::new(Testbed::new(seed));
         let cell = Arc::new(Mutex::new(MemoryCell::new(&testbed)));
-        Self { testbed, cell, worker: Worker::default() }
+        Self { testbed, cell, worker: JobThread::default() }
     }
 
     /// The mesh answers nobody while this is held.

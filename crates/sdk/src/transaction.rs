@@ -1,7 +1,7 @@
 //! What the closure of a read or a transaction works on.
 
 use crate::Error;
-use crate::format::entry::{Entry, overlay};
+use crate::format::entry::{KeyChange, overlay};
 use crate::limits::{self, MAX_LIVE, MAX_TRANSACTION};
 use crate::store::Store;
 use crate::wiped::Wiped;
@@ -31,12 +31,15 @@ pub struct Committed<T> {
 }
 
 impl Changes {
-    fn starting_at<'a>(&'a self, key: &[u8]) -> impl Iterator<Item = Entry<'a>> + Clone + use<'a> {
+    fn starting_at<'a>(
+        &'a self,
+        key: &[u8],
+    ) -> impl Iterator<Item = KeyChange<'a>> + Clone + use<'a> {
         let range = self.0.range::<[u8], _>((Bound::Included(key), Bound::Unbounded));
-        range.map(|(key, value)| Entry { key, value: value.as_ref().map(|value| &value[..]) })
+        range.map(|(key, value)| KeyChange { key, value: value.as_ref().map(|value| &value[..]) })
     }
 
-    pub fn entries(&self) -> impl Iterator<Item = Entry<'_>> + Clone {
+    pub fn entries(&self) -> impl Iterator<Item = KeyChange<'_>> + Clone {
         self.starting_at(&[])
     }
 }
@@ -100,8 +103,8 @@ impl<'a> Transaction<'a> {
         let written = changes.entries().map(|entry| entry.encoded_len()).sum();
         limits::check("transaction", written, MAX_TRANSACTION)?;
         if store.live_bytes() + written > MAX_LIVE {
-            let replaced = |key| Entry { key, value: store.get(key) }.live_len();
-            let grow = |live, entry: Entry<'_>| live + entry.live_len();
+            let replaced = |key| KeyChange { key, value: store.get(key) }.live_len();
+            let grow = |live, entry: KeyChange<'_>| live + entry.live_len();
             let freed: usize = changes.entries().map(|entry| replaced(entry.key)).sum();
             let live = changes.entries().fold(store.live_bytes() - freed, grow);
             limits::check("volume", live, MAX_LIVE)?;

@@ -53,13 +53,13 @@ pub fn lost_lines() -> Counter {
 
 #[derive(Default)]
 struct Queue {
-    waiting: Mutex<Waiting>,
+    waiting: Mutex<QueuedLines>,
     changed: Condvar,
     lost: Counter,
 }
 
 #[derive(Default)]
-struct Waiting {
+struct QueuedLines {
     lines: VecDeque<Vec<u8>>,
     /// With the line that is being written.
     bytes: usize,
@@ -67,7 +67,7 @@ struct Waiting {
 
 impl Queue {
     /// A panic is logged too, so a poisoned lock must still work.
-    fn waiting(&self) -> MutexGuard<'_, Waiting> {
+    fn waiting(&self) -> MutexGuard<'_, QueuedLines> {
         self.waiting.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
@@ -106,7 +106,7 @@ impl Queue {
     fn flush(&self) {
         let mut waiting = self.waiting();
         while let before @ 1.. = waiting.bytes {
-            let is_stuck = |waiting: &mut Waiting| waiting.bytes >= before;
+            let is_stuck = |waiting: &mut QueuedLines| waiting.bytes >= before;
             match self.changed.wait_timeout_while(waiting, FLUSH_TIMEOUT, is_stuck) {
                 Ok((guard, wait)) if !wait.timed_out() => waiting = guard,
                 _ => return,

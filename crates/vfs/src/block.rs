@@ -6,9 +6,9 @@ use std::ops::{Deref, DerefMut, Range};
 pub const BLOCK: usize = 4096;
 
 /// A block of plaintext, which is erased when it is dropped.
-pub struct Block(Box<[u8]>);
+pub struct PlainBlock(Box<[u8]>);
 
-impl Block {
+impl PlainBlock {
     pub fn zeroed() -> Self {
         Self(vec![0; BLOCK].into())
     }
@@ -19,14 +19,14 @@ impl Block {
     }
 }
 
-impl Drop for Block {
+impl Drop for PlainBlock {
     fn drop(&mut self) {
         self.0.fill(0);
         zeroize::optimization_barrier(&*self.0);
     }
 }
 
-impl Deref for Block {
+impl Deref for PlainBlock {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
@@ -34,21 +34,21 @@ impl Deref for Block {
     }
 }
 
-impl DerefMut for Block {
+impl DerefMut for PlainBlock {
     fn deref_mut(&mut self) -> &mut [u8] {
         &mut self.0
     }
 }
 
 /// The part of a read or a write that falls in one block.
-pub struct Piece {
+pub struct BlockRange {
     pub index: u64,
     pub in_block: Range<usize>,
     pub in_buffer: Range<usize>,
 }
 
 /// Cuts `length` bytes at `offset` along the blocks' boundaries.
-pub fn pieces(offset: u64, length: usize) -> impl Iterator<Item = Piece> {
+pub fn pieces(offset: u64, length: usize) -> impl Iterator<Item = BlockRange> {
     let mut done = 0;
     std::iter::from_fn(move || {
         let at = offset + done as u64;
@@ -56,7 +56,7 @@ pub fn pieces(offset: u64, length: usize) -> impl Iterator<Item = Piece> {
         let taken = (BLOCK - start).min(length - done);
         let in_buffer = done..done + taken;
         done += taken;
-        (taken > 0).then(|| Piece {
+        (taken > 0).then(|| BlockRange {
             index: at / BLOCK as u64,
             in_block: start..start + taken,
             in_buffer,

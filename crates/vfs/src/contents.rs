@@ -7,9 +7,9 @@
 //! and synced while SQLite works. They lie past the committed length, where no reader looks, until
 //! the commit moves that length. The volume keeps its writes in order, so the commit's ack covers them.
 
-use crate::block::{BLOCK, Block, blocks_in, is_zero, pieces};
-use crate::draft::{Blocks, Draft};
-use crate::stored::{Header, Keys};
+use crate::block::{BLOCK, PlainBlock, blocks_in, is_zero, pieces};
+use crate::draft::{BlockMap, UncommittedBlocks};
+use crate::stored::{DatabaseKeys, Header};
 use std::collections::VecDeque;
 use tallyguard_sdk::limits::{MAX_LIVE, MAX_TRANSACTION};
 use tallyguard_sdk::{Committed, Error, Pending, Volume};
@@ -24,17 +24,17 @@ const MAX_SENT_AHEAD: usize = 4;
 pub type Ack = Pending<Committed<()>>;
 
 /// A write that the volume has taken.
-pub struct Sent {
+pub struct SentCommit {
     pub ack: Ack,
     pub bytes: usize,
 }
 
-pub struct Contents {
+pub struct FileContents {
     volume: Volume,
-    keys: Keys,
+    keys: DatabaseKeys,
     /// As the volume has it. Only the holder of the exclusive lock changes it.
     header: Header,
-    draft: Draft,
+    draft: UncommittedBlocks,
     length: u64,
     /// Whether the stored blocks past the committed length are this transaction's.
     is_writing: bool,
@@ -43,13 +43,13 @@ pub struct Contents {
     failure: Option<Error>,
 }
 
-impl Contents {
+impl FileContents {
     pub fn new(volume: Volume, name: &[u8]) -> Self {
         Self {
             volume,
-            keys: Keys::new(name),
+            keys: DatabaseKeys::new(name),
             header: Header::default(),
-            draft: Draft::default(),
+            draft: UncommittedBlocks::default(),
             length: 0,
             is_writing: false,
             sent_ahead: VecDeque::new(),
@@ -134,9 +134,9 @@ impl Contents {
         for piece in pieces(offset, bytes.len()) {
             let part = &bytes[piece.in_buffer];
             let block = if part.len() == BLOCK {
-                Block::copy_of(part)
+                PlainBlock::copy_of(part)
             } else {
-                let mut block = Block::zeroed();
+                let mut block = PlainBlock::zeroed();
                 self.read(piece.index * BLOCK as u64, &mut block)?;
                 block[piece.in_block].copy_from_slice(part);
                 block
@@ -178,7 +178,7 @@ impl Contents {
     }
 
     /// Hands the transaction to the volume, if it has changed anything.
-    pub fn commit(&mut self) -> Result<Option<Sent>, Error> {
+    pub fn commit(&mut self) -> Result<Option<SentCommit>, Error> {
         self.failure.clone().map_or(Ok(()), Err)?;
         if self.draft.is_empty() && self.length == self.header.length {
             return Ok(None);
@@ -188,7 +188,7 @@ impl Contents {
             leave_wal_mode(first);
         }
         let ack = self.send(self.length, blocks_in(self.length), blocks)?;
-        Ok(Some(Sent { ack, bytes }))
+        Ok(Some(SentCommit { ack, bytes }))
     }
 
     /// Drops whatever was not committed.
@@ -196,7 +196,7 @@ impl Contents {
         if std::mem::take(&mut self.is_writing) {
             // If this fails, the next writer removes them.
             let _ = self.remove_uncommitted();
-            (self.draft, self.length) = (Draft::default(), self.header.length);
+            (self.draft, self.length) = (UncommittedBlocks::default(), self.header.length);
             self.sent_ahead.clear();
             self.failure = None;
         }
@@ -212,13 +212,14 @@ impl Contents {
     }
 
     /// Makes one write to the volume. An error means that the volume did not take it.
-    fn send(&mut self, length: u64, end: u64, blocks: Blocks) -> Result<Ack, Error> {
+    fn send(&mut self, length: u64, end: u64, blocks: BlockMap) -> Result<Ack, Error> {
         let header = Header { length, blocks: end, writes: self.header.writes + 1 };
         let Self { volume, keys, .. } = self;
         let ack = volume.transact(|tx| {
             keys.set_header(tx, header)?;
-            let set =
-                |(index, block): (u64, Option<Block>)| keys.set_block(tx, index, block.as_deref());
+            let set = |(index, block): (u64, Option<PlainBlock>)| {
+                keys.set_block(tx, index, block.as_deref())
+            };
             blocks.into_iter().try_for_each(set)
         });
         // The volume gives its verdict only with the mesh's answer, but shows a write at once.

@@ -1,8 +1,8 @@
 //! One connection's handle on a sealed database: its lock, and its waits for the mesh.
 
-use crate::contents::Contents;
+use crate::contents::FileContents;
 use crate::deferred::Commits;
-use crate::failure::{Failure, code};
+use crate::failure::{SqliteFailure, code};
 use crate::locks::{Level, Locks};
 use crate::namespace::{Namespace, lock};
 use crate::policy::ATTACH_REFUSED;
@@ -11,7 +11,7 @@ use tallyguard_sdk::Error;
 
 pub struct Database {
     namespace: Arc<Namespace>,
-    pub contents: Contents,
+    pub contents: FileContents,
     locks: Arc<Mutex<Locks>>,
     level: Level,
     /// Set once this is known to be a connection's main database. Any other is never read.
@@ -23,14 +23,18 @@ pub struct Database {
 }
 
 impl Database {
-    pub fn open(namespace: Arc<Namespace>, name: &[u8], create: bool) -> Result<Self, Failure> {
+    pub fn open(
+        namespace: Arc<Namespace>,
+        name: &[u8],
+        create: bool,
+    ) -> Result<Self, SqliteFailure> {
         let locks = namespace.locks_of(name);
         if !create && !namespace.exists(name)? {
-            return Err(Failure::refusal(code::CANTOPEN, "the volume has no such database"));
+            return Err(SqliteFailure::refusal(code::CANTOPEN, "the volume has no such database"));
         }
-        let mut contents = Contents::new(namespace.volume.clone(), name);
+        let mut contents = FileContents::new(namespace.volume.clone(), name);
         // SQLite reads the page size before it takes a lock, and checks it again afterwards.
-        contents.refresh().map_err(Failure::reading)?;
+        contents.refresh().map_err(SqliteFailure::reading)?;
         Ok(Self {
             namespace,
             contents,
@@ -64,9 +68,9 @@ impl Database {
         }
     }
 
-    pub fn lock(&mut self, wanted: Level) -> Result<(), Failure> {
+    pub fn lock(&mut self, wanted: Level) -> Result<(), SqliteFailure> {
         if !self.is_main {
-            return Err(Failure::refusal(code::AUTH, ATTACH_REFUSED));
+            return Err(SqliteFailure::refusal(code::AUTH, ATTACH_REFUSED));
         }
         let starts_transaction = !self.is_locked();
         lock(&self.locks).raise(&mut self.level, wanted);
@@ -76,9 +80,9 @@ impl Database {
             && let Err(error) = self.confirm().and_then(|()| self.contents.refresh())
         {
             self.unlock(Level::None);
-            return Err(Failure::new(code::IOERR_RDLOCK, error));
+            return Err(SqliteFailure::new(code::IOERR_RDLOCK, error));
         }
-        if self.level >= wanted { Ok(()) } else { Err(Failure(code::BUSY)) }
+        if self.level >= wanted { Ok(()) } else { Err(SqliteFailure(code::BUSY)) }
     }
 
     pub fn unlock(&mut self, wanted: Level) {
@@ -86,10 +90,10 @@ impl Database {
         lock(&self.locks).lower(&mut self.level, wanted);
     }
 
-    pub fn commit(&mut self) -> Result<(), Failure> {
+    pub fn commit(&mut self) -> Result<(), SqliteFailure> {
         self.commit_and_wait().map_err(|error| {
             self.doubt = error.in_doubt().then(|| error.clone());
-            Failure::writing(error)
+            SqliteFailure::writing(error)
         })
     }
 

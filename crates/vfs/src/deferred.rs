@@ -3,7 +3,7 @@
 //! This is how the volume's own transactions work. It saves the round trip before each statement,
 //! and lets commits share syncs.
 
-use crate::contents::Sent;
+use crate::contents::SentCommit;
 use crate::namespace::lock;
 use std::cell::RefCell;
 use std::pin::Pin;
@@ -17,7 +17,7 @@ thread_local! {
 
 /// The commits that a connection has made since its caller last asked.
 #[derive(Default)]
-pub(crate) struct Commits(Mutex<Vec<Sent>>);
+pub(crate) struct Commits(Mutex<Vec<SentCommit>>);
 
 impl Commits {
     /// For the database that this thread is opening, if it is to be deferred.
@@ -25,7 +25,7 @@ impl Commits {
         OPENING.take()
     }
 
-    pub fn push(&self, commit: Sent) {
+    pub fn push(&self, commit: SentCommit) {
         lock(&self.0).push(commit);
     }
 }

@@ -1,24 +1,24 @@
 //! A transaction's changes to a database, until they go to the volume.
 
-use crate::block::{BLOCK, Block};
+use crate::block::{BLOCK, PlainBlock};
 use std::collections::BTreeMap;
 
 /// Blocks by their index. `None` is a block of zeros.
-pub type Blocks = BTreeMap<u64, Option<Block>>;
+pub type BlockMap = BTreeMap<u64, Option<PlainBlock>>;
 
 /// The blocks that differ from the volume's.
 #[derive(Default)]
-pub struct Draft {
-    blocks: Blocks,
+pub struct UncommittedBlocks {
+    blocks: BlockMap,
     /// The sum of those that are not zeros.
     bytes: usize,
 }
 
-fn bytes_of<'a>(blocks: impl IntoIterator<Item = &'a Option<Block>>) -> usize {
+fn bytes_of<'a>(blocks: impl IntoIterator<Item = &'a Option<PlainBlock>>) -> usize {
     blocks.into_iter().flatten().count() * BLOCK
 }
 
-impl Draft {
+impl UncommittedBlocks {
     pub fn is_empty(&self) -> bool {
         self.blocks.is_empty()
     }
@@ -31,7 +31,7 @@ impl Draft {
         Some(self.blocks.get(&index)?.as_deref().unwrap_or(&[0; BLOCK]))
     }
 
-    pub fn insert(&mut self, index: u64, block: Option<Block>) {
+    pub fn insert(&mut self, index: u64, block: Option<PlainBlock>) {
         self.bytes += bytes_of([&block]);
         self.bytes -= bytes_of(&self.blocks.insert(index, block));
     }
@@ -41,7 +41,7 @@ impl Draft {
     }
 
     /// Takes out the blocks from `first` on.
-    pub fn split_off(&mut self, first: u64) -> Blocks {
+    pub fn split_off(&mut self, first: u64) -> BlockMap {
         let taken = self.blocks.split_off(&first);
         self.bytes -= bytes_of(taken.values());
         taken

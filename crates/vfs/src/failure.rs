@@ -30,9 +30,9 @@ thread_local! {
 
 /// A result code for SQLite.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Failure(pub c_int);
+pub struct SqliteFailure(pub c_int);
 
-impl Failure {
+impl SqliteFailure {
     /// Records `cause`, for [`cause_of`].
     pub fn new(code: c_int, cause: Error) -> Self {
         // SQLite may be called while the thread's locals are being destroyed.

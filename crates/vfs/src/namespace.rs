@@ -1,8 +1,8 @@
 //! The databases of one volume: their names, and the locks that their connections share.
 
-use crate::failure::{Failure, code};
+use crate::failure::{SqliteFailure, code};
 use crate::locks::Locks;
-use crate::stored::Keys;
+use crate::stored::DatabaseKeys;
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
@@ -41,20 +41,20 @@ impl Namespace {
         })
     }
 
-    pub fn exists(&self, name: &[u8]) -> Result<bool, Failure> {
-        let header = self.volume.read(|view| Keys::new(name).header(view)).wait().flatten();
-        Ok(header.map_err(Failure::reading)?.length > 0)
+    pub fn exists(&self, name: &[u8]) -> Result<bool, SqliteFailure> {
+        let header = self.volume.read(|view| DatabaseKeys::new(name).header(view)).wait().flatten();
+        Ok(header.map_err(SqliteFailure::reading)?.length > 0)
     }
 
     /// Removes a database, unless some connection has it open.
-    pub fn delete(&self, name: &[u8]) -> Result<(), Failure> {
+    pub fn delete(&self, name: &[u8]) -> Result<(), SqliteFailure> {
         let all = lock(&self.locks);
         if all.get(name).is_some_and(|locks| locks.strong_count() > 0) {
-            return Err(Failure::refusal(code::BUSY, "a connection has the database open"));
+            return Err(SqliteFailure::refusal(code::BUSY, "a connection has the database open"));
         }
-        let deleted = self.volume.transact(|tx| Keys::new(name).delete_all(tx));
+        let deleted = self.volume.transact(|tx| DatabaseKeys::new(name).delete_all(tx));
         drop(all);
-        deleted.wait().map(drop).map_err(Failure::writing)
+        deleted.wait().map(drop).map_err(SqliteFailure::writing)
     }
 }
 
@@ -67,14 +67,14 @@ pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 ///
 /// Connections with equal paths could share a cache, and one could then read under a lock that
 /// another took long ago.
-pub fn full_path(path: &[u8]) -> Result<Vec<u8>, Failure> {
+pub fn full_path(path: &[u8]) -> Result<Vec<u8>, SqliteFailure> {
     static NEXT: AtomicU64 = AtomicU64::new(1);
     let prefix = format!("{FULL_PATH_PREFIX}{}:", NEXT.fetch_add(1, Ordering::Relaxed));
     let name = database_name(path).ok_or_else(|| {
         let why = format!(
             "a database's name has 1 to {MAX_NAME} bytes, and does not end in -journal or -wal"
         );
-        Failure::refusal(code::CANTOPEN, why)
+        SqliteFailure::refusal(code::CANTOPEN, why)
     })?;
     Ok([prefix.as_bytes(), name].concat())
 }

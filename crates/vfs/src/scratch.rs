@@ -2,8 +2,8 @@
 //!
 //! No journal needs to outlive its connection, since a commit reaches the volume whole or not at all.
 
-use crate::block::{BLOCK, Block, blocks_in, pieces};
-use crate::failure::Failure;
+use crate::block::{BLOCK, PlainBlock, blocks_in, pieces};
+use crate::failure::SqliteFailure;
 use tallyguard_sdk::Error;
 use tallyguard_sdk::limits::MAX_LIVE;
 
@@ -12,7 +12,7 @@ const MAX_SCRATCH: usize = 4 * MAX_LIVE;
 
 #[derive(Default)]
 pub struct Scratch {
-    blocks: Vec<Block>,
+    blocks: Vec<PlainBlock>,
     length: u64,
 }
 
@@ -32,7 +32,7 @@ impl Scratch {
         }
     }
 
-    pub fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<(), Failure> {
+    pub fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<(), SqliteFailure> {
         self.resize(self.length.max(offset + bytes.len() as u64))?;
         for piece in pieces(offset, bytes.len()) {
             self.blocks[piece.index as usize][piece.in_block]
@@ -41,12 +41,12 @@ impl Scratch {
         Ok(())
     }
 
-    pub fn resize(&mut self, length: u64) -> Result<(), Failure> {
+    pub fn resize(&mut self, length: u64) -> Result<(), SqliteFailure> {
         if length > MAX_SCRATCH as u64 {
             let (what, found, limit) = ("temporary file", length as usize, MAX_SCRATCH);
-            return Err(Failure::writing(Error::TooLarge { what, found, limit }));
+            return Err(SqliteFailure::writing(Error::TooLarge { what, found, limit }));
         }
-        self.blocks.resize_with(blocks_in(length) as usize, Block::zeroed);
+        self.blocks.resize_with(blocks_in(length) as usize, PlainBlock::zeroed);
         if let Some(cut) = self.blocks.get_mut(length as usize / BLOCK)
             && length < self.length
         {

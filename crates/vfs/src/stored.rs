@@ -23,12 +23,12 @@ pub struct Header {
 }
 
 /// The keys of one database.
-pub struct Keys {
+pub struct DatabaseKeys {
     /// The header's key, and then room for a block's index.
     key: Vec<u8>,
 }
 
-impl Keys {
+impl DatabaseKeys {
     pub fn new(name: &[u8]) -> Self {
         Self { key: [PREFIX, name, &[0], &0_u32.to_be_bytes()].concat() }
     }

@@ -12,7 +12,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::Duration;
 use tallyguard_ops::local::{LocalMesh, ProgramHost};
 use tallyguard_ops::manifests::{self, Release};
-use tallyguard_platform::{Launch, Running};
+use tallyguard_platform::{LaunchSpec, Running};
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::manifest::{Role, SignedManifest};
@@ -112,7 +112,7 @@ impl Guest {
     pub fn launch_in(&self, dir: &Path) -> Result<Instance> {
         let ((its_stdin, stdin), (stdout, its_stdout)) = (io::pipe()?, io::pipe()?);
         let log = File::options().create(true).append(true).open(self.log())?;
-        let launch = Launch {
+        let launch = LaunchSpec {
             manifest: &self.manifest,
             image: &self.image,
             files: &self.files,

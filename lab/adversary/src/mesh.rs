@@ -8,7 +8,7 @@ use serde::Deserialize;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tallyguard_ops::in_parallel;
-use tallyguard_ops::local::{LocalMesh, Options};
+use tallyguard_ops::local::{LocalMesh, LocalOptions};
 use tallyguard_ops::node::NodeProcess;
 use tempfile::TempDir;
 
@@ -59,7 +59,7 @@ pub struct NodeClone {
 
 impl HostileMesh {
     /// Founds a mesh, and remembers its newborn disks.
-    pub fn found(mut options: Options, wiring: Wiring) -> Result<Self> {
+    pub fn found(mut options: LocalOptions, wiring: Wiring) -> Result<Self> {
         let switchboard = match wiring {
             Wiring::Direct => None,
             Wiring::Proxied(switchboard) => Some(wire_up(&mut options, switchboard)),
@@ -141,7 +141,7 @@ impl HostileMesh {
 }
 
 /// Routes every peer link of the mesh in `options` through `switchboard`.
-fn wire_up(options: &mut Options, switchboard: Switchboard) -> Arc<Switchboard> {
+fn wire_up(options: &mut LocalOptions, switchboard: Switchboard) -> Arc<Switchboard> {
     let switchboard = Arc::new(switchboard);
     let board = switchboard.clone();
     options.detour = Some(Arc::new(move |from, to, real| {

@@ -12,7 +12,7 @@ use tallyguard_ops::cell::Cell;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::founding::Proposal;
 use tallyguard_ops::node::{NodeJob, NodeProcess};
-use tallyguard_ops::supervisor::Purpose;
+use tallyguard_ops::supervisor::FirstLaunch;
 use tallyguard_ops::{in_parallel, install, orders, recovery};
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::SeatId;
@@ -49,7 +49,7 @@ impl HostileMesh {
     /// Starts each of `nodes` to recover the identity that the mesh directory holds as current, on
     /// its own disk from `disks`.
     pub fn start_recovery(&self, nodes: &[usize], disks: &[Snapshot]) -> Result<()> {
-        let purpose = Purpose::Recover(Box::new(self.cell().charter()?));
+        let purpose = FirstLaunch::Recover(Box::new(self.cell().charter()?));
         let start = |&number: &usize| {
             let node = &self.nodes()[number];
             node.kill();

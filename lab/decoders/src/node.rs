@@ -8,7 +8,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, LazyLock};
 use tallyguard_adversary::disk::Snapshot;
 use tallyguard_enclave::Dir;
-use tallyguard_node::log::{self, Event, FileName, Job, Log, LogKeys, Owner};
+use tallyguard_node::log::{self, LogEvent, LogFileName, LogHandle, LogJob, LogKeys, SeatMarker};
 use tallyguard_node::peers::attest::Attestor;
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::wire;
@@ -98,7 +98,7 @@ pub const NODE_LOG: Target = Target {
     samples: || vec![archive::pack(&GENUINE_LOG)],
     feed: |bytes| {
         let scratch = tempfile::tempdir().unwrap();
-        let files = archive::unpack(bytes, |name| FileName::parse(name).is_some());
+        let files = archive::unpack(bytes, |name| LogFileName::parse(name).is_some());
         files.restore(scratch.path()).unwrap();
         let dir = Dir::at(scratch.path()).unwrap();
         let mut whole = false;
@@ -125,15 +125,15 @@ static GENUINE_LOG: LazyLock<Snapshot> = LazyLock::new(|| {
     let (scratch, (report, synced)) = (tempfile::tempdir().unwrap(), channel());
     let (dir, keys) = (Dir::at(scratch.path()).unwrap(), log_keys(MemberId([1; 8])));
     let node = &FIXTURE.cell.nodes[0];
-    let owner = Owner::new(&node.sealing_key, node.identity().machine);
-    let tell = move |event: Event<u64>| {
-        if let Event::Synced { .. } = event {
+    let marker = SeatMarker::new(&node.sealing_key, node.identity().machine);
+    let tell = move |event: LogEvent<u64>| {
+        if let LogEvent::Synced { .. } = event {
             report.send(()).unwrap();
         }
     };
-    let log = Log::start(dir, keys, owner, tell).unwrap();
-    let appends = (1..=RECORDS).map(|record| Job::Append { sequence_number: record, record });
-    for job in [Job::Replace { sequence_number: 0, record: 0 }].into_iter().chain(appends) {
+    let log = LogHandle::start(dir, keys, marker, tell).unwrap();
+    let appends = (1..=RECORDS).map(|record| LogJob::Append { sequence_number: record, record });
+    for job in [LogJob::Replace { sequence_number: 0, record: 0 }].into_iter().chain(appends) {
         log.submit(vec![job]);
         synced.recv().unwrap();
     }

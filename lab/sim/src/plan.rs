@@ -5,7 +5,7 @@ use crate::operator::{Chore, Mishap};
 use crate::rng::{SeededRng, ms};
 use std::time::Duration;
 use tallyguard_mesh::Retention;
-use tallyguard_node::quotas::Limits;
+use tallyguard_node::quotas::QuotaLimits;
 use tallyguard_sdk::Options;
 
 #[derive(Debug, Clone)]
@@ -19,7 +19,7 @@ pub struct Plan {
     /// Chooses among a few sets of launch keys, and so the order of the members' ids.
     pub keys: usize,
     pub retention: Retention,
-    pub limits: Limits,
+    pub limits: QuotaLimits,
     pub options: Options,
 
     pub hop: Duration,
@@ -78,7 +78,7 @@ impl Plan {
                 on_disk: rng.one_of(&[16 << 10, 128 << 10, 1 << 20]),
                 idle_tip: ms(rng.one_of(&[0, 200, 10_000, 10_000])),
             },
-            limits: Limits {
+            limits: QuotaLimits {
                 requests: rng.one_of(&[16, 1024, 1024]),
                 requests_of_a_machine: rng.one_of(&[4, 256, 256]),
                 launches: rng.one_of(&[2, 64]),

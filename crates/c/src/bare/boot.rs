@@ -3,7 +3,7 @@
 use super::key::{give_key, tg_key};
 use super::owner::tg_owner;
 use super::{give_descriptor, give_files, tg_file};
-use crate::error::{Failure, report, tg_code, tg_error};
+use crate::error::{CallFailure, report, tg_code, tg_error};
 use crate::handles::{self, Object, lock};
 use crate::launch::take_enclave;
 use crate::memory::{bad_argument, bytes, null, place, text};
@@ -51,7 +51,7 @@ pub unsafe extern "C" fn tg_bare_open(
                 let head =
                     handles::issue(tg_head { head: head.clone(), verified: Mutex::default() });
                 let unexplained = bad_argument("the program could not load its state");
-                let mut details = tg_error::from(Failure::Sdk(unexplained));
+                let mut details = tg_error::from(CallFailure::Sdk(unexplained));
                 let code = load(head, context, &raw mut details);
                 let verified = lock(&handles::take(head)?.verified).take();
                 Ok((outcome_of_loader(code, &details, verified)?, ()))
@@ -173,7 +173,7 @@ pub unsafe extern "C" fn tg_head_verify_empty(head: *mut tg_head, error: *mut tg
 fn check(
     head: *mut tg_head,
     verify: impl FnOnce(&Head) -> Result<Verified, Error>,
-) -> Result<(), Failure> {
+) -> Result<(), CallFailure> {
     let head = handles::get(head)?;
     let mut verified = lock(&head.verified);
     *verified = None;

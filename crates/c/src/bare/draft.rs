@@ -2,7 +2,7 @@
 
 use super::give_descriptor;
 use super::owner::tg_owner;
-use crate::error::{Failure, report, tg_code, tg_error};
+use crate::error::{CallFailure, report, tg_code, tg_error};
 use crate::handles::{self, Object, lock};
 use crate::memory::{bad_argument, bytes, give, place, text};
 use std::ffi::{c_char, c_int, c_void};
@@ -167,7 +167,7 @@ unsafe fn finish(
     state: &[u8],
     synced: *mut *mut tg_synced,
     how: fn(Draft, &[u8]) -> Result<Synced, Error>,
-) -> Result<(), Failure> {
+) -> Result<(), CallFailure> {
     let handle = unsafe { place("synced", synced, null_mut()) }?;
     let draft = lock(&handles::take(draft)?.0).take().ok_or_else(used_up)?;
     *handle = handles::issue(tg_synced(Some(how(draft, state)?).into()));

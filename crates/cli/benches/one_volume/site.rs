@@ -6,7 +6,7 @@ use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
-use tallyguard_ops::local::{LocalMesh, Options, sample_release};
+use tallyguard_ops::local::{LocalMesh, LocalOptions, sample_release};
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::token::Machine;
 use tallyguard_sdk::HostSettings;
@@ -25,7 +25,7 @@ pub struct Site {
 impl Site {
     pub fn start() -> Result<Self> {
         let folder = tempfile::tempdir()?;
-        let mesh = LocalMesh::found(Options::new(folder.path().join("mesh"), BINARY))?;
+        let mesh = LocalMesh::found(LocalOptions::new(folder.path().join("mesh"), BINARY))?;
         mesh.wait_healthy(Duration::from_secs(30))?;
         let release = sample_release("kv", BINARY.as_ref())?;
         Ok(Self { machine: mesh.enrol(), mesh, release, folder })

@@ -1,7 +1,7 @@
 use crate::arena::Arena;
 use crate::args::seconds;
 use crate::failure::Failure;
-use crate::output::Output;
+use crate::output::OutputMode;
 use anyhow::Result;
 use clap::builder::{PossibleValue, PossibleValuesParser};
 use serde_json::json;
@@ -46,7 +46,7 @@ fn attack_names() -> PossibleValuesParser {
     ATTACKS.iter().map(|attack| PossibleValue::new(attack.name).help(attack.about)).into()
 }
 
-pub fn run(args: Args, output: Output) -> Result<()> {
+pub fn run(args: Args, output: OutputMode) -> Result<()> {
     let (program, script) = args.subject()?;
     let arena = Arena::new(output)?;
     let mut attack_run = AttackRun::lay(&arena.mesh_dir(), Path::new(OWN_IMAGE), program, script)

@@ -1,5 +1,5 @@
 use crate::failure::{Exit, Failure};
-use crate::output::Output;
+use crate::output::OutputMode;
 use anyhow::{Context, Result};
 use serde_json::json;
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -22,7 +22,7 @@ use tallyguard_ops::config::Name;
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 pub struct Args {
     #[command(subcommand)]
-    command: Option<Command>,
+    command: Option<BenchVerb>,
     /// The workload file.
     #[arg(required = true)]
     file: Option<PathBuf>,
@@ -41,7 +41,7 @@ pub struct Args {
 }
 
 #[derive(clap::Subcommand)]
-enum Command {
+enum BenchVerb {
     /// Run a workload at many write rates, and find the highest that holds. Prints a line for each.
     Sweep {
         file: PathBuf,
@@ -157,7 +157,7 @@ struct RunningArgs {
     resume: bool,
 }
 
-pub fn run(args: Args, output: Output) -> Result<()> {
+pub fn run(args: Args, output: OutputMode) -> Result<()> {
     match args.command {
         None => {
             let workload = load(&args.file.expect("clap requires it"), args.machine.scale)?;
@@ -166,7 +166,7 @@ pub fn run(args: Args, output: Output) -> Result<()> {
             let options = Options { history, history_every, running, ..args.machine.options()? };
             report(&tallyguard_bench::run(workload, &options)?, args.outputs, output)
         }
-        Some(Command::Sweep { file, rates, p99_under, system, machine }) => {
+        Some(BenchVerb::Sweep { file, rates, p99_under, system, machine }) => {
             let rates = rates.into_iter().map(f64::from).collect();
             let workload = load(&file, machine.scale)?;
             sweep(
@@ -176,13 +176,13 @@ pub fn run(args: Args, output: Output) -> Result<()> {
                 output,
             )
         }
-        Some(Command::Plot { points, picture }) => {
+        Some(BenchVerb::Plot { points, picture }) => {
             let points = points.iter().map(|path| picture::read_points(path));
             let points = points.collect::<Result<Vec<_>>>().map_err(Failure::usage)?.concat();
             write(&picture, picture::against_load(&points).map_err(Failure::usage)?)?;
             Ok(output.print(&json!({"picture": picture}), picture.display())?)
         }
-        Some(Command::Proxy { listen, to, round_trip_us }) => {
+        Some(BenchVerb::Proxy { listen, to, round_trip_us }) => {
             let round_trip = Duration::from_micros(round_trip_us);
             let _proxy = tallyguard_bench::start_proxy(listen, to, round_trip)?;
             output.print(&json!({"ready": true}), "ready")?;
@@ -190,7 +190,7 @@ pub fn run(args: Args, output: Output) -> Result<()> {
                 std::thread::park();
             }
         }
-        Some(Command::Merge { parts, partial, outputs }) => {
+        Some(BenchVerb::Merge { parts, partial, outputs }) => {
             report(&Results::load_parts(&parts, partial).map_err(Failure::usage)?, outputs, output)
         }
     }
@@ -205,7 +205,7 @@ fn write(path: &Path, text: String) -> Result<()> {
     std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
 }
 
-fn report(results: &Results, outputs: OutputArgs, output: Output) -> Result<()> {
+fn report(results: &Results, outputs: OutputArgs, output: OutputMode) -> Result<()> {
     let report = Report::new(results);
     output.print(&report, &report)?;
     // Standard output has its one result, so a later error must not add another.
@@ -217,7 +217,7 @@ fn report(results: &Results, outputs: OutputArgs, output: Output) -> Result<()> 
     if saved && report.failures.is_empty() { Ok(()) } else { Err(Exit(1).into()) }
 }
 
-fn sweep(sweep: &Sweep, workload: &Workload, options: &Options, output: Output) -> Result<()> {
+fn sweep(sweep: &Sweep, workload: &Workload, options: &Options, output: OutputMode) -> Result<()> {
     let mut sound = true;
     let highest = sweep.run(workload, options, |point| {
         sound &= point.report.failures.is_empty();

@@ -1,5 +1,5 @@
 use crate::args::{CellArg, SignerArg, TimeoutArg};
-use crate::output::Output;
+use crate::output::OutputMode;
 use serde_json::json;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::document::Document;
@@ -43,7 +43,7 @@ enum Verb {
     },
 }
 
-pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
+pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let (mesh, cell) = args.cell.open()?;
     match args.verb {
         Verb::Define { voters, forbid_recovery, require_resigning } => {
@@ -77,7 +77,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     }
 }
 
-pub fn print_opened(cell: &Cell, charter: &Charter, output: Output) -> anyhow::Result<()> {
+pub fn print_opened(cell: &Cell, charter: &Charter, output: OutputMode) -> anyhow::Result<()> {
     let (id, path) = (charter.id(), cell.charter_path());
     let programs = match (&charter.body.recovery, charter.body.rules.recovery) {
         (Some(_), RecoveryRule::Allowed) => {

@@ -1,5 +1,5 @@
 use crate::failure::{Exit, Failure};
-use crate::output::Output;
+use crate::output::OutputMode;
 use std::fs::File;
 use std::io::BufReader;
 use std::path::{Path, PathBuf};
@@ -16,7 +16,7 @@ pub struct Args {
     healed: bool,
 }
 
-pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
+pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let mut checker = Checker::default();
     for path in &args.history {
         read(&mut checker, path)

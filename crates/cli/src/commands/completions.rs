@@ -1,4 +1,4 @@
-use crate::output::Output;
+use crate::output::OutputMode;
 use clap::CommandFactory;
 use serde_json::json;
 
@@ -8,7 +8,7 @@ pub struct Args {
     shell: clap_complete::Shell,
 }
 
-pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
+pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let mut script = Vec::new();
     clap_complete::generate(args.shell, &mut crate::Cli::command(), "tallyguard", &mut script);
     let script = String::from_utf8(script)?;

@@ -1,5 +1,5 @@
 use crate::args::{MachineArg, MeshArg, NodeFilesArg};
-use crate::output::Output;
+use crate::output::OutputMode;
 use serde_json::json;
 use tallyguard_ops::checkup::{self, NodeFiles};
 use tallyguard_ops::local::Throwaway;
@@ -26,7 +26,7 @@ enum Verb {
     },
 }
 
-pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
+pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let Verb::Check { machine, node } = args.verb;
     let mesh = args.mesh.open()?;
     let node = NodeFiles {

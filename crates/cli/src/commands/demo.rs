@@ -1,5 +1,5 @@
 use crate::arena::Arena;
-use crate::output::Output;
+use crate::output::OutputMode;
 use std::path::Path;
 use tallyguard_platform::OWN_IMAGE;
 
@@ -9,7 +9,7 @@ use tallyguard_platform::OWN_IMAGE;
 #[derive(clap::Args)]
 pub struct Args {}
 
-pub fn run(Args {}: Args, output: Output) -> anyhow::Result<()> {
+pub fn run(Args {}: Args, output: OutputMode) -> anyhow::Result<()> {
     let arena = Arena::new(output)?;
     let (dir, image) = (arena.mesh_dir(), Path::new(OWN_IMAGE));
     let story = tallyguard_adversary::demo::play(&dir, image, &mut |line| arena.narrate(line))?;

@@ -1,11 +1,11 @@
-use crate::output::Output;
+use crate::output::OutputMode;
 use serde_json::json;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use tallyguard_ops::local::{CellPlan, LocalMesh, Options};
+use tallyguard_ops::local::{CellPlan, LocalMesh, LocalOptions};
 use tallyguard_protocol::cell::{MAX_SEATS, VOTER_COUNTS};
 use tallyguard_serve::logging::say;
 
@@ -29,12 +29,12 @@ pub struct Args {
     recover: bool,
 }
 
-pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
+pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let voters = VOTER_COUNTS.into_iter().filter(|&voters| voters <= args.nodes).max().unwrap_or(3);
-    let options = Options {
+    let options = LocalOptions {
         cells: vec![CellPlan::new(voters, args.nodes - voters)],
         restart: !args.no_restart,
-        ..Options::new(&args.dir, tallyguard_platform::OWN_IMAGE)
+        ..LocalOptions::new(&args.dir, tallyguard_platform::OWN_IMAGE)
     };
     // Starting may be cut off at any point, and the kernel then kills what it has started.
     let starting = Arc::new(AtomicBool::new(true));

@@ -1,5 +1,5 @@
 use crate::args::{CellArg, TimeoutArg};
-use crate::output::Output;
+use crate::output::OutputMode;
 use crate::table::{or_dash, table};
 use serde::Serialize;
 use std::fmt;
@@ -37,7 +37,7 @@ struct Filter {
 }
 
 #[derive(Default, Serialize)]
-struct Report {
+struct EventsReport {
     events: Vec<NamedEvent>,
     dropped: u64,
 }
@@ -54,10 +54,10 @@ struct NamedEvent {
     launch: OwnerId,
 }
 
-pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
+pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let mesh = args.cell.mesh.open()?;
     let cells = mesh.founded_cells(args.cell.cell.as_deref())?;
-    let (mut report, mut recorded) = (Report::default(), Vec::new());
+    let (mut report, mut recorded) = (EventsReport::default(), Vec::new());
     for cell in &cells {
         let listed = listing::events(cell, args.timeout.timeout)?;
         report.dropped += listed.dropped;
@@ -87,7 +87,7 @@ impl Filter {
     }
 }
 
-impl fmt::Display for Report {
+impl fmt::Display for EventsReport {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let heading =
             ["CELL", "NUMBER", "KIND", "REASON", "VOLUME", "PROGRAM", "MACHINE", "LAUNCH"];

@@ -1,5 +1,5 @@
 use crate::args::MeshArg;
-use crate::output::Output;
+use crate::output::OutputMode;
 use std::path::PathBuf;
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::document::Document;
@@ -22,7 +22,7 @@ pub struct Args {
     platform_root: PathBuf,
 }
 
-pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
+pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let authority = Authority {
         roots: args.roots.iter().map(|path| PublicKey::load(path)).collect::<Result<_, _>>()?,
         threshold: args.threshold,

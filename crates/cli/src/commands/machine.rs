@@ -1,5 +1,5 @@
 use crate::args::MeshArg;
-use crate::output::Output;
+use crate::output::OutputMode;
 use serde_json::json;
 use std::path::PathBuf;
 use tallyguard_ops::config::Name;
@@ -36,7 +36,7 @@ enum Verb {
     },
 }
 
-pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
+pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let (key, text) = match args.verb {
         Verb::NewRoot { file } => {
             let (key, public) = (keys::create_platform_root(&file)?, keys::public_path(&file));

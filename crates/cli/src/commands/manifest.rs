@@ -1,5 +1,5 @@
 use crate::args::{CellArg, SignerArg, VolumesArg};
-use crate::output::Output;
+use crate::output::OutputMode;
 use serde_json::json;
 use std::path::PathBuf;
 use tallyguard_ops::image::NODE_ARGS;
@@ -66,7 +66,7 @@ struct Image {
     security_version: u32,
 }
 
-pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
+pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let mesh = args.cell.mesh.open()?;
     let (cell, signer) = (args.cell.cell.as_deref(), args.signer.load(&mesh)?);
     let (signed, image, out) = match args.verb {

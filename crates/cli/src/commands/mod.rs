@@ -25,11 +25,11 @@ mod sim;
 mod status;
 mod volume;
 
-use crate::output::Output;
+use crate::output::OutputMode;
 use crate::signals;
 
 #[derive(clap::Subcommand)]
-pub enum Command {
+pub enum CliCommand {
     Demo(demo::Args),
     Attack(attack::Args),
     Dev(dev::Args),
@@ -59,8 +59,8 @@ pub enum Command {
     Completions(completions::Args),
 }
 
-impl Command {
-    pub fn run(self, output: Output) -> anyhow::Result<()> {
+impl CliCommand {
+    pub fn run(self, output: OutputMode) -> anyhow::Result<()> {
         match self {
             Self::Node(_) => signals::survive_strays()?,
             Self::Platform(_) | Self::Agent(_) | Self::Gateway(_) => {
@@ -87,8 +87,8 @@ impl Command {
             Self::Manifest(args) => manifest::run(args, output),
             Self::Platform(args) => platform::run(args, output),
             Self::Node(args) => node::run(args, output),
-            Self::Agent(args) => relay::run(relay::Role::Agent, args, output),
-            Self::Gateway(args) => relay::run(relay::Role::Gateway, args, output),
+            Self::Agent(args) => relay::run(relay::RelayKind::Agent, args, output),
+            Self::Gateway(args) => relay::run(relay::RelayKind::Gateway, args, output),
             Self::Order(args) => order::run(args, output),
             Self::Recover(args) => recover::run(args, output),
             Self::Bench(args) => bench::run(*args, output),

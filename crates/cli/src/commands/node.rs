@@ -1,6 +1,6 @@
 use crate::args::{CellArg, MachineArg, NodeFilesArg};
 use crate::failure::{Exit, Failure};
-use crate::output::Output;
+use crate::output::OutputMode;
 use serde_json::json;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use tallyguard_control::settings::EXIT_HALTED;
 use tallyguard_ops::config::Name;
 use tallyguard_ops::node::{NodeJob, Ports};
-use tallyguard_ops::supervisor::{Policy, Purpose, Supervisor};
+use tallyguard_ops::supervisor::{FirstLaunch, Policy, Supervisor};
 use tallyguard_ops::{MeshDir, data_dir, recovery};
 use tallyguard_protocol::ids::SeatId;
 
@@ -31,7 +31,7 @@ pub struct Args {
     machine: MachineArg,
     /// What the first launch is for. Every later one joins.
     #[arg(long, value_enum, default_value = "join", env = "TALLYGUARD_START")]
-    start: Start,
+    start: StartArg,
     /// The directory for the sealed logs, which no other node may share. Its parent must exist.
     #[arg(long, value_name = "DIR", env = "TALLYGUARD_DATA_DIR")]
     data_dir: Option<PathBuf>,
@@ -43,7 +43,7 @@ pub struct Args {
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
-enum Start {
+enum StartArg {
     /// Join the cell that the charter names.
     Join,
     /// Offer to found a new cell.
@@ -52,17 +52,17 @@ enum Start {
     Recover,
 }
 
-pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
+pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let (mesh, start) = (args.cell.mesh.open()?, args.start);
     let job = job(&mesh, args)?;
     let purpose = match start {
-        Start::Join => Purpose::Join,
-        Start::Found => Purpose::Found,
-        Start::Recover => {
-            Purpose::Recover(Box::new(recovery::recoverable(&mesh.cell(Some(&job.cell))?)?))
+        StartArg::Join => FirstLaunch::Join,
+        StartArg::Found => FirstLaunch::Found,
+        StartArg::Recover => {
+            FirstLaunch::Recover(Box::new(recovery::recoverable(&mesh.cell(Some(&job.cell))?)?))
         }
     };
-    if !matches!(purpose, Purpose::Recover(_)) {
+    if !matches!(purpose, FirstLaunch::Recover(_)) {
         data_dir::wait_for_room(&job.data_dir);
     }
     let (cell, seat, mut signals) = (job.cell.clone(), job.seat, Signals::new([SIGINT, SIGTERM])?);
@@ -85,17 +85,17 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
 /// Prints the `ready` line. Whoever waits for it may stop the next node, so a node that joins
 /// gets it only when `/readyz` would pass.
 struct StartUp {
-    start: Start,
+    start: StartArg,
     cell: Name,
     seat: SeatId,
-    output: Output,
+    output: OutputMode,
     /// When to say why the node is not yet ready, if that has not been said.
     explain_at: Option<Instant>,
     is_ready: bool,
 }
 
 impl StartUp {
-    fn new(start: Start, cell: Name, seat: SeatId, output: Output) -> Self {
+    fn new(start: StartArg, cell: Name, seat: SeatId, output: OutputMode) -> Self {
         let explain_at = Some(Instant::now() + EXPLAIN_AFTER);
         Self { start, cell, seat, output, explain_at, is_ready: false }
     }
@@ -106,9 +106,9 @@ impl StartUp {
         }
         let (cell, seat) = (&self.cell, self.seat);
         let readiness = match (self.start, supervisor.process()) {
-            (Start::Found | Start::Recover, _) => Ok(()),
-            (Start::Join, Some(process)) => process.readiness(),
-            (Start::Join, None) => Err("the node is not running".into()),
+            (StartArg::Found | StartArg::Recover, _) => Ok(()),
+            (StartArg::Join, Some(process)) => process.readiness(),
+            (StartArg::Join, None) => Err("the node is not running".into()),
         };
         self.is_ready = readiness.is_ok();
         match readiness {

@@ -1,6 +1,6 @@
 use crate::args::{CellArg, Confirm, SignerArg, TimeoutArg, VolumesArg};
 use crate::failure::Failure;
-use crate::output::Output;
+use crate::output::OutputMode;
 use serde_json::json;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -100,7 +100,7 @@ enum Verb {
     Submit { file: PathBuf },
 }
 
-pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
+pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let (mesh, timeout) = (args.cell.mesh.open()?, args.timeout.timeout);
     if let Verb::Submit { file } = &args.verb {
         if args.out.is_some() {
@@ -243,13 +243,18 @@ fn sign_offline(
     Ok(signer.sign(Order { cell: cell.charter()?.id(), sequence, action }))
 }
 
-fn submit(mesh: &MeshDir, file: &Path, timeout: Duration, output: Output) -> anyhow::Result<()> {
+fn submit(
+    mesh: &MeshDir,
+    file: &Path,
+    timeout: Duration,
+    output: OutputMode,
+) -> anyhow::Result<()> {
     let order = SignedOrder::load(file)?;
     orders::submit(mesh, &order, timeout)?;
     print_done(&[order.unverified().clone()], output)
 }
 
-fn print_done(done: &[Order], output: Output) -> anyhow::Result<()> {
+fn print_done(done: &[Order], output: OutputMode) -> anyhow::Result<()> {
     let line =
         |order: &Order| format!("cell {:.16} has carried out order {}", order.cell, order.sequence);
     let lines: Vec<String> = done.iter().map(line).collect();

@@ -1,4 +1,4 @@
-use crate::output::Output;
+use crate::output::OutputMode;
 use anyhow::Context;
 use serde_json::json;
 use std::path::PathBuf;
@@ -18,7 +18,7 @@ pub struct Args {
     kill_enclaves_on_exit: bool,
 }
 
-pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
+pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let server = Server::open(&args.secrets)
         .with_context(|| format!("cannot start a platform with {:?}", args.secrets))?;
     let (isolation, trusted) = match server.isolation() {

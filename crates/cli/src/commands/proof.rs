@@ -1,6 +1,6 @@
 use crate::args::MeshArg;
 use crate::failure::Failure;
-use crate::output::Output;
+use crate::output::OutputMode;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -106,7 +106,7 @@ struct Deletion {
     nonce: String,
 }
 
-pub fn run(Args { verb: Verb::Check(check) }: Args, output: Output) -> Result<()> {
+pub fn run(Args { verb: Verb::Check(check) }: Args, output: OutputMode) -> Result<()> {
     let authority = check.authority.clone().unwrap_or(check.mesh.mesh.join("authority.json"));
     let (authority, saved) = (Authority::load(&authority)?, read(&check.file)?);
     let mut revoked = floor_records::revoked_on_record(&check.mesh.mesh)?;

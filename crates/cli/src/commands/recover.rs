@@ -1,7 +1,7 @@
 use super::cell::print_opened;
 use crate::args::{CellArg, SignerArg, TimeoutArg};
 use crate::failure::Exit;
-use crate::output::Output;
+use crate::output::OutputMode;
 use crate::table::table;
 use serde_json::json;
 use std::path::PathBuf;
@@ -66,7 +66,7 @@ enum Verb {
     },
 }
 
-pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
+pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let ((mesh, cell), timeout) = (args.cell.open()?, args.timeout.timeout);
     match args.verb {
         Verb::DraftHalt { file } => {
@@ -102,7 +102,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     }
 }
 
-fn print_halted(seats: &[(SeatId, Halting)], output: Output) -> anyhow::Result<()> {
+fn print_halted(seats: &[(SeatId, Halting)], output: OutputMode) -> anyhow::Result<()> {
     let (mut lines, mut reports, mut in_memory) = (Vec::new(), Vec::new(), Vec::new());
     for (seat, halting) in seats {
         let (line, problem) = match halting {
@@ -132,7 +132,12 @@ fn print_halted(seats: &[(SeatId, Halting)], output: Output) -> anyhow::Result<(
     Err(Exit(Code::Unavailable.exit_code()).into())
 }
 
-fn print_survey(cell: &Cell, survey: &Survey, dry_run: bool, output: Output) -> anyhow::Result<()> {
+fn print_survey(
+    cell: &Cell,
+    survey: &Survey,
+    dry_run: bool,
+    output: OutputMode,
+) -> anyhow::Result<()> {
     let heading =
         ["ON SEAT", "LOG OF MEMBER", "TERM", "LAST ENTRY", "COMMITTED", "VOLUMES", "FROM"];
     let mut text = vec![table(heading, survey.logs.iter().map(row))];

@@ -1,8 +1,8 @@
 use crate::args::MeshArg;
 use crate::failure::Failure;
-use crate::output::Output;
+use crate::output::OutputMode;
 use serde_json::json;
-use tallyguard_host::{RelayError, RelaySettings, Server};
+use tallyguard_host::{RelayError, RelayServer, RelaySettings};
 use tallyguard_ops::config::Address;
 
 #[derive(clap::Args)]
@@ -24,13 +24,13 @@ pub struct Args {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub enum Role {
+pub enum RelayKind {
     Agent,
     Gateway,
 }
 
-pub fn run(role: Role, args: Args, output: Output) -> anyhow::Result<()> {
-    let server = match Server::bind(&settings(role, args)?) {
+pub fn run(role: RelayKind, args: Args, output: OutputMode) -> anyhow::Result<()> {
+    let server = match RelayServer::bind(&settings(role, args)?) {
         Err(error @ (RelayError::Listen { .. } | RelayError::EventLoop(_))) => Err(error)?,
         bound => bound.map_err(Failure::usage)?,
     };
@@ -41,17 +41,18 @@ pub fn run(role: Role, args: Args, output: Output) -> anyhow::Result<()> {
 }
 
 /// A relay that is told where to listen and where to send needs no mesh directory.
-fn settings(role: Role, args: Args) -> anyhow::Result<RelaySettings> {
+fn settings(role: RelayKind, args: Args) -> anyhow::Result<RelaySettings> {
     let Args { mesh, mut listen, cells, mut gateways, mut metrics } = args;
     let split = |nodes: &String| nodes.split(',').map(str::to_owned).collect();
     let mut cells: Vec<Vec<String>> = cells.iter().map(split).collect();
     let needs_upstreams = cells.is_empty() && gateways.is_empty();
     if needs_upstreams || listen.is_none() {
         let mesh = mesh.open()?;
-        let config = if role == Role::Agent { &mesh.config.agent } else { &mesh.config.gateway };
+        let config =
+            if role == RelayKind::Agent { &mesh.config.agent } else { &mesh.config.gateway };
         listen = listen.or(config.listen.as_ref().map(Address::to_string));
         metrics = metrics.or(config.metrics.as_ref().map(Address::to_string));
-        if needs_upstreams && role == Role::Agent && !mesh.config.gateways.is_empty() {
+        if needs_upstreams && role == RelayKind::Agent && !mesh.config.gateways.is_empty() {
             gateways = mesh.config.gateways.iter().map(Address::to_string).collect();
         } else if needs_upstreams {
             cells = mesh.cells().iter().map(|cell| cell.client_addresses()).collect();

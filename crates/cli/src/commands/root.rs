@@ -1,5 +1,5 @@
 use crate::args::Confirm;
-use crate::output::Output;
+use crate::output::OutputMode;
 use serde_json::json;
 use std::path::PathBuf;
 use tallyguard_ops::document::Document;
@@ -52,7 +52,7 @@ enum Verb {
     },
 }
 
-pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
+pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     match args.verb {
         Verb::New { file } => {
             let (key, public) = (keys::create_root(&file)?, keys::public_path(&file));
@@ -95,7 +95,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     }
 }
 
-fn print_tally(document: &RootDocument, preface: &str, output: Output) -> anyhow::Result<()> {
+fn print_tally(document: &RootDocument, preface: &str, output: OutputMode) -> anyhow::Result<()> {
     let (found, needed) = (document.signatures(), document.authority().threshold);
     Ok(output.print(
         &json!({"signatures": found, "needed": needed, "meaning": document.describe()}),

@@ -1,7 +1,7 @@
 use crate::args::{MachineArg, MeshArg, seconds};
 use crate::failure::{self, Exit, Failure};
 use crate::launcher::Launcher;
-use crate::output::Output;
+use crate::output::OutputMode;
 use anyhow::{Context, Result, anyhow};
 use std::io;
 use std::os::fd::AsFd;
@@ -22,8 +22,8 @@ use tallyguard_sdk::enclave::Dir;
 #[derive(clap::Args)]
 pub struct Args {
     /// `kv`, `limiter`, `sql`, `vault`, or the path of your own program, such as `./counter`.
-    #[arg(value_parser = Program::parse)]
-    program: Program,
+    #[arg(value_parser = ProgramArg::parse)]
+    program: ProgramArg,
     /// A further file that the program runs, such as a script. Name it among the arguments too.
     ///
     /// With --manifest, give every file in the manifest's order, or none to use its paths.
@@ -55,15 +55,15 @@ pub struct Args {
 }
 
 #[derive(Clone)]
-enum Program {
+enum ProgramArg {
     Sample(String),
     Image(PathBuf),
 }
 
-pub fn run(args: Args, _: Output) -> Result<()> {
+pub fn run(args: Args, _: OutputMode) -> Result<()> {
     // Whoever reads the program's lines also learns, in the same form, why there are none.
     let enclave =
-        launch(&args).map_err(|error| Exit(failure::report(&error, Output::new(true))))?;
+        launch(&args).map_err(|error| Exit(failure::report(&error, OutputMode::new(true))))?;
     let status = enclave.wait()?;
     match status.code() {
         Some(0) => Ok(()),
@@ -93,7 +93,7 @@ fn setting(text: &str) -> Result<(String, String), &'static str> {
 }
 
 /// Reads a manifest, which must agree with the command line.
-fn load(path: &Path, program: &Program, volume: Option<&str>) -> Result<SignedManifest> {
+fn load(path: &Path, program: &ProgramArg, volume: Option<&str>) -> Result<SignedManifest> {
     let signed = SignedManifest::load(path)?;
     let (manifest, disagree) = (signed.unverified(), |why| Err(Failure::usage(why).into()));
     let signed_volume = &manifest.program().map_err(Failure::usage)?.volume;
@@ -101,7 +101,7 @@ fn load(path: &Path, program: &Program, volume: Option<&str>) -> Result<SignedMa
         (_, Some(volume)) if volume != signed_volume => {
             disagree(format!("{path:?} is for the volume {signed_volume:?}, not {volume:?}"))
         }
-        (Program::Sample(name), _) if manifest.args != ["enclave", name] => disagree(format!(
+        (ProgramArg::Sample(name), _) if manifest.args != ["enclave", name] => disagree(format!(
             "{path:?} has the arguments {:?}, which do not start {name}",
             manifest.args
         )),
@@ -120,7 +120,7 @@ fn sign(mesh: &MeshDir, args: &Args, volume: String) -> Result<SignedManifest> {
     Ok(manifests::sign_programs(mesh, &mesh.signer(None)?, &release, &[volume], hints)?.remove(0))
 }
 
-impl Program {
+impl ProgramArg {
     fn parse(text: &str) -> Result<Self, &'static str> {
         match tallyguard_programs::sample(text) {
             Some(_) => Ok(Self::Sample(text.into())),

@@ -1,5 +1,5 @@
 use crate::args::MeshArg;
-use crate::output::Output;
+use crate::output::OutputMode;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::json;
 use std::path::PathBuf;
@@ -43,7 +43,7 @@ fn kinds() -> impl TypedValueParser<Value = OrderKind> {
     })
 }
 
-pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
+pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let Verb::New { file, serial, volume_prefixes, programs, orders } = args.verb;
     let limits = Limits {
         volume_prefixes: volume_prefixes.into_iter().collect(),

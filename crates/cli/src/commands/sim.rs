@@ -1,5 +1,5 @@
 use crate::failure::Exit;
-use crate::output::Output;
+use crate::output::OutputMode;
 use std::ops::Range;
 
 const SEEDS_BETWEEN_REPORTS: u64 = 1000;
@@ -12,7 +12,7 @@ pub struct Args {
     seeds: Range<u64>,
 }
 
-pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
+pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let summary = tallyguard_sim::sweep(args.seeds, |so_far| {
         if so_far.seeds % SEEDS_BETWEEN_REPORTS == 0 {
             tracing::info!(seeds = so_far.seeds, failed = so_far.failures.len(), "simulating");

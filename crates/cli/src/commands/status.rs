@@ -1,5 +1,5 @@
 use crate::args::{MeshArg, TimeoutArg};
-use crate::output::Output;
+use crate::output::OutputMode;
 use crate::table::{or_dash, table};
 use tallyguard_ops::local::{Throwaway, with_local_details};
 use tallyguard_ops::status::{self, CellStatus, NodeReport};
@@ -17,7 +17,7 @@ pub struct Args {
     timeout: TimeoutArg,
 }
 
-pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
+pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let mesh = args.mesh.open()?;
     let mut status = match args.wait {
         true => status::when_healthy(&mesh, args.timeout.timeout)?,

@@ -6,7 +6,7 @@ use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 use tallyguard_control::admin_client::ask;
 use tallyguard_ops::local::CellPlan;
-use tallyguard_ops::supervisor::Purpose;
+use tallyguard_ops::supervisor::FirstLaunch;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::envelope::{Envelope, Kind};
 use tallyguard_protocol::ids::Hash;
@@ -130,7 +130,7 @@ fn a_replayed_offer_counts_as_absent_and_the_plan_says_what_is_unproven() {
     let mesh = three_nodes();
     let (nodes, cell) = (mesh.local.nodes(), mesh.local.dir().cell(None).unwrap());
     nodes.iter().for_each(|node| node.kill());
-    let recover = Purpose::Recover(Box::new(cell.charter().unwrap()));
+    let recover = FirstLaunch::Recover(Box::new(cell.charter().unwrap()));
     nodes.iter().for_each(|node| node.start_to(recover.clone()).unwrap());
     let request = AdminRequest::Offer { nonce: Hash::random() };
     let recorded = ask(&cell.client_addresses()[2], &request, TIMEOUT).unwrap();

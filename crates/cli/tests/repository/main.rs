@@ -3,6 +3,7 @@
 mod imports;
 mod layers;
 mod links;
+mod names;
 mod node_image;
 
 use std::fs;

@@ -2,8 +2,8 @@
 
 use super::{Broken, check_flush, register};
 use crate::Upstreams;
-use crate::address::Address;
-use crate::relay::{ClientId, LinkId, Links, Relay};
+use crate::address::UpstreamAddress;
+use crate::relay::{ClientId, LinkId, Relay, RelayLinks};
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Registry, Token};
@@ -25,7 +25,7 @@ pub(crate) trait Downlinks {
 }
 
 struct Uplink {
-    address: Address,
+    address: UpstreamAddress,
     stream: Option<Box<Stream>>,
     attempts: usize,
     /// Its last failure has been logged, and it has not spoken since.
@@ -58,7 +58,7 @@ pub(crate) struct Wiring<'a, D> {
     down: &'a mut D,
 }
 
-impl<D: Downlinks> Links for Wiring<'_, D> {
+impl<D: Downlinks> RelayLinks for Wiring<'_, D> {
     fn dial(&mut self, link: LinkId) {
         if let Err(error) = self.sockets.connect(link, self.registry) {
             self.sockets.broken.push((link, error.into()));

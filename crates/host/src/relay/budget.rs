@@ -14,14 +14,14 @@ const IDLE_SAVINGS: f64 = 8.0;
 const MOST_RELUCTANCE: Duration = Duration::from_millis(40);
 
 #[derive(Debug)]
-pub(super) struct Budget {
+pub(super) struct HedgeBudget {
     savings: f64,
     /// What the savings would be, had none been spent.
     earnings: f64,
     updated: Instant,
 }
 
-impl Budget {
+impl HedgeBudget {
     pub fn new(now: Instant) -> Self {
         Self { savings: IDLE_SAVINGS, earnings: IDLE_SAVINGS, updated: now }
     }

@@ -1,35 +1,35 @@
 //! One cell as a relay sees it: the links that lead there, and which one an envelope should take.
 
 use super::LinkId;
-use super::budget::Budget;
+use super::budget::HedgeBudget;
 use super::distance::is_near;
 use super::pace::Load;
 use super::path::Path;
-use super::upstream::{Role, Upstream};
+use super::upstream::{Upstream, UpstreamRole};
 use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::envelope::RoutingHint;
 use tallyguard_protocol::ids::Route;
 
 #[derive(Debug)]
-pub(super) struct Cell {
+pub(super) struct CellRoute {
     pub route: Route,
     /// What clients were last told.
     pub hint: RoutingHint,
     /// One for each link that has ever named the cell.
     pub paths: Vec<Path>,
-    pub budget: Budget,
+    pub budget: HedgeBudget,
     /// Equally near nodes take turns, a packet at a time. The first from this link on has its turn.
     turn: LinkId,
 }
 
-impl Cell {
+impl CellRoute {
     pub fn new(route: Route, turn: LinkId, now: Instant) -> Self {
         Self {
             route,
             hint: RoutingHint::default(),
             paths: Vec::new(),
-            budget: Budget::new(now),
+            budget: HedgeBudget::new(now),
             turn,
         }
     }
@@ -50,7 +50,7 @@ impl Cell {
     /// one that was deposed may not know it. Gateways hear of a term at different moments.
     pub fn is_served_by(&self, link: &Upstream) -> bool {
         let offer = link.offer(self.route);
-        offer.serves && (link.role == Role::Gateway || offer.term >= self.hint.term)
+        offer.serves && (link.role == UpstreamRole::Gateway || offer.term >= self.hint.term)
     }
 
     /// The best link for a request, of those that are `eligible`.
@@ -87,7 +87,7 @@ impl Cell {
         eligible: impl Fn(&Path) -> bool,
         rank: impl Fn(&Path) -> Rank,
     ) -> Option<LinkId> {
-        let is_gateway = |path: &Path| links[path.link].role == Role::Gateway;
+        let is_gateway = |path: &Path| links[path.link].role == UpstreamRole::Gateway;
         let class =
             |path: &Path| (path.is_ejected() || links[path.link].is_shunned(), is_gateway(path));
         let distance = |path: &Path| links[path.link].distance.get();
@@ -105,7 +105,9 @@ impl Cell {
 
     /// A packet has left on `link`.
     pub fn end_turn(&mut self, link: LinkId, links: &[Upstream], now: Instant) {
-        if links[link].role != Role::Gateway && self.server(links, now, |_| true) == Some(link) {
+        if links[link].role != UpstreamRole::Gateway
+            && self.server(links, now, |_| true) == Some(link)
+        {
             self.turn = link + 1;
         }
     }

@@ -2,9 +2,9 @@
 //!
 //! [`super::path`] says when to. Every copy that is sent here is paid for from the cell's budget.
 
-use super::path::Sent;
-use super::table::{Attempt, Table};
-use super::{LinkId, Links, Relay};
+use super::path::SentRequest;
+use super::table::{Attempt, RequestTable};
+use super::{LinkId, Relay, RelayLinks};
 use std::time::{Duration, Instant};
 use tallyguard_protocol::envelope::{Envelope, Kind};
 
@@ -25,8 +25,12 @@ impl Relay {
     }
 
     /// Hedges a few of each link's late requests, and returns when more will be late.
-    pub(super) fn hedge_late(&mut self, now: Instant, out: &mut impl Links) -> Option<Instant> {
-        let waits_on = |link, table: &Table, sent: Sent| {
+    pub(super) fn hedge_late(
+        &mut self,
+        now: Instant,
+        out: &mut impl RelayLinks,
+    ) -> Option<Instant> {
+        let waits_on = |link, table: &RequestTable, sent: SentRequest| {
             let attempt = table.find(sent.tag).and_then(|slot| table.get(slot).latest);
             attempt == Some(Attempt { link, sent: sent.at })
         };
@@ -51,7 +55,7 @@ impl Relay {
     }
 
     /// Sends a request to one more link, if the budget allows and some link is not late itself.
-    fn hedge(&mut self, slot: usize, now: Instant, out: &mut impl Links) {
+    fn hedge(&mut self, slot: usize, now: Instant, out: &mut impl RelayLinks) {
         let entry = self.table.get(slot);
         let (route, links) = (entry.route, &self.routes.links);
         let Some(cell) = self.routes.cells.iter_mut().find(|cell| cell.route == route) else {
@@ -72,7 +76,7 @@ impl Relay {
     }
 
     /// Copies a new request to an ejected link that is due a trial. No answer waits on that link.
-    pub(super) fn try_ejected(&mut self, slot: usize, now: Instant, out: &mut impl Links) {
+    pub(super) fn try_ejected(&mut self, slot: usize, now: Instant, out: &mut impl RelayLinks) {
         let (entry, tag) = (self.table.get(slot), self.table.tag(slot));
         let (route, links) = (entry.route, &mut self.routes.links);
         let Some(cell) = self.routes.cells.iter_mut().find(|cell| cell.route == route) else {
@@ -85,14 +89,20 @@ impl Relay {
         });
         let Some(at) = due.filter(|_| cell.budget.spend()) else { return };
         let path = &mut cell.paths[at];
-        path.start_trial(Sent { tag, at: now });
+        path.start_trial(SentRequest { tag, at: now });
         self.counts.hedged += 1;
         links[path.link].pace.hurry();
         out.send_up(path.link, Envelope { kind: Kind::Request, route, tag, body: &entry.body });
     }
 
     /// Learns from the first reply to a request, and ejects the links that have now lost too often.
-    pub(super) fn judge(&mut self, slot: usize, from: LinkId, now: Instant, out: &mut impl Links) {
+    pub(super) fn judge(
+        &mut self,
+        slot: usize,
+        from: LinkId,
+        now: Instant,
+        out: &mut impl RelayLinks,
+    ) {
         let entry = self.table.get(slot);
         let route = entry.route;
         let Some(cell) = self.routes.cell_mut(route) else { return };
@@ -126,7 +136,7 @@ impl Relay {
 
     /// Hedges all that newly ejected links hold. The newest go first, in case the budget runs out:
     /// they cover their programs' older writes, and the oldest may be forgeries that nobody answers.
-    pub(super) fn relieve_ejected(&mut self, now: Instant, out: &mut impl Links) {
+    pub(super) fn relieve_ejected(&mut self, now: Instant, out: &mut impl RelayLinks) {
         while let Some((route, link)) = self.ejected.pop() {
             let held = self.table.select(|entry| {
                 (entry.kind, entry.route, entry.link()) == (Kind::Request, route, Some(link))

@@ -2,7 +2,7 @@
 
 use super::LinkId;
 use super::distance::is_near;
-use super::upstream::{Role, Upstream};
+use super::upstream::{Upstream, UpstreamRole};
 use std::time::{Duration, Instant};
 
 /// One gateway in use, and two ready to take over without a handshake of TCP's.
@@ -44,7 +44,8 @@ impl Holding {
             self.survey_at = now + self.gap;
             self.gap = LONGEST_GAP.min(4 * self.gap);
         }
-        let mut wanted: Vec<bool> = links.iter().map(|link| link.role != Role::Gateway).collect();
+        let mut wanted: Vec<bool> =
+            links.iter().map(|link| link.role != UpstreamRole::Gateway).collect();
         let mut gateways: Vec<LinkId> = (0..links.len()).filter(|&id| !wanted[id]).collect();
         let Some(&first) = gateways.first() else { return wanted };
         let is_within = |id: LinkId, nearest| match links[id].distance.get() {

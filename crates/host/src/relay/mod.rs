@@ -1,5 +1,5 @@
-//! The relay as a state machine: envelopes and the time come in, and [`Links`] carries envelopes
-//! out.
+//! The relay as a state machine: envelopes and the time come in, and [`RelayLinks`] carries
+//! envelopes out.
 //!
 //! A request stays in a bounded table until it is answered. It is sent again at once when its
 //! link fails or stops serving its cell, and on a slow timer in case it was simply lost. When its
@@ -20,13 +20,13 @@ mod upstream;
 
 pub(crate) use table::weight;
 pub use table::{CELL_ROOM, CLIENT_ROOM};
-pub use upstream::Role;
+pub use upstream::UpstreamRole;
 
 use foldhash::HashSet;
-use path::Sent;
+use path::SentRequest;
 use routes::{NO_CELL, Routes};
 use std::time::{Duration, Instant};
-use table::{Attempt, Entry, Refusal, Table};
+use table::{Attempt, InsertError, PendingRequest, RequestTable};
 use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::timing::TIMINGS_WANTED;
@@ -53,7 +53,7 @@ const PROMPT_REDIRECTS: u8 = 2;
 pub const LIFETIME: Duration = Duration::from_secs(5);
 
 /// The relay's outputs. No call may block, and a link's failure is reported later.
-pub trait Links {
+pub trait RelayLinks {
     /// Opens the link. Envelopes sent meanwhile wait for it.
     fn dial(&mut self, link: LinkId);
     fn hang_up(&mut self, link: LinkId);
@@ -91,7 +91,7 @@ pub struct Counts {
 #[derive(Debug)]
 pub struct Relay {
     routes: Routes,
-    table: Table,
+    table: RequestTable,
     counts: Counts,
     wake_at: Instant,
     /// When a request may be late. It is apart from `wake_at`, since most are answered in time.
@@ -109,10 +109,10 @@ pub struct Relay {
 
 impl Relay {
     /// `upstreams` lists nodes, then gateways in order of preference.
-    pub fn new(upstreams: &[Role], seed: u64, now: Instant) -> Self {
+    pub fn new(upstreams: &[UpstreamRole], seed: u64, now: Instant) -> Self {
         Self {
             routes: Routes::new(upstreams, seed, now),
-            table: Table::new(seed),
+            table: RequestTable::new(seed),
             counts: Counts::default(),
             wake_at: now,
             hedge_at: None,
@@ -154,11 +154,11 @@ impl Relay {
     }
 
     /// Sends a new client the hints, or at least a sign of life.
-    pub fn client_joined(&self, client: ClientId, out: &mut impl Links) {
+    pub fn client_joined(&self, client: ClientId, out: &mut impl RelayLinks) {
         self.notify(client, 0, out);
     }
 
-    fn notify(&self, client: ClientId, tag: u64, out: &mut impl Links) {
+    fn notify(&self, client: ClientId, tag: u64, out: &mut impl RelayLinks) {
         let nothing = self.hints().next().is_none().then_some((NO_CELL, RoutingHint::default()));
         for (route, hint) in self.hints().chain(nothing) {
             let body = &wire::ENVELOPE.encode(&hint);
@@ -171,7 +171,7 @@ impl Relay {
         client: ClientId,
         envelope: Envelope,
         now: Instant,
-        out: &mut impl Links,
+        out: &mut impl RelayLinks,
     ) -> Result<(), Violation> {
         match envelope.kind {
             Kind::Request | Kind::Hello => self.admit(client, envelope, now, out),
@@ -199,7 +199,7 @@ impl Relay {
         link: LinkId,
         envelope: Envelope,
         now: Instant,
-        out: &mut impl Links,
+        out: &mut impl RelayLinks,
     ) -> Result<(), Violation> {
         self.routes.heard(link, now);
         let slot = self.table.find(envelope.tag);
@@ -240,7 +240,7 @@ impl Relay {
     }
 
     /// Does what is due. Read the links first, or a pause of this process looks like their silence.
-    pub fn tick(&mut self, now: Instant, out: &mut impl Links) {
+    pub fn tick(&mut self, now: Instant, out: &mut impl RelayLinks) {
         if now < self.wake_at() {
             return;
         }
@@ -260,13 +260,19 @@ impl Relay {
 
     fn note(&mut self, link: LinkId, route: Route, hint: RoutingHint, now: Instant) {
         let upstream = &self.routes.links[link];
-        if upstream.role == Role::Gateway && hint.serves && !upstream.offer(route).serves {
+        if upstream.role == UpstreamRole::Gateway && hint.serves && !upstream.offer(route).serves {
             self.patient_until = now + GRACE;
         }
         self.routes.note(link, route, hint, now);
     }
 
-    fn admit(&mut self, client: ClientId, envelope: Envelope, now: Instant, out: &mut impl Links) {
+    fn admit(
+        &mut self,
+        client: ClientId,
+        envelope: Envelope,
+        now: Instant,
+        out: &mut impl RelayLinks,
+    ) {
         let account = if self.routes.knows(envelope.route) { envelope.route } else { NO_CELL };
         match self.table.insert(client, envelope, account, now) {
             Ok(slot) => {
@@ -276,8 +282,8 @@ impl Relay {
                 }
                 self.sweep_by(now + SWEEP_EVERY);
             }
-            Err(Refusal::Duplicate) => {}
-            Err(Refusal::NoRoom) => {
+            Err(InsertError::Duplicate) => {}
+            Err(InsertError::NoRoom) => {
                 self.counts.shed += 1;
                 out.send_down(client, Envelope { kind: Kind::Busy, body: &[], ..envelope });
             }
@@ -290,9 +296,9 @@ impl Relay {
         slot: usize,
         failed: Option<LinkId>,
         now: Instant,
-        out: &mut impl Links,
+        out: &mut impl RelayLinks,
     ) {
-        let Entry { kind, route, .. } = *self.table.get(slot);
+        let PendingRequest { kind, route, .. } = *self.table.get(slot);
         let Some((link, route)) = self.routes.choose(kind, route, failed, now) else { return };
         self.recall(slot);
         let entry = self.table.entry(slot);
@@ -308,7 +314,7 @@ impl Relay {
         link: LinkId,
         route: Route,
         now: Instant,
-        out: &mut impl Links,
+        out: &mut impl RelayLinks,
     ) {
         self.routes.links[link].sent(now);
         let tag = self.table.tag(slot);
@@ -316,7 +322,7 @@ impl Relay {
         entry.latest = Some(Attempt { link, sent: now });
         self.wake_at = self.wake_at.min(now + QUIET_WHILE_OWING);
         if let (Kind::Request, Some(path)) = (entry.kind, self.routes.path(route, link)) {
-            path.sent(Sent { tag, at: now });
+            path.sent(SentRequest { tag, at: now });
             let late = now + path.timeout(now);
             self.hedge_at = Some(self.hedge_at.map_or(late, |at| at.min(late)));
         }
@@ -330,7 +336,7 @@ impl Relay {
         from: LinkId,
         envelope: Envelope,
         now: Instant,
-        out: &mut impl Links,
+        out: &mut impl RelayLinks,
     ) {
         self.routes.links[from].served();
         if let Some(path) = self.routes.path(envelope.route, from) {
@@ -353,13 +359,13 @@ impl Relay {
         from: LinkId,
         refusal: Kind,
         now: Instant,
-        out: &mut impl Links,
+        out: &mut impl RelayLinks,
     ) {
         if !self.withdraw(slot, from) {
             return;
         }
         let entry = self.table.entry(slot);
-        let Entry { kind, route, .. } = *entry;
+        let PendingRequest { kind, route, .. } = *entry;
         if refusal == Kind::Busy {
             // A hedge that is shed must not fail a request that its first link may yet answer.
             entry.latest = entry.earlier.pop();
@@ -394,19 +400,19 @@ impl Relay {
         Some(attempt)
     }
 
-    fn remove(&mut self, slot: usize) -> Entry {
+    fn remove(&mut self, slot: usize) -> PendingRequest {
         self.recall(slot);
         self.hedge_at.take_if(|_| self.table.len() == 1);
         self.table.remove(slot)
     }
 
-    fn answer(&mut self, slot: usize, kind: Kind, body: &[u8], out: &mut impl Links) {
-        let Entry { client, route, client_tag: tag, .. } = self.remove(slot);
+    fn answer(&mut self, slot: usize, kind: Kind, body: &[u8], out: &mut impl RelayLinks) {
+        let PendingRequest { client, route, client_tag: tag, .. } = self.remove(slot);
         out.send_down(client, Envelope { kind, route, tag, body });
     }
 
     /// The program backs off, not the relay: only it can merge its next writes into one advance.
-    fn shed(&mut self, slot: usize, out: &mut impl Links) {
+    fn shed(&mut self, slot: usize, out: &mut impl RelayLinks) {
         self.counts.shed += 1;
         self.answer(slot, Kind::Busy, &[], out);
     }
@@ -417,7 +423,7 @@ impl Relay {
     }
 
     /// Moves on every envelope that is too old, on no link, on the wrong link, or overdue.
-    fn sweep(&mut self, now: Instant, out: &mut impl Links) {
+    fn sweep(&mut self, now: Instant, out: &mut impl RelayLinks) {
         for slot in self.table.select(|entry| entry.arrived + LIFETIME <= now) {
             self.shed(slot, out);
         }
@@ -442,10 +448,10 @@ impl Relay {
         self.sweep_at = (self.table.len() > 0).then_some(next);
     }
 
-    fn is_stranded(&self, entry: &Entry, patient: bool) -> bool {
+    fn is_stranded(&self, entry: &PendingRequest, patient: bool) -> bool {
         let Some(link) = entry.link() else { return true };
         let upstream = &self.routes.links[link];
-        let excused = patient && upstream.role == Role::Gateway && upstream.is_responsive();
+        let excused = patient && upstream.role == UpstreamRole::Gateway && upstream.is_responsive();
         !excused && !self.routes.suits(link, entry.kind, entry.route)
     }
 }

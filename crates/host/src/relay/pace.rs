@@ -25,13 +25,13 @@ pub(super) struct Load {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Pace {
+pub(super) struct PacketPacer {
     gathered: u32,
     urgent: bool,
     held_until: Option<Instant>,
 }
 
-impl Pace {
+impl PacketPacer {
     pub fn gather(&mut self) {
         self.gathered += 1;
     }
@@ -65,7 +65,7 @@ mod tests {
 
     /// How many packets carry 10,000 envelopes, if `owed` are unanswered throughout.
     fn packets(owed: u32) -> usize {
-        let (mut pace, now) = (Pace::default(), Instant::now());
+        let (mut pace, now) = (PacketPacer::default(), Instant::now());
         let sends = |_: &u32| {
             pace.gather();
             pace.release(Load { owed, ..Load::default() }, now)
@@ -82,7 +82,7 @@ mod tests {
     fn a_lone_envelope_behind_a_backlog_still_leaves() {
         for (queueing, wait) in [(Duration::ZERO, USUAL_WAIT), (Duration::MAX, LONGEST_WAIT)] {
             let (mut pace, now, load) =
-                (Pace::default(), Instant::now(), Load { owed: 1000, queueing });
+                (PacketPacer::default(), Instant::now(), Load { owed: 1000, queueing });
             pace.gather();
             assert!(!pace.release(load, now) && !pace.release(load, now + wait / 2));
             assert_eq!(pace.held_until(), Some(now + wait));

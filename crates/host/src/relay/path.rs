@@ -5,7 +5,7 @@
 //! keeps losing is ejected, and returns once it has answered the copy of a request in good time.
 
 use super::latency::Latency;
-use super::{LinkId, Role};
+use super::{LinkId, UpstreamRole};
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
@@ -33,7 +33,7 @@ const QUEUE_KEPT: usize = 64;
 
 /// A request as it was sent on one link.
 #[derive(Debug, Clone, Copy)]
-pub(super) struct Sent {
+pub(super) struct SentRequest {
     pub tag: u64,
     pub at: Instant,
 }
@@ -41,7 +41,7 @@ pub(super) struct Sent {
 #[derive(Debug)]
 struct Ejection {
     next_trial: Instant,
-    trial: Option<Sent>,
+    trial: Option<SentRequest>,
 }
 
 #[derive(Debug)]
@@ -60,7 +60,7 @@ pub(super) struct Path {
     best: Duration,
     /// Oldest first. A request is dropped once a much later one is answered: a link that answers
     /// others is not the reason that this one is slow.
-    waiting: VecDeque<Sent>,
+    waiting: VecDeque<SentRequest>,
     /// When the latest of the answered requests was sent.
     answered_through: Option<Instant>,
     next_races: Option<Instant>,
@@ -78,12 +78,12 @@ pub(super) struct Path {
 }
 
 impl Path {
-    pub fn new(link: LinkId, role: Role) -> Self {
+    pub fn new(link: LinkId, role: UpstreamRole) -> Self {
         Self {
             link,
             rival: None,
             reluctance: Duration::ZERO,
-            head_start: GATEWAYS_HEAD_START * u32::from(role == Role::Gateway),
+            head_start: GATEWAYS_HEAD_START * u32::from(role == UpstreamRole::Gateway),
             latency: None,
             usual: Duration::MAX,
             best: Duration::MAX,
@@ -150,7 +150,7 @@ impl Path {
         }
     }
 
-    pub fn sent(&mut self, sent: Sent) {
+    pub fn sent(&mut self, sent: SentRequest) {
         self.waiting.push_back(sent);
     }
 
@@ -170,7 +170,7 @@ impl Path {
     }
 
     /// Drops the oldest requests that no longer wait here.
-    pub fn prune(&mut self, waits: impl Fn(Sent) -> bool) {
+    pub fn prune(&mut self, waits: impl Fn(SentRequest) -> bool) {
         while self.waiting.pop_front_if(|sent| !waits(*sent)).is_some() {}
         if self.waiting.capacity() > QUEUE_KEPT.max(8 * self.waiting.len()) {
             self.waiting.shrink_to(QUEUE_KEPT.max(2 * self.waiting.len()));
@@ -190,7 +190,11 @@ impl Path {
     /// Picks a few of the late requests to send elsewhere too.
     ///
     /// The youngest go first: a slow link is about to answer its oldest, and would win.
-    pub fn start_races(&mut self, now: Instant, waits: impl Fn(Sent) -> bool) -> Vec<Sent> {
+    pub fn start_races(
+        &mut self,
+        now: Instant,
+        waits: impl Fn(SentRequest) -> bool,
+    ) -> Vec<SentRequest> {
         let timeout = self.timeout(now);
         let late = self.waiting.partition_point(|sent| sent.at + timeout <= now);
         self.next_races = Some(now + BETWEEN_RACES);
@@ -237,7 +241,7 @@ impl Path {
         self.ejection.as_ref().is_some_and(|ejection| ejection.next_trial <= now)
     }
 
-    pub fn start_trial(&mut self, sent: Sent) {
+    pub fn start_trial(&mut self, sent: SentRequest) {
         self.ejection = Some(Ejection { next_trial: sent.at + self.backoff, trial: Some(sent) });
     }
 

@@ -1,11 +1,11 @@
 //! A relay's upstream links and the cells behind them: dialling, probing and what clients are told.
 
-use super::cell::Cell;
+use super::cell::CellRoute;
 use super::holding::Holding;
 use super::pace::Load;
 use super::path::Path;
-use super::upstream::{Due, Role, Upstream};
-use super::{LinkId, Links};
+use super::upstream::{Due, Upstream, UpstreamRole};
+use super::{LinkId, RelayLinks};
 use std::time::Instant;
 use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
@@ -19,7 +19,7 @@ pub(super) struct Routes {
     /// Nodes, then gateways in order of preference.
     pub links: Vec<Upstream>,
     /// Every cell that an upstream has ever named.
-    pub cells: Vec<Cell>,
+    pub cells: Vec<CellRoute>,
     /// What probes carry as their route, which says whether timings are wanted.
     pub probe_route: Route,
     /// The cells in the settings that no node has named yet.
@@ -30,10 +30,10 @@ pub(super) struct Routes {
 }
 
 impl Routes {
-    pub fn new(roles: &[Role], seed: u64, now: Instant) -> Self {
-        let cell_of = |role: &Role| match *role {
-            Role::Node { cell } => Some(cell),
-            Role::Gateway => None,
+    pub fn new(roles: &[UpstreamRole], seed: u64, now: Instant) -> Self {
+        let cell_of = |role: &UpstreamRole| match *role {
+            UpstreamRole::Node { cell } => Some(cell),
+            UpstreamRole::Gateway => None,
         };
         Self {
             links: roles.iter().copied().map(Upstream::new).collect(),
@@ -54,11 +54,11 @@ impl Routes {
         self.cells.iter().map(|cell| (cell.route, cell.hint))
     }
 
-    fn cell(&self, route: Route) -> Option<&Cell> {
+    fn cell(&self, route: Route) -> Option<&CellRoute> {
         self.cells.iter().find(|cell| cell.route == route)
     }
 
-    pub fn cell_mut(&mut self, route: Route) -> Option<&mut Cell> {
+    pub fn cell_mut(&mut self, route: Route) -> Option<&mut CellRoute> {
         self.cells.iter_mut().find(|cell| cell.route == route)
     }
 
@@ -118,7 +118,9 @@ impl Routes {
         let is_candidate = |path: &Path| failed != Some(path.link) && answers_hellos(path.link);
         let cell = self.cell(route)?;
         let nodes = cell.paths.iter().filter(|path| {
-            self.links[path.link].role != Role::Gateway && !path.is_ejected() && is_candidate(path)
+            self.links[path.link].role != UpstreamRole::Gateway
+                && !path.is_ejected()
+                && is_candidate(path)
         });
         match self.next_responder.checked_rem(nodes.clone().count()) {
             Some(turn) => nodes.clone().nth(turn).map(|path| path.link),
@@ -137,9 +139,10 @@ impl Routes {
         }
         let handshake_done =
             |link: &Upstream| link.offers().iter().find(|it| it.1.answers_hellos).map(|it| it.0);
-        if self.links.iter().any(|link| link.role == Role::Gateway) {
-            let asked =
-                |link: &Upstream| link.role == Role::Gateway && handshake_done(link).is_some();
+        if self.links.iter().any(|link| link.role == UpstreamRole::Gateway) {
+            let asked = |link: &Upstream| {
+                link.role == UpstreamRole::Gateway && handshake_done(link).is_some()
+            };
             return Some((self.links.iter().position(asked)?, route));
         }
         self.links.iter().enumerate().find_map(|(id, link)| Some((id, handshake_done(link)?)))
@@ -149,7 +152,7 @@ impl Routes {
         let revived = self.links[link].heard(now);
         self.changed |= revived;
         // Its silence explains the races that it lost. A node may also have fallen behind its peers.
-        if revived && self.links[link].role == Role::Gateway {
+        if revived && self.links[link].role == UpstreamRole::Gateway {
             self.cells.iter_mut().filter_map(|cell| cell.path(link)).for_each(Path::reinstate);
         }
     }
@@ -159,7 +162,7 @@ impl Routes {
             if route == NO_CELL || self.cells.len() == MAX_CELLS {
                 return;
             }
-            self.cells.push(Cell::new(route, self.next_responder % self.links.len(), now));
+            self.cells.push(CellRoute::new(route, self.next_responder % self.links.len(), now));
         }
         let role = self.links[link].role;
         if let Some(cell) = self.cell_mut(route)
@@ -167,7 +170,7 @@ impl Routes {
         {
             cell.paths.push(Path::new(link, role));
         }
-        self.unnamed.retain(|&cell| role != Role::Node { cell });
+        self.unnamed.retain(|&cell| role != UpstreamRole::Node { cell });
         self.changed |= self.links[link].note(route, hint, now);
     }
 
@@ -188,14 +191,14 @@ impl Routes {
     }
 
     /// Dials and probes. Returns the links that have been silent for too long to keep.
-    pub fn watch(&mut self, now: Instant, out: &mut impl Links) -> Vec<LinkId> {
+    pub fn watch(&mut self, now: Instant, out: &mut impl RelayLinks) -> Vec<LinkId> {
         let (mut hopeless, mut doubt) = (Vec::new(), false);
         for (id, link) in self.links.iter_mut().enumerate() {
             link.review(now);
             match link.due(now) {
                 Some(Due::Dial) => dial(id, link, self.probe_route, now, out),
                 Some(Due::Probe) => {
-                    doubt |= link.role == Role::Gateway && link.owed > 0;
+                    doubt |= link.role == UpstreamRole::Gateway && link.owed > 0;
                     probe(id, link, self.probe_route, now, out);
                 }
                 Some(Due::PassOver) => self.changed = true,
@@ -205,13 +208,13 @@ impl Routes {
         }
         if doubt {
             // One outage may have taken the standbys too.
-            self.probe_all(|role| role == Role::Gateway, now, out);
+            self.probe_all(|role| role == UpstreamRole::Gateway, now, out);
         }
         hopeless
     }
 
     /// Dials the links that are wanted, and hangs up the others once they owe nothing.
-    pub fn hold_links(&mut self, now: Instant, out: &mut impl Links) {
+    pub fn hold_links(&mut self, now: Instant, out: &mut impl RelayLinks) {
         let wanted = self.holding.wanted(&self.links, now);
         for ((id, link), wanted) in self.links.iter_mut().enumerate().zip(wanted) {
             if wanted && link.is_unused() {
@@ -225,7 +228,7 @@ impl Routes {
     }
 
     /// If anything has changed, works out each cell's hint anew and tells the clients of any news.
-    pub fn settle(&mut self, now: Instant, out: &mut impl Links) -> bool {
+    pub fn settle(&mut self, now: Instant, out: &mut impl RelayLinks) -> bool {
         if !std::mem::take(&mut self.changed) {
             return false;
         }
@@ -244,12 +247,17 @@ impl Routes {
     }
 
     /// A node that serves may be behind a link that is backing off, or that died without a word.
-    fn ask_around(&mut self, now: Instant, out: &mut impl Links) {
+    fn ask_around(&mut self, now: Instant, out: &mut impl RelayLinks) {
         self.links.iter_mut().for_each(|link| link.hurry(now));
-        self.probe_all(|role| role != Role::Gateway, now, out);
+        self.probe_all(|role| role != UpstreamRole::Gateway, now, out);
     }
 
-    pub fn probe_all(&mut self, wanted: impl Fn(Role) -> bool, now: Instant, out: &mut impl Links) {
+    pub fn probe_all(
+        &mut self,
+        wanted: impl Fn(UpstreamRole) -> bool,
+        now: Instant,
+        out: &mut impl RelayLinks,
+    ) {
         for id in 0..self.links.len() {
             if wanted(self.links[id].role) {
                 self.probe(id, now, out);
@@ -258,19 +266,19 @@ impl Routes {
     }
 
     /// Does nothing if the link is closed, or has a probe to answer already.
-    pub fn probe(&mut self, id: LinkId, now: Instant, out: &mut impl Links) {
+    pub fn probe(&mut self, id: LinkId, now: Instant, out: &mut impl RelayLinks) {
         if self.links[id].can_be_probed() {
             probe(id, &mut self.links[id], self.probe_route, now, out);
         }
     }
 }
 
-fn dial(id: LinkId, link: &mut Upstream, route: Route, now: Instant, out: &mut impl Links) {
+fn dial(id: LinkId, link: &mut Upstream, route: Route, now: Instant, out: &mut impl RelayLinks) {
     out.dial(id);
     probe(id, link, route, now, out);
 }
 
-fn probe(id: LinkId, link: &mut Upstream, route: Route, now: Instant, out: &mut impl Links) {
+fn probe(id: LinkId, link: &mut Upstream, route: Route, now: Instant, out: &mut impl RelayLinks) {
     let tag = link.probed(now);
     out.send_up(id, Envelope { kind: Kind::Probe, route, tag, body: &[] });
 }

@@ -27,7 +27,7 @@ pub(super) struct Attempt {
 }
 
 #[derive(Debug)]
-pub(super) struct Entry {
+pub(super) struct PendingRequest {
     pub client: ClientId,
     pub kind: Kind,
     pub route: Route,
@@ -47,7 +47,7 @@ pub(super) struct Entry {
     account: Route,
 }
 
-impl Entry {
+impl PendingRequest {
     pub fn link(&self) -> Option<LinkId> {
         self.latest.map(|attempt| attempt.link)
     }
@@ -62,7 +62,7 @@ impl Entry {
     }
 }
 
-pub(super) enum Refusal {
+pub(super) enum InsertError {
     /// The client has resent an envelope that is still here.
     Duplicate,
     NoRoom,
@@ -84,15 +84,15 @@ impl Usage {
 }
 
 #[derive(Debug, Default)]
-struct Client {
+struct ClientSlots {
     slots: HashMap<u64, usize>,
     usage: Usage,
 }
 
 #[derive(Debug)]
-pub(super) struct Table {
-    entries: Slab<Entry>,
-    clients: Vec<Client>,
+pub(super) struct RequestTable {
+    entries: Slab<PendingRequest>,
+    clients: Vec<ClientSlots>,
     usage: Usage,
     serial: u32,
     hasher: FixedState,
@@ -103,7 +103,7 @@ pub(crate) fn weight(body: &[u8]) -> usize {
     body.len().div_ceil(MAX_FRAME).max(1)
 }
 
-impl Table {
+impl RequestTable {
     pub fn new(seed: u64) -> Self {
         Self {
             entries: Slab::new(),
@@ -125,26 +125,26 @@ impl Table {
         envelope: Envelope,
         account: Route,
         now: Instant,
-    ) -> Result<usize, Refusal> {
+    ) -> Result<usize, InsertError> {
         if self.clients.len() <= id {
-            self.clients.resize_with(id + 1, Client::default);
+            self.clients.resize_with(id + 1, ClientSlots::default);
         }
         let client = &mut self.clients[id];
         let Envelope { kind, route, tag, body } = envelope;
         let fingerprint = self.hasher.hash_one((kind as u8, route, tag, body));
         if client.slots.contains_key(&fingerprint) {
-            return Err(Refusal::Duplicate);
+            return Err(InsertError::Duplicate);
         }
         // A client may take a small part of what is free, so the greedy are refused first.
         let (mine, all) = (client.usage.of(account), self.usage.of(account));
         let free = CELL_ROOM - *all;
         if *mine >= free / (CELL_ROOM / CLIENT_ROOM) || weight(body) > free {
-            return Err(Refusal::NoRoom);
+            return Err(InsertError::NoRoom);
         }
         *mine += weight(body);
         *all += weight(body);
         self.serial = self.serial.wrapping_add(1);
-        let slot = self.entries.insert(Entry {
+        let slot = self.entries.insert(PendingRequest {
             client: id,
             kind,
             route,
@@ -164,7 +164,7 @@ impl Table {
         Ok(slot)
     }
 
-    pub fn remove(&mut self, slot: usize) -> Entry {
+    pub fn remove(&mut self, slot: usize) -> PendingRequest {
         let entry = self.entries.remove(slot);
         let client = &mut self.clients[entry.client];
         client.slots.remove(&entry.fingerprint);
@@ -173,11 +173,11 @@ impl Table {
         entry
     }
 
-    pub fn get(&self, slot: usize) -> &Entry {
+    pub fn get(&self, slot: usize) -> &PendingRequest {
         &self.entries[slot]
     }
 
-    pub fn entry(&mut self, slot: usize) -> &mut Entry {
+    pub fn entry(&mut self, slot: usize) -> &mut PendingRequest {
         &mut self.entries[slot]
     }
 
@@ -199,7 +199,7 @@ impl Table {
     }
 
     /// The slots of the entries that `wanted` picks, oldest first.
-    pub fn select(&self, wanted: impl Fn(&Entry) -> bool) -> Vec<usize> {
+    pub fn select(&self, wanted: impl Fn(&PendingRequest) -> bool) -> Vec<usize> {
         let picked = self.entries.iter().filter(|(_, entry)| wanted(entry));
         let mut picked: Vec<_> =
             picked.map(|(slot, entry)| (self.serial.wrapping_sub(entry.serial), slot)).collect();

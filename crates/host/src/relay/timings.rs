@@ -1,7 +1,7 @@
 //! Telling the clients that ask where each request spent its time.
 
 use super::routes::NO_CELL;
-use super::{ClientId, LinkId, Links, Relay};
+use super::{ClientId, LinkId, Relay, RelayLinks};
 use std::time::Instant;
 use tallyguard_protocol::envelope::{Envelope, Kind};
 use tallyguard_protocol::timing::{RelayTiming, TIMINGS_WANTED};
@@ -26,7 +26,7 @@ impl Relay {
         slot: usize,
         from: LinkId,
         now: Instant,
-        out: &mut impl Links,
+        out: &mut impl RelayLinks,
     ) {
         let entry = self.table.get(slot);
         if !self.timed_clients.contains(&entry.client) {

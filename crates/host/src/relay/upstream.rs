@@ -1,7 +1,7 @@
 //! One link to a node or gateway: what it offers, and whether it can be relied on.
 
 use super::distance::Distance;
-use super::pace::Pace;
+use super::pace::PacketPacer;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::envelope::RoutingHint;
 use tallyguard_protocol::ids::Route;
@@ -27,7 +27,7 @@ const SLOWEST_REDIAL: Duration = Duration::from_millis(500);
 
 /// What is at the far end of an upstream link.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Role {
+pub enum UpstreamRole {
     /// A node of the cell at this place in the settings.
     Node {
         cell: usize,
@@ -36,7 +36,7 @@ pub enum Role {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum State {
+enum UpstreamState {
     Unused,
     BackingOff { until: Instant },
     Open { quiet_since: Instant },
@@ -54,14 +54,14 @@ pub(super) enum Due {
 
 #[derive(Debug)]
 pub(super) struct Upstream {
-    pub role: Role,
+    pub role: UpstreamRole,
     /// How many envelopes of the table were last sent here.
     pub owed: u32,
     pub distance: Distance,
-    pub pace: Pace,
+    pub pace: PacketPacer,
     /// The last that it sent, with the tag of the reply that it is for.
     pub timing: Option<(u64, Timing)>,
-    state: State,
+    state: UpstreamState,
     hints: Vec<(Route, RoutingHint)>,
     /// Dials that have failed since it last spoke.
     failures: u32,
@@ -73,14 +73,14 @@ pub(super) struct Upstream {
 }
 
 impl Upstream {
-    pub fn new(role: Role) -> Self {
+    pub fn new(role: UpstreamRole) -> Self {
         Self {
             role,
             owed: 0,
             distance: Distance::default(),
-            pace: Pace::default(),
+            pace: PacketPacer::default(),
             timing: None,
-            state: State::Unused,
+            state: UpstreamState::Unused,
             hints: Vec::new(),
             failures: 0,
             slowness: None,
@@ -91,11 +91,12 @@ impl Upstream {
     }
 
     pub fn is_unused(&self) -> bool {
-        self.state == State::Unused
+        self.state == UpstreamState::Unused
     }
 
     pub fn is_responsive(&self) -> bool {
-        self.failures == 0 && matches!(self.state, State::Open { .. } | State::Probed { .. })
+        self.failures == 0
+            && matches!(self.state, UpstreamState::Open { .. } | UpstreamState::Probed { .. })
     }
 
     pub fn is_shunned(&self) -> bool {
@@ -133,19 +134,19 @@ impl Upstream {
     /// Returns whether the link had been given up on.
     pub fn heard(&mut self, now: Instant) -> bool {
         let revived = !self.is_responsive();
-        if let State::Probed { at } | State::Silent { probed_at: at } = self.state {
+        if let UpstreamState::Probed { at } | UpstreamState::Silent { probed_at: at } = self.state {
             let took = now.saturating_duration_since(at);
             self.slowness
                 .take_if(|&mut (most, since)| took >= most || since + SLOWNESS_KEPT_FOR <= now);
             self.slowness.get_or_insert((took, now));
         }
-        self.state = State::Open { quiet_since: now };
+        self.state = UpstreamState::Open { quiet_since: now };
         self.failures = 0;
         revived
     }
 
     pub fn sent(&mut self, now: Instant) {
-        if let (0, State::Open { quiet_since }) = (self.owed, &mut self.state) {
+        if let (0, UpstreamState::Open { quiet_since }) = (self.owed, &mut self.state) {
             *quiet_since = now;
         }
         self.owed += 1;
@@ -159,20 +160,20 @@ impl Upstream {
 
     /// Returns the probe's tag.
     pub fn probed(&mut self, now: Instant) -> u64 {
-        self.state = State::Probed { at: now };
+        self.state = UpstreamState::Probed { at: now };
         self.pace.hurry();
         self.distance.probe(now)
     }
 
     pub fn can_be_probed(&self) -> bool {
-        matches!(self.state, State::Open { .. })
+        matches!(self.state, UpstreamState::Open { .. })
     }
 
     pub fn lost(&mut self, now: Instant) {
         let backoff = FIRST_REDIAL.saturating_mul(2u32.saturating_pow(self.failures));
         *self = Self {
             owed: self.owed,
-            state: State::BackingOff { until: now + backoff.min(SLOWEST_REDIAL) },
+            state: UpstreamState::BackingOff { until: now + backoff.min(SLOWEST_REDIAL) },
             failures: self.failures.saturating_add(1),
             shunned_until: self.shunned_until,
             ..self.closed()
@@ -191,7 +192,7 @@ impl Upstream {
 
     /// Cuts short the wait before the next dial.
     pub fn hurry(&mut self, now: Instant) {
-        if let State::BackingOff { until } = &mut self.state {
+        if let UpstreamState::BackingOff { until } = &mut self.state {
             *until = (*until).min(now + FIRST_REDIAL);
         }
     }
@@ -200,37 +201,37 @@ impl Upstream {
     pub fn review(&mut self, now: Instant) {
         self.shunned_until.take_if(|until| *until <= now);
         let useless = self.unserved_since.take_if(|since| *since + USELESS_AFTER <= now).is_some();
-        if useless && self.role == Role::Gateway {
+        if useless && self.role == UpstreamRole::Gateway {
             self.shunned_until = Some(now + SHUN_FOR);
         }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
         Some(match self.state {
-            State::Unused => return None,
-            State::BackingOff { until } => until,
-            State::Open { quiet_since } if self.owed > 0 => {
+            UpstreamState::Unused => return None,
+            UpstreamState::BackingOff { until } => until,
+            UpstreamState::Open { quiet_since } if self.owed > 0 => {
                 self.distance.next_probe()?.min(quiet_since + QUIET_WHILE_OWING)
             }
-            State::Open { .. } => self.distance.next_probe()?,
-            State::Probed { at } => {
+            UpstreamState::Open { .. } => self.distance.next_probe()?,
+            UpstreamState::Probed { at } => {
                 let slowness = self.slowness.map_or(Duration::ZERO, |(took, _)| took);
                 at + (2 * slowness).clamp(SILENT_AFTER, LONGEST_SILENCE)
             }
-            State::Silent { probed_at } => probed_at + HANG_UP_AFTER,
+            UpstreamState::Silent { probed_at } => probed_at + HANG_UP_AFTER,
         })
     }
 
     pub fn due(&mut self, now: Instant) -> Option<Due> {
         self.deadline().filter(|deadline| *deadline <= now)?;
         Some(match self.state {
-            State::Unused | State::BackingOff { .. } => Due::Dial,
-            State::Open { .. } => Due::Probe,
-            State::Probed { at } => {
-                self.state = State::Silent { probed_at: at };
+            UpstreamState::Unused | UpstreamState::BackingOff { .. } => Due::Dial,
+            UpstreamState::Open { .. } => Due::Probe,
+            UpstreamState::Probed { at } => {
+                self.state = UpstreamState::Silent { probed_at: at };
                 Due::PassOver
             }
-            State::Silent { .. } => Due::HangUp,
+            UpstreamState::Silent { .. } => Due::HangUp,
         })
     }
 }

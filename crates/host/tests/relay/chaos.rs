@@ -5,7 +5,7 @@ use crate::rig::Rig;
 use crate::{FOLLOWS, NORTH, SOUTH, leads, seeded};
 use proptest::prelude::*;
 use std::collections::BTreeMap;
-use tallyguard_host::relay::{ClientId, LinkId, Role};
+use tallyguard_host::relay::{ClientId, LinkId, UpstreamRole};
 use tallyguard_protocol::envelope::{Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
 
@@ -55,8 +55,8 @@ struct Run {
 impl Run {
     fn new(through_gateways: bool) -> Self {
         let upstream = |link: usize| match link / 2 {
-            _ if through_gateways => (Role::Gateway, vec![NORTH, SOUTH]),
-            cell => (Role::Node { cell }, vec![[NORTH, SOUTH][cell]]),
+            _ if through_gateways => (UpstreamRole::Gateway, vec![NORTH, SOUTH]),
+            cell => (UpstreamRole::Node { cell }, vec![[NORTH, SOUTH][cell]]),
         };
         let (roles, routes): (Vec<_>, Vec<_>) = (0..LINKS).map(upstream).unzip();
         let rig = Rig::unlinked(&Vec::from_iter(roles.into_iter().map(|role| (role, &[][..]))));

@@ -2,16 +2,16 @@
 
 use crate::network::{Network, Upstream, ms};
 use std::time::Duration;
-use tallyguard_host::relay::Role;
+use tallyguard_host::relay::UpstreamRole;
 
-const NODE: Role = Role::Node { cell: 0 };
+const NODE: UpstreamRole = UpstreamRole::Node { cell: 0 };
 const NEAR: Duration = Duration::from_micros(200);
 const FAR: Duration = ms(20);
 const GATEWAY_RATE: u64 = 70_000;
 
 /// A gateway, a typical agent and the hottest one. An agent's first choices are links 0 and 1.
 fn relays() -> [Network; 3] {
-    let agent = |rate| Network::new(Role::Gateway, &[NEAR; 6], ms(3), rate);
+    let agent = |rate| Network::new(UpstreamRole::Gateway, &[NEAR; 6], ms(3), rate);
     [Network::new(NODE, &[NEAR; 5], ms(2), GATEWAY_RATE), agent(200), agent(10_000)]
 }
 
@@ -49,7 +49,7 @@ fn requests_stay_in_the_zone_with_no_hedges_until_its_voters_fail() {
 fn an_agent_finds_the_gateways_of_its_zone_and_holds_few_others() {
     let mut round_trips = [FAR; 12];
     (round_trips[7], round_trips[10]) = (NEAR, NEAR);
-    let mut network = Network::new(Role::Gateway, &round_trips, ms(22), 200);
+    let mut network = Network::new(UpstreamRole::Gateway, &round_trips, ms(22), 200);
     network.run(ms(2000));
     assert_eq!(network.shares()[7], 100);
     let linked = (0..12).filter(|&link| network.ends.upstreams[link].linked);
@@ -115,7 +115,7 @@ fn a_jittery_cell_leaves_an_agent_the_budget_to_get_round_a_frozen_gateway() {
 
 #[test]
 fn overloaded_gateways_that_answer_in_bursts_are_not_taken_for_dead_again_and_again() {
-    let mut agent = Network::new(Role::Gateway, &[NEAR; 2], ms(3), 1000);
+    let mut agent = Network::new(UpstreamRole::Gateway, &[NEAR; 2], ms(3), 1000);
     for turn in 0..100 {
         agent.ends.upstreams.iter_mut().for_each(|upstream| upstream.frozen = true);
         agent.run(ms(100));
@@ -152,7 +152,7 @@ fn a_stall_of_the_whole_cell_draws_few_hedges() {
 
 #[test]
 fn hedges_add_little_to_an_overload() {
-    for (role, capacity) in [(NODE, 20_000), (Role::Gateway, 1000)] {
+    for (role, capacity) in [(NODE, 20_000), (UpstreamRole::Gateway, 1000)] {
         let mut network = Network::new(role, &[NEAR; 5], ms(2), capacity / 2);
         let in_use = if role == NODE { 5 } else { 1 };
         // Upstreams of unequal speed tempt a relay most.

@@ -3,7 +3,7 @@
 use crate::{NORTH, leads};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
-use tallyguard_host::relay::{ClientId, LinkId, Links, Relay, Role};
+use tallyguard_host::relay::{ClientId, LinkId, Relay, RelayLinks, UpstreamRole};
 use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::wire;
@@ -45,7 +45,7 @@ pub struct Ends {
     writes: BTreeMap<u64, Duration>,
 }
 
-impl Links for Ends {
+impl RelayLinks for Ends {
     fn dial(&mut self, link: LinkId) {
         self.upstreams[link].linked = true;
     }
@@ -84,7 +84,12 @@ pub struct Network {
 
 impl Network {
     /// It has run for two seconds, and forgotten their figures.
-    pub fn new(role: Role, round_trips: &[Duration], service: Duration, writes_per_s: u64) -> Self {
+    pub fn new(
+        role: UpstreamRole,
+        round_trips: &[Duration],
+        service: Duration,
+        writes_per_s: u64,
+    ) -> Self {
         let upstream = |&round_trip| Upstream { round_trip, service, ..Upstream::default() };
         let ends =
             Ends { upstreams: round_trips.iter().map(upstream).collect(), ..Ends::default() };

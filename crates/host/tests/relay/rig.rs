@@ -1,7 +1,7 @@
 //! A relay with a made-up clock, between scripted upstreams and a record of what clients get.
 
 use std::time::{Duration, Instant};
-use tallyguard_host::relay::{ClientId, LinkId, Links, Relay, Role};
+use tallyguard_host::relay::{ClientId, LinkId, Relay, RelayLinks, UpstreamRole};
 use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::wire;
@@ -44,7 +44,7 @@ pub struct World {
     pub announced: Vec<(Route, RoutingHint)>,
 }
 
-impl Links for World {
+impl RelayLinks for World {
     fn dial(&mut self, link: LinkId) {
         let far = &mut self.far[link];
         assert!(!std::mem::replace(&mut far.linked, true), "link {link} was dialled twice");
@@ -82,14 +82,14 @@ pub struct Rig {
 
 impl Rig {
     /// Each upstream with the hints that it starts with. The relay has not linked yet.
-    pub fn unlinked(upstreams: &[(Role, &[(Route, RoutingHint)])]) -> Self {
-        let roles: Vec<Role> = upstreams.iter().map(|it| it.0).collect();
+    pub fn unlinked(upstreams: &[(UpstreamRole, &[(Route, RoutingHint)])]) -> Self {
+        let roles: Vec<UpstreamRole> = upstreams.iter().map(|it| it.0).collect();
         let far = upstreams.iter().map(|it| Far { hints: it.1.to_vec(), ..Far::default() });
         let (now, world) = (Instant::now(), World { far: far.collect(), ..World::default() });
         Self { relay: Relay::new(&roles, 7, now), world, now }
     }
 
-    pub fn new(upstreams: &[(Role, &[(Route, RoutingHint)])]) -> Self {
+    pub fn new(upstreams: &[(UpstreamRole, &[(Route, RoutingHint)])]) -> Self {
         let mut rig = Self::unlinked(upstreams);
         rig.wait(200);
         rig

@@ -2,13 +2,13 @@
 
 use crate::rig::Rig;
 use crate::{FOLLOWS, NORTH, SOUTH, leads};
-use tallyguard_host::relay::{CELL_ROOM, CLIENT_ROOM, LIFETIME, Role};
+use tallyguard_host::relay::{CELL_ROOM, CLIENT_ROOM, LIFETIME, UpstreamRole};
 use tallyguard_protocol::envelope::Kind::{Busy, Hello, Redirect, Reply, Request, Welcome};
 use tallyguard_protocol::envelope::{Envelope, RoutingHint};
 use tallyguard_protocol::ids::Route;
 
-const NODE: Role = Role::Node { cell: 0 };
-const SOUTH_NODE: Role = Role::Node { cell: 1 };
+const NODE: UpstreamRole = UpstreamRole::Node { cell: 0 };
+const SOUTH_NODE: UpstreamRole = UpstreamRole::Node { cell: 1 };
 const ELSEWHERE: Route = Route([9; 8]);
 
 /// Three nodes, the first leading.
@@ -27,7 +27,7 @@ fn two_cells() -> Rig {
 }
 
 fn gateways() -> Rig {
-    Rig::new(&[(Role::Gateway, &[(NORTH, leads(1))][..]); 4])
+    Rig::new(&[(UpstreamRole::Gateway, &[(NORTH, leads(1))][..]); 4])
 }
 
 fn linked(rig: &Rig) -> Vec<bool> {

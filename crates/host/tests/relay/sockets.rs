@@ -8,7 +8,7 @@ use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
-use tallyguard_host::{Agents, RelaySettings, RunningRelay, Server, Upstreams};
+use tallyguard_host::{Agents, RelayServer, RelaySettings, RunningRelay, Upstreams};
 use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::wire;
 
@@ -100,7 +100,7 @@ fn node(hint: RoutingHint) -> String {
 
 fn relay(cells: Vec<Vec<String>>, gateways: Vec<String>) -> RunningRelay {
     let settings = RelaySettings { listen: "127.0.0.1:0".into(), cells, gateways, metrics: None };
-    Server::bind(&settings).unwrap().spawn().unwrap()
+    RelayServer::bind(&settings).unwrap().spawn().unwrap()
 }
 
 fn gateway(nodes: &[String]) -> RunningRelay {
@@ -197,7 +197,8 @@ fn wait_for_page(address: SocketAddr, path: &str, words: &str) {
 fn monitored(node: String) -> (RunningRelay, SocketAddr) {
     let any = String::from("127.0.0.1:0");
     let (cells, metrics) = (vec![vec![node]], Some(any.clone()));
-    let server = Server::bind(&RelaySettings { listen: any, cells, gateways: vec![], metrics });
+    let server =
+        RelayServer::bind(&RelaySettings { listen: any, cells, gateways: vec![], metrics });
     let server = server.unwrap();
     let metrics = server.metrics_addr().unwrap();
     (server.spawn().unwrap(), metrics)

@@ -15,10 +15,10 @@ use crate::state::{Body, Change, Entry, Membership, State};
 use election::Election;
 use raft::eraftpb::{Message, MessageType};
 use raft::{INVALID_ID, RawNode, SnapshotStatus, StateRole};
-use snapshots::{Incoming, Outgoing, Received};
+use snapshots::{Incoming, OutgoingSnapshot, Received};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use store::Store;
+use store::RaftStorage;
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::wire;
 use translate::{conf_change, member_id, raft_id, snapshot_message};
@@ -37,14 +37,14 @@ const HANDOVER_TICKS: usize = 15;
 const NEVER_TICKS: usize = 1 << 30;
 
 pub(crate) struct Consensus {
-    node: RawNode<Store>,
+    node: RawNode<RaftStorage>,
     election: Election,
     unsynced: Unsynced,
-    outgoing_snapshots: BTreeMap<MemberId, Outgoing>,
+    outgoing_snapshots: BTreeMap<MemberId, OutgoingSnapshot>,
     incoming_snapshot: Incoming,
     /// The state that belongs to the snapshot that the library has just accepted.
     restored: Option<Box<State>>,
-    /// See [`unsynced::Release::settled`].
+    /// See [`unsynced::AfterWrite::settled`].
     settled: u64,
     /// The weight of the entries written since the last checkpoint.
     logged: usize,
@@ -70,7 +70,7 @@ impl Consensus {
         };
         let silent = slog::Logger::root(slog::Discard, slog::o!());
         Self {
-            node: RawNode::new(&config, Store::new(state), &silent)
+            node: RawNode::new(&config, RaftStorage::new(state), &silent)
                 .expect("the configuration is valid"),
             election: Election::new(me),
             unsynced: Unsynced::default(),
@@ -148,7 +148,10 @@ impl Consensus {
     }
 
     /// The library then finds out what the member lacks, and asks for a new snapshot.
-    fn abandon_snapshots(&mut self, mut is_abandoned: impl FnMut(MemberId, &mut Outgoing) -> bool) {
+    fn abandon_snapshots(
+        &mut self,
+        mut is_abandoned: impl FnMut(MemberId, &mut OutgoingSnapshot) -> bool,
+    ) {
         let abandoned = self.outgoing_snapshots.extract_if(.., |&to, it| is_abandoned(to, it));
         for (to, _) in abandoned {
             self.node.report_snapshot(raft_id(to), SnapshotStatus::Failure);

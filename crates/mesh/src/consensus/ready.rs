@@ -2,10 +2,10 @@
 
 use super::Consensus;
 use super::snapshots;
-use super::store::Store;
+use super::store::RaftStorage;
 use super::translate::{entry_from_raft, member_id, raft_id};
 use crate::log::{Content, LogRecord};
-use crate::message::Message as Outgoing;
+use crate::message::Message as OutgoingSnapshot;
 use crate::message::RaftMessage;
 use crate::output::Output;
 use crate::quorum::Tips;
@@ -116,7 +116,7 @@ impl Consensus {
             *state_machine = StateMachine::new(
                 *self.restored.take().expect("an accepted snapshot has its state"),
             );
-            *self.node.mut_store() = Store::new(state_machine.state());
+            *self.node.mut_store() = RaftStorage::new(state_machine.state());
             self.write_checkpoint(state_machine.state(), tips, false, now, out);
         }
         // Only a leader has messages that need not wait. They go first, to overlap its own sync.
@@ -147,16 +147,17 @@ impl Consensus {
     fn send<T>(&mut self, message: Message, state: &State, out: &mut Vec<Output<T>>) {
         let Some(to) = member_id(message.to) else { return };
         if message.msg_type == MessageType::MsgSnapshot {
-            self.outgoing_snapshots.insert(to, snapshots::Outgoing::new(message.term, state));
+            self.outgoing_snapshots
+                .insert(to, snapshots::OutgoingSnapshot::new(message.term, state));
         } else if let Some(message) = RaftMessage::from_raft(message) {
-            out.push(Outgoing::Raft(message).to(to));
+            out.push(OutgoingSnapshot::Raft(message).to(to));
         }
     }
 
     fn send_snapshot_parts<T>(&mut self, out: &mut Vec<Output<T>>) {
         self.outgoing_snapshots.retain(|&to, snapshot| {
             let parts = std::iter::from_fn(|| snapshot.next_part());
-            out.extend(parts.map(|part| Outgoing::Snapshot(part).to(to)));
+            out.extend(parts.map(|part| OutgoingSnapshot::Snapshot(part).to(to)));
             if snapshot.is_sent() {
                 // The library never resends a snapshot that it thinks is on its way. Told that this
                 // one arrived, it probes next, and so finds out if it did not.

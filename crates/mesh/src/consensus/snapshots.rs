@@ -13,7 +13,7 @@ pub const SNAPSHOT_WINDOW: usize = 8;
 /// A part is lost only with its link, so a snapshot that stands still this long is given up.
 const STALLED_TICKS: u32 = 300;
 
-pub(super) struct Outgoing {
+pub(super) struct OutgoingSnapshot {
     name: SnapshotId,
     shards: std::vec::IntoIter<Shard<Row>>,
     rest: Option<Box<State>>,
@@ -22,7 +22,7 @@ pub(super) struct Outgoing {
     idle_ticks: u32,
 }
 
-impl Outgoing {
+impl OutgoingSnapshot {
     pub fn new(term: u64, state: &State) -> Self {
         let mut rest = Box::new(state.clone());
         let shards = std::mem::take(&mut rest.rows).into_shards().into_iter();

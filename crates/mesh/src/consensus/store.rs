@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 /// The most that one call frees, so that it takes little time.
 const TRIM_STEP: usize = 4 << 20;
 
-pub(super) struct Store {
+pub(super) struct RaftStorage {
     initial: RaftState,
     /// The index and term of the entry before the first.
     base: (u64, u64),
@@ -19,7 +19,7 @@ pub(super) struct Store {
     pub applied: u64,
 }
 
-impl Store {
+impl RaftStorage {
     pub fn new(state: &State) -> Self {
         let hard_state =
             HardState { term: state.term.max(1), commit: state.index, ..Default::default() };
@@ -58,7 +58,7 @@ impl Store {
     }
 }
 
-impl raft::Storage for Store {
+impl raft::Storage for RaftStorage {
     fn initial_state(&self) -> raft::Result<RaftState> {
         Ok(self.initial.clone())
     }

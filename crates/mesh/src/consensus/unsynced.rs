@@ -15,7 +15,7 @@ const STALLED: Duration = Duration::from_secs(1);
 
 /// What becomes true once a write is synced.
 #[derive(Default)]
-pub(super) struct Release {
+pub(super) struct AfterWrite {
     /// The library's last `Ready` that is then durable.
     pub ready: u64,
     /// The disk then shows every change of members up to this index as committed.
@@ -28,7 +28,7 @@ struct Write {
     sequence_number: u64,
     since: Duration,
     weight: usize,
-    release: Release,
+    release: AfterWrite,
 }
 
 #[derive(Default)]
@@ -50,7 +50,7 @@ impl Unsynced {
     ) {
         self.issued += 1;
         self.weight += weight;
-        let release = Release { settled, ..Release::default() };
+        let release = AfterWrite { settled, ..AfterWrite::default() };
         self.writes.push_back(Write { sequence_number: self.issued, since: now, weight, release });
         out.push(Output::Write { sequence_number: self.issued, record: LogRecord(content) });
     }
@@ -58,7 +58,7 @@ impl Unsynced {
     /// Holds a `Ready` and its messages behind every write so far, if any is outstanding.
     pub fn hold(&mut self, ready: u64, messages: Vec<Message>, now: Duration) {
         let weight = size_of::<Write>() + size_of_val(messages.as_slice());
-        let release = Release { ready, settled: 0, messages };
+        let release = AfterWrite { ready, settled: 0, messages };
         self.weight += weight;
         self.writes.push_back(Write { sequence_number: self.issued, since: now, weight, release });
     }
@@ -72,7 +72,7 @@ impl Unsynced {
         (self.issued, self.synced)
     }
 
-    pub fn next_release(&mut self) -> Option<Release> {
+    pub fn next_release(&mut self) -> Option<AfterWrite> {
         let write = self.writes.pop_front_if(|write| write.sequence_number <= self.synced)?;
         self.weight -= write.weight;
         Some(write.release)

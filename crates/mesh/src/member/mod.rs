@@ -6,14 +6,14 @@ mod serving;
 pub(crate) use admin::AdminProposal;
 
 use crate::admin_proposals::AdminProposals;
-use crate::cell::Cell;
+use crate::cell::CellIdentity;
 use crate::consensus::{Consensus, Retention, TICK};
 use crate::failure_detector::{FailureDetector, Heartbeat};
 use crate::message::Message;
 use crate::migration_scheduler::MigrationScheduler;
 use crate::output::Output;
 use crate::quorum::{Coordinator, Effect, Tips, Vote};
-use crate::reconciler::{Reconciler, Step};
+use crate::reconciler::{ReconcileStep, Reconciler};
 use crate::state::{Body, State, StateMachine};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -26,7 +26,7 @@ pub(crate) struct Member<T> {
     membership_proof: Hash,
     /// The index of its latest admission. An evicted learner may be admitted again.
     pub admitted: u64,
-    pub cell: Cell,
+    pub cell: CellIdentity,
     pub consensus: Consensus,
     state_machine: StateMachine,
     tips: Tips,
@@ -56,7 +56,7 @@ impl<T> Member<T> {
     /// leader.
     pub fn new(
         me: MemberId,
-        cell: Cell,
+        cell: CellIdentity,
         admitted: u64,
         state: State,
         now: Duration,
@@ -261,11 +261,11 @@ impl<T> Member<T> {
             match (Reconciler { me: self.me, state, failure_detector, consensus: &self.consensus })
                 .next_step()
             {
-                Some(Step::Change(change)) => {
+                Some(ReconcileStep::Change(change)) => {
                     self.consensus.propose_change(change, &state.membership)
                 }
-                Some(Step::RaiseLevel(level)) => self.consensus.propose_level(level),
-                Some(Step::HandOver(transferee)) => self.consensus.hand_over(transferee),
+                Some(ReconcileStep::RaiseLevel(level)) => self.consensus.propose_level(level),
+                Some(ReconcileStep::HandOver(transferee)) => self.consensus.hand_over(transferee),
                 None => {}
             }
         }

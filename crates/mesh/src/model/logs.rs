@@ -2,8 +2,10 @@
 
 use super::interned::{Id, Interned};
 use super::scenario::{Event, Node, Scenario};
-use crate::cell::Cell;
-use crate::state::{Body, Change, Entry, Peer, Progress, State, StateMachine, Submission, Vetted};
+use crate::cell::CellIdentity;
+use crate::state::{
+    Body, Change, Entry, Peer, State, StateMachine, Submission, SubmissionProgress, Vetted,
+};
 use foldhash::HashMap;
 use std::sync::Arc;
 use tallyguard_protocol::frame::{Caller, Request};
@@ -35,7 +37,7 @@ fn machine_of(instance: usize) -> PublicKey {
 
 pub struct Logs {
     keys: Testbed,
-    cells: Vec<Cell>,
+    cells: Vec<CellIdentity>,
     name: MovingVolume,
     pub volume: VolumeId,
     pub bodies: Interned<Body>,
@@ -50,7 +52,7 @@ impl Logs {
         let papers = scenario.cells.iter().map(|_| keys.paper_cell());
         let cells = papers.map(|paper| {
             let origin = paper.charter.body.rules.origin();
-            Cell::new(&paper.charter.into_verified(&origin).unwrap(), paper.secret).unwrap()
+            CellIdentity::new(&paper.charter.into_verified(&origin).unwrap(), paper.secret).unwrap()
         });
         let cells: Vec<_> = cells.collect();
         let name = MovingVolume { born_in: cells[0].certificate().lineage, name: "volume".into() };
@@ -98,7 +100,7 @@ impl Logs {
         let claim = Request { caller: self.caller(0, cell), serial: 0, command };
         let submission = Submission {
             member: member(passer_by),
-            progress: Progress { submitted: 1, ..Progress::default() },
+            progress: SubmissionProgress { submitted: 1, ..SubmissionProgress::default() },
             tips: Vec::new(),
             operations: vec![(&claim).into()],
             events: Vec::new(),

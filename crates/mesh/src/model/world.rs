@@ -42,13 +42,13 @@ pub struct World {
 }
 
 #[derive(Debug, Clone)]
-pub enum Step {
+pub enum ReconcileStep {
     Turn { node: Node, index: u64, input: Input },
     Commit { message: Id, again: bool },
     Event(Event),
 }
 
-pub type Successors = Vec<(Step, Result<World, Broken>)>;
+pub type Successors = Vec<(ReconcileStep, Result<World, Broken>)>;
 
 pub struct Model {
     pub scenario: Scenario,
@@ -95,7 +95,7 @@ impl Model {
                 world.repeats -= u8::from(again);
                 world.network.retain(|&other| again || other != message);
                 let committed = self.commit(world, self.scenario.cell_of(from), body);
-                next.push((Step::Commit { message, again }, committed));
+                next.push((ReconcileStep::Commit { message, again }, committed));
             }
         }
         for (script, &done) in world.events_done.iter().enumerate() {
@@ -105,7 +105,7 @@ impl Model {
                 let mut world = world.clone();
                 world.events_done[script] += 1;
                 world.history.retiring[cell] |= matches!(event, Event::Floor | Event::Revoke(_));
-                next.push((Step::Event(event), self.commit(world, cell, body)));
+                next.push((ReconcileStep::Event(event), self.commit(world, cell, body)));
             }
         }
         next
@@ -149,7 +149,7 @@ impl Model {
             if let Some(turn) = turn.filter(|turn| !seen.contains(turn)) {
                 let index = self.logs.state_machine(state_machine).state().index;
                 let after = self.take_turn(world.clone(), node, applied, &input, &turn);
-                next.push((Step::Turn { node, index, input: input.clone() }, after));
+                next.push((ReconcileStep::Turn { node, index, input: input.clone() }, after));
                 seen.push(turn);
             }
         }
@@ -208,15 +208,15 @@ impl Model {
         let mut busy = Vec::new();
         for (step, _) in next {
             match *step {
-                Step::Turn { input: Input::Request { .. } | Input::Sweep, .. } => {}
-                Step::Turn { node, .. } => busy.push(member(node)),
-                Step::Commit { message, .. } => {
+                ReconcileStep::Turn { input: Input::Request { .. } | Input::Sweep, .. } => {}
+                ReconcileStep::Turn { node, .. } => busy.push(member(node)),
+                ReconcileStep::Commit { message, .. } => {
                     if let Message::Submit { from, .. } = self.voters.messages[message] {
                         busy.push(member(from));
                     }
                 }
-                Step::Event(Event::LeaveJoint) => return Ok(()),
-                Step::Event(_) => {}
+                ReconcileStep::Event(Event::LeaveJoint) => return Ok(()),
+                ReconcileStep::Event(_) => {}
             }
         }
         for (cell, end) in world.ends().into_iter().enumerate() {
@@ -238,13 +238,13 @@ impl Model {
         Ok(())
     }
 
-    pub fn describe(&self, step: &Step) -> String {
+    pub fn describe(&self, step: &ReconcileStep) -> String {
         let message = |&id: &Id| match &self.voters.messages[id] {
             Message::Submit { body, .. } => format!("{:?}", self.logs.bodies[*body]),
             other => format!("{other:?}"),
         };
         match step {
-            Step::Turn { node, index, input } => {
+            ReconcileStep::Turn { node, index, input } => {
                 let what = match input {
                     Input::Request { ticket, .. } => {
                         let (instance, call, _) = self.scenario.requests[*ticket];
@@ -259,9 +259,13 @@ impl Model {
                 };
                 format!("node {node}, at entry {index}, {what}")
             }
-            Step::Commit { message: id, again: false } => format!("commit {}", message(id)),
-            Step::Commit { message: id, .. } => format!("commit, and keep, {}", message(id)),
-            Step::Event(event) => format!("commit {event:?}"),
+            ReconcileStep::Commit { message: id, again: false } => {
+                format!("commit {}", message(id))
+            }
+            ReconcileStep::Commit { message: id, .. } => {
+                format!("commit, and keep, {}", message(id))
+            }
+            ReconcileStep::Event(event) => format!("commit {event:?}"),
         }
     }
 }

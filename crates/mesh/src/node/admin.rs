@@ -1,6 +1,6 @@
 //! What operators and other cells may ask of a node, at any stage of its launch.
 
-use super::{Node, Stage};
+use super::{Node, NodeStage};
 use crate::member::AdminProposal;
 use crate::output::{ExitReason, Output};
 use crate::state::State;
@@ -16,7 +16,7 @@ use tallyguard_protocol::transfer::FromCell;
 impl<T> Node<T> {
     /// Has a recovery node report, in its offer, that its disk holds files of these identities.
     pub fn with_later_identities(mut self, later: Vec<LaterIdentity>) -> Self {
-        if let Stage::FoundingNode(founding_node) = &mut self.stage {
+        if let NodeStage::FoundingNode(founding_node) = &mut self.stage {
             founding_node.later = later;
         }
         self
@@ -31,7 +31,7 @@ impl<T> Node<T> {
                 None
             }
             AdminRequest::Offer { nonce } => Some(match &self.stage {
-                Stage::FoundingNode(founding_node) => {
+                NodeStage::FoundingNode(founding_node) => {
                     AdminReply::Offer(Box::new(founding_node.offer(nonce)))
                 }
                 _ => AdminReply::Refused(
@@ -84,7 +84,7 @@ impl<T> Node<T> {
         Page<I>: Statement,
     {
         match &self.stage {
-            Stage::Member(me) if !me.state().is_blank() => {
+            NodeStage::Member(me) if !me.state().is_blank() => {
                 let (index, (total, items)) = (me.state().index, read(me.state()));
                 reply(me.cell.sign(Page { request: request.hash(), index, total, items }))
             }
@@ -93,7 +93,7 @@ impl<T> Node<T> {
     }
 
     fn install(&mut self, charter: Charter, offers: &[EnclaveSigned<Offer>]) -> AdminReply {
-        let Stage::FoundingNode(founding_node) = &self.stage else {
+        let NodeStage::FoundingNode(founding_node) = &self.stage else {
             let is_repeat = self.stage.cell().is_some_and(|(ours, _)| ours.id() == charter.id());
             return if is_repeat {
                 AdminReply::Done
@@ -109,7 +109,8 @@ impl<T> Node<T> {
             Ok(bootstrap_node) => bootstrap_node,
             Err(reason) => return AdminReply::Refused(reason.to_string()),
         };
-        self.stage = Stage::stranger(charter, founding_node.tips(), bootstrap_node, &mut self.out);
+        self.stage =
+            NodeStage::stranger(charter, founding_node.tips(), bootstrap_node, &mut self.out);
         self.found_if_ready();
         AdminReply::Done
     }
@@ -141,7 +142,7 @@ impl<T> Node<T> {
         }
         self.halt_tickets.push(ticket);
         match &mut self.stage {
-            Stage::Member(me) => me.halt(self.now, &self.failure_detector, &mut self.out),
+            NodeStage::Member(me) => me.halt(self.now, &self.failure_detector, &mut self.out),
             _ => self.exit(ExitReason::Halted),
         }
         None
@@ -149,7 +150,9 @@ impl<T> Node<T> {
 
     fn admin_proposal(&mut self, admin_proposal: AdminProposal, ticket: u64) -> Option<AdminReply> {
         match &mut self.stage {
-            Stage::Member(me) => me.admin_proposal(admin_proposal, ticket, &self.failure_detector),
+            NodeStage::Member(me) => {
+                me.admin_proposal(admin_proposal, ticket, &self.failure_detector)
+            }
             _ => Some(AdminReply::NotLeader),
         }
     }

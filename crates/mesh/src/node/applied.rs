@@ -1,13 +1,13 @@
 //! Cheap views of what a member has applied, for audits that look after every step.
 
-use super::{Node, Stage};
+use super::{Node, NodeStage};
 use std::collections::BTreeSet;
 use tallyguard_protocol::ids::MemberId;
 
 impl<T> Node<T> {
     /// The term in which this node believes that it leads, and so takes orders.
     pub fn leading_term(&self) -> Option<u64> {
-        let Stage::Member(me) = &self.stage else { return None };
+        let NodeStage::Member(me) = &self.stage else { return None };
         (me.consensus.leads() && !me.halted).then(|| me.consensus.term())
     }
 

@@ -1,6 +1,6 @@
 //! What a node does when its disk fails it. It loses its acks, and keeps its memory.
 
-use super::{Node, Stage};
+use super::{Node, NodeStage};
 use crate::output::Output;
 use std::time::Duration;
 use tallyguard_protocol::admin::AdminReply;
@@ -18,7 +18,7 @@ impl<T> Node<T> {
     /// Issues a checkpoint as the next [`Output::Write`], for a log that has lost earlier writes.
     /// Its sequence number stands for all of them.
     pub fn rewrite_log(&mut self) {
-        if let Stage::Member(me) = &mut self.stage {
+        if let NodeStage::Member(me) = &mut self.stage {
             me.write_checkpoint(self.now, &mut self.out);
         }
     }
@@ -37,7 +37,7 @@ impl<T> Node<T> {
     /// our own change of voters, or a node that keeps dying before it votes would pile
     /// them up.
     pub(super) fn forget_dropped_launches(&mut self) {
-        let Stage::Member(me) = &self.stage else { return };
+        let NodeStage::Member(me) = &self.stage else { return };
         let membership = &me.state().membership;
         if !self.forgot_dropped_launches
             && membership.members.contains_key(&self.me.member)

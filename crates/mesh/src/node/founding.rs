@@ -1,13 +1,13 @@
 //! Between a charter's arrival and the first state: a recovery's tips travel to the bootstrap node.
 
-use super::{FIRST_INDEX, Node, Stage};
+use super::{FIRST_INDEX, Node, NodeStage};
 use crate::message::Message;
 use crate::quorum::Tips;
 use tallyguard_protocol::ids::MemberId;
 
 impl<T> Node<T> {
     pub(super) fn send_recovered_tips(&mut self, to: MemberId) {
-        if let Stage::Stranger(stranger) = &self.stage
+        if let NodeStage::Stranger(stranger) = &self.stage
             && to == stranger.charter.body.bootstrap_node
         {
             self.out.push(Message::Tips(stranger.recovered_tips.clone()).to(to));
@@ -15,7 +15,7 @@ impl<T> Node<T> {
     }
 
     pub(super) fn take_recovered_tips(&mut self, from: MemberId, logs: &[Tips]) {
-        if let Stage::Stranger(stranger) = &mut self.stage
+        if let NodeStage::Stranger(stranger) = &mut self.stage
             && let Some(bootstrap_node) = &mut stranger.bootstrap_node
         {
             bootstrap_node.take_tips(from, logs);
@@ -25,7 +25,7 @@ impl<T> Node<T> {
 
     /// Starts the cell's log, if this node is the bootstrap node and has all that it waited for.
     pub(super) fn found_if_ready(&mut self) {
-        if let Stage::Stranger(stranger) = &mut self.stage
+        if let NodeStage::Stranger(stranger) = &mut self.stage
             && let Some(bootstrap_node) =
                 stranger.bootstrap_node.take_if(|bootstrap_node| bootstrap_node.is_ready())
         {

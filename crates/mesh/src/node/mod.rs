@@ -12,7 +12,7 @@ mod status;
 pub use status::RollCall;
 
 use crate::AttestedPeer;
-use crate::cell::Cell;
+use crate::cell::CellIdentity;
 use crate::consensus::Retention;
 use crate::failure_detector::{FailureDetector, Heartbeat};
 use crate::founding_node::FoundingNode;
@@ -21,7 +21,7 @@ use crate::member::Member;
 use crate::message::{Message, PeerMessage};
 use crate::output::{ExitReason, Output};
 use crate::state::{FIRST_INDEX, Membership, Peer, State};
-use stage::Stage;
+use stage::NodeStage;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -56,7 +56,7 @@ pub enum Start {
 pub struct Node<T> {
     credentials: Arc<Credentials>,
     me: Peer,
-    stage: Stage<T>,
+    stage: NodeStage<T>,
     failure_detector: FailureDetector,
     retention: Retention,
     /// The host's last reading, and our own time, which only creeps forward whatever that says.
@@ -103,12 +103,12 @@ impl<T> Node<T> {
             })
         };
         let stage = match start {
-            Start::Found => Stage::FoundingNode(founding_node(None, Vec::new())),
+            Start::Found => NodeStage::FoundingNode(founding_node(None, Vec::new())),
             Start::Recover { old, logs } => {
-                Stage::FoundingNode(founding_node(Some(old.into_verified(origin)?), logs))
+                NodeStage::FoundingNode(founding_node(Some(old.into_verified(origin)?), logs))
             }
             Start::Join(charter) => {
-                Stage::stranger(charter.into_verified(origin)?, Vec::new(), None, &mut out)
+                NodeStage::stranger(charter.into_verified(origin)?, Vec::new(), None, &mut out)
             }
         };
         Ok(Self {
@@ -158,7 +158,7 @@ impl<T> Node<T> {
         if peer.member != self.me.member && !self.must_cut_off(&peer) {
             self.failure_detector.link_up(*peer);
             self.out.push(self.heartbeat_to(peer.member));
-            if let Stage::Stranger(stranger) = &self.stage
+            if let NodeStage::Stranger(stranger) = &self.stage
                 && let Some(bootstrap_node) = &stranger.bootstrap_node
             {
                 bootstrap_node.link_up(peer.member, &mut self.out);
@@ -169,7 +169,7 @@ impl<T> Node<T> {
     /// Call at once when the last link to a member breaks: if it led, this starts the election.
     pub fn link_down(&mut self, member: MemberId) {
         self.failure_detector.link_down(member);
-        if let Stage::Member(me) = &mut self.stage {
+        if let NodeStage::Member(me) = &mut self.stage {
             me.consensus.lost_link(member);
         }
     }
@@ -183,7 +183,7 @@ impl<T> Node<T> {
             return;
         }
         let me = match &mut self.stage {
-            Stage::Member(me) if !me.halted => me,
+            NodeStage::Member(me) if !me.halted => me,
             _ => {
                 return match message {
                     Message::Heartbeat(heartbeat) => {
@@ -228,14 +228,14 @@ impl<T> Node<T> {
 
     /// Makes requests for `volumes` quicker to take, by loading all their records at once.
     pub fn prefetch(&self, volumes: impl Iterator<Item = VolumeId>) {
-        if let Stage::Member(me) = &self.stage {
+        if let NodeStage::Member(me) = &self.stage {
             me.state().rows.prefetch(volumes);
         }
     }
 
     pub fn request(&mut self, request: AuthenticatedRequest, ticket: T) {
         match &mut self.stage {
-            Stage::Member(me) => me.request(*request, ticket, &mut self.out),
+            NodeStage::Member(me) => me.request(*request, ticket, &mut self.out),
             _ => self.out.push(Output::Redirect(ticket)),
         }
     }
@@ -247,14 +247,14 @@ impl<T> Node<T> {
 
     /// The answer to an [`Output::SendMigration`].
     pub fn delivered(&mut self, receipt: FromCell<Receipt>) {
-        if let Stage::Member(me) = &mut self.stage {
+        if let NodeStage::Member(me) = &mut self.stage {
             me.delivered(&receipt);
         }
     }
 
     /// Every [`Output::Write`] up to `sequence_number` is durable.
     pub fn synced(&mut self, sequence_number: u64) {
-        if let Stage::Member(me) = &mut self.stage {
+        if let NodeStage::Member(me) = &mut self.stage {
             me.consensus.synced(sequence_number);
         }
     }
@@ -268,22 +268,22 @@ impl<T> Node<T> {
         self.answer_status_requests(out);
         match &mut self.stage {
             _ if self.exited => return,
-            Stage::FoundingNode(_) => return,
-            Stage::Stranger(stranger) => {
+            NodeStage::FoundingNode(_) => return,
+            NodeStage::Stranger(stranger) => {
                 if let Some(bootstrap_node) = &mut stranger.bootstrap_node {
                     bootstrap_node.poll(self.now, out);
                 }
                 self.failure_detector.review(self.now, Heartbeat::default(), &Membership::default())
             }
-            Stage::Member(me) if !me.halted => {
+            NodeStage::Member(me) if !me.halted => {
                 me.disk_has_failed = self.disk_fault.is_some();
                 me.poll(self.now, &mut self.failure_detector, self.retention, out);
                 self.forget_dropped_launches();
             }
-            Stage::Member(me) if me.consensus.is_synced() => self.exit(ExitReason::Halted),
-            Stage::Member(_) => self.explain_unfinished_halt(),
+            NodeStage::Member(me) if me.consensus.is_synced() => self.exit(ExitReason::Halted),
+            NodeStage::Member(_) => self.explain_unfinished_halt(),
         }
-        if let Stage::Member(me) = &self.stage
+        if let NodeStage::Member(me) = &self.stage
             && std::mem::replace(&mut self.hint, me.hint()) != self.hint
         {
             out.push(Output::RoutingHint(self.hint));
@@ -295,7 +295,7 @@ impl<T> Node<T> {
 
     pub fn wake_in(&self) -> Duration {
         match &self.stage {
-            Stage::Member(me) if !me.halted && !self.exited => {
+            NodeStage::Member(me) if !me.halted && !self.exited => {
                 me.next_wake().saturating_sub(self.now).min(LONGEST_SLEEP)
             }
             _ => LONGEST_SLEEP,
@@ -304,17 +304,21 @@ impl<T> Node<T> {
 
     /// Whether more requests would only join a round that is not yet due, and so need no poll.
     pub fn is_gathering(&self) -> bool {
-        matches!(&self.stage, Stage::Member(me) if me.is_gathering())
+        matches!(&self.stage, NodeStage::Member(me) if me.is_gathering())
     }
 
     /// How long the round behind the latest acks of advances took.
     pub fn last_round(&self) -> RoundTiming {
-        if let Stage::Member(me) = &self.stage { me.last_round() } else { RoundTiming::default() }
+        if let NodeStage::Member(me) = &self.stage {
+            me.last_round()
+        } else {
+            RoundTiming::default()
+        }
     }
 
     fn heartbeat_to(&self, peer: MemberId) -> Output<T> {
         let heartbeat = match &self.stage {
-            Stage::Member(me) => me.heartbeat(self.now),
+            NodeStage::Member(me) => me.heartbeat(self.now),
             _ => Heartbeat::default(),
         };
         Message::Heartbeat(self.failure_detector.heartbeat_for(peer, heartbeat)).to(peer)
@@ -322,13 +326,13 @@ impl<T> Node<T> {
 
     /// Turns a stranger into a member, if `secret` is its cell's.
     fn enter(&mut self, secret: CellSecret, admitted: u64, first_state: Option<State>) {
-        if let Stage::Stranger(stranger) = &self.stage
-            && let Some(cell) = Cell::new(&stranger.charter, secret)
+        if let NodeStage::Stranger(stranger) = &self.stage
+            && let Some(cell) = CellIdentity::new(&stranger.charter, secret)
         {
             let state = first_state.unwrap_or_else(|| stranger.state.clone());
             let member =
                 Member::new(self.me.member, cell, admitted, state, self.now, &mut self.out);
-            self.stage = Stage::Member(Box::new(member));
+            self.stage = NodeStage::Member(Box::new(member));
             self.next_heartbeat = self.now;
         }
     }

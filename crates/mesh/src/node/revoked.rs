@@ -4,21 +4,21 @@
 //! thief's hands, so it loses them at once, and to the cell it has crashed. The order is refused if
 //! that would leave no majority.
 
-use super::{Node, Stage};
+use super::{Node, NodeStage};
 use crate::output::Output;
 use crate::state::Peer;
 
 impl<T> Node<T> {
     /// Whether either end of the link to `peer` is on a revoked machine.
     pub(super) fn must_cut_off(&self, peer: &Peer) -> bool {
-        let Stage::Member(me) = &self.stage else { return false };
+        let NodeStage::Member(me) = &self.stage else { return false };
         [peer, &self.me].into_iter().any(|end| me.state().floors.has_revoked(end.machine))
     }
 
     /// Call after each poll. The one that applies a revocation still sends its messages, so that
     /// all its peers, the revoked one too, can learn that the order has committed.
     pub(super) fn cut_off_revoked(&mut self, out: &mut Vec<Output<T>>) {
-        let Stage::Member(me) = &self.stage else { return };
+        let NodeStage::Member(me) = &self.stage else { return };
         if me.state().floors.revoked.is_empty() {
             return;
         }

@@ -8,7 +8,7 @@ use crate::quorum::Tips;
 use crate::state::State;
 use tallyguard_protocol::founding::{Charter, VerifiedCharter};
 
-pub(super) enum Stage<T> {
+pub(super) enum NodeStage<T> {
     FoundingNode(Box<FoundingNode>),
     Stranger(Box<Stranger>),
     Member(Box<Member<T>>),
@@ -24,7 +24,7 @@ pub(super) struct Stranger {
     pub bootstrap_node: Option<Bootstrapper>,
 }
 
-impl<T> Stage<T> {
+impl<T> NodeStage<T> {
     pub fn stranger(
         charter: VerifiedCharter,
         recovered_tips: Vec<Tips>,

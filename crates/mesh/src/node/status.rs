@@ -4,7 +4,7 @@
 //! still count the first, so a report for operators counts only the peers that answer a roll call
 //! begun after the question.
 
-use super::{Node, Stage};
+use super::{Node, NodeStage};
 use crate::failure_detector::{FailureDetector, HEARTBEAT};
 use crate::output::Output;
 use crate::view;
@@ -106,7 +106,7 @@ impl<T> Node<T> {
         }
         status.applied = state.index;
         status.view = (!state.is_blank()).then(|| view::cell_view(state, failure_detector));
-        if let Stage::Member(me) = &self.stage {
+        if let NodeStage::Member(me) = &self.stage {
             (status.leader, status.term) = (me.consensus.leader(), me.consensus.term());
             status.elections = me.consensus.elections();
             if me.halted {

@@ -6,7 +6,7 @@
 use super::Tips;
 use super::drain::Drain;
 use super::effect::Waiter;
-use crate::state::{Progress, State, StateMachine, Submission, Tip};
+use crate::state::{State, StateMachine, Submission, SubmissionProgress, Tip};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,7 +22,7 @@ const SWEEP_PERIOD: Duration = Duration::from_millis(50);
 const SWEEP_PARTS: usize = 2;
 
 #[derive(Debug, Clone)]
-struct InFlight<T> {
+struct SubmissionInFlight<T> {
     submission: Arc<Submission>,
     waiters: Vec<Waiter<T>>,
     resend_at: Duration,
@@ -33,7 +33,7 @@ pub(super) struct Submitter<T> {
     me: MemberId,
     /// Each waits for an entry that comes after it, and that folds its tip if it has one.
     queue: VecDeque<(Waiter<T>, Option<Tip>)>,
-    in_flight: Option<InFlight<T>>,
+    in_flight: Option<SubmissionInFlight<T>>,
     last_number: u64,
     drain: Option<Drain>,
     idle_tips: Vec<(VolumeId, Tip)>,
@@ -139,7 +139,7 @@ impl<T> Submitter<T> {
         state_machine: &StateMachine,
         tips: &Tips,
         now: Duration,
-    ) -> Option<InFlight<T>> {
+    ) -> Option<SubmissionInFlight<T>> {
         let state = state_machine.state();
         let before = state.progress_of(self.me);
         let drain_is_due = self.drain.as_ref().is_some_and(|drain| drain.is_due(now));
@@ -151,7 +151,7 @@ impl<T> Submitter<T> {
         self.last_number += 1;
         let mut submission = Submission {
             member: self.me,
-            progress: Progress { submitted: self.last_number, ..before },
+            progress: SubmissionProgress { submitted: self.last_number, ..before },
             tips: std::mem::take(&mut self.idle_tips),
             operations: Vec::new(),
             events: std::mem::take(&mut self.events),
@@ -168,7 +168,11 @@ impl<T> Submitter<T> {
             self.drain =
                 self.drain.take().and_then(|it| it.step(&mut submission, state_machine, now));
         }
-        Some(InFlight { submission: Arc::new(submission), waiters, resend_at: Duration::ZERO })
+        Some(SubmissionInFlight {
+            submission: Arc::new(submission),
+            waiters,
+            resend_at: Duration::ZERO,
+        })
     }
 
     /// Voters hold much the same tips. Each starts at a different part, and so finds most of them

@@ -13,12 +13,12 @@ use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::VolumeState;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) enum Waiting {
+pub(super) enum DeferredChange {
     Operation(Operation),
     Order { vetted: Arc<Vetted>, volumes: Vec<VolumeId> },
 }
 
-impl Waiting {
+impl DeferredChange {
     fn volumes(&self) -> &[VolumeId] {
         match self {
             Self::Operation(operation) => std::slice::from_ref(&operation.volume),
@@ -30,7 +30,7 @@ impl Waiting {
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Freezes {
     /// Each beside the index of its entry, in the order of the log.
-    waiting: VecDeque<(u64, Waiting)>,
+    waiting: VecDeque<(u64, DeferredChange)>,
     /// The index of the last of those that names each volume.
     frozen: BTreeMap<VolumeId, u64>,
     /// The index of the last one that has been settled. They are settled in order.
@@ -63,12 +63,12 @@ impl Freezes {
         later.flat_map(|(at, waiting)| waiting.volumes().iter().map(|&volume| (*at, volume)))
     }
 
-    pub(super) fn push(&mut self, index: u64, waiting: Waiting) {
+    pub(super) fn push(&mut self, index: u64, waiting: DeferredChange) {
         self.frozen.extend(waiting.volumes().iter().map(|&volume| (volume, index)));
         self.waiting.push_back((index, waiting));
     }
 
-    fn pop_through(&mut self, index: u64) -> Option<Waiting> {
+    fn pop_through(&mut self, index: u64) -> Option<DeferredChange> {
         let (at, waiting) = self.waiting.pop_front_if(|(at, _)| *at <= index)?;
         self.settled = at;
         for &volume in waiting.volumes() {
@@ -89,7 +89,7 @@ impl StateMachine {
         }
         match self.volume_state(operation.volume) {
             VolumeState::Live(record) if record.owner.is_some() => {
-                self.state.freezes.push(self.state.index, Waiting::Operation(*operation));
+                self.state.freezes.push(self.state.index, DeferredChange::Operation(*operation));
             }
             _ => self.execute(operation),
         }
@@ -106,8 +106,8 @@ impl StateMachine {
         };
         while let Some(waiting) = self.state.freezes.pop_through(reported) {
             match waiting {
-                Waiting::Operation(operation) => self.execute(&operation),
-                Waiting::Order { vetted, .. } => drop(self.complete_order(&vetted)),
+                DeferredChange::Operation(operation) => self.execute(&operation),
+                DeferredChange::Order { vetted, .. } => drop(self.complete_order(&vetted)),
             }
         }
     }

@@ -25,7 +25,7 @@ pub use membership::Peer;
 pub(crate) use membership::{Change, Holder, Membership};
 pub(crate) use orders::Outcome;
 pub(crate) use row::{Operation, Row};
-pub(crate) use submission::{Progress, Submission};
+pub(crate) use submission::{Submission, SubmissionProgress};
 pub use tip::{Ballot, Tip};
 
 use crate::volume_map::VolumeMap;
@@ -60,8 +60,8 @@ pub(crate) struct State {
     pub rules: rules::Rules,
     pub freezes: freezes::Freezes,
     pub events: events::Events,
-    progress: BTreeMap<MemberId, Progress>,
-    last_order: Option<orders::LastOrder>,
+    progress: BTreeMap<MemberId, SubmissionProgress>,
+    last_order: Option<orders::DecidedOrder>,
     activations: activation::Activations,
     /// Every node holds every record, so without a limit they would all run out of memory together.
     pub volume_limit: u64,

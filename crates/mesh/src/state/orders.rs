@@ -1,6 +1,6 @@
 //! Carrying out the operator's orders, once each and in sequence.
 
-use super::freezes::Waiting;
+use super::freezes::DeferredChange;
 use super::policy::raise;
 use super::{Row, State, StateMachine, Vetted};
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,7 @@ pub(crate) type Outcome = Result<(), OrderRefused>;
 
 /// The latest order, kept so that a repeat gets the same receipt.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct LastOrder {
+pub(crate) struct DecidedOrder {
     pub sequence: u64,
     pub hash: Hash,
     /// None while its volumes are frozen.
@@ -43,7 +43,7 @@ impl StateMachine {
         let (hash, sequence, next) = (order.hash(), order.sequence, self.state.next_order());
         match &self.state.last_order {
             Some(last) if last.hash == hash => return last.outcome.clone().unwrap_or(Ok(())),
-            Some(LastOrder { outcome: None, .. }) => return Err(OrderRefused::InProgress),
+            Some(DecidedOrder { outcome: None, .. }) => return Err(OrderRefused::InProgress),
             _ => {}
         }
         if vetted.signed.signer_serial() < self.state.floors.signer {
@@ -52,7 +52,7 @@ impl StateMachine {
         if sequence != next {
             return Err(OrderRefused::Sequence { next });
         }
-        self.state.last_order = Some(LastOrder { sequence, hash, outcome: None });
+        self.state.last_order = Some(DecidedOrder { sequence, hash, outcome: None });
         let volumes = volumes_ended_by(&order.action);
         if volumes.is_empty()
             || check_count(&volumes).is_err()
@@ -62,7 +62,7 @@ impl StateMachine {
         }
         self.state
             .freezes
-            .push(self.state.index, Waiting::Order { vetted: vetted.clone(), volumes });
+            .push(self.state.index, DeferredChange::Order { vetted: vetted.clone(), volumes });
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! The security floors that the operator has set, and the machines that it has revoked. Neither
 //! ever lets anyone back in.
 
-use super::row::Claimant;
+use super::row::ClaimantToken;
 use super::{Peer, State};
 use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
@@ -36,7 +36,7 @@ impl Floors {
         self.refusal_of(caller.into(), caller.sender.security_version)
     }
 
-    pub fn refusal_of(&self, claimant: Claimant, security_version: u32) -> Option<Answer> {
+    pub fn refusal_of(&self, claimant: ClaimantToken, security_version: u32) -> Option<Answer> {
         if self.revoked.contains(&claimant.machine) {
             return Some(Answer::MachineRevoked);
         }

@@ -22,18 +22,18 @@ pub(crate) struct Operation {
     pub volume: VolumeId,
     pub sender: Sender,
     pub command: Command,
-    pub claimant: Claimant,
+    pub claimant: ClaimantToken,
 }
 
 /// What a command depends on in its sender's token, besides the security version.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Claimant {
+pub(crate) struct ClaimantToken {
     pub program: ProgramId,
     pub signer_serial: u32,
     pub machine: MachineTag,
 }
 
-impl From<&Caller> for Claimant {
+impl From<&Caller> for ClaimantToken {
     fn from(&Caller { program, signer_serial, machine, .. }: &Caller) -> Self {
         Self { program, signer_serial, machine }
     }
@@ -96,7 +96,7 @@ impl Row {
 
     /// The row that `operation` would leave in a cell at `generation`, or none if it would fail.
     pub fn after(&self, operation: &Operation, generation: u16) -> Option<Self> {
-        let Claimant { program, signer_serial, machine } = operation.claimant;
+        let ClaimantToken { program, signer_serial, machine } = operation.claimant;
         let binding = match operation.command {
             _ if self.excludes(program) => return None,
             Command::Claim { .. } => {

@@ -6,7 +6,7 @@
 
 use super::State;
 use super::policy::Floors;
-use super::row::Claimant;
+use super::row::ClaimantToken;
 use serde::{Deserialize, Serialize};
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::Record;
@@ -38,7 +38,7 @@ impl Rules {
         else {
             return false;
         };
-        let owner = Claimant { program, signer_serial, machine };
+        let owner = ClaimantToken { program, signer_serial, machine };
         self.closed_floors.refusal_of(owner, record.security_version).is_some()
             && !Bug::FloorNeverCloses.is_planted()
     }

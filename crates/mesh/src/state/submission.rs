@@ -9,7 +9,7 @@ use tallyguard_protocol::ids::{MemberId, VolumeId};
 pub(crate) struct Submission {
     pub member: MemberId,
     /// What the member has done, this submission included.
-    pub progress: Progress,
+    pub progress: SubmissionProgress,
     pub tips: Vec<(VolumeId, Tip)>,
     /// Claims and destroys.
     pub operations: Vec<Operation>,
@@ -18,7 +18,7 @@ pub(crate) struct Submission {
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Progress {
+pub(crate) struct SubmissionProgress {
     /// The number of the member's last submission.
     pub submitted: u64,
     /// For each volume frozen up to this index, it has submitted the tip that it held afterwards.
@@ -28,12 +28,12 @@ pub(crate) struct Progress {
 }
 
 impl State {
-    pub fn progress_of(&self, member: MemberId) -> Progress {
+    pub fn progress_of(&self, member: MemberId) -> SubmissionProgress {
         self.progress.get(&member).copied().unwrap_or_default()
     }
 
     /// The highest index that a majority of each set of voters has reached.
-    pub(super) fn majority_index(&self, index_in: impl Fn(Progress) -> u64) -> u64 {
+    pub(super) fn majority_index(&self, index_in: impl Fn(SubmissionProgress) -> u64) -> u64 {
         let is_reached = |&index: &u64| {
             self.membership.has_majority(|voter| index_in(self.progress_of(voter)) >= index)
         };

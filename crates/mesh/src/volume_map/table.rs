@@ -15,11 +15,11 @@ pub(super) struct Table<V> {
     /// Probed linearly. Its length is a power of two, and at least half of it is empty.
     index: Arc<[u32]>,
     /// Those from `len` on are spare, and there is at least one.
-    rows: Arc<[Row<V>]>,
+    rows: Arc<[KeyedValue<V>]>,
     len: usize,
 }
 
-type Row<V> = (VolumeId, V);
+type KeyedValue<V> = (VolumeId, V);
 
 /// An id is already the hash of a name that the operator signed. Its other half picks the shard.
 fn hash(volume: VolumeId) -> usize {
@@ -89,7 +89,7 @@ impl<V> Table<V> {
 
     /// Reads no row, so it may give another volume's.
     #[inline]
-    pub fn guess(&self, volume: VolumeId) -> &Row<V> {
+    pub fn guess(&self, volume: VolumeId) -> &KeyedValue<V> {
         &self.rows[self.find(volume, |_| true).unwrap_or(0)]
     }
 

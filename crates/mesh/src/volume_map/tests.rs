@@ -11,21 +11,21 @@ fn volume(number: usize) -> VolumeId {
 }
 
 #[derive(Debug, Clone)]
-enum Step {
+enum ReconcileStep {
     Write { first: usize, count: usize },
     RemoveOdd { shard: usize },
     Snapshot,
     DropSnapshot(usize),
 }
 
-fn step() -> impl Strategy<Value = Step> {
-    let write = |(first, count)| Step::Write { first, count };
+fn step() -> impl Strategy<Value = ReconcileStep> {
+    let write = |(first, count)| ReconcileStep::Write { first, count };
     prop_oneof![
         2 => (0..3000usize, 1..600usize).prop_map(write),
         4 => (0..3000usize, 1..10usize).prop_map(write),
-        1 => any::<usize>().prop_map(|shard| Step::RemoveOdd { shard }),
-        3 => Just(Step::Snapshot),
-        2 => any::<usize>().prop_map(Step::DropSnapshot),
+        1 => any::<usize>().prop_map(|shard| ReconcileStep::RemoveOdd { shard }),
+        3 => Just(ReconcileStep::Snapshot),
+        2 => any::<usize>().prop_map(ReconcileStep::DropSnapshot),
     ]
 }
 
@@ -44,18 +44,18 @@ proptest! {
         let (mut map, mut model, mut snapshots) = (VolumeMap::default(), BTreeMap::new(), vec![]);
         for (value, step) in steps.into_iter().enumerate() {
             match step {
-                Step::Write { first, count } => (first..first + count).for_each(|number| {
+                ReconcileStep::Write { first, count } => (first..first + count).for_each(|number| {
                     map.insert(volume(number), value);
                     model.insert(volume(number), value);
                 }),
-                Step::RemoveOdd { shard } => {
+                ReconcileStep::RemoveOdd { shard } => {
                     let shard = shard % map.shard_count();
                     model.retain(|&volume, value| map.shard_of(volume) != shard || *value % 2 == 0);
                     map.remove_from_shard(shard, |_, value| value % 2 == 1);
                 }
-                Step::Snapshot => snapshots.push((map.clone(), model.clone())),
-                Step::DropSnapshot(_) if snapshots.is_empty() => {}
-                Step::DropSnapshot(at) => {
+                ReconcileStep::Snapshot => snapshots.push((map.clone(), model.clone())),
+                ReconcileStep::DropSnapshot(_) if snapshots.is_empty() => {}
+                ReconcileStep::DropSnapshot(at) => {
                     let (map, model) = snapshots.remove(at % snapshots.len());
                     assert_same(&map, &model);
                 }

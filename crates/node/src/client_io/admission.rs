@@ -2,9 +2,9 @@
 
 use super::handshake_pool::Lanes;
 use super::links::{LINK_NUMBERS, link_number};
-use super::quotas::{Admitted, Limits, Quotas, Rejection};
+use super::quotas::{Admitted, QuotaLimits, Quotas, Rejection};
 use super::shares::Shares;
-use super::{Authenticator, IoMessage, Outcome};
+use super::{Authenticator, IoMessage, RequestOutcome};
 use crate::input::{AdminCall, Input, ReturnAddress, Ticket};
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
@@ -20,7 +20,7 @@ use tallyguard_protocol::wire;
 const MAX_ADMIN_REQUESTS: usize = 16;
 
 /// A request that the core has yet to answer.
-struct Pending {
+struct UnansweredRequest {
     from: ReturnAddress,
     admitted: Admitted,
     arrived: Instant,
@@ -35,7 +35,7 @@ pub struct Admission {
     pub activation_answer: Vec<u8>,
     /// For the core, at the end of the round.
     pub admitted: Vec<Input>,
-    pending: Slab<Pending>,
+    pending: Slab<UnansweredRequest>,
     quotas: Quotas,
     pub hellos: Lanes,
     admin_by_link: Shares,
@@ -57,7 +57,7 @@ impl Admission {
             activation_answer: activation::encode_answer(None),
             admitted: Vec::new(),
             pending: Slab::new(),
-            quotas: Quotas::new(Limits::default(), Instant::now()),
+            quotas: Quotas::new(QuotaLimits::default(), Instant::now()),
             hellos: Lanes::new(mailbox),
             admin_by_link: Shares::new(MAX_ADMIN_REQUESTS, LINK_NUMBERS),
         }
@@ -125,7 +125,7 @@ impl Admission {
                 }
             };
         let Admitted { request, is_new, .. } = admitted;
-        let slot = self.pending.insert(Pending { from, admitted, arrived: now }) as u32;
+        let slot = self.pending.insert(UnansweredRequest { from, admitted, arrived: now }) as u32;
         self.admitted.push(Input::Request(request, Ticket { io_thread: self.io_thread, slot }));
         is_new
     }
@@ -161,20 +161,25 @@ impl Admission {
     }
 
     /// Frees a request's place, and appends its response to `out` if its link is still open.
-    pub fn finish_request(&mut self, ticket: Ticket, outcome: Outcome, out: Option<&mut Vec<u8>>) {
-        let Pending { from, admitted, .. } = self.pending.remove(ticket.slot as usize);
+    pub fn finish_request(
+        &mut self,
+        ticket: Ticket,
+        outcome: RequestOutcome,
+        out: Option<&mut Vec<u8>>,
+    ) {
+        let UnansweredRequest { from, admitted, .. } = self.pending.remove(ticket.slot as usize);
         self.quotas.release(&admitted);
         let Admitted { request, reply_to, .. } = admitted;
         let Some(out) = out else { return };
         match outcome {
-            Outcome::Answer(answer) => {
+            RequestOutcome::Answer(answer) => {
                 self.metrics.count_answer(&request, &answer);
                 Envelope::write_with(Kind::Reply, from.route, from.tag, out, |out| {
                     reply_to.seal(answer, out)
                 });
             }
-            Outcome::Busy => from.shed(&self.metrics.shed_requests, out),
-            Outcome::Redirect => from.respond(Kind::Redirect, &[], out),
+            RequestOutcome::Busy => from.shed(&self.metrics.shed_requests, out),
+            RequestOutcome::Redirect => from.respond(Kind::Redirect, &[], out),
         }
     }
 

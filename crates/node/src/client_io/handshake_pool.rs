@@ -30,7 +30,7 @@ const REMEMBERED: usize = 1 << 14;
 const NICENESS: i32 = 5;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Lane {
+enum HandshakeLane {
     Fast,
     Slow,
 }
@@ -45,7 +45,7 @@ pub struct HandshakeDone {
     pub to: ReturnAddress,
     /// None if the hello was unreadable.
     pub welcome: Option<Vec<u8>>,
-    lane: Lane,
+    lane: HandshakeLane,
     new_launch: bool,
 }
 
@@ -71,7 +71,10 @@ impl HandshakePool {
             let pool_state = pool_state.clone();
             spawn_pool("handshake", threads, move |hellos| pool_state.serve(lane, hellos))
         };
-        Ok(Self { lanes: [open(Lane::Fast, fast_threads)?, open(Lane::Slow, 1)?], pool_state })
+        Ok(Self {
+            lanes: [open(HandshakeLane::Fast, fast_threads)?, open(HandshakeLane::Slow, 1)?],
+            pool_state,
+        })
     }
 
     /// Returns a handle for the I/O threads, which submit no hello before they have it.
@@ -82,14 +85,14 @@ impl HandshakePool {
 }
 
 impl PoolState {
-    fn serve(&self, lane: Lane, hellos: impl Iterator<Item = Hello>) {
+    fn serve(&self, lane: HandshakeLane, hellos: impl Iterator<Item = Hello>) {
         // On Linux this lowers only the calling thread. Failing that, it runs as it is.
         rustix::process::nice(NICENESS).ok();
         for Hello { body, from, io_thread } in hellos {
             let answered = contain(|| self.responder.wait().answer(&body).ok());
             let (welcome, caller) = answered.flatten().unzip();
             self.metrics.count_hello(caller.as_ref().map(Result::is_ok));
-            self.metrics.slow_hellos.inc_by((lane == Lane::Slow).into());
+            self.metrics.slow_hellos.inc_by((lane == HandshakeLane::Slow).into());
             let new_launch = matches!(caller, Some(Ok(caller)) if self.is_new(caller.sender.owner));
             io_thread.post(IoMessage::HandshakeDone(HandshakeDone {
                 to: from,
@@ -97,7 +100,7 @@ impl PoolState {
                 lane,
                 new_launch,
             }));
-            if lane == Lane::Slow && !new_launch {
+            if lane == HandshakeLane::Slow && !new_launch {
                 std::thread::sleep(PAUSE_AFTER_WASTE);
             }
         }
@@ -132,7 +135,7 @@ impl Lanes {
         let Some(lane) = self.lane_for(from.link) else { return false };
         let link = link_number(from.link);
         self.by_link[lane as usize].take(link);
-        self.credit[link] -= u8::from(lane == Lane::Fast);
+        self.credit[link] -= u8::from(lane == HandshakeLane::Fast);
         let hello = Hello { body: body.to_vec(), from, io_thread: self.io_thread.clone() };
         handshake_pool.lanes[lane as usize]
             .send(hello)
@@ -140,8 +143,12 @@ impl Lanes {
         true
     }
 
-    fn lane_for(&self, link: ConnectionId) -> Option<Lane> {
-        let lane = if self.credit[link_number(link)] > 0 { Lane::Fast } else { Lane::Slow };
+    fn lane_for(&self, link: ConnectionId) -> Option<HandshakeLane> {
+        let lane = if self.credit[link_number(link)] > 0 {
+            HandshakeLane::Fast
+        } else {
+            HandshakeLane::Slow
+        };
         self.by_link[lane as usize].has_room_for(link_number(link)).then_some(lane)
     }
 

@@ -43,7 +43,7 @@ impl LinkState {
     }
 }
 
-pub struct Links {
+pub struct ClientLinks {
     pub table: ClientTable<LinkState>,
     capacity: usize,
     /// Raised by the listener as it hands a link over, and lowered here when the link closes.
@@ -51,7 +51,7 @@ pub struct Links {
     buffered: usize,
 }
 
-impl Links {
+impl ClientLinks {
     pub fn new(capacity: usize, load: Arc<AtomicUsize>) -> Self {
         Self { table: ClientTable::new(0), capacity, load, buffered: 0 }
     }

@@ -16,12 +16,12 @@ mod traffic;
 mod worker;
 
 use crate::input::{Input, ReturnAddress, Ticket};
-use crate::mailbox::{Inbox, Mailbox, Urgency};
+use crate::mailbox::{Mailbox, MailboxReceiver, Urgency};
 use crate::monitor::Metrics;
 use crate::threads::{spawn, spawn_vital};
 use admission::Admission;
 use handshake_pool::{HandshakeDone, HandshakePool};
-use links::Links;
+use links::ClientLinks;
 use prometheus_client::metrics::counter::Counter;
 use std::io;
 use std::net::{TcpListener, TcpStream};
@@ -36,7 +36,7 @@ use tallyguard_protocol::handshake::Responder;
 use tallyguard_protocol::ids::{MachineTag, Route};
 use tallyguard_protocol::timing::RoundTiming;
 use traffic::Traffic;
-use worker::Worker;
+use worker::IoThread;
 
 /// Machines are budgeted under this many numbers. Their tags are attested, so none picks its own.
 const MACHINE_NUMBERS: usize = 1 << 14;
@@ -49,7 +49,7 @@ fn machine_number(machine: MachineTag) -> usize {
 }
 
 #[derive(Debug, Clone, Copy)]
-pub enum Outcome {
+pub enum RequestOutcome {
     Answer(Answer),
     Busy,
     Redirect,
@@ -76,7 +76,7 @@ struct Authenticator {
 enum IoMessage {
     /// For the outcomes that follow.
     Round(RoundTiming),
-    Outcome(Ticket, Outcome),
+    Outcome(Ticket, RequestOutcome),
     HandshakeDone(HandshakeDone),
     AdminReply {
         to: ReturnAddress,
@@ -99,7 +99,7 @@ pub struct Sizes {
 }
 
 #[derive(Clone)]
-struct Handle {
+struct IoThreadHandle {
     mailbox: Arc<Mailbox<IoMessage>>,
     /// How many links the I/O thread has, or has been sent.
     load: Arc<AtomicUsize>,
@@ -107,7 +107,7 @@ struct Handle {
 
 /// The core's side of the I/O threads. What it says is held until [`Self::flush`].
 pub struct IoThreads {
-    handles: Vec<Handle>,
+    handles: Vec<IoThreadHandle>,
     outboxes: Vec<Vec<IoMessage>>,
     handshake_pool: HandshakePool,
     /// Reported with the next responses, on links that ask.
@@ -127,14 +127,14 @@ impl IoThreads {
         let traffic = Traffic::new(Instant::now());
         let mut handles = Vec::new();
         for io_thread in 0..sizes.io_threads as u16 {
-            let inbox = Inbox::new()?;
-            let handle = Handle { mailbox: inbox.mailbox.clone(), load: Arc::default() };
-            let links = Links::new(capacity, handle.load.clone());
+            let inbox = MailboxReceiver::new()?;
+            let handle = IoThreadHandle { mailbox: inbox.mailbox.clone(), load: Arc::default() };
+            let links = ClientLinks::new(capacity, handle.load.clone());
             let admission =
                 Admission::new(io_thread, route, inbox.mailbox.clone(), metrics.clone());
             let (core, metrics) = (core.clone(), metrics.clone());
             let heard = traffic.heard.clone();
-            let worker = Worker {
+            let worker = IoThread {
                 inbox,
                 core,
                 metrics,
@@ -167,7 +167,7 @@ impl IoThreads {
         self.tell_all(|| IoMessage::RoutingHint(hint));
     }
 
-    pub fn respond(&mut self, ticket: Ticket, outcome: Outcome) {
+    pub fn respond(&mut self, ticket: Ticket, outcome: RequestOutcome) {
         let outbox = &mut self.outboxes[usize::from(ticket.io_thread)];
         if !matches!(outbox.last(), Some(IoMessage::Outcome(..))) {
             outbox.push(IoMessage::Round(self.last_round));
@@ -196,7 +196,7 @@ impl IoThreads {
     }
 
     pub fn link_count(&self) -> usize {
-        self.handles.iter().map(Handle::load).sum()
+        self.handles.iter().map(IoThreadHandle::load).sum()
     }
 
     fn tell_all(&mut self, message: impl Fn() -> IoMessage) {
@@ -204,14 +204,14 @@ impl IoThreads {
     }
 }
 
-impl Handle {
+impl IoThreadHandle {
     fn load(&self) -> usize {
         self.load.load(Ordering::Relaxed)
     }
 }
 
 /// Hands each new link to the I/O thread that has fewest.
-fn deal_links(listener: &TcpListener, io_threads: &[Handle], capacity: usize) -> ! {
+fn deal_links(listener: &TcpListener, io_threads: &[IoThreadHandle], capacity: usize) -> ! {
     loop {
         let stream = tallyguard_serve::accept(listener);
         let io_thread = io_threads

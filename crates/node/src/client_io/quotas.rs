@@ -10,7 +10,7 @@ use tallyguard_protocol::frame::{AuthenticatedRequest, BadFrame, ReplyTo, Sessio
 
 /// What one I/O thread may have in hand. No limit bears on safety.
 #[derive(Debug, Clone, Copy)]
-pub struct Limits {
+pub struct QuotaLimits {
     /// Unanswered requests. Half of this room is open to anyone, and the rest is shared fairly.
     pub requests: usize,
     pub requests_of_a_machine: usize,
@@ -18,7 +18,7 @@ pub struct Limits {
     pub launches: usize,
 }
 
-impl Default for Limits {
+impl Default for QuotaLimits {
     /// The open half takes all that relays resend when another node fails, since a shed write waits
     /// 100 ms more. That room is for a gateway's many machines, and one alone has no use for it.
     fn default() -> Self {
@@ -44,14 +44,14 @@ pub enum Rejection {
 }
 
 pub struct Quotas {
-    limits: Limits,
+    limits: QuotaLimits,
     by_link: Shares,
     by_machine: Shares,
     repeats: Repeats,
 }
 
 impl Quotas {
-    pub fn new(limits: Limits, now: Instant) -> Self {
+    pub fn new(limits: QuotaLimits, now: Instant) -> Self {
         Self {
             limits,
             by_link: Shares::new(limits.requests, LINK_NUMBERS),

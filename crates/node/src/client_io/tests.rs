@@ -19,13 +19,13 @@ struct Rig {
     cell: PaperCell,
     address: SocketAddr,
     io_threads: IoThreads,
-    core: Inbox<Input>,
+    core: MailboxReceiver<Input>,
     metrics: Arc<Metrics>,
 }
 
 impl Rig {
     fn leading() -> Self {
-        let (testbed, core) = (Testbed::new(1), Inbox::new().unwrap());
+        let (testbed, core) = (Testbed::new(1), MailboxReceiver::new().unwrap());
         let cell = testbed.paper_cell();
         let metrics = Arc::new(Metrics::new(&mut Registry::default()));
         let listener = tallyguard_serve::bind(([127, 0, 0, 1], 0).into()).unwrap();
@@ -132,7 +132,7 @@ fn a_program_is_greeted_and_its_request_answered_under_its_session() {
     assert_eq!(client.exchange(&heads(&session, [9])), []);
     let [(request, ticket)] = rig.admitted()[..] else { panic!("one request was sent") };
     assert_eq!(request.caller, *session.caller());
-    rig.io_threads.respond(ticket, Outcome::Answer(UNKNOWN));
+    rig.io_threads.respond(ticket, RequestOutcome::Answer(UNKNOWN));
     rig.io_threads.flush();
     let reply = session.open_reply(&client.receive().unwrap().1).unwrap();
     assert_eq!((reply.serial, reply.answer), (9, UNKNOWN));
@@ -194,7 +194,8 @@ fn a_flooding_machine_gets_busy_while_another_gets_in() {
     assert_eq!(gateway.exchange(&heads(&flooder, [40_001])), [Kind::Busy]);
     assert_eq!(gateway.exchange(&heads(&rig.session(2), [1])), []);
 
-    held.into_iter().for_each(|(_, ticket)| rig.io_threads.respond(ticket, Outcome::Redirect));
+    held.into_iter()
+        .for_each(|(_, ticket)| rig.io_threads.respond(ticket, RequestOutcome::Redirect));
     assert_eq!(rig.admitted().len(), 1);
     assert_eq!(gateway.exchange(&heads(&flooder, [40_002])), []);
 }
@@ -203,7 +204,7 @@ fn a_flooding_machine_gets_busy_while_another_gets_in() {
 fn reordered_requests_and_one_copy_of_each_need_no_ration() {
     let caller = *Rig::leading().session(1).caller();
     let mut repeats =
-        repeats::Repeats::new(quotas::Limits::default().launches, std::time::Instant::now());
+        repeats::Repeats::new(quotas::QuotaLimits::default().launches, std::time::Instant::now());
     // The low half of the serials wraps round on the way.
     let start = u64::from(u32::MAX) - 50;
     let mut note = |n| repeats.note(&Request { caller, serial: start + n, command: Command::Head });
@@ -215,7 +216,7 @@ fn reordered_requests_and_one_copy_of_each_need_no_ration() {
 #[test]
 fn repeats_are_rationed_by_machine_and_new_requests_are_not() {
     let (rig, now) = (Rig::leading(), std::time::Instant::now());
-    let mut repeats = repeats::Repeats::new(quotas::Limits::default().launches, now);
+    let mut repeats = repeats::Repeats::new(quotas::QuotaLimits::default().launches, now);
     let [flooder, honest] = [1, 2].map(|machine| *rig.session(machine).caller());
     let request = |caller, serial| Request { caller, serial, command: Command::Head };
     let mut unrationed =

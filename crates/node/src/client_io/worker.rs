@@ -2,10 +2,10 @@
 //! say.
 
 use super::admission::Admission;
-use super::links::{Links, PAUSE};
-use super::{IoMessage, Outcome};
+use super::links::{ClientLinks, PAUSE};
+use super::{IoMessage, RequestOutcome};
 use crate::input::{Input, ReturnAddress};
-use crate::mailbox::{Inbox, Mailbox, Urgency};
+use crate::mailbox::{Mailbox, MailboxReceiver, Urgency};
 use crate::monitor::Metrics;
 use std::io;
 use std::sync::Arc;
@@ -21,17 +21,17 @@ const TURN_BYTES: usize = 16 << 10;
 /// A round ends after this much, so that replies and the core do not wait behind a long queue.
 const ROUND_BYTES: usize = 32 << 10;
 
-pub struct Worker {
-    pub inbox: Inbox<IoMessage>,
+pub struct IoThread {
+    pub inbox: MailboxReceiver<IoMessage>,
     pub core: Arc<Mailbox<Input>>,
     pub metrics: Arc<Metrics>,
-    pub links: Links,
+    pub links: ClientLinks,
     pub admission: Admission,
     pub heard: Arc<AtomicBool>,
     pub round: RoundTiming,
 }
 
-impl Worker {
+impl IoThread {
     pub fn run(mut self) -> io::Result<()> {
         let (mut messages, mut buffer) = (Vec::new(), ReadBuffer::new(TURN_BYTES, MAX_ADMIN));
         loop {
@@ -98,7 +98,7 @@ impl Worker {
             IoMessage::Outcome(ticket, outcome) => {
                 let (to, arrived) = self.admission.holder(ticket);
                 let mut link = self.links.table.touch(to.link);
-                if let (Some(link), Outcome::Answer(_)) = (&mut link, outcome)
+                if let (Some(link), RequestOutcome::Answer(_)) = (&mut link, outcome)
                     && link.state.wants_timings
                 {
                     let node = (now - arrived).into();

@@ -2,7 +2,7 @@
 
 use super::room;
 use crate::input::{DiskEvent, Input};
-use crate::log::{FileName, Owner};
+use crate::log::{LogFileName, SeatMarker};
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
 use crate::threads::spawn;
@@ -36,7 +36,7 @@ pub fn lock(dir: &Dir) -> io::Result<DirLock> {
 
 pub enum Chore {
     /// Deletes the log files that it picks, if they were written on this machine.
-    Delete(Box<dyn Fn(&FileName) -> bool + Send>),
+    Delete(Box<dyn Fn(&LogFileName) -> bool + Send>),
     /// The host says that this is the data directory now.
     MoveTo(Dir),
 }
@@ -46,7 +46,7 @@ pub struct Caretaker {
     pub _lock: DirLock,
     /// The directory to move to, once no other process has it.
     pub offered: Option<Dir>,
-    pub owner: Owner,
+    pub marker: SeatMarker,
     pub core: Arc<Mailbox<Input>>,
     pub metrics: Arc<Metrics>,
 }
@@ -82,8 +82,8 @@ impl Caretaker {
         disk.used_bytes.set(room::used(&self.dir).unwrap_or(0) as i64);
     }
 
-    fn delete(&self, needless: impl Fn(&FileName) -> bool) {
-        match self.owner.delete(&self.dir, needless).as_deref() {
+    fn delete(&self, needless: impl Fn(&LogFileName) -> bool) {
+        match self.marker.delete(&self.dir, needless).as_deref() {
             Ok([]) => {}
             Ok(others @ [example, ..]) => tracing::warn!(
                 files = others.len(),

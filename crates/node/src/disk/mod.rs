@@ -7,7 +7,7 @@ mod room;
 pub use caretaker::lock;
 
 use crate::input::{DiskEvent, Input};
-use crate::log::{CellLabel, Event, Job, Log, LogKeys, Owner};
+use crate::log::{CellLabel, LogEvent, LogHandle, LogJob, LogKeys, SeatMarker};
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
 use caretaker::{Caretaker, Chore};
@@ -33,9 +33,9 @@ const SIZING_PERIOD: Duration = Duration::from_secs(1);
 /// Runs on the log's thread with the records that a sync appended, before the core hears of it.
 pub type AfterSync = Box<dyn FnMut(&[LogRecord]) + Send>;
 
-pub struct Disk {
+pub struct NodeDisk {
     dir: Dir,
-    owner: Owner,
+    marker: SeatMarker,
     member: MemberId,
     /// Until the log's thread takes it.
     after_sync: Option<AfterSync>,
@@ -43,9 +43,9 @@ pub struct Disk {
     metrics: Arc<Metrics>,
     chores: Sender<Chore>,
     /// The log is bound to the cell's identity, so it comes with the charter.
-    log: Option<(Log<LogRecord>, CellLabel)>,
+    log: Option<(LogHandle<LogRecord>, CellLabel)>,
     /// This turn's jobs, which will share a sync.
-    batch: Vec<Job<LogRecord>>,
+    batch: Vec<LogJob<LogRecord>>,
     issued: u64,
     synced: u64,
     /// The sequence number of the last checkpoint that the log waits for, and how long that may
@@ -60,7 +60,7 @@ pub struct Disk {
     shown: Option<DiskFault>,
 }
 
-impl Disk {
+impl NodeDisk {
     pub fn start(
         (dir, lock): (Dir, DirLock),
         credentials: &Credentials,
@@ -69,12 +69,12 @@ impl Disk {
         metrics: Arc<Metrics>,
     ) -> io::Result<Self> {
         let me = credentials.identity();
-        let owner = Owner::new(&credentials.sealing_key, me.machine);
+        let marker = SeatMarker::new(&credentials.sealing_key, me.machine);
         let chores = Caretaker {
             dir: dir.clone(),
             _lock: lock,
             offered: None,
-            owner: owner.clone(),
+            marker: marker.clone(),
             core: core.clone(),
             metrics: metrics.clone(),
         }
@@ -82,7 +82,7 @@ impl Disk {
         host::listen(chores.clone(), core.clone())?;
         Ok(Self {
             dir,
-            owner,
+            marker,
             member: me.key.member_id(),
             after_sync: Some(after_sync),
             core,
@@ -108,20 +108,20 @@ impl Disk {
     ) -> io::Result<()> {
         let (core, metrics) = (self.core.clone(), self.metrics.clone());
         let mut after_sync = self.after_sync.take().expect("a launch has one log");
-        let tell = move |event: Event<LogRecord>| {
+        let tell = move |event: LogEvent<LogRecord>| {
             core.post(Input::Disk(match event {
-                Event::Synced { sequence_number, started, appended } => {
+                LogEvent::Synced { sequence_number, started, appended } => {
                     after_sync(appended);
                     metrics.sync_seconds.observe(started.elapsed().as_secs_f64());
                     DiskEvent::Synced(sequence_number)
                 }
-                Event::Failed(error) => DiskEvent::Failed(error),
-                Event::WantsCheckpoint => DiskEvent::WantsCheckpoint,
-                Event::Working => DiskEvent::Working,
+                LogEvent::Failed(error) => DiskEvent::Failed(error),
+                LogEvent::WantsCheckpoint => DiskEvent::WantsCheckpoint,
+                LogEvent::Working => DiskEvent::Working,
             }))
         };
         let keys = LogKeys::new(&credentials.sealing_key, cell, self.member);
-        let log = Log::start(self.dir.clone(), keys, self.owner.clone(), tell)?;
+        let log = LogHandle::start(self.dir.clone(), keys, self.marker.clone(), tell)?;
         self.log = Some((log, CellLabel::new(cell)));
         Ok(())
     }
@@ -131,14 +131,14 @@ impl Disk {
         self.batch.push(match record.checkpoint_volumes() {
             Some(volumes) => {
                 self.checkpoint = (sequence_number, CHECKPOINT_PER_VOLUME * volumes as u32);
-                Job::Replace { sequence_number, record }
+                LogJob::Replace { sequence_number, record }
             }
-            None => Job::Append { sequence_number, record },
+            None => LogJob::Append { sequence_number, record },
         });
     }
 
     pub fn compact(&mut self, checkpoint: LogRecord) {
-        self.batch.push(Job::Compact(checkpoint));
+        self.batch.push(LogJob::Compact(checkpoint));
     }
 
     pub fn flush(&mut self) {

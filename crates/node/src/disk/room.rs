@@ -1,6 +1,6 @@
 //! How much room a node's directory takes and needs.
 
-use crate::log::{FileName, SEGMENT_SIZE};
+use crate::log::{LogFileName, SEGMENT_SIZE};
 use rustix::fs::{AtFlags, statat};
 use std::io;
 use tallyguard_enclave::Dir;
@@ -13,8 +13,8 @@ const EVENT_RECORD: u64 = 3 << 20;
 
 /// What the log files take. One that goes while they are counted takes nothing.
 pub fn used(dir: &Dir) -> io::Result<u64> {
-    let stat = |file: FileName| statat(dir, file.to_string(), AtFlags::SYMLINK_NOFOLLOW).ok();
-    Ok(FileName::list(dir)?
+    let stat = |file: LogFileName| statat(dir, file.to_string(), AtFlags::SYMLINK_NOFOLLOW).ok();
+    Ok(LogFileName::list(dir)?
         .into_iter()
         .filter_map(stat)
         .map(|it| it.st_blocks as u64 * SECTOR)

@@ -1,6 +1,6 @@
 //! Writing whole blocks straight to the disk. Nothing reads them back, so caching them is a waste.
 
-use super::names::FileName;
+use super::names::LogFileName;
 use rustix::fs::{OFlags, fcntl_setfl};
 use std::fs::File;
 use std::io::{self, Write};
@@ -17,7 +17,7 @@ const GENTLE_PAUSE: Duration = Duration::from_micros(500);
 /// A failure leaves nothing behind to fill the disk.
 pub fn create_file(
     dir: &Dir,
-    name: FileName,
+    name: LogFileName,
     fill: impl FnOnce(&File) -> io::Result<()>,
 ) -> io::Result<File> {
     let file = dir.create(&name.to_string())?;
@@ -36,14 +36,14 @@ pub fn write_gently(mut file: &File, step: &[u8]) -> io::Result<()> {
 }
 
 /// A file that the log rests on. Syncs go on succeeding after it is deleted, so it must be checked.
-pub struct Fingerprint {
+pub struct RequiredFile {
     name: String,
     id: FileId,
     length: u64,
 }
 
-impl Fingerprint {
-    pub fn new(name: FileName, file: &File, length: u64) -> io::Result<Self> {
+impl RequiredFile {
+    pub fn new(name: LogFileName, file: &File, length: u64) -> io::Result<Self> {
         Ok(Self { name: name.to_string(), id: FileId::of(file)?, length })
     }
 
@@ -54,9 +54,9 @@ impl Fingerprint {
 
 /// Zeroed memory that starts on a block boundary, as direct I/O needs. It can be used again.
 #[derive(Default)]
-pub struct Blocks(Vec<u8>);
+pub struct AlignedBuffer(Vec<u8>);
 
-impl Blocks {
+impl AlignedBuffer {
     pub fn zeroed(&mut self, length: usize) -> &mut [u8] {
         self.0.clear();
         self.0.resize(length + BLOCK, 0);

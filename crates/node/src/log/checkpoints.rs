@@ -1,9 +1,9 @@
 //! Writes checkpoints in the background, and then clears away what they replace.
 
-use super::Record;
-use super::blocks::{Fingerprint, create_file, write_gently};
-use super::format::{FileCipher, Frame, LogKeys, Piece, Position};
-use super::names::FileKind;
+use super::Loggable;
+use super::blocks::{RequiredFile, create_file, write_gently};
+use super::format::{CheckpointPiece, FileCipher, Frame, FramePosition, LogKeys};
+use super::names::LogFileKind;
 use super::segments::{Recycler, Segment};
 use crate::threads::spawn;
 use bytes::BytesMut;
@@ -19,12 +19,12 @@ use tallyguard_protocol::wire;
 pub const PIECE_SIZE: usize = 4 << 20;
 const WRITE_STEP: usize = 64 << 10;
 
-pub struct Checkpoint<R> {
+pub struct CheckpointJob<R> {
     /// One more than that of the checkpoint that it replaces.
     pub number: u64,
     pub record: R,
     /// Where the log goes on.
-    pub resume: Position,
+    pub resume: FramePosition,
     /// The segments that end before that.
     pub replaces: Vec<Segment>,
     /// The log stands still until it is written.
@@ -33,30 +33,31 @@ pub struct Checkpoint<R> {
 
 /// A failure comes back from the next call that asks how it is getting on.
 pub struct Checkpointer<R> {
-    queue: Sender<Checkpoint<R>>,
-    finished: Receiver<io::Result<Fingerprint>>,
+    queue: Sender<CheckpointJob<R>>,
+    finished: Receiver<io::Result<RequiredFile>>,
     unfinished: usize,
-    newest: Fingerprint,
+    newest: RequiredFile,
     thread: JoinHandle<()>,
 }
 
-impl<R: Record> Checkpointer<R> {
+impl<R: Loggable> Checkpointer<R> {
     /// `newest` is the checkpoint that the log starts from.
     pub fn start(
         dir: Dir,
         keys: LogKeys,
         recycler: Recycler,
-        newest: Fingerprint,
+        newest: RequiredFile,
     ) -> io::Result<Self> {
         let (queue, checkpoints) = channel();
         let (finish, finished) = channel();
-        let carry_out = move |Checkpoint::<R> { number, mut record, resume, replaces, awaited }| {
-            record.prepare_checkpoint();
-            let written = write(&dir, &keys, number, (resume, record), awaited)?;
-            dir.remove(&keys.name(FileKind::Checkpoint, number - 1).to_string())?;
-            replaces.into_iter().try_for_each(|segment| recycler.recycle(segment))?;
-            Ok(written)
-        };
+        let carry_out =
+            move |CheckpointJob::<R> { number, mut record, resume, replaces, awaited }| {
+                record.prepare_checkpoint();
+                let written = write(&dir, &keys, number, (resume, record), awaited)?;
+                dir.remove(&keys.name(LogFileKind::Checkpoint, number - 1).to_string())?;
+                replaces.into_iter().try_for_each(|segment| recycler.recycle(segment))?;
+                Ok(written)
+            };
         let thread = spawn("log checkpoints", move || {
             for checkpoint in checkpoints {
                 let outcome = carry_out(checkpoint);
@@ -70,7 +71,7 @@ impl<R: Record> Checkpointer<R> {
     }
 
     /// The checkpoint that the log rests on, or none while another is taking its place.
-    pub fn settled(&mut self) -> io::Result<Option<&Fingerprint>> {
+    pub fn settled(&mut self) -> io::Result<Option<&RequiredFile>> {
         for outcome in self.finished.try_iter() {
             self.newest = outcome?;
             self.unfinished -= 1;
@@ -78,7 +79,7 @@ impl<R: Record> Checkpointer<R> {
         Ok((self.unfinished == 0).then_some(&self.newest))
     }
 
-    pub fn submit(&mut self, checkpoint: Checkpoint<R>) {
+    pub fn submit(&mut self, checkpoint: CheckpointJob<R>) {
         self.unfinished += 1;
         // If the thread has stopped, its failure is waiting in `finished`.
         self.queue.send(checkpoint).ok();
@@ -107,8 +108,8 @@ pub fn write(
     number: u64,
     contents: impl Serialize,
     awaited: bool,
-) -> io::Result<Fingerprint> {
-    let name = keys.name(FileKind::Checkpoint, number);
+) -> io::Result<RequiredFile> {
+    let name = keys.name(LogFileKind::Checkpoint, number);
     let file = create_file(dir, name, |file| {
         let (cipher, (frame, pending)) = (keys.cipher(name), Default::default());
         let mut pieces =
@@ -117,7 +118,7 @@ pub fn write(
         pieces.write_pending(true);
         pieces.outcome
     })?;
-    Fingerprint::new(name, &file, file.metadata()?.len())
+    RequiredFile::new(name, &file, file.metadata()?.len())
 }
 
 /// Cuts an encoding into frames. The encoder would lose an error, so this keeps the first, and
@@ -137,7 +138,7 @@ impl Pieces<'_> {
     fn write_pending(&mut self, is_last: bool) {
         let bytes = self.pending.split().freeze();
         if self.outcome.is_ok() {
-            self.frame.fill(&Piece { is_last, bytes });
+            self.frame.fill(&CheckpointPiece { is_last, bytes });
             let blocks = self.frame.seal(&self.cipher, self.number);
             self.number += 1;
             self.outcome = match self.awaited {

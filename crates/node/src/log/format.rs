@@ -3,8 +3,8 @@
 //! The frame's layout and keys never change. What is sealed inside starts with its own version, so
 //! every release can tell a newer release's record from the end of a log.
 
-use super::blocks::{BLOCK, Blocks};
-use super::names::{CellLabel, FileKind, FileName};
+use super::blocks::{AlignedBuffer, BLOCK};
+use super::names::{CellLabel, LogFileKind, LogFileName};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -29,7 +29,7 @@ const BODY: u8 = 1;
 
 /// Where the next frame goes: here, or else at the start of the next segment.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Position {
+pub struct FramePosition {
     pub segment: u64,
     pub offset: u64,
     /// Counts through all of a member's segments, so that none can lose its end unnoticed.
@@ -38,7 +38,7 @@ pub struct Position {
 
 /// What one frame of a checkpoint holds. All its pieces together are one encoding.
 #[derive(Serialize, Deserialize)]
-pub struct Piece {
+pub struct CheckpointPiece {
     pub is_last: bool,
     pub bytes: Bytes,
 }
@@ -65,15 +65,15 @@ impl LogKeys {
         self.member
     }
 
-    pub(super) fn name(&self, kind: FileKind, number: u64) -> FileName {
-        FileName { cell: self.cell, member: self.member, kind, number }
+    pub(super) fn name(&self, kind: LogFileKind, number: u64) -> LogFileName {
+        LogFileName { cell: self.cell, member: self.member, kind, number }
     }
 
-    fn key(&self, file: FileName) -> Secret {
+    fn key(&self, file: LogFileName) -> Secret {
         self.root.derive("tallyguard node log file", &wire::canonical(&file))
     }
 
-    pub(super) fn cipher(&self, file: FileName) -> FileCipher {
+    pub(super) fn cipher(&self, file: LogFileName) -> FileCipher {
         FileCipher(BlockCipher::new(&self.key(file), &[LAYOUT]))
     }
 }
@@ -99,7 +99,7 @@ pub struct FileCipher(BlockCipher);
 #[derive(Default)]
 pub struct Frame {
     contents: Vec<u8>,
-    blocks: Blocks,
+    blocks: AlignedBuffer,
 }
 
 impl Frame {

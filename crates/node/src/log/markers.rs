@@ -4,7 +4,7 @@
 //! its machine. A log that was copied in, or left by a node that had the directory before, has
 //! none that fits.
 
-use super::names::{CellLabel, FileKind, FileName};
+use super::names::{CellLabel, LogFileKind, LogFileName};
 use std::collections::HashSet;
 use std::io::{self, ErrorKind};
 use tallyguard_enclave::Dir;
@@ -14,17 +14,17 @@ use tallyguard_protocol::wire;
 
 /// The nodes of one lineage on one machine, and so the launches of one seat.
 #[derive(Debug, Clone)]
-pub struct Owner(Secret);
+pub struct SeatMarker(Secret);
 
-impl Owner {
+impl SeatMarker {
     pub fn new(sealing_key: &Secret, machine: PublicKey) -> Self {
         Self(sealing_key.derive("tallyguard node log owner", &machine.0))
     }
 
-    fn marker(&self, cell: CellLabel, member: MemberId) -> FileName {
+    fn marker(&self, cell: CellLabel, member: MemberId) -> LogFileName {
         let mac = self.0.derive("tallyguard node log mark", &wire::canonical(&(cell, member)));
         let number = u64::from_le_bytes(*mac.expose().first_chunk().expect("it has 32 bytes"));
-        FileName { cell, member, kind: FileKind::Owner, number }
+        LogFileName { cell, member, kind: LogFileKind::Owner, number }
     }
 
     /// Marks `member`'s log as written here. The marker is durable with the directory's next sync.
@@ -39,18 +39,18 @@ impl Owner {
     pub fn delete(
         &self,
         dir: &Dir,
-        needless: impl Fn(&FileName) -> bool,
-    ) -> io::Result<Vec<FileName>> {
-        let files: Vec<_> = FileName::list(dir)?.into_iter().filter(needless).collect();
-        let is_our_marker = |file: &&FileName| {
-            file.kind == FileKind::Owner && **file == self.marker(file.cell, file.member)
+        needless: impl Fn(&LogFileName) -> bool,
+    ) -> io::Result<Vec<LogFileName>> {
+        let files: Vec<_> = LogFileName::list(dir)?.into_iter().filter(needless).collect();
+        let is_our_marker = |file: &&LogFileName| {
+            file.kind == LogFileKind::Owner && **file == self.marker(file.cell, file.member)
         };
-        let launch = |file: &FileName| (file.cell, file.member);
+        let launch = |file: &LogFileName| (file.cell, file.member);
         let marked: HashSet<_> = files.iter().filter(is_our_marker).map(launch).collect();
         let (mut ours, others): (Vec<_>, _) =
             files.into_iter().partition(|file| marked.contains(&launch(file)));
         // The markers go last, so that the next launch can finish what a crash cuts short.
-        ours.sort_by_key(|file| file.kind == FileKind::Owner);
+        ours.sort_by_key(|file| file.kind == LogFileKind::Owner);
         ours.iter().try_for_each(|file| dir.remove(&file.to_string()))?;
         Ok(others)
     }

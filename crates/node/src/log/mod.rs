@@ -16,23 +16,23 @@ mod thread;
 mod writer;
 
 pub use format::LogKeys;
-pub use markers::Owner;
-pub use names::{CellLabel, FileKind, FileName};
+pub use markers::SeatMarker;
+pub use names::{CellLabel, LogFileKind, LogFileName};
 pub use reader::{members, read};
 pub use segments::SEGMENT_SIZE;
-pub use thread::{Event, Log};
-pub use writer::Job;
+pub use thread::{LogEvent, LogHandle};
+pub use writer::LogJob;
 
 /// What a log holds.
-pub trait Record: serde::Serialize + Send + 'static {
+pub trait Loggable: serde::Serialize + Send + 'static {
     /// Called in the background, before a checkpoint's slow write.
     fn prepare_checkpoint(&mut self) {}
 }
 
 /// For tests of the format.
-impl Record for u64 {}
+impl Loggable for u64 {}
 
-impl Record for tallyguard_mesh::LogRecord {
+impl Loggable for tallyguard_mesh::LogRecord {
     fn prepare_checkpoint(&mut self) {
         self.unshare_tips();
     }

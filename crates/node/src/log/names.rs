@@ -17,7 +17,7 @@ pub struct CellLabel {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
-pub enum FileKind {
+pub enum LogFileKind {
     Segment,
     Checkpoint,
     /// An empty file, whose number shows which machine wrote the member's log.
@@ -25,10 +25,10 @@ pub enum FileKind {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
-pub struct FileName {
+pub struct LogFileName {
     pub cell: CellLabel,
     pub member: MemberId,
-    pub kind: FileKind,
+    pub kind: LogFileKind,
     pub number: u64,
 }
 
@@ -50,7 +50,7 @@ impl CellLabel {
     }
 }
 
-impl FileKind {
+impl LogFileKind {
     fn extension(self) -> &'static str {
         match self {
             Self::Segment => "log",
@@ -60,7 +60,7 @@ impl FileKind {
     }
 }
 
-impl FileName {
+impl LogFileName {
     /// The files in `dir` that are named as parts of a log.
     pub fn list(dir: &Dir) -> io::Result<Vec<Self>> {
         Ok(dir.list()?.iter().filter_map(|name| Self::parse(name)).collect())
@@ -74,14 +74,14 @@ impl FileName {
             generation: generation.parse().ok()?,
             id: u64::from_str_radix(id, 16).ok()?,
         };
-        let kinds = [FileKind::Segment, FileKind::Checkpoint, FileKind::Owner];
+        let kinds = [LogFileKind::Segment, LogFileKind::Checkpoint, LogFileKind::Owner];
         let kind = kinds.into_iter().find(|kind| kind.extension() == extension)?;
         let name = Self { cell, member: member.parse().ok()?, kind, number: number.parse().ok()? };
         (name.to_string() == text).then_some(name)
     }
 }
 
-impl std::fmt::Display for FileName {
+impl std::fmt::Display for LogFileName {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         let Self { cell: CellLabel { route, generation, id }, member, kind, number } = self;
         write!(f, "{route}-{generation}-{id:016x}-{member}-{number:08}.{}", kind.extension())

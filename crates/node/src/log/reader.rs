@@ -1,8 +1,8 @@
 //! Reads logs for a recovery. Whatever the host has done to the files, the result is a state that
 //! the member really held at some time, or nothing.
 
-use super::format::{LogKeys, NoFrame, Piece, Position};
-use super::names::{CellLabel, FileKind, FileName};
+use super::format::{CheckpointPiece, FramePosition, LogKeys, NoFrame};
+use super::names::{CellLabel, LogFileKind, LogFileName};
 use serde::de::DeserializeOwned;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -14,8 +14,8 @@ use tallyguard_protocol::wire::{Format, Malformed};
 /// The members that seem to have a log of `cell` in `dir`, each with its checkpoints' numbers.
 pub fn members(dir: &Dir, cell: &CellCertificate) -> io::Result<BTreeMap<MemberId, BTreeSet<u64>>> {
     let (cell, mut members) = (CellLabel::new(cell), BTreeMap::<_, BTreeSet<_>>::new());
-    for name in FileName::list(dir)? {
-        if (name.cell, name.kind) == (cell, FileKind::Checkpoint) {
+    for name in LogFileName::list(dir)? {
+        if (name.cell, name.kind) == (cell, LogFileKind::Checkpoint) {
             members.entry(name.member).or_default().insert(name.number);
         }
     }
@@ -30,12 +30,12 @@ pub fn read<'a, R: DeserializeOwned + 'a>(
     checkpoints: &BTreeSet<u64>,
     format: Format,
 ) -> impl Iterator<Item = Result<R, Malformed>> + use<'a, R> {
-    let files = Files { dir, keys, format };
+    let files = FrameReader { dir, keys, format };
     let checkpoint = checkpoints.iter().rev().find_map(|&number| files.checkpoint::<R>(number));
     let mut next = checkpoint.iter().flatten().map(|&(resume, _)| resume).next();
     let frames = std::iter::from_fn(move || {
         let at = next.take()?;
-        let in_next_segment = Position { segment: at.segment + 1, offset: 0, ..at };
+        let in_next_segment = FramePosition { segment: at.segment + 1, offset: 0, ..at };
         match [at, in_next_segment].into_iter().find_map(|at| files.records::<R>(at))? {
             Ok((records, after)) => {
                 next = Some(after);
@@ -48,18 +48,18 @@ pub fn read<'a, R: DeserializeOwned + 'a>(
 }
 
 /// Its methods give none where the member sealed no frame.
-struct Files<'a> {
+struct FrameReader<'a> {
     dir: &'a Dir,
     keys: &'a LogKeys,
     format: Format,
 }
 
-impl Files<'_> {
+impl FrameReader<'_> {
     fn checkpoint<R: DeserializeOwned>(
         &self,
         number: u64,
-    ) -> Option<Result<(Position, R), Malformed>> {
-        let name = self.keys.name(FileKind::Checkpoint, number);
+    ) -> Option<Result<(FramePosition, R), Malformed>> {
+        let name = self.keys.name(LogFileKind::Checkpoint, number);
         match self.checkpoint_contents(name) {
             Ok(contents) => Some(Ok(contents)),
             Err(NoFrame::Content(why)) => Some(Err(why)),
@@ -70,13 +70,13 @@ impl Files<'_> {
         }
     }
 
-    fn checkpoint_contents<T: DeserializeOwned>(&self, name: FileName) -> Result<T, NoFrame> {
+    fn checkpoint_contents<T: DeserializeOwned>(&self, name: LogFileName) -> Result<T, NoFrame> {
         if self.format.version == 1 {
             return self.frame(name, 0, 0).map(|(contents, _)| contents);
         }
         let (mut encoding, mut offset, mut number) = (Vec::new(), 0, 0);
         loop {
-            let (Piece { is_last, bytes }, size) = self.frame(name, offset, number)?;
+            let (CheckpointPiece { is_last, bytes }, size) = self.frame(name, offset, number)?;
             encoding.extend_from_slice(&bytes);
             if is_last {
                 return Ok(self.format.decode(&encoding)?);
@@ -87,13 +87,13 @@ impl Files<'_> {
 
     fn records<R: DeserializeOwned>(
         &self,
-        at: Position,
-    ) -> Option<Result<(Vec<R>, Position), Malformed>> {
-        let name = self.keys.name(FileKind::Segment, at.segment);
+        at: FramePosition,
+    ) -> Option<Result<(Vec<R>, FramePosition), Malformed>> {
+        let name = self.keys.name(LogFileKind::Segment, at.segment);
         match self.frame(name, at.offset, at.frame) {
             Ok((records, size)) => Some(Ok((
                 records,
-                Position { offset: at.offset + size, frame: at.frame + 1, ..at },
+                FramePosition { offset: at.offset + size, frame: at.frame + 1, ..at },
             ))),
             Err(NoFrame::Content(why)) => Some(Err(why)),
             // After the last frame come zeros, or the remains of the file's earlier use.
@@ -108,7 +108,7 @@ impl Files<'_> {
 
     fn frame<T: DeserializeOwned>(
         &self,
-        name: FileName,
+        name: LogFileName,
         offset: u64,
         frame: u64,
     ) -> Result<(T, u64), NoFrame> {

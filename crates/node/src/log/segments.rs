@@ -4,9 +4,9 @@
 //! So a new segment is filled with zeros, and a spent one is renamed and used again: its old frames
 //! do not open under its new name's key.
 
-use super::blocks::{Blocks, Fingerprint, create_file, write_gently};
+use super::blocks::{AlignedBuffer, RequiredFile, create_file, write_gently};
 use super::format::{FileCipher, LogKeys};
-use super::names::{FileKind, FileName};
+use super::names::{LogFileKind, LogFileName};
 use crate::threads::spawn;
 use std::fs::File;
 use std::io;
@@ -20,18 +20,18 @@ pub const MAX_SPENT: usize = 16;
 const FILL_STEP: usize = 256 << 10;
 
 pub struct Segment {
-    pub name: FileName,
+    pub name: LogFileName,
     /// None once it is too old to be used again. A large cell has more segments than a node may
     /// have open files.
     pub file: Option<File>,
     pub cipher: FileCipher,
-    pub fingerprint: Fingerprint,
+    pub fingerprint: RequiredFile,
 }
 
 /// Takes back segments that a checkpoint has replaced.
 pub struct Recycler {
     dir: Dir,
-    spent: SyncSender<(FileName, File)>,
+    spent: SyncSender<(LogFileName, File)>,
 }
 
 impl Recycler {
@@ -91,24 +91,24 @@ fn prepare(
     dir: &Dir,
     keys: &LogKeys,
     number: u64,
-    spent: Option<(FileName, File)>,
+    spent: Option<(LogFileName, File)>,
 ) -> io::Result<Segment> {
-    let name = keys.name(FileKind::Segment, number);
+    let name = keys.name(LogFileKind::Segment, number);
     let file = match spent {
         Some(spent) => reuse(dir, spent, name)?,
         None => create(dir, name)?,
     };
-    let fingerprint = Fingerprint::new(name, &file, SEGMENT_SIZE)?;
+    let fingerprint = RequiredFile::new(name, &file, SEGMENT_SIZE)?;
     Ok(Segment { name, file: Some(file), cipher: keys.cipher(name), fingerprint })
 }
 
-fn create(dir: &Dir, name: FileName) -> io::Result<File> {
-    let mut blocks = Blocks::default();
+fn create(dir: &Dir, name: LogFileName) -> io::Result<File> {
+    let mut blocks = AlignedBuffer::default();
     let (zeros, steps) = (blocks.zeroed(FILL_STEP), SEGMENT_SIZE as usize / FILL_STEP);
     create_file(dir, name, |file| (0..steps).try_for_each(|_| write_gently(file, zeros)))
 }
 
-fn reuse(dir: &Dir, (old_name, file): (FileName, File), name: FileName) -> io::Result<File> {
+fn reuse(dir: &Dir, (old_name, file): (LogFileName, File), name: LogFileName) -> io::Result<File> {
     dir.rename(&old_name.to_string(), &name.to_string())?;
     // One huge frame may have stretched it.
     file.set_len(SEGMENT_SIZE)?;

@@ -16,9 +16,9 @@ use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::wire::NODE_LOG;
 
 /// A number, and padding. A checkpoint has the number of the last record that it sums up.
-type Record = (u64, String);
+type Loggable = (u64, String);
 
-impl super::Record for Record {}
+impl super::Loggable for Loggable {}
 
 const MEMBER: MemberId = MemberId([7; 8]);
 
@@ -31,8 +31,8 @@ fn keys(sealing_key: u8, cell: &CellCertificate, member: MemberId) -> LogKeys {
     LogKeys::new(&Secret::from_bytes([sealing_key; 32]), cell, member)
 }
 
-fn owner(machine: u8) -> Owner {
-    Owner::new(&Secret::from_bytes([1; 32]), PublicKey([machine; 32]))
+fn marker(machine: u8) -> SeatMarker {
+    SeatMarker::new(&Secret::from_bytes([1; 32]), PublicKey([machine; 32]))
 }
 
 #[derive(Debug, PartialEq)]
@@ -47,7 +47,7 @@ struct Written {
     scratch: tempfile::TempDir,
     dir: Dir,
     keys: LogKeys,
-    log: Log<Record>,
+    log: LogHandle<Loggable>,
     told: Receiver<Told>,
     last: u64,
 }
@@ -57,12 +57,12 @@ impl Written {
     fn new(keys: LogKeys) -> Self {
         let (scratch, (report, told)) = (tempfile::tempdir().unwrap(), channel());
         let dir = Dir::at(scratch.path()).unwrap();
-        let log = Log::start(dir.clone(), keys.clone(), owner(1), move |event| {
+        let log = LogHandle::start(dir.clone(), keys.clone(), marker(1), move |event| {
             let _ = report.send(match event {
-                Event::Synced { sequence_number, .. } => Told::Synced(sequence_number),
-                Event::Failed(error) => Told::Failed(error.kind()),
-                Event::WantsCheckpoint => Told::WantsCheckpoint,
-                Event::Working => Told::Working,
+                LogEvent::Synced { sequence_number, .. } => Told::Synced(sequence_number),
+                LogEvent::Failed(error) => Told::Failed(error.kind()),
+                LogEvent::WantsCheckpoint => Told::WantsCheckpoint,
+                LogEvent::Working => Told::Working,
             });
         });
         let written = Self { scratch, dir, keys, log: log.unwrap(), told, last: 0 };
@@ -75,7 +75,7 @@ impl Written {
         Self::new(keys(1, &certificate(1, 0, 1), MEMBER))
     }
 
-    fn commit(&self, jobs: Vec<Job<Record>>) {
+    fn commit(&self, jobs: Vec<LogJob<Loggable>>) {
         self.log.submit(jobs);
         self.hears([Told::Synced(self.last)]);
     }
@@ -88,7 +88,7 @@ impl Written {
     /// Submits a record that must never be reported as synced.
     fn append_in_vain(&mut self) {
         self.last += 1;
-        self.log.submit(vec![Job::Append {
+        self.log.submit(vec![LogJob::Append {
             sequence_number: self.last,
             record: (self.last, String::new()),
         }]);
@@ -98,28 +98,28 @@ impl Written {
         for _ in 0..count {
             self.last += 1;
             let record = (self.last, "x".repeat(size));
-            self.commit(vec![Job::Append { sequence_number: self.last, record }]);
+            self.commit(vec![LogJob::Append { sequence_number: self.last, record }]);
         }
     }
 
     fn replace(&self) {
-        self.commit(vec![Job::Replace {
+        self.commit(vec![LogJob::Replace {
             sequence_number: self.last,
             record: (self.last, String::new()),
         }]);
     }
 
-    fn path(&self, kind: FileKind, number: u64) -> PathBuf {
+    fn path(&self, kind: LogFileKind, number: u64) -> PathBuf {
         self.scratch.path().join(self.keys.name(kind, number).to_string())
     }
 
-    fn edit(&self, kind: FileKind, number: u64) -> File {
+    fn edit(&self, kind: LogFileKind, number: u64) -> File {
         File::options().read(true).write(true).open(self.path(kind, number)).unwrap()
     }
 
     fn read_with(&self, keys: &LogKeys) -> Vec<u64> {
         let checkpoints = (0..100).collect();
-        let records = read::<Record>(&self.dir, keys, &checkpoints, NODE_LOG);
+        let records = read::<Loggable>(&self.dir, keys, &checkpoints, NODE_LOG);
         records.map(|record| record.unwrap().0).collect()
     }
 
@@ -154,7 +154,7 @@ fn checkpoints_bound_the_disk_and_reused_segments_bring_nothing_back() {
         assert_eq!(log.read(), [log.last - 1, log.last]);
     }
     assert!(
-        FileName::list(&log.dir).unwrap().len() <= 7,
+        LogFileName::list(&log.dir).unwrap().len() <= 7,
         "a marker, a checkpoint and five segments"
     );
 }
@@ -169,17 +169,19 @@ fn a_long_log_keeps_few_files_open_and_a_checkpoint_clears_them_all() {
     assert!((1..=MAX_SPENT + 2).contains(&open), "{open} files are open");
     assert_eq!(log.read(), numbers(0..=log.last));
     log.replace();
-    assert!(FileName::list(&log.dir).unwrap().len() <= MAX_SPENT + 4);
+    assert!(LogFileName::list(&log.dir).unwrap().len() <= MAX_SPENT + 4);
 }
 
 #[test]
 fn a_background_checkpoint_keeps_the_records_that_shared_its_group() {
     let mut log = Written::honest();
-    let append =
-        |sequence_number| Job::Append { sequence_number, record: (sequence_number, String::new()) };
+    let append = |sequence_number| LogJob::Append {
+        sequence_number,
+        record: (sequence_number, String::new()),
+    };
     log.last = 2;
-    log.commit(vec![append(1), Job::Compact((1, String::new())), append(2)]);
-    while log.path(FileKind::Checkpoint, 0).exists() {
+    log.commit(vec![append(1), LogJob::Compact((1, String::new())), append(2)]);
+    while log.path(LogFileKind::Checkpoint, 0).exists() {
         std::thread::yield_now();
     }
     assert_eq!(log.read(), [1, 2]);
@@ -191,7 +193,7 @@ fn a_checkpoint_of_many_frames_counts_only_when_it_is_whole_and_in_order() {
     let (dir, keys) = (Dir::at(scratch.path()).unwrap(), keys(1, &certificate(1, 0, 1), MEMBER));
     let state = vec!["x".repeat(PIECE_SIZE); 3];
     writer::Opening::write(&dir, &keys, &mut Default::default(), &state).unwrap();
-    let path = scratch.path().join(keys.name(FileKind::Checkpoint, 0).to_string());
+    let path = scratch.path().join(keys.name(LogFileKind::Checkpoint, 0).to_string());
     let (whole, frame) = (fs::read(&path).unwrap(), PIECE_SIZE + BLOCK);
     let frames: Vec<_> = whole.chunks(frame).collect();
     assert_eq!(frames.len(), 3);
@@ -206,14 +208,14 @@ fn a_checkpoint_of_many_frames_counts_only_when_it_is_whole_and_in_order() {
 fn a_cut_or_missing_segment_ends_the_log_though_later_ones_are_whole() {
     let mut log = Written::honest();
     log.append(16, 1 << 20);
-    fs::remove_file(log.path(FileKind::Segment, 1)).unwrap();
+    fs::remove_file(log.path(LogFileKind::Segment, 1)).unwrap();
     assert_eq!(log.read(), numbers(0..=7));
-    fs::rename(log.path(FileKind::Segment, 2), log.path(FileKind::Segment, 1)).unwrap();
+    fs::rename(log.path(LogFileKind::Segment, 2), log.path(LogFileKind::Segment, 1)).unwrap();
     assert_eq!(log.read(), numbers(0..=7));
 
     let mut log = Written::honest();
     log.append(16, 1 << 20);
-    log.edit(FileKind::Segment, 0).set_len(3 << 20).unwrap();
+    log.edit(LogFileKind::Segment, 0).set_len(3 << 20).unwrap();
     assert_eq!(log.read(), numbers(0..=2));
 }
 
@@ -221,13 +223,13 @@ fn a_cut_or_missing_segment_ends_the_log_though_later_ones_are_whole() {
 fn an_old_checkpoint_does_not_run_on_into_a_log_that_was_started_afresh() {
     let mut log = Written::honest();
     log.append(2, 10);
-    let old = fs::read(log.path(FileKind::Checkpoint, 0)).unwrap();
+    let old = fs::read(log.path(LogFileKind::Checkpoint, 0)).unwrap();
     log.last = 50;
     log.replace();
     log.append(2, 10);
-    fs::write(log.path(FileKind::Checkpoint, 0), old).unwrap();
+    fs::write(log.path(LogFileKind::Checkpoint, 0), old).unwrap();
     assert_eq!(log.read(), numbers(50..=52));
-    log.edit(FileKind::Checkpoint, 1).set_len(40).unwrap();
+    log.edit(LogFileKind::Checkpoint, 1).set_len(40).unwrap();
     assert_eq!(log.read(), numbers(0..=2));
 }
 
@@ -240,7 +242,7 @@ fn files_of_another_lineage_cell_or_member_do_not_open_under_this_name() {
         keys(1, &certificate(1, 0, 2), MEMBER),
         keys(1, &certificate(1, 0, 1), MemberId([8; 8])),
     ] {
-        for kind in [FileKind::Checkpoint, FileKind::Segment] {
+        for kind in [LogFileKind::Checkpoint, LogFileKind::Segment] {
             let renamed = log.scratch.path().join(foreign.name(kind, 0).to_string());
             if !renamed.exists() {
                 fs::hard_link(log.path(kind, 0), renamed).unwrap();
@@ -254,10 +256,10 @@ fn files_of_another_lineage_cell_or_member_do_not_open_under_this_name() {
 fn a_huge_file_or_a_directory_in_a_checkpoints_place_is_passed_over() {
     let mut log = Written::honest();
     log.append(1, 10);
-    let huge = File::create(log.path(FileKind::Checkpoint, 1)).unwrap();
+    let huge = File::create(log.path(LogFileKind::Checkpoint, 1)).unwrap();
     huge.write_all_at(&[1, 255, 255, 255, 255, 255, 255, 255, 127], 0).unwrap();
     huge.set_len(1 << 40).unwrap();
-    fs::create_dir(log.path(FileKind::Checkpoint, 2)).unwrap();
+    fs::create_dir(log.path(LogFileKind::Checkpoint, 2)).unwrap();
     assert_eq!(log.read(), [0, 1]);
 }
 
@@ -278,7 +280,7 @@ fn whatever_is_overwritten_or_moved_the_result_is_a_prefix() {
     const FRAMES: usize = 8;
     let mut log = Written::honest();
     log.append(FRAMES as u64, BLOCK - 100);
-    let (file, mut whole) = (log.edit(FileKind::Segment, 0), vec![0; FRAMES * BLOCK]);
+    let (file, mut whole) = (log.edit(LogFileKind::Segment, 0), vec![0; FRAMES * BLOCK]);
     file.read_exact_at(&mut whole, 0).unwrap();
 
     let config = ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() };
@@ -296,7 +298,7 @@ fn whatever_is_overwritten_or_moved_the_result_is_a_prefix() {
 
 #[test]
 fn no_sync_is_reported_while_a_file_of_the_log_is_gone_and_a_checkpoint_mends_it() {
-    for (kind, number) in [(FileKind::Segment, 1), (FileKind::Checkpoint, 0)] {
+    for (kind, number) in [(LogFileKind::Segment, 1), (LogFileKind::Checkpoint, 0)] {
         let mut log = Written::honest();
         log.append(9, 1 << 20);
         fs::remove_file(log.path(kind, number)).unwrap();
@@ -307,7 +309,7 @@ fn no_sync_is_reported_while_a_file_of_the_log_is_gone_and_a_checkpoint_mends_it
         log.hears([Told::Working]);
         log.append(2, 10);
         assert_eq!(log.read(), numbers(11..=13));
-        assert!(!log.path(FileKind::Segment, 0).exists());
+        assert!(!log.path(LogFileKind::Segment, 0).exists());
     }
 }
 
@@ -315,7 +317,7 @@ fn no_sync_is_reported_while_a_file_of_the_log_is_gone_and_a_checkpoint_mends_it
 fn an_idle_log_hints_that_an_earlier_segment_is_gone() {
     let mut log = Written::honest();
     log.append(9, 1 << 20);
-    fs::remove_file(log.path(FileKind::Segment, 0)).unwrap();
+    fs::remove_file(log.path(LogFileKind::Segment, 0)).unwrap();
     log.hears([Told::Failed(ErrorKind::NotFound), Told::WantsCheckpoint]);
 }
 
@@ -323,27 +325,29 @@ fn an_idle_log_hints_that_an_earlier_segment_is_gone() {
 fn a_failed_checkpoint_keeps_what_was_synced_and_no_name_is_used_twice() {
     let mut log = Written::honest();
     log.append(2, 10);
-    let before = fs::read(log.path(FileKind::Checkpoint, 0)).unwrap();
+    let before = fs::read(log.path(LogFileKind::Checkpoint, 0)).unwrap();
     for number in 1..=3 {
-        fs::create_dir(log.path(FileKind::Checkpoint, number)).unwrap();
-        log.log.submit(vec![Job::Replace { sequence_number: 50, record: (50, String::new()) }]);
+        fs::create_dir(log.path(LogFileKind::Checkpoint, number)).unwrap();
+        log.log.submit(vec![LogJob::Replace { sequence_number: 50, record: (50, String::new()) }]);
         log.hears([Told::Failed(ErrorKind::AlreadyExists), Told::WantsCheckpoint]);
         assert_eq!(log.read(), numbers(0..=2));
-        fs::remove_dir(log.path(FileKind::Checkpoint, number)).unwrap();
+        fs::remove_dir(log.path(LogFileKind::Checkpoint, number)).unwrap();
     }
-    let segment = fs::read(log.path(FileKind::Segment, 0)).unwrap();
+    let segment = fs::read(log.path(LogFileKind::Segment, 0)).unwrap();
     log.last = 50;
     log.replace();
     log.hears([Told::Working]);
     log.append(1, 10);
     assert_eq!(log.read(), [50, 51]);
-    assert!(!log.path(FileKind::Segment, 0).exists() && !log.path(FileKind::Segment, 1).exists());
+    assert!(
+        !log.path(LogFileKind::Segment, 0).exists() && !log.path(LogFileKind::Segment, 1).exists()
+    );
 
     // A host that kept the first run cannot join it to the second, even by renaming a segment.
-    fs::remove_file(log.path(FileKind::Checkpoint, 4)).unwrap();
-    fs::write(log.path(FileKind::Checkpoint, 0), before).unwrap();
-    fs::write(log.path(FileKind::Segment, 0), segment).unwrap();
-    fs::copy(log.path(FileKind::Segment, 2), log.path(FileKind::Segment, 1)).unwrap();
+    fs::remove_file(log.path(LogFileKind::Checkpoint, 4)).unwrap();
+    fs::write(log.path(LogFileKind::Checkpoint, 0), before).unwrap();
+    fs::write(log.path(LogFileKind::Segment, 0), segment).unwrap();
+    fs::copy(log.path(LogFileKind::Segment, 2), log.path(LogFileKind::Segment, 1)).unwrap();
     assert_eq!(log.read(), numbers(0..=2));
 }
 
@@ -352,17 +356,18 @@ fn a_checkpoint_whose_run_never_started_does_not_run_on_into_the_next() {
     let scratch = tempfile::tempdir().unwrap();
     let (dir, keys) = (Dir::at(scratch.path()).unwrap(), keys(1, &certificate(1, 0, 1), MEMBER));
     let (mut unused, record) = (Default::default(), |number| (number, String::new()));
-    let first = scratch.path().join(keys.name(FileKind::Checkpoint, 0).to_string());
+    let first = scratch.path().join(keys.name(LogFileKind::Checkpoint, 0).to_string());
     writer::Opening::write(&dir, &keys, &mut unused, record(1)).unwrap();
     let kept = fs::read(&first).unwrap();
     let opening = writer::Opening::write(&dir, &keys, &mut unused, record(5)).unwrap();
-    let mut run = writer::Writer::start(dir.clone(), keys.clone(), opening, &mut unused).unwrap();
+    let mut run =
+        writer::LogWriter::start(dir.clone(), keys.clone(), opening, &mut unused).unwrap();
     run.take_segment().unwrap();
-    run.commit(vec![Job::Append { sequence_number: 6, record: record(6) }]).unwrap();
+    run.commit(vec![LogJob::Append { sequence_number: 6, record: record(6) }]).unwrap();
 
     fs::write(first, kept).unwrap();
     for (checkpoint, held) in [(0, vec![record(1)]), (1, vec![record(5), record(6)])] {
-        let read = read::<Record>(&dir, &keys, &[checkpoint].into(), NODE_LOG);
+        let read = read::<Loggable>(&dir, &keys, &[checkpoint].into(), NODE_LOG);
         assert_eq!(read.map(Result::unwrap).collect::<Vec<_>>(), held);
     }
 }
@@ -371,12 +376,12 @@ fn a_checkpoint_whose_run_never_started_does_not_run_on_into_the_next() {
 fn only_the_machine_that_wrote_a_log_deletes_it() {
     let log = Written::honest();
     let members =
-        || FileName::list(&log.dir).unwrap().iter().filter(|it| it.member == MEMBER).count();
+        || LogFileName::list(&log.dir).unwrap().iter().filter(|it| it.member == MEMBER).count();
     let elsewhere = tempfile::tempdir().unwrap();
     log.log.move_to(Dir::at(elsewhere.path()).unwrap());
     log.hears([Told::Failed(ErrorKind::NotFound), Told::WantsCheckpoint]);
 
-    assert_eq!((owner(2).delete(&log.dir, |_| true).unwrap().len(), members()), (3, 3));
-    assert_eq!((owner(1).delete(&log.dir, |_| false).unwrap().len(), members()), (0, 3));
-    assert_eq!((owner(1).delete(&log.dir, |_| true).unwrap().len(), members()), (0, 0));
+    assert_eq!((marker(2).delete(&log.dir, |_| true).unwrap().len(), members()), (3, 3));
+    assert_eq!((marker(1).delete(&log.dir, |_| false).unwrap().len(), members()), (0, 3));
+    assert_eq!((marker(1).delete(&log.dir, |_| true).unwrap().len(), members()), (0, 0));
 }

@@ -2,10 +2,10 @@
 //!
 //! After an error it drops every record and asks for a checkpoint, which stands for them all.
 
-use super::Record;
+use super::Loggable;
 use super::format::LogKeys;
-use super::markers::Owner;
-use super::writer::{Job, Opening, Unused, Writer};
+use super::markers::SeatMarker;
+use super::writer::{LogJob, LogWriter, Opening, Unused};
 use crate::threads::spawn;
 use std::io;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
@@ -20,41 +20,41 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 const BACKOFF_FACTOR: u32 = 4;
 const LONGEST_BACKOFF: Duration = Duration::from_secs(10);
 
-pub enum Event<'a, R> {
+pub enum LogEvent<'a, R> {
     /// Every job up to `sequence_number` is durable.
     Synced { sequence_number: u64, started: Instant, appended: &'a [R] },
-    /// Jobs are dropped from now on, up to the next [`Job::Replace`].
+    /// Jobs are dropped from now on, up to the next [`LogJob::Replace`].
     Failed(io::Error),
-    /// It is time to try again, with a [`Job::Replace`].
+    /// It is time to try again, with a [`LogJob::Replace`].
     WantsCheckpoint,
     /// The log takes records: for the first time, or again.
     Working,
 }
 
 enum LogMessage<R> {
-    Jobs(Vec<Job<R>>),
+    Jobs(Vec<LogJob<R>>),
     MoveTo(Dir),
 }
 
-/// The handle to the thread that writes one member's log. Its first job is a [`Job::Replace`].
-pub struct Log<R>(Sender<LogMessage<R>>);
+/// The handle to the thread that writes one member's log. Its first job is a [`LogJob::Replace`].
+pub struct LogHandle<R>(Sender<LogMessage<R>>);
 
-impl<R: Record> Log<R> {
+impl<R: Loggable> LogHandle<R> {
     /// `tell` runs on the log's thread, before the next group starts.
     pub fn start(
         dir: Dir,
         keys: LogKeys,
-        owner: Owner,
-        tell: impl FnMut(Event<R>) + Send + 'static,
+        marker: SeatMarker,
+        tell: impl FnMut(LogEvent<R>) + Send + 'static,
     ) -> io::Result<Self> {
         let (queue, messages) = channel();
         let (unused, pause) = (Unused::default(), FIRST_PAUSE);
-        let thread = Thread { dir, keys, owner, tell, writer: None, unused, pause, due: None };
+        let thread = Thread { dir, keys, marker, tell, writer: None, unused, pause, due: None };
         spawn("log writer", move || thread.run(&messages))?;
         Ok(Self(queue))
     }
 
-    pub fn submit(&self, batch: Vec<Job<R>>) {
+    pub fn submit(&self, batch: Vec<LogJob<R>>) {
         self.send(LogMessage::Jobs(batch));
     }
 
@@ -71,17 +71,17 @@ impl<R: Record> Log<R> {
 struct Thread<R, F> {
     dir: Dir,
     keys: LogKeys,
-    owner: Owner,
+    marker: SeatMarker,
     tell: F,
     /// None after a failure, and before the first job: a node that is never admitted has no files.
-    writer: Option<Writer<R>>,
+    writer: Option<LogWriter<R>>,
     unused: Unused,
     pause: Duration,
     /// When to check the files or, with no writer, to ask for a checkpoint.
     due: Option<Instant>,
 }
 
-impl<R: Record, F: FnMut(Event<R>)> Thread<R, F> {
+impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
     fn run(mut self, messages: &Receiver<LogMessage<R>>) {
         loop {
             let wait = self.due.map_or(Duration::MAX, |due| due - Instant::now());
@@ -103,18 +103,20 @@ impl<R: Record, F: FnMut(Event<R>)> Thread<R, F> {
         }
     }
 
-    fn commit(&mut self, mut group: Vec<Job<R>>, started: Instant) -> io::Result<()> {
+    fn commit(&mut self, mut group: Vec<LogJob<R>>, started: Instant) -> io::Result<()> {
         if self.writer.is_none() {
-            let checkpoint = group.iter().rposition(|job| matches!(job, Job::Replace { .. }));
+            let checkpoint = group.iter().rposition(|job| matches!(job, LogJob::Replace { .. }));
             let Some(at) = checkpoint else { return Ok(()) };
-            if let Some(Job::Replace { sequence_number, record }) = group.drain(..=at).next_back() {
+            if let Some(LogJob::Replace { sequence_number, record }) =
+                group.drain(..=at).next_back()
+            {
                 self.start_run(sequence_number, record, started)?;
             }
         }
         if let Some(writer) = self.writer.as_mut().filter(|_| !group.is_empty())
             && let (Some(sequence_number), appended) = writer.commit(group)?
         {
-            (self.tell)(Event::Synced { sequence_number, started, appended: &appended });
+            (self.tell)(LogEvent::Synced { sequence_number, started, appended: &appended });
         }
         Ok(())
     }
@@ -126,15 +128,16 @@ impl<R: Record, F: FnMut(Event<R>)> Thread<R, F> {
         started: Instant,
     ) -> io::Result<()> {
         self.dir.check_in_place()?;
-        self.owner.claim(&self.dir, self.keys.cell(), self.keys.member())?;
+        self.marker.claim(&self.dir, self.keys.cell(), self.keys.member())?;
         let opening = Opening::write(&self.dir, &self.keys, &mut self.unused, checkpoint)?;
         // A halt needs no more than this, though there may be no room to go on.
-        (self.tell)(Event::Synced { sequence_number, started, appended: &[] });
+        (self.tell)(LogEvent::Synced { sequence_number, started, appended: &[] });
 
-        let writer = Writer::start(self.dir.clone(), self.keys.clone(), opening, &mut self.unused)?;
+        let writer =
+            LogWriter::start(self.dir.clone(), self.keys.clone(), opening, &mut self.unused)?;
         self.writer.insert(writer).take_segment()?;
         self.due = Some(Instant::now() + CHECK_PERIOD);
-        (self.tell)(Event::Working);
+        (self.tell)(LogEvent::Working);
         Ok(())
     }
 
@@ -144,7 +147,7 @@ impl<R: Record, F: FnMut(Event<R>)> Thread<R, F> {
             return Ok(());
         }
         match &mut self.writer {
-            None => (self.tell)(Event::WantsCheckpoint),
+            None => (self.tell)(LogEvent::WantsCheckpoint),
             Some(writer) => {
                 writer.check_files(usize::MAX)?;
                 (self.due, self.pause) = (Some(now + CHECK_PERIOD), FIRST_PAUSE);
@@ -162,7 +165,7 @@ impl<R: Record, F: FnMut(Event<R>)> Thread<R, F> {
     }
 
     fn fail(&mut self, error: io::Error, attempt: Duration) {
-        (self.tell)(Event::Failed(error));
+        (self.tell)(LogEvent::Failed(error));
         if let Some(writer) = self.writer.take() {
             self.unused = writer.stop();
         }

@@ -3,18 +3,18 @@
 //! A sync that has failed says nothing of what reached the disk, and a second one may succeed
 //! without writing anything. So no file is written again after an error: the next run has its own.
 
-use super::Record;
-use super::blocks::Fingerprint;
-use super::checkpoints::{self, Checkpoint, Checkpointer};
-use super::format::{Frame, LogKeys, Position};
-use super::names::{FileKind, FileName};
+use super::Loggable;
+use super::blocks::RequiredFile;
+use super::checkpoints::{self, CheckpointJob, Checkpointer};
+use super::format::{Frame, FramePosition, LogKeys};
+use super::names::{LogFileKind, LogFileName};
 use super::segments::{MAX_SPENT, SEGMENT_SIZE, Segment, Stock};
 use serde::Serialize;
 use std::io;
 use std::os::unix::fs::FileExt;
 use tallyguard_enclave::Dir;
 
-pub enum Job<R> {
+pub enum LogJob<R> {
     Append {
         sequence_number: u64,
         record: R,
@@ -32,11 +32,11 @@ pub enum Job<R> {
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Unused {
     checkpoint: u64,
-    resume: Position,
+    resume: FramePosition,
 }
 
 /// A checkpoint that stands alone on the disk, from which a run can start.
-pub struct Opening(Fingerprint);
+pub struct Opening(RequiredFile);
 
 impl Opening {
     /// Makes `record` the whole log, and then deletes the files of earlier runs.
@@ -54,31 +54,31 @@ impl Opening {
         dir.check_in_place()?;
         written.check(dir)?;
 
-        let newest = keys.name(FileKind::Checkpoint, number);
-        let is_replaced = |file: &FileName| {
+        let newest = keys.name(LogFileKind::Checkpoint, number);
+        let is_replaced = |file: &LogFileName| {
             (file.cell, file.member) == (newest.cell, newest.member)
-                && file.kind != FileKind::Owner
+                && file.kind != LogFileKind::Owner
                 && *file != newest
         };
-        for file in FileName::list(dir)?.into_iter().filter(is_replaced) {
+        for file in LogFileName::list(dir)?.into_iter().filter(is_replaced) {
             dir.remove(&file.to_string())?;
         }
         Ok(Self(written))
     }
 }
 
-pub struct Writer<R> {
+pub struct LogWriter<R> {
     dir: Dir,
     stock: Stock,
     /// The segments that no checkpoint has replaced. The last is being written.
     segments: Vec<Segment>,
-    next: Position,
+    next: FramePosition,
     next_checkpoint: u64,
     frame: Frame,
     checkpointer: Checkpointer<R>,
 }
 
-impl<R: Record> Writer<R> {
+impl<R: Loggable> LogWriter<R> {
     /// It has no segment yet; see [`Self::take_segment`].
     pub fn start(
         dir: Dir,
@@ -108,22 +108,23 @@ impl<R: Record> Writer<R> {
     pub fn stop(self) -> Unused {
         self.checkpointer.stop();
         // The frame that failed may be on the disk, so its number is used.
-        let resume = Position { segment: self.stock.stop(), offset: 0, frame: self.next.frame + 1 };
+        let resume =
+            FramePosition { segment: self.stock.stop(), offset: 0, frame: self.next.frame + 1 };
         Unused { checkpoint: self.next_checkpoint, resume }
     }
 
     /// Returns the group's last sequence number, and the records that it appended.
-    pub fn commit(&mut self, group: Vec<Job<R>>) -> io::Result<(Option<u64>, Vec<R>)> {
+    pub fn commit(&mut self, group: Vec<LogJob<R>>) -> io::Result<(Option<u64>, Vec<R>)> {
         let (mut last_sequence_number, mut appended, mut written) = (None, Vec::new(), 0);
         let (mut checkpoint, mut awaited) = (None, false);
         let busy = self.checkpointer.settled()?.is_none();
         for job in group {
             match job {
-                Job::Append { sequence_number, record } => {
+                LogJob::Append { sequence_number, record } => {
                     appended.push(record);
                     last_sequence_number = Some(sequence_number);
                 }
-                Job::Replace { sequence_number, record } => {
+                LogJob::Replace { sequence_number, record } => {
                     // What it replaces need not be written. The gap in the numbers keeps a reader
                     // from running on from an older checkpoint into what follows this one.
                     written = appended.len();
@@ -131,8 +132,8 @@ impl<R: Record> Writer<R> {
                     checkpoint = Some((record, self.next));
                     (last_sequence_number, awaited) = (Some(sequence_number), true);
                 }
-                Job::Compact(_) if busy => {}
-                Job::Compact(record) => {
+                LogJob::Compact(_) if busy => {}
+                LogJob::Compact(record) => {
                     self.append(&appended[written..])?;
                     written = appended.len();
                     checkpoint = Some((record, self.next));
@@ -144,7 +145,7 @@ impl<R: Record> Writer<R> {
             let spent = self.segments.partition_point(|old| old.name.number < resume.segment);
             let (number, replaces) = (self.next_checkpoint, self.segments.drain(..spent).collect());
             self.next_checkpoint += 1;
-            self.checkpointer.submit(Checkpoint { number, record, resume, replaces, awaited });
+            self.checkpointer.submit(CheckpointJob { number, record, resume, replaces, awaited });
         }
         if awaited {
             self.checkpointer.wait()?;

@@ -33,7 +33,7 @@ impl EventLog {
 
 /// False once the node has gone.
 fn write_for_a_period(waiting: &Receiver<Vec<RecordedEvent>>) -> bool {
-    let (end, mut quotas) = (Instant::now() + PERIOD, Quotas::default());
+    let (end, mut quotas) = (Instant::now() + PERIOD, LineCounts::default());
     while let Some(left) = end.checked_duration_since(Instant::now()) {
         match waiting.recv_timeout(left) {
             Ok(batch) => batch.iter().filter(|it| quotas.admit(&it.event)).for_each(write_line),
@@ -65,9 +65,9 @@ fn write_line(&RecordedEvent { number, event }: &RecordedEvent) {
 
 /// How many events each machine has had in this period, its claims apart from the rest.
 #[derive(Default)]
-struct Quotas(BTreeMap<(MachineTag, bool), u64>);
+struct LineCounts(BTreeMap<(MachineTag, bool), u64>);
 
-impl Quotas {
+impl LineCounts {
     fn admit(&mut self, event: &Event) -> bool {
         let count = self.0.entry((event.machine, event.kind == EventKind::Claimed)).or_default();
         *count += 1;
@@ -94,7 +94,7 @@ mod tests {
             machine: MachineTag([machine; 8]),
             launch: OwnerId([0; 16]),
         };
-        let mut quotas = Quotas::default();
+        let mut quotas = LineCounts::default();
         let logged = (0..1_000).filter(|_| quotas.admit(&event(EventKind::Claimed, 1))).count();
         assert_eq!(logged as u64, MAX_LINES);
         assert!(quotas.admit(&event(EventKind::Fenced, 1)));

@@ -20,9 +20,9 @@ const CONDITIONS: [(Condition, &str); 8] = [
 ];
 
 /// The name and help of a gauge, and how to read it.
-type Reading<T> = (&'static str, &'static str, fn(&T) -> u64);
+type GaugeSpec<T> = (&'static str, &'static str, fn(&T) -> u64);
 
-const OF_THE_NODE: [Reading<NodeStatus>; 5] = [
+const OF_THE_NODE: [GaugeSpec<NodeStatus>; 5] = [
     ("can_restart", "0 if the host could not launch this node again", |node| {
         node.restart_obstacle.is_none().into()
     }),
@@ -31,7 +31,7 @@ const OF_THE_NODE: [Reading<NodeStatus>; 5] = [
     ("term", "The Raft term", |node| node.term),
     ("applied_index", "The last log entry that this node has applied", |node| node.applied),
 ];
-const OF_THE_CELL: [Reading<CellView>; 8] = [
+const OF_THE_CELL: [GaugeSpec<CellView>; 8] = [
     ("healthy", "1 if every voter is healthy and no swap is open", |cell| cell.healthy.into()),
     ("failures_tolerated", "How many more voters may fail", |cell| cell.failures_tolerated.into()),
     ("permit_open", "1 while a seat has a permit to stop", |cell| cell.permit.is_some().into()),

@@ -67,12 +67,12 @@ impl Board {
     }
 }
 
-pub(super) struct Endpoints {
+pub(super) struct NodeEndpoints {
     pub registry: Registry,
     pub board: Arc<Board>,
 }
 
-impl Monitored for Endpoints {
+impl Monitored for NodeEndpoints {
     fn metrics(&self) -> &Registry {
         self.board.ask();
         &self.registry
@@ -107,7 +107,7 @@ mod tests {
     use tallyguard_protocol::status::Condition;
 
     /// A node whose core last ran a minute ago, and never answers.
-    fn stuck(state: SeatState) -> Endpoints {
+    fn stuck(state: SeatState) -> NodeEndpoints {
         let member = MemberId([1; 8]);
         let status = NodeStatus {
             lineage: Lineage([0; 32]),
@@ -127,7 +127,7 @@ mod tests {
         let mut registry = Registry::default();
         let board = Board::new(Gauges::new(&mut registry, &status), status);
         board.note_progress(Instant::now() - 2 * MAX_STALL, state);
-        Endpoints { registry, board: Arc::new(board) }
+        NodeEndpoints { registry, board: Arc::new(board) }
     }
 
     #[test]

@@ -16,7 +16,7 @@ const PATTERN: &str = "Noise_XX_25519_AESGCM_SHA256";
 const PROLOGUE: &[u8] = b"tallyguard peer link 2";
 
 #[derive(Debug, thiserror::Error)]
-pub enum Rejection {
+pub enum AttestError {
     #[error("the link broke: {0}")]
     Broken(#[from] io::Error),
     #[error("the other end is not a node of this cell identity, or its message was damaged")]
@@ -25,13 +25,13 @@ pub enum Rejection {
     NotAttested(#[from] Untrusted),
 }
 
-impl From<snow::Error> for Rejection {
+impl From<snow::Error> for AttestError {
     fn from(_: snow::Error) -> Self {
         Self::Unreadable
     }
 }
 
-impl From<Malformed> for Rejection {
+impl From<Malformed> for AttestError {
     fn from(_: Malformed) -> Self {
         Self::Unreadable
     }
@@ -50,7 +50,7 @@ pub struct Attestor {
 }
 
 impl Attestor {
-    pub fn initiate(&self, mut stream: impl Read + Write) -> Result<Attested, Rejection> {
+    pub fn initiate(&self, mut stream: impl Read + Write) -> Result<Attested, AttestError> {
         let mut noise = self.start(|builder| builder.build_initiator());
         send(&mut noise, &mut stream, &[])?;
         let peer = self.receive_token(&mut noise, &mut stream)?;
@@ -58,7 +58,7 @@ impl Attestor {
         Ok(Attested { peer, noise: noise.into_transport_mode()? })
     }
 
-    pub fn respond(&self, mut stream: impl Read + Write) -> Result<Attested, Rejection> {
+    pub fn respond(&self, mut stream: impl Read + Write) -> Result<Attested, AttestError> {
         let mut noise = self.start(|builder| builder.build_responder());
         receive(&mut noise, &mut stream)?;
         send(&mut noise, &mut stream, &wire::PEER_LINK.encode(&self.credentials.token))?;
@@ -83,7 +83,7 @@ impl Attestor {
         &self,
         noise: &mut HandshakeState,
         stream: &mut impl Read,
-    ) -> Result<AttestedPeer, Rejection> {
+    ) -> Result<AttestedPeer, AttestError> {
         let token: Token = wire::PEER_LINK.decode(&receive(noise, stream)?)?;
         let origin = &self.credentials.identity().manifest.origin;
         Ok(AttestedPeer::attest(&token, origin, noise.get_remote_static())?)
@@ -94,17 +94,17 @@ fn send(
     noise: &mut HandshakeState,
     stream: &mut impl Write,
     payload: &[u8],
-) -> Result<(), Rejection> {
+) -> Result<(), AttestError> {
     let mut message = [0; MAX_HANDSHAKE];
     let length = noise.write_message(payload, &mut message)?;
     Ok(stream.write_all(&[&(length as u16).to_le_bytes(), &message[..length]].concat())?)
 }
 
-fn receive(noise: &mut HandshakeState, stream: &mut impl Read) -> Result<Vec<u8>, Rejection> {
+fn receive(noise: &mut HandshakeState, stream: &mut impl Read) -> Result<Vec<u8>, AttestError> {
     let (mut length, mut message) = ([0; 2], [0; MAX_HANDSHAKE]);
     stream.read_exact(&mut length)?;
     let message =
-        message.get_mut(..u16::from_le_bytes(length).into()).ok_or(Rejection::Unreadable)?;
+        message.get_mut(..u16::from_le_bytes(length).into()).ok_or(AttestError::Unreadable)?;
     stream.read_exact(message)?;
     let mut payload = vec![0; message.len()];
     let length = noise.read_message(message, &mut payload)?;
@@ -127,7 +127,7 @@ mod tests {
     }
 
     /// What the initiator and the responder each conclude.
-    fn meet(initiator: &Attestor, responder: &Attestor) -> [Result<Attested, Rejection>; 2] {
+    fn meet(initiator: &Attestor, responder: &Attestor) -> [Result<Attested, AttestError>; 2] {
         let (near, far) = UnixStream::pair().unwrap();
         std::thread::scope(|scope| {
             let responding = scope.spawn(|| responder.respond(far));
@@ -158,7 +158,7 @@ mod tests {
         for (impostor, expected) in impostors {
             let impostor = attestor(impostor);
             let [dialled, _] = meet(&honest, &impostor);
-            assert!(matches!(dialled, Err(Rejection::NotAttested(why)) if why == expected));
+            assert!(matches!(dialled, Err(AttestError::NotAttested(why)) if why == expected));
             let [_, accepted] = meet(&impostor, &honest);
             assert!(accepted.is_err(), "{expected}");
         }
@@ -169,7 +169,7 @@ mod tests {
         let mut nodes = Testbed::new(1).paper_cell().nodes;
         let other = Attestor { cell: CellId([2; 32]), ..attestor(nodes.remove(0)) };
         let [dialled, accepted] = meet(&attestor(nodes.remove(0)), &other);
-        assert!(matches!(dialled, Err(Rejection::Unreadable)));
+        assert!(matches!(dialled, Err(AttestError::Unreadable)));
         assert!(accepted.is_err());
     }
 

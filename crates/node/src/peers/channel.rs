@@ -16,7 +16,7 @@ const KEEPALIVE: Duration = Duration::from_millis(100);
 /// After this, TCP's retries have backed off so far that a new link is quicker.
 const MAX_SILENCE: Duration = Duration::from_secs(1);
 
-pub struct Channel {
+pub struct EncryptedChannel {
     pub socket: Socket,
     noise: TransportState,
     received: Box<[u8]>,
@@ -25,7 +25,7 @@ pub struct Channel {
     last_sent: Instant,
 }
 
-impl Channel {
+impl EncryptedChannel {
     pub fn new(socket: Socket, noise: TransportState, now: Instant) -> Self {
         let received = vec![0; RECEIVE_BUFFER].into();
         Self { socket, noise, received, received_len: 0, last_heard: now, last_sent: now }

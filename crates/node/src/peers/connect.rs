@@ -1,6 +1,6 @@
 //! Makes peer links, on threads that may block, and hands them to the core once attested.
 
-use super::attest::{Attested, Attestor, Rejection};
+use super::attest::{AttestError, Attested, Attestor};
 use crate::monitor::Metrics;
 use crate::threads::spawn;
 use std::io;
@@ -45,7 +45,7 @@ impl Connector {
         })
     }
 
-    fn accept(&self, stream: &TcpStream) -> Result<(), Rejection> {
+    fn accept(&self, stream: &TcpStream) -> Result<(), AttestError> {
         let attested = self.attestor.respond(patient(stream)?)?;
         if !self.is_self(&attested) {
             (self.deliver)(NewLink { stream: stream.try_clone()?, attested, dialler: None });
@@ -57,7 +57,7 @@ impl Connector {
     fn keep_dialling(&self, address: &str) {
         let (mut pause, mut last_failure) = (FIRST_PAUSE, String::new());
         loop {
-            match contain(|| self.dial(address)).unwrap_or(Err(Rejection::Unreadable)) {
+            match contain(|| self.dial(address)).unwrap_or(Err(AttestError::Unreadable)) {
                 Ok((_, attested)) if self.is_self(&attested) => return,
                 Ok((stream, attested)) => {
                     let ((dialler, closed), opened) = (channel(), Instant::now());
@@ -82,7 +82,7 @@ impl Connector {
         }
     }
 
-    fn dial(&self, address: &str) -> Result<(TcpStream, Attested), Rejection> {
+    fn dial(&self, address: &str) -> Result<(TcpStream, Attested), AttestError> {
         let stream = tallyguard_serve::connect(address, TIMEOUT)?;
         let attested = self.attestor.initiate(patient(&stream)?)?;
         Ok((stream, attested))
@@ -92,8 +92,8 @@ impl Connector {
         attested.peer.member == self.attestor.credentials.identity().key.member_id()
     }
 
-    fn count(&self, rejection: &Rejection) {
-        if !matches!(rejection, Rejection::Broken(_)) {
+    fn count(&self, rejection: &AttestError) {
+        if !matches!(rejection, AttestError::Broken(_)) {
             self.metrics.peers_rejected.inc();
         }
     }

@@ -1,7 +1,7 @@
-//! Messages over a [`Channel`], in order. Big ones are coded on another thread, and pass in slices,
-//! so a snapshot in transit does not hold up the core.
+//! Messages over a [`EncryptedChannel`], in order. Big ones are coded on another thread, and pass
+//! in slices, so a snapshot in transit does not hold up the core.
 
-use super::channel::Channel;
+use super::channel::EncryptedChannel;
 use crate::threads::spawn;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -41,8 +41,8 @@ struct Decoding<M> {
     followers: Vec<M>,
 }
 
-pub struct Link<M> {
-    pub channel: Channel,
+pub struct MessageLink<M> {
+    pub channel: EncryptedChannel,
     wake_core: Wake,
     outgoing: VecDeque<Outgoing>,
     /// How much of the first of `outgoing` has been encrypted.
@@ -51,8 +51,8 @@ pub struct Link<M> {
     decoding: VecDeque<Decoding<M>>,
 }
 
-impl<M: Serialize + DeserializeOwned + Send + 'static> Link<M> {
-    pub fn new(channel: Channel, wake_core: Wake) -> Self {
+impl<M: Serialize + DeserializeOwned + Send + 'static> MessageLink<M> {
+    pub fn new(channel: EncryptedChannel, wake_core: Wake) -> Self {
         let (outgoing, incoming) = Default::default();
         Self { channel, wake_core, outgoing, taken: 0, incoming, decoding: VecDeque::new() }
     }

@@ -11,8 +11,8 @@ mod tests;
 
 pub(crate) use connect::{Connector, NewLink};
 
-use channel::Channel;
-use link::{Link, Wake};
+use channel::EncryptedChannel;
+use link::{MessageLink, Wake};
 use mio::event::Event;
 use mio::{Registry, Token};
 use std::io;
@@ -31,7 +31,7 @@ const MAX_ACCEPTED_FROM_A_MACHINE: usize = 12;
 struct PeerLink {
     token: Token,
     peer: AttestedPeer,
-    link: Link<PeerMessage>,
+    link: MessageLink<PeerMessage>,
     dialler: Option<Sender<()>>,
 }
 
@@ -58,12 +58,13 @@ impl Peers {
         self.next_token += 1;
         // A link that cannot be polled is dropped, and dialled again.
         let Ok(socket) = Socket::from_std(stream, registry, token) else { return };
-        let (peer, channel) = (attested.peer, Channel::new(socket, attested.noise, Instant::now()));
+        let (peer, channel) =
+            (attested.peer, EncryptedChannel::new(socket, attested.noise, Instant::now()));
         if self.sending_link(peer.member).is_none() {
             tracing::info!(peer = %peer.member, "linked to a peer");
             node.link_up(peer);
         }
-        let link = Link::new(channel, self.wake_core.clone());
+        let link = MessageLink::new(channel, self.wake_core.clone());
         self.links.push(PeerLink { token, peer, link, dialler });
     }
 

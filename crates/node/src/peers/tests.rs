@@ -1,7 +1,7 @@
 use super::attest::Attestor;
-use super::channel::Channel;
-use super::link::Link;
-use crate::mailbox::{Inbox, Urgency};
+use super::channel::EncryptedChannel;
+use super::link::MessageLink;
+use crate::mailbox::{MailboxReceiver, Urgency};
 use mio::Token;
 use std::io;
 use std::net::{TcpListener, TcpStream};
@@ -12,8 +12,8 @@ use tallyguard_protocol::testbed::Testbed;
 
 /// The two ends of an attested link. Their clock moves only when a test moves it.
 struct Pair {
-    inbox: Inbox<()>,
-    ends: [Link<String>; 2],
+    inbox: MailboxReceiver<()>,
+    ends: [MessageLink<String>; 2],
     now: Instant,
 }
 
@@ -31,12 +31,12 @@ impl Pair {
             let responding = scope.spawn(|| second.respond(&far).unwrap());
             (first.initiate(&near).unwrap(), responding.join().unwrap())
         });
-        let (inbox, now) = (Inbox::new().unwrap(), Instant::now());
+        let (inbox, now) = (MailboxReceiver::new().unwrap(), Instant::now());
         let ends = [(0, near, near_keys), (1, far, far_keys)].map(|(token, stream, keys)| {
             let socket = Socket::from_std(stream, inbox.registry(), Token(token)).unwrap();
             let mailbox = inbox.mailbox.clone();
-            Link::new(
-                Channel::new(socket, keys.noise, now),
+            MessageLink::new(
+                EncryptedChannel::new(socket, keys.noise, now),
                 std::sync::Arc::new(move || mailbox.post(())),
             )
         });

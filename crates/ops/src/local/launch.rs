@@ -4,7 +4,7 @@ use super::daemons::Daemons;
 use super::lock::Lock;
 use super::opening::open_cells;
 use super::ports::Reserved;
-use super::{LocalMesh, LocalNode, Options, STARTUP_TIMEOUT, Throwaway, node_home, seat};
+use super::{LocalMesh, LocalNode, LocalOptions, STARTUP_TIMEOUT, Throwaway, node_home, seat};
 use crate::cell::Cell;
 use crate::config::{Address, CellConfig, Config, RelayConfig, SeatConfig};
 use crate::document::{create_dir, replace_file};
@@ -26,7 +26,7 @@ const HOST: &str = "host";
 
 impl LocalMesh {
     pub(super) fn launch(
-        mut options: Options,
+        mut options: LocalOptions,
         lock: Lock,
         platforms: Option<Arc<Daemons>>,
     ) -> Result<Self> {
@@ -71,7 +71,7 @@ fn hold_open(image: &mut PathBuf) -> Result<File> {
 }
 
 /// Writes the config: the seats that the directory's rules already fix, if any, on fresh ports.
-fn configure(options: &Options, ports: &mut Reserved) -> Result<MeshDir> {
+fn configure(options: &LocalOptions, ports: &mut Reserved) -> Result<MeshDir> {
     let before = MeshDir::open(&options.dir)?;
     let defined = before.cells().iter().any(|cell| cell.rules_path().exists());
     let mut cells = if defined { before.config.cells } else { plan_cells(options, ports)? };
@@ -91,7 +91,7 @@ fn configure(options: &Options, ports: &mut Reserved) -> Result<MeshDir> {
     MeshDir::open(&options.dir)
 }
 
-fn plan_cells(options: &Options, ports: &Reserved) -> Result<Vec<CellConfig>> {
+fn plan_cells(options: &LocalOptions, ports: &Reserved) -> Result<Vec<CellConfig>> {
     let unassigned = Address::from(ports.agent);
     let mut cells = Vec::new();
     for (number, plan) in options.cells.iter().enumerate() {
@@ -113,7 +113,7 @@ fn plan_cells(options: &Options, ports: &Reserved) -> Result<Vec<CellConfig>> {
 }
 
 fn platform_command(
-    options: &Options,
+    options: &LocalOptions,
     dir: &MeshDir,
     keys: &Throwaway,
     machine: &str,
@@ -126,7 +126,7 @@ fn platform_command(
 }
 
 /// The gateways, then the agent. They run in the host's role, so they cannot read the config.
-fn relay_commands(options: &Options, dir: &MeshDir, ports: &Reserved) -> Result<Vec<Command>> {
+fn relay_commands(options: &LocalOptions, dir: &MeshDir, ports: &Reserved) -> Result<Vec<Command>> {
     let cells = dir.cells().into_iter().map(|cell| cell.client_addresses().join(","));
     let to_nodes: Vec<String> = cells.map(|nodes| format!("--cell={nodes}")).collect();
     let to_gateways: Vec<String> =
@@ -141,7 +141,7 @@ fn relay_commands(options: &Options, dir: &MeshDir, ports: &Reserved) -> Result<
     ports.gateways.iter().map(|&at| relay("gateway", at, &to_nodes)).chain([agent]).collect()
 }
 
-fn seat_nodes(options: &Options, dir: &MeshDir) -> Result<Vec<LocalNode>> {
+fn seat_nodes(options: &LocalOptions, dir: &MeshDir) -> Result<Vec<LocalNode>> {
     let mut nodes = Vec::new();
     for (number, cell) in dir.cells().iter().enumerate() {
         for seat in &cell.seats {
@@ -162,7 +162,7 @@ fn seat_nodes(options: &Options, dir: &MeshDir) -> Result<Vec<LocalNode>> {
 }
 
 fn seat_node(
-    options: &Options,
+    options: &LocalOptions,
     dir: &MeshDir,
     (number, cell): (usize, &Cell),
     seat: &SeatConfig,

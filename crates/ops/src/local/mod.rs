@@ -16,7 +16,7 @@ mod seat;
 mod throwaway;
 
 pub use daemons::Daemons;
-pub use options::{CellPlan, Detour, Options};
+pub use options::{CellPlan, Detour, LocalOptions};
 pub use ports::Reserved;
 pub use program::{ProgramHost, sample_release};
 pub use seat::LocalNode;
@@ -48,14 +48,14 @@ pub struct LocalMesh {
     _lock: Lock,
     _node_image: File,
     dir: MeshDir,
-    options: Options,
+    options: LocalOptions,
     keys: Throwaway,
     charters: Vec<Charter>,
 }
 
 impl LocalMesh {
     /// Founds a new mesh in `options.dir`, and returns once it is healthy.
-    pub fn found(options: Options) -> Result<Self> {
+    pub fn found(options: LocalOptions) -> Result<Self> {
         let lock = Lock::take(&options.dir)?;
         if is_used(&options.dir) {
             return Err(unavailable!(
@@ -68,7 +68,7 @@ impl LocalMesh {
     }
 
     /// Recovers the stopped mesh in `options.dir`, whose own seats replace `options.cells`.
-    pub fn recover(options: Options) -> Result<Self> {
+    pub fn recover(options: LocalOptions) -> Result<Self> {
         if !Throwaway::is_in(&options.dir) {
             return Err(invalid!("{:?} holds no development mesh to recover", options.dir));
         }
@@ -80,7 +80,7 @@ impl LocalMesh {
     pub fn found_twin(&self, dir: &Path) -> Result<Self> {
         let lock = Lock::take(dir)?;
         self.keys.copy_with_rules(&self.dir, dir)?;
-        let options = Options { dir: dir.into(), detour: None, ..self.options.clone() };
+        let options = LocalOptions { dir: dir.into(), detour: None, ..self.options.clone() };
         Self::launch(options, lock, Some(self.platforms.clone()))
     }
 
@@ -93,7 +93,7 @@ impl LocalMesh {
         &self.nodes
     }
 
-    /// One for each cell, in the order of [`Options::cells`].
+    /// One for each cell, in the order of [`LocalOptions::cells`].
     pub fn charters(&self) -> &[Charter] {
         &self.charters
     }

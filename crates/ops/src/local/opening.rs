@@ -3,11 +3,11 @@
 //! A cell with no charter is founded, since nothing can have pinned it. A cell with one is
 //! recovered. Either can be interrupted at any point and run again.
 
-use super::{LocalNode, Options, STARTUP_TIMEOUT, Throwaway};
+use super::{LocalNode, LocalOptions, STARTUP_TIMEOUT, Throwaway};
 use crate::cell::Cell;
 use crate::document::{Document, exists};
 use crate::founding::{self, Proposal};
-use crate::supervisor::Purpose;
+use crate::supervisor::FirstLaunch;
 use crate::waiting::in_parallel;
 use crate::{MeshDir, install, manifests, recovery};
 use anyhow::{Context, Result};
@@ -16,7 +16,7 @@ use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::manifest::SignedManifest;
 
 pub fn open_cells(
-    options: &Options,
+    options: &LocalOptions,
     dir: &MeshDir,
     keys: &Throwaway,
     nodes: &[LocalNode],
@@ -32,7 +32,7 @@ pub fn open_cells(
         let mut proposal = if cell.is_founded() {
             plan_recovery(dir, &cell, &nodes)?
         } else {
-            start_all(&nodes, Purpose::Found)?;
+            start_all(&nodes, FirstLaunch::Found)?;
             founding::propose(&cell, STARTUP_TIMEOUT)?
         };
         keys.sign_as_roots(&mut proposal.charter.certificate);
@@ -50,7 +50,7 @@ fn sign_nodes(cell: &Cell, keys: &Throwaway, image: (Hash, [&str; 2])) -> Result
     manifests::sign_node(cell, &keys.signer, image, version)?.replace(&path)
 }
 
-fn start_all(nodes: &[&LocalNode], purpose: Purpose) -> Result<()> {
+fn start_all(nodes: &[&LocalNode], purpose: FirstLaunch) -> Result<()> {
     in_parallel(nodes, |node| node.start_to(purpose.clone())).into_iter().collect()
 }
 
@@ -58,7 +58,7 @@ fn start_all(nodes: &[&LocalNode], purpose: Purpose) -> Result<()> {
 /// a majority. That successor needed no activation, so it may have acted, and we go on from it.
 fn plan_recovery(mesh: &MeshDir, cell: &Cell, nodes: &[&LocalNode]) -> Result<Proposal> {
     let plan = |charter: &Charter| {
-        start_all(nodes, Purpose::Recover(Box::new(charter.clone())))?;
+        start_all(nodes, FirstLaunch::Recover(Box::new(charter.clone())))?;
         recovery::survey(mesh, cell, charter.clone(), &[], STARTUP_TIMEOUT).map(|it| it.plan)
     };
     let current = recovery::recoverable(cell)?;

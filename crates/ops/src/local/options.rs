@@ -11,7 +11,7 @@ use tallyguard_protocol::cell::RecoveryRule;
 pub type Detour = Arc<dyn Fn(usize, usize, SocketAddr) -> SocketAddr + Send + Sync>;
 
 #[derive(Clone)]
-pub struct Options {
+pub struct LocalOptions {
     pub dir: PathBuf,
     /// The `tallyguard` binary.
     pub image: PathBuf,
@@ -31,7 +31,7 @@ pub struct CellPlan {
     pub zones: Vec<String>,
 }
 
-impl Options {
+impl LocalOptions {
     /// One cell of five voters, and no gateway.
     pub fn new(dir: impl Into<PathBuf>, image: impl Into<PathBuf>) -> Self {
         let image = image.into();

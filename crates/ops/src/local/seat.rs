@@ -1,7 +1,7 @@
 //! One seat of a local mesh, with a host's powers over its node.
 
 use crate::node::{NodeJob, NodeProcess, Ports};
-use crate::supervisor::{Policy, Purpose, Supervisor};
+use crate::supervisor::{FirstLaunch, Policy, Supervisor};
 use anyhow::{Result, bail};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -60,11 +60,11 @@ impl LocalNode {
 
     /// Starts the node as a joiner, on whatever [`Self::data_dir`] now holds.
     pub fn start(&self) -> Result<()> {
-        self.start_to(Purpose::Join)
+        self.start_to(FirstLaunch::Join)
     }
 
     /// Kills the node if it runs, and starts it for `purpose`.
-    pub fn start_to(&self, purpose: Purpose) -> Result<()> {
+    pub fn start_to(&self, purpose: FirstLaunch) -> Result<()> {
         let mut supervisor = self.supervisor();
         *supervisor = None;
         *supervisor = Some(Supervisor::start(self.job.clone(), purpose, self.policy.clone())?);

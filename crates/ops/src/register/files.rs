@@ -3,7 +3,7 @@
 //! A shard is synced before the index that lists it, and each entry stands alone. So a crash can
 //! leave only the index behind, which is never the reason for believing that a name is new.
 
-use super::{Entry, Home};
+use super::{Home, RegisterEntry};
 use crate::document::{Document, create_dir, exists, format_of};
 use crate::register::REGISTER;
 use crate::waiting::in_parallel;
@@ -36,16 +36,16 @@ impl Document for Index {
 /// Volumes with equal entries share one.
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(from = "Vec<Group>", into = "Vec<Group>")]
-struct Shard(BTreeMap<String, Arc<Entry>>);
+struct RegisterShard(BTreeMap<String, Arc<RegisterEntry>>);
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Group {
-    entry: Arc<Entry>,
+    entry: Arc<RegisterEntry>,
     volumes: Vec<String>,
 }
 
-impl Document for Shard {
+impl Document for RegisterShard {
     const FORMAT: &'static str = "volume register shard";
 }
 
@@ -64,16 +64,16 @@ impl Document for SingleFile {
     const FORMAT: &'static str = "volume register";
 }
 
-pub struct Files {
+pub struct RegisterFiles {
     mesh: PathBuf,
     pub index: Index,
     /// None if the disk has no index yet.
     saved_index: Option<Index>,
-    loaded: BTreeMap<u8, Shard>,
+    loaded: BTreeMap<u8, RegisterShard>,
     changed: BTreeSet<u8>,
 }
 
-impl Files {
+impl RegisterFiles {
     pub fn create(mesh: &Path) -> Result<()> {
         let path = mesh.join(REGISTER);
         if exists(&path)? { Ok(()) } else { Index::default().create(&path) }
@@ -104,7 +104,7 @@ impl Files {
         }
         for SingleFileGroup { home, volumes } in groups {
             let came_from = (home.born_in != home.kept_by).then_some(home.born_in);
-            let entry = Arc::new(Entry { came_from, ..Entry::new(home) });
+            let entry = Arc::new(RegisterEntry { came_from, ..RegisterEntry::new(home) });
             for name in volumes {
                 self.shard(shard_of(&name))?.0.entry(name).or_insert_with(|| entry.clone());
             }
@@ -118,11 +118,11 @@ impl Files {
         Ok(())
     }
 
-    pub fn get(&mut self, volume: &str) -> Result<Option<Entry>> {
-        Ok(self.shard(shard_of(volume))?.0.get(volume).map(|entry| Entry::clone(entry)))
+    pub fn get(&mut self, volume: &str) -> Result<Option<RegisterEntry>> {
+        Ok(self.shard(shard_of(volume))?.0.get(volume).map(|entry| RegisterEntry::clone(entry)))
     }
 
-    pub fn set(&mut self, volume: &str, entry: Entry) -> Result<()> {
+    pub fn set(&mut self, volume: &str, entry: RegisterEntry) -> Result<()> {
         let (number, entry) = (shard_of(volume), Arc::new(entry));
         let before = self.shard(number)?.0.insert(volume.into(), entry.clone());
         if before.as_ref() != Some(&entry) || !self.index.shards.contains(&number) {
@@ -136,8 +136,11 @@ impl Files {
     }
 
     /// What `pick` makes of each volume, in no order. Only a few shards are in memory at a time.
-    pub fn scan<T: Send>(&self, pick: impl Fn(&str, &Entry) -> Option<T> + Sync) -> Result<Vec<T>> {
-        let pick_from = |shard: &Shard| -> Vec<T> {
+    pub fn scan<T: Send>(
+        &self,
+        pick: impl Fn(&str, &RegisterEntry) -> Option<T> + Sync,
+    ) -> Result<Vec<T>> {
+        let pick_from = |shard: &RegisterShard| -> Vec<T> {
             shard.0.iter().filter_map(|(name, entry)| pick(name, entry)).collect()
         };
         let of_shard = |&number: &u8| match self.loaded.get(&number) {
@@ -167,7 +170,7 @@ impl Files {
         Ok(())
     }
 
-    fn shard(&mut self, number: u8) -> Result<&mut Shard> {
+    fn shard(&mut self, number: u8) -> Result<&mut RegisterShard> {
         Ok(match self.loaded.entry(number) {
             btree_map::Entry::Occupied(shard) => shard.into_mut(),
             btree_map::Entry::Vacant(place) => place.insert(load(&self.mesh, &self.index, number)?),
@@ -175,10 +178,14 @@ impl Files {
     }
 }
 
-fn load(mesh: &Path, index: &Index, number: u8) -> Result<Shard> {
+fn load(mesh: &Path, index: &Index, number: u8) -> Result<RegisterShard> {
     let path = path_of(mesh, number);
     let exists = path.try_exists().with_context(|| format!("cannot read {path:?}"))?;
-    if exists || index.shards.contains(&number) { Shard::load(&path) } else { Ok(Shard::default()) }
+    if exists || index.shards.contains(&number) {
+        RegisterShard::load(&path)
+    } else {
+        Ok(RegisterShard::default())
+    }
 }
 
 fn shard_of(volume: &str) -> u8 {
@@ -189,7 +196,7 @@ fn path_of(mesh: &Path, number: u8) -> PathBuf {
     mesh.join(SHARDS).join(format!("{number:02x}.json"))
 }
 
-impl From<Vec<Group>> for Shard {
+impl From<Vec<Group>> for RegisterShard {
     fn from(groups: Vec<Group>) -> Self {
         let entries =
             |Group { entry, volumes }| volumes.into_iter().map(move |name| (name, entry.clone()));
@@ -197,9 +204,9 @@ impl From<Vec<Group>> for Shard {
     }
 }
 
-impl From<Shard> for Vec<Group> {
-    fn from(shard: Shard) -> Self {
-        let mut groups = BTreeMap::<Arc<Entry>, Vec<String>>::new();
+impl From<RegisterShard> for Vec<Group> {
+    fn from(shard: RegisterShard) -> Self {
+        let mut groups = BTreeMap::<Arc<RegisterEntry>, Vec<String>>::new();
         for (volume, entry) in shard.0 {
             groups.entry(entry).or_default().push(volume);
         }

@@ -7,7 +7,7 @@
 mod files;
 
 use anyhow::{Context, Result};
-use files::Files;
+use files::RegisterFiles;
 use serde::{Deserialize, Serialize};
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
@@ -25,7 +25,7 @@ pub struct Home {
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Entry {
+pub struct RegisterEntry {
     pub home: Home,
     /// The cell that it last moved from.
     pub came_from: Option<Lineage>,
@@ -37,23 +37,23 @@ pub struct Entry {
     pub signer_serial: u32,
 }
 
-impl Entry {
+impl RegisterEntry {
     pub fn new(home: Home) -> Self {
         Self { home, came_from: None, program: None, security_version: 0, signer_serial: 0 }
     }
 }
 
 /// It reads only the files that the names asked about are in.
-pub struct Register(Files);
+pub struct Register(RegisterFiles);
 
 impl Register {
     /// Starts an empty register in a new mesh directory, unless it has one.
     pub(crate) fn create(mesh: &Path) -> Result<()> {
-        Files::create(mesh)
+        RegisterFiles::create(mesh)
     }
 
     pub fn read(mesh: &Path) -> Result<Self> {
-        Files::open(mesh).map(Self)
+        RegisterFiles::open(mesh).map(Self)
     }
 
     /// Changes the register durably, one process at a time. A `change` that fails is not kept.
@@ -70,16 +70,16 @@ impl Register {
         Self::read(mesh)?.count(|_| false).map(drop)
     }
 
-    pub fn get(&mut self, volume: &str) -> Result<Option<Entry>> {
+    pub fn get(&mut self, volume: &str) -> Result<Option<RegisterEntry>> {
         self.0.get(volume)
     }
 
-    pub fn set(&mut self, volume: &str, entry: Entry) -> Result<()> {
+    pub fn set(&mut self, volume: &str, entry: RegisterEntry) -> Result<()> {
         self.0.set(volume, entry)
     }
 
     /// How many volumes are `wanted`. It reads the whole register.
-    pub fn count(&self, wanted: impl Fn(&Entry) -> bool + Sync) -> Result<usize> {
+    pub fn count(&self, wanted: impl Fn(&RegisterEntry) -> bool + Sync) -> Result<usize> {
         Ok(self.0.scan(|_, entry| wanted(entry).then_some(()))?.len())
     }
 

@@ -14,12 +14,12 @@ fn released_file() -> String {
 }
 
 fn open(dir: &Path) -> Register {
-    Register(Files::open(dir).unwrap())
+    Register(RegisterFiles::open(dir).unwrap())
 }
 
 fn place(dir: &Path, name: &str) {
     let mut register = open(dir);
-    register.set(name, Entry::new(register.emptiest(&[OLD, NEW]))).unwrap();
+    register.set(name, RegisterEntry::new(register.emptiest(&[OLD, NEW]))).unwrap();
     register.0.save().unwrap();
 }
 

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 use tallyguard_platform::{
-    Launch, LaunchError, MachineSecrets, OWN_IMAGE, PlatformRoot, Running, host_command, launch,
-    measure, tied_command,
+    LaunchError, LaunchSpec, MachineSecrets, OWN_IMAGE, PlatformRoot, Running, host_command,
+    launch, measure, tied_command,
 };
 use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::keys::Secret;
@@ -113,7 +113,7 @@ impl Guest {
         let stdio = [stdin.as_fd(), stdout.as_fd(), stderr.as_fd()];
         let running = launch(
             machine,
-            Launch {
+            LaunchSpec {
                 manifest,
                 image,
                 files: &[],

@@ -1,7 +1,7 @@
 //! Reading the head, verifying a state against it, and claiming.
 
 use super::Owner;
-use super::files::Files;
+use super::files::StateFiles;
 use super::key::{self, Key};
 use crate::driver::Driver;
 use crate::format::chain::counter_of;
@@ -28,7 +28,7 @@ pub struct Boot {
 #[derive(Clone)]
 pub struct Head {
     digest: Digest,
-    files: Arc<Files>,
+    files: Arc<StateFiles>,
 }
 
 /// Proof that the program has found the state that a [`Head`] names.
@@ -100,7 +100,7 @@ impl Boot {
         let Some(record) = self.with_claimant(|claimant| Ok(claimant.begin_check()))? else {
             return Ok(self.head.clone().expect("a check has begun"));
         };
-        let listed = Files::list(self.driver.clone(), self.dir.clone());
+        let listed = StateFiles::list(self.driver.clone(), self.dir.clone());
         let head = self.with_claimant(|claimant| {
             let files = listed?;
             for (&(counter, _), entry) in files.entries().iter() {

@@ -16,7 +16,7 @@ const MAX_LABEL: usize = 64;
 /// The counter of the state that made a file, and the program's label for it.
 pub(super) type FileKey = (u64, String);
 
-pub(super) struct Entry {
+pub(super) struct StateFile {
     name: String,
     pub acked: u64,
     /// The identity and the least length of a file that the program has opened or synced.
@@ -24,13 +24,13 @@ pub(super) struct Entry {
 }
 
 /// One listing of the directory, kept up to date with this instance's own changes.
-pub(super) struct Files {
+pub(super) struct StateFiles {
     pub driver: Arc<Driver>,
     pub dir: Dir,
-    entries: Mutex<BTreeMap<FileKey, Entry>>,
+    entries: Mutex<BTreeMap<FileKey, StateFile>>,
 }
 
-impl Files {
+impl StateFiles {
     pub fn list(driver: Arc<Driver>, dir: Dir) -> Result<Self, Error> {
         let names = dir.check_in_place().and_then(|()| dir.list()).map_err(Error::disk)?;
         let files = Self { driver, dir, entries: Mutex::default() };
@@ -38,13 +38,13 @@ impl Files {
             if let Some((key, acked)) = parse(&name)
                 && files.name_of(&key, acked)? == name
             {
-                files.entries().insert(key, Entry { name, acked, in_use: None });
+                files.entries().insert(key, StateFile { name, acked, in_use: None });
             }
         }
         Ok(files)
     }
 
-    pub fn entries(&self) -> MutexGuard<'_, BTreeMap<FileKey, Entry>> {
+    pub fn entries(&self) -> MutexGuard<'_, BTreeMap<FileKey, StateFile>> {
         self.entries.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
@@ -107,7 +107,7 @@ impl Files {
         }
         let name = self.name_of(&key, acked)?;
         let file = self.dir.create(&name).map_err(Error::disk)?;
-        self.entries().insert(key, Entry { name, acked, in_use: None });
+        self.entries().insert(key, StateFile { name, acked, in_use: None });
         Ok(file)
     }
 
@@ -122,7 +122,7 @@ impl Files {
     /// Fails with `NotFound` if the next boot would not find the files that are in use.
     pub fn check_in_place(&self) -> io::Result<()> {
         self.dir.check_in_place()?;
-        self.entries().values().try_for_each(|Entry { name, in_use, .. }| {
+        self.entries().values().try_for_each(|StateFile { name, in_use, .. }| {
             in_use.map_or(Ok(()), |(id, length)| self.dir.check_holds(name, id, length))
         })
     }

@@ -1,7 +1,7 @@
 //! The handle of a launch that has won its claim.
 
 use super::Key;
-use super::files::{FileKey, Files, absent};
+use super::files::{FileKey, StateFiles, absent};
 use crate::instance::CallKind;
 use crate::{Attestation, Ending, Error, Pending};
 use std::collections::VecDeque;
@@ -12,14 +12,14 @@ use tallyguard_protocol::token::EnclaveSigned;
 /// The one instance whose writes the mesh acks. Clones of a handle are the same instance.
 #[derive(Clone)]
 pub struct Owner {
-    pub(super) files: Arc<Files>,
-    progress: Arc<Mutex<Progress>>,
+    pub(super) files: Arc<StateFiles>,
+    progress: Arc<Mutex<DraftProgress>>,
     epoch: u64,
     /// The counter of the state that the boot verified.
     pub(super) inherited: Option<u64>,
 }
 
-pub(super) struct Progress {
+pub(super) struct DraftProgress {
     /// The counter of the last draft that was begun.
     pub drafted: u64,
     /// The files to remove once each of these states is acked, oldest first.
@@ -27,11 +27,11 @@ pub(super) struct Progress {
 }
 
 impl Owner {
-    pub(super) fn new(files: Arc<Files>, inherited: Option<u64>, epoch: u64) -> Self {
+    pub(super) fn new(files: Arc<StateFiles>, inherited: Option<u64>, epoch: u64) -> Self {
         // The claim has settled that these states will never be acked.
         let never_acked = |key: &FileKey| Some(key.0) > inherited && key.0 < epoch;
         files.remove(files.keys().into_iter().filter(never_acked));
-        let progress = Progress { drafted: epoch, retired: VecDeque::new() };
+        let progress = DraftProgress { drafted: epoch, retired: VecDeque::new() };
         Self { files, progress: Arc::new(Mutex::new(progress)), epoch, inherited }
     }
 
@@ -130,7 +130,7 @@ impl Owner {
         Ok(())
     }
 
-    pub(super) fn progress(&self) -> MutexGuard<'_, Progress> {
+    pub(super) fn progress(&self) -> MutexGuard<'_, DraftProgress> {
         self.progress.lock().unwrap_or_else(PoisonError::into_inner)
     }
 

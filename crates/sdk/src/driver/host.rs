@@ -1,6 +1,6 @@
 //! The host's network, timer and disk, as a volume sees them. None of them is trusted.
 
-use super::{Driver, State};
+use super::{Driver, DriverState};
 use crate::disk::{DiskOp, DiskResult, Lane};
 use crate::recovery_watch::RecoveryWatch;
 use std::sync::Weak;
@@ -76,7 +76,7 @@ impl Completion {
     }
 }
 
-fn step(driver: &Weak<Driver>, input: impl FnOnce(&mut State)) {
+fn step(driver: &Weak<Driver>, input: impl FnOnce(&mut DriverState)) {
     if let Some(driver) = driver.upgrade() {
         driver.step(input);
     }

@@ -26,13 +26,13 @@ use tallyguard_protocol::{activation, wire};
 const QUERY_TAG: u64 = 1;
 
 pub(crate) struct Driver {
-    state: Mutex<State>,
+    state: Mutex<DriverState>,
     /// None if the program keeps its own files.
     disk: Option<Box<dyn Disk>>,
     link: Box<dyn Link>,
 }
 
-pub(crate) struct State {
+pub(crate) struct DriverState {
     pub instance: Instance,
     /// Wiped when the instance ends.
     credentials: Option<Arc<Credentials>>,
@@ -48,7 +48,7 @@ pub(crate) struct State {
     tick_requested: bool,
 }
 
-enum Effect {
+enum DriverEffect {
     Send { kind: Kind, route: Route, tag: u64, body: Vec<u8> },
     Disk(Lane, DiskOp),
     RequestTick,
@@ -84,7 +84,7 @@ impl Driver {
         disk: Option<Box<dyn Disk>>,
         mut link: impl Link,
     ) -> Arc<Self> {
-        let state = Mutex::new(State {
+        let state = Mutex::new(DriverState {
             instance,
             credentials: Some(Arc::new(credentials)),
             initiator: None,
@@ -104,26 +104,26 @@ impl Driver {
     }
 
     /// A transaction's closure may panic, but it has changed nothing by then.
-    fn lock(&self) -> MutexGuard<'_, State> {
+    fn lock(&self) -> MutexGuard<'_, DriverState> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub fn step<R>(self: &Arc<Self>, input: impl FnOnce(&mut State) -> R) -> R {
+    pub fn step<R>(self: &Arc<Self>, input: impl FnOnce(&mut DriverState) -> R) -> R {
         let mut state = self.lock();
         let result = input(&mut state);
         let effects = state.effects();
         drop(state);
         for effect in effects {
             match effect {
-                Effect::Send { kind, route, tag, body } => {
+                DriverEffect::Send { kind, route, tag, body } => {
                     self.link.send(Envelope { kind, route, tag, body: &body });
                 }
-                Effect::Disk(lane, op) => {
+                DriverEffect::Disk(lane, op) => {
                     let disk = self.disk.as_ref().expect("only a store asks for its disk");
                     disk.submit(op, Completion { driver: Arc::downgrade(self), lane });
                 }
-                Effect::RequestTick => self.link.request_tick(),
-                Effect::Wake(waker) => waker.wake(),
+                DriverEffect::RequestTick => self.link.request_tick(),
+                DriverEffect::Wake(waker) => waker.wake(),
             }
         }
         result
@@ -184,7 +184,7 @@ fn launch_of(credentials: &Credentials, purpose: Purpose) -> Result<Launch, Erro
     })
 }
 
-impl State {
+impl DriverState {
     pub fn credentials(&self) -> Result<Arc<Credentials>, Error> {
         self.credentials
             .clone()
@@ -204,40 +204,43 @@ impl State {
         self.instance.set_watched(self.watchers.values().any(|(_, asks)| *asks));
     }
 
-    fn effects(&mut self) -> Vec<Effect> {
+    fn effects(&mut self) -> Vec<DriverEffect> {
         let mut effects = Vec::new();
         while let Some(output) = self.instance.next_output() {
             effects.extend(match output {
                 Output::Handshake(cell) => self.hello(cell),
-                Output::Request { route, serial, frame } => {
-                    Some(Effect::Send { kind: Kind::Request, route, tag: serial, body: frame })
-                }
-                Output::Disk(lane, op) => Some(Effect::Disk(lane, op)),
+                Output::Request { route, serial, frame } => Some(DriverEffect::Send {
+                    kind: Kind::Request,
+                    route,
+                    tag: serial,
+                    body: frame,
+                }),
+                Output::Disk(lane, op) => Some(DriverEffect::Disk(lane, op)),
             });
         }
         if let Some(route) = self.recovery.as_mut().and_then(RecoveryWatch::take_query) {
             let body = activation::QUERY.to_vec();
-            effects.push(Effect::Send { kind: Kind::Hello, route, tag: QUERY_TAG, body });
+            effects.push(DriverEffect::Send { kind: Kind::Hello, route, tag: QUERY_TAG, body });
         }
         let watch_wants_tick = self.recovery.as_ref().is_some_and(RecoveryWatch::wants_tick);
         if !self.tick_requested && (self.instance.wants_tick() || watch_wants_tick) {
             self.tick_requested = true;
-            effects.push(Effect::RequestTick);
+            effects.push(DriverEffect::RequestTick);
         }
         if self.instance.ended().is_some() {
             (self.credentials, self.initiator, self.recovery) = (None, None, None);
             let watchers = std::mem::take(&mut self.watchers).into_values();
-            effects.extend(watchers.map(|(waker, _)| Effect::Wake(waker)));
+            effects.extend(watchers.map(|(waker, _)| DriverEffect::Wake(waker)));
         }
         let Self { instance, opener, waiters, .. } = self;
-        effects.extend(opener.take_if(|_| instance.boot_needs_caller()).map(Effect::Wake));
+        effects.extend(opener.take_if(|_| instance.boot_needs_caller()).map(DriverEffect::Wake));
         while let Some((_, waker)) = waiters.pop_front_if(|it| instance.outcome(&it.0).is_some()) {
-            effects.push(Effect::Wake(waker));
+            effects.push(DriverEffect::Wake(waker));
         }
         effects
     }
 
-    fn hello(&mut self, cell: CellRef) -> Option<Effect> {
+    fn hello(&mut self, cell: CellRef) -> Option<DriverEffect> {
         if self.initiator.as_ref().is_none_or(|initiator| initiator.0 != cell) {
             let Ok(initiator) = Initiator::new(self.credentials.as_ref()?, cell) else {
                 let why = "its manifest is too large for a handshake".into();
@@ -248,7 +251,7 @@ impl State {
         }
         let body = self.initiator.as_ref()?.1.hello().to_vec();
         let tag = if body == activation::QUERY { QUERY_TAG } else { 0 };
-        Some(Effect::Send { kind: Kind::Hello, route: cell.route, tag, body })
+        Some(DriverEffect::Send { kind: Kind::Hello, route: cell.route, tag, body })
     }
 
     fn welcome(&mut self, welcome: &[u8]) {

@@ -8,13 +8,13 @@ pub(crate) const HEADER_LEN: usize = 6;
 const DELETED: u32 = u32::MAX;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Entry<'a> {
+pub(crate) struct KeyChange<'a> {
     pub key: &'a [u8],
     /// None deletes the key.
     pub value: Option<&'a [u8]>,
 }
 
-impl<'a> Entry<'a> {
+impl<'a> KeyChange<'a> {
     /// What it counts toward the volume's limit.
     pub fn live_len(&self) -> usize {
         self.value.map_or(0, |value| self.key.len() + value.len())
@@ -63,10 +63,10 @@ impl<'a> Entry<'a> {
 pub(crate) struct Entries<'a>(pub &'a [u8]);
 
 impl<'a> Iterator for Entries<'a> {
-    type Item = Entry<'a>;
+    type Item = KeyChange<'a>;
 
-    fn next(&mut self) -> Option<Entry<'a>> {
-        let (entry, rest) = Entry::read(self.0)?;
+    fn next(&mut self) -> Option<KeyChange<'a>> {
+        let (entry, rest) = KeyChange::read(self.0)?;
         self.0 = rest;
         Some(entry)
     }
@@ -74,9 +74,9 @@ impl<'a> Iterator for Entries<'a> {
 
 /// The entries of `stored` as they are after `changes`. Each must be in the order of its keys.
 pub(crate) fn overlay<'a>(
-    stored: impl Iterator<Item = Entry<'a>>,
-    changes: impl Iterator<Item = Entry<'a>>,
-) -> impl Iterator<Item = Entry<'a>> {
+    stored: impl Iterator<Item = KeyChange<'a>>,
+    changes: impl Iterator<Item = KeyChange<'a>>,
+) -> impl Iterator<Item = KeyChange<'a>> {
     let (mut stored, mut changes) = (stored.peekable(), changes.peekable());
     let merged = std::iter::from_fn(move || match (stored.peek(), changes.peek()) {
         (Some(old), Some(new)) => match old.key.cmp(new.key) {

@@ -4,7 +4,7 @@
 //! storage for its [`Claimant`], gives its [`Ownership`] each durable digest, and calls
 //! [`BareInstance::send`] after every input.
 
-use super::channel::Channel;
+use super::channel::MeshChannel;
 use super::claimant::Claimant;
 use super::ownership::{Course, Ownership};
 use super::ticket::{CallKind, Ticket};
@@ -31,7 +31,7 @@ pub(crate) struct BareInstance {
     /// The mesh's record at the end of a boot that succeeded.
     pub(super) booted: Option<Record>,
     phase: Phase,
-    channel: Channel,
+    channel: MeshChannel,
     purpose: Purpose,
     calls: u64,
     ticks: u64,
@@ -46,7 +46,7 @@ impl BareInstance {
             outputs: Outputs::new(),
             booted: None,
             phase: Phase::Booting(Box::new(Claimant::new(launch.purpose))),
-            channel: Channel::new(launch.cell, &launch.entropy),
+            channel: MeshChannel::new(launch.cell, &launch.entropy),
             purpose: launch.purpose,
             calls: 0,
             ticks: 0,

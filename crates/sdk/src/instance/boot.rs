@@ -4,9 +4,9 @@
 
 use super::Purpose;
 use super::claimant::Claimant;
-use super::load::{Loader, Step};
+use super::load::{LoadStep, Loader};
 use super::replay::Loaded;
-use super::survey::{Findings, Survey};
+use super::survey::{FileSurvey, Findings};
 use crate::disk::{DiskOp, DiskReply, FileName};
 use crate::format::Keys;
 use crate::format::chain::counter_of;
@@ -15,35 +15,35 @@ use crate::{Error, Refusal};
 use tallyguard_protocol::record::Record;
 
 /// What the outstanding disk operation is for.
-enum Stage {
+enum CheckStage {
     Listing,
-    Surveying(Box<Survey>),
+    Surveying(Box<FileSurvey>),
     Loading(Box<Loader>),
     Syncing,
 }
 
-pub(super) struct Boot {
+pub(super) struct DiskCheck {
     pub keys: Keys,
     /// The state that the last check found.
     pub loaded: Loaded,
     pub findings: Findings,
     purpose: Purpose,
-    stage: Stage,
+    stage: CheckStage,
     head: Record,
     files: Vec<FileName>,
 }
 
 /// The next disk operation, if the check needs one.
-type Progress = Result<Option<DiskOp>, Error>;
+type CheckProgress = Result<Option<DiskOp>, Error>;
 
-impl Boot {
+impl DiskCheck {
     pub fn new(keys: Keys, purpose: Purpose) -> Self {
         Self {
             keys,
             loaded: Loaded::default(),
             findings: Findings::default(),
             purpose,
-            stage: Stage::Listing,
+            stage: CheckStage::Listing,
             head: Record::UNBORN,
             files: Vec::new(),
         }
@@ -53,41 +53,41 @@ impl Boot {
     pub fn drive(&mut self, claimant: &mut Claimant) -> Option<DiskOp> {
         self.head = claimant.begin_check()?;
         self.loaded = Loaded::default();
-        self.stage = Stage::Listing;
+        self.stage = CheckStage::Listing;
         Some(DiskOp::List)
     }
 
-    pub fn disk_done(&mut self, reply: DiskReply, claimant: &mut Claimant) -> Progress {
+    pub fn disk_done(&mut self, reply: DiskReply, claimant: &mut Claimant) -> CheckProgress {
         claimant.note_progress();
         let step = match (&mut self.stage, reply) {
-            (Stage::Listing, DiskReply::Files(files)) => {
+            (CheckStage::Listing, DiskReply::Files(files)) => {
                 self.take_files(files, claimant)?;
                 self.continue_survey(claimant)
             }
-            (Stage::Surveying(survey), DiskReply::Bytes(bytes)) => {
+            (CheckStage::Surveying(survey), DiskReply::Bytes(bytes)) => {
                 survey.take(&self.keys, bytes);
                 self.continue_survey(claimant)
             }
-            (Stage::Loading(loader), DiskReply::Bytes(bytes)) => {
+            (CheckStage::Loading(loader), DiskReply::Bytes(bytes)) => {
                 let step = loader.resume(&self.keys, bytes);
                 claimant.witness = loader.witness;
                 step
             }
-            (Stage::Syncing, _) => {
+            (CheckStage::Syncing, _) => {
                 claimant.claim();
                 return Ok(None);
             }
             _ => return Err(Error::wrong_disk_reply()),
         };
         let checked = match step {
-            Ok(Step::Read(read)) => return Ok(Some(read)),
-            Ok(Step::Done(loaded)) => {
+            Ok(LoadStep::Read(read)) => return Ok(Some(read)),
+            Ok(LoadStep::Done(loaded)) => {
                 self.loaded = loaded;
                 Ok(())
             }
             Err(refusal) => Err(self.findings.explain(refusal)),
         };
-        self.stage = Stage::Syncing;
+        self.stage = CheckStage::Syncing;
         // The files may be a copy that was never synced, and new writes will rest on it.
         let sources = self.loaded.sources.iter().map(|source| source.file);
         Ok(claimant.judge(checked)?.then(|| DiskOp::Sync(sources.collect())))
@@ -105,15 +105,15 @@ impl Boot {
         files.sort_unstable();
         claimant.note_listing(files == self.files)?;
         let head = counter_of(self.head.digest);
-        self.stage = Stage::Surveying(Survey::new(files.clone(), head, claimant.witness));
+        self.stage = CheckStage::Surveying(FileSurvey::new(files.clone(), head, claimant.witness));
         self.files = files;
         Ok(())
     }
 
-    fn continue_survey(&mut self, claimant: &mut Claimant) -> Result<Step, Error> {
-        if let Stage::Surveying(survey) = &mut self.stage {
+    fn continue_survey(&mut self, claimant: &mut Claimant) -> Result<LoadStep, Error> {
+        if let CheckStage::Surveying(survey) = &mut self.stage {
             if let Some(read) = survey.next_read() {
-                return Ok(Step::Read(read));
+                return Ok(LoadStep::Read(read));
             }
             self.findings = std::mem::take(&mut survey.findings);
             claimant.witness = self.findings.witness;
@@ -129,7 +129,7 @@ impl Boot {
         }
         self.findings.check_unshared()?;
         let (loader, step) = Loader::start(&self.keys, self.head, &self.files, claimant.witness);
-        self.stage = Stage::Loading(Box::new(loader));
+        self.stage = CheckStage::Loading(Box::new(loader));
         step
     }
 }

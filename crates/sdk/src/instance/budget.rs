@@ -18,7 +18,7 @@ const HEADROOM: usize = 8 << 20;
 /// Kept free for the zeros ahead of two logs, and the batch that ends a checkpoint.
 const MARGIN: usize = 4 << 20;
 
-pub(super) struct Budget {
+pub(super) struct DiskBudget {
     checkpoint_after: usize,
     /// The last whole checkpoint, and every log since.
     pub stored_bytes: usize,
@@ -27,7 +27,7 @@ pub(super) struct Budget {
     pub records_since_snapshot: usize,
 }
 
-impl Budget {
+impl DiskBudget {
     pub fn new(checkpoint_after: usize, stored_bytes: usize, log_bytes: usize) -> Self {
         Self {
             checkpoint_after,

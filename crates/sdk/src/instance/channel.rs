@@ -25,7 +25,7 @@ pub(super) struct Heard {
     pub record: Result<Record, Error>,
 }
 
-pub(super) struct Channel {
+pub(super) struct MeshChannel {
     cell: CellRef,
     session: Option<Session>,
     /// The number of the last move that was followed.
@@ -41,7 +41,7 @@ pub(super) struct Channel {
     turned_away: bool,
 }
 
-impl Channel {
+impl MeshChannel {
     pub fn new(cell: CellRef, entropy: &Secret) -> Self {
         let drawn = entropy.derive("tallyguard first serial", &[]);
         let first = u64::from_le_bytes(std::array::from_fn(|at| drawn.expose()[at])) >> 8;
@@ -234,7 +234,7 @@ mod tests {
         let (cell, node) = (paper.charter.reference(), SessionRoot::new(&paper.secret));
         let program = testbed.launch_program(&paper.charter, "volume");
         let caller = Caller::new(&program.attested(), paper.charter.body.rules.lineage()).unwrap();
-        let (mut channel, mut out) = (Channel::new(cell, &testbed.secret()), Outputs::new());
+        let (mut channel, mut out) = (MeshChannel::new(cell, &testbed.secret()), Outputs::new());
         channel.handshake_done(cell, Ok(node.session(caller))).unwrap();
         assert!(
             channel.ask(Command::Head, true, &mut out)

@@ -12,7 +12,7 @@ use crate::disk::{DiskOp, FileName};
 use crate::format::Keys;
 use crate::format::chain::Fingerprint;
 use crate::format::file::{Block, Writer};
-use crate::store::Page;
+use crate::store::StorePage;
 use tallyguard_protocol::ids::{Digest, Hash};
 
 /// Sealing a piece holds up the volume's calls, and syncing it holds up the log's syncs.
@@ -22,7 +22,7 @@ pub(super) struct Checkpoint {
     pub file: FileName,
     /// It holds the next piece, sealed. None once the last has gone to the disk.
     writer: Option<Writer>,
-    unsealed: std::vec::IntoIter<Page>,
+    unsealed: std::vec::IntoIter<StorePage>,
     fingerprint: Fingerprint,
     pub flushed_bytes: usize,
     /// Its first piece has been synced, so the file with its name is this instance's.
@@ -38,7 +38,7 @@ impl Checkpoint {
         keys: &Keys,
         file: FileName,
         digest: Digest,
-        pages: Vec<Page>,
+        pages: Vec<StorePage>,
         cautious: bool,
     ) -> Self {
         let mut checkpoint = Self {

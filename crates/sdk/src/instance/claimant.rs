@@ -2,7 +2,7 @@
 //!
 //! Storage that cannot show the head never claims, so it cannot disturb the live owner.
 
-use super::channel::{Channel, Heard, too_low};
+use super::channel::{Heard, MeshChannel, too_low};
 use super::takeover::Takeover;
 use super::witness::Witness;
 use super::{Outputs, Purpose};
@@ -12,7 +12,7 @@ use tallyguard_protocol::record::{Command, Record};
 /// How often a boot starts again because another instance changed the volume under it.
 const MAX_ATTEMPTS: u32 = 16;
 
-enum Stage {
+enum ClaimStage {
     /// Only an answer to request `since`, or a later one, will do. None until it is asked.
     Asking {
         command: Command,
@@ -28,7 +28,7 @@ enum Stage {
 
 pub(crate) struct Claimant {
     purpose: Purpose,
-    stage: Stage,
+    stage: ClaimStage,
     head: Record,
     /// What every check so far has found the storage to prove.
     pub witness: Witness,
@@ -50,7 +50,7 @@ impl Claimant {
     pub(super) fn new(purpose: Purpose) -> Self {
         Self {
             purpose,
-            stage: Stage::Asking { command: Command::Head, since: None },
+            stage: ClaimStage::Asking { command: Command::Head, since: None },
             head: Record::UNBORN,
             witness: Witness::default(),
             takeover: Takeover::default(),
@@ -65,17 +65,17 @@ impl Claimant {
 
     /// Whether a head has been read that the storage has not been checked against.
     pub fn has_new_head(&self) -> bool {
-        matches!(self.stage, Stage::Pausing { ticks: 0 })
+        matches!(self.stage, ClaimStage::Pausing { ticks: 0 })
     }
 
     pub fn is_checking(&self) -> bool {
-        matches!(self.stage, Stage::Checking)
+        matches!(self.stage, ClaimStage::Checking)
     }
 
     /// Gives each new head once. Answer with [`Self::note_listing`], and then [`Self::judge`].
     pub fn begin_check(&mut self) -> Option<Record> {
         self.has_new_head().then(|| {
-            self.stage = Stage::Checking;
+            self.stage = ClaimStage::Checking;
             self.head
         })
     }
@@ -101,7 +101,7 @@ impl Claimant {
         }
         match (ahead.or(checked.err()), self.purpose) {
             (Some(refusal), _) => self.start_again(Some(refusal))?,
-            (None, Purpose::Verify) => self.stage = Stage::Verified,
+            (None, Purpose::Verify) => self.stage = ClaimStage::Verified,
             (None, Purpose::Serve) => return Ok(true),
         }
         Ok(false)
@@ -109,23 +109,23 @@ impl Claimant {
 
     pub fn claim(&mut self) {
         let Record { epoch, digest, .. } = self.head;
-        self.stage = Stage::Asking { command: Command::Claim { epoch, digest }, since: None };
+        self.stage = ClaimStage::Asking { command: Command::Claim { epoch, digest }, since: None };
     }
 
     /// The head, once a verification has ended well.
     pub(super) fn verified(&self) -> Option<Record> {
-        self.provisional.filter(|_| matches!(self.stage, Stage::Verified))
+        self.provisional.filter(|_| matches!(self.stage, ClaimStage::Verified))
     }
 
-    pub(super) fn send(&mut self, channel: &mut Channel, out: &mut Outputs) {
-        if let Stage::Asking { command, since } = &mut self.stage {
+    pub(super) fn send(&mut self, channel: &mut MeshChannel, out: &mut Outputs) {
+        if let ClaimStage::Asking { command, since } = &mut self.stage {
             let is_news = *since.get_or_insert(channel.next_serial()) == channel.next_serial();
             channel.ask(*command, is_news, out);
         }
     }
 
     pub(super) fn tick(&mut self, timeout_ticks: u64) -> Result<(), Error> {
-        if let Stage::Pausing { ticks } = &mut self.stage {
+        if let ClaimStage::Pausing { ticks } = &mut self.stage {
             *ticks = ticks.saturating_sub(1);
             return Ok(());
         }
@@ -141,16 +141,16 @@ impl Claimant {
     pub(super) fn hear(
         &mut self,
         heard: Heard,
-        channel: &Channel,
+        channel: &MeshChannel,
     ) -> Result<Option<Record>, Error> {
         let command = match self.stage {
-            Stage::Asking { command, since: Some(since) } if heard.serial >= since => command,
+            ClaimStage::Asking { command, since: Some(since) } if heard.serial >= since => command,
             _ => return Ok(None),
         };
         let record = heard.record?;
         if matches!(command, Command::Fence { .. }) && record.owner.is_some() {
             // A rival has claimed first. Its acked writes need not be in the answer to a fence.
-            self.stage = Stage::Asking { command: Command::Head, since: None };
+            self.stage = ClaimStage::Asking { command: Command::Head, since: None };
         } else if !matches!(command, Command::Claim { .. }) {
             self.take_head(record, channel)?;
         } else if !channel.owns(&record) {
@@ -163,7 +163,7 @@ impl Claimant {
         Ok(None)
     }
 
-    fn take_head(&mut self, head: Record, channel: &Channel) -> Result<(), Error> {
+    fn take_head(&mut self, head: Record, channel: &MeshChannel) -> Result<(), Error> {
         if channel.owns(&head) {
             return Err(Error::launch_reused());
         }
@@ -182,8 +182,8 @@ impl Claimant {
         }
         self.head = head;
         self.stage = match self.provisional {
-            Some(_) => Stage::Verified,
-            None => Stage::Pausing { ticks: pause.unwrap_or(0) },
+            Some(_) => ClaimStage::Verified,
+            None => ClaimStage::Pausing { ticks: pause.unwrap_or(0) },
         };
         Ok(())
     }
@@ -199,7 +199,7 @@ impl Claimant {
             // Having stopped the owner, this boot must not give up for the attempts that it cost.
             self.attempts = self.attempts.min(MAX_ATTEMPTS / 2);
         }
-        self.stage = Stage::Asking { command, since: None };
+        self.stage = ClaimStage::Asking { command, since: None };
         self.refusal = refusal;
         Ok(())
     }

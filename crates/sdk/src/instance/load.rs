@@ -18,7 +18,7 @@ use crate::{Error, Refusal};
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::record::Record;
 
-pub(super) enum Step {
+pub(super) enum LoadStep {
     /// Give what this reads to [`Loader::resume`].
     Read(DiskOp),
     Done(Loaded),
@@ -33,7 +33,7 @@ struct Stretch {
 }
 
 /// What the outstanding read is for.
-enum Reading {
+enum ReadPurpose {
     Header(FileName),
     Checkpoint(Box<Cursor>, Box<Fingerprint>),
     Log(Box<Cursor>, Digest),
@@ -53,7 +53,7 @@ pub(super) struct Loader {
     stretches: Vec<Stretch>,
     /// How many of those are still to replay.
     unreplayed: usize,
-    reading: Option<Reading>,
+    reading: Option<ReadPurpose>,
     replay: Replay,
 }
 
@@ -64,7 +64,7 @@ impl Loader {
         head: Record,
         files: &[FileName],
         witness: Witness,
-    ) -> (Self, Result<Step, Error>) {
+    ) -> (Self, Result<LoadStep, Error>) {
         let (earlier, later) =
             files.split_at(files.partition_point(|file| file.counter <= counter_of(head.digest)));
         let mut loader = Self {
@@ -86,16 +86,16 @@ impl Loader {
         (loader, step)
     }
 
-    pub fn resume(&mut self, keys: &Keys, bytes: Vec<u8>) -> Result<Step, Error> {
+    pub fn resume(&mut self, keys: &Keys, bytes: Vec<u8>) -> Result<LoadStep, Error> {
         match self.reading.take().expect("a read is outstanding") {
-            Reading::Header(file) => self.take_header(keys, file, bytes),
-            Reading::Checkpoint(cursor, hash) => self.restore(keys, cursor, hash, bytes),
-            Reading::Log(cursor, to) => self.replay(keys, cursor, to, bytes),
-            Reading::Tail(mut cursor) => {
+            ReadPurpose::Header(file) => self.take_header(keys, file, bytes),
+            ReadPurpose::Checkpoint(cursor, hash) => self.restore(keys, cursor, hash, bytes),
+            ReadPurpose::Log(cursor, to) => self.replay(keys, cursor, to, bytes),
+            ReadPurpose::Tail(mut cursor) => {
                 cursor.feed(bytes);
                 self.read_tail(keys, cursor)
             }
-            Reading::Beyond(file) => Err(match Reader::open(keys, file, &bytes) {
+            ReadPurpose::Beyond(file) => Err(match Reader::open(keys, file, &bytes) {
                 Ok(Some((_, from)))
                     if file.kind == FileKind::Checkpoint
                         && self.witness.check(&self.head).is_ok()
@@ -109,17 +109,17 @@ impl Loader {
         }
     }
 
-    fn read(&mut self, reading: Reading) -> Result<Step, Error> {
+    fn read(&mut self, reading: ReadPurpose) -> Result<LoadStep, Error> {
         let read = match &reading {
-            &Reading::Header(file) | &Reading::Beyond(file) => {
+            &ReadPurpose::Header(file) | &ReadPurpose::Beyond(file) => {
                 DiskOp::Read { file, offset: 0, length: HEADER_LEN }
             }
-            Reading::Checkpoint(cursor, _) | Reading::Log(cursor, _) | Reading::Tail(cursor) => {
-                cursor.next_read()
-            }
+            ReadPurpose::Checkpoint(cursor, _)
+            | ReadPurpose::Log(cursor, _)
+            | ReadPurpose::Tail(cursor) => cursor.next_read(),
         };
         self.reading = Some(reading);
-        Ok(Step::Read(read))
+        Ok(LoadStep::Read(read))
     }
 
     /// The digest that the walk back has yet to account for.
@@ -127,7 +127,7 @@ impl Loader {
         self.stretches.last().map_or(self.head.digest, |stretch| stretch.from)
     }
 
-    fn walk_back(&mut self, keys: &Keys) -> Result<Step, Error> {
+    fn walk_back(&mut self, keys: &Keys) -> Result<LoadStep, Error> {
         (self.replay, self.unreplayed) = (Replay::default(), self.stretches.len());
         let wanted = self.wanted();
         if wanted == Digest::EMPTY {
@@ -140,8 +140,8 @@ impl Loader {
         };
         while self.earlier.pop_if(|file| !leads_on(file)).is_some() {}
         match (self.earlier.pop(), self.beyond) {
-            (Some(file), _) => self.read(Reading::Header(file)),
-            (None, Some(file)) if self.stretches.is_empty() => self.read(Reading::Beyond(file)),
+            (Some(file), _) => self.read(ReadPurpose::Header(file)),
+            (None, Some(file)) if self.stretches.is_empty() => self.read(ReadPurpose::Beyond(file)),
             (None, _) => Err(Refusal::Corrupt.because(format_args!(
                 "no sound file holds the volume's state at counter {}",
                 counter_of(wanted)
@@ -149,7 +149,12 @@ impl Loader {
         }
     }
 
-    fn take_header(&mut self, keys: &Keys, file: FileName, header: Vec<u8>) -> Result<Step, Error> {
+    fn take_header(
+        &mut self,
+        keys: &Keys,
+        file: FileName,
+        header: Vec<u8>,
+    ) -> Result<LoadStep, Error> {
         match (file.kind, Reader::open(keys, file, &header)) {
             (FileKind::Log, Ok(Some((_, from)))) => {
                 self.stretches.push(Stretch { file, header, from, to: self.wanted() });
@@ -157,7 +162,7 @@ impl Loader {
             }
             (FileKind::Checkpoint, Ok(Some((reader, digest)))) if digest == self.wanted() => {
                 let fingerprint = Box::new(Fingerprint::new(digest));
-                self.read(Reading::Checkpoint(Cursor::new(file, reader), fingerprint))
+                self.read(ReadPurpose::Checkpoint(Cursor::new(file, reader), fingerprint))
             }
             (FileKind::Log, Err(damage)) => Err(corrupt(file, damage)),
             (_, Err(damage)) if self.earlier.is_empty() => Err(corrupt(file, damage)),
@@ -172,7 +177,7 @@ impl Loader {
         mut cursor: Box<Cursor>,
         mut fingerprint: Box<Fingerprint>,
         bytes: Vec<u8>,
-    ) -> Result<Step, Error> {
+    ) -> Result<LoadStep, Error> {
         cursor.feed(bytes);
         while self.replay.loaded.store.live_bytes() <= MAX_LIVE
             && let Ok(block) = cursor.reader.next_block()
@@ -190,7 +195,7 @@ impl Loader {
                     self.replay.loaded.store.restore(run);
                 }
                 None if cursor.may_have_more => {
-                    return self.read(Reading::Checkpoint(cursor, fingerprint));
+                    return self.read(ReadPurpose::Checkpoint(cursor, fingerprint));
                 }
                 None => break,
             }
@@ -198,13 +203,13 @@ impl Loader {
         self.walk_back(keys)
     }
 
-    fn next_log(&mut self, keys: &Keys) -> Result<Step, Error> {
+    fn next_log(&mut self, keys: &Keys) -> Result<LoadStep, Error> {
         let Some(next) = self.unreplayed.checked_sub(1) else { return self.conclude(keys) };
         self.unreplayed = next;
         let Stretch { file, ref header, from, to } = self.stretches[next];
         match Reader::open(keys, file, header) {
             Ok(Some((reader, _))) if from == self.replay.reached => {
-                self.read(Reading::Log(Cursor::new(file, reader), to))
+                self.read(ReadPurpose::Log(Cursor::new(file, reader), to))
             }
             _ => Err(corrupt(file, "does not continue the files before it")),
         }
@@ -216,7 +221,7 @@ impl Loader {
         mut cursor: Box<Cursor>,
         to: Digest,
         bytes: Vec<u8>,
-    ) -> Result<Step, Error> {
+    ) -> Result<LoadStep, Error> {
         let file = cursor.file;
         cursor.feed(bytes);
         while counter_of(self.replay.reached) < counter_of(to) {
@@ -225,7 +230,7 @@ impl Loader {
                     self.witness.note_record(record);
                     self.replay.apply(keys, file, record)
                 }
-                Ok(None) if cursor.may_have_more => return self.read(Reading::Log(cursor, to)),
+                Ok(None) if cursor.may_have_more => return self.read(ReadPurpose::Log(cursor, to)),
                 Ok(None) | Err(Damage::Zeros) => break,
                 Err(damage) => Err(damage),
             }
@@ -240,22 +245,22 @@ impl Loader {
         }
     }
 
-    fn read_tail(&mut self, keys: &Keys, mut cursor: Box<Cursor>) -> Result<Step, Error> {
+    fn read_tail(&mut self, keys: &Keys, mut cursor: Box<Cursor>) -> Result<LoadStep, Error> {
         if self.witness.note_records(&mut cursor) {
-            self.read(Reading::Tail(cursor))
+            self.read(ReadPurpose::Tail(cursor))
         } else {
             self.next_log(keys)
         }
     }
 
-    fn conclude(&mut self, keys: &Keys) -> Result<Step, Error> {
+    fn conclude(&mut self, keys: &Keys) -> Result<LoadStep, Error> {
         let at_head = self.replay.reached == self.head.digest;
         let (reached, head) = (counter_of(self.replay.reached), counter_of(self.head.digest));
         match self.beyond {
             _ if at_head && self.replay.unproven.is_some() => self.walk_back(keys),
-            _ if at_head => Ok(Step::Done(std::mem::take(&mut self.replay).finish())),
+            _ if at_head => Ok(LoadStep::Done(std::mem::take(&mut self.replay).finish())),
             _ if reached >= head => Err(self.forked()),
-            Some(file) => self.read(Reading::Beyond(file)),
+            Some(file) => self.read(ReadPurpose::Beyond(file)),
             None => Err(Refusal::Stale.because(format_args!(
                 "the disk ends at counter {reached}, but the mesh has acked write {head}: \
                  this is an old copy of the volume"

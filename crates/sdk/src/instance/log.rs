@@ -1,19 +1,19 @@
 //! The owner's files: writes queue up, and each batch becomes one sealed record and one sync.
 
-use super::budget::Budget;
+use super::budget::DiskBudget;
 use super::checkpoint::Checkpoint;
 use super::ownership::Ownership;
 use super::replay::Loaded;
-use super::survey::Survey;
+use super::survey::FileSurvey;
 use super::witness::Witness;
 use super::{Output, Outputs};
 use crate::Error;
 use crate::disk::{DiskOp, DiskReply, FileKind, FileName, Lane};
 use crate::format::Keys;
 use crate::format::chain::Trailer;
-use crate::format::entry::Entry;
+use crate::format::entry::KeyChange;
 use crate::format::file::{Block, Writer};
-use crate::store::{Page, Store};
+use crate::store::{Store, StorePage};
 use std::collections::VecDeque;
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::record::{Record, WINDOW};
@@ -28,7 +28,7 @@ struct Batch {
     last: u64,
     block: Block,
     /// The state before `first`, if a checkpoint and a new log are to start there.
-    snapshot: Option<Vec<Page>>,
+    snapshot: Option<Vec<StorePage>>,
 }
 
 impl Batch {
@@ -46,7 +46,7 @@ enum Task {
     Piece,
     /// Looking for another volume's files.
     Listing,
-    Surveying(Box<Survey>),
+    Surveying(Box<FileSurvey>),
     Tidying,
 }
 
@@ -65,7 +65,7 @@ pub(super) struct Log {
     dead: Vec<FileName>,
     /// These cut off what earlier instances wrote past their last acks.
     trims: Vec<DiskOp>,
-    budget: Budget,
+    budget: DiskBudget,
     bytes_before_last_write: usize,
     /// From the snapshot until the files that it replaces are let go.
     checkpointing: bool,
@@ -103,7 +103,7 @@ impl Log {
             files,
             dead,
             trims: loaded.trims().collect(),
-            budget: Budget::new(checkpoint_after, stored_bytes, loaded.log_bytes),
+            budget: DiskBudget::new(checkpoint_after, stored_bytes, loaded.log_bytes),
             bytes_before_last_write: 0,
             checkpointing: false,
             checkpoint: None,
@@ -135,7 +135,7 @@ impl Log {
     pub fn push<'a>(
         &mut self,
         counter: u64,
-        entries: impl Iterator<Item = Entry<'a>> + Clone,
+        entries: impl Iterator<Item = KeyChange<'a>> + Clone,
         store: &Store,
     ) {
         let length: usize = entries.clone().map(|entry| entry.encoded_len()).sum();
@@ -307,7 +307,7 @@ impl Log {
             }
             (Some(Task::Listing), DiskReply::Files(mut files)) => {
                 files.retain(|file| !self.files.contains(file));
-                self.continue_survey(Survey::new(files, u64::MAX, Witness::default()), out)
+                self.continue_survey(FileSurvey::new(files, u64::MAX, Witness::default()), out)
             }
             (Some(Task::Surveying(mut survey)), DiskReply::Bytes(bytes)) => {
                 survey.take(&self.keys, bytes);
@@ -320,7 +320,7 @@ impl Log {
 
     fn continue_survey(
         &mut self,
-        mut survey: Box<Survey>,
+        mut survey: Box<FileSurvey>,
         out: &mut Outputs,
     ) -> Result<bool, Error> {
         let Some(read) = survey.next_read() else {

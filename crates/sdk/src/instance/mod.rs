@@ -32,8 +32,8 @@ use crate::disk::{DiskOp, DiskResult, Lane};
 use crate::format::Keys;
 use crate::limits::MAX_BACKLOG;
 use crate::{Error, Options, Stall, Transaction, View};
-use boot::Boot;
-use owner::Owner;
+use boot::DiskCheck;
+use owner::ServingStore;
 use std::collections::VecDeque;
 use tallyguard_protocol::cell::CellRef;
 use tallyguard_protocol::frame::Session;
@@ -96,8 +96,8 @@ pub struct Booted {
 }
 
 enum Storage {
-    Booting(Box<Boot>),
-    Owning(Box<Owner>),
+    Booting(Box<DiskCheck>),
+    Owning(Box<ServingStore>),
     /// The keys and the state are wiped, or the program keeps its own files.
     None,
 }
@@ -115,7 +115,11 @@ impl Instance {
     /// Starts to boot.
     pub fn new(launch: Launch, options: Options) -> Self {
         let keys = Keys::new(&launch.sealing_key, launch.volume, &launch.entropy);
-        Self::start(&launch, options, Storage::Booting(Box::new(Boot::new(keys, launch.purpose))))
+        Self::start(
+            &launch,
+            options,
+            Storage::Booting(Box::new(DiskCheck::new(keys, launch.purpose))),
+        )
     }
 
     /// An instance with no key-value store, whose holder does that part through [`Self::with_bare`].
@@ -269,7 +273,7 @@ impl Instance {
         self.with_bare(|bare| bare.take_call(kind))
     }
 
-    fn serving(&mut self) -> Result<(&mut Owner, &mut BareInstance), Error> {
+    fn serving(&mut self) -> Result<(&mut ServingStore, &mut BareInstance), Error> {
         self.bare.check_serving()?;
         match &mut self.storage {
             Storage::Owning(owner) => Ok((owner, &mut self.bare)),
@@ -303,7 +307,7 @@ impl Instance {
         {
             self.found = (boot.loaded.store.keys(), boot.loaded.store.live_bytes());
             self.storage =
-                Storage::Owning(Box::new(Owner::new(*boot, record, self.checkpoint_after)));
+                Storage::Owning(Box::new(ServingStore::new(*boot, record, self.checkpoint_after)));
         }
         if self.ended().is_some() {
             self.storage = Storage::None;

@@ -1,7 +1,7 @@
 //! A key-value volume whose claim is won. It seals and syncs a write, and only then advances to it.
 
 use super::bare::BareInstance;
-use super::boot::Boot;
+use super::boot::DiskCheck;
 use super::log::Log;
 use super::ownership::Course;
 use crate::Error;
@@ -12,13 +12,13 @@ use crate::transaction::Changes;
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::Record;
 
-pub(super) struct Owner {
+pub(super) struct ServingStore {
     pub store: Store,
     pub log: Log,
 }
 
-impl Owner {
-    pub fn new(boot: Boot, claimed: &Record, checkpoint_after: usize) -> Self {
+impl ServingStore {
+    pub fn new(boot: DiskCheck, claimed: &Record, checkpoint_after: usize) -> Self {
         let log = Log::new(boot.keys, claimed, &boot.loaded, &boot.findings.own, checkpoint_after);
         Self { log, store: boot.loaded.store }
     }

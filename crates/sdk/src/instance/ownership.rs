@@ -1,7 +1,7 @@
 //! A launch that has won its claim: it advances the head, confirms reads, and notices a successor.
 
 use super::Outputs;
-use super::channel::{Channel, Heard};
+use super::channel::{Heard, MeshChannel};
 use super::ticket::Watermarks;
 use crate::format::chain::counter_of;
 use crate::{Error, Refusal};
@@ -15,7 +15,7 @@ const FAILURE_TICKS: u32 = 20;
 const WATCH_TICKS: u32 = 10;
 
 /// Why an owner is about to end. It advances nothing more.
-struct Failure {
+struct EndReason {
     error: Error,
     /// Files vanish when a successor cleans up, too. Then the truth is "fenced", and a supervisor
     /// must not start this program again. So the answer to this request, or a later one, decides,
@@ -51,7 +51,7 @@ pub(crate) struct Ownership {
     /// Some call waits for the answer to this request or a later one.
     demanded: Option<u64>,
     quiet_ticks: u32,
-    failure: Option<Box<Failure>>,
+    failure: Option<Box<EndReason>>,
 }
 
 impl Ownership {
@@ -97,7 +97,7 @@ impl Ownership {
     /// Ends the instance soon, and not before the mesh has answered request `unconfirmed`.
     pub(super) fn fail(&mut self, error: Error, unconfirmed: Option<u64>) {
         let unconfirmed = unconfirmed.filter(|_| !self.watermarks.destroyed);
-        let failure = Failure { error, unconfirmed, ticks_left: FAILURE_TICKS };
+        let failure = EndReason { error, unconfirmed, ticks_left: FAILURE_TICKS };
         self.failure.get_or_insert(Box::new(failure));
     }
 
@@ -117,7 +117,7 @@ impl Ownership {
     pub(super) fn send(
         &mut self,
         storage_is_idle: bool,
-        channel: &mut Channel,
+        channel: &mut MeshChannel,
         out: &mut Outputs,
     ) -> Result<(), Error> {
         if let Some(failure) = &mut self.failure {
@@ -159,7 +159,7 @@ impl Ownership {
     }
 
     /// One request does for every waiting call: an advance is cumulative, and confirms reads too.
-    fn ask(&mut self, demanded: u64, channel: &mut Channel, out: &mut Outputs) {
+    fn ask(&mut self, demanded: u64, channel: &mut MeshChannel, out: &mut Outputs) {
         let (command, counter) = match self.synced.back() {
             Some(&digest) => {
                 let counter = counter_of(digest);
@@ -174,7 +174,7 @@ impl Ownership {
     }
 
     /// Only a record that names this launch, at a digest that it synced, acks anything.
-    pub(super) fn hear(&mut self, heard: Heard, channel: &Channel) -> Result<(), Error> {
+    pub(super) fn hear(&mut self, heard: Heard, channel: &MeshChannel) -> Result<(), Error> {
         let watermarks = &mut self.watermarks;
         let record = match heard.record {
             Err(Error::Alarm { reason: Refusal::Destroyed, .. }) if watermarks.destroy_sent => {

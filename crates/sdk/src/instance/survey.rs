@@ -46,7 +46,7 @@ enum Reading {
     Records(Box<Cursor>),
 }
 
-pub(super) struct Survey {
+pub(super) struct FileSurvey {
     unread: std::vec::IntoIter<FileName>,
     /// The logs that start after this counter are read through, for what their records prove.
     head: u64,
@@ -54,7 +54,7 @@ pub(super) struct Survey {
     pub findings: Findings,
 }
 
-impl Survey {
+impl FileSurvey {
     pub fn new(files: Vec<FileName>, head: u64, witness: Witness) -> Box<Self> {
         let findings = Findings { witness, ..Findings::default() };
         Box::new(Self { unread: files.into_iter(), head, reading: None, findings })

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use tallyguard_enclave::Dir;
 
-type Job = (Arc<Directory>, DiskOp, Completion);
+type DiskJob = (Arc<Directory>, DiskOp, Completion);
 
 /// Threads that any number of volumes may share. They end when the last disk is dropped.
 #[derive(Clone)]
-pub struct DiskThreads(Sender<Job>);
+pub struct DiskThreads(Sender<DiskJob>);
 
 impl DiskThreads {
     /// A volume keeps at most two busy.
@@ -19,7 +19,7 @@ impl DiskThreads {
     /// # Errors
     /// Fails if the operating system will not start a thread.
     pub fn spawn(count: usize) -> io::Result<Self> {
-        let serve = |jobs: &mut dyn Iterator<Item = Job>| {
+        let serve = |jobs: &mut dyn Iterator<Item = DiskJob>| {
             jobs.for_each(|(files, op, done)| done.finish(files.perform(op)));
         };
         tallyguard_io::spawn_pool("volume-disk", count, serve).map(Self)

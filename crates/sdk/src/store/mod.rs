@@ -5,9 +5,9 @@
 
 mod page;
 
-pub(crate) use page::Page;
+pub(crate) use page::StorePage;
 
-use crate::format::entry::{self, Entries, Entry, overlay};
+use crate::format::entry::{self, Entries, KeyChange, overlay};
 use crate::wiped::Wiped;
 use page::{Lead, PAGE_BYTES, lead_of, paginate};
 
@@ -19,7 +19,7 @@ const RUN_BYTES: usize = 16 * PAGE_BYTES;
 #[derive(Default)]
 pub(crate) struct Store {
     /// None of them is empty.
-    pages: Vec<Page>,
+    pages: Vec<StorePage>,
     keys: usize,
     live_bytes: usize,
 }
@@ -50,20 +50,20 @@ impl Store {
     }
 
     /// The entries whose keys start with `prefix`, in order.
-    pub fn scan<'a>(&'a self, prefix: &[u8]) -> impl Iterator<Item = Entry<'a>> {
-        let entries = self.pages[self.page_for(prefix)..].iter().flat_map(Page::entries);
+    pub fn scan<'a>(&'a self, prefix: &[u8]) -> impl Iterator<Item = KeyChange<'a>> {
+        let entries = self.pages[self.page_for(prefix)..].iter().flat_map(StorePage::entries);
         let from_prefix = entries.skip_while(move |entry| entry.key < prefix);
         from_prefix.take_while(move |entry| entry.key.starts_with(prefix))
     }
 
-    pub fn apply(&mut self, entry: Entry<'_>) {
+    pub fn apply(&mut self, entry: KeyChange<'_>) {
         if self.pages.is_empty() {
-            self.pages.push(Page::new(Vec::new()));
+            self.pages.push(StorePage::new(Vec::new()));
         }
         let at = self.page_for(entry.key);
         if entry.encoded_len() > PAGE_BYTES && self.pages[at].ends_before(entry.key) {
             // It would be split off at once, which would copy it and its neighbour twice more.
-            self.pages.insert(at + 1, Page::of(entry));
+            self.pages.insert(at + 1, StorePage::of(entry));
             self.keys += 1;
             self.live_bytes += entry.live_len();
             return;
@@ -77,7 +77,7 @@ impl Store {
 
     fn rebalance(&mut self, at: usize) {
         let page = self.pages[at].bytes();
-        let fits = |next: &&Page| page.len() + next.bytes().len() <= PAGE_BYTES;
+        let fits = |next: &&StorePage| page.len() + next.bytes().len() <= PAGE_BYTES;
         if page.is_empty() {
             self.pages.remove(at);
         } else if page.len() > PAGE_BYTES && Entries(page).nth(1).is_some() {
@@ -86,13 +86,13 @@ impl Store {
         } else if page.len() < SPARSE_BYTES
             && let Some(next) = self.pages.get(at + 1).filter(fits)
         {
-            self.pages[at] = Page::new([page, next.bytes()].concat());
+            self.pages[at] = StorePage::new([page, next.bytes()].concat());
             self.pages.remove(at + 1);
         }
     }
 
     /// The pages as they are now. Later writes copy a page before they change it.
-    pub fn snapshot(&self) -> Vec<Page> {
+    pub fn snapshot(&self) -> Vec<StorePage> {
         self.pages.clone()
     }
 
@@ -107,8 +107,8 @@ impl Store {
 
     /// Applies many entries, oldest first, in one pass over the pages.
     /// One at a time, each would wait on a dozen cache misses.
-    pub fn apply_all<'a>(&mut self, entries: impl Iterator<Item = Entry<'a>>) {
-        let mut changes: Vec<(Lead, Entry)> = entries.map(|it| (lead_of(it.key), it)).collect();
+    pub fn apply_all<'a>(&mut self, entries: impl Iterator<Item = KeyChange<'a>>) {
+        let mut changes: Vec<(Lead, KeyChange)> = entries.map(|it| (lead_of(it.key), it)).collect();
         if changes.is_empty() {
             return;
         }
@@ -120,11 +120,14 @@ impl Store {
         let (mut rest, mut run) = (&changes[..], Wiped::default());
         while !rest.is_empty() || pages.peek().is_some() {
             let (page, next) = (pages.next(), pages.peek());
-            let is_later =
-                |(lead, it): &(Lead, Entry)| next.is_some_and(|next| next.starts_by(*lead, it.key));
+            let is_later = |(lead, it): &(Lead, KeyChange)| {
+                next.is_some_and(|next| next.starts_by(*lead, it.key))
+            };
             let own;
             (own, rest) = rest.split_at(rest.iter().position(is_later).unwrap_or(rest.len()));
-            for entry in overlay(page.iter().flat_map(Page::entries), own.iter().map(|it| it.1)) {
+            for entry in
+                overlay(page.iter().flat_map(StorePage::entries), own.iter().map(|it| it.1))
+            {
                 entry.append_to(&mut run);
                 if run.len() >= RUN_BYTES {
                     self.restore(&run);

@@ -1,6 +1,6 @@
 //! A run of sorted entries, small enough to search and shift on each write.
 
-use crate::format::entry::{Entries, Entry};
+use crate::format::entry::{Entries, KeyChange};
 use crate::wiped::Wiped;
 use std::cmp::Ordering;
 use std::ops::Range;
@@ -13,7 +13,7 @@ const SLACK_BYTES: usize = 256;
 
 /// Holds no deletions. Clones share the bytes until one is changed.
 #[derive(Clone)]
-pub(crate) struct Page {
+pub(crate) struct StorePage {
     /// Of the first key. It settles most comparisons without touching the bytes.
     lead: Lead,
     bytes: Arc<Wiped>,
@@ -31,12 +31,12 @@ fn first_key(bytes: &[u8]) -> &[u8] {
     Entries(bytes).next().map_or(&[], |entry| entry.key)
 }
 
-impl Page {
+impl StorePage {
     pub(super) fn new(bytes: Vec<u8>) -> Self {
         Self { lead: lead_of(first_key(&bytes)), bytes: Arc::new(Wiped(bytes)) }
     }
 
-    pub(super) fn of(entry: Entry<'_>) -> Self {
+    pub(super) fn of(entry: KeyChange<'_>) -> Self {
         let mut bytes = Vec::with_capacity(entry.encoded_len());
         entry.append_to(&mut bytes);
         Self::new(bytes)
@@ -78,7 +78,7 @@ impl Page {
     }
 
     /// Returns the live length of the entry that it replaced.
-    pub(super) fn apply(&mut self, entry: Entry<'_>) -> Option<usize> {
+    pub(super) fn apply(&mut self, entry: KeyChange<'_>) -> Option<usize> {
         let place = self.find(entry.key);
         let replaced = Entries(&self.bytes[place.clone()]).next().map(|old| old.live_len());
         let (bytes, is_first) = (Arc::make_mut(&mut self.bytes), place.start == 0);
@@ -113,7 +113,7 @@ fn resize(bytes: &mut Wiped, place: Range<usize>, length: usize) -> &mut [u8] {
 }
 
 /// Cuts a run of entries into pages of at most `size` bytes, or of one larger entry.
-pub(super) fn paginate(mut run: &[u8], size: usize) -> impl Iterator<Item = Page> {
+pub(super) fn paginate(mut run: &[u8], size: usize) -> impl Iterator<Item = StorePage> {
     std::iter::from_fn(move || {
         let mut lengths = Entries(run).map(|entry| entry.encoded_len());
         let mut cut = lengths.next()?;
@@ -122,6 +122,6 @@ pub(super) fn paginate(mut run: &[u8], size: usize) -> impl Iterator<Item = Page
         }
         let page;
         (page, run) = run.split_at(cut);
-        Some(Page::new(page.to_vec()))
+        Some(StorePage::new(page.to_vec()))
     })
 }

@@ -1,10 +1,10 @@
 //! Hooks on each connection to a sealed database, for what a VFS alone cannot see.
 
 use super::file::RawFile;
-use super::library::{Connection, Statement, Text, sqlite};
+use super::library::{Connection, RawStatement, Text, sqlite};
 use super::{bytes_of, result_of};
 use crate::database::Database;
-use crate::failure::{Failure, code};
+use crate::failure::{SqliteFailure, code};
 use crate::policy::{
     ATTACH_REFUSED, OVERLAP_REFUSED, RETURNING_REFUSED, has_returning, may_attach,
 };
@@ -57,7 +57,7 @@ unsafe extern "C" fn authorize(
     if action != ACTION_ATTACH || may_attach(unsafe { bytes_of(file) }) {
         return code::OK;
     }
-    Failure::refusal(code::AUTH, ATTACH_REFUSED);
+    SqliteFailure::refusal(code::AUTH, ATTACH_REFUSED);
     DENY
 }
 
@@ -65,7 +65,7 @@ unsafe extern "C" fn authorize(
 unsafe extern "C" fn on_statement(
     _: c_uint,
     db: Connection,
-    statement: Statement,
+    statement: RawStatement,
     sql: Text,
 ) -> c_int {
     let sqlite = sqlite();
@@ -77,7 +77,7 @@ unsafe extern "C" fn on_statement(
     0
 }
 
-unsafe fn admit(db: Connection, statement: Statement, sql: Text) -> Result<(), Failure> {
+unsafe fn admit(db: Connection, statement: RawStatement, sql: Text) -> Result<(), SqliteFailure> {
     let sqlite = sqlite();
     let is_own_transaction = unsafe { (sqlite.sqlite3_get_autocommit)(db) } != 0;
     let gives_rows = unsafe { (sqlite.sqlite3_column_count)(statement) } > 0;
@@ -89,16 +89,16 @@ unsafe fn admit(db: Connection, statement: Statement, sql: Text) -> Result<(), F
     let Some(database) = (unsafe { main_database(db) }) else { return Ok(()) };
     if is_own_transaction && writes {
         if gives_rows && unsafe { bytes_of(sql) }.is_some_and(has_returning) {
-            return Err(Failure::refusal(code::INTERRUPT, RETURNING_REFUSED));
+            return Err(SqliteFailure::refusal(code::INTERRUPT, RETURNING_REFUSED));
         }
         // SQLite would report this statement as done, and commit it only when the other ends.
         if database.is_writer() {
-            return Err(Failure::refusal(code::INTERRUPT, OVERLAP_REFUSED));
+            return Err(SqliteFailure::refusal(code::INTERRUPT, OVERLAP_REFUSED));
         }
     }
     // An open transaction or an unfinished query keeps the lock, so SQLite would not ask again.
     if database.is_locked() {
-        database.confirm().map_err(|error| Failure::new(code::INTERRUPT, error))?;
+        database.confirm().map_err(|error| SqliteFailure::new(code::INTERRUPT, error))?;
     }
     Ok(())
 }

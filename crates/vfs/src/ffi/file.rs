@@ -3,7 +3,7 @@
 use super::library::{Connection, Text, sqlite};
 use super::{bytes_of, copy_text, result_of};
 use crate::database::Database;
-use crate::failure::{Failure, code};
+use crate::failure::{SqliteFailure, code};
 use crate::locks::Level;
 use crate::policy::{BLOB_REFUSED, refused_pragma};
 use crate::scratch::Scratch;
@@ -116,12 +116,12 @@ unsafe extern "C" fn read(raw: *mut RawFile, into: *mut u8, length: c_int, offse
     result_of(|| {
         match file {
             File::Database(database) => {
-                database.contents.read(offset, buffer).map_err(Failure::reading)?
+                database.contents.read(offset, buffer).map_err(SqliteFailure::reading)?
             }
             File::Scratch(scratch) => scratch.read(offset, buffer),
         }
         let is_whole = offset + length as u64 <= file.length();
-        if is_whole { Ok(()) } else { Err(Failure(code::IOERR_SHORT_READ)) }
+        if is_whole { Ok(()) } else { Err(SqliteFailure(code::IOERR_SHORT_READ)) }
     })
 }
 
@@ -134,7 +134,7 @@ unsafe extern "C" fn write(
     let bytes = unsafe { std::slice::from_raw_parts(from, length as usize) };
     result_of(|| match unsafe { open(raw) } {
         File::Database(database) => {
-            database.contents.write(offset as u64, bytes).map_err(Failure::writing)
+            database.contents.write(offset as u64, bytes).map_err(SqliteFailure::writing)
         }
         File::Scratch(scratch) => scratch.write(offset as u64, bytes),
     })
@@ -143,7 +143,7 @@ unsafe extern "C" fn write(
 unsafe extern "C" fn truncate(raw: *mut RawFile, length: i64) -> c_int {
     result_of(|| match unsafe { open(raw) } {
         File::Database(database) => {
-            database.contents.resize(length as u64).map_err(Failure::writing)
+            database.contents.resize(length as u64).map_err(SqliteFailure::writing)
         }
         File::Scratch(scratch) => scratch.resize(length as u64),
     })
@@ -163,7 +163,7 @@ unsafe extern "C" fn lock(raw: *mut RawFile, level: c_int) -> c_int {
     result_of(|| {
         let (wanted, db) = (LEVELS[level as usize], unsafe { (*raw).connection });
         if wanted == Level::Reserved && !db.is_null() && unsafe { writes_blob_alone(db) } {
-            return Err(Failure::refusal(code::AUTH, BLOB_REFUSED));
+            return Err(SqliteFailure::refusal(code::AUTH, BLOB_REFUSED));
         }
         unsafe { RawFile::database(raw) }.map_or(Ok(()), |database| database.lock(wanted))
     })
@@ -201,15 +201,15 @@ unsafe extern "C" fn file_control(raw: *mut RawFile, op: c_int, argument: *mut c
     result_of(|| match (op, unsafe { RawFile::database(raw) }) {
         (FCNTL_COMMIT_PHASETWO, Some(database)) => database.commit(),
         (FCNTL_PRAGMA, Some(_)) => Err(unsafe { check_pragma(argument.cast()) }),
-        _ => Err(Failure(code::NOTFOUND)),
+        _ => Err(SqliteFailure(code::NOTFOUND)),
     })
 }
 
 /// `words` are a place for an error message, the pragma's name and its value.
-unsafe fn check_pragma(words: *mut Text) -> Failure {
+unsafe fn check_pragma(words: *mut Text) -> SqliteFailure {
     let (name, value) = unsafe { (bytes_of(*words.add(1)), bytes_of(*words.add(2))) };
     let Some(why) = name.zip(value).and_then(|(name, value)| refused_pragma(name, value)) else {
-        return Failure(code::NOTFOUND);
+        return SqliteFailure(code::NOTFOUND);
     };
     let size = why.len() as c_int + 1;
     let message: *mut c_char = unsafe { (sqlite().sqlite3_malloc)(size) }.cast();
@@ -219,7 +219,7 @@ unsafe fn check_pragma(words: *mut Text) -> Failure {
             words.write(message);
         }
     }
-    Failure(code::ERROR)
+    SqliteFailure(code::ERROR)
 }
 
 extern "C" fn sector_size(_: *mut RawFile) -> c_int {

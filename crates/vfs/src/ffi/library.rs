@@ -6,12 +6,12 @@ use std::sync::OnceLock;
 use tallyguard_sdk::Error;
 
 pub(super) type Connection = *mut c_void;
-pub(super) type Statement = *mut c_void;
+pub(super) type RawStatement = *mut c_void;
 pub(super) type Text = *const c_char;
 type Any = *mut c_void;
 type Extension = unsafe extern "C" fn(Connection, Any, Any) -> c_int;
 type Authorizer = unsafe extern "C" fn(Any, c_int, Text, Text, Text, Text) -> c_int;
-type Tracer = unsafe extern "C" fn(c_uint, Any, Statement, Text) -> c_int;
+type Tracer = unsafe extern "C" fn(c_uint, Any, RawStatement, Text) -> c_int;
 
 macro_rules! functions {
     ($(fn $name:ident($($argument:ty),*) $(-> $result:ty)?;)*) => {
@@ -56,17 +56,17 @@ macro_rules! functions {
 
 functions! {
     fn sqlite3_auto_extension(Extension) -> c_int;
-    fn sqlite3_column_count(Statement) -> c_int;
+    fn sqlite3_column_count(RawStatement) -> c_int;
     fn sqlite3_exec(Connection, Text, Any, Any, Any) -> c_int;
     fn sqlite3_file_control(Connection, Text, c_int, Any) -> c_int;
     fn sqlite3_get_autocommit(Connection) -> c_int;
     fn sqlite3_interrupt(Connection);
     fn sqlite3_malloc(c_int) -> Any;
-    fn sqlite3_next_stmt(Connection, Statement) -> Statement;
+    fn sqlite3_next_stmt(Connection, RawStatement) -> RawStatement;
     fn sqlite3_randomness(c_int, Any);
     fn sqlite3_set_authorizer(Connection, Authorizer, Any) -> c_int;
-    fn sqlite3_sql(Statement) -> Text;
-    fn sqlite3_stmt_readonly(Statement) -> c_int;
+    fn sqlite3_sql(RawStatement) -> Text;
+    fn sqlite3_stmt_readonly(RawStatement) -> c_int;
     fn sqlite3_trace_v2(Connection, c_uint, Tracer, Any) -> c_int;
     fn sqlite3_uri_boolean(Text, Text, c_int) -> c_int;
     fn sqlite3_vfs_find(Text) -> *mut c_void;

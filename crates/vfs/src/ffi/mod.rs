@@ -11,16 +11,16 @@ mod vfs;
 pub use library::Library;
 pub use vfs::Vfs;
 
-use crate::failure::{Failure, code};
+use crate::failure::{SqliteFailure, code};
 use std::ffi::{CStr, c_char, c_int};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use tallyguard_sdk::Error;
 
 /// Runs a callback's body, and gives SQLite its result code. No panic unwinds into C.
-fn result_of(body: impl FnOnce() -> Result<(), Failure>) -> c_int {
+fn result_of(body: impl FnOnce() -> Result<(), SqliteFailure>) -> c_int {
     let panicked = |_| {
         let bug = std::io::Error::other("a bug made the sealed database's code panic").into();
-        Err(Failure::new(code::IOERR, Error::InDoubt(Box::new(bug))))
+        Err(SqliteFailure::new(code::IOERR, Error::InDoubt(Box::new(bug))))
     };
     catch_unwind(AssertUnwindSafe(body))
         .unwrap_or_else(panicked)

@@ -5,7 +5,7 @@ use super::file::{File, RawFile};
 use super::library::{Library, Text, sqlite};
 use super::{bytes_of, copy_text, result_of};
 use crate::database::Database;
-use crate::failure::{Failure, cause_of, code};
+use crate::failure::{SqliteFailure, cause_of, code};
 use crate::namespace::{MAX_PATH, Namespace, database_name, full_path, lock};
 use crate::scratch::Scratch;
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
@@ -168,10 +168,10 @@ impl RawVfs {
     }
 }
 
-unsafe fn namespace(vfs: *mut RawVfs) -> Result<Arc<Namespace>, Failure> {
+unsafe fn namespace(vfs: *mut RawVfs) -> Result<Arc<Namespace>, SqliteFailure> {
     let namespace = unsafe { &*(*vfs).app_data.cast::<Registration>() }.namespace.upgrade();
     let namespace = namespace.ok_or(Error::Closed).and_then(|it| it.check_process().map(|()| it));
-    namespace.map_err(|error| Failure::new(code::CANTOPEN, error))
+    namespace.map_err(|error| SqliteFailure::new(code::CANTOPEN, error))
 }
 
 unsafe extern "C" fn open(
@@ -188,7 +188,7 @@ unsafe extern "C" fn open(
         } else if flags & (OPEN_SUPER_JOURNAL | OPEN_WAL) != 0 {
             // With a super-journal, SQLite ignores the result of the step that commits.
             let why = "a transaction on a sealed database cannot write to another file as well";
-            return Err(Failure::refusal(code::CANTOPEN, why));
+            return Err(SqliteFailure::refusal(code::CANTOPEN, why));
         } else {
             File::Scratch(Scratch::default())
         };
@@ -200,14 +200,19 @@ unsafe extern "C" fn open(
     })
 }
 
-unsafe fn open_database(vfs: *mut RawVfs, path: Text, flags: c_int) -> Result<Database, Failure> {
+unsafe fn open_database(
+    vfs: *mut RawVfs,
+    path: Text,
+    flags: c_int,
+) -> Result<Database, SqliteFailure> {
     let is_set =
         |option: &CStr| unsafe { (sqlite().sqlite3_uri_boolean)(path, option.as_ptr(), 0) } != 0;
     if is_set(c"nolock") || is_set(c"immutable") {
         let why = "a sealed database refuses nolock and immutable, which skip the mesh";
-        return Err(Failure::refusal(code::CANTOPEN, why));
+        return Err(SqliteFailure::refusal(code::CANTOPEN, why));
     }
-    let name = unsafe { bytes_of(path) }.and_then(database_name).ok_or(Failure(code::CANTOPEN))?;
+    let name =
+        unsafe { bytes_of(path) }.and_then(database_name).ok_or(SqliteFailure(code::CANTOPEN))?;
     Database::open(unsafe { namespace(vfs) }?, name, flags & OPEN_CREATE != 0)
 }
 

@@ -19,7 +19,7 @@ use rand::rngs::SmallRng;
 use serde::Serialize;
 use std::path::Path;
 use std::time::Duration;
-use tallyguard_ops::local::Options;
+use tallyguard_ops::local::LocalOptions;
 use trial::{Broken, Trial};
 
 pub struct Attack {
@@ -107,7 +107,7 @@ impl AttackRun {
     /// If that fails, the error is a [`BadScript`].
     pub fn lay(dir: &Path, tallyguard: &Path, program: Program, script: Script) -> Result<Self> {
         let wiring = Wiring::cuttable();
-        let mesh = HostileMesh::found(Options::new(dir, tallyguard), wiring)?;
+        let mesh = HostileMesh::found(LocalOptions::new(dir, tallyguard), wiring)?;
         let mut attack_run =
             Self { mesh, program, script, trials: 0, timeout: Self::TIMEOUT, seed: 1 };
         let mut trial = attack_run.trial()?;

@@ -14,7 +14,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use std::fmt::Display;
 use std::path::Path;
-use tallyguard_ops::local::Options;
+use tallyguard_ops::local::LocalOptions;
 
 /// Plays a scene, and returns its moral.
 type Play = fn(&mut Stage) -> Result<&'static str>;
@@ -57,7 +57,7 @@ pub struct Step {
 /// gets each line as it happens.
 pub fn play(dir: &Path, image: &Path, narrate: &mut dyn FnMut(&str)) -> Result<Story> {
     narrate("Starting a mesh of five nodes, each a process in a stand-in enclave...");
-    let mesh = HostileMesh::found(Options::new(dir, image), Wiring::Direct)?;
+    let mesh = HostileMesh::found(LocalOptions::new(dir, image), Wiring::Direct)?;
     narrate(&format!("Cell {:.16} is up. Every host below is hostile.", mesh.charters()[0].id()));
     let mut stage = Stage { mesh: &mesh, image, narrate, steps: Vec::new() };
     let scenes: Vec<Scene> = (1..).zip(SCENES).map(|(at, scene)| stage.play(at, scene)).collect();

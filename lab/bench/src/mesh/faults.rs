@@ -10,7 +10,7 @@ use std::sync::MutexGuard;
 use std::time::{Duration, Instant};
 use tallyguard_adversary::mesh::NodeDisk;
 use tallyguard_ops::in_parallel;
-use tallyguard_ops::supervisor::Purpose;
+use tallyguard_ops::supervisor::FirstLaunch;
 use tallyguard_protocol::status::SeatState;
 
 const POLL: Duration = Duration::from_millis(5);
@@ -44,7 +44,7 @@ impl OwnMesh {
         tracing::info!("cell-recovery takes every node");
         self.hostile.cut_power()?;
         last();
-        let purpose = Purpose::Recover(Box::new(self.hostile.cell().charter()?));
+        let purpose = FirstLaunch::Recover(Box::new(self.hostile.cell().charter()?));
         let started = in_parallel(self.hostile.nodes(), |node| node.start_to(purpose.clone()));
         started.into_iter().collect::<Result<()>>()?;
         self.hostile.plan_and_sign()?;

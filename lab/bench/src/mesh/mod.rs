@@ -20,7 +20,7 @@ use tallyguard_adversary::net::Switchboard;
 use tallyguard_adversary::test_node;
 use tallyguard_host::Upstreams;
 use tallyguard_ops::image::NodeImage;
-use tallyguard_ops::local::{CellPlan, Options, Reserved};
+use tallyguard_ops::local::{CellPlan, LocalOptions, Reserved};
 use usage::Usage;
 use zones::{Destination, Zones};
 
@@ -80,10 +80,10 @@ impl OwnMesh {
             voters: workload.mesh.replicas as u8,
             zones: nodes.iter().map(label).collect(),
         };
-        let options = Options {
+        let options = LocalOptions {
             cells: cells.iter().map(plan).collect(),
             node: node_image(workload, how),
-            ..Options::new(dir, &how.image)
+            ..LocalOptions::new(dir, &how.image)
         };
         let NodeImage { path, args: [_, entry] } = &options.node;
         tracing::info!(image = %path.display(), entry, "launching the nodes");

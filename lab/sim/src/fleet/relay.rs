@@ -5,7 +5,7 @@ use super::network::{Address, ConnectionId, Packet};
 use crate::hard::Hard;
 use crate::world::{Event, World, log};
 use std::time::{Duration, Instant};
-use tallyguard_host::relay::{self, ClientId, LinkId, Links, Role, Violation};
+use tallyguard_host::relay::{self, ClientId, LinkId, RelayLinks, UpstreamRole, Violation};
 use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::wire;
@@ -41,7 +41,7 @@ enum Output {
 #[derive(Default)]
 pub struct Outputs(Vec<Output>);
 
-impl Links for Outputs {
+impl RelayLinks for Outputs {
     fn dial(&mut self, link: LinkId) {
         self.0.push(Output::Dial(link));
     }
@@ -154,10 +154,10 @@ impl World {
                 .collect(),
         };
         let role = |address: &Address| match address {
-            Address::Machine(place) => Role::Node { cell: place.cell },
-            Address::Gateway(_) => Role::Gateway,
+            Address::Machine(place) => UpstreamRole::Node { cell: place.cell },
+            Address::Gateway(_) => UpstreamRole::Gateway,
         };
-        let roles: Vec<Role> = addresses.iter().map(role).collect();
+        let roles: Vec<UpstreamRole> = addresses.iter().map(role).collect();
         let uplink = |address| Uplink { address, connection: None, gathered: Packet::default() };
         Relay {
             core: relay::Relay::new(&roles, self.rng.within(0..1 << 32) as u64, self.instant()),

@@ -1,5 +1,5 @@
 use crate::failure::{self, Exit, Failure};
-use crate::output::Output;
+use crate::output::OutputMode;
 use crate::table::{or_dash, printable};
 use serde::Serialize;
 use std::io::{self, BufWriter, StdoutLock, Write};
@@ -37,7 +37,12 @@ fn cursor(text: &str) -> Result<(Name, VolumeId), &'static str> {
         .ok_or("expected CELL:ID, as `volume list` prints it")
 }
 
-pub fn run(mesh: &MeshDir, args: Args, timeout: Duration, output: Output) -> anyhow::Result<()> {
+pub fn run(
+    mesh: &MeshDir,
+    args: Args,
+    timeout: Duration,
+    output: OutputMode,
+) -> anyhow::Result<()> {
     let mut cells = mesh.founded_cells(args.cell.as_deref())?;
     if let Some((name, _)) = &args.after {
         let unknown =
@@ -58,7 +63,7 @@ pub fn run(mesh: &MeshDir, args: Args, timeout: Duration, output: Output) -> any
     match (listed, printed) {
         // A reader such as `head` has had all that it wants.
         (_, Err(error)) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-        (Err(error), _) => Err(Exit(failure::report(&error, Output::new(false))).into()),
+        (Err(error), _) => Err(Exit(failure::report(&error, OutputMode::new(false))).into()),
         (Ok(_), printed) => Ok(printed?),
     }
 }
@@ -75,7 +80,7 @@ fn list(
         names.look_up_volumes(batch.iter().map(|(_, listed)| listed.volume))?;
         batch
             .drain(..)
-            .try_for_each(|(cell, listed)| printer.print(&Line::new(cell, listed, names)))
+            .try_for_each(|(cell, listed)| printer.print(&ListLine::new(cell, listed, names)))
     };
     let mut room = limit;
     for (cell, mut pages) in cells {
@@ -97,7 +102,7 @@ fn list(
 }
 
 #[derive(Serialize)]
-struct Line<'a> {
+struct ListLine<'a> {
     volume: String,
     id: VolumeId,
     cell: &'a Name,
@@ -107,7 +112,7 @@ struct Line<'a> {
     machine: Option<String>,
 }
 
-impl<'a> Line<'a> {
+impl<'a> ListLine<'a> {
     fn new(cell: &'a Name, listed: ListedVolume, names: &Names) -> Self {
         let (state, security_version) = match listed.state {
             ListedState::Live { security_version } => ("live", Some(security_version)),
@@ -134,7 +139,7 @@ struct Printer {
 }
 
 impl Printer {
-    fn start(output: Output) -> io::Result<Self> {
+    fn start(output: OutputMode) -> io::Result<Self> {
         let out = BufWriter::with_capacity(64 << 10, io::stdout().lock());
         let mut printer = Self { out, json: output.json, is_first: true };
         match printer.json {
@@ -153,7 +158,7 @@ impl Printer {
         writeln!(self.out, "{id:32}  {cell:8}  {state:9}  {program:12}  {machine:16}  {volume}")
     }
 
-    fn print(&mut self, line: &Line) -> anyhow::Result<()> {
+    fn print(&mut self, line: &ListLine) -> anyhow::Result<()> {
         if !self.json {
             let (program, machine) =
                 (or_dash(line.program.as_ref()), or_dash(line.machine.as_ref()));

@@ -3,7 +3,7 @@ mod list;
 use crate::args::{MachineArg, MeshArg, SignerArg, TimeoutArg};
 use crate::failure::Failure;
 use crate::launcher::Launcher;
-use crate::output::Output;
+use crate::output::OutputMode;
 use anyhow::Context;
 use serde_json::{Value, json};
 use std::io;
@@ -57,7 +57,7 @@ struct Verify {
     signer: SignerArg,
 }
 
-pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
+pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let (mesh, timeout) = (args.mesh.open()?, args.timeout.timeout);
     match args.verb {
         Verb::List(args) => list::run(&mesh, args, timeout, output),
@@ -68,7 +68,7 @@ pub fn run(args: Args, output: Output) -> anyhow::Result<()> {
     }
 }
 
-fn inspect(mesh: &MeshDir, found: &Located, name: &str, output: Output) -> anyhow::Result<()> {
+fn inspect(mesh: &MeshDir, found: &Located, name: &str, output: OutputMode) -> anyhow::Result<()> {
     let (state, mut report) = match found.volume_state {
         VolumeState::Live(record) => ("live", json!(record)),
         VolumeState::Destroyed => ("destroyed", json!({})),
@@ -96,7 +96,12 @@ fn inspect(mesh: &MeshDir, found: &Located, name: &str, output: Output) -> anyho
     Ok(output.print(&report, lines.join("\n"))?)
 }
 
-fn verify(mesh: &MeshDir, args: &Verify, timeout: Duration, output: Output) -> anyhow::Result<()> {
+fn verify(
+    mesh: &MeshDir,
+    args: &Verify,
+    timeout: Duration,
+    output: OutputMode,
+) -> anyhow::Result<()> {
     let unreadable =
         |why| Failure::usage(format!("cannot read the directory {:?}: {why}", args.disk));
     args.disk.read_dir().map_err(unreadable)?;

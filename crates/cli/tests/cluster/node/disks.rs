@@ -13,7 +13,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 use tallyguard_enclave::Dir;
-use tallyguard_node::log::FileName;
+use tallyguard_node::log::LogFileName;
 use tallyguard_ops::local::{CellPlan, LocalNode};
 use tallyguard_protocol::disk::DiskFault;
 use tallyguard_protocol::ids::MemberId;
@@ -30,8 +30,8 @@ fn fault(node: &LocalNode) -> Option<DiskFault> {
     eventually("the node answers", || node.status(Duration::from_secs(1)).ok()).disk
 }
 
-fn log_files(dir: &Path) -> Vec<FileName> {
-    FileName::list(&Dir::at(dir).unwrap()).unwrap()
+fn log_files(dir: &Path) -> Vec<LogFileName> {
+    LogFileName::list(&Dir::at(dir).unwrap()).unwrap()
 }
 
 fn members_in(dir: &Path) -> BTreeSet<MemberId> {

@@ -15,7 +15,7 @@ use tallyguard_control::settings::{Addresses, Listening, Settings, StartMode};
 use tallyguard_node::peers::attest::Attestor;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::local::ProgramHost;
-use tallyguard_platform::Launch;
+use tallyguard_platform::LaunchSpec;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::CellId;
 use tallyguard_protocol::keys::{LaunchKey, LaunchPublic, Secret};
@@ -86,7 +86,7 @@ fn a_true_node_on_a_machine_with_no_seat_links_but_is_never_admitted() {
     let (dir, null) = (mesh.scratch("stranger"), File::open("/dev/null").unwrap());
     std::fs::create_dir(&dir).unwrap();
     let ((output, its_output), log) = (std::io::pipe().unwrap(), tempfile::tempfile().unwrap());
-    let launch = Launch {
+    let launch = LaunchSpec {
         manifest: &SignedManifest::load(&nodes[0].job().manifest).unwrap(),
         image: NODE_IMAGE.as_ref(),
         files: &[],

@@ -7,7 +7,7 @@ use std::net::{SocketAddr, TcpStream};
 use tallyguard_adversary::net::Flood;
 use tallyguard_control::settings::Addresses;
 use tallyguard_enclave::Dir;
-use tallyguard_node::log::{FileKind, FileName};
+use tallyguard_node::log::{LogFileKind, LogFileName};
 use tallyguard_ops::local::{CellPlan, LocalNode};
 use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_protocol::envelope::{Envelope, Kind};
@@ -106,9 +106,9 @@ fn disk_use(node: &LocalNode) -> u64 {
 }
 
 fn checkpoints(node: &LocalNode) -> u64 {
-    let files = FileName::list(&Dir::at(&node.data_dir).unwrap()).unwrap().into_iter();
+    let files = LogFileName::list(&Dir::at(&node.data_dir).unwrap()).unwrap().into_iter();
     files
-        .filter(|file| file.kind == FileKind::Checkpoint)
+        .filter(|file| file.kind == LogFileKind::Checkpoint)
         .map(|file| file.number)
         .max()
         .unwrap_or(0)

@@ -6,11 +6,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use tallyguard_adversary::disk::Snapshot;
 use tallyguard_enclave::Dir;
-use tallyguard_node::log::FileName;
+use tallyguard_node::log::LogFileName;
 use tallyguard_ops::local::LocalNode;
 
-fn log_files(node: &LocalNode) -> Vec<FileName> {
-    FileName::list(&Dir::at(&node.data_dir).unwrap()).unwrap()
+fn log_files(node: &LocalNode) -> Vec<LogFileName> {
+    LogFileName::list(&Dir::at(&node.data_dir).unwrap()).unwrap()
 }
 
 /// Kills a node, starts it on `disk`, and waits until it votes and has cleared the old logs away.

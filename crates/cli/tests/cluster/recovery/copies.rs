@@ -5,7 +5,7 @@ use crate::support::{Local, Outcome, run, tallyguard};
 use std::fs;
 use std::process::Command;
 use tallyguard_ops::document::Document;
-use tallyguard_ops::supervisor::Purpose;
+use tallyguard_ops::supervisor::FirstLaunch;
 use tallyguard_protocol::founding::Charter;
 
 impl Local {
@@ -20,7 +20,7 @@ impl Local {
     }
 
     fn read_logs_of(&self, charter: &Charter) {
-        let purpose = Purpose::Recover(Box::new(charter.clone()));
+        let purpose = FirstLaunch::Recover(Box::new(charter.clone()));
         self.nodes().iter().for_each(|node| node.start_to(purpose.clone()).unwrap());
     }
 }

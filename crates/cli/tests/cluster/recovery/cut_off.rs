@@ -8,7 +8,7 @@ use tallyguard_control::admin_client::ask;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::founding::Proposal;
 use tallyguard_ops::install;
-use tallyguard_ops::supervisor::Purpose;
+use tallyguard_ops::supervisor::FirstLaunch;
 use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::founding::Charter;
@@ -94,7 +94,7 @@ impl Local {
     }
 
     fn propose(&self) {
-        self.nodes().iter().for_each(|node| node.start_to(Purpose::Found).unwrap());
+        self.nodes().iter().for_each(|node| node.start_to(FirstLaunch::Found).unwrap());
         self.operator("cell propose --cell main").ok();
     }
 

@@ -22,7 +22,7 @@ use tallyguard_ops::document::Document;
 use tallyguard_ops::founding::Proposal;
 use tallyguard_ops::install;
 use tallyguard_ops::local::{CellPlan, LocalNode};
-use tallyguard_ops::supervisor::Purpose;
+use tallyguard_ops::supervisor::FirstLaunch;
 use tallyguard_protocol::founding::Charter;
 
 const VOLUMES: [&str; 4] = ["a", "b", "c", "d"];
@@ -87,7 +87,7 @@ impl Local {
     fn read_logs_on(&self, seats: impl IntoIterator<Item = usize>) {
         let charter = Box::new(self.cell().charter().unwrap());
         for seat in seats {
-            self.nodes()[seat].start_to(Purpose::Recover(charter.clone())).unwrap();
+            self.nodes()[seat].start_to(FirstLaunch::Recover(charter.clone())).unwrap();
         }
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::founding::Proposal;
-use tallyguard_ops::local::{LocalMesh, Options};
+use tallyguard_ops::local::{LocalMesh, LocalOptions};
 use tallyguard_protocol::record::generation_of;
 use tallyguard_protocol::status::SeatState;
 
@@ -147,7 +147,7 @@ fn dev_passes_over_a_signed_plan_that_was_never_sent() {
     mesh.sign_plan(1).ok();
     mesh.sign_plan(2).ok();
     let mesh = mesh.stop();
-    let _recovered = LocalMesh::recover(Options::new(&mesh.dir, BINARY)).unwrap();
+    let _recovered = LocalMesh::recover(LocalOptions::new(&mesh.dir, BINARY)).unwrap();
     assert_kept(&mesh, &written);
 }
 
@@ -163,7 +163,7 @@ fn dev_abandons_a_successor_that_was_not_made_current_whether_or_not_it_opened()
             apply_without_the_bootstrap_node(&mesh);
         }
         let mesh = mesh.stop();
-        let recovered = LocalMesh::recover(Options::new(&mesh.dir, BINARY)).unwrap();
+        let recovered = LocalMesh::recover(LocalOptions::new(&mesh.dir, BINARY)).unwrap();
         assert_eq!(recovered.charters()[0].certificate.unverified().generation, 2);
         assert_kept(&mesh, &written);
     }
@@ -180,11 +180,11 @@ fn dev_never_goes_back_on_a_successor_that_was_activated() {
     let mesh = mesh.stop();
 
     parent.replace(&cell.charter_path()).unwrap();
-    let refusal = LocalMesh::recover(Options::new(&mesh.dir, BINARY)).err().unwrap();
+    let refusal = LocalMesh::recover(LocalOptions::new(&mesh.dir, BINARY)).err().unwrap();
     assert!(refusal.to_string().contains("not the cell's latest"), "{refusal}");
 
     std::fs::copy(cell.generation_path(1), cell.charter_path()).unwrap();
-    let recovered = LocalMesh::recover(Options::new(&mesh.dir, BINARY)).unwrap();
+    let recovered = LocalMesh::recover(LocalOptions::new(&mesh.dir, BINARY)).unwrap();
     assert_eq!(recovered.charters()[0].certificate.unverified().generation, 2);
     assert_kept(&mesh, &written);
 }

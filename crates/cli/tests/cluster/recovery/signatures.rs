@@ -7,7 +7,7 @@ use std::time::Duration;
 use tallyguard_control::admin_client::ask;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::founding::Proposal;
-use tallyguard_ops::local::{LocalMesh, Options};
+use tallyguard_ops::local::{LocalMesh, LocalOptions};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::RecoveryRule;
 
@@ -123,6 +123,6 @@ fn genesis_rules_can_forbid_recovery() {
     mesh.cut_power();
     mesh.plan().fails(1, "forbid recovery");
     let mesh = mesh.stop();
-    let refusal = LocalMesh::recover(Options::new(&mesh.dir, BINARY)).err().unwrap();
+    let refusal = LocalMesh::recover(LocalOptions::new(&mesh.dir, BINARY)).err().unwrap();
     assert!(refusal.to_string().contains("forbid recovery"), "{refusal}");
 }

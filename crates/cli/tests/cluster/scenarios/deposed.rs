@@ -8,7 +8,7 @@ use tallyguard_adversary::disk::Snapshot;
 use tallyguard_adversary::mesh::Affliction;
 use tallyguard_adversary::net::{Cut, Switchboard};
 use tallyguard_control::settings::StartMode;
-use tallyguard_host::{RelaySettings, RunningRelay, Server};
+use tallyguard_host::{RelayServer, RelaySettings, RunningRelay};
 use tallyguard_ops::node::{NodeJob, NodeProcess, Ports};
 use tallyguard_protocol::status::SeatState;
 
@@ -138,6 +138,6 @@ impl<'a> Successors<'a> {
         let current = self.nodes.iter().map(|node| node.listening).chain(old);
         let cells = vec![current.map(|addresses| addresses.client.to_string()).collect()];
         let settings = RelaySettings { listen: "127.0.0.1:0".into(), cells, ..Default::default() };
-        Server::bind(&settings).unwrap().spawn().unwrap()
+        RelayServer::bind(&settings).unwrap().spawn().unwrap()
     }
 }

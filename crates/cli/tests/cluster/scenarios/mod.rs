@@ -16,7 +16,7 @@ use tallyguard_adversary::guest::{Guest, Heard, Instance, Program};
 use tallyguard_adversary::mesh::{HostileMesh, Wiring};
 use tallyguard_adversary::test_node;
 use tallyguard_control::admin_client::ask;
-use tallyguard_ops::local::{CellPlan, Options};
+use tallyguard_ops::local::{CellPlan, LocalOptions};
 use tallyguard_ops::node::NodeProcess;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::status::NodeStatus;
@@ -39,11 +39,11 @@ impl Scene {
     fn with_spares(spares: u8) -> Self {
         let cells = vec![CellPlan::new(5, spares)];
         let place = Mesh::empty();
-        let options = Options {
+        let options = LocalOptions {
             cells,
             restart: false,
             node: test_node::traced_image(BINARY),
-            ..Options::new(&place.dir, BINARY)
+            ..LocalOptions::new(&place.dir, BINARY)
         };
         let mesh = HostileMesh::found(options, Wiring::cuttable());
         Self { mesh: mesh.unwrap(), place, kv: Program::built_in(Path::new(BINARY), "kv").unwrap() }

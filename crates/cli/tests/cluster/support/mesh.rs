@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 use tallyguard_adversary::test_node;
-use tallyguard_ops::local::{CellPlan, LocalMesh, LocalNode, Options};
+use tallyguard_ops::local::{CellPlan, LocalMesh, LocalNode, LocalOptions};
 use tempfile::TempDir;
 
 /// A scratch directory with a mesh directory inside, and the commands that users aim at it.
@@ -116,9 +116,9 @@ pub struct Local {
 
 impl Local {
     #[track_caller]
-    pub fn start(adjust: impl FnOnce(&mut Options)) -> Self {
+    pub fn start(adjust: impl FnOnce(&mut LocalOptions)) -> Self {
         let mesh = Mesh::empty();
-        let mut options = Options::new(&mesh.dir, BINARY);
+        let mut options = LocalOptions::new(&mesh.dir, BINARY);
         adjust(&mut options);
         Self { local: LocalMesh::found(options).unwrap(), mesh }
     }

@@ -3,8 +3,8 @@
 //! It leaves out permits and the receipts of orders, which end with a cell's identity.
 
 use super::stored::{
-    Action, Body, Change, Command, Entry, Holder, LastOrder, Membership, Migration, Record, Sender,
-    State, Vetted, VolumeState,
+    Action, Body, Change, Command, DecidedOrder, Entry, Holder, Membership, Migration, Record,
+    Sender, State, Vetted, VolumeState,
 };
 use tallyguard_protocol::cell::{CellCertificate, Seat, check_seats};
 use tallyguard_protocol::ids::{Digest, Hash, Lineage, ProgramId, SeatId, VolumeId};
@@ -92,7 +92,7 @@ impl State {
             return;
         }
         let hash = Hash::of("tallyguard statement", &("order", cell, sequence, &action));
-        self.last_order = Some(LastOrder { sequence, hash, outcome: Ok(()) });
+        self.last_order = Some(DecidedOrder { sequence, hash, outcome: Ok(()) });
         let raise = |floor: &mut u32, to: u32| *floor = to.max(*floor);
         match action {
             Action::AddSeat(seat) => self.membership.add_seat(seat),

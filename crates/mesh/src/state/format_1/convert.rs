@@ -4,7 +4,7 @@ use super::stored;
 use crate::state::activation::Activations;
 use crate::state::imports::Imports;
 use crate::state::moves::Migration;
-use crate::state::orders::LastOrder;
+use crate::state::orders::DecidedOrder;
 use crate::state::policy::Floors;
 use crate::state::{Holder, Membership, Peer, Row, State, StateMachine};
 use std::collections::BTreeMap;
@@ -74,8 +74,8 @@ pub fn membership(old: &stored::Membership) -> Membership {
 }
 
 /// The order names the old identity, so nobody can ask for its receipt.
-fn last_order(stored::LastOrder { sequence, hash, .. }: stored::LastOrder) -> LastOrder {
-    LastOrder { sequence, hash, outcome: Some(Ok(())) }
+fn last_order(stored::DecidedOrder { sequence, hash, .. }: stored::DecidedOrder) -> DecidedOrder {
+    DecidedOrder { sequence, hash, outcome: Some(Ok(())) }
 }
 
 /// That release did not keep the signed order, so the operator must give it again.

@@ -27,7 +27,7 @@ pub struct State {
     pub membership: Membership,
     pub floors: Floors,
     pub migrations: BTreeMap<u64, Migration>,
-    pub last_order: Option<LastOrder>,
+    pub last_order: Option<DecidedOrder>,
     #[serde(deserialize_with = "from_pages")]
     pub rows: BTreeMap<VolumeId, VolumeState>,
 }
@@ -81,7 +81,7 @@ pub struct Migration {
 }
 
 #[derive(Deserialize)]
-pub struct LastOrder {
+pub struct DecidedOrder {
     pub sequence: u64,
     pub hash: Hash,
     pub outcome: Result<(), OrderRefused>,

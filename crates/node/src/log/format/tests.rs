@@ -13,7 +13,7 @@ fn file_names_and_keys_are_as_released() {
     let (lineage, key) = (Lineage([2; 32]), PublicKey([4; 32]));
     let certificate = CellCertificate { lineage, key, generation: 3, body_hash: Hash([0; 32]) };
     let keys = LogKeys::new(&Secret::from_bytes([1; 32]), &certificate, MemberId([7; 8]));
-    let files = [FileKind::Segment, FileKind::Checkpoint].map(|kind| keys.name(kind, 300));
+    let files = [LogFileKind::Segment, LogFileKind::Checkpoint].map(|kind| keys.name(kind, 300));
     assert_eq!(
         files.map(|file| file.to_string()),
         [
@@ -31,7 +31,12 @@ fn file_names_and_keys_are_as_released() {
 }
 
 /// Seals `contents` into a copy of a sound log as its member would, and reads that for a recovery.
-fn read_with_frame(kind: FileKind, number: u64, frame: u64, contents: &[u8]) -> io::Result<usize> {
+fn read_with_frame(
+    kind: LogFileKind,
+    number: u64,
+    frame: u64,
+    contents: &[u8],
+) -> io::Result<usize> {
     #[derive(Deserialize)]
     struct Cell {
         #[serde(rename = "card")]
@@ -57,12 +62,12 @@ fn what_a_newer_release_sealed_stops_a_recovery_and_never_shortens_the_log() {
     let newer = wire::NODE_LOG.version + 1;
     let no_records = [1, 0];
     let unknown_record = [1, 1, 99];
-    assert_eq!(read_with_frame(FileKind::Segment, 0, 1, &no_records).unwrap(), 1);
+    assert_eq!(read_with_frame(LogFileKind::Segment, 0, 1, &no_records).unwrap(), 1);
     for (kind, number, frame, contents, why) in [
-        (FileKind::Checkpoint, 1, 0, &[newer, 0][..], "from a newer release"),
-        (FileKind::Checkpoint, 1, 0, &[wire::NODE_LOG.version, 0], "malformed"),
-        (FileKind::Segment, 0, 1, &[newer, 0], "from a newer release"),
-        (FileKind::Segment, 0, 1, &unknown_record, "malformed"),
+        (LogFileKind::Checkpoint, 1, 0, &[newer, 0][..], "from a newer release"),
+        (LogFileKind::Checkpoint, 1, 0, &[wire::NODE_LOG.version, 0], "malformed"),
+        (LogFileKind::Segment, 0, 1, &[newer, 0], "from a newer release"),
+        (LogFileKind::Segment, 0, 1, &unknown_record, "malformed"),
     ] {
         let error = read_with_frame(kind, number, frame, contents).unwrap_err().to_string();
         assert!(error.contains(why) && error.contains("the release that wrote it"), "{error}");
