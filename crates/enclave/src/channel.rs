@@ -54,7 +54,8 @@ fn send_all(socket: BorrowedFd, mut bytes: &[u8], mut files: &[BorrowedFd]) -> i
         }
         let parts = [IoSlice::new(bytes)];
         let sent = retry_on_intr(|| sendmsg(socket, &parts, &mut control, SendFlags::NOSIGNAL))?;
-        (bytes, files) = (&bytes[sent..], &[]);
+        bytes = &bytes[sent..];
+        files = &[];
     }
     Ok(())
 }

@@ -55,7 +55,9 @@ impl Monitor {
     /// Skips the report if a scrape is under way.
     pub fn report(&self, relay: &Relay, clients: ClientCounts, now: Instant) {
         let Ok(mut report) = self.0.try_lock() else { return };
-        (report.made, report.counts, report.clients) = (now, relay.counts(), clients);
+        report.made = now;
+        report.counts = relay.counts();
+        report.clients = clients;
         report.unanswered = relay.unanswered() as u64;
         report.cells.clear();
         report.cells.extend(relay.hints());

@@ -196,7 +196,8 @@ impl FileContents {
         if std::mem::take(&mut self.is_writing) {
             // If this fails, the next writer removes them.
             let _ = self.remove_uncommitted();
-            (self.draft, self.length) = (UncommittedBlocks::default(), self.header.length);
+            self.draft = UncommittedBlocks::default();
+            self.length = self.header.length;
             self.sent_ahead.clear();
             self.failure = None;
         }

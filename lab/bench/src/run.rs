@@ -123,7 +123,8 @@ fn play(conductor: &Conductor, hands: &[Vec<usize>]) -> Result<(FleetResults, Me
         }
         let mut watched = watched?;
         if let Some(usage) = conductor.mesh.map(OwnMesh::read_usage) {
-            (watched.max_rss_mib, watched.crashes) = (usage.peak_rss_mib, usage.crashes);
+            watched.max_rss_mib = usage.peak_rss_mib;
+            watched.crashes = usage.crashes;
         }
         ensure!(!setup.signals.abort.load(Relaxed), Aborted);
         Ok((fleet, watched))

@@ -161,7 +161,8 @@ impl Load {
             for (id, _) in finished.keys {
                 let key = &mut self.keys[id];
                 ensure!(revision > key.revision, "the revision of key {id} did not rise");
-                (key.revision, key.in_flight) = (revision, false);
+                key.revision = revision;
+                key.in_flight = false;
                 if !key.waiting.is_empty() {
                     self.ready.push_back(id);
                 }

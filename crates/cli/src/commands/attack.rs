@@ -53,7 +53,8 @@ pub fn run(args: Args, output: OutputMode) -> Result<()> {
         .map_err(|error| {
         if error.is::<BadScript>() { Failure::usage(error).into() } else { error }
     })?;
-    (attack_run.timeout, attack_run.seed) = (args.patience, args.seed);
+    attack_run.timeout = args.patience;
+    attack_run.seed = args.seed;
 
     let is_chosen =
         |attack: &&Attack| args.only.is_empty() || args.only.contains(&attack.name.into());

@@ -158,8 +158,8 @@ fn print_survey(
             });
         }
         Err(error) => {
-            (report["error"], report["message"]) =
-                (json!(Code::BadRequest), json!(error.to_string()));
+            report["error"] = json!(Code::BadRequest);
+            report["message"] = json!(error.to_string());
         }
     }
     output.print(&report, text.join("\n"))?;

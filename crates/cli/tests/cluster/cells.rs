@@ -13,7 +13,8 @@ struct TwoCells {
 impl TwoCells {
     fn start() -> Self {
         let mesh = Local::start(|options| {
-            (options.cells, options.gateways) = (vec![CellPlan::new(3, 0); 2], 2);
+            options.cells = vec![CellPlan::new(3, 0); 2];
+            options.gateways = 2;
         });
         let names = [0, 1].map(|cell| mesh.local.dir().cells()[cell].name.to_string());
         Self { mesh, names }

@@ -9,7 +9,8 @@ use tallyguard_ops::local::{CellPlan, Reserved};
 
 fn small_mesh(gateways: usize) -> Local {
     Local::start(|options| {
-        (options.cells, options.gateways) = (vec![CellPlan::new(3, 0)], gateways);
+        options.cells = vec![CellPlan::new(3, 0)];
+        options.gateways = gateways;
     })
 }
 

@@ -153,7 +153,8 @@ fn the_database_is_intact_with_every_acked_commit_after_power_cuts_and_takeovers
 
         let kept = audit(&mut next);
         assert!(kept >= settled + acked, "{kept} of {settled} + {acked}");
-        (sql, settled) = (next, kept);
+        sql = next;
+        settled = kept;
     }
 }
 

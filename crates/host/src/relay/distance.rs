@@ -61,6 +61,7 @@ impl Distance {
 
     /// The link has closed. Its far end has not moved, so the samples stay.
     pub fn reset_probes(&mut self) {
-        (self.timed, self.gap) = (None, Duration::ZERO);
+        self.timed = None;
+        self.gap = Duration::ZERO;
     }
 }

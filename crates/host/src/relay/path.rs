@@ -107,7 +107,8 @@ impl Path {
     }
 
     pub fn reinstate(&mut self) {
-        (self.ejection, self.losses) = (None, 0);
+        self.ejection = None;
+        self.losses = 0;
     }
 
     pub fn is_suspect(&self, now: Instant) -> bool {
@@ -159,7 +160,8 @@ impl Path {
         if self.answered_through.is_some_and(|through| sent < through) {
             return;
         }
-        (self.answered_through, self.suspect_until) = (Some(sent), None);
+        self.answered_through = Some(sent);
+        self.suspect_until = None;
         while self.waiting.pop_front_if(|earlier| earlier.at + REORDERING < sent).is_some() {}
         let is_stale = |latency: &mut Latency| self.rival.is_some() && !latency.is_fresh(now);
         self.latency.take_if(is_stale);
@@ -204,10 +206,12 @@ impl Path {
 
     /// It was the first to answer a request that several links had, and that it got at `sent`.
     pub fn won(&mut self, sent: Instant, now: Instant) {
-        (self.losses, self.outrun_at) = (0, None);
+        self.losses = 0;
+        self.outrun_at = None;
         // Races that ran together were against one link, so they count as one.
         if self.last_win.is_none_or(|last| last <= sent) {
-            (self.wins, self.last_win) = (self.wins + 1, Some(now));
+            self.wins += 1;
+            self.last_win = Some(now);
         }
         if self.wins >= RACES || self.is_ejected() {
             self.wins = 0;
@@ -227,7 +231,8 @@ impl Path {
         if self.is_ejected() || is_a_tie || has_answered {
             return false;
         }
-        (self.wins, self.losses) = (0, self.losses + 1);
+        self.wins = 0;
+        self.losses += 1;
         if self.losses >= RACES || now - sent >= DECISIVE_RATIO * rival_took {
             let relapsed = self.probation_until.is_some_and(|until| now < until);
             self.backoff =

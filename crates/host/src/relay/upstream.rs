@@ -155,7 +155,8 @@ impl Upstream {
     }
 
     pub fn served(&mut self) {
-        (self.unserved_since, self.shunned_until) = (None, None);
+        self.unserved_since = None;
+        self.shunned_until = None;
     }
 
     /// Returns the probe's tag.

@@ -48,7 +48,8 @@ fn requests_stay_in_the_zone_with_no_hedges_until_its_voters_fail() {
 #[test]
 fn an_agent_finds_the_gateways_of_its_zone_and_holds_few_others() {
     let mut round_trips = [FAR; 12];
-    (round_trips[7], round_trips[10]) = (NEAR, NEAR);
+    round_trips[7] = NEAR;
+    round_trips[10] = NEAR;
     let mut network = Network::new(UpstreamRole::Gateway, &round_trips, ms(22), 200);
     network.run(ms(2000));
     assert_eq!(network.shares()[7], 100);

@@ -54,7 +54,8 @@ fn a_new_leader_gets_the_backlog_at_once_and_in_order() {
     for killed in [true, false] {
         let mut rig = cell();
         (0..3).for_each(|tag| rig.send(0, Request, NORTH, tag));
-        (rig.far(0).dead, rig.far(0).frozen) = (killed, !killed);
+        rig.far(0).dead = killed;
+        rig.far(0).frozen = !killed;
         rig.wait(20);
         (3..6).for_each(|tag| rig.send(0, Request, NORTH, tag));
         rig.turn_into(2, NORTH, leads(2));
@@ -207,7 +208,8 @@ fn a_request_that_was_overtaken_just_before_its_gateway_froze_is_hedged_too() {
 #[test]
 fn an_agent_leaves_two_gateways_that_are_cut_off_together() {
     let mut rig = gateways();
-    (rig.far(0).frozen, rig.far(1).frozen) = (true, true);
+    rig.far(0).frozen = true;
+    rig.far(1).frozen = true;
     rig.send(0, Request, NORTH, 1);
     rig.wait(160);
     assert_eq!(rig.held()[2], 1);

@@ -30,7 +30,9 @@ impl Election {
 
     /// Forgets earlier attempts: there is a leader, or someone new to ask.
     pub fn reset(&mut self) {
-        (self.due, self.link_was_reset, self.attempts) = (None, false, 0);
+        self.due = None;
+        self.link_was_reset = false;
+        self.attempts = 0;
     }
 
     pub fn leader_link_reset(&mut self) {

@@ -46,7 +46,8 @@ impl OutgoingSnapshot {
 
     pub fn hear(&mut self, ack: SnapshotAck) {
         if ack.name == self.name && ack.parts > self.acked {
-            (self.acked, self.idle_ticks) = (ack.parts, 0);
+            self.acked = ack.parts;
+            self.idle_ticks = 0;
         }
     }
 

@@ -95,7 +95,8 @@ pub(super) fn snapshot_message(term: u64, state: &State) -> eraftpb::Message {
     let mut message =
         eraftpb::Message { msg_type: MessageType::MsgSnapshot, term, ..Default::default() };
     let metadata = message.mut_snapshot().mut_metadata();
-    (metadata.index, metadata.term) = (state.index, state.term);
+    metadata.index = state.index;
+    metadata.term = state.term;
     metadata.set_conf_state(conf_state(&state.membership));
     message
 }

@@ -107,10 +107,12 @@ impl<T> Node<T> {
         status.applied = state.index;
         status.view = (!state.is_blank()).then(|| view::cell_view(state, failure_detector));
         if let NodeStage::Member(me) = &self.stage {
-            (status.leader, status.term) = (me.consensus.leader(), me.consensus.term());
+            status.leader = me.consensus.leader();
+            status.term = me.consensus.term();
             status.elections = me.consensus.elections();
             if me.halted {
-                (status.condition, status.leader) = (Condition::Halted, None);
+                status.condition = Condition::Halted;
+                status.leader = None;
             }
         }
         status

@@ -59,7 +59,8 @@ impl Drain {
         if now >= self.next_copy {
             let end = self.tips.parts().min(self.parts_copied + COPY_PARTS);
             (self.parts_copied..end).for_each(|part| self.tips.unshare_part(part));
-            (self.parts_copied, self.next_copy) = (end, now + COPY_PERIOD);
+            self.parts_copied = end;
+            self.next_copy = now + COPY_PERIOD;
         }
     }
 
@@ -85,7 +86,8 @@ impl Drain {
             submission.progress.drained = self.rules_index;
             return None;
         }
-        (self.parts_done, self.steps) = (end, self.steps + 1);
+        self.parts_done = end;
+        self.steps += 1;
         if self.steps > UNPACED_STEPS {
             let folds = (submission.tips.len() - before) * self.voters;
             self.next_step = now + PAUSE_PER_SCAN * STEP as u32 + PAUSE_PER_FOLD * folds as u32;

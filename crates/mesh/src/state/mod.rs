@@ -264,7 +264,8 @@ impl StateMachine {
     /// Applies the next entry, whose decoded payload is `body`. Orders and imports may fail.
     pub fn apply(&mut self, entry: &Entry, body: &Body) -> Outcome {
         assert_eq!(entry.index, self.state.index + 1, "entries are applied in order");
-        (self.state.index, self.state.term) = (entry.index, entry.term);
+        self.state.index = entry.index;
+        self.state.term = entry.term;
         self.new_events.clear();
         let outcome = self.apply_body(body);
         self.settle();

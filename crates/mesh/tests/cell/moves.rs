@@ -89,7 +89,8 @@ fn a_later_order_corrects_the_addresses_and_the_signing_key() {
     let (_, record) = a.written_volume("v");
     let volumes = named(&a, &["v", "stays"]);
     a.order(Action::Move { volumes: volumes[..1].to_vec(), to: at(b.charter(), "wrong") }).unwrap();
-    (a.keys.signer, b.keys.signer) = (a.keys.signer(2), b.keys.signer(2));
+    a.keys.signer = a.keys.signer(2);
+    b.keys.signer = b.keys.signer(2);
     b.order(Action::SignerFloor(2)).unwrap();
     assert_eq!(deliver(&mut a, &mut b), Err(OrderRefused::SignerRetired.to_string()));
 

@@ -80,7 +80,8 @@ impl Repeats {
     /// Whether the ration has room for this repeat. If so it is charged.
     pub fn allow(&mut self, request: &Request, now: Instant) -> bool {
         if now - self.period_start >= PERIOD {
-            (self.period_start, self.passed) = (now, 0);
+            self.period_start = now;
+            self.passed = 0;
             self.passed_by_machine.fill(0);
         }
         let by_machine = &mut self.passed_by_machine[machine_number(request.caller.machine)];

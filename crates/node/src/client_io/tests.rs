@@ -54,7 +54,8 @@ impl Rig {
         let program = self.testbed.launch_program(&self.cell.charter, "volume");
         let mut caller =
             Caller::new(&program.attested(), self.cell.charter.body.rules.lineage()).unwrap();
-        (caller.machine, caller.sender.owner) = (MachineTag([number; 8]), OwnerId([number; 16]));
+        caller.machine = MachineTag([number; 8]);
+        caller.sender.owner = OwnerId([number; 16]);
         SessionRoot::new(&self.cell.secret).session(caller)
     }
 

@@ -97,7 +97,8 @@ impl Caretaker {
 
     fn try_move(&mut self) -> io::Result<()> {
         let Some(dir) = &self.offered else { return Ok(()) };
-        (self._lock, self.dir) = (dir.lock()?, dir.clone());
+        self._lock = dir.lock()?;
+        self.dir = dir.clone();
         self.offered = None;
         self.core.post(Input::Disk(DiskEvent::Moved(self.dir.clone())));
         Ok(())

@@ -180,7 +180,8 @@ impl NodeDisk {
                     sequence_number <= self.issued,
                     "a sync covers only what was written before it"
                 );
-                (self.synced, self.waited) = (sequence_number, Duration::ZERO);
+                self.synced = sequence_number;
+                self.waited = Duration::ZERO;
                 node.synced(sequence_number);
             }
             DiskEvent::Failed(error) => self.failure = Some(error),

@@ -81,7 +81,8 @@ impl FrameReader<'_> {
             if is_last {
                 return Ok(self.format.decode(&encoding)?);
             }
-            (offset, number) = (offset + size, number + 1);
+            offset += size;
+            number += 1;
         }
     }
 

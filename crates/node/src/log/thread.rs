@@ -150,14 +150,16 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
             None => (self.tell)(LogEvent::WantsCheckpoint),
             Some(writer) => {
                 writer.check_files(usize::MAX)?;
-                (self.due, self.pause) = (Some(now + CHECK_PERIOD), FIRST_PAUSE);
+                self.due = Some(now + CHECK_PERIOD);
+                self.pause = FIRST_PAUSE;
             }
         }
         Ok(())
     }
 
     fn move_to(&mut self, dir: Dir) {
-        (self.dir, self.pause) = (dir, FIRST_PAUSE);
+        self.dir = dir;
+        self.pause = FIRST_PAUSE;
         if self.writer.is_some() {
             let why = "another directory has taken the data directory's place";
             self.fail(io::Error::new(io::ErrorKind::NotFound, why), Duration::ZERO);

@@ -130,7 +130,8 @@ impl<R: Loggable> LogWriter<R> {
                     written = appended.len();
                     self.next.frame += 1;
                     checkpoint = Some((record, self.next));
-                    (last_sequence_number, awaited) = (Some(sequence_number), true);
+                    last_sequence_number = Some(sequence_number);
+                    awaited = true;
                 }
                 LogJob::Compact(_) if busy => {}
                 LogJob::Compact(record) => {
@@ -164,7 +165,8 @@ impl<R: Loggable> LogWriter<R> {
     /// Goes on at the start of the next segment.
     pub fn take_segment(&mut self) -> io::Result<()> {
         let segment = self.stock.next()?;
-        (self.next.segment, self.next.offset) = (segment.name.number, 0);
+        self.next.segment = segment.name.number;
+        self.next.offset = 0;
         if let Some(old) = self.segments.iter_mut().nth_back(MAX_SPENT) {
             old.file = None;
         }

@@ -69,7 +69,8 @@ impl EncryptedChannel {
             let length =
                 length.map_err(|_| io::Error::other("a message was altered or replayed"))?;
             plain.truncate(start + length);
-            (unread, self.last_heard) = (rest, now);
+            unread = rest;
+            self.last_heard = now;
         }
         let consumed = self.received_len - unread.len();
         self.received.copy_within(consumed..self.received_len, 0);

@@ -76,7 +76,8 @@ fn configure(options: &LocalOptions, ports: &mut Reserved) -> Result<MeshDir> {
     let defined = before.cells().iter().any(|cell| cell.rules_path().exists());
     let mut cells = if defined { before.config.cells } else { plan_cells(options, ports)? };
     for seat in cells.iter_mut().flat_map(|cell| &mut cell.seats) {
-        (seat.client, seat.peer) = (ports.another()?.into(), ports.another()?.into());
+        seat.client = ports.another()?.into();
+        seat.peer = ports.another()?.into();
         seat.metrics = Some(ports.another()?);
     }
     let config = Config {

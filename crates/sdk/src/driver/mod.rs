@@ -228,7 +228,9 @@ impl DriverState {
             effects.push(DriverEffect::RequestTick);
         }
         if self.instance.ended().is_some() {
-            (self.credentials, self.initiator, self.recovery) = (None, None, None);
+            self.credentials = None;
+            self.initiator = None;
+            self.recovery = None;
             let watchers = std::mem::take(&mut self.watchers).into_values();
             effects.extend(watchers.map(|(waker, _)| DriverEffect::Wake(waker)));
         }

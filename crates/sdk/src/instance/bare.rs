@@ -94,7 +94,8 @@ impl BareInstance {
             Phase::Booting(claimant) => claimant.hear(heard, &self.channel).map(|claimed| {
                 if let Some(record) = claimed {
                     self.ownership.begin(record.counter);
-                    (self.booted, self.phase) = (claimed, Phase::Owning);
+                    self.booted = claimed;
+                    self.phase = Phase::Owning;
                 }
             }),
             Phase::Owning => self.ownership.hear(heard, &self.channel),

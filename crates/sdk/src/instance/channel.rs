@@ -156,7 +156,9 @@ impl MeshChannel {
             Answer::VolumeState(VolumeState::Live(record)) => Ok(record),
             Answer::VolumeState(VolumeState::Unknown) if born_here => Ok(Record::UNBORN),
             Answer::VolumeState(VolumeState::Moved { to, moves }) if moves > self.moves => {
-                (self.cell, self.moves, self.session) = (to, moves, None);
+                self.cell = to;
+                self.moves = moves;
+                self.session = None;
                 self.start_over();
                 return None;
             }
@@ -181,7 +183,9 @@ impl MeshChannel {
                  run `tallyguard order set-program`",
             )),
         };
-        (self.first_unanswered, self.silent_ticks, self.timeout) = (serial + 1, 0, FIRST_TIMEOUT);
+        self.first_unanswered = serial + 1;
+        self.silent_ticks = 0;
+        self.timeout = FIRST_TIMEOUT;
         // The timer has just been reset, but no answer will come for what was turned away.
         self.resend_due |= self.turned_away && serial < latest;
         Some(Heard { serial, record })
@@ -190,13 +194,16 @@ impl MeshChannel {
     /// Forgets what is unanswered, and sends at the next chance.
     fn start_over(&mut self) {
         self.first_unanswered = self.next_serial;
-        (self.silent_ticks, self.timeout, self.resend_due) = (0, FIRST_TIMEOUT, true);
+        self.silent_ticks = 0;
+        self.timeout = FIRST_TIMEOUT;
+        self.resend_due = true;
     }
 
     /// Resends at the next tick, or when an earlier request is answered.
     pub fn resend_soon(&mut self) {
         self.turned_away = true;
-        (self.silent_ticks, self.timeout) = (FIRST_TIMEOUT, FIRST_TIMEOUT);
+        self.silent_ticks = FIRST_TIMEOUT;
+        self.timeout = FIRST_TIMEOUT;
     }
 
     pub fn tick(&mut self) {
@@ -205,7 +212,8 @@ impl MeshChannel {
         }
         self.silent_ticks += 1;
         if self.silent_ticks >= self.timeout {
-            (self.silent_ticks, self.resend_due) = (0, true);
+            self.silent_ticks = 0;
+            self.resend_due = true;
             self.timeout = (2 * self.timeout).min(LONGEST_TIMEOUT);
         }
     }

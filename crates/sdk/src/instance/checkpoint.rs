@@ -61,7 +61,8 @@ impl Checkpoint {
         let Some(writer) = &mut self.writer else { return };
         let (pages, mut count, mut length) = (self.unsealed.as_slice(), 0, 0);
         while let Some(page) = pages.get(count).filter(|_| length < PIECE_BYTES) {
-            (count, length) = (count + 1, length + page.bytes().len());
+            count += 1;
+            length += page.bytes().len();
         }
         if count > 0 {
             let mut block = Block::with_capacity(length);

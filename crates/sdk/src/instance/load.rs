@@ -128,7 +128,8 @@ impl Loader {
     }
 
     fn walk_back(&mut self, keys: &Keys) -> Result<LoadStep, Error> {
-        (self.replay, self.unreplayed) = (Replay::default(), self.stretches.len());
+        self.replay = Replay::default();
+        self.unreplayed = self.stretches.len();
         let wanted = self.wanted();
         if wanted == Digest::EMPTY {
             return self.next_log(keys);

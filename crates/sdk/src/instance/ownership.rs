@@ -57,7 +57,9 @@ pub(crate) struct Ownership {
 impl Ownership {
     pub(super) fn begin(&mut self, epoch: u64) {
         assert_eq!(self.watermarks.acked, 0, "an instance wins at most one claim");
-        (self.watermarks.acked, self.taken, self.advanced) = (epoch, epoch, epoch);
+        self.watermarks.acked = epoch;
+        self.taken = epoch;
+        self.advanced = epoch;
     }
 
     pub fn acked(&self) -> u64 {

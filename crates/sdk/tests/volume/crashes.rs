@@ -236,7 +236,8 @@ fn a_stalled_checkpoint_holds_up_no_write_and_a_cut_one_loses_none() {
         let cells = rig.cells.clone();
         let copy = rig.boot_on(disk.visible).unwrap();
         assert!(rig.content(copy).unwrap() == expected);
-        (rig.cells, rig.programs[program].paused) = (cells, false);
+        rig.cells = cells;
+        rig.programs[program].paused = false;
         if !rig.step() {
             break;
         }

@@ -7,7 +7,8 @@ use rand::Rng;
 fn every_call_ends_rightly_when_replies_carry_only_their_own_counter_or_a_lower_one() {
     for seed in 0..1000 {
         let mut rig = Rig::new(seed);
-        (rig.loss, rig.terse_replies) = (0.2, true);
+        rig.loss = 0.2;
+        rig.terse_replies = true;
         let mut allowed = vec![Content::new()];
         for _ in 0..3 {
             let mut life = Life::boot(&mut rig, 0, &allowed);

@@ -34,7 +34,8 @@ fn relay(mesh: &MemoryMesh, mut stream: TcpStream, mut quota: usize) -> std::io:
             return stream.write_all(&answer[..answer.len() / 2]);
         }
         stream.write_all(&answer)?;
-        (quota, received) = (quota - 1, Vec::new());
+        quota -= 1;
+        received = Vec::new();
     }
     Ok(())
 }

@@ -93,7 +93,8 @@ fn a_checkpoint_that_finds_the_disk_full_is_removed() {
             assert_eq!(rig.instance(program).ended().unwrap().code(), Code::Io);
             assert!(stored_bytes(&rig) <= 2 * LIVE_BYTES && rig.disks[0].visible.0.len() <= 16);
             rig.programs.clear();
-            (program, failures) = (rig.boot(0).unwrap(), failures + 1);
+            program = rig.boot(0).unwrap();
+            failures += 1;
         } else {
             rig.wait(program, ticket).unwrap();
         }

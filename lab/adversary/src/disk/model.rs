@@ -204,7 +204,8 @@ impl File {
                 }
             }
         }
-        (self.synced, self.name_is_synced) = (self.bytes.len(), true);
+        self.synced = self.bytes.len();
+        self.name_is_synced = true;
     }
 }
 

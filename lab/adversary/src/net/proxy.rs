@@ -118,7 +118,8 @@ impl End {
                 read => read.unwrap_or(0),
             };
             self.chunks.push_back((due, buffer[..length].to_vec()));
-            (self.held, self.ended) = (self.held + length, length == 0);
+            self.held += length;
+            self.ended = length == 0;
         }
     }
 

@@ -127,7 +127,9 @@ impl Program {
         if counter > self.epoch {
             let superseded = self.owner_index();
             self.owner = Some(self.instances[index].address.instance);
-            (self.epoch, self.disk, self.trouble) = (counter, disk, None);
+            self.epoch = counter;
+            self.disk = disk;
+            self.trouble = None;
             if let Some(old) = superseded {
                 self.spare_calls(old);
                 cx.mailbox.post(self.instances[old].address, Event::Woken);

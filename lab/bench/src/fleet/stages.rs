@@ -60,8 +60,9 @@ impl Shard<'_> {
         let start = *setup.signals.start.get().expect("it was waited for");
         let zero = start + workload.warmup_s.0;
         let end = zero + workload.duration_s.0;
-        (self.start, self.cx.score.measured, self.cx.network.measured_from) =
-            (Some(start), zero..end, zero);
+        self.start = Some(start);
+        self.cx.score.measured = zero..end;
+        self.cx.network.measured_from = zero;
         for planned in &setup.plan.faults {
             for (nth, number) in planned.programs.iter().enumerate() {
                 let Some(&slot) = self.slots.get(number) else { continue };
@@ -90,7 +91,9 @@ impl Shard<'_> {
                 program.end(last, &mut self.cx);
             }
             program.disk.crash(&mut self.cx.rng);
-            (program.launches, program.rivals, program.trouble) = (0, 0, None);
+            program.launches = 0;
+            program.rivals = 0;
+            program.trouble = None;
             program.script.clear();
             program.add_steps([Step::Boot(Reason::Last)], &mut self.cx);
         }

@@ -90,7 +90,8 @@ impl Shown {
         })?;
         let (tenure, owner) = (Tenure::of(VolumeState::Live(record)), record.owner);
         let span = self.spans.entry(tenure).or_insert(Span { owner, first: write, last: write });
-        (span.first, span.last) = (span.first.min(write), span.last.max(write));
+        span.first = span.first.min(write);
+        span.last = span.last.max(write);
         if span.owner != owner {
             return Err(format!("{tenure:?} has two owners"));
         }

@@ -99,7 +99,8 @@ impl World {
     pub fn collect_results(&mut self, id: ProgramId) {
         if let (Some(line), Some(booted)) = (self.programs[id].booting, self.instance(id).booted())
         {
-            (self.programs[id].booting, self.programs[id].has_booted) = (None, booted.is_ok());
+            self.programs[id].booting = None;
+            self.programs[id].has_booted = booted.is_ok();
             self.end(line, booted.map(|booted| booted.counter));
             if let Ok((shown, _)) = self.instance(id).read(content)
                 && let Op::Boot { content, .. } = &mut self.history[line].op

@@ -186,7 +186,8 @@ impl World {
     /// Its calls never return, and what it wrote is never synced.
     pub fn kill_program(&mut self, id: ProgramId) {
         log!(self, "program {id} ends");
-        (self.programs[id].core, self.programs[id].held) = (None, None);
+        self.programs[id].core = None;
+        self.programs[id].held = None;
         self.relays[self.volumes[self.programs[id].volume].agent].core.client_left(id);
     }
 

@@ -90,7 +90,8 @@ impl World {
             self.note_what_is_interrupted(id);
             self.cells[place.cell].wounded.insert(place.machine);
         }
-        (self.nodes[id].core, self.nodes[id].held) = (None, None);
+        self.nodes[id].core = None;
+        self.nodes[id].held = None;
         self.tear_log(id);
         self.drop_links(id, death);
         self.nodes[id].quotas = None;

@@ -186,7 +186,8 @@ impl World {
     fn admitted(&mut self, id: NodeId, secret: CellSecret) {
         log!(self, "node {id} has the cell's state");
         let node = &mut self.nodes[id];
-        (node.sessions, node.secret) = (Some(SessionRoot::new(&secret)), Some(secret));
+        node.sessions = Some(SessionRoot::new(&secret));
+        node.secret = Some(secret);
         if node.is_clone {
             self.reach(Hard::CloneAdmitted);
         }

@@ -115,8 +115,10 @@ impl World {
             }
         }
         let new = &mut self.cells[cell];
-        (new.charter, new.current_since) = (Some(charter), self.now);
-        (new.in_operators_hands, new.has_served) = (false, false);
+        new.charter = Some(charter);
+        new.current_since = self.now;
+        new.in_operators_hands = false;
+        new.has_served = false;
         new.wounded = (0..new.machines.len()).collect();
         self.cells[cell].doomed = self.is_doomed(cell);
         self.places(cell).for_each(|place| self.supervise(place));

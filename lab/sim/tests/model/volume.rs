@@ -239,7 +239,10 @@ impl Instance {
         let Some(record) = self.reply.take() else { return };
         let label = Label { counter: record.counter, state: State(record.digest) };
         match (self.phase, record.owner == Some(me)) {
-            (Phase::Claiming, true) => (self.phase, self.chain) = (Phase::Serving, vec![label]),
+            (Phase::Claiming, true) => {
+                self.phase = Phase::Serving;
+                self.chain = vec![label];
+            }
             (Phase::Claiming, false) => self.stop(Phase::Crashed),
             (_, true) => {
                 let own = self.chain.iter().position(|own| *own == label);
@@ -251,6 +254,7 @@ impl Instance {
 
     /// Its requests stay in the network.
     fn stop(&mut self, phase: Phase) {
-        (self.phase, self.reply) = (phase, None);
+        self.phase = phase;
+        self.reply = None;
     }
 }

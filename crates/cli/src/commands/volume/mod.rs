@@ -90,8 +90,10 @@ fn inspect(mesh: &MeshDir, found: &Located, name: &str, output: OutputMode) -> a
         Value::Null => format!("  {field:18}none"),
         number => format!("  {field:18}{number}"),
     }));
-    (report["volume"], report["id"]) = (json!(name), json!(found.id));
-    (report["cell"], report["state"]) = (json!(found.cell.name), json!(state));
+    report["volume"] = json!(name);
+    report["id"] = json!(found.id);
+    report["cell"] = json!(found.cell.name);
+    report["state"] = json!(state);
     report["statement"] = json!(found.signed);
     Ok(output.print(&report, lines.join("\n"))?)
 }

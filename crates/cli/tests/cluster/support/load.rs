@@ -105,7 +105,8 @@ fn write(mut kv: Program, stop: &AtomicBool, progress: &Progress) -> Written {
             return Written { failure: Some(answer), ..written };
         };
         assert!(counter > written.counter, "{counter} came after {written:?}");
-        (written.counter, written.acked) = (counter, written.acked + 1);
+        written.counter = counter;
+        written.acked += 1;
         progress.acks.store(written.acked, SeqCst);
     }
 }

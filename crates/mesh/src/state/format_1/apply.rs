@@ -25,7 +25,8 @@ const UNBORN: Record = Record {
 
 impl State {
     pub fn apply(&mut self, entry: &Entry) -> Result<(), Malformed> {
-        (self.index, self.term) = (entry.index, entry.term);
+        self.index = entry.index;
+        self.term = entry.term;
         if entry.payload.is_empty() {
             return Ok(());
         }
