@@ -226,7 +226,11 @@ impl Carrier {
             }
         }
         if ends.iter().all(|end| end.ended && end.chunks.is_empty()) {
-            self.connections.remove(key);
+            // Closing is not enough: a child that is being started has a copy of each socket.
+            for mut socket in self.connections.remove(key).into_iter().filter_map(|end| end.socket)
+            {
+                registry.deregister(&mut socket).expect("it was registered");
+            }
         }
     }
 }
@@ -269,5 +273,29 @@ mod tests {
         let proxy = proxy_to(ports.agent, Duration::ZERO);
         let mut caller = TcpStream::connect(proxy.address()).unwrap();
         assert_eq!(caller.read(&mut [0]).unwrap(), 0);
+    }
+
+    #[test]
+    fn a_connection_that_has_ended_gives_no_event_while_a_copy_of_its_socket_is_open() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (real, mut poll) = (listener.local_addr().unwrap(), Poll::new().unwrap());
+        let socket = TcpStream::connect(real).unwrap();
+        let _copy = socket.try_clone().unwrap();
+        let socket = register(mio::net::TcpStream::from_std(socket), 0, poll.registry()).ok();
+        let ended = |socket| End { socket, readable: true, ended: true, ..End::default() };
+        let waker = Waker::new(poll.registry(), WAKER).unwrap();
+        let mut carrier = Carrier {
+            listener: None,
+            real,
+            delays: Default::default(),
+            control: Control { silenced: Default::default(), dropped: false.into(), waker }.into(),
+            connections: Slab::from_iter([(0, [ended(socket), ended(None)])]),
+            alarms: BinaryHeap::new(),
+            buffer: Vec::new(),
+        };
+        carrier.carry(0, poll.registry());
+        let mut events = Events::with_capacity(1);
+        poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+        assert!(carrier.connections.is_empty() && events.is_empty());
     }
 }
