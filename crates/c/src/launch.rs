@@ -3,16 +3,15 @@
 use crate::error::{report, tg_code, tg_error};
 use crate::handles::{check_process, lock};
 use crate::memory::{place, text, tg_bytes};
-use serde::de::IgnoredAny;
 use std::collections::BTreeMap;
 use std::ffi::c_char;
 use std::sync::Mutex;
-use tallyguard_sdk::Error;
 use tallyguard_sdk::enclave::Enclave;
+use tallyguard_sdk::{Error, HostSettings};
 
 struct EnteredEnclave {
     /// Copied out, because opening the volume uses the enclave up.
-    settings: BTreeMap<String, Option<String>>,
+    settings: BTreeMap<String, String>,
     enclave: Option<Enclave>,
 }
 
@@ -20,10 +19,7 @@ static LAUNCH: Mutex<Option<EnteredEnclave>> = Mutex::new(None);
 
 fn enter() -> Result<EnteredEnclave, Error> {
     let enclave = tallyguard_sdk::enter()?;
-    let names: BTreeMap<String, IgnoredAny> = serde_json::from_slice(&enclave.settings)
-        .map_err(|why| Error::BadLaunch(format!("the host's settings are not valid: {why}")))?;
-    let read = |name: String| tallyguard_sdk::setting(&enclave, &name).map(|value| (name, value));
-    let settings = names.into_keys().map(read).collect::<Result<_, _>>()?;
+    let settings = HostSettings::all_in(&enclave.settings)?;
     Ok(EnteredEnclave { settings, enclave: Some(enclave) })
 }
 
@@ -54,7 +50,7 @@ pub unsafe extern "C" fn tg_setting(
     unsafe {
         report(error, || {
             let (value, name) = (place("value", value, tg_bytes::NONE)?, text("name", name)?);
-            if let Some(Some(found)) = with_launch(|launch| launch.settings.get(name).cloned())? {
+            if let Some(found) = with_launch(|launch| launch.settings.get(name).cloned())? {
                 *value = tg_bytes::copy_of(found.as_bytes());
             }
             Ok(())

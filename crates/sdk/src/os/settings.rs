@@ -3,6 +3,7 @@
 use crate::{Error, Options};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::net::SocketAddr;
 use std::str::FromStr;
@@ -30,6 +31,20 @@ impl HostSettings {
         }
         Ok((agent, options))
     }
+
+    /// Every [`setting`] in `json`, as text.
+    ///
+    /// # Errors
+    /// [`Error::BadLaunch`] if it is no JSON object.
+    pub fn all_in(json: &[u8]) -> Result<BTreeMap<String, String>, Error> {
+        let settings: Map<String, Value> = serde_json::from_slice(json).map_err(invalid)?;
+        let as_text = |(name, value)| match value {
+            Value::Null => None,
+            Value::String(text) => Some((name, text)),
+            other => Some((name, other.to_string())),
+        };
+        Ok(settings.into_iter().filter_map(as_text).collect())
+    }
 }
 
 /// The value that the host gave with `tallyguard run --set NAME=VALUE`, if it gave one.
@@ -49,13 +64,7 @@ pub fn setting<T: FromStr<Err: Display>>(
     enclave: &Enclave,
     name: &str,
 ) -> Result<Option<T>, Error> {
-    let mut settings: Map<String, Value> =
-        serde_json::from_slice(&enclave.settings).map_err(invalid)?;
-    let text = match settings.remove(name) {
-        None | Some(Value::Null) => return Ok(None),
-        Some(Value::String(text)) => text,
-        Some(other) => other.to_string(),
-    };
+    let Some(text) = HostSettings::all_in(&enclave.settings)?.remove(name) else { return Ok(None) };
     text.parse().map(Some).map_err(|why| invalid(format_args!("{name} is {text:?}: {why}")))
 }
 
