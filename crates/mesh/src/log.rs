@@ -48,6 +48,16 @@ impl LogRecord {
         }
     }
 
+    /// Whether this release can decode each of its entries, which a replay needs.
+    pub fn is_readable(&self) -> bool {
+        match &self.0 {
+            Content::Checkpoint { tail: entries, .. } | Content::Append { entries, .. } => {
+                entries.iter().all(|entry| entry.body().is_ok())
+            }
+            Content::Tips(_) => true,
+        }
+    }
+
     /// The advances that it adds to the log, for audits of what a sync covered.
     pub fn advances(&self) -> &[(VolumeId, Tip)] {
         match &self.0 {

@@ -24,3 +24,8 @@ pub fn unpack(mut bytes: &[u8], is_ours: fn(&str) -> bool) -> Snapshot {
     });
     Snapshot(files.collect())
 }
+
+/// Whether a file could have this name, and it is no path.
+pub fn is_plain_name(name: &str) -> bool {
+    (1..=255).contains(&name.len()) && !name.starts_with('.') && !name.contains(['/', '\0'])
+}

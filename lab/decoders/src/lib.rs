@@ -4,9 +4,13 @@
 #![forbid(unsafe_code)]
 
 mod archive;
+mod cell;
 mod fixture;
 mod node;
+mod operator;
 mod papers;
+mod program;
+mod recording;
 mod session;
 mod volume;
 
@@ -33,6 +37,17 @@ pub const TARGETS: &[Target] = &[
     node::PEER_HANDSHAKE,
     node::NODE_LOG,
     volume::VOLUME_FILES,
+    cell::PEER_MESSAGE,
+    cell::LOG_RECORDS,
+    cell::LOG_RECORDS_V1,
+    cell::ADMIN_REPLY,
+    program::BARE_FILES,
+    program::PROOF,
+    program::PROGRAM_SETTINGS,
+    operator::DOCUMENT,
+    operator::CONFIG,
+    operator::VOLUME_LIST,
+    operator::REGISTER,
 ];
 
 /// The body of the fuzz target called `name`.

@@ -4,7 +4,7 @@ use crate::Target;
 use crate::fixture::FIXTURE;
 use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 use tallyguard_control::settings::{Addresses, Instruction, Settings, StartMode};
 use tallyguard_enclave::channel;
@@ -15,7 +15,8 @@ use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_protocol::founding::{Offer, OperatorRecords, draft_genesis, draft_recovery};
 use tallyguard_protocol::ids::{Hash, VolumeId};
 use tallyguard_protocol::keys::Secret;
-use tallyguard_protocol::manifest::SignedManifest;
+use tallyguard_protocol::limits::{Limits, OrderKind};
+use tallyguard_protocol::manifest::{Manifest, MeasuredFile, Role, SignedManifest};
 use tallyguard_protocol::order::{Action, Halt, Order};
 use tallyguard_protocol::record::Record;
 use tallyguard_protocol::signed::Signed;
@@ -43,8 +44,8 @@ pub const TOKEN: Target = Target {
 pub const MANIFEST: Target = Target {
     name: "manifest",
     samples: || {
-        let signed = signed_manifest();
-        vec![wire::LAUNCH.encode(&signed), serde_json::to_vec(&signed).unwrap()]
+        let forms = |signed| [wire::LAUNCH.encode(signed), serde_json::to_vec(signed).unwrap()];
+        MANIFESTS.iter().flat_map(forms).collect()
     },
     feed: |bytes| {
         let signed = wire::LAUNCH.decode::<SignedManifest>(bytes).ok();
@@ -72,7 +73,7 @@ pub const ADMIN: Target = Target {
 pub const LAUNCH_REQUEST: Target = Target {
     name: "launch_request",
     samples: || {
-        let request = LaunchRequest { manifest: signed_manifest(), settings: b"{}".to_vec() };
+        let request = LaunchRequest { manifest: MANIFESTS[1].clone(), settings: b"{}".to_vec() };
         let (host, mut platform) = UnixStream::pair().unwrap();
         channel::send(host, &request, &[]).unwrap();
         let mut bytes = Vec::new();
@@ -111,16 +112,34 @@ pub const NODE_SETTINGS: Target = Target {
     },
 };
 
-fn signed_manifest() -> SignedManifest {
-    FIXTURE.bed.signer.sign(FIXTURE.program.identity().manifest.clone())
-}
+/// A plain one, and one that names a file and is signed by a limited key.
+pub static MANIFESTS: LazyLock<[SignedManifest; 2]> = LazyLock::new(|| {
+    let plain = FIXTURE.program.identity().manifest;
+    let program = plain.program().unwrap();
+    let limits = Limits {
+        volume_prefixes: ["k".into(), "long".repeat(20)].into(),
+        programs: [program.name.clone()].into(),
+        orders: [OrderKind::Permit].into(),
+    };
+    let files = vec![MeasuredFile { name: "script".into(), hash: Hash([3; 32]) }];
+    let with_files =
+        Manifest { role: Role::ProgramWithFiles(program.clone(), files), ..plain.clone() };
+    [FIXTURE.bed.signer.sign(plain.clone()), FIXTURE.bed.limited_signer(limits).sign(with_files)]
+});
 
 /// Whether a platform would launch it, which it may only if nothing in it has changed.
-fn launches(manifest: SignedManifest) -> bool {
-    let issued = FIXTURE.bed.machine(0).issue(manifest, Secret::from_bytes([0; 32]));
-    let Ok(credentials) = issued else { return false };
-    assert_eq!(credentials.identity().manifest, FIXTURE.program.identity().manifest);
-    true
+pub fn launches(manifest: SignedManifest) -> bool {
+    let terms = |signed: &SignedManifest| {
+        (
+            signed.unverified().clone(),
+            serde_json::to_value(signed).unwrap()["delegation"]["body"].take(),
+        )
+    };
+    let found = terms(&manifest);
+    let launches = FIXTURE.bed.machine(0).issue(manifest, Secret::from_bytes([0; 32])).is_ok();
+    assert!(found.1.is_object(), "a delegation's terms have moved");
+    assert!(!launches || MANIFESTS.iter().any(|it| terms(it) == found), "a forgery passed");
+    launches
 }
 
 fn order() -> Order {

@@ -1,0 +1,108 @@
+//! What a cell's nodes say to each other, to their logs and to an operator.
+//!
+//! A host cannot alter the first two, which are authenticated. A node of another release can still
+//! send or leave anything, and that must give an error and no panic.
+
+use crate::Target;
+use crate::fixture::FIXTURE;
+use crate::recording::RECORDING;
+use std::collections::BTreeMap;
+use tallyguard_mesh::{LogRecord, LogRecordV1, PeerMessage, ReplayedLog};
+use tallyguard_protocol::admin::AdminReply;
+use tallyguard_protocol::ids::{Hash, MemberId};
+use tallyguard_protocol::signed::Statement;
+use tallyguard_protocol::transfer::FromCell;
+use tallyguard_protocol::wire;
+
+const MEMBER: MemberId = MemberId([1; 8]);
+
+pub const PEER_MESSAGE: Target = Target {
+    name: "peer_message",
+    samples: || {
+        assert!(RECORDING.messages.iter().any(PeerMessage::is_bulky), "no snapshot was sent");
+        // One of each kind and length. The kind follows the version.
+        let encoded = RECORDING.messages.iter().map(|message| wire::PEER_LINK.encode(message));
+        let by_shape: BTreeMap<_, _> = encoded.map(|it| ((it[1], it.len()), it)).collect();
+        by_shape.into_values().collect()
+    },
+    feed: |bytes| {
+        let Ok(message) = wire::PEER_LINK.decode::<PeerMessage>(bytes) else { return false };
+        let written = wire::PEER_LINK.encode(&message);
+        let read_again: PeerMessage = wire::PEER_LINK.decode(&written).unwrap();
+        assert_eq!(wire::PEER_LINK.encode(&read_again), written);
+        true
+    },
+};
+
+/// The input is a log's records, without their encryption. They are not replayed, because a replay
+/// stops on purpose at an entry that would break a promise.
+pub const LOG_RECORDS: Target = Target {
+    name: "log_records",
+    samples: || RECORDING.logs.values().map(|log| wire::NODE_LOG.encode(log)).collect(),
+    feed: |bytes| {
+        let Ok(records) = wire::NODE_LOG.decode::<Vec<LogRecord>>(bytes) else { return false };
+        records.iter().all(LogRecord::is_readable)
+    },
+};
+
+pub const LOG_RECORDS_V1: Target = Target {
+    name: "log_records_v1",
+    // Nothing writes this format now. A list of one checkpoint, with every field at zero:
+    samples: || vec![[&[1, 1, 0, 0, 0, 32][..], &[0; 32 + 17]].concat()],
+    feed: |bytes| {
+        let decoded = wire::NODE_LOG.at(1).decode::<Vec<LogRecordV1>>(bytes);
+        decoded
+            .and_then(|records| ReplayedLog::replay_v1(MEMBER, records))
+            .is_ok_and(|it| it.is_some())
+    },
+};
+
+/// Statuses, offers, receipts, and pages of events and volumes.
+pub const ADMIN_REPLY: Target = Target {
+    name: "admin_reply",
+    samples: || {
+        let has_events = |it: &_| matches!(it, AdminReply::Events(page) if page.statement.unverified().total > 0);
+        assert!(RECORDING.replies.iter().any(has_events), "no event was recorded");
+        RECORDING.replies.iter().map(|reply| wire::ADMIN.encode(reply)).collect()
+    },
+    feed: |bytes| {
+        let Ok(reply) = wire::ADMIN.decode::<AdminReply>(bytes) else { return false };
+        let Some(claim) = signed_part(&reply) else { return true };
+        let mut genuine = RECORDING.replies.iter().filter_map(signed_part);
+        let is_believed = claim.is_believed();
+        assert!(!is_believed || genuine.any(|it| it.hash() == claim.hash()), "a forgery passed");
+        is_believed
+    },
+};
+
+trait Claim {
+    fn is_believed(&self) -> bool;
+    fn hash(&self) -> Hash;
+}
+
+impl<T: Statement> Claim for FromCell<T> {
+    fn is_believed(&self) -> bool {
+        self.verify(FIXTURE.authority()).is_ok()
+    }
+
+    fn hash(&self) -> Hash {
+        self.statement.unverified().hash()
+    }
+}
+
+/// An offer is checked as a part of an `Install`, in the target `admin`.
+fn signed_part(reply: &AdminReply) -> Option<&dyn Claim> {
+    match reply {
+        AdminReply::Inspection(signed) => Some(&**signed),
+        AdminReply::Receipt(signed) => Some(&**signed),
+        AdminReply::Review(signed) => Some(&**signed),
+        AdminReply::Events(signed) => Some(&**signed),
+        AdminReply::Volumes(signed) => Some(&**signed),
+        AdminReply::Status(_)
+        | AdminReply::Offer(_)
+        | AdminReply::Done
+        | AdminReply::NotLeader
+        | AdminReply::Refused(_)
+        | AdminReply::HaltedInMemory(_) => None,
+    }
+}
