@@ -48,7 +48,7 @@ impl Monitor {
         })));
         let mut registry = Registry::with_prefix("tallyguard_relay");
         registry.register_collector(Box::new(monitor.clone()));
-        serve_monitoring(listener, RelayEndpoints { registry, monitor: monitor.clone() })?;
+        serve_monitoring(listener, registry, Arc::new(monitor.clone()))?;
         Ok(monitor)
     }
 
@@ -101,18 +101,9 @@ impl Collector for Monitor {
     }
 }
 
-struct RelayEndpoints {
-    registry: Registry,
-    monitor: Monitor,
-}
-
-impl Monitored for RelayEndpoints {
-    fn metrics(&self) -> &Registry {
-        &self.registry
-    }
-
+impl Monitored for Monitor {
     fn live(&self) -> Result<(), String> {
-        match self.monitor.latest().made.elapsed() {
+        match self.latest().made.elapsed() {
             stall if stall > MAX_STALL => Err(format!("the relay has not run for {stall:.0?}")),
             _ => Ok(()),
         }
@@ -121,7 +112,7 @@ impl Monitored for RelayEndpoints {
     /// One cell is enough, so that its neighbour's failure takes no gateway out of service.
     fn ready(&self) -> Result<(), String> {
         self.live()?;
-        let serves = self.monitor.latest().cells.iter().any(|(_, hint)| hint.serves);
+        let serves = self.latest().cells.iter().any(|(_, hint)| hint.serves);
         if serves { Ok(()) } else { Err("no node that serves requests is in reach".into()) }
     }
 }

@@ -6,6 +6,7 @@ use prometheus_client::encoding::text::{encode, encode_registry};
 use prometheus_client::registry::Registry;
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
 use std::time::Duration;
 
 const MAX_REQUEST: usize = 8 << 10;
@@ -16,7 +17,8 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 
 /// A process that can be watched. A failed check says why.
 pub trait Monitored: Send + Sync + 'static {
-    fn metrics(&self) -> &Registry;
+    /// Brings the metrics up to date, just before a scrape.
+    fn refresh(&self) {}
 
     /// Fails only if a restart would help.
     fn live(&self) -> Result<(), String>;
@@ -25,8 +27,12 @@ pub trait Monitored: Send + Sync + 'static {
 }
 
 /// Serves on background threads, for as long as the process runs.
-pub fn serve_monitoring(listener: TcpListener, process: impl Monitored) -> io::Result<()> {
-    serve_each("monitoring", listener, move |stream| drop(serve(stream, &process)))
+pub fn serve_monitoring(
+    listener: TcpListener,
+    metrics: Registry,
+    process: Arc<impl Monitored>,
+) -> io::Result<()> {
+    serve_each("monitoring", listener, move |stream| drop(serve(stream, &metrics, &*process)))
 }
 
 struct Response {
@@ -39,12 +45,14 @@ fn text(status: &'static str, line: &str) -> Response {
     Response { status, content_type: TEXT, body: format!("{line}\n") }
 }
 
-fn serve(mut stream: &TcpStream, process: &impl Monitored) -> io::Result<()> {
+fn serve(mut stream: &TcpStream, metrics: &Registry, process: &impl Monitored) -> io::Result<()> {
     stream.set_read_timeout(Some(TIMEOUT))?;
     stream.set_write_timeout(Some(TIMEOUT))?;
     let request = read_request(stream)?;
     let Response { status, content_type, body } = match &request {
-        Some((method, target)) if method == "GET" || method == "HEAD" => get(target, process),
+        Some((method, target)) if method == "GET" || method == "HEAD" => {
+            get(target, metrics, process)
+        }
         Some(_) => text("405 Method Not Allowed", "these endpoints only read; use GET"),
         None => text("400 Bad Request", "the request is not HTTP, or is too long"),
     };
@@ -79,7 +87,7 @@ fn read_request(mut stream: &TcpStream) -> io::Result<Option<(String, String)>> 
     }
 }
 
-fn get(target: &str, process: &impl Monitored) -> Response {
+fn get(target: &str, metrics: &Registry, process: &impl Monitored) -> Response {
     let verdict = |check: Result<(), String>| match check {
         Ok(()) => text("200 OK", "ok"),
         Err(why) => text("503 Service Unavailable", &why),
@@ -88,8 +96,9 @@ fn get(target: &str, process: &impl Monitored) -> Response {
         "/livez" => verdict(process.live()),
         "/readyz" => verdict(process.ready()),
         "/metrics" => {
+            process.refresh();
             let mut body = String::new();
-            encode_registry(&mut body, process.metrics())
+            encode_registry(&mut body, metrics)
                 .and_then(|()| encode(&mut body, &shared_metrics()))
                 .expect("a String accepts every write");
             Response { status: "200 OK", content_type: OPEN_METRICS, body }
@@ -111,13 +120,9 @@ mod tests {
     use prometheus_client::metrics::counter::Counter;
     use std::net::SocketAddr;
 
-    struct Joiner(Registry);
+    struct Joiner;
 
     impl Monitored for Joiner {
-        fn metrics(&self) -> &Registry {
-            &self.0
-        }
-
         fn live(&self) -> Result<(), String> {
             Ok(())
         }
@@ -133,7 +138,7 @@ mod tests {
         registry.register("things", "Things", counter);
         let listener = crate::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let address = listener.local_addr().unwrap();
-        serve_monitoring(listener, Joiner(registry)).unwrap();
+        serve_monitoring(listener, registry, Arc::new(Joiner)).unwrap();
         address
     }
 

@@ -55,11 +55,9 @@ pub const VOLUME_FILES: Target = Target {
 /// Instances differ in `number`, which also stands in for their entropy.
 fn launch(cell: &MemoryCell, number: u8) -> Instance {
     let launch = Launch {
-        volume: FIXTURE.program.identity().manifest.volume_id().unwrap(),
-        sealing_key: FIXTURE.program.sealing_key.clone(),
         cell: cell.charter.reference(),
         entropy: Secret::from_bytes([number; 32]),
-        purpose: Purpose::Serve,
+        ..Launch::new(&FIXTURE.program, Purpose::Serve).unwrap()
     };
     let mut instance =
         Instance::new(launch, Options { checkpoint_after: 100, ..Options::default() });

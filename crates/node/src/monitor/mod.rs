@@ -11,7 +11,7 @@ pub use metrics::Metrics;
 
 use events::EventLog;
 use gauges::Gauges;
-use probes::{Board, NodeEndpoints};
+use probes::Board;
 use prometheus_client::registry::Registry;
 use std::io;
 use std::net::TcpListener;
@@ -47,7 +47,7 @@ impl Reporter {
         log_state(&status);
         let outline = outline(&status);
         let board = Arc::new(Board::new(gauges, status));
-        serve_monitoring(listener, NodeEndpoints { registry, board: board.clone() })?;
+        serve_monitoring(listener, registry, board.clone())?;
         let (next_review, events) = (Instant::now(), EventLog::start()?);
         Ok((Self { board, roll_call: None, answered: 0, outline, next_review, events }, metrics))
     }

@@ -3,9 +3,8 @@
 
 use super::gauges::Gauges;
 use crate::threads::lock;
-use prometheus_client::registry::Registry;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Condvar, Mutex};
+use std::sync::{Condvar, Mutex};
 use std::time::{Duration, Instant};
 use tallyguard_protocol::status::{NodeStatus, SeatState};
 use tallyguard_serve::Monitored;
@@ -67,22 +66,16 @@ impl Board {
     }
 }
 
-pub(super) struct NodeEndpoints {
-    pub registry: Registry,
-    pub board: Arc<Board>,
-}
-
-impl Monitored for NodeEndpoints {
-    fn metrics(&self) -> &Registry {
-        self.board.ask();
-        &self.registry
+impl Monitored for Board {
+    fn refresh(&self) {
+        self.ask();
     }
 
     fn live(&self) -> Result<(), String> {
-        let (last_run, state) = lock(&self.board.latest).progress;
+        let (last_run, state) = lock(&self.latest).progress;
         // A process that has just woken from a pause looks stuck until its core has had a turn.
         match last_run.elapsed() {
-            stall if needs_restart(stall, state) && self.board.ask().is_none() => {
+            stall if needs_restart(stall, state) && self.ask().is_none() => {
                 Err(format!("the core has not run for {stall:.0?}"))
             }
             _ => Ok(()),
@@ -90,7 +83,7 @@ impl Monitored for NodeEndpoints {
     }
 
     fn ready(&self) -> Result<(), String> {
-        self.board.ask().ok_or("the node's core does not answer")?.readiness()
+        self.ask().ok_or("the node's core does not answer")?.readiness()
     }
 }
 
@@ -103,11 +96,12 @@ fn needs_restart(stall: Duration, state: SeatState) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use prometheus_client::registry::Registry;
     use tallyguard_protocol::ids::{Lineage, MemberId};
     use tallyguard_protocol::status::Condition;
 
     /// A node whose core last ran a minute ago, and never answers.
-    fn stuck(state: SeatState) -> NodeEndpoints {
+    fn stuck(state: SeatState) -> (Board, Registry) {
         let member = MemberId([1; 8]);
         let status = NodeStatus {
             lineage: Lineage([0; 32]),
@@ -127,21 +121,21 @@ mod tests {
         let mut registry = Registry::default();
         let board = Board::new(Gauges::new(&mut registry, &status), status);
         board.note_progress(Instant::now() - 2 * MAX_STALL, state);
-        NodeEndpoints { registry, board: Arc::new(board) }
+        (board, registry)
     }
 
     #[test]
     fn a_stuck_voter_is_not_ready_but_invites_no_restart() {
-        let voter = stuck(SeatState::Voter);
+        let (voter, registry) = stuck(SeatState::Voter);
         assert_eq!(voter.live(), Ok(()));
         assert!(voter.ready().unwrap_err().contains("does not answer"));
         let mut text = String::new();
-        prometheus_client::encoding::text::encode(&mut text, &voter.registry).unwrap();
+        prometheus_client::encoding::text::encode(&mut text, &registry).unwrap();
         assert!(text.contains("\ncore_stuck 1\n"), "{text}");
     }
 
     #[test]
     fn a_stuck_node_with_no_vote_asks_for_a_restart() {
-        assert!(stuck(SeatState::Spare).live().unwrap_err().contains("has not run"));
+        assert!(stuck(SeatState::Spare).0.live().unwrap_err().contains("has not run"));
     }
 }

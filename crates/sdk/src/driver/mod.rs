@@ -10,7 +10,7 @@ pub use host::{Completion, Disk, Inbox, Link};
 use crate::disk::{DiskOp, Lane};
 use crate::instance::{BareInstance, Booted, Instance, Launch, Output, Purpose, Ticket};
 use crate::recovery_watch::RecoveryWatch;
-use crate::{Error, Options, Refusal};
+use crate::{Error, Options};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Poll, Waker};
@@ -64,7 +64,7 @@ impl Driver {
         options: Options,
         purpose: Purpose,
     ) -> Result<Arc<Self>, Error> {
-        let instance = Instance::new(launch_of(&credentials, purpose)?, options);
+        let instance = Instance::new(Launch::new(&credentials, purpose)?, options);
         Ok(Self::join(instance, credentials, Some(Box::new(disk)), link))
     }
 
@@ -74,7 +74,7 @@ impl Driver {
         link: impl Link,
         options: Options,
     ) -> Result<Arc<Self>, Error> {
-        let instance = Instance::without_store(launch_of(&credentials, Purpose::Serve)?, options);
+        let instance = Instance::without_store(Launch::new(&credentials, Purpose::Serve)?, options);
         Ok(Self::join(instance, credentials, None, link))
     }
 
@@ -170,18 +170,6 @@ impl Driver {
         }
         Poll::Pending
     }
-}
-
-fn launch_of(credentials: &Credentials, purpose: Purpose) -> Result<Launch, Error> {
-    let manifest = credentials.identity().manifest;
-    let not_a_program = |why| Refusal::NotAttested.because(why);
-    Ok(Launch {
-        volume: manifest.volume_id().map_err(not_a_program)?,
-        sealing_key: credentials.sealing_key.clone(),
-        cell: manifest.program().map_err(not_a_program)?.cell,
-        entropy: Secret::random(),
-        purpose,
-    })
 }
 
 impl DriverState {

@@ -31,7 +31,7 @@ pub use ticket::Ticket;
 use crate::disk::{DiskOp, DiskResult, Lane};
 use crate::format::Keys;
 use crate::limits::MAX_BACKLOG;
-use crate::{Error, Options, Stall, Transaction, View};
+use crate::{Error, Options, Refusal, Stall, Transaction, View};
 use boot::DiskCheck;
 use owner::ServingStore;
 use std::collections::VecDeque;
@@ -40,6 +40,7 @@ use tallyguard_protocol::frame::Session;
 use tallyguard_protocol::handshake::HandshakeError;
 use tallyguard_protocol::ids::{Route, VolumeId};
 use tallyguard_protocol::keys::Secret;
+use tallyguard_protocol::token::Credentials;
 
 /// What an instance starts from.
 pub struct Launch {
@@ -53,6 +54,24 @@ pub struct Launch {
     pub entropy: Secret,
     /// Whether it claims the volume.
     pub purpose: Purpose,
+}
+
+impl Launch {
+    /// The launch that a program's credentials describe, with fresh entropy.
+    ///
+    /// # Errors
+    /// [`Refusal::NotAttested`], if their manifest is not a program's.
+    pub fn new(credentials: &Credentials, purpose: Purpose) -> Result<Self, Error> {
+        let manifest = credentials.identity().manifest;
+        let not_a_program = |why| Refusal::NotAttested.because(why);
+        Ok(Self {
+            volume: manifest.volume_id().map_err(not_a_program)?,
+            sealing_key: credentials.sealing_key.clone(),
+            cell: manifest.program().map_err(not_a_program)?.cell,
+            entropy: Secret::random(),
+            purpose,
+        })
+    }
 }
 
 /// What an instance is launched for.
