@@ -17,6 +17,7 @@ static inline tg_function tg_linked_sqlite(const char *name) {
     TG_OFFER(sqlite3_get_autocommit);
     TG_OFFER(sqlite3_interrupt);
     TG_OFFER(sqlite3_malloc);
+    TG_OFFER(sqlite3_next_stmt);
     TG_OFFER(sqlite3_randomness);
     TG_OFFER(sqlite3_set_authorizer);
     TG_OFFER(sqlite3_sql);
