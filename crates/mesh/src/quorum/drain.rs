@@ -10,8 +10,9 @@ use tallyguard_protocol::ids::MemberId;
 
 /// About how many tips one submission looks at.
 const STEP: usize = 2048;
-/// A cell of ordinary size drains with no pause.
-const UNPACED_STEPS: usize = 24;
+/// A cell of ordinary size drains with no pause. A larger one pauses from the first step, because
+/// that is also when it copies its tips.
+const UNPACED_TIPS: usize = 24 * STEP;
 /// The pause for each tip, at about four times what it costs a member.
 const PAUSE_PER_SCAN: Duration = Duration::from_nanos(800);
 const PAUSE_PER_FOLD: Duration = Duration::from_nanos(1600);
@@ -29,7 +30,6 @@ pub(super) struct Drain {
     first_part: usize,
     parts_done: usize,
     parts_copied: usize,
-    steps: usize,
     next_step: Duration,
     next_copy: Duration,
 }
@@ -48,7 +48,6 @@ impl Drain {
             first_part: tips.parts() * rank / voters,
             parts_done: 0,
             parts_copied: 0,
-            steps: 0,
             next_step: Duration::ZERO,
             next_copy: Duration::ZERO,
         }
@@ -87,8 +86,7 @@ impl Drain {
             return None;
         }
         self.parts_done = end;
-        self.steps += 1;
-        if self.steps > UNPACED_STEPS {
+        if self.tips.len() > UNPACED_TIPS {
             let folds = (submission.tips.len() - before) * self.voters;
             self.next_step = now + PAUSE_PER_SCAN * STEP as u32 + PAUSE_PER_FOLD * folds as u32;
         }
