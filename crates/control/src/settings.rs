@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::status::RestartObstacle;
 
-/// The node's exit code after a newer member has taken its seat. Start it again to join afresh.
+/// The node's exit code after the cell has dropped or replaced it. Start it again to join afresh.
 pub const EXIT_REPLACED: u8 = 75;
 /// The node's exit code after the root keys halted it. Leave it stopped until the recovery.
 pub const EXIT_HALTED: u8 = 76;

@@ -76,7 +76,9 @@ pub fn main_with_hook(
     let enclave = platform.enter().map_err(LaunchFailure::from);
     let exit = match enclave.and_then(|enclave| run(make_hook(&enclave)?, enclave)) {
         Ok(ExitReason::Replaced) => {
-            tracing::warn!("a newer member holds this seat; start the node again to rejoin");
+            tracing::warn!(
+                "the cell has dropped or replaced this member; start it again to rejoin"
+            );
             ExitCode::from(EXIT_REPLACED)
         }
         Ok(ExitReason::Halted) => {

@@ -172,7 +172,7 @@ impl Watch {
                 tracing::info!("the root keys halted the node; it stays down for the recovery");
                 return false;
             }
-            Some(EXIT_REPLACED) => tracing::info!("a newer member took the node's seat"),
+            Some(EXIT_REPLACED) => tracing::info!("the cell dropped or replaced the node"),
             _ => {
                 state.crashes += 1;
                 let exit = exit.map_or_else(|error| error.to_string(), |exit| exit.to_string());
