@@ -45,7 +45,7 @@ mod view;
 mod volume_map;
 
 pub use attested::AttestedPeer;
-pub use consensus::{Retention, SNAPSHOT_WINDOW};
+pub use consensus::{APPEND_WINDOW, Retention, SNAPSHOT_WINDOW};
 pub use failure_detector::ClientTraffic;
 pub use log::{LogRecord, ReplayedLog};
 pub use message::PeerMessage;

@@ -5,7 +5,7 @@
 
 use crate::consensus::Consensus;
 use crate::failure_detector::{ClientTraffic, FailureDetector};
-use crate::state::{Change, Holder, State};
+use crate::state::{Change, Holder, Peer, State};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tallyguard_protocol::cell::{Seat, survives_a_zone};
@@ -144,10 +144,13 @@ impl Reconciler<'_> {
         let membership = &self.state.membership;
         let is_useless = |learner: &&Holder| {
             let member = learner.peer.member;
-            let timeout = if self.failure_detector.heartbeat(member).is_some() {
-                LEARNER_TIMEOUT + TIMEOUT_PER_VOLUME * self.state.volumes() as u32
-            } else {
+            // An evicted learner loses all that it has fetched, so a pause alone is no reason.
+            let is_in_the_way = self.failure_detector.heartbeat(member).is_none()
+                && self.newcomers().any(|(_, seat)| seat == learner.seat);
+            let timeout = if is_in_the_way {
                 NEWCOMER_AFTER
+            } else {
+                LEARNER_TIMEOUT + TIMEOUT_PER_VOLUME * self.state.volumes() as u32
             };
             let voter = membership.voter_of(learner.seat);
             !self.failure_detector.is_linked(member)
@@ -161,18 +164,22 @@ impl Reconciler<'_> {
         membership.learners().find(is_useless).map(|learner| Change::Evict(learner.peer.member))
     }
 
+    /// The nodes that ask to be admitted and could be, each with its seat.
+    fn newcomers(&self) -> impl Iterator<Item = (Peer, u16)> {
+        self.failure_detector
+            .heard()
+            .filter(|(_, heartbeat)| {
+                heartbeat.membership_proof.is_none() && heartbeat.level >= self.state.level
+            })
+            .filter(|(peer, _)| !self.state.membership.members.contains_key(&peer.member))
+            .filter_map(|(&peer, _)| Some((peer, self.state.seat_for(&peer)?)))
+    }
+
     fn admission(&self) -> Option<Change> {
-        let membership = &self.state.membership;
-        let strangers = self.failure_detector.heard().filter(|(_, heartbeat)| {
-            heartbeat.membership_proof.is_none() && heartbeat.level >= self.state.level
-        });
-        strangers.filter(|(peer, _)| !membership.members.contains_key(&peer.member)).find_map(
-            |(&peer, _)| {
-                let seat = self.state.seat_for(&peer)?;
-                (membership.learner_of(seat).is_none() && self.has_room(seat))
-                    .then_some(Change::Admit { peer, seat })
-            },
-        )
+        let is_free =
+            |seat| self.state.membership.learner_of(seat).is_none() && self.has_room(seat);
+        let (peer, seat) = self.newcomers().find(|&(_, seat)| is_free(seat))?;
+        Some(Change::Admit { peer, seat })
     }
 
     fn swap(&self) -> Option<ReconcileStep> {

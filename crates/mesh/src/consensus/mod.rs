@@ -35,6 +35,10 @@ const QUORUM_TICKS: usize = 100;
 const HANDOVER_TICKS: usize = 15;
 /// Far enough that the library never campaigns by itself.
 const NEVER_TICKS: usize = 1 << 30;
+const APPEND_SIZE: usize = 256 << 10;
+/// About the most bytes of entries that the leader sends a member past the last that it acked. A
+/// member that is far behind gets them all at once, so a link must be able to queue them.
+pub const APPEND_WINDOW: usize = 4 << 20;
 
 pub(crate) struct Consensus {
     node: RawNode<RaftStorage>,
@@ -64,8 +68,8 @@ impl Consensus {
             max_election_tick: NEVER_TICKS + 1,
             pre_vote: true,
             check_quorum: true,
-            max_size_per_msg: 256 << 10,
-            max_inflight_msgs: 512,
+            max_size_per_msg: APPEND_SIZE as u64,
+            max_inflight_msgs: APPEND_WINDOW / APPEND_SIZE,
             ..Default::default()
         };
         let silent = slog::Logger::root(slog::Discard, slog::o!());
@@ -267,13 +271,17 @@ impl Consensus {
         self.node.raft.pending_conf_index = self.propose(&Body::RaiseLevel(level));
     }
 
+    pub fn has_unapplied(&self) -> bool {
+        self.node.store().applied < self.node.raft.raft_log.committed
+    }
+
     /// The next committed entry. The library would hold it back until our own disk had it, but
     /// commitment already means a majority's disks, so a slow one under the leader delays no ack.
     pub fn next_committed(&mut self) -> Option<Entry> {
-        let index = self.node.store().applied + 1;
-        if index > self.node.raft.raft_log.committed {
+        if !self.has_unapplied() {
             return None;
         }
+        let index = self.node.store().applied + 1;
         self.node.mut_store().applied = index;
         self.node.store().from(index).next().cloned()
     }

@@ -21,6 +21,10 @@ use tallyguard_protocol::envelope::RoutingHint;
 use tallyguard_protocol::ids::{Hash, MemberId};
 use tallyguard_protocol::planted::Bug;
 
+/// The bytes of entries that are applied in one go, which takes a few milliseconds. Megabytes can
+/// be committed at once, and rounds and heartbeats must not wait for them all.
+const APPLY_STEP: usize = 128 << 10;
+
 pub(crate) struct Member<T> {
     me: MemberId,
     membership_proof: Hash,
@@ -153,7 +157,7 @@ impl<T> Member<T> {
         retention: Retention,
         out: &mut Vec<Output<T>>,
     ) {
-        self.apply_committed(now, failure_detector, out);
+        self.apply_committed(APPLY_STEP, now, failure_detector, out);
         self.admin_proposals
             .abandon_unless(self.consensus.leads().then(|| self.consensus.term()), out);
         if !self.announced && !self.state().is_blank() {
@@ -194,11 +198,14 @@ impl<T> Member<T> {
             );
         }
         self.serve(now, out);
-        self.apply_committed(now, failure_detector, out);
+        self.apply_committed(APPLY_STEP, now, failure_detector, out);
     }
 
     /// When [`Self::poll`] next has something to do without new input.
     pub fn next_wake(&self) -> Duration {
+        if self.consensus.has_unapplied() {
+            return Duration::ZERO;
+        }
         let others = [self.coordinator.next_round(), self.consensus.next_campaign()];
         others.into_iter().flatten().fold(self.next_tick, Duration::min)
     }
@@ -207,14 +214,19 @@ impl<T> Member<T> {
         self.coordinator.next_round().is_some()
     }
 
+    /// Stops once the entries that it has applied weigh `budget`.
     fn apply_committed(
         &mut self,
+        mut budget: usize,
         now: Duration,
         failure_detector: &FailureDetector,
         out: &mut Vec<Output<T>>,
     ) {
         self.consensus.flush(&mut self.state_machine, &self.tips, now, out);
-        while let Some(entry) = self.consensus.next_committed() {
+        while budget > 0
+            && let Some(entry) = self.consensus.next_committed()
+        {
+            budget = budget.saturating_sub(entry.weight());
             let body = entry.body().expect("entries are checked when they arrive");
             if let Body::Change(change) = &body {
                 self.consensus.change_members(change, &self.state_machine.state().membership);
@@ -288,7 +300,7 @@ impl<T> Member<T> {
         failure_detector: &FailureDetector,
         out: &mut Vec<Output<T>>,
     ) {
-        self.apply_committed(now, failure_detector, out);
+        self.apply_committed(usize::MAX, now, failure_detector, out);
         self.admin_proposals.abandon_unless(None, out);
         if !std::mem::replace(&mut self.halted, true) {
             self.write_checkpoint(now, out);

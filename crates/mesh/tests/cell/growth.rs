@@ -5,7 +5,7 @@ use crate::moves::{deliver, move_to, two_cells};
 use crate::programs::{ask, claim, named};
 use crate::quorum::{live, next_write};
 use std::time::Duration;
-use tallyguard_mesh::{Retention, SNAPSHOT_WINDOW};
+use tallyguard_mesh::{APPEND_WINDOW, Retention, SNAPSHOT_WINDOW};
 use tallyguard_protocol::cell::MAX_VOLUMES;
 use tallyguard_protocol::frame::{Answer, Caller, Request};
 use tallyguard_protocol::ids::{MemberId, VolumeId};
@@ -75,6 +75,54 @@ fn a_snapshot_that_loses_a_part_is_never_installed_and_another_follows() {
     cell.run(1000);
     assert_eq!(cell.node(joiner).node.status().applied, 0, "the leader waits for an ack");
     grow_until_it_votes(&mut cell, joiner);
+}
+
+#[test]
+fn a_joiner_gets_and_applies_the_entries_that_it_missed_a_few_at_a_time() {
+    let mut cell = Cell::found(3, 0);
+    let seat = cell.kill(cell.followers()[0]);
+    let joiner = cell.join(seat, 1);
+    cell.node(joiner).disk_stalled = true;
+    cell.run(100);
+    let volumes: Vec<_> = (0..MAX_ORDER_VOLUMES as u64).map(|at| numbered(&cell, at)).collect();
+    for _ in 0..3 * APPEND_WINDOW / size_of_val(volumes.as_slice()) {
+        cell.give(Action::Destroy(volumes.clone()));
+        cell.run(5);
+    }
+
+    cell.node(joiner).disk_stalled = false;
+    let bytes_in_a_turn = |_| {
+        let applied = cell.node(joiner).node.status().applied;
+        cell.node(joiner).bytes_sent = Some(0);
+        cell.run(1);
+        let applied = cell.node(joiner).node.status().applied - applied;
+        assert!(applied < 64, "it applied {applied} entries in one turn");
+        cell.node(joiner).bytes_sent.unwrap()
+    };
+    let turns: Vec<usize> = (0..300).map(bytes_in_a_turn).collect();
+    assert!(turns.iter().sum::<usize>() >= 3 * APPEND_WINDOW, "it was that far behind");
+    assert!(turns.iter().all(|&bytes| bytes < APPEND_WINDOW * 11 / 10), "{turns:?}");
+    assert_eq!(cell.node(joiner).node.status().state, SeatState::Voter);
+}
+
+#[test]
+fn a_silent_joiner_keeps_its_place_unless_another_launch_asks_for_the_seat() {
+    let (mut cell, joiner) = large_cell_with_a_joiner(Duration::from_millis(200));
+    cell.run(1000);
+    cell.node(joiner).paused = true;
+    cell.run(800);
+    cell.node(joiner).paused = false;
+    cell.run(2000);
+    assert!(cell.nodes.contains_key(&joiner), "it was evicted");
+    grow_until_it_votes(&mut cell, joiner);
+
+    let (mut cell, joiner) = large_cell_with_a_joiner(Duration::from_millis(200));
+    cell.run(1000);
+    cell.node(joiner).paused = true;
+    let seat = cell.node(joiner).seat;
+    let successor = cell.join(seat, 1);
+    cell.run(800);
+    assert_eq!(cell.node(successor).node.status().state, SeatState::Voter);
 }
 
 #[test]

@@ -19,7 +19,7 @@ use tallyguard_protocol::record::{Command, Record, Sender, VolumeState};
 use tallyguard_protocol::status::CellView;
 use tallyguard_protocol::testbed::{Testbed, authenticated};
 use tallyguard_protocol::token::EnclaveSigned;
-use tallyguard_protocol::wire::Malformed;
+use tallyguard_protocol::wire::{self, Malformed};
 
 pub struct Running {
     pub node: Node<()>,
@@ -34,6 +34,8 @@ pub struct Running {
     /// How long each part of a snapshot takes to reach it. Other messages wait their turn.
     pub time_per_part: Duration,
     pub parts_sent: usize,
+    /// The size of the messages that were sent to it. They are counted only once a test sets this.
+    pub bytes_sent: Option<usize>,
     in_transit: VecDeque<(Duration, MemberId, PeerMessage)>,
     linked: bool,
     written: u64,
@@ -46,6 +48,7 @@ impl Running {
     }
 
     fn send_to_it(&mut self, from: MemberId, message: PeerMessage, now: Duration) {
+        self.bytes_sent = self.bytes_sent.map(|sum| sum + wire::PEER_LINK.encode(&message).len());
         let mut arrival = self.in_transit.back().map_or(now, |last| last.0);
         if message.is_bulky() {
             self.parts_sent += 1;
@@ -210,6 +213,7 @@ impl Cell {
             disk_stalled: false,
             time_per_part: Duration::ZERO,
             parts_sent: 0,
+            bytes_sent: None,
             in_transit: VecDeque::new(),
             linked: false,
             written: 0,

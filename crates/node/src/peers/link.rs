@@ -10,7 +10,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Instant;
-use tallyguard_mesh::SNAPSHOT_WINDOW;
+use tallyguard_mesh::{APPEND_WINDOW, SNAPSHOT_WINDOW};
 use tallyguard_protocol::wire::{self, Malformed};
 
 const LENGTH_LEN: usize = size_of::<u32>();
@@ -19,7 +19,7 @@ const MAX_MESSAGE: usize = 1 << 30;
 /// The most bytes that one flush encrypts, and that the core's thread decodes as one message.
 const SLICE: usize = 256 << 10;
 /// A peer that lets more than this pile up loses its link, and catches up later.
-const MAX_BACKLOG: usize = 16 << 20;
+const MAX_BACKLOG: usize = 4 * APPEND_WINDOW;
 /// A snapshot that was given up may still be queued ahead of the next.
 const MAX_BULKY_BACKLOG: usize = 2 * SNAPSHOT_WINDOW;
 
