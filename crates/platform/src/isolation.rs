@@ -7,7 +7,7 @@ use landlock::{
     RulesetCreatedAttr, path_beneath_rules,
 };
 use rustix::net::sockopt::socket_peercred;
-use rustix::process::{Gid, Uid, geteuid, getpid};
+use rustix::process::{Gid, Pid, Uid, geteuid, getpid};
 use rustix::thread::{CapabilitySet, capabilities};
 use serde::{Deserialize, Serialize};
 use std::ffi::OsStr;
@@ -104,6 +104,12 @@ impl Isolation {
 /// spawns it. `home`, which must hold no keys, becomes its working directory and its to write; name
 /// files there by relative paths, since it may not be able to enter the directories above.
 pub fn host_command(program: &Path, home: Option<&Path>) -> io::Result<Command> {
+    host_command_under(getpid(), program, home)
+}
+
+/// Like [`host_command`], for a process whose parent will be `parent`. A child of that parent can
+/// so `exec` the command in its own place.
+pub fn host_command_under(parent: Pid, program: &Path, home: Option<&Path>) -> io::Result<Command> {
     // A copy in memory runs even if the host's user may not read the binary or its directory.
     let copy = image::seal(&File::open(program)?, 0o555)?;
     let mut command = sys::command_for(Arc::new(copy));
@@ -120,7 +126,7 @@ pub fn host_command(program: &Path, home: Option<&Path>) -> io::Result<Command> 
     };
     sys::before_exec(&mut command, PreExecStep::NoNewPrivileges);
     sys::before_exec(&mut command, confine);
-    sys::before_exec(&mut command, PreExecStep::DieWith(getpid()));
+    sys::before_exec(&mut command, PreExecStep::DieWith(parent));
     Ok(command)
 }
 

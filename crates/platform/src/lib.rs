@@ -17,7 +17,7 @@ mod sys;
 
 pub use client::{LaunchSpec, Running, launch, ping};
 pub use image::{Measurer, OWN_IMAGE, measure};
-pub use isolation::{Isolation, host_command, tied_command};
+pub use isolation::{Isolation, host_command, host_command_under, tied_command};
 pub use messages::{LaunchError, LaunchRequest};
 pub use secrets::{MachineSecrets, PlatformRoot};
 pub use server::Server;

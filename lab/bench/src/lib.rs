@@ -26,7 +26,7 @@ pub mod waits;
 mod witness;
 pub mod workload;
 
-pub use mesh::start_proxy;
+pub use mesh::{become_gateway, start_proxy};
 pub use options::{Options, Running};
 pub use run::run;
 

@@ -164,6 +164,8 @@ impl Options {
         let zones = if workload.zone_rtt().is_zero() { 1 } else { workload.mesh.zones };
         let default = if is_small { 0 } else { needed.next_multiple_of(zones) };
         let taken = workload.faults.iter().filter_map(|fault| fault.kind.gateways()).max();
+        // As the manual asks of operators, those that survive can carry the load.
+        let default = if is_small { 0 } else { default + taken.unwrap_or(0) };
         self.gateways.unwrap_or(default).max(taken.map_or(0, |count| count + SURVIVING_GATEWAYS))
     }
 

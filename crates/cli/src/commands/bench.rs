@@ -77,6 +77,13 @@ enum BenchVerb {
     /// Delay the links to one node or gateway. A run starts these for itself.
     #[command(hide = true)]
     Proxy { listen: SocketAddr, to: SocketAddr, round_trip_us: u64 },
+    /// Become a confined gateway that dies with its parent. A run starts these for itself.
+    #[command(hide = true)]
+    Gateway {
+        #[arg(value_parser = clap::value_parser!(i32).range(1..))]
+        parent: i32,
+        args: Vec<String>,
+    },
 }
 
 #[derive(clap::Args)]
@@ -189,6 +196,9 @@ pub fn run(args: Args, output: OutputMode) -> Result<()> {
             loop {
                 std::thread::park();
             }
+        }
+        Some(BenchVerb::Gateway { parent, args }) => {
+            match tallyguard_bench::become_gateway(parent, &args)? {}
         }
         Some(BenchVerb::Merge { parts, partial, outputs }) => {
             report(&Results::load_parts(&parts, partial).map_err(Failure::usage)?, outputs, output)

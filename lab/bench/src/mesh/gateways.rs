@@ -2,13 +2,16 @@
 
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
+use std::convert::Infallible;
 use std::io::Write;
 use std::net::{SocketAddr, TcpStream};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 use tallyguard_ops::local::{Daemons, Reserved};
-use tallyguard_platform::host_command;
+use tallyguard_platform::host_command_under;
 
 const HEDGES: &str = "tallyguard_relay_hedged_total ";
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -50,8 +53,8 @@ impl Gateway {
     pub fn start(&self) -> Result<()> {
         let mut state = self.state();
         if state.process.is_none() {
-            let mut command = host_command(&self.image, None)?;
-            command.env_clear().arg("gateway");
+            let mut command = Command::new(&self.image);
+            command.args(["bench", "gateway", &std::process::id().to_string(), "--"]);
             command.arg(format!("--listen={}", self.address));
             command.arg(format!("--metrics={}", self.metrics));
             command.args(self.cells.iter().map(|nodes| format!("--cell={}", nodes.join(","))));
@@ -98,4 +101,14 @@ impl Gateway {
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no holder of the lock panics")
     }
+}
+
+/// Turns this process, a child of the benchmark, into a gateway in the host's role.
+///
+/// The benchmark cannot confine the child itself. That needs a fork, which would stop the whole
+/// fleet while its memory is marked for copying.
+pub fn become_gateway(benchmark: i32, args: &[String]) -> Result<Infallible> {
+    let parent = Pid::from_raw(benchmark).context("no process has that id")?;
+    let mut command = host_command_under(parent, &std::env::current_exe()?, None)?;
+    Err(command.env_clear().arg("gateway").args(args).exec()).context("cannot start a gateway")
 }

@@ -5,6 +5,7 @@ mod gateways;
 mod usage;
 mod zones;
 
+pub use gateways::become_gateway;
 pub use zones::start_proxy;
 
 use crate::cores::Cores;
