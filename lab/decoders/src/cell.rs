@@ -47,8 +47,13 @@ pub const LOG_RECORDS: Target = Target {
 
 pub const LOG_RECORDS_V1: Target = Target {
     name: "log_records_v1",
-    // Nothing writes this format now. A list of one checkpoint, with every field at zero:
-    samples: || vec![[&[1, 1, 0, 0, 0, 32][..], &[0; 32 + 17]].concat()],
+    // Nothing writes this format now, so these are lists of one checkpoint with its fields at zero.
+    samples: || {
+        let with_rows =
+            |rows: &[u8]| [&[1, 1, 0, 0, 0, 32][..], &[0; 32 + 14], rows, &[0; 2]].concat();
+        let unknown_volume = [&[1, 1, 16][..], &[0; 16 + 1]].concat();
+        vec![with_rows(&[0]), with_rows(&unknown_volume)]
+    },
     feed: |bytes| {
         let decoded = wire::NODE_LOG.at(1).decode::<Vec<LogRecordV1>>(bytes);
         decoded

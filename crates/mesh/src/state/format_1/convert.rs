@@ -45,6 +45,7 @@ pub fn state_machine(old: stored::State) -> StateMachine {
     });
     for (volume, old) in old.rows {
         let exported = match old {
+            stored::VolumeState::Unknown => continue,
             stored::VolumeState::Moved { moves, .. } => in_transit.get(&(volume, moves)),
             _ => None,
         };
