@@ -10,8 +10,8 @@ use tallyguard_protocol::ids::MemberId;
 
 /// About how many tips one submission looks at.
 const STEP: usize = 2048;
-/// A cell of ordinary size drains with no pause. A larger one pauses from the first step, because
-/// that is also when it copies its tips.
+/// A cell of ordinary size drains with no pause. A larger one first copies its tips, and then
+/// pauses after every step.
 const UNPACED_TIPS: usize = 24 * STEP;
 /// The pause for each tip, at about four times what it costs a member.
 const PAUSE_PER_SCAN: Duration = Duration::from_nanos(800);
@@ -64,7 +64,11 @@ impl Drain {
     }
 
     pub fn is_due(&self, now: Duration) -> bool {
-        now >= self.next_step
+        now >= self.next_step && (!self.is_paced() || self.parts_copied == self.tips.parts())
+    }
+
+    fn is_paced(&self) -> bool {
+        self.tips.len() > UNPACED_TIPS
     }
 
     /// Adds the next tips to `submission`. Returns what is left to do, if anything.
@@ -86,7 +90,7 @@ impl Drain {
             return None;
         }
         self.parts_done = end;
-        if self.tips.len() > UNPACED_TIPS {
+        if self.is_paced() {
             let folds = (submission.tips.len() - before) * self.voters;
             self.next_step = now + PAUSE_PER_SCAN * STEP as u32 + PAUSE_PER_FOLD * folds as u32;
         }

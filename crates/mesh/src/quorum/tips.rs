@@ -47,7 +47,7 @@ impl Tips {
 
     /// Copies all that it shares with its clones.
     pub fn unshare(&mut self) {
-        self.0.change_all(|_| ());
+        (0..self.parts()).for_each(|part| self.unshare_part(part));
     }
 
     pub fn len(&self) -> usize {
@@ -69,7 +69,7 @@ impl Tips {
 
     /// Gives this snapshot a copy of its own of one part.
     pub fn unshare_part(&mut self, part: usize) {
-        self.0.remove_from_shard(part, |_, _| false);
+        self.0.unshare_shard(part);
     }
 
     /// The tips in one part that could still raise a record.

@@ -136,6 +136,11 @@ impl<V: Clone + Default> VolumeMap<V> {
         self.change_shard(number, |shard| shard.rebuild(remove));
     }
 
+    /// Copies one shard, so that the clones which shared it can write to theirs in place.
+    pub fn unshare_shard(&mut self, number: usize) {
+        self.shards[number].unshare();
+    }
+
     pub fn change_all(&mut self, change: impl Fn(&mut V)) {
         for shard in &mut self.shards {
             shard.rebuild(|rows| rows.iter_mut().for_each(|(_, value)| change(value)));

@@ -108,6 +108,10 @@ impl<V: Clone + Default> Shard<V> {
         outcome
     }
 
+    pub(super) fn unshare(&mut self) {
+        if self.layers.is_empty() { self.base.unshare() } else { self.rebuild(|_| ()) }
+    }
+
     fn merge_some(&mut self) {
         let Some((top, below)) = self.layers.split_last_mut() else { return };
         let Some(top) = Arc::get_mut(top) else { return };

@@ -128,6 +128,11 @@ impl<V: Clone + Default> Table<V> {
         Arc::make_mut(&mut self.rows)[at] = (volume, value);
     }
 
+    /// Copies only the rows. The index changes too seldom to be worth a copy.
+    pub fn unshare(&mut self) {
+        Arc::make_mut(&mut self.rows);
+    }
+
     /// The table is of no use afterwards.
     pub fn take_rows(&mut self) -> impl ExactSizeIterator<Item = (VolumeId, V)> {
         let rows = Arc::make_mut(&mut self.rows)[..self.len].iter_mut();
