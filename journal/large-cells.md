@@ -51,7 +51,44 @@ Voters now start at evenly spaced shards, so that each finds most tips already f
 
 With that, the quicker table and a bound on the requests that the core takes in one turn, the same workload acked all 24,000,000 writes (c538955, one run). The three changes were not measured apart.
 The cores were about 63% busy, and 80 to 95% for three seconds of each drain. By their CPU time, a joiner took about 2.5 s to fetch the snapshot, 2 s to write it, and 4 s for the swap.
-The slower rejoin took 10.06 s in all. Writing the checkpoint while the parts arrive would save most of the 2 s, and has not been built.
+The slower rejoin took 10.06 s in all.
+
+On separate machines the fleet kept time, and every wait over 50 ms fell in the first half second of a drain. Each row is the longest wait of a whole run, with two restarts.
+
+| The start of a drain | Longest wait |
+|---|---|
+| The first 24 steps are not paced, and the tips are copied meanwhile | 105 ms, 107 ms |
+| Every step is paced, and a turn applies a bounded number of entries (a811b27) | 65 ms |
+| **Also, the copy takes only each shard's rows, and the steps wait for it** | 36 ms, 24 ms, 36 ms |
+
+The old copy rebuilt each shard, which copied its rows three times and indexed them again. The changes within a row of the table were not measured apart.
+
+## A joiner that never caught up
+
+The first run on five machines, with 7,000,000 records and imports still arriving, had a seat that never healed. Its node fetched a snapshot every 10 s, and exited saying that a newer member held its seat. The term rose as often.
+We suspected the checks for a stalled disk and for an unreached leader. Timers in the main loop showed that neither had any part.
+
+The snapshot took 9 s there, against 2.5 s on one machine, and tens of megabytes of entries piled up behind it. Raft's window was 512 messages of 256 KiB, so the leader encoded them all in one turn, of 60 to 300 ms.
+A link closes when 16 MiB is queued on it. The leader then evicted the learner that it could not reach, and told it to exit. The long turns caused the elections. On one machine the backlog had stayed under the link's limit.
+
+| Fault | Fix |
+|---|---|
+| Two limits were chosen apart, and the sender's was eight times the link's | The window is 4 MiB, and the link's limit is defined from it. |
+| A learner counts as unhealthy from its admission, so 300 ms of silence, or a switch to its second link, evicted it at once | It is evicted early only if another launch wants its seat, or if it has no link at all. |
+| A turn applied every committed entry. Filling a cell at 250,000 records a second gave turns of up to 77 ms, and an election. | A turn applies about 256 KiB. |
+
+One of four later fills, at about 300,000 records a second, still saw the term rise by two. Its trace was lost. Followers on that network also began campaigns now and then with no long turn on any node, which the pre-vote turned down, so we suspect stalled links.
+
+## What bounds a rejoin
+
+A joiner votes about 1 s after its last part arrives, or 4 s if imports have been arriving throughout. The checkpoint is 0.6 to 1.5 s of that. The rest of the time is the transfer, which ran at the speed of one plain TCP stream between the same machines.
+
+| Option | Why it has not been built |
+|---|---|
+| Write the checkpoint while the parts arrive | It saves about 1 s of 4 on a fast link, and 1 s of 20 on a slow one. |
+| Encode records more tightly, or compress the parts | 64 of a record's 95 bytes are random, so it saves a quarter at most. |
+| Fetch from several voters | It helps only if the limit is not the joiner's own link, which we did not measure. |
+| Start from the old launch's checkpoint, fetch what has changed, and check a hash of the whole | It would send about a tenth, and is the one to try. The state would need a hash that is kept up to date, and each record the index of its last change. |
 
 ## The limit
 
