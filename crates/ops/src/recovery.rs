@@ -21,7 +21,7 @@ use tallyguard_protocol::founding::{
     Charter, DraftError, LogPosition, Offer, OperatorRecords, draft_recovery,
 };
 use tallyguard_protocol::ids::{MachineTag, SeatId};
-use tallyguard_protocol::order::Halt;
+use tallyguard_protocol::order::{Halt, SurvivorHalt};
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::token::EnclaveSigned;
 
@@ -64,14 +64,20 @@ pub fn halt_survivors(
 ) -> Result<Vec<(SeatId, Halting)>> {
     keys::check_may_sign(signer, "a halt order", |_| false)?;
     let halt = Halt { cell: recoverable(cell)?.id() };
-    // Nodes would refuse the order now, but their hosts could keep it for the next partition.
+    // A node that is merely cut off from a serving cell would obey.
     if Leader::of(cell.clone(), timeout.min(SIGN_OF_LIFE))?.review().is_ok() {
         return Err(invalid!(
             "cell {} has its majority, so only the roots can halt it; see `recover draft-halt`",
             cell.name
         ));
     }
-    Ok(send_halt(cell, &AdminRequest::HaltIfClosed(Box::new(signer.sign(halt))), timeout))
+    let replies = cell.ask_all(&AdminRequest::HaltChallenge, timeout);
+    let challenges = replies.into_iter().filter_map(|(_, reply)| match reply {
+        Ok(AdminReply::HaltChallenge(challenge)) => Some(challenge),
+        _ => None,
+    });
+    let order = signer.sign(SurvivorHalt { halt, challenges: challenges.collect() });
+    Ok(send_halt(cell, &AdminRequest::HaltIfClosed(Box::new(order)), timeout))
 }
 
 fn send_halt(cell: &Cell, order: &AdminRequest, timeout: Duration) -> Vec<(SeatId, Halting)> {

@@ -6,7 +6,7 @@ use crate::disk::DiskFault;
 use crate::event::RecordedEvent;
 use crate::founding::{Charter, Offer};
 use crate::ids::{Hash, MachineTag, MemberId, ProgramId, VolumeId};
-use crate::order::{Halt, Receipt, SignedOrder};
+use crate::order::{Halt, Receipt, SignedOrder, SurvivorHalt};
 use crate::record::VolumeState;
 use crate::signed::{Signed, Statement};
 use crate::status::{CellView, NodeStatus};
@@ -39,7 +39,9 @@ pub enum AdminRequest {
     /// Any member answers with [`AdminReply::Volumes`]: the first of those that follow `after`.
     Volumes { nonce: Hash, after: Option<VolumeId> },
     /// Like [`Self::Halt`], by a signing key. A node that has a majority in reach refuses it.
-    HaltIfClosed(Box<Delegated<Halt>>),
+    HaltIfClosed(Box<Delegated<SurvivorHalt>>),
+    /// A node that has lost its majority answers with [`AdminReply::HaltChallenge`].
+    HaltChallenge,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +59,8 @@ pub enum AdminReply {
     HaltedInMemory(DiskFault),
     Events(Box<FromCell<Page<RecordedEvent>>>),
     Volumes(Box<FromCell<Page<ListedVolume>>>),
+    /// What a [`SurvivorHalt`] must list. It expires when the node's outage ends.
+    HaltChallenge(Hash),
 }
 
 /// A volume's state at some moment after the nonce arrived.

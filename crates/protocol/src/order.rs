@@ -225,6 +225,18 @@ impl Statement for Halt {
     const KIND: &'static str = "halt order";
 }
 
+/// A signing key's [`Halt`]. It holds for a node only during the outage in which that node issued
+/// one of the challenges.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SurvivorHalt {
+    pub halt: Halt,
+    pub challenges: Vec<Hash>,
+}
+
+impl Statement for SurvivorHalt {
+    const KIND: &'static str = "halt order for survivors";
+}
+
 /// A cell's signed word on an order or a migration batch, since a host could fake a plain "done".
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {

@@ -108,6 +108,7 @@ fn signed_part(reply: &AdminReply) -> Option<&dyn Claim> {
         | AdminReply::Done
         | AdminReply::NotLeader
         | AdminReply::Refused(_)
+        | AdminReply::HaltChallenge(_)
         | AdminReply::HaltedInMemory(_) => None,
     }
 }

@@ -17,7 +17,7 @@ use tallyguard_protocol::ids::{Hash, VolumeId};
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::limits::{Limits, OrderKind};
 use tallyguard_protocol::manifest::{Manifest, MeasuredFile, Role, SignedManifest};
-use tallyguard_protocol::order::{Action, Halt, Order};
+use tallyguard_protocol::order::{Action, Halt, Order, SurvivorHalt};
 use tallyguard_protocol::record::Record;
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::token::Token;
@@ -173,7 +173,10 @@ fn admin_requests() -> Vec<AdminRequest> {
     vec![
         AdminRequest::Inspect { volume: VOLUME, nonce: Hash([2; 32]) },
         AdminRequest::Install { charter: Box::new(cell.charter.clone()), offers },
-        AdminRequest::HaltIfClosed(Box::new(bed.signer.sign(halt.unverified().clone()))),
+        AdminRequest::HaltIfClosed(Box::new(bed.signer.sign(SurvivorHalt {
+            halt: halt.unverified().clone(),
+            challenges: vec![Hash([3; 32])],
+        }))),
         AdminRequest::Halt(halt),
         AdminRequest::Activate(Box::new(bed.signer.sign(Activation::of(&cell.charter)))),
         AdminRequest::Order(Box::new(bed.signer.sign(order()))),
@@ -189,6 +192,7 @@ fn is_believed(request: &AdminRequest) -> bool {
     let (authority, genuine) = (FIXTURE.authority(), &FIXTURE.cell.charter);
     let is_genuine = match request {
         AdminRequest::Status
+        | AdminRequest::HaltChallenge
         | AdminRequest::Offer { .. }
         | AdminRequest::Inspect { .. }
         | AdminRequest::Events { .. }
@@ -201,7 +205,7 @@ fn is_believed(request: &AdminRequest) -> bool {
             verified.ok().map(|_| charter.body == genuine.body)
         }
         AdminRequest::HaltIfClosed(halt) => {
-            halt.verify(authority).ok().map(|it| it.cell == genuine.id())
+            halt.verify(authority).ok().map(|it| it.halt.cell == genuine.id())
         }
         AdminRequest::Halt(halt) => authority.verify(halt).ok().map(|it| it.cell == genuine.id()),
         AdminRequest::Activate(signed) => {

@@ -7,7 +7,7 @@ use crate::state::State;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest, PAGE_ITEMS, Page};
 use tallyguard_protocol::authority::{Authority, Delegated};
 use tallyguard_protocol::founding::{Charter, LaterIdentity, Offer};
-use tallyguard_protocol::order::{Halt, OrderRefused};
+use tallyguard_protocol::order::{Halt, OrderRefused, SurvivorHalt};
 use tallyguard_protocol::signed::{Statement, Untrusted};
 use tallyguard_protocol::status::Condition;
 use tallyguard_protocol::token::EnclaveSigned;
@@ -44,6 +44,10 @@ impl<T> Node<T> {
                 self.halt(verified, ticket)
             }
             AdminRequest::HaltIfClosed(order) => self.halt(self.vet_halt_by_signer(&order), ticket),
+            AdminRequest::HaltChallenge => Some(match self.check_lost_majority() {
+                Ok(()) => AdminReply::HaltChallenge(self.halt_challenge.issue()),
+                Err(refusal) => AdminReply::Refused(refusal),
+            }),
             AdminRequest::Inspect { volume, nonce } => {
                 self.admin_proposal(AdminProposal::Inspect { volume, nonce }, ticket)
             }
@@ -119,14 +123,26 @@ impl<T> Node<T> {
         &self.credentials.identity().manifest.origin.authority
     }
 
-    /// Only the roots may close a cell that still serves, since only they can open it again.
-    fn vet_halt_by_signer<'a>(&self, order: &'a Delegated<Halt>) -> Result<&'a Halt, String> {
-        let halt = order.verify(self.authority()).map_err(|why| why.to_string())?;
+    fn vet_halt_by_signer<'a>(
+        &self,
+        order: &'a Delegated<SurvivorHalt>,
+    ) -> Result<&'a Halt, String> {
+        let SurvivorHalt { halt, challenges } =
+            order.verify(self.authority()).map_err(|why| why.to_string())?;
         if self.stage.cell().is_some_and(|(_, state)| order.signer_serial() < state.floors.signer) {
             return Err(OrderRefused::SignerRetired.to_string());
         }
+        self.check_lost_majority()?;
+        match self.halt_challenge.current() {
+            Some(challenge) if challenges.contains(&challenge) => Ok(halt),
+            _ => Err("the halt order is not for this node's present outage; give it again".into()),
+        }
+    }
+
+    /// Only the roots may close a cell that still serves, since only they can open it again.
+    pub(super) fn check_lost_majority(&self) -> Result<(), String> {
         match self.status().condition {
-            Condition::NoMajority | Condition::MajorityRestarted | Condition::Halted => Ok(halt),
+            Condition::NoMajority | Condition::MajorityRestarted | Condition::Halted => Ok(()),
             _ => Err("the node has not lost its majority, so only the roots can halt it".into()),
         }
     }

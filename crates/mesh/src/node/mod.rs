@@ -4,6 +4,7 @@ mod admin;
 mod applied;
 mod disk;
 mod founding;
+mod halt_challenge;
 mod level;
 mod revoked;
 mod stage;
@@ -21,6 +22,7 @@ use crate::member::Member;
 use crate::message::{Message, PeerMessage};
 use crate::output::{ExitReason, Output};
 use crate::state::{FIRST_INDEX, Membership, Peer, State};
+use halt_challenge::HaltChallenge;
 use stage::NodeStage;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -67,6 +69,7 @@ pub struct Node<T> {
     hint: RoutingHint,
     /// Who is waiting to hear that the halt is complete.
     halt_tickets: Vec<u64>,
+    halt_challenge: HaltChallenge,
     /// What is wrong with the disk, and since when.
     disk_fault: Option<(DiskFault, Duration)>,
     forgot_dropped_launches: bool,
@@ -92,6 +95,7 @@ impl<T> Node<T> {
         }
         let origin = &identity.manifest.origin;
         let (me, mut out) = (Peer::new(&identity), Vec::new());
+        let halt_challenge = HaltChallenge::new(&entropy);
         let secret = CellSecret::new(entropy);
         let founding_node = |old, logs| {
             Box::new(FoundingNode {
@@ -123,6 +127,7 @@ impl<T> Node<T> {
             next_heartbeat: Duration::ZERO,
             hint: RoutingHint::default(),
             halt_tickets: Vec::new(),
+            halt_challenge,
             disk_fault: None,
             forgot_dropped_launches: false,
             status_tickets: VecDeque::new(),
@@ -287,6 +292,9 @@ impl<T> Node<T> {
             && std::mem::replace(&mut self.hint, me.hint()) != self.hint
         {
             out.push(Output::RoutingHint(self.hint));
+        }
+        if self.halt_challenge.current().is_some() && self.check_lost_majority().is_err() {
+            self.halt_challenge.expire();
         }
         self.send_heartbeats(out);
         out.append(&mut self.out);

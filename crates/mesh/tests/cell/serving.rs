@@ -2,10 +2,11 @@ use crate::harness::Cell;
 use crate::programs::claim;
 use crate::quorum::{live, next_write};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::founding::DraftError;
 use tallyguard_protocol::frame::Caller;
-use tallyguard_protocol::ids::MemberId;
-use tallyguard_protocol::order::{Action, Halt};
+use tallyguard_protocol::ids::{Hash, MemberId};
+use tallyguard_protocol::order::{Action, Halt, SurvivorHalt};
 use tallyguard_protocol::record::{Command, Record, generation_of};
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::status::{Condition, SeatState};
@@ -141,20 +142,67 @@ fn a_halt_needs_the_root_threshold_and_leaves_a_marked_log() {
 #[test]
 fn a_current_signing_key_halts_only_a_node_that_has_lost_its_majority() {
     let mut cell = Cell::found(3, 0);
-    let (retired, halt) = (cell.keys.signer.clone(), Halt { cell: cell.charter().id() });
+    let retired = cell.keys.signer.clone();
     cell.keys.signer = cell.keys.signer(2);
     cell.order(Action::SignerFloor(2)).unwrap();
-    let [by_retired, by_current] = [&retired, &cell.keys.signer]
-        .map(|key| AdminRequest::HaltIfClosed(Box::new(key.sign(halt.clone()))));
     let survivor = cell.on_seat(0);
-    assert!(matches!(cell.admin(survivor, by_current.clone()), AdminReply::Refused(_)));
+    for request in [AdminRequest::HaltChallenge, halt_by(&cell.keys.signer, &cell, Hash([0; 32]))] {
+        assert_refused(cell.admin(survivor, request), "has not lost its majority");
+    }
 
     for seat in [1, 2] {
         cell.kill(cell.on_seat(seat));
     }
     cell.run(3000);
+    let challenge = challenge_of(&mut cell, survivor);
+    let [by_retired, by_current] =
+        [&retired, &cell.keys.signer].map(|key| halt_by(key, &cell, challenge));
     assert!(matches!(cell.admin(survivor, by_retired), AdminReply::Refused(_)));
     assert_eq!(cell.admin(survivor, by_current), AdminReply::Done);
+}
+
+#[test]
+fn a_signing_keys_halt_order_is_void_once_the_outage_has_passed() {
+    let mut cell = Cell::found(3, 0);
+    let [first, second, third] = [0, 1, 2].map(|seat| cell.on_seat(seat));
+    let deafen = |cell: &mut Cell, deaf: bool| {
+        [first, second, third].into_iter().for_each(|member| cell.node(member).deaf = deaf);
+        cell.run(3000);
+    };
+    deafen(&mut cell, true);
+    let challenge = challenge_of(&mut cell, first);
+    let kept = halt_by(&cell.keys.signer, &cell, challenge);
+    assert_eq!(challenge_of(&mut cell, first), challenge);
+    challenge_of(&mut cell, second);
+    assert_refused(cell.admin(second, kept.clone()), "present outage");
+
+    deafen(&mut cell, false);
+    assert_refused(cell.admin(first, kept.clone()), "has not lost its majority");
+    deafen(&mut cell, true);
+    assert_refused(cell.admin(first, kept.clone()), "present outage");
+    let challenge = challenge_of(&mut cell, first);
+    assert_refused(cell.admin(first, kept), "present outage");
+    let fresh = halt_by(&cell.keys.signer, &cell, challenge);
+    assert_eq!(cell.admin(first, fresh), AdminReply::Done);
+}
+
+fn challenge_of(cell: &mut Cell, member: MemberId) -> Hash {
+    match cell.admin(member, AdminRequest::HaltChallenge) {
+        AdminReply::HaltChallenge(challenge) => challenge,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn halt_by(key: &Signer, cell: &Cell, challenge: Hash) -> AdminRequest {
+    let halt = Halt { cell: cell.charter().id() };
+    AdminRequest::HaltIfClosed(Box::new(
+        key.sign(SurvivorHalt { halt, challenges: vec![challenge] }),
+    ))
+}
+
+#[track_caller]
+fn assert_refused(reply: AdminReply, words: &str) {
+    assert!(matches!(&reply, AdminReply::Refused(why) if why.contains(words)), "{reply:?}");
 }
 
 #[test]

@@ -7,12 +7,12 @@ use crate::keys::{self, TESTBED};
 use crate::mesh::{Death, NodeId};
 use crate::world::{Checked, World, log};
 use std::fmt;
-use tallyguard_protocol::admin::AdminRequest;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::founding::{
     Charter, DraftError, Offer, OperatorRecords, Recovery, draft_recovery,
 };
 use tallyguard_protocol::ids::SeatId;
-use tallyguard_protocol::order::Halt;
+use tallyguard_protocol::order::{Halt, SurvivorHalt};
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::token::EnclaveSigned;
 
@@ -51,6 +51,12 @@ impl World {
         if self.rng.chance(0.6) {
             let halt = Halt { cell: self.cells[cell].charter().id() };
             let order = if self.has_lost_majority(cell) {
+                let replies = self.ask(&self.live_ids(cell), &AdminRequest::HaltChallenge)?;
+                let challenges = replies.into_iter().filter_map(|reply| match reply {
+                    Some(AdminReply::HaltChallenge(challenge)) => Some(challenge),
+                    _ => None,
+                });
+                let halt = SurvivorHalt { halt, challenges: challenges.collect() };
                 AdminRequest::HaltIfClosed(Box::new(keys::signer(self.release).sign(halt)))
             } else {
                 let mut halt = Signed::draft(halt);
