@@ -181,11 +181,14 @@ impl Head {
     /// Opens, for reading, the file that the draft of state `counter` created as `label`.
     ///
     /// # Errors
-    /// If it is absent, an alarm: [`Refusal::Missing`] if the directory has none of the volume's files,
-    /// [`Refusal::Stale`] if all are older than the head, and else [`Refusal::Corrupt`].
+    /// If it is absent, an alarm: [`Refusal::Missing`] if the directory has no volume's files,
+    /// [`Refusal::Stale`] if all of this volume's are older than the head, and else
+    /// [`Refusal::Corrupt`].
     pub fn open(&self, counter: u64, label: &str) -> Result<File, Error> {
         let head = counter_of(self.digest);
         self.files.open(&(counter, label.into()))?.ok_or_else(|| match self.files().pop() {
+            None if self.files.saw_foreign_file => Refusal::Corrupt
+                .because("the disk's files belong to another volume, or were renamed"),
             None => Refusal::Missing.because("the disk has none of this volume's files"),
             Some((last, _)) if last < head => Refusal::Stale.because(format_args!(
                 "the disk ends at counter {last}, but the mesh has acked write {head}: \

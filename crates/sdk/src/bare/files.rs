@@ -28,17 +28,20 @@ pub(super) struct StateFiles {
     pub driver: Arc<Driver>,
     pub dir: Dir,
     entries: Mutex<BTreeMap<FileKey, StateFile>>,
+    /// Whether the listing had a well-formed name with a wrong tag, as another volume's files have.
+    pub saw_foreign_file: bool,
 }
 
 impl StateFiles {
     pub fn list(driver: Arc<Driver>, dir: Dir) -> Result<Self, Error> {
         let names = dir.check_in_place().and_then(|()| dir.list()).map_err(Error::disk)?;
-        let files = Self { driver, dir, entries: Mutex::default() };
+        let mut files = Self { driver, dir, entries: Mutex::default(), saw_foreign_file: false };
         for name in names {
-            if let Some((key, acked)) = parse(&name)
-                && files.name_of(&key, acked)? == name
-            {
+            let Some((key, acked)) = parse(&name) else { continue };
+            if files.name_of(&key, acked)? == name {
                 files.entries().insert(key, StateFile { name, acked, in_use: None });
+            } else {
+                files.saw_foreign_file = true;
             }
         }
         Ok(files)

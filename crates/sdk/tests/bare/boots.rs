@@ -24,7 +24,7 @@ fn a_wrong_disk_is_refused_with_its_reason_and_the_owner_goes_on() {
         ("empty", Code::Missing),
         ("flipped", Code::Corrupt),
         ("swapped", Code::Corrupt),
-        ("renamed", Code::Missing),
+        ("renamed", Code::Corrupt),
     ] {
         let before = files(&site.dir(dir));
         assert_eq!(site.open(dir).unwrap_err().code(), reason, "{dir}");
