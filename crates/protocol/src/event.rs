@@ -22,6 +22,8 @@ pub enum EventKind {
     /// The launch learnt that it no longer owns the volume.
     Fenced,
     Refused(Reason),
+    /// The launch stopped a busy owner, so as to claim the volume. It may never have claimed.
+    Interrupted,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -94,13 +96,14 @@ impl EventKind {
             Self::Claimed => "claimed",
             Self::Fenced => "fenced",
             Self::Refused(_) => "refused",
+            Self::Interrupted => "interrupted",
         }
     }
 
     /// The `error` value that the program ended with.
     pub fn reason(self) -> Option<&'static str> {
         Some(match self {
-            Self::Claimed => return None,
+            Self::Claimed | Self::Interrupted => return None,
             Self::Fenced => "fenced",
             Self::Refused(Reason::Reported(why)) => why.as_str(),
             Self::Refused(Reason::Destroyed) => "destroyed",

@@ -26,7 +26,7 @@ pub struct Args {
 #[derive(clap::Args)]
 struct Filter {
     /// Only events of this kind. Repeat it for more.
-    #[arg(long = "kind", value_name = "KIND", value_parser = ["refused", "fenced", "claimed"])]
+    #[arg(long = "kind", value_name = "KIND", value_parser = ["refused", "fenced", "claimed", "interrupted"])]
     kinds: Vec<String>,
     /// Only events of this volume.
     #[arg(long, value_name = "NAME")]

@@ -49,8 +49,13 @@ impl From<&Request> for Operation {
 impl Operation {
     /// What goes on record if it succeeds.
     pub fn event(&self) -> Option<Event> {
-        matches!(self.command, Command::Claim { .. }).then_some(Event {
-            kind: EventKind::Claimed,
+        let kind = match self.command {
+            Command::Claim { .. } => EventKind::Claimed,
+            Command::Fence { .. } => EventKind::Interrupted,
+            _ => return None,
+        };
+        Some(Event {
+            kind,
             volume: self.volume,
             program: self.claimant.program,
             machine: self.claimant.machine,

@@ -81,6 +81,25 @@ fn each_claim_fencing_and_refusal_is_recorded_once_however_many_voters_see_it() 
 }
 
 #[test]
+fn a_fence_names_its_sender_though_no_claim_follows() {
+    let mut cell = Cell::found(3, 0);
+    let (owner, record) = cell.written_volume("a");
+    let (late, rival) =
+        (cell.caller("a"), Caller { machine: MachineTag([2; 8]), ..cell.caller("a") });
+    for caller in [rival, rival, late] {
+        ask_every_voter(&mut cell, caller, Command::Fence { epoch: record.epoch });
+    }
+    let named = |event: &Event| (event.kind.as_str(), event.launch, event.machine);
+    assert_eq!(
+        Vec::from_iter(events(&mut cell).iter().map(named)),
+        [
+            ("claimed", owner.sender.owner, owner.machine),
+            ("interrupted", rival.sender.owner, rival.machine)
+        ]
+    );
+}
+
+#[test]
 fn events_outlive_the_leader_every_other_member_and_a_recovery() {
     let mut cell = Cell::found(3, 0);
     cell.written_volume("a");

@@ -58,6 +58,7 @@ fn write_line(&RecordedEvent { number, event }: &RecordedEvent) {
     }
     match event.kind {
         EventKind::Claimed => line_at!(info, "a program claimed its volume"),
+        EventKind::Interrupted => line_at!(info, "a program stopped the owner of its volume"),
         EventKind::Fenced => line_at!(warn, "an instance was fenced"),
         EventKind::Refused(_) => line_at!(warn, "a program was refused"),
     }

@@ -43,6 +43,7 @@ impl World {
                 self.reach(Hard::FencingRecorded);
                 (!self.programs[program].has_booted).then_some("its launch never owned the volume")
             }
+            EventKind::Interrupted => None,
             EventKind::Refused(_) => {
                 self.reach(Hard::RefusalRecorded);
                 None
