@@ -3,12 +3,13 @@
 //! Each of the operator's longer commands is killed at a random moment, and then repeated or
 //! abandoned. Meanwhile the manifests stay as they were first signed.
 
+use crate::links::{Direction, Links, both_ways, one_way};
 use crate::model::Program;
 use crate::process::{Owned, Target, tallyguard, until};
 use rand::Rng;
 use rand::rngs::StdRng;
 use serde_json::Value;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::ops::Range;
@@ -34,10 +35,15 @@ pub enum Fault {
     RecoverTheDestinationOfAMove,
     HaltASurvivorAndRecover,
     AbandonARecovery,
+    CutTheLeaderFromItsPeers,
+    CutOneWayAtTheLeader,
+    CutEveryLinkBetweenNodes,
+    CutAnswersToTheGateways,
+    CutTheAgentFromTheGateways,
 }
 
 impl Fault {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 16] = [
         Self::KillGateway,
         Self::FreezeGateway,
         Self::KillAgent,
@@ -49,6 +55,11 @@ impl Fault {
         Self::RecoverTheDestinationOfAMove,
         Self::HaltASurvivorAndRecover,
         Self::AbandonARecovery,
+        Self::CutTheLeaderFromItsPeers,
+        Self::CutOneWayAtTheLeader,
+        Self::CutEveryLinkBetweenNodes,
+        Self::CutAnswersToTheGateways,
+        Self::CutTheAgentFromTheGateways,
     ];
 }
 
@@ -58,6 +69,7 @@ pub struct Fleet {
     address: String,
     rng: StdRng,
     services: BTreeMap<String, Owned>,
+    links: Links,
     /// The cell that keeps the volumes, and the other.
     cells: [&'static str; 2],
     pub outages: Vec<Range<Instant>>,
@@ -68,14 +80,16 @@ impl Fleet {
     pub fn found(site: &Path, rng: StdRng) -> Self {
         let [_, high, middle, low] = std::process::id().to_be_bytes();
         let (site, address) = (site.into(), format!("127.{}.{middle}.{low}", 128 + high));
-        let (services, outages, recoveries) = Default::default();
-        let mut fleet = Self { site, address, rng, services, cells: CELLS, outages, recoveries };
+        let (services, links, outages, recoveries) = Default::default();
+        let mut fleet =
+            Self { site, address, rng, services, links, cells: CELLS, outages, recoveries };
         fleet.run("root new root.key");
         fleet.run("machine new-root platform.key");
         fleet.run("init --threshold 1 --root root.key.pub --platform-root platform.key.pub");
         fleet.run("signer new signing.key --serial 1");
         fleet.run("root sign signing.key.delegation --key root.key --yes");
-        fs::write(fleet.site.join("mesh/tallyguard.toml"), fleet.config()).unwrap();
+        let config = fleet.config(None);
+        fs::write(fleet.site.join("mesh/tallyguard.toml"), config).unwrap();
         for machine in CELLS.into_iter().flat_map(machines).chain(["host".into()]) {
             fleet.enrol(&machine);
             let words = format!("platform --kill-enclaves-on-exit --secrets {machine}.secrets");
@@ -93,21 +107,28 @@ impl Fleet {
             fleet.run(&install);
         }
         GATEWAY_PORTS.into_iter().for_each(|port| fleet.start_gateway(port));
-        fleet.start("agent", "agent");
+        fleet.start_linked("agent", "agent");
         fleet.run("status --wait --timeout 90");
         fleet
     }
 
-    fn config(&self) -> String {
-        let at = |port: usize| format!("\"{}:{port}\"", self.address);
-        let gateways = GATEWAY_PORTS.map(|port| at(port.into())).join(", ");
-        let agent = at(7000);
+    /// The config of the service `reader`, or else of the operator, whose links are never cut.
+    fn config(&mut self, reader: Option<&str>) -> String {
+        let (links, host) = (&mut self.links, &self.address);
+        let mut at = |service: &str, port: usize| match reader.filter(|it| *it != service) {
+            Some(reader) => format!("\"{}\"", links.address(reader, service, host, port)),
+            None => format!("\"{host}:{port}\""),
+        };
+        let gateways =
+            GATEWAY_PORTS.map(|port| at(&format!("gateway-{port}"), port.into())).join(", ");
+        let agent = format!("\"{host}:7000\"");
         let mut config =
             format!("machine = \"host\"\ngateways = [{gateways}]\n[agent]\nlisten = {agent}\n");
         for (cell, first_port) in CELLS.into_iter().zip([7100, 7200]) {
             config += &format!("[[cell]]\nname = \"{cell}\"\n");
             for (id, machine) in machines(cell).enumerate() {
-                let [client, peer, metrics] = [0, 10, 20].map(|kind| at(first_port + kind + id));
+                let [client, peer] = [0, 10].map(|kind| at(&machine, first_port + kind + id));
+                let metrics = format!("\"{host}:{}\"", first_port + 20 + id);
                 config += &format!(
                     "[[cell.seat]]\nid = {id}\nmachine = \"{machine}\"\nzone = \"zone-{id}\"\n\
                      client = {client}\npeer = {peer}\nmetrics = {metrics}\n"
@@ -118,11 +139,13 @@ impl Fleet {
     }
 
     /// Signs a new volume's one manifest, and includes the volume in every move.
-    pub fn add_volume(&self, name: &str, program: Program) {
-        let (program, image) = (program.name(), env!("CARGO_BIN_EXE_tallyguard"));
+    pub fn add_volume(&self, name: &str, program: Program, number: u64) {
+        let sample = format!("{} -- enclave {}", env!("CARGO_BIN_EXE_tallyguard"), program.name());
+        let image = program.other_build(number).map_or(sample, |words| words.join(" "));
+        let program = program.name();
         self.run(&format!(
             "manifest program --new --cell {} --name {program} --security-version 1 \
-             --volume {name} --out manifests --image {image} -- enclave {program}",
+             --volume {name} --out manifests --image {image}",
             self.cells[0]
         ));
         let list = self.site.join("volumes.txt");
@@ -135,6 +158,8 @@ impl Fleet {
         println!("{fault:?}");
         let ([home, other], port) = (self.cells, GATEWAY_PORTS[self.rng.random_range(0..2)]);
         let voters = self.voters(home);
+        let nodes = Vec::from_iter(CELLS.into_iter().flat_map(machines));
+        let gateways = GATEWAY_PORTS.map(|port| format!("gateway-{port}"));
         match fault {
             Fault::KillGateway => {
                 self.services.remove(&format!("gateway-{port}"));
@@ -147,7 +172,7 @@ impl Fleet {
                 self.dawdle(2000);
                 gateway.thaw();
             }
-            Fault::KillAgent => self.start("agent", "agent"),
+            Fault::KillAgent => self.start_linked("agent", "agent"),
             Fault::LoseAVoterToTheSpare => {
                 let lost = &voters[self.rng.random_range(0..3)];
                 self.stop_node(lost);
@@ -187,8 +212,29 @@ impl Fleet {
                 self.recover(home, 0);
             }
             Fault::AbandonARecovery => self.recover(home, 2),
+            // Programs still reach the old leader, while the others elect a new one.
+            Fault::CutTheLeaderFromItsPeers => self.cut(both_ways(&voters[..1], &nodes), false),
+            Fault::CutOneWayAtTheLeader => {
+                self.cut(one_way(&voters[..1], &nodes), false);
+                let leader = &self.voters(home)[..1];
+                self.cut(one_way(&nodes, leader), false);
+            }
+            Fault::CutEveryLinkBetweenNodes => self.cut(one_way(&nodes, &nodes), true),
+            // Writes land, and their acks come after the programs have given up.
+            Fault::CutAnswersToTheGateways => self.cut(one_way(&nodes, &gateways), true),
+            Fault::CutTheAgentFromTheGateways => {
+                self.cut(both_ways(&["agent".into()], &gateways), true);
+            }
         }
         self.run("status --wait --timeout 90");
+    }
+
+    fn cut(&mut self, directions: BTreeSet<Direction>, is_outage: bool) {
+        self.links.while_cut(directions, || {
+            let from = Instant::now();
+            std::thread::sleep(crate::mesh::OUTAGE);
+            self.outages.extend(is_outage.then(|| from..Instant::now()));
+        });
     }
 
     fn move_volumes(&mut self, mishap: impl FnOnce(&mut Self)) {
@@ -252,12 +298,29 @@ impl Fleet {
     fn start_node(&mut self, machine: &str, purpose: &str) {
         self.stop_node(machine);
         let words = format!("node --machine {machine} --data-dir {machine}.data --start {purpose}");
-        self.start(machine, &words);
+        self.start_linked(machine, &words);
     }
 
     fn start_gateway(&mut self, port: u16) {
         let words = format!("gateway --listen {}:{port}", self.address);
-        self.start(&format!("gateway-{port}"), &words);
+        self.start_linked(&format!("gateway-{port}"), &words);
+    }
+
+    /// Starts a service on its own view of the mesh directory, in which only the config differs.
+    fn start_linked(&mut self, name: &str, words: &str) {
+        let view = self.site.join(format!("{name}.mesh"));
+        if !view.exists() {
+            fs::create_dir(&view).unwrap();
+            for entry in fs::read_dir(self.site.join("mesh")).unwrap().map(Result::unwrap) {
+                match view.join(entry.file_name()) {
+                    path if path.ends_with("tallyguard.toml") => {
+                        fs::write(path, self.config(Some(name))).unwrap()
+                    }
+                    path => std::os::unix::fs::symlink(entry.path(), path).unwrap(),
+                }
+            }
+        }
+        self.start(name, &format!("{words} --mesh {name}.mesh"));
     }
 
     /// Kills the service if it runs, and starts it.

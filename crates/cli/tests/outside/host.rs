@@ -27,6 +27,7 @@ const ATTACKS: [Attack; 8] = [
 
 pub struct Host {
     site: PathBuf,
+    number: u64,
     volume: Volume,
     rng: StdRng,
     /// The directory that holds every acked write.
@@ -42,6 +43,7 @@ impl Host {
     pub fn new(site: &Path, number: u64, program: Program, seed: u64) -> Self {
         let on = |name: String, foreign| Self {
             site: site.into(),
+            number,
             true_disk: site.join(&name),
             volume: Volume { name, program, launches: Vec::new() },
             rng: StdRng::seed_from_u64(seed),
@@ -236,9 +238,13 @@ impl Host {
             false => command.args(["--volume", &self.volume.name]),
         };
         command.args(["--mesh", "mesh", "--disk"]).arg(dir);
-        match (self.volume.program, std::env::var("OUTSIDE_KV")) {
-            (Program::Kv, Ok(words)) if !manifest.exists() => command.args(words.split(' ')),
-            (program, _) => command.arg(program.name()),
+        match self.volume.program.other_build(self.number) {
+            // A manifest names the arguments itself.
+            Some(words) if manifest.exists() => {
+                command.args(words.iter().take_while(|it| *it != "--"))
+            }
+            Some(words) => command.args(words),
+            None => command.arg(self.volume.program.name()),
         };
         Instance::start(command.current_dir(&self.site).stderr(Stdio::null()), disk)
     }

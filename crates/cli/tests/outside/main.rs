@@ -3,7 +3,7 @@
 //!
 //! Hosts drive and attack real programs while the mesh fails under them. Every request and answer
 //! is recorded and judged. `OUTSIDE_SEED`, `OUTSIDE_VOLUMES` and `OUTSIDE_ROUNDS` shape the run.
-//! `OUTSIDE_KV` holds the words that make `run` launch another program in place of `kv`.
+//! `OUTSIDE_KV` lists, between semicolons, the words that make `run` launch other builds of `kv`.
 
 mod disks;
 mod fleet;
@@ -11,6 +11,7 @@ mod forgeries;
 mod host;
 mod instance;
 mod judge;
+mod links;
 mod mesh;
 mod model;
 mod process;
@@ -48,7 +49,9 @@ fn what_clients_see_keeps_every_promise_while_relays_fail_and_commands_are_cut_o
         let mut fleet = Fleet::found(site, StdRng::seed_from_u64(rng.random()));
         let programs = numbered([Program::Kv, Program::Limiter, Program::Sql, Program::Vault]);
         for &(number, program) in programs.iter().chain([&RESTING]) {
-            Host::volume_names(number).iter().for_each(|name| fleet.add_volume(name, program));
+            Host::volume_names(number)
+                .iter()
+                .for_each(|name| fleet.add_volume(name, program, number));
         }
         let volumes = play(site, rng, programs, fleet::Fault::ALL, |fault| fleet.suffer(fault));
         Record { volumes, outages: fleet.outages.clone(), recoveries: fleet.recoveries.clone() }

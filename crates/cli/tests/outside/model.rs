@@ -67,6 +67,14 @@ impl Program {
         }
     }
 
+    /// The executable, further files and arguments, if this volume runs another build of `kv`.
+    /// The builds take turns with the sample, from one group of four volumes to the next.
+    pub fn other_build(self, volume_number: u64) -> Option<Vec<String>> {
+        let builds = std::env::var("OUTSIDE_KV").ok().filter(|_| self == Self::Kv)?;
+        let turn = volume_number / 4 % (builds.split(';').count() as u64 + 1);
+        Some(builds.split(';').nth(turn as usize)?.split(' ').map(String::from).collect())
+    }
+
     /// Requests that show what a new instance has booted on.
     pub fn survey(self, serial: u64) -> Vec<Request> {
         let spell = serial / VAULT_SPELL;

@@ -12,7 +12,7 @@ pub const DISK_REFUSALS: [&str; 5] = ["missing", "stale", "forked", "corrupt", "
 #[derive(Clone)]
 pub struct Record {
     pub volumes: Vec<Volume>,
-    /// Spans in which a majority of the nodes was surely frozen or dead.
+    /// Spans in which a majority of the nodes was surely frozen, dead or cut off.
     pub outages: Vec<Range<Instant>>,
     /// Spans from a stop of a whole cell until it was ready under its new identity.
     pub recoveries: Vec<Range<Instant>>,
@@ -114,6 +114,13 @@ impl Volume {
 impl Record {
     pub fn tally(&self) -> BTreeMap<String, usize> {
         let mut tally = BTreeMap::from([("outages".to_owned(), self.outages.len())]);
+        for volume in self.volumes.iter().filter(|it| it.program == Program::Kv) {
+            let calls = volume.launches.iter().flat_map(|launch| &launch.calls);
+            tally.insert(
+                format!("served on {}", volume.name),
+                calls.filter_map(Call::served).count(),
+            );
+        }
         let mut count = |kind: &str, answer: &Option<Answer>| {
             let outcome = answer.as_ref().map_or("unanswered", Answer::outcome);
             *tally.entry(format!("{kind}: {outcome}")).or_default() += 1;
