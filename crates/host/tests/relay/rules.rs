@@ -261,6 +261,21 @@ fn a_short_outage_behind_the_gateways_doubles_no_envelope() {
 }
 
 #[test]
+fn a_short_outage_behind_the_gateways_neither_hastens_a_hedge_nor_adds_one() {
+    let mut rig = gateways();
+    rig.send(0, Request, NORTH, 1);
+    (0..3).rev().for_each(|gateway| rig.turn_into(gateway, NORTH, FOLLOWS));
+    rig.wait(30);
+    rig.turn_into(1, NORTH, leads(2));
+    rig.wait(3);
+    rig.turn_into(0, NORTH, leads(2));
+    rig.wait(66);
+    assert_eq!(rig.held(), [1, 0, 0, 0]);
+    rig.wait(34);
+    assert_eq!(rig.held(), [1, 1, 0, 0]);
+}
+
+#[test]
 fn a_redirected_request_goes_to_another_voter_at_once_but_does_not_spin() {
     let mut rig = voters();
     rig.send(0, Request, NORTH, 1);
