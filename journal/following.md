@@ -82,6 +82,7 @@ These hosts' disks are modelled, because real ones need more open files than one
 
 A halt is a crash that first saves the node's memory, so no promise depends on who may order it. The roots' signature kept one online key from forcing a key ceremony. That still holds for a cell
 that serves: the tool signs nothing while the cell answers, and a node that reaches a majority refuses. A host that can cut a node off could already kill it.
+The order [holds only for the outage in which it was given](second-independent-check.md#the-repeat-with-c-the-bare-api-and-cut-links).
 
 ## Clients and proofs
 

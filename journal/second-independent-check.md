@@ -23,16 +23,15 @@ The reading found no way for a round, a freeze or a drain to lose an acked write
 
 ### Left as it is
 
-- A fence that no claim follows leaves no event that names its sender. Only the fenced owner's report is on record.
 - An owner that stays idle while its volume moves away, that cell is recovered and the volume moves back is told `fenced`, and not that the cell was recovered.
-  Its supervisor then does not restart it. This was read and not run.
-- A halt order from the signing key never expires. If the cell resumes after one was sent, whoever kept it can halt nodes during a later partition. That can close the cell, but loses nothing.
+  Its supervisor then does not restart it. This was read and not run. A recovery and a fence both leave a record with the same epoch and no owner, so the owner cannot tell them
+  apart without a new field in the record, and programs' frames stay at version 1. Stopping is the safe one of the two answers.
 - The exception in [following](following.md) needs a replaced identity that still runs, which the signers already vouch against. Its safety also rests on plans that hold the owner's receipts, which the first fault broke.
 
 ## The record from outside
 
 [The check](../docs/testing.md#from-outside) has a second test, with two cells, spares, gateways, `sql`, moves, revocations, halts, and commands that are killed and then repeated or abandoned.
-Manifests are signed once, and a recovery no longer excuses `wrong_mesh`. It freezes processes but cuts no links, and gives no `retire`, `set-program` or upgrade; scripted tests cover those.
+Manifests are signed once, and a recovery no longer excuses `wrong_mesh`. At first it cut no links. It gives no `retire`, `set-program` or upgrade; scripted tests cover those.
 
 | Runs, each of 16 volumes | Faults | Boots | Calls answered `ok` | Result |
 |---|---:|---:|---:|---|
@@ -41,7 +40,7 @@ Manifests are signed once, and a recovery no longer excuses `wrong_mesh`. It fre
 | Two cells, seeds 2, 6 and 7, after the fixes | 132 | 9,421 | 953,368 | Passed |
 | One cell, seed 8, after the fixes | 27 | 1,401 | 145,079 | Passed |
 
-A default run also passed with `kv` written in Python, on the C library. No program in C, and none on the bare API, was driven.
+A default run also passed with `kv` written in Python, on the C library.
 
 Each run alters its own record in eleven ways, and each must be caught. These bugs were planted too:
 
@@ -74,3 +73,37 @@ No honest crash leads to it, and emptying the directory mends it with nothing lo
 
 The simulator's cache of good signatures is compiled into `tallyguard`, which has the `sim` command. Only the simulator's own threads turn it on, and it remembers
 only a key, hash and signature that have verified together.
+
+## The repeat, with C, the bare API and cut links
+
+A third model, which had written none of the code either, closed two gaps in the record from outside. `kv` now runs in four builds side by side: Rust, C, C on the bare API, and Python.
+The limiter, the vault and `sql` run beside them. In the two-cell test each node, gateway and agent dials the others through forwarders of its own, so one direction between two services can be cut.
+Five faults use that: the leader loses its peers while programs still reach it, the same one way at a time, every node is alone, answers to the gateways are held, and the agent loses its gateways.
+Nothing may be served during the last three, and a cut that holds up no traffic fails the test.
+
+| Fault | Found by | Fix | Test |
+|---|---|---|---|
+| The bare API refused another volume's files as `missing`. The table of errors says `corrupt`, as the key-value API does. | The first run, in both tests | A well-formed name with a wrong tag makes the refusal `corrupt`. | The same seed passes. A renamed file is `corrupt` too, so that row of `a_wrong_disk_is_refused_with_its_reason_and_the_owner_goes_on` changed. |
+| A signing key's halt order never expired. A node obeyed it whenever it knew of no leader, so a kept order could close a cell during a later election or partition. | The check above | The order lists a challenge from each node, which expires when that node's outage ends. | `a_signing_keys_halt_order_is_void_once_the_outage_has_passed`, which fails if the challenge is kept |
+| A fence with no claim after it named nobody. | The check above | It is recorded as `interrupted`. | `a_fence_names_its_sender_though_no_claim_follows` |
+
+Three simpler ways to bind the halt order were rejected. The same members outlive a passing outage, so naming them is not enough. The term and the log's index need not change across one.
+A count of outages can be foreseen, so a host could report a later one and keep the order. An order by the roots still never expires, since they sign it one at a time in advance.
+
+| Both tests, with 16 volumes each | Faults | Boots | Calls answered `ok` | Result |
+|---|---:|---:|---:|---|
+| Seed 1, before the bare API's fix | 25 | 1,845 | 182,543 | The wrong name for a refusal, above |
+| Seed 1, after the fixes | 25 | 1,356 | 132,495 | Passed |
+| Seed 2, on 45bd8bc | 75 | 5,682 | 556,379 | Passed |
+
+A bare program that skipped `tg_owner_confirm` before its reads was planted, and was caught: a superseded instance was served.
+
+| Changed fault test | Is it as strict? |
+|---|---|
+| The check from outside | Stricter. `wrong_mesh` is no longer excused, and a volume rests during each fault. It allows one line that nobody asked for, but only if that tells of a recovery which overlaps the launch, and the exit code must then be 3. |
+| The simulator's audit of answers | Stricter since the fix above. It still lets a refused command name a rival owner with an older counter than was acked. A boot now asks for the head again after such a fence, so it believes nothing from that counter. |
+| `logs_must_hold_what_the_owner_has_receipts_for` | Stricter. Every case remains, and an order that was only begun is one more. |
+| The simulator with the real relay (9dc9b33) | As strict on safety, with more faults and planted bugs. The short hops are added to a full hop between relay and node, and each can lose, hold or repeat. Two checks were eased. An acceptance may be in a synced entry or checkpoint as well as in a tip, which is as durable. A volume that is in no cell gets time for a late move, while one in two cells still fails at once. |
+| `a_short_outage_behind_the_gateways_doubles_no_envelope` | **No.** It left 93 to 133 ms unchecked. The old assertion cannot hold, since a hedge is due at 100 ms by design. A new test beside it requires no copy at 99 ms, and exactly one at 133 ms. |
+| `repeats_are_rationed_by_machine_and_new_requests_are_not` | As strict. It asserts the exact ration, which the product lowered from 256 to 64, and an honest machine must still pass. |
+| The tests that moved to the test node (a1cb061) | As strict. The delays, steps and assertions are the same, and the delay comes at the same point after the sync. They run the node's code inside `tallyguard` and not the shipped image, which the check from outside runs. |
