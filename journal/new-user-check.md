@@ -45,6 +45,26 @@ Closing a socket takes it out of `epoll` only if no other descriptor refers to i
 has a copy of each. The proxy now deregisters first. The product's event loops look a token up and ignore one that has
 gone, so they were not affected.
 
+The same test failed once more, at a load of 100, when it asked which node led between two of its rounds and none did.
+That did not happen again in 28 runs, so the cause is not traced: it may be an election, or a leader that missed the
+one second that `status` gives it. Nothing promises a leader at every moment, since a write needs none. The adversary's
+`leader` now waits for one, as the other tests' helper does, and every check of the test is unchanged.
+
+## CI
+
+| Step | Time on the busy machine |
+|---|---|
+| Formatting, clippy and the documentation | 2 min |
+| Installing `cargo-deny` and `cbindgen`, where they are missing | 2 min 40 s |
+| Building release 0.1 | 40 s to 2 min |
+| The tests, with their build | 8 min 40 s |
+| `check-bindings` | 3 min 40 s |
+| `check-install` | 10 min 20 s |
+| `check-image` | 2 min 10 s |
+
+That is about 30 minutes in turn. The last two mostly compile, so they now run beside the tests, with the guides in
+parallel, and the three together took 8 min 20 s.
+
 ## Decoders
 
 Eleven targets are new: peer messages with snapshots' parts, log records of both formats, admin replies with events, the
