@@ -58,6 +58,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [The check as a new user](new-user-check.md) | Do the upgrade and the guides work, and can SQLite or a decoder be fooled? |
 | Speed | [The baseline](baseline.md) | How fast was it before any tuning? |
 | | [The benchmark's fleet](benchmark-fleet.md) | How do 40,000 volumes on one machine stay out of the figures? |
+| | [The targets on one machine](one-machine-targets.md) | What do quorum writes gain and cost beside the leader? |
 | | [Real machines](real-machines.md) | What did a real network and real power cuts show? |
 | | [Two million writes a second](two-million.md) | Where did the bottleneck go, once there was no leader? |
 | | [A journal for a host](host-journal.md) | Should a host's programs share their syncs? |
