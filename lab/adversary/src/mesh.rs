@@ -6,14 +6,11 @@ use crate::test_node::delay_syncs;
 use anyhow::{Context, Result};
 use serde::Deserialize;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tallyguard_ops::in_parallel;
 use tallyguard_ops::local::{LocalMesh, LocalOptions};
 use tallyguard_ops::node::NodeProcess;
 use tempfile::TempDir;
-
-/// How long a cell with a live majority may go without a leader on an overloaded machine.
-const ELECTION_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What lies between the nodes.
 pub enum Wiring {
@@ -81,18 +78,9 @@ impl HostileMesh {
     }
 
     /// The first cell's leader, as the nodes that answer see it.
-    ///
-    /// It waits out an election or a handover, during which programs are served but nobody leads.
     pub fn leader(&self) -> Result<usize> {
-        let deadline = Instant::now() + ELECTION_TIMEOUT;
-        loop {
-            let status = self.status()?;
-            if let Some(leader) = status.nodes.iter().position(|node| node.leader) {
-                return Ok(leader);
-            }
-            anyhow::ensure!(Instant::now() < deadline, "the cell has no leader: {status:?}");
-            std::thread::sleep(Duration::from_millis(10));
-        }
+        let nodes = self.status()?.nodes;
+        nodes.iter().position(|node| node.leader).context("the cell has no leader")
     }
 
     /// SIGKILL. The node stays down until [`Self::restart`].
