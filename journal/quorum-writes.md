@@ -10,7 +10,7 @@ This is Paxos with the ownership as its ballot. [The architecture](../docs/archi
 
 ## The two designs
 
-Five 8-core machines, and 20 more for the fleet. The runs took turns. 
+Five 8-core machines, and 20 more for the fleet. The runs took turns. [One machine](one-machine-targets.md) has the other half of the comparison, where the new design does worse, and its other costs.
 
 | | One leader (7d0a667) | Any voter |
 |---|---|---|
