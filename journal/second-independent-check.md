@@ -108,5 +108,5 @@ A bare program that skipped `tg_owner_confirm` before its reads was planted, and
 | `a_short_outage_behind_the_gateways_doubles_no_envelope` | **No.** It left 93 to 133 ms unchecked. The old assertion cannot hold, since a hedge is due at 100 ms by design. A new test beside it requires no copy at 99 ms, and exactly one at 133 ms. |
 | `repeats_are_rationed_by_machine_and_new_requests_are_not` | As strict. It asserts the exact ration, which the product lowered from 256 to 64, and an honest machine must still pass. |
 | The tests that moved to the test node (a1cb061) | As strict. The delays, steps and assertions are the same, and the delay comes at the same point after the sync. They run the node's code inside `tallyguard` and not the shipped image, which the check from outside runs. |
-| The adversary's `leader`, which now waits up to 30 s (68b5160) | As strict on the promises, but **looser** in one way: a spell without a leader no longer fails `swaps`. No promise rules one out, but [the failure that led to it](new-user-check.md) was not traced. |
+| The adversary's `leader`, which now waits up to 30 s (68b5160) | As strict on the promises, but **looser** in one way: a spell without a leader no longer fails `swaps`. No promise rules one out, but [the failure that led to it](new-user-check.md) was not traced, so the change was taken back. |
 | `calls_do_not_wait_for_the_mesh_but_their_results_do` | As strict. It drops the write's error on purpose, as it did before, and has the same assertions. The final sum shows that the write ran. Its old statement is now refused, which has a test of its own. |

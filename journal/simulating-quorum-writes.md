@@ -59,15 +59,21 @@ No seed showed a lost write, a stale answer or a stall that was the product's do
 
 ## The long runs
 
-Each was `tallyguard sim --seeds` in a release build, 10,000 seeds at a time. A seed took 22 to 28 ms of one core, so a million take about seven core-hours.
-No million has been run on quorum writes yet.
+Each was `tallyguard sim --seeds` in a release build. A seed took 22 to 28 ms of one core, so a million take about seven core-hours.
 
 | Commit | Seeds | Failed |
 |---|---|---:|
 | 3307f6c | 0 to 80,000 and 500,000 to 540,000 | 0 |
 | 6973688 | 1,000,000 to 1,070,000 and 1,500,000 to 1,570,000 | 0 |
 | 18db487 | 2,000,000 to 2,060,000 and 2,500,000 to 2,560,000 | 3 |
+| 98d2ca6 | 0 to 1,000,000 | 2 |
 
-Those three are seeds 2059579, 2542067 and 2554615, and are open. The owner revokes a machine in every cell, one of which is not yet activated. The mesh obeys floors and
-revocations before an activation on purpose, and signs a receipt, while the audit allows such an identity no receipt at all. No write was lost in them. But if that identity
-is then abandoned, its receipt binds nobody, and the simulator does not yet check that the successor gets the order again.
+Those three are seeds 2059579, 2542067 and 2554615. The owner revoked a machine in every cell, one of which was not yet activated, and that identity signed a receipt which would
+have bound nobody had it been abandoned. Such an identity now obeys the order but signs nothing (248d189).
+
+Two seeds of the million are **open**. Neither lost a write or gave a wrong answer. Both stop short of progress after a machine was revoked.
+
+| Seed | What happens |
+|---|---|
+| 141409 | A move never finishes, although the owner has levelled both cells' floors and revocations, and has ordered it sent again. |
+| 291763 | A cell of three cannot be recovered. One seat's machine is revoked, so its log is not used, and a second seat's log counts as missing although its disk is honest. |
