@@ -1,4 +1,4 @@
-# Prometheus rules for a mesh. docs/monitoring.md says what to do about each.
+# Prometheus rules for a mesh. docs/operate/monitoring.md says what to do about each.
 # They expect the nodes under the job `tallyguard-node`, each target with a `cell` label.
 groups:
   - name: tallyguard-availability

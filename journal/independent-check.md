@@ -5,7 +5,7 @@ the manual alone; it read source only to diagnose a fault. It ran on 12 cores of
 
 ## What is promised, and how each is judged
 
-[`crates/cli/tests/outside`](../crates/cli/tests/outside/main.rs) uses only the binary, signals and copies of directories. [Testing](../docs/testing.md#from-outside) has the commands.
+[`crates/cli/tests/outside`](../crates/cli/tests/outside/main.rs) uses only the binary, signals and copies of directories. [Testing](../docs/contribute/testing.md#from-outside) has the commands.
 
 | Promise | What is done | What the record must show |
 |---|---|---|

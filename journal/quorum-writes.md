@@ -6,7 +6,7 @@ In release 0.1 (7d0a667) every write was an entry in the Raft log. So a failed l
 and one machine's network capped a cell. A stripped prototype with one leader was no faster than the product, so more tuning could not help.
 
 A volume has one writer, and its advances are cumulative. They need a majority, but no order. Only a change of writer needs an order.
-This is Paxos with the ownership as its ballot. [The architecture](../docs/architecture.md) describes the result (61600d7).
+This is Paxos with the ownership as its ballot. [The architecture](../docs/understand/architecture.md) describes the result (61600d7).
 
 ## The two designs
 
@@ -21,7 +21,7 @@ Five 8-core machines, and 20 more for the fleet. The runs took turns. [One machi
 | Cores that the five nodes use at 400,000 writes/s | 2.0 | 3.8 |
 
 The last row is the price. Every voter now coordinates, so there are five streams of rounds where there was one stream of entries, and each has its own packets and votes.
-We kept the new design, and removed the old one: two write protocols would have doubled what must be trusted. Release 0.1 upgrades by [a halt and a recovery](../docs/upgrading.md).
+We kept the new design, and removed the old one: two write protocols would have doubled what must be trusted. Release 0.1 upgrades by [a halt and a recovery](../docs/operate/upgrading.md).
 
 ## Where we left the first wording of the rules
 

@@ -30,7 +30,7 @@ The reading found no way for a round, a freeze or a drain to lose an acked write
 
 ## The record from outside
 
-[The check](../docs/testing.md#from-outside) has a second test, with two cells, spares, gateways, `sql`, moves, revocations, halts, and commands that are killed and then repeated or abandoned.
+[The check](../docs/contribute/testing.md#from-outside) has a second test, with two cells, spares, gateways, `sql`, moves, revocations, halts, and commands that are killed and then repeated or abandoned.
 Manifests are signed once, and a recovery no longer excuses `wrong_mesh`. At first it cut no links. It gives no `retire`, `set-program` or upgrade; scripted tests cover those.
 
 | Runs, each of 16 volumes | Faults | Boots | Calls answered `ok` | Result |

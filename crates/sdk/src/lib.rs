@@ -85,5 +85,5 @@ pub mod protocol {
 }
 
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/sdk.md")]
+#[doc = include_str!("../../../docs/write/sdk.md")]
 struct Guide;

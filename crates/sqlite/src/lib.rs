@@ -1,7 +1,7 @@
 //! SQLite databases that their host can neither read, roll back nor fork, through [`rusqlite`].
 //!
 //! A commit returns once it is acked, and each query starts by asking the mesh whether this
-//! instance still owns the volume. `docs/sqlite.md` has the details and the limits.
+//! instance still owns the volume. `docs/write/sqlite.md` has the details and the limits.
 //!
 //! ```
 //! # use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use tallyguard_adversary::attack::ATTACKS;
 
 fn read_from_docs(path: &str) -> String {
-    let path = PathBuf::from_iter([env!("CARGO_MANIFEST_DIR"), "../../docs", path]);
+    let path = PathBuf::from_iter([env!("CARGO_MANIFEST_DIR"), "../../docs/understand", path]);
     std::fs::read_to_string(&path).unwrap_or_else(|error| panic!("{path:?}: {error}"))
 }
 
@@ -25,7 +25,7 @@ fn each_attack_on_a_promise_names_tests_that_exist() {
 
 #[test]
 fn the_guide_lists_every_attack_and_shows_the_real_script() {
-    let guide = read_from_docs("adversary.md");
+    let guide = read_from_docs("../write/adversary.md");
     for attack in ATTACKS {
         assert!(guide.contains(&format!("`{}`", attack.name)), "{}", attack.name);
     }

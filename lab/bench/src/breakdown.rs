@@ -6,7 +6,7 @@ use std::fmt;
 use std::time::Duration;
 use tallyguard_protocol::timing::Timing;
 
-/// In the order that a write passes them. `docs/benchmark.md` says what each holds.
+/// In the order that a write passes them. `docs/operate/benchmark.md` says what each holds.
 const STAGES: [&str; 9] =
     ["late", "host", "agent", "agent_link", "gateway", "gateway_link", "node", "round", "sync"];
 /// How many seconds' slowest writes a report shows.

@@ -4,7 +4,8 @@ use crate::{entries, read, root};
 use pulldown_cmark::{Event, Options, Parser, Tag};
 use std::path::{Path, PathBuf};
 
-const FOLDERS: [&str; 5] = [".", "docs", "journal", "peers/etcd", "workloads"];
+const MANUAL: [&str; 4] = ["docs/understand", "docs/write", "docs/operate", "docs/contribute"];
+const OTHER_FOLDERS: [&str; 5] = [".", "docs", "journal", "peers/etcd", "workloads"];
 
 fn pages(folder: &str) -> Vec<PathBuf> {
     // The check of a release names its unpacked archive here.
@@ -48,7 +49,7 @@ fn resolves(page: &Path, link: &str) -> bool {
 #[test]
 fn every_relative_link_resolves() {
     let mut broken = Vec::new();
-    for page in FOLDERS.into_iter().flat_map(pages) {
+    for page in MANUAL.into_iter().chain(OTHER_FOLDERS).flat_map(pages) {
         let dead = relative_links(&page).into_iter().filter(|link| !resolves(&page, link));
         broken.extend(dead.map(|link| format!("{}: {link}", page.display())));
     }
@@ -58,11 +59,12 @@ fn every_relative_link_resolves() {
 #[test]
 fn the_manual_and_the_journal_each_list_all_their_pages() {
     let mut unlisted = Vec::new();
-    for folder in ["docs", "journal"] {
-        let index = root().join(folder).join("README.md");
+    let manual = MANUAL.map(|folder| ("docs", folder));
+    for (top, folder) in manual.into_iter().chain([("docs", "docs"), ("journal", "journal")]) {
+        let index = root().join(top).join("README.md");
         let listed = relative_links(&index);
         let is_listed = |page: &Path| listed.iter().any(|link| index.with_file_name(link) == page);
         unlisted.extend(pages(folder).into_iter().filter(|it| *it != index && !is_listed(it)));
     }
-    assert!(unlisted.is_empty(), "add these to the README.md beside them: {unlisted:#?}");
+    assert!(unlisted.is_empty(), "add these to the README.md of their folder: {unlisted:#?}");
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::process::Command;
 
-/// Adding a crate here asks every operator to trust it. Update `docs/node-image.md` too.
+/// Adding a crate here asks every operator to trust it. Update `docs/operate/node-image.md` too.
 const CRATES: &str = include_str!("node_image_crates.txt");
 
 #[test]
@@ -22,7 +22,7 @@ fn the_node_is_built_from_the_listed_crates_and_no_others() {
     let listed: BTreeSet<&str> = CRATES.lines().collect();
     assert_eq!(found.symmetric_difference(&listed).collect::<Vec<_>>(), [&""; 0]);
 
-    let page = read(&root().join("docs/node-image.md"));
+    let page = read(&root().join("docs/operate/node-image.md"));
     assert!(page.contains(&format!("{} crates", listed.len())), "the page's count is out of date");
 }
 

@@ -1,7 +1,7 @@
 //! The sealed log. A node only writes it; fresh enclaves read it in a recovery.
 //!
 //! One member's log is its newest checkpoint, and the segments from the place that it names.
-//! `docs/node-formats.md` gives the layout.
+//! `docs/contribute/node-formats.md` gives the layout.
 
 mod blocks;
 mod checkpoints;

@@ -1,4 +1,4 @@
-//! The stored format. `docs/volume-format.md` describes it byte by byte.
+//! The stored format. `docs/contribute/volume-format.md` describes it byte by byte.
 
 pub(crate) mod chain;
 pub(crate) mod entry;

@@ -1,4 +1,4 @@
-//! Every attack, played against any program that speaks lines. `docs/adversary.md` is the guide.
+//! Every attack, played against any program that speaks lines. `docs/write/adversary.md` is the guide.
 
 mod disks;
 mod instances;

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use tallyguard_ops::local::CellPlan;
 
 const ALERTS: &str = include_str!("../../../../../deploy/alerts.yml");
-const GUIDE: &str = include_str!("../../../../../docs/monitoring.md");
+const GUIDE: &str = include_str!("../../../../../docs/operate/monitoring.md");
 
 fn metric_names(text: &str) -> BTreeSet<&str> {
     let words = text.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');

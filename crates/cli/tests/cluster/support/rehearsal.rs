@@ -12,9 +12,9 @@ use tempfile::TempDir;
 const DONE: &str = "-- the block has ended --";
 const LOADED: [&str; 3] = ["account-2", "account-300", "account-999"];
 
-/// The headings of a page in `docs/` that have commands, each with its blocks.
+/// The headings of a page in `docs/operate` that have commands, each with its blocks.
 pub fn sections(page: &str) -> Vec<(String, VecDeque<String>)> {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs").join(page);
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/operate").join(page);
     let section = |text: &str| {
         let blocks = text.split("\n```sh\n").skip(1);
         let blocks = blocks.map(|rest| rest.split_once("\n```").unwrap().0.to_owned());
