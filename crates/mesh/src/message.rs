@@ -37,6 +37,25 @@ pub(crate) enum Message {
     Tips(Vec<Tips>),
 }
 
+impl Message {
+    /// The level that a node must read to decode it. A new kind takes one above the last release's.
+    pub fn level(&self) -> u8 {
+        match self {
+            Self::Heartbeat(_)
+            | Self::Admit { .. }
+            | Self::Dismiss { .. }
+            | Self::Raft(_)
+            | Self::Snapshot(_)
+            | Self::SnapshotAck(_)
+            | Self::Round(_)
+            | Self::Vote(_)
+            | Self::Submit(_)
+            | Self::WantTips
+            | Self::Tips(_) => 1,
+        }
+    }
+}
+
 impl PeerMessage {
     /// It may hold thousands of volumes, so encoding it takes a while.
     pub fn is_bulky(&self) -> bool {

@@ -32,7 +32,7 @@ impl<T> Node<T> {
             let (secret, mut state) = bootstrap_node.first_state();
             // A recovered cell keeps its level, since its founders may be halfway through an upgrade.
             if stranger.charter.body.recovery.is_none() {
-                state.level = self.failure_detector.level;
+                state.raise_level(self.failure_detector.level);
             }
             self.enter(secret, FIRST_INDEX, Some(state));
         }

@@ -14,6 +14,7 @@ impl<T> Node<T> {
     pub(super) fn can_read(&mut self, message: &Message) -> bool {
         let level = self.failure_detector.level;
         let is_readable = match message {
+            _ if message.level() > level => false,
             Message::Raft(message) if !message.entries.is_empty() => {
                 message.entries.iter().all(|entry| entry.is_readable_at(level))
             }

@@ -2,13 +2,14 @@
 //!
 //! Each kind has a level, and each node says up to which level it reads. A cell uses no kind above
 //! its own level. That rises, by an entry, once every voter and learner reads the next, and from
-//! then on the cell admits no node that reads less.
+//! then on the cell admits no node that reads less. A change to what an existing kind does takes
+//! effect at a level too, so that every release makes the same state of the same log.
 
 use super::{Body, Entry};
 use tallyguard_protocol::order::Action;
 
 /// The highest level that this release reads.
-pub const LEVEL: u8 = 2;
+pub const LEVEL: u8 = 3;
 
 impl Body {
     /// The level that a node must read to understand it. A new kind takes one above the last release's.

@@ -42,6 +42,7 @@ pub fn state_machine(old: stored::State) -> StateMachine {
         activations: Activations { active: true, signed: None },
         volume_limit: MAX_VOLUMES,
         rows: Default::default(),
+        level_3: None,
     });
     for (volume, old) in old.rows {
         let exported = match old {

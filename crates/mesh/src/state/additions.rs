@@ -1,0 +1,112 @@
+//! What each level adds to the state, and how a state of any level is encoded.
+//!
+//! The encoding has no field names, so the fields of [`State`] and every type in them are frozen as
+//! level 2 has them. Each later level has a struct of its own, which exists once the cell has
+//! reached that level, and which is encoded after the rest. So a cell's snapshots and checkpoints
+//! are, byte for byte, those of the release that its level belongs to.
+
+use super::State;
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::ser::SerializeTuple;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use tallyguard_protocol::wire::Format;
+
+/// Each level's additions are a byte string, so a release can decode a state of a later level far
+/// enough to say which level that is.
+const ADDITIONS: Format = Format::new("additions to the state", 1);
+
+/// What level 3 adds to the state.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Level3 {}
+
+impl State {
+    /// The only way in which the level changes. A field that starts from the older state gets its
+    /// value here.
+    pub fn raise_level(&mut self, level: u8) {
+        self.level = self.level.max(level);
+        if self.level >= 3 && self.level_3.is_none() {
+            self.level_3 = Some(Level3::default());
+        }
+    }
+}
+
+/// The frozen fields alone.
+struct Base<S>(S);
+
+impl Serialize for Base<&State> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        State::serialize(self.0, to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Base<State> {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        State::deserialize(from).map(Self)
+    }
+}
+
+impl Serialize for State {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let Some(level_3) = &self.level_3 else { return Base(self).serialize(to) };
+        let mut parts = to.serialize_tuple(2)?;
+        parts.serialize_element(&Base(self))?;
+        parts.serialize_element(&vec![ADDITIONS.encode(level_3)])?;
+        parts.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for State {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        from.deserialize_tuple(2, StateVisitor)
+    }
+}
+
+struct StateVisitor;
+
+impl<'de> Visitor<'de> for StateVisitor {
+    type Value = State;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("a state, and what its level adds")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<State, A::Error> {
+        let cut_short = || A::Error::custom("the state is cut short");
+        let Base::<State>(mut state) = parts.next_element()?.ok_or_else(cut_short)?;
+        if state.level >= 3 {
+            let additions: Vec<Vec<u8>> = parts.next_element()?.ok_or_else(cut_short)?;
+            let level_3 = ADDITIONS.decode(additions.first().ok_or_else(cut_short)?);
+            state.level_3 = Some(level_3.map_err(A::Error::custom)?);
+        }
+        Ok(state)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::LEVEL;
+    use tallyguard_protocol::testbed::Testbed;
+    use tallyguard_protocol::wire::NODE_LOG;
+
+    fn state_at(level: u8) -> State {
+        let mut state = State::blank(&Testbed::new(1).rules(3, 0));
+        state.raise_level(level);
+        state
+    }
+
+    #[test]
+    fn a_state_has_additions_from_their_level_on_and_what_follows_it_still_decodes() {
+        for level in 0..=LEVEL + 1 {
+            let bytes = NODE_LOG.encode(&(state_at(level), "next"));
+            let (state, next): (State, &str) = NODE_LOG.decode(&bytes).unwrap();
+            assert_eq!((state.level, state.level_3.is_some(), next), (level, level >= 3, "next"));
+        }
+    }
+
+    #[test]
+    fn a_state_without_the_additions_of_its_level_is_refused() {
+        let bytes = NODE_LOG.encode(&Base(&state_at(3)));
+        assert!(NODE_LOG.decode::<State>(&bytes).is_err());
+    }
+}
