@@ -1,7 +1,7 @@
 //! A local mesh whose every host is hostile. Nodes are numbered as in [`LocalMesh::nodes`].
 
 use crate::disk::Snapshot;
-use crate::net::{Cut, Switchboard};
+use crate::net::{LinkFault, Switchboard};
 use crate::test_node::delay_syncs;
 use anyhow::{Context, Result};
 use serde::Deserialize;
@@ -115,12 +115,16 @@ impl HostileMesh {
     }
 
     /// Silently cuts `group` off from the other nodes. With `one_way` it still hears them.
-    pub fn isolate(&self, group: &[usize], one_way: bool) -> Result<Cut> {
+    pub fn isolate(&self, group: &[usize], one_way: bool) -> Result<LinkFault> {
         let others = (0..self.nodes().len()).filter(|node| !group.contains(node));
         let outward = others.flat_map(|other| group.iter().map(move |&inside| (inside, other)));
         let inward = outward.clone().map(|(inside, other)| (other, inside)).filter(|_| !one_way);
-        let switchboard = self.switchboard.as_ref().context("the mesh was wired directly")?;
-        Ok(switchboard.cut(outward.chain(inward)))
+        Ok(self.switchboard()?.cut(outward.chain(inward)))
+    }
+
+    /// The links between the nodes.
+    pub fn switchboard(&self) -> Result<&Switchboard> {
+        self.switchboard.as_deref().context("the mesh was wired directly")
     }
 
     /// Starts `count` more copies of a node at once, each on its own copy of the node's disk.

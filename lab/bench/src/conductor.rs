@@ -2,7 +2,7 @@
 //! watches the mesh and reports progress.
 
 use crate::fleet::Setup;
-use crate::mesh::OwnMesh;
+use crate::mesh::{OwnMesh, Span};
 use crate::plan::PlannedFault;
 use crate::results::MeshResults;
 use crate::run::Aborted;
@@ -127,7 +127,8 @@ impl Conductor<'_> {
         if !self.sleep_until(zero + during.start) {
             return Ok(Duration::ZERO);
         }
-        let last = || _ = self.sleep_until(zero + during.end);
+        let wait_until = &|elapsed| self.sleep_until(zero + during.start + elapsed);
+        let span = &Span { length: kind.length(), flap: kind.flap(), wait_until };
         let (programs, hosts) = (planned.programs.len(), planned.hosts.len());
         if kind.nodes().is_none() && programs + hosts > 0 {
             let whom = if hosts > 0 { "hosts" } else { "programs" };
@@ -135,7 +136,7 @@ impl Conductor<'_> {
         }
         let outcome = match (kind, self.mesh) {
             (FaultKind::HostFlood { .. }, _) => {
-                self.flood(&planned.hosts, last).map(|()| Duration::ZERO)
+                self.flood(&planned.hosts, span).map(|()| Duration::ZERO)
             }
             (FaultKind::CellGrowth { .. }, _) if self.setup.part.index > 0 => Ok(Duration::ZERO),
             (FaultKind::CellGrowth { volumes }, _) => self
@@ -146,9 +147,9 @@ impl Conductor<'_> {
                 .map(|()| Duration::ZERO),
             (FaultKind::CellRecovery { .. }, Some(mesh)) => {
                 let applying = || *self.setup.signals.recovery_applied() = Some(self.setup.now());
-                mesh.cut_power_and_recover(last, applying).map(|()| Duration::ZERO)
+                mesh.cut_power_and_recover(span, applying).map(|()| Duration::ZERO)
             }
-            (_, Some(mesh)) => mesh.inflict(&self.setup.plan.workload, number, kind, last),
+            (_, Some(mesh)) => mesh.inflict(&self.setup.plan.workload, number, kind, span),
             (_, None) => Ok(Duration::ZERO),
         };
         outcome
@@ -156,7 +157,7 @@ impl Conductor<'_> {
     }
 
     /// Each host floods a gateway, if there is one, and every node of a cell.
-    fn flood(&self, hosts: &[usize], last: impl Fn()) -> Result<()> {
+    fn flood(&self, hosts: &[usize], span: &Span) -> Result<()> {
         let Setup { site, signals, part, .. } = self.setup;
         let recorded = signals.recorded.lock().expect("no holder of the lock panics").clone();
         let hosts: Vec<usize> = hosts.iter().copied().filter(|&host| part.has_host(host)).collect();
@@ -168,7 +169,7 @@ impl Conductor<'_> {
             let targets = targets.map(|target| resolve(target)).collect::<Result<_, _>>()?;
             floods.push(Flood::start(targets, cell.reference.route, &recorded, group[0] as u64));
         }
-        last();
+        span.wait_out();
         let sent: u64 = floods.iter().map(Flood::bytes_sent).sum();
         tracing::info!("the flood sent {} MiB", sent >> 20);
         Ok(())

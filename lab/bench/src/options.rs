@@ -190,9 +190,10 @@ impl Options {
     /// Raises this process's limit on open files, and says so now if that will not be enough.
     pub(crate) fn make_room_for_files(&self, workload: &Workload, site: &Site) -> Result<()> {
         let limit = tallyguard_serve::raise_file_limit()?;
-        let nodes = site.cells.iter().map(|cell| cell.nodes.len()).sum();
+        let nodes: usize = site.cells.iter().map(|cell| cell.nodes.len()).sum();
         let links = if site.gateways.is_empty() {
-            nodes
+            // A proxy in this process has both ends of each link that it carries.
+            nodes * if workload.harms_links_to_relays() { 3 } else { 1 }
         } else {
             site.gateways.len().min(LINKS_OF_AN_AGENT)
         };

@@ -9,6 +9,6 @@ mod tap;
 
 pub use flood::Flood;
 pub use meddler::{Captured, Meddler, Mischief, flip_a_bit};
-pub use proxy::Proxy;
-pub use switchboard::{Cut, Switchboard};
+pub use proxy::{Impairment, Proxy};
+pub use switchboard::{LinkFault, Switchboard};
 pub use tap::{Tap, Toward};

@@ -1,4 +1,4 @@
-//! A TCP proxy that can delay or silence each direction. One thread carries all its connections.
+//! A TCP proxy that can delay, throttle or silence each direction. One thread carries all its connections.
 //!
 //! A silenced direction says nothing, not even that its other end has closed. What was sent
 //! meanwhile arrives when it opens again, as it would over TCP.
@@ -11,8 +11,9 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{Shutdown, SocketAddr};
-use std::sync::Arc;
+use std::num::NonZero;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 const LISTENER: Token = Token(usize::MAX);
@@ -20,9 +21,33 @@ const WAKER: Token = Token(usize::MAX - 1);
 const CHUNK_BYTES: usize = 64 << 10;
 /// A direction that holds this much is not read. At 10 ms each way, it carries 400 MiB a second.
 const MOST_HELD: usize = 4 << 20;
+/// A throttled direction sends this much at a time, as a wire would.
+const PACKET_BYTES: usize = 1500;
+/// A throttled direction may catch up by this much, if the proxy was late for its turn.
+const THROTTLE_SLACK: Duration = Duration::from_millis(1);
 /// The caller's end and what it sends have the first place in each pair.
 const CALLER: usize = 0;
 const CALLEE: usize = 1;
+
+/// What is wrong with one direction of a link. By default nothing is.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Impairment {
+    pub cut: bool,
+    /// On top of the link's own. What is under way keeps the delay that it started with.
+    pub delay: Duration,
+    /// For each connection.
+    pub kbit_s: Option<NonZero<u64>>,
+}
+
+impl Impairment {
+    pub const CUT: Self = Self { cut: true, delay: Duration::ZERO, kbit_s: None };
+
+    /// Both at once.
+    pub(super) fn and(self, other: Self) -> Self {
+        let kbit_s = self.kbit_s.into_iter().chain(other.kbit_s).min();
+        Self { cut: self.cut || other.cut, delay: self.delay + other.delay, kbit_s }
+    }
+}
 
 /// It stops accepting when dropped. Open connections last until either end closes.
 pub struct Proxy {
@@ -32,7 +57,7 @@ pub struct Proxy {
 
 /// What other threads can change in a running proxy.
 pub(super) struct Control {
-    silenced: [AtomicBool; 2],
+    impairments: Mutex<[Impairment; 2]>,
     dropped: AtomicBool,
     waker: Waker,
 }
@@ -51,7 +76,7 @@ impl Proxy {
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
         let waker = Waker::new(poll.registry(), WAKER)?;
         let control =
-            Arc::new(Control { silenced: Default::default(), dropped: false.into(), waker });
+            Arc::new(Control { impairments: Default::default(), dropped: false.into(), waker });
         let carrier = Carrier {
             listener: Some(listener),
             real,
@@ -79,9 +104,10 @@ impl Proxy {
 
 impl Control {
     /// Toward the real address, and back.
-    pub fn silence(&self, directions: [bool; 2]) {
-        self.silenced.iter().zip(directions).for_each(|(flag, value)| flag.store(value, SeqCst));
-        self.wake();
+    pub fn impair(&self, directions: [Impairment; 2]) {
+        if std::mem::replace(&mut *self.impairments.lock().unwrap(), directions) != directions {
+            self.wake();
+        }
     }
 
     fn wake(&self) {
@@ -106,6 +132,8 @@ struct End {
     chunks: VecDeque<(Instant, Vec<u8>)>,
     held: usize,
     ended: bool,
+    /// While it is throttled, when the last packet will have left.
+    busy_until: Option<Instant>,
 }
 
 impl End {
@@ -124,17 +152,26 @@ impl End {
     }
 
     /// What is due goes to `to`, or is lost if that has closed.
-    fn pass_on(&mut self, mut to: Option<&TcpStream>, now: Instant) {
-        while let Some((_, chunk)) = self.chunks.front_mut().filter(|(due, _)| *due <= now) {
+    fn pass_on(&mut self, mut to: Option<&TcpStream>, kbit_s: Option<NonZero<u64>>, now: Instant) {
+        self.busy_until.take_if(|_| kbit_s.is_none());
+        while self.busy_until.is_none_or(|until| until <= now)
+            && let Some((_, chunk)) = self.chunks.front_mut().filter(|(due, _)| *due <= now)
+        {
+            let length = chunk.len().min(kbit_s.map_or(CHUNK_BYTES, |_| PACKET_BYTES));
             let written = match &mut to {
                 Some(to) if chunk.is_empty() => to.shutdown(Shutdown::Both).map(|()| 0),
-                Some(to) => to.write(chunk),
+                Some(to) => to.write(&chunk[..length]),
                 None => Ok(chunk.len()),
             };
             let written = match written {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return,
                 written => written.unwrap_or(chunk.len()),
             };
+            if let Some(kbit_s) = kbit_s {
+                let began = self.busy_until.map_or(now, |until| until.max(now - THROTTLE_SLACK));
+                self.busy_until =
+                    Some(began + Duration::from_nanos(8_000_000 * written as u64 / kbit_s));
+            }
             self.held -= chunk.drain(..written).len();
             self.chunks.pop_front_if(|(_, rest)| rest.is_empty());
         }
@@ -201,7 +238,8 @@ impl Carrier {
 
     fn carry(&mut self, key: usize, registry: &Registry) {
         let Some(ends) = self.connections.get_mut(key) else { return };
-        let is_open = |side: usize| !self.control.silenced[side].load(SeqCst);
+        let impairments = *self.control.impairments.lock().unwrap();
+        let is_open = |side: usize| !impairments[side].cut;
         let callee = &mut ends[CALLEE];
         if callee.socket.is_none() && !callee.readable && is_open(CALLER) {
             let socket = TcpStream::connect(self.real);
@@ -212,14 +250,18 @@ impl Carrier {
         for side in [CALLER, CALLEE] {
             let [from, to] = ends.get_disjoint_mut([side, 1 - side]).expect("there are two ends");
             let (now, waiting) = (Instant::now(), from.chunks.len());
-            let due = now + self.delays[side];
+            let due = now + self.delays[side] + impairments[side].delay;
             from.take_in(due, &mut self.buffer);
             if from.chunks.len() > waiting && due > now {
                 self.alarms.push(Reverse((due, key)));
             }
             let was_full = from.held >= MOST_HELD;
+            let was_busy_until = from.busy_until;
             if is_dialled && is_open(side) {
-                from.pass_on(to.socket.as_ref(), now);
+                from.pass_on(to.socket.as_ref(), impairments[side].kbit_s, now);
+            }
+            if from.busy_until != was_busy_until {
+                self.alarms.extend(from.busy_until.map(|until| Reverse((until, key))));
             }
             if was_full && from.held < MOST_HELD {
                 self.alarms.push(Reverse((now, key)));
@@ -268,6 +310,26 @@ mod tests {
     }
 
     #[test]
+    fn a_throttled_direction_is_no_faster_than_its_rate_and_empties_once_healed() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let proxy = proxy_to(listener.local_addr().unwrap(), Duration::ZERO);
+        let kbit_s = NonZero::new(800);
+        proxy.control.impair([Impairment { kbit_s, ..Default::default() }, Impairment::default()]);
+        // At that rate this would take ten minutes.
+        let (began, sent) = (Instant::now(), 60 << 20);
+        std::thread::scope(|scope| {
+            let mut caller = TcpStream::connect(proxy.address()).unwrap();
+            scope.spawn(move || io::copy(&mut io::repeat(1).take(sent), &mut caller).unwrap());
+            let mut callee = listener.accept().unwrap().0;
+            callee.read_exact(&mut [0; 10_000 + PACKET_BYTES]).unwrap();
+            assert!(began.elapsed() >= Duration::from_millis(100));
+            proxy.control.impair(Default::default());
+            let rest = io::copy(&mut callee, &mut io::sink()).unwrap();
+            assert_eq!(rest, sent - 10_000 - PACKET_BYTES as u64);
+        });
+    }
+
+    #[test]
     fn a_caller_is_hung_up_on_if_nobody_listens() {
         let ports = tallyguard_ops::local::Reserved::new(0).unwrap();
         let proxy = proxy_to(ports.agent, Duration::ZERO);
@@ -288,7 +350,8 @@ mod tests {
             listener: None,
             real,
             delays: Default::default(),
-            control: Control { silenced: Default::default(), dropped: false.into(), waker }.into(),
+            control: Control { impairments: Default::default(), dropped: false.into(), waker }
+                .into(),
             connections: Slab::from_iter([(0, [ended(socket), ended(None)])]),
             alarms: BinaryHeap::new(),
             buffer: Vec::new(),

@@ -1,6 +1,6 @@
-//! Proxies on the links between nodes, which can silence or slow each direction.
+//! Proxies on the links between nodes, which can silence, delay or throttle each direction.
 
-use super::proxy::{Control, Proxy};
+use super::proxy::{Control, Impairment, Proxy};
 use std::collections::{HashMap, HashSet};
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
@@ -14,21 +14,21 @@ type Way = (usize, usize);
 pub struct Switchboard {
     delay: Box<dyn Fn(usize, usize) -> Duration + Send + Sync>,
     prepare: Arc<dyn Fn() + Send + Sync>,
-    cuts: Arc<Mutex<Cuts>>,
+    faults: Arc<Mutex<Faults>>,
     proxies: Mutex<HashMap<(Way, SocketAddr), Proxy>>,
 }
 
 #[derive(Default)]
-struct Cuts {
+struct Faults {
     made: u64,
-    ways: HashMap<u64, HashSet<Way>>,
+    current: HashMap<u64, (HashSet<Way>, Impairment)>,
     controls: Vec<(Way, Arc<Control>)>,
 }
 
-/// A partition, which heals when dropped. Partitions may overlap.
-#[must_use = "the cut heals when this is dropped"]
-pub struct Cut {
-    cuts: Arc<Mutex<Cuts>>,
+/// A fault of some links, which heal when it is dropped. Faults may overlap.
+#[must_use = "the links heal when this is dropped"]
+pub struct LinkFault {
+    faults: Arc<Mutex<Faults>>,
     number: u64,
 }
 
@@ -36,7 +36,7 @@ impl Switchboard {
     /// `delay` gives the one-way delay from one node to another.
     pub fn new(delay: impl Fn(usize, usize) -> Duration + Send + Sync + 'static) -> Self {
         let (delay, prepare) = (Box::new(delay), Arc::new(|| {}));
-        Self { delay, prepare, cuts: Arc::default(), proxies: Mutex::default() }
+        Self { delay, prepare, faults: Arc::default(), proxies: Mutex::default() }
     }
 
     /// Adds `round_trip` between nodes whose zones differ. `zones` gives each node's.
@@ -62,37 +62,53 @@ impl Switchboard {
         let delays = [(self.delay)(from, to), (self.delay)(to, from)];
         let prepare = self.prepare.clone();
         let proxy = Proxy::start(listener, real, delays, move || prepare())?;
-        let mut cuts = self.cuts.lock().unwrap();
-        cuts.controls.push(((from, to), proxy.control()));
-        cuts.apply();
+        let mut faults = self.faults.lock().unwrap();
+        faults.controls.push(((from, to), proxy.control()));
+        faults.apply();
         Ok(proxies.entry(((from, to), real)).or_insert(proxy).address())
     }
 
     /// Silences everything sent along these ways.
-    pub fn cut(&self, ways: impl IntoIterator<Item = (usize, usize)>) -> Cut {
-        let mut cuts = self.cuts.lock().unwrap();
-        cuts.made += 1;
-        let number = cuts.made;
-        cuts.ways.insert(number, ways.into_iter().collect());
-        cuts.apply();
-        Cut { cuts: self.cuts.clone(), number }
+    pub fn cut(&self, ways: impl IntoIterator<Item = Way>) -> LinkFault {
+        self.impair(ways, Impairment::CUT)
+    }
+
+    pub fn impair(&self, ways: impl IntoIterator<Item = Way>, by: Impairment) -> LinkFault {
+        let mut faults = self.faults.lock().unwrap();
+        faults.made += 1;
+        let number = faults.made;
+        faults.current.insert(number, (ways.into_iter().collect(), by));
+        faults.apply();
+        LinkFault { faults: self.faults.clone(), number }
     }
 }
 
-impl Cuts {
+impl Faults {
     fn apply(&self) {
-        let is_cut = |way: Way| self.ways.values().any(|ways| ways.contains(&way));
+        let impairment = |way: Way| {
+            let on_it = self.current.values().filter(|(ways, _)| ways.contains(&way));
+            on_it.fold(Impairment::default(), |all, &(_, one)| all.and(one))
+        };
         for &((from, to), ref control) in &self.controls {
-            control.silence([(from, to), (to, from)].map(is_cut));
+            control.impair([(from, to), (to, from)].map(impairment));
         }
     }
 }
 
-impl Drop for Cut {
+impl LinkFault {
+    /// Changes what is wrong with its links.
+    pub fn set(&self, impairment: Impairment) {
+        let mut faults = self.faults.lock().unwrap();
+        faults.current.entry(self.number).and_modify(|fault| fault.1 = impairment);
+        faults.apply();
+    }
+}
+
+impl Drop for LinkFault {
     fn drop(&mut self) {
-        let mut cuts = self.cuts.lock().unwrap();
-        cuts.ways.remove(&self.number);
-        cuts.apply();
+        let mut faults = self.faults.lock().unwrap();
+        faults.current.remove(&self.number);
+        faults.apply();
     }
 }
 

@@ -2,17 +2,22 @@
 
 mod faults;
 mod gateways;
+mod link_faults;
+mod span;
 mod usage;
+mod victims;
 mod zones;
 
 pub use gateways::become_gateway;
+pub use span::Span;
 pub use zones::start_proxy;
 
 use crate::cores::Cores;
 use crate::site::Site;
-use crate::workload::{Fault, FaultKind, Mesh, Workload};
+use crate::workload::{Fault, FaultKind, Mesh, Peers, Workload};
 use anyhow::Result;
 use gateways::Gateway;
+use link_faults::RELAYS;
 use std::path::Path;
 use std::sync::Mutex;
 use std::time::Duration;
@@ -36,6 +41,8 @@ pub struct OwnMesh {
     /// The ways to each cell's nodes, and to the gateways.
     to_nodes: Vec<Vec<Destination>>,
     to_gateways: Vec<Destination>,
+    /// Between the relays and the nodes, if a fault takes those links.
+    client_ports: Switchboard,
     usage: Mutex<Usage>,
     cores: Cores,
     _ports: Reserved,
@@ -44,7 +51,7 @@ pub struct OwnMesh {
 /// The workload's numbers for each cell's nodes: its voters, then its share of the spares.
 fn cells(mesh: &Mesh) -> Vec<Vec<usize>> {
     let voters = |cell| cell * mesh.replicas..(cell + 1) * mesh.replicas;
-    let spares = |cell| (mesh.cells() * mesh.replicas + cell..mesh.nodes).step_by(mesh.cells());
+    let spares = |cell| (mesh.voters() + cell..mesh.nodes).step_by(mesh.cells());
     (0..mesh.cells()).map(|cell| voters(cell).chain(spares(cell)).collect()).collect()
 }
 
@@ -94,8 +101,13 @@ impl OwnMesh {
         let mut ports = Reserved::new(0)?;
         let zones = Zones { workload, image: &how.image, dir, cores: other_cores };
         let mut to_nodes: Vec<Vec<_>> = cells.iter().map(|_| Vec::new()).collect();
-        for (node, &number) in hostile.nodes().iter().zip(&numbers) {
-            to_nodes[node.cell].push(zones.place(number, node.addresses.client, &mut ports)?);
+        let client_ports = pinned(Switchboard::new(|_, _| Duration::ZERO), other_cores.clone());
+        for (index, (node, &number)) in hostile.nodes().iter().zip(&numbers).enumerate() {
+            let mut address = node.addresses.client;
+            if workload.harms_links_to_relays() {
+                address = client_ports.reroute(RELAYS, index, address)?;
+            }
+            to_nodes[node.cell].push(zones.place(number, address, &mut ports)?);
         }
         let (mut gateways, mut to_gateways) = (Vec::new(), Vec::new());
         for number in 0..how.gateways(workload) {
@@ -112,6 +124,7 @@ impl OwnMesh {
             gateways,
             to_nodes,
             to_gateways,
+            client_ports,
             usage: Mutex::default(),
             cores,
             _ports: ports,
@@ -146,17 +159,28 @@ fn seen_from(zone: usize, destinations: &[Destination]) -> Vec<String> {
 
 /// Nodes talk through proxies only if the workload needs that.
 fn wiring(workload: &Workload, numbers: &[usize], cores: Cores) -> Wiring {
-    let cuts = workload.faults.iter().any(|it| matches!(it.kind, FaultKind::NodeIsolate { .. }));
-    if !cuts && workload.zone_rtt().is_zero() {
+    let harms_links = |fault: &Fault| match fault.kind {
+        FaultKind::NodeIsolate { .. } => true,
+        FaultKind::LinkFault(link) => link.peers != Peers::Relays,
+        _ => false,
+    };
+    if !workload.faults.iter().any(harms_links) && workload.zone_rtt().is_zero() {
         return Wiring::Direct;
     }
     let zones = numbers.iter().map(|&node| workload.zone_of(node)).collect();
-    let switchboard = Switchboard::between_zones(zones, workload.zone_rtt());
-    let pin = move || cores.enter().expect("this process may use these cores");
-    Wiring::Proxied(switchboard.preparing_threads(pin))
+    Wiring::Proxied(pinned(Switchboard::between_zones(zones, workload.zone_rtt()), cores))
+}
+
+fn pinned(switchboard: Switchboard, cores: Cores) -> Switchboard {
+    switchboard.preparing_threads(move || cores.enter().expect("this process may use these cores"))
 }
 
 impl Workload {
+    pub(crate) fn harms_links_to_relays(&self) -> bool {
+        let mut kinds = self.faults.iter().map(|fault| fault.kind);
+        kinds.any(|kind| matches!(kind, FaultKind::LinkFault(link) if link.peers == Peers::Relays))
+    }
+
     pub(crate) fn zone_rtt(&self) -> Duration {
         if self.mesh.zones > 1 { self.mesh.zone_rtt_ms.0 } else { Duration::ZERO }
     }

@@ -1,5 +1,6 @@
 //! The `[[fault]]` tables of a workload.
 
+use super::link_fault::LinkFault;
 use super::{Millis, Pick, Seconds, Share};
 use serde::Deserialize;
 use std::ops::Range;
@@ -52,6 +53,7 @@ pub enum FaultKind {
         for_s: Seconds,
         delay_ms: Millis,
     },
+    LinkFault(LinkFault),
     GatewayKill {
         #[serde(default = "one")]
         count: usize,
@@ -61,6 +63,7 @@ pub enum FaultKind {
         #[serde(default = "one")]
         count: usize,
         for_s: Seconds,
+        flap_s: Option<Seconds>,
     },
     CellGrowth {
         volumes: usize,
@@ -129,7 +132,7 @@ pub enum FaultKind {
     },
 }
 
-fn one() -> usize {
+pub(super) fn one() -> usize {
     1
 }
 
@@ -176,6 +179,7 @@ impl FaultKind {
             | Self::NodeIsolate { for_s, .. }
             | Self::NodeClone { for_s, .. }
             | Self::NodeSlowDisk { for_s, .. }
+            | Self::LinkFault(LinkFault { for_s, .. })
             | Self::GatewayKill { for_s, .. }
             | Self::GatewayPause { for_s, .. }
             | Self::ZoneOutage { for_s, .. }
@@ -196,7 +200,18 @@ impl FaultKind {
             Self::NodeKill { target, count, .. }
             | Self::NodePause { target, count, .. }
             | Self::NodeIsolate { target, count, .. }
+            | Self::LinkFault(LinkFault { target, count, .. })
             | Self::NodeSlowDisk { target, count, .. } => Some((target, count)),
+            _ => None,
+        }
+    }
+
+    /// How long it is on and off in turn, if it flaps.
+    pub fn flap(&self) -> Option<Duration> {
+        match *self {
+            Self::LinkFault(LinkFault { flap_s, .. }) | Self::GatewayPause { flap_s, .. } => {
+                flap_s.map(|seconds| seconds.0)
+            }
             _ => None,
         }
     }

@@ -1,9 +1,10 @@
 //! Values that parse, but that no run could follow.
 
-use super::{Burst, Fault, FaultKind, Seconds, Target, Workload};
+use super::{Burst, Fault, FaultKind, LinkFault, Peers, Seconds, Target, Workload};
 use crate::report::Report;
 use std::fmt::Display;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 use tallyguard_protocol::cell::{MAX_VOLUMES, VOTER_COUNTS};
 
 const MAX_NODES: usize = 256;
@@ -11,6 +12,7 @@ const MAX_GATEWAYS_TAKEN: usize = 64;
 const MAX_PROGRAMS: usize = 10_000_000;
 const MAX_CLONES: usize = 1_000;
 const MAX_RATE: f64 = 1e8;
+const SHORTEST_FLAP: Duration = Duration::from_millis(1);
 const MAX_VALUE: usize = 1 << 20;
 const MAX_LIVE: usize = 256 << 20;
 
@@ -122,8 +124,11 @@ fn fault(place: Place, fault: &Fault, workload: &Workload) -> Checked {
         Some((Target::Follower, count)) => place.within("count", count, 1..=mesh.replicas - 1)?,
         None => {}
     }
+    let flaps_slowly = fault.kind.flap().is_none_or(|flap| flap >= SHORTEST_FLAP);
+    place.require("flap_s", flaps_slowly, "must be at least 0.001")?;
     let programs = |count| place.within("programs", count, 0..=fleet.programs);
     match fault.kind {
+        FaultKind::LinkFault(link) => link_fault(place, link, workload),
         FaultKind::NodeClone { count, .. } => place.within("count", count, 1..=MAX_NODES),
         FaultKind::GatewayKill { count, .. } | FaultKind::GatewayPause { count, .. } => {
             place.within("count", count, 1..=MAX_GATEWAYS_TAKEN)
@@ -145,6 +150,33 @@ fn fault(place: Place, fault: &Fault, workload: &Workload) -> Checked {
         FaultKind::HostNetwork { hosts, .. } | FaultKind::HostFlood { hosts, .. } => {
             place.within("hosts", hosts, 0..=fleet.hosts)
         }
+        _ => Ok(()),
+    }
+}
+
+fn link_fault(place: Place, fault: LinkFault, workload: &Workload) -> Checked {
+    let harms = [
+        ("cut", fault.cut),
+        ("delay_ms", fault.delay_ms.is_some()),
+        ("kbit_s", fault.kbit_s.is_some()),
+    ];
+    let mut given = harms.iter().filter(|(_, is_given)| *is_given).map(|(key, _)| *key);
+    let one_of = "a link-fault takes one of `cut = true`, `delay_ms` and `kbit_s`";
+    place.require("kind", given.next().is_some(), one_of)?;
+    given.try_for_each(|second| place.require(second, false, one_of))?;
+    place.require(
+        "ramp_s",
+        fault.ramp_s.is_none() || fault.delay_ms.is_some(),
+        "needs `delay_ms`",
+    )?;
+    let is_itself = match (fault.target, fault.peers) {
+        (Target::Leader, Peers::Leader) => true,
+        (Target::Number(target), Peers::Number(peer)) => target == peer,
+        _ => false,
+    };
+    place.require("peers", !is_itself || fault.count > 1, "a node has no link to itself")?;
+    match fault.peers {
+        Peers::Number(peer) => place.within("peers", peer, 0..=workload.mesh.nodes - 1),
         _ => Ok(()),
     }
 }

@@ -2,11 +2,13 @@
 
 mod fault;
 mod limits;
+mod link_fault;
 mod parse;
 #[cfg(test)]
 mod tests;
 
 pub use fault::{Fault, FaultKind, Tamper, Target};
+pub use link_fault::{Direction, LinkFault, Peers};
 pub use parse::BadWorkload;
 
 use serde::{Deserialize, Serialize};
@@ -148,6 +150,11 @@ impl TryFrom<f64> for Share {
 impl Mesh {
     pub fn cells(&self) -> usize {
         self.nodes / self.replicas
+    }
+
+    /// The nodes from this number on start as spares.
+    pub fn voters(&self) -> usize {
+        self.cells() * self.replicas
     }
 }
 

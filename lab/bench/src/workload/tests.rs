@@ -73,6 +73,41 @@ fn a_mistake_is_refused_with_its_key_and_line() {
     }
 }
 
+fn link_fault(keys: &str) -> Result<LinkFault, BadWorkload> {
+    let table = format!("[[fault]]\nat_s = 1\nkind = \"link-fault\"\nfor_s = 9\n{keys}");
+    let text = format!("{ZONE_OUTAGE}{}", table.replace(", ", "\n"));
+    let FaultKind::LinkFault(fault) = Workload::parse(&text, 1.0)?.faults[1].kind else { panic!() };
+    Ok(fault)
+}
+
+#[test]
+fn a_delay_grows_evenly_and_then_stays() {
+    let fault = link_fault("target = 0, delay_ms = 400, ramp_s = 4").unwrap();
+    let delay_at = |second| fault.impairment(Duration::from_secs(second)).delay.as_millis();
+    assert_eq!([0, 1, 4, 8].map(delay_at), [0, 100, 400, 400]);
+    assert_eq!((fault.peers, fault.direction), (Peers::All, Direction::Both));
+}
+
+#[test]
+fn a_link_fault_that_makes_no_sense_is_refused() {
+    for (keys, key) in [
+        ("target = 0", "kind"),
+        ("target = 0, cut = false", "kind"),
+        ("target = 0, cut = true, delay_ms = 5", "delay_ms"),
+        ("target = 0, kbit_s = 0", "kbit_s"),
+        ("target = 0, cut = true, ramp_s = 5", "ramp_s"),
+        ("target = 0, cut = true, flap_s = 0", "flap_s"),
+        ("target = 0, cut = true, peers = 5", "peers"),
+        ("target = 0, cut = true, peers = \"zone\"", "peers"),
+        ("target = 0, cut = true, direction = \"up\"", "direction"),
+        ("target = 0, cut = true, loss = 1", "loss"),
+        ("target = \"leader\", cut = true, peers = \"leader\"", "peers"),
+    ] {
+        let error = link_fault(keys).unwrap_err();
+        assert!(matches!(&error, BadWorkload::Key { key: found, .. } if found == key), "{error}");
+    }
+}
+
 #[test]
 fn a_missing_key_is_named() {
     let error = Workload::parse(&FAILOVER.replace("for_s = 2\n", ""), 1.0).unwrap_err();

@@ -2,6 +2,7 @@
 
 mod audit;
 mod breakdown;
+mod link_faults;
 mod node_faults;
 mod program_faults;
 mod running;
@@ -41,6 +42,14 @@ deletes = 0.2
 fn with_faults(faults: &[&str]) -> String {
     let table = |keys: &&str| format!("\n[[fault]]\n{}\n", keys.replace(", ", "\n"));
     faults.iter().map(table).fold(SMALL.to_owned(), |text, table| text + &table)
+}
+
+/// Runs the small workload with these faults, none of which may fail a call.
+#[track_caller]
+fn play(faults: &[&str]) -> Report {
+    let report = Bench::new(&with_faults(faults)).passes(&[]);
+    assert_eq!(report.arrivals(), ARRIVALS);
+    report
 }
 
 /// A workload file, and a folder for what comes of it.

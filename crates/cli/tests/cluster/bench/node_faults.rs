@@ -1,14 +1,7 @@
 //! Faults of nodes, gateways and zones.
 
-use super::{ARRIVALS, Bench, Report, with_faults};
+use super::{ARRIVALS, Bench, Report, play, with_faults};
 use crate::support::run;
-
-#[track_caller]
-fn play(faults: &[&str]) -> Report {
-    let report = Bench::new(&with_faults(faults)).passes(&[]);
-    assert_eq!(report.arrivals(), ARRIVALS);
-    report
-}
 
 #[test]
 fn a_killed_leader_and_a_killed_follower_rejoin_on_old_and_empty_disks() {

@@ -6,7 +6,7 @@ use crate::support::{TIMEOUT, eventually};
 use std::time::Duration;
 use tallyguard_adversary::disk::Snapshot;
 use tallyguard_adversary::mesh::Affliction;
-use tallyguard_adversary::net::{Cut, Switchboard};
+use tallyguard_adversary::net::{LinkFault, Switchboard};
 use tallyguard_control::settings::StartMode;
 use tallyguard_host::{RelayServer, RelaySettings, RunningRelay};
 use tallyguard_ops::node::{NodeJob, NodeProcess, Ports};
@@ -38,7 +38,7 @@ fn a_deposed_leader_that_wakes_to_its_held_replies_confirms_nothing() {
 }
 
 /// Leaves the leader frozen and cut off, with its followers' replies in its sockets and no news.
-fn freeze_with_replies_waiting(scene: &Scene, leader: usize) -> (Affliction, Cut) {
+fn freeze_with_replies_waiting(scene: &Scene, leader: usize) -> (Affliction, LinkFault) {
     let (mesh, followers) = (&scene.mesh, scene.all_but(leader));
     let bystander = create(&scene.guest("bystander"));
     let replies = mesh.isolate(&followers, true).unwrap();
