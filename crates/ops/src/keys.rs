@@ -13,10 +13,9 @@ use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::keys::{Secret, SigningKey};
 use tallyguard_protocol::limits::{Limits, MAX_LIMITS, OrderKind};
 use tallyguard_protocol::order::Action;
-use tallyguard_protocol::signed::Signed;
+use tallyguard_protocol::signed::{Signed, Untrusted};
 use tallyguard_protocol::wire;
 
-/// For the name of a program or a volume.
 /// The longest name of a volume or a program, in bytes.
 const MAX_NAME: usize = 255;
 
@@ -61,14 +60,42 @@ impl Document for PublicKey {
 
 impl Document for Authority {
     const FORMAT: &'static str = "authority";
+    const VERSION: u32 = 2;
+
+    fn version(&self) -> u32 {
+        if self.nonce.is_some() { 2 } else { 1 }
+    }
 }
 
 impl Document for ForRoots<Delegation> {
     const FORMAT: &'static str = "delegation";
-    const VERSION: u32 = 2;
+    const VERSION: u32 = 3;
 
     fn version(&self) -> u32 {
-        if self.statement.unverified().limits.is_some() { 2 } else { 1 }
+        version_to_hold(self.statement.unverified())
+    }
+}
+
+/// The oldest version of a delegation's file, or of a manifest's, that can hold `delegation`.
+pub(crate) fn version_to_hold(delegation: &Delegation) -> u32 {
+    match delegation {
+        Delegation { mesh: Some(_), .. } => 3,
+        Delegation { limits: Some(_), .. } => 2,
+        _ => 1,
+    }
+}
+
+impl ForRoots<Delegation> {
+    /// The roots sign only a delegation that names the mesh which its file shows them.
+    pub(crate) fn check_names_its_mesh(&self) -> Result<()> {
+        match self.statement.unverified().mesh {
+            Some(mesh) if mesh == self.authority.fingerprint() => Ok(()),
+            Some(_) => Err(invalid!("the delegation names another mesh than its file describes")),
+            None => Err(invalid!(
+                "the delegation names no mesh, so it could be used in others with these roots; \
+                 make the key again with this release's `tallyguard signer new`"
+            )),
+        }
     }
 }
 
@@ -137,7 +164,8 @@ pub fn create_signer(
     let secret = SignerKey(Secret::random());
     let key = SigningKey::new(&secret.0).public();
     secret.create(path)?;
-    let statement = Signed::draft(Delegation { key, serial, limits });
+    let mesh = Some(authority.fingerprint());
+    let statement = Signed::draft(Delegation { key, serial, limits, mesh });
     ForRoots { authority: authority.clone(), statement }.create(&delegation_path(path))?;
     Ok(key)
 }
@@ -184,10 +212,19 @@ pub fn check_may_order(signer: &Signer, action: &Action) -> Result<()> {
 pub fn load_signer(authority: &Authority, path: &Path) -> Result<Signer> {
     let key = SigningKey::new(&SignerKey::load(path)?.0);
     let file = delegation_path(path);
-    let delegation = ForRoots::<Delegation>::load(&file)?.statement;
-    let delegated = authority
-        .verify(&delegation)
-        .map_err(|error| invalid!("{error}; run `tallyguard root sign` on {file:?}"))?;
+    let ForRoots { authority: made_for, statement: delegation } = ForRoots::load(&file)?;
+    // For a key of release 0.1 or 0.2, only its file says which mesh it was made for.
+    if made_for != *authority {
+        return Err(invalid!(
+            "{path:?} is a key of the mesh with the fingerprint {:.16}, and this mesh has {:.16}",
+            made_for.fingerprint(),
+            authority.fingerprint()
+        ));
+    }
+    let delegated = authority.verify_delegation(&delegation).map_err(|error| match error {
+        Untrusted::Threshold { .. } => invalid!("{error}; run `tallyguard root sign` on {file:?}"),
+        _ => invalid!("{file:?}: {error}"),
+    })?;
     if delegated.key != key.public() {
         return Err(invalid!("{file:?} delegates to another key than {path:?}"));
     }

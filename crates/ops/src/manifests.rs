@@ -3,7 +3,7 @@
 use crate::cell::Cell;
 use crate::document::{Document, create_dir};
 use crate::image::check_executable;
-use crate::keys::{check_may_sign, check_name};
+use crate::keys::{check_may_sign, check_name, version_to_hold};
 use crate::register::{Home, REGISTER, Register, RegisterEntry};
 use crate::waiting::in_parallel;
 use crate::{MeshDir, invalid, main_key};
@@ -29,10 +29,10 @@ const VERIFIER_ARGS: [&str; 2] = ["enclave", "verify"];
 
 impl Document for SignedManifest {
     const FORMAT: &'static str = "manifest";
-    const VERSION: u32 = 2;
+    const VERSION: u32 = 3;
 
     fn version(&self) -> u32 {
-        if self.has_limited_signer() { 2 } else { 1 }
+        version_to_hold(self.delegation())
     }
 }
 

@@ -104,7 +104,8 @@ impl RootDocument {
     fn check_is_signable(&self) -> Result<()> {
         match self {
             Self::Proposal(proposal) => proposal.check_release(),
-            Self::Delegation(_) | Self::Halt(_) => Ok(()),
+            Self::Delegation(document) => document.check_names_its_mesh(),
+            Self::Halt(_) => Ok(()),
         }
     }
 
@@ -140,8 +141,14 @@ fn read_signature(path: &Path) -> Result<Signature> {
     })
 }
 
-fn describe_delegation(Delegation { key, serial, limits }: &Delegation) -> String {
+fn describe_delegation(Delegation { key, serial, limits, mesh }: &Delegation) -> String {
     let mut lines = vec![format!("A delegation to the signing key {key}, with serial {serial}.")];
+    lines.push(match mesh {
+        Some(mesh) => format!("It holds only in the mesh with the fingerprint {mesh}."),
+        None => {
+            "It names no mesh, so it holds in every mesh of 0.1 or 0.2 with these roots.".into()
+        }
+    });
     match limits {
         None => lines.push(
             "Whoever holds that key can sign any program or node for any volume, and give any order."
@@ -166,7 +173,7 @@ fn describe_delegation(Delegation { key, serial, limits }: &Delegation) -> Strin
 
 pub fn describe_proposal(proposal: &Proposal) -> String {
     let (certificate, body) = (proposal.charter.certificate.unverified(), &proposal.charter.body);
-    let Authority { roots, threshold, platform_root } = &body.rules.authority;
+    let Authority { roots, threshold, platform_root, .. } = &body.rules.authority;
     let occasion = if body.recovery.is_some() { "The recovery of a cell" } else { "A new cell" };
     let recoverable = match body.rules.recovery {
         RecoveryRule::Forbidden => "forbidden for ever",
@@ -175,6 +182,7 @@ pub fn describe_proposal(proposal: &Proposal) -> String {
     };
     let mut lines = vec![
         format!("{occasion}."),
+        format!("  mesh           {}", body.rules.authority.fingerprint()),
         format!("  identity       {}", certificate.id()),
         format!("  lineage        {}", certificate.lineage),
         format!("  generation     {}", certificate.generation),

@@ -31,11 +31,12 @@ impl PlatformRoot {
     pub fn enrol(&self, authority: &Authority) -> MachineSecrets {
         let seed = Secret::random();
         let enrolment = Enrolment { machine: SigningKey::new(&seed).public() };
+        let nonce = authority.nonce.as_ref().map_or(&[][..], |nonce| &nonce.0);
         MachineSecrets {
             authority: authority.clone(),
-            enrolment: Signed::by(enrolment, &self.key()),
+            enrolment: enrolment.sign(authority, &self.key()),
             seed,
-            sealing_root: self.0.derive("tallyguard sealing root", &[]),
+            sealing_root: self.0.derive("tallyguard sealing root", nonce),
         }
     }
 
@@ -99,8 +100,8 @@ impl MachineSecrets {
         let body = body.ok_or_else(|| invalid("this is not a machine's secrets file".into()))?;
         let secrets: Self =
             wire::MACHINE_SECRETS.decode(body).map_err(|why| invalid(why.to_string()))?;
-        let enrolled = secrets.enrolment.verify(secrets.authority.platform_root);
-        if !enrolled.is_ok_and(|it| it.machine == SigningKey::new(&secrets.seed).public()) {
+        let enrolled = secrets.enrolment.enrolled_in(&secrets.authority);
+        if enrolled != Ok(SigningKey::new(&secrets.seed).public()) {
             return Err(invalid("the machine's key is not the one that was enrolled".into()));
         }
         Ok(secrets)
@@ -114,9 +115,23 @@ mod tests {
     use proptest::test_runner::RngSeed;
     use std::os::unix::fs::PermissionsExt;
 
+    fn new_mesh(root: &PlatformRoot) -> Authority {
+        let nonce = Some(tallyguard_protocol::ids::Hash::random());
+        Authority { roots: Vec::new(), threshold: 1, platform_root: root.public(), nonce }
+    }
+
     fn enrolled() -> MachineSecrets {
         let root = PlatformRoot::generate();
-        root.enrol(&Authority { roots: Vec::new(), threshold: 1, platform_root: root.public() })
+        root.enrol(&new_mesh(&root))
+    }
+
+    #[test]
+    fn meshes_that_share_a_platform_root_share_no_sealing_root() {
+        let root = PlatformRoot::generate();
+        let (ours, theirs) = (new_mesh(&root), new_mesh(&root));
+        let sealing_root = |mesh| *root.enrol(mesh).sealing_root.expose();
+        assert_eq!(sealing_root(&ours), sealing_root(&ours));
+        assert_ne!(sealing_root(&ours), sealing_root(&theirs));
     }
 
     #[test]

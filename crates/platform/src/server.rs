@@ -34,6 +34,7 @@ pub struct Server {
     listener: UnixListener,
     isolation: Isolation,
     authority: Authority,
+    signer_floor: u32,
     machine: Machine,
     images: Images,
     further_files: Images,
@@ -60,10 +61,17 @@ impl Server {
             listener: listen(&SocketAddr::from_abstract_name(address(secrets.machine()))?)?,
             isolation,
             authority: secrets.authority.clone(),
+            signer_floor: 0,
             machine: secrets.into_machine(),
             images: Images::executable(),
             further_files: Images::readable(),
         })
+    }
+
+    /// Launches nothing that a key with a lower serial signed. A cell's floor keeps such a key
+    /// from writing, and only this keeps it from the sealing keys.
+    pub fn with_signer_floor(self, signer_floor: u32) -> Self {
+        Self { signer_floor, ..self }
     }
 
     pub fn machine(&self) -> PublicKey {
@@ -123,6 +131,13 @@ impl Server {
         let untrusted = |why: Untrusted| LaunchError::Untrusted(why.to_string());
         if manifest.unverified().origin.authority != self.authority {
             return Err(untrusted(Untrusted::ForeignAuthority));
+        }
+        if manifest.signer_serial() < self.signer_floor {
+            return Err(LaunchError::Untrusted(format!(
+                "its signing key has serial {}, and this platform's floor is {}",
+                manifest.signer_serial(),
+                self.signer_floor
+            )));
         }
         let credentials = self.machine.issue(manifest, Secret::random()).map_err(untrusted)?;
         let manifest = credentials.identity().manifest;

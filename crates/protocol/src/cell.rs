@@ -53,7 +53,8 @@ pub enum BadRules {
 pub fn check_roots(Authority { roots, threshold, .. }: &Authority) -> Result<(), BadRules> {
     let distinct = roots.iter().collect::<BTreeSet<_>>().len() == roots.len();
     let attainable = (1..=roots.len()).contains(&(*threshold).into());
-    if distinct && attainable && roots.len() <= MAX_ROOTS { Ok(()) } else { Err(BadRules::Roots) }
+    let are_keys = roots.len() <= MAX_ROOTS && !roots.contains(&PublicKey::NOBODY);
+    if distinct && attainable && are_keys { Ok(()) } else { Err(BadRules::Roots) }
 }
 
 /// Checks that `voters` of these seats can vote without any zone holding half.

@@ -104,6 +104,11 @@ impl Hash {
     }
 }
 
+impl PublicKey {
+    /// A point of small order, under which strict verification accepts nothing.
+    pub(crate) const NOBODY: Self = Self([0; 32]);
+}
+
 impl Digest {
     /// The head of a volume that has never been written.
     pub const EMPTY: Self = Self([0; 32]);

@@ -27,8 +27,10 @@ pub enum Untrusted {
     Signature(&'static str),
     #[error("the {kind} has {found} of the {needed} root signatures it needs")]
     Threshold { kind: &'static str, found: usize, needed: usize },
-    #[error("the manifest answers to other root keys or another platform root")]
+    #[error("the manifest answers to other root keys, or to another mesh that shares them")]
     ForeignAuthority,
+    #[error("the {0} was not authorised for this mesh")]
+    OtherMesh(&'static str),
     #[error("the manifest is not for {0}")]
     Role(&'static str),
     #[error("the {0} belongs to another cell")]

@@ -32,14 +32,21 @@ fn key(seed: &Secret, purpose: &str, number: u64) -> SigningKey {
     SigningKey::new(&seed.derive(purpose, &number.to_le_bytes()))
 }
 
-fn signer(seed: &Secret, roots: &[SigningKey], serial: u32, limits: Option<Limits>) -> Signer {
+fn signer(
+    seed: &Secret,
+    roots: &[SigningKey],
+    serial: u32,
+    limits: Option<Limits>,
+    mesh: Option<Hash>,
+) -> Signer {
     let key = key(seed, "signer", serial.into());
-    let mut delegation = Signed::draft(Delegation { key: key.public(), serial, limits });
+    let mut delegation = Signed::draft(Delegation { key: key.public(), serial, limits, mesh });
     roots[..2].iter().for_each(|root| delegation.sign(root));
     Signer { key, delegation }
 }
 
 impl Testbed {
+    /// A mesh as releases 0.1 and 0.2 made it, which has no nonce and whose keys name no mesh.
     pub fn new(seed: u64) -> Self {
         let seed = Secret::from_bytes(Hash::of("testbed", &seed).0);
         let roots: Vec<SigningKey> = (0..3).map(|number| key(&seed, "root", number)).collect();
@@ -47,14 +54,22 @@ impl Testbed {
             roots: roots.iter().map(SigningKey::public).collect(),
             threshold: 2,
             platform_root: key(&seed, "platform root", 0).public(),
+            nonce: None,
         };
         Self {
-            signer: signer(&seed, &roots, 1, None),
+            signer: signer(&seed, &roots, 1, None, None),
             seed,
             drawn: AtomicU64::new(0),
             roots,
             authority,
         }
+    }
+
+    /// A mesh as `init` makes it. Those of one seed share their roots and their platform root.
+    pub fn with_nonce(seed: u64, nonce: u8) -> Self {
+        let mut bed = Self::new(seed);
+        bed.authority.nonce = Some(Hash([nonce; 32]));
+        Self { signer: bed.bound_signer(1, None), ..bed }
     }
 
     /// A different secret at each call, and the same series for the same seed.
@@ -63,11 +78,16 @@ impl Testbed {
     }
 
     pub fn signer(&self, serial: u32) -> Signer {
-        signer(&self.seed, &self.roots, serial, None)
+        signer(&self.seed, &self.roots, serial, None, self.signer.delegation.unverified().mesh)
     }
 
     pub fn limited_signer(&self, limits: Limits) -> Signer {
-        signer(&self.seed, &self.roots, 1, Some(limits))
+        signer(&self.seed, &self.roots, 1, Some(limits), self.signer.delegation.unverified().mesh)
+    }
+
+    /// A key as `signer new` makes it, whose delegation names this mesh.
+    pub fn bound_signer(&self, serial: u32, limits: Option<Limits>) -> Signer {
+        signer(&self.seed, &self.roots, serial, limits, Some(self.authority.fingerprint()))
     }
 
     pub fn sign_as_roots<T: Statement>(&self, statement: &mut Signed<T>) {
@@ -78,10 +98,8 @@ impl Testbed {
         let machine = key(&self.seed, "machine", number);
         Machine {
             platform_root: self.authority.platform_root,
-            enrolment: Signed::by(
-                Enrolment { machine: machine.public() },
-                &key(&self.seed, "platform root", 0),
-            ),
+            enrolment: Enrolment { machine: machine.public() }
+                .sign(&self.authority, &key(&self.seed, "platform root", 0)),
             key: machine,
             sealing_root: self.seed.derive("sealing root", &[]),
         }

@@ -2,7 +2,7 @@
 
 use crate::authority::Authority;
 use crate::cell::Origin;
-use crate::ids::PublicKey;
+use crate::ids::{Hash, PublicKey};
 use crate::keys::{LaunchKey, LaunchPublic, Secret, SigningKey};
 use crate::manifest::{Manifest, Role, SignedManifest};
 use crate::signed::{Signed, Statement, Untrusted};
@@ -18,6 +18,33 @@ pub struct Enrolment {
 
 impl Statement for Enrolment {
     const KIND: &'static str = "machine enrolment";
+}
+
+impl Enrolment {
+    /// What the platform root signs. In a mesh with a nonce it covers the mesh, so that secrets
+    /// which leak from another mesh of that platform root attest nothing here.
+    fn hash_in(&self, authority: &Authority) -> Hash {
+        match authority.nonce {
+            Some(_) => Hash::of("tallyguard enrolment in a mesh", &(authority, self)),
+            None => self.hash(),
+        }
+    }
+
+    pub fn sign(self, authority: &Authority, platform_root: &SigningKey) -> Signed<Self> {
+        let signature = platform_root.sign(&self.hash_in(authority));
+        Signed { body: self, signatures: vec![(platform_root.public(), signature)] }
+    }
+}
+
+impl Signed<Enrolment> {
+    /// The machine's key, if it was enrolled in `authority`'s mesh.
+    pub fn enrolled_in(&self, authority: &Authority) -> Result<PublicKey, Untrusted> {
+        let (root, hash) = (authority.platform_root, self.body.hash_in(authority));
+        match self.signature_by(root).is_some_and(|signature| root.signed(&hash, &signature)) {
+            true => Ok(self.body.machine),
+            false => Err(Untrusted::Signature(Enrolment::KIND)),
+        }
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,7 +98,7 @@ impl Token {
         if self.unverified().manifest.origin.authority != *authority {
             return Err(Untrusted::ForeignAuthority);
         }
-        let machine = self.enrolment.verify(authority.platform_root)?.machine;
+        let machine = self.enrolment.enrolled_in(authority)?;
         self.launch.verify(machine)?.manifest.verify(authority)?;
         Ok(VerifiedToken(self.unverified()))
     }
@@ -163,7 +190,7 @@ pub struct Machine {
     pub platform_root: PublicKey,
     pub key: SigningKey,
     pub enrolment: Signed<Enrolment>,
-    /// Shared by every machine of the platform root, so that volumes can change hosts.
+    /// Shared by every machine of the mesh, so that volumes can change hosts.
     pub sealing_root: Secret,
 }
 

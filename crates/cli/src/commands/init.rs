@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::document::Document;
 use tallyguard_protocol::authority::Authority;
-use tallyguard_protocol::ids::PublicKey;
+use tallyguard_protocol::ids::{Hash, PublicKey};
 
 /// Start a mesh directory that trusts these keys. It founds nothing.
 #[derive(clap::Args)]
@@ -27,13 +27,16 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         roots: args.roots.iter().map(|path| PublicKey::load(path)).collect::<Result<_, _>>()?,
         threshold: args.threshold,
         platform_root: PublicKey::load(&args.platform_root)?,
+        nonce: Some(Hash::random()),
     };
     let mesh = MeshDir::init(&args.mesh.mesh, &authority)?;
     let text = format!(
-        "{:?} trusts {} of {} root keys.\nNext, enrol machines and list them in tallyguard.toml.",
+        "{:?} trusts {} of {} root keys.\nGive their holders the mesh's fingerprint, {}.\n\
+         Next, enrol machines and list them in tallyguard.toml.",
         mesh.path,
         authority.threshold,
-        authority.roots.len()
+        authority.roots.len(),
+        authority.fingerprint()
     );
     Ok(output.print(&authority, text)?)
 }

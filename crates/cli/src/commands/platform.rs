@@ -13,6 +13,9 @@ pub struct Args {
     /// The file that enrolling this machine wrote.
     #[arg(long, value_name = "FILE", env = "TALLYGUARD_SECRETS")]
     secrets: PathBuf,
+    /// Launch nothing that a signing key with a lower serial signed.
+    #[arg(long, value_name = "SERIAL", env = "TALLYGUARD_SIGNER_FLOOR", default_value_t = 0)]
+    signer_floor: u32,
     /// Kill every enclave when the platform ends. `dev` stops in this way, like a power cut.
     #[arg(long, hide = true)]
     kill_enclaves_on_exit: bool,
@@ -20,7 +23,8 @@ pub struct Args {
 
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let server = Server::open(&args.secrets)
-        .with_context(|| format!("cannot start a platform with {:?}", args.secrets))?;
+        .with_context(|| format!("cannot start a platform with {:?}", args.secrets))?
+        .with_signer_floor(args.signer_floor);
     let (isolation, trusted) = match server.isolation() {
         Isolation::Users => ("users", "root"),
         Isolation::Landlock => ("landlock", "root and this user's processes outside the sandbox"),

@@ -5,6 +5,7 @@ use serde_json::json;
 use std::path::PathBuf;
 use tallyguard_ops::keys;
 use tallyguard_protocol::limits::{Limits, OrderKind};
+use tallyguard_serve::logging::say;
 
 /// Make a signing key, which signs manifests and orders on the roots' behalf.
 #[derive(clap::Args)]
@@ -51,10 +52,19 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         orders: orders.into_iter().collect(),
     };
     let limits = (limits != Limits::default()).then_some(limits);
-    let key = keys::create_signer(&args.mesh.open()?.authority, serial, limits.clone(), &file)?;
-    let delegation = keys::delegation_path(&file);
+    let authority = args.mesh.open()?.authority;
+    let key = keys::create_signer(&authority, serial, limits.clone(), &file)?;
+    let (delegation, mesh) = (keys::delegation_path(&file), authority.fingerprint());
+    if authority.nonce.is_none() {
+        say(
+            "Releases 0.1 and 0.2 cannot check this key. Upgrade the nodes, platforms and clients \
+             before you use it, and rebuild your programs before it signs for a node.",
+        );
+    }
     Ok(output.print(
-        &json!({"key": key, "serial": serial, "limits": limits}),
-        format_args!("signing key {key}\nNext, have the roots sign {delegation:?}."),
+        &json!({"key": key, "serial": serial, "limits": limits, "mesh": mesh}),
+        format_args!(
+            "signing key {key}\nfor the mesh {mesh}\nNext, have the roots sign {delegation:?}."
+        ),
     )?)
 }

@@ -15,6 +15,7 @@ mod growth;
 mod keys;
 mod launches;
 mod listing;
+mod meshes;
 mod middleman;
 mod node;
 mod proofs;

@@ -118,8 +118,12 @@ fn the_signing_key_is_replaced() {
     let restarted = operator.load();
     assert_says(&operator.next_block(), &["refused with exit code 1"]);
     operator.assert_kept(&restarted.stop_unharmed());
-    let old = operator.shell("cp old/* manifests; kv host-1 account-1 || echo \"exit $?\"");
-    assert_says(&old, &["not_attested", "exit 5"]);
+    let boot_old = "cp old/* manifests; kv host-1 account-1 || echo \"exit $?\"";
+    assert_says(&operator.shell(boot_old), &["not_attested", "exit 5"]);
+
+    operator.next_block();
+    assert_says(&operator.shell(boot_old), &["this platform's floor is 2", "exit 5"]);
+    operator.shell("sign_kv 1; kv host-1 account-1");
 }
 
 #[test]

@@ -113,6 +113,9 @@ fn make_keys(dir: &Path) -> Result<()> {
 
     let path = keys::delegation_path(&dir.join(SIGNER));
     let mut delegation = ForRoots::<Delegation>::load(&path)?;
+    // These roots serve no other mesh, and programs of earlier releases can check this form.
+    let unbound = Delegation { mesh: None, ..delegation.statement.unverified().clone() };
+    delegation.statement = tallyguard_protocol::signed::Signed::draft(unbound);
     roots[..THRESHOLD.into()].iter().for_each(|root| delegation.statement.sign(root));
     delegation.replace(&path)
 }
@@ -125,6 +128,7 @@ fn load_roots(dir: &Path) -> Result<(Vec<SigningKey>, PlatformRoot, Authority)> 
         roots: roots.iter().map(SigningKey::public).collect(),
         threshold: THRESHOLD,
         platform_root: platform_root.public(),
+        nonce: None,
     };
     Ok((roots, platform_root, authority))
 }

@@ -4,6 +4,7 @@ mod founding;
 mod frames;
 mod handshake;
 mod limits;
+mod meshes;
 mod operator_records;
 mod record;
 mod recovery;

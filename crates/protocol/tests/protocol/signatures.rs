@@ -59,8 +59,10 @@ fn a_platform_launches_nothing_from_a_signer_that_the_roots_did_not_name() {
     let bed = Testbed::new(1);
     let manifest = Testbed::node_manifest(bed.rules(3, 0).origin());
     let key = SigningKey::new(&bed.secret());
-    let self_made =
-        Signed::by(Delegation { key: key.public(), serial: 9, limits: None }, &bed.roots[0]);
+    let self_made = Signed::by(
+        Delegation { key: key.public(), serial: 9, limits: None, mesh: None },
+        &bed.roots[0],
+    );
     for delegation in [self_made, bed.signer.delegation.clone()] {
         let signed = Signer { key: key.clone(), delegation }.sign(manifest.clone());
         assert!(bed.machine(0).issue(signed, bed.secret()).is_err());
