@@ -51,7 +51,7 @@ impl Bootstrapper {
     /// Keeps those of `logs` that are the ones in the plan.
     pub fn take_tips(&mut self, from: MemberId, logs: &[Tips]) {
         for tips in logs.iter().filter(|tips| self.awaited.remove(&(from, tips.hash()))) {
-            tips.iter().for_each(|(volume, tip)| self.tips.raise(volume, tip, Duration::ZERO));
+            self.tips.merge(tips);
         }
     }
 
@@ -75,7 +75,9 @@ impl Bootstrapper {
 
     pub fn first_state(mut self) -> (CellSecret, State) {
         assert!(self.is_ready(), "a recovery keeps the tips of every log that it read");
-        self.tips.iter().for_each(|(volume, tip)| self.inherited.fold_recovered(volume, tip));
+        for (volume, tip) in self.tips.iter() {
+            self.inherited.fold_recovered(volume, tip, self.tips.guards(volume));
+        }
         let state = self.inherited.into_state().found(self.generation, self.founders.into_iter());
         (self.secret, state)
     }

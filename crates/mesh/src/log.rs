@@ -2,7 +2,7 @@
 //!
 //! It holds no terms or votes: no member outlives its process, so none can forget one.
 
-use crate::quorum::Tips;
+use crate::quorum::{GuardsOf, Tips};
 use crate::state::{
     Entry, LEVEL, LogRecordV1, Membership, ReplayedV1, State, StateMachine, Tip, replay_v1,
 };
@@ -27,6 +27,8 @@ pub(crate) enum Content {
     Append { entries: Vec<Entry>, committed: u64 },
     /// Advances that the member accepted in a round.
     Tips(Arc<Vec<(VolumeId, Tip)>>),
+    /// Of owners whose claims the member lacked when it accepted their advances, which come next.
+    Guards(Vec<GuardsOf>),
 }
 
 impl LogRecord {
@@ -54,7 +56,7 @@ impl LogRecord {
             Content::Checkpoint { tail: entries, .. } | Content::Append { entries, .. } => {
                 entries.iter().all(|entry| entry.body().is_ok())
             }
-            Content::Tips(_) => true,
+            Content::Tips(_) | Content::Guards(_) => true,
         }
     }
 
@@ -62,7 +64,7 @@ impl LogRecord {
     pub fn advances(&self) -> &[(VolumeId, Tip)] {
         match &self.0 {
             Content::Tips(accepted) => accepted,
-            Content::Checkpoint { .. } | Content::Append { .. } => &[],
+            Content::Checkpoint { .. } | Content::Append { .. } | Content::Guards(_) => &[],
         }
     }
 }
@@ -94,6 +96,9 @@ impl ReplayedLog {
                     accepted
                         .iter()
                         .for_each(|&(volume, tip)| tips.raise(volume, tip, Duration::ZERO));
+                }
+                (Content::Guards(guards), Some(LogReplay { tips, .. })) => {
+                    guards.into_iter().for_each(|guards| _ = tips.keep_guards(guards));
                 }
                 (Content::Append { entries, committed }, Some(replay)) => {
                     if !replay.append(entries, committed)? {
@@ -145,7 +150,7 @@ impl ReplayedLog {
             },
             voter_sets,
             seats: state.membership.seats.values().cloned().collect(),
-            generation: state.generation,
+            generation: state.generation.max(tips.generation()),
             volumes: state.volumes(),
             node_floor: state.floors.node,
             signer_floor: state.floors.signer,
@@ -171,8 +176,8 @@ impl ReplayedLog {
 
     /// What a recovery from this log would find for `volume`.
     pub fn volume_state(&self, volume: VolumeId) -> VolumeState {
-        let raised =
-            self.tips.get(volume).and_then(|tip| self.state_machine.recovered(volume, tip));
+        let recovered = |tip| self.state_machine.recovered(volume, tip, self.tips.guards(volume));
+        let raised = self.tips.get(volume).and_then(recovered);
         raised.map_or(self.state_machine.volume_state(volume), |row| row.volume_state)
     }
 }

@@ -1,7 +1,7 @@
 //! What nodes send each other over their attested links.
 
 use crate::failure_detector::Heartbeat;
-use crate::quorum::{Round, Tips, Vote};
+use crate::quorum::{Question, Round, Tips, Vote};
 use crate::state::{Entry, Row, State, Submission};
 use crate::volume_map::Shard;
 use serde::{Deserialize, Serialize};
@@ -41,6 +41,8 @@ impl Message {
     /// The level that a node must read to decode it. A new kind takes one above the last release's.
     pub fn level(&self) -> u8 {
         match self {
+            Self::Round(Round { question: Question::StoreGuarded { .. }, .. }) => 3,
+            Self::Tips(logs) if logs.iter().any(Tips::has_guards) => 3,
             Self::Heartbeat(_)
             | Self::Admit { .. }
             | Self::Dismiss { .. }

@@ -19,6 +19,7 @@ pub enum Bug {
     HeadIgnoresRulesIndex,
     FloorNeverCloses,
     RecoveryIgnoresLaterBallot,
+    RecoveryDropsGuards,
     ExportBeforeActivation,
     ImportBeforeActivation,
     ForgetBeforeActivation,

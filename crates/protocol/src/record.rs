@@ -1,7 +1,7 @@
 //! What the mesh keeps for one volume, and the commands that change it.
 //!
 //! A command has no result of its own. The answer to every request is the volume's [`VolumeState`]
-//! after its log entry was applied, so a duplicate or a late reply cannot say anything untrue.
+//! at some moment after the request arrived, so a duplicate or a late reply says nothing untrue.
 
 use crate::cell::CellRef;
 use crate::ids::{Digest, OwnerId};
@@ -43,6 +43,13 @@ impl Record {
         security_version: 0,
         moves: 0,
     };
+
+    /// Whether this record could have grown from `earlier`.
+    pub fn follows(&self, earlier: &Self) -> bool {
+        self.moves >= earlier.moves
+            && (self.counter > earlier.counter
+                || (self.counter, self.digest) == (earlier.counter, earlier.digest))
+    }
 }
 
 /// All that a cell knows of a volume.
@@ -113,7 +120,7 @@ impl AlarmReason {
 }
 
 impl Command {
-    /// Whether it belongs in the log.
+    /// Whether it asks for more than an answer.
     pub fn may_change_record(&self) -> bool {
         !matches!(self, Self::Head | Self::Alarm(_))
     }

@@ -38,9 +38,9 @@ impl<T> Member<T> {
             return;
         }
         match accept(round, &self.state_machine, &mut self.tips, now) {
-            Accepted { vote, to_sync: None } => self.send_vote(from, vote, out),
-            Accepted { vote, to_sync: Some(tips) } => {
-                let sequence_number = self.consensus.write_tips(tips, now, out);
+            Accepted { vote, to_sync: None, .. } => self.send_vote(from, vote, out),
+            Accepted { vote, to_sync: Some(tips), new_guards } => {
+                let sequence_number = self.consensus.write_tips(tips, new_guards, now, out);
                 self.unsynced_votes.push_back((sequence_number, now, from, vote));
             }
         }

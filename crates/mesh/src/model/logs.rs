@@ -4,7 +4,7 @@ use super::interned::{Id, Interned};
 use super::scenario::{Event, Node, Scenario};
 use crate::cell::CellIdentity;
 use crate::state::{
-    Body, Change, Entry, Peer, State, StateMachine, Submission, SubmissionProgress, Vetted,
+    Body, Change, Entry, LEVEL, Peer, State, StateMachine, Submission, SubmissionProgress, Vetted,
 };
 use foldhash::HashMap;
 use std::sync::Arc;
@@ -90,7 +90,8 @@ impl Logs {
     pub fn first_state_machine(&mut self, scenario: &Scenario, cell: usize) -> Id {
         let mut nodes = scenario.nodes_of(cell);
         let voters = nodes.by_ref().take(scenario.cells[cell].0).map(|node| (0, peer(node)));
-        let state = State::blank(&self.cells[cell].charter.body.rules).found(0, voters);
+        let mut state = State::blank(&self.cells[cell].charter.body.rules).found(0, voters);
+        state.raise_level(LEVEL);
         let admit = |node| Body::Change(Change::Admit { peer: peer(node), seat: 0 });
         let mut bodies: Vec<Body> = nodes.map(admit).collect();
 

@@ -15,6 +15,8 @@ pub enum Broken {
     LostWrite,
     /// A recovery from logs that hosts have cut lacks a write, though one holder was honest.
     LostDespiteHonestHolder,
+    /// Such a recovery lets another program, or an older version, claim the write that it kept.
+    GuardsLost,
     /// A head lacks a write that was acked or shown before it was asked for.
     StaleHead,
     /// Two answers show states of which neither follows the other.
@@ -39,6 +41,11 @@ pub fn ensure(holds: bool, otherwise: Broken) -> Result<(), Broken> {
 
 fn writes_in(digest: &Digest) -> &[u8] {
     &digest.0[..digest.0.iter().take_while(|&&write| write != 0).count()]
+}
+
+/// The instance that made the last write, or else the first owner.
+pub fn last_writer(digest: Digest) -> usize {
+    writes_in(&digest).last().map_or(0, |write| usize::from(write / 16))
 }
 
 pub fn follows(later: Digest, earlier: Digest) -> bool {

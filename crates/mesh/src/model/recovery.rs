@@ -3,11 +3,11 @@
 
 use super::interned::Id;
 use super::logs::member;
-use super::promises::{Broken, ensure, follows};
+use super::promises::{Broken, ensure, follows, last_writer};
 use super::scenario::Node;
 use super::world::{Model, World, subsets};
 use crate::bootstrap_node::Bootstrapper;
-use crate::state::StateMachine;
+use crate::state::{Row, StateMachine};
 use foldhash::{HashMap, HashSet};
 use tallyguard_protocol::keys::{CellSecret, Secret};
 use tallyguard_protocol::record::{Record, VolumeState};
@@ -15,7 +15,7 @@ use tallyguard_protocol::record::{Record, VolumeState};
 #[derive(Default)]
 pub struct Recoveries {
     /// By the chosen log's state machine, and the tips of each log in the order that they arrive.
-    outcomes: HashMap<(Id, Vec<Id>), VolumeState>,
+    outcomes: HashMap<(Id, Vec<Id>), Row>,
     /// Many states differ only in what no disk holds.
     passed: HashSet<u64>,
 }
@@ -48,7 +48,7 @@ impl Model {
             if !membership.has_majority(|voter| read.iter().any(|&node| member(node) == voter)) {
                 continue;
             }
-            match (row.volume_state, self.recover(world, end, &read)) {
+            match (row.volume_state, self.recover(world, end, &read).volume_state) {
                 (VolumeState::Live(committed), VolumeState::Live(found)) => {
                     ensure(follows(found.digest, shown.digest), Broken::LostWrite)?;
                     let is_final = committed.owner.is_none()
@@ -73,7 +73,9 @@ impl Model {
             for &chosen in &world.logs[cell][world.nodes[holder].applied..] {
                 for others in subsets(&others) {
                     for read in [[&[holder], &others[..]], [&others[..], &[holder]]] {
-                        let keeps_it = match self.recover(world, chosen, &read.concat()) {
+                        let row = self.recover(world, chosen, &read.concat());
+                        ensure(self.guards_its_head(&row), Broken::GuardsLost)?;
+                        let keeps_it = match row.volume_state {
                             VolumeState::Live(found) => follows(found.digest, shown.digest),
                             VolumeState::Moved { moves, .. } => moves > shown.ballot.moves,
                             found => found == VolumeState::Destroyed,
@@ -86,9 +88,16 @@ impl Model {
         Ok(())
     }
 
-    fn recover(&mut self, world: &World, chosen: Id, read: &[Node]) -> VolumeState {
+    fn guards_its_head(&self, row: &Row) -> bool {
+        let VolumeState::Live(head) = row.volume_state else { return true };
+        let writer = self.logs.caller(last_writer(head.digest), 0);
+        head.security_version >= writer.sender.security_version
+            && row.binding.program == Some(writer.program)
+    }
+
+    fn recover(&mut self, world: &World, chosen: Id, read: &[Node]) -> Row {
         let tips = read.iter().map(|&node| world.nodes[node].memory.tips).collect();
-        *self.recoveries.outcomes.entry((chosen, tips)).or_insert_with_key(|(_, tips)| {
+        let row = self.recoveries.outcomes.entry((chosen, tips)).or_insert_with_key(|(_, tips)| {
             let logs = (0..).map(member).zip(tips.iter().map(|&tips| &self.voters.tips[tips]));
             let mut bootstrap_node = Bootstrapper::new(
                 CellSecret::new(Secret::from_bytes([0; 32])),
@@ -100,7 +109,8 @@ impl Model {
             logs.for_each(|(holder, tips)| {
                 bootstrap_node.take_tips(holder, std::slice::from_ref(tips))
             });
-            StateMachine::new(bootstrap_node.first_state().1).volume_state(self.logs.volume)
-        })
+            StateMachine::new(bootstrap_node.first_state().1).row(self.logs.volume).clone()
+        });
+        row.clone()
     }
 }

@@ -90,6 +90,7 @@ scenarios! {
     swap = swapping();
     swap_then_head = swapping().instance(&[(Head, 1)]).in_turn();
     moved = three().and_cell(1, 0).instance(&[(Write(1), 0), (Write(2), 3)]).script(MOVE);
+    moved_to_three = Scenario::cell(1, 0).and_cell(3, 0).instance(&[(Write(1), 1)]).script(MOVE);
     moved_and_back = writing().and_cell(1, 0).script(MOVE_AND_BACK);
 }
 
@@ -127,6 +128,8 @@ planted! {
     floor_never_closes: FloorNeverCloses in floor is RetiredWriteLanded;
     revocation_never_closes: FloorNeverCloses in revoked is RetiredWriteLanded;
     recovery_ignores_later_ballot: RecoveryIgnoresLaterBallot in new_owner is LostDespiteHonestHolder;
+    recovery_drops_a_claims_guards: RecoveryDropsGuards in new_owner is GuardsLost;
+    recovery_drops_an_imports_guards: RecoveryDropsGuards in moved_to_three is GuardsLost;
     head_without_round: HeadWithoutRound in boot is StaleHead;
     read_without_round: HeadWithoutRound in new_owner is ServedWhenShutOut;
     no_counter_jump: NoCounterJump in claim is CounterFellOrReused;

@@ -102,7 +102,8 @@ impl Voters {
         };
         match self.messages[message] {
             Message::Ask { from, to, ref round } => {
-                matches!(round.question, Question::Store(..)) || awaits(from, round.number, to)
+                matches!(round.question, Question::Store(..) | Question::StoreGuarded { .. })
+                    || awaits(from, round.number, to)
             }
             Message::Vote { from, to, ref vote } => awaits(to, vote.round, from),
             Message::Submit { .. } => true,

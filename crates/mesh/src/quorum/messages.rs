@@ -1,6 +1,6 @@
 //! The question that a coordinator asks in a round, and a voter's answer.
 
-use crate::state::{Ballot, Tip};
+use crate::state::{Ballot, Guards, Tip};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tallyguard_protocol::ids::VolumeId;
@@ -23,6 +23,9 @@ pub(crate) enum Question {
     Confirm(Arc<Vec<(VolumeId, Ballot)>>),
     /// Say what tips you hold for these volumes.
     Lookup(Arc<Vec<VolumeId>>),
+    /// As `Store`, for a voter that may lack some of the owners' claims. Those are all in the log
+    /// up to `claimed_by`. Each advance has its owner's guards at the same position.
+    StoreGuarded { advances: Arc<Vec<(VolumeId, Tip)>>, guards: Vec<Guards>, claimed_by: u64 },
 }
 
 /// A voter's answer to a round. Positions count the items of its question.

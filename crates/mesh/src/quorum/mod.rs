@@ -31,7 +31,5 @@ mod tips;
 pub(crate) use acceptor::{Accepted, accept};
 pub(crate) use coordinator::Coordinator;
 pub(crate) use effect::{Effect, Waiter};
-#[cfg(test)]
-pub(crate) use messages::Question;
-pub(crate) use messages::{Round, Vote};
-pub(crate) use tips::Tips;
+pub(crate) use messages::{Question, Round, Vote};
+pub(crate) use tips::{GuardsOf, Tips};

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::ids::{Lineage, VolumeId};
 use tallyguard_protocol::order::OrderRefused;
-use tallyguard_protocol::record::{Record, VolumeState};
+use tallyguard_protocol::record::VolumeState;
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::transfer::{Binding, Export, Import, OrderNumber};
 
@@ -99,7 +99,7 @@ impl StateMachine {
             (VolumeState::Moved { to, .. }, Export::Destroyed) if to.route == source.route() => {
                 Arrival::New
             }
-            (VolumeState::Live(ours), Export::Live(theirs, _)) if !descends(&ours, &theirs) => {
+            (VolumeState::Live(ours), Export::Live(theirs, _)) if !ours.follows(&theirs) => {
                 Arrival::Conflict
             }
             _ => Arrival::Known,
@@ -122,11 +122,4 @@ impl StateMachine {
         };
         self.set(volume, row);
     }
-}
-
-/// Whether `later` could have grown from `earlier`.
-fn descends(later: &Record, earlier: &Record) -> bool {
-    later.moves >= earlier.moves
-        && (later.counter > earlier.counter
-            || (later.counter, later.digest) == (earlier.counter, earlier.digest))
 }

@@ -39,6 +39,12 @@ impl From<&Caller> for ClaimantToken {
     }
 }
 
+impl From<ClaimantToken> for Binding {
+    fn from(ClaimantToken { program, signer_serial, machine }: ClaimantToken) -> Self {
+        Self { program: Some(program), signer_serial, machine: Some(machine) }
+    }
+}
+
 impl From<&Request> for Operation {
     fn from(Request { caller, command, .. }: &Request) -> Self {
         let &Caller { volume, sender, .. } = caller;
@@ -101,12 +107,9 @@ impl Row {
 
     /// The row that `operation` would leave in a cell at `generation`, or none if it would fail.
     pub fn after(&self, operation: &Operation, generation: u16) -> Option<Self> {
-        let ClaimantToken { program, signer_serial, machine } = operation.claimant;
         let binding = match operation.command {
-            _ if self.excludes(program) => return None,
-            Command::Claim { .. } => {
-                Binding { program: Some(program), signer_serial, machine: Some(machine) }
-            }
+            _ if self.excludes(operation.claimant.program) => return None,
+            Command::Claim { .. } => operation.claimant.into(),
             _ => self.binding,
         };
         let mut volume_state = self.volume_state;
