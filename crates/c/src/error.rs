@@ -51,7 +51,12 @@ pub struct tg_error {
     pub name: [c_char; 32],
     /// A sentence for a person, in UTF-8.
     pub message: [c_char; 512],
+    /// The failure undid the whole SQL transaction that the call was part of.
+    pub rolled_back: bool,
 }
+
+// Callers allocate it, so its size is fixed for as long as the library's soname is.
+const _: () = assert!(size_of::<tg_error>() == 552);
 
 impl From<Code> for tg_code {
     fn from(code: Code) -> Self {
@@ -101,6 +106,7 @@ impl From<CallFailure> for tg_error {
                 exit_code: error.code().exit_code(),
                 name: c_text(error.code().as_str()),
                 message: c_text(&error.to_string()),
+                rolled_back: error.rolled_back(),
             },
             CallFailure::Conflict(index) => Self {
                 code: tg_code::TG_CONFLICT,
@@ -109,6 +115,7 @@ impl From<CallFailure> for tg_error {
                 exit_code: 1,
                 name: c_text("conflict"),
                 message: c_text(&format!("the condition at index {index} does not hold")),
+                rolled_back: false,
             },
         }
     }

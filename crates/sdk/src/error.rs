@@ -28,6 +28,9 @@ pub enum Error {
     /// on this instance if it is still alive, or else after the next boot.
     #[error("the write is in doubt: {0}")]
     InDoubt(Box<Error>),
+    /// Start the whole SQL transaction again. None of it was saved, for the reason inside.
+    #[error("the transaction was rolled back; end it with ROLLBACK, and start it again: {0}")]
+    RolledBack(Box<Error>),
     /// Stop. This instance has wiped its keys and state.
     #[error("a newer instance owns the volume; this one must stop")]
     Fenced,
@@ -175,7 +178,7 @@ impl Error {
     pub fn code(&self) -> Code {
         match self {
             Self::Unavailable(_) | Self::Recovered => Code::Unavailable,
-            Self::InDoubt(cause) => cause.code(),
+            Self::InDoubt(cause) | Self::RolledBack(cause) => cause.code(),
             Self::Fenced => Code::Fenced,
             Self::Alarm { reason, .. } => (*reason).into(),
             Self::TooLarge { .. } => Code::TooLarge,
@@ -189,10 +192,15 @@ impl Error {
         matches!(self, Self::InDoubt(_))
     }
 
+    /// Whether the failure undid the SQL transaction that the call was part of.
+    pub fn rolled_back(&self) -> bool {
+        matches!(self, Self::RolledBack(_))
+    }
+
     /// Whether the instance has ended, so that every later call will fail too.
     pub fn is_fatal(&self) -> bool {
         match self {
-            Self::InDoubt(cause) => cause.is_fatal(),
+            Self::InDoubt(cause) | Self::RolledBack(cause) => cause.is_fatal(),
             Self::Unavailable(_) | Self::TooLarge { .. } | Self::BadRequest(_) => false,
             _ => true,
         }
@@ -201,7 +209,7 @@ impl Error {
     /// The kind of the operating system's error behind this one, such as `StorageFull`.
     pub fn io_kind(&self) -> Option<io::ErrorKind> {
         match self {
-            Self::InDoubt(cause) => cause.io_kind(),
+            Self::InDoubt(cause) | Self::RolledBack(cause) => cause.io_kind(),
             Self::Io(failure) => Some(failure.kind),
             _ => None,
         }

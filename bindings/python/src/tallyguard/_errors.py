@@ -8,6 +8,8 @@ class Error(Exception):
     """The failure's stable name, such as "fenced"."""
     in_doubt: bool = False
     """The write may still land. Read it back, here or after the next boot."""
+    rolled_back: bool = False
+    """The failure undid the whole SQL transaction that the call was part of."""
     fatal: bool = False
     """The instance has ended, and every later call will fail too."""
     exit_code: int = 1

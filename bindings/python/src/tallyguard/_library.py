@@ -28,6 +28,7 @@ class RawError(ctypes.Structure):
         ("exit_code", ctypes.c_uint8),
         ("name", c_char * 32),
         ("message", c_char * 512),
+        ("rolled_back", c_bool),
     )
 
     def exception(self) -> Error:
@@ -36,6 +37,7 @@ class RawError(ctypes.Structure):
         error = kind(self.message.decode())
         error.code = name
         error.in_doubt = self.in_doubt
+        error.rolled_back = self.rolled_back
         error.fatal = self.fatal
         error.exit_code = self.exit_code
         return error
