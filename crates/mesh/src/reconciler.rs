@@ -195,7 +195,7 @@ impl Reconciler<'_> {
         let stays = |choice: &&Choice| {
             choice.cost < cost::SPARE && membership.voters.contains(&choice.member)
         };
-        let is_whole = membership.voters.len() == membership.wanted_voters.into()
+        let is_whole = membership.voters.len() == usize::from(membership.wanted_voters)
             && membership.voters.len() == choices.iter().filter(stays).count();
         if is_whole || membership.learners().any(is_arriving) {
             return None;

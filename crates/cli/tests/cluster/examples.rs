@@ -13,7 +13,8 @@ const BLOCK: usize = 1 << 20;
 /// More than a key-value volume can hold.
 const BLOCKS: usize = 260;
 
-fn example(name: &str) -> String {
+/// Builds one of the SDK's examples, and returns its path.
+pub fn example(name: &str) -> String {
     let mut cargo = Command::new(env!("CARGO"));
     cargo.args([
         "build",

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use tempfile::TempDir;
 
 const DONE: &str = "-- the block has ended --";
-const LOADED: [&str; 3] = ["account-2", "account-300", "account-999"];
+pub const LOADED: [&str; 3] = ["account-2", "account-300", "account-999"];
 
 /// The headings of a page in `docs/operate` that have commands, each with its blocks.
 pub fn sections(page: &str) -> Vec<(String, VecDeque<String>)> {

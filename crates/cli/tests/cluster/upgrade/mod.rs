@@ -1,4 +1,8 @@
-//! What release 0.1 stored, and the meshes and programs that still run it.
+//! What earlier releases stored, and the meshes and programs that still run them.
 
-mod runbook;
+mod from_0_1;
+mod from_0_2;
+mod running;
 mod stored;
+mod stored_by_0_1;
+mod stored_by_0_2;

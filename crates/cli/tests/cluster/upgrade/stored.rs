@@ -1,57 +1,46 @@
-//! Everything that release 0.1 stored opens whole. `release-0.1/make` tells the files' story.
+//! A whole mesh that a release stored, with its programs' disks and their answers.
 
-use crate::support::{BINARY, Mesh, Process, Program, eventually, run};
-use serde_json::{Value, json};
+use crate::support::{Mesh, Program, eventually, run};
+use serde_json::Value;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener};
 use std::process::Command;
-use tallyguard_enclave::Dir;
-use tallyguard_ops::MeshDir;
-use tallyguard_ops::document::Document;
-use tallyguard_ops::keys::ForRoots;
-use tallyguard_platform::MachineSecrets;
-use tallyguard_protocol::founding::Charter;
-use tallyguard_protocol::ids::VolumeId;
-use tallyguard_protocol::keys::Secret;
-use tallyguard_protocol::manifest::SignedManifest;
-use tallyguard_protocol::order::{Halt, SignedOrder};
-use tallyguard_protocol::record::VolumeState;
 
-const ARCHIVE: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/upgrade/release-0.1/stored.tar.gz");
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/upgrade");
 
-struct Stored(Mesh);
+pub struct Stored(pub Mesh);
 
 impl Stored {
-    fn unpack() -> Self {
+    pub fn unpack(release: &str) -> Self {
         let mesh = Mesh::empty();
-        run(Command::new("tar").args(["-xzf", ARCHIVE]).current_dir(mesh.scratch(""))).ok();
+        let archive = format!("{FIXTURES}/release-{release}/stored.tar.gz");
+        run(Command::new("tar").args(["-xzf", &archive]).current_dir(mesh.scratch(""))).ok();
         Self(mesh)
     }
 
-    fn operator(&self, words: &str) -> Command {
+    pub fn operator(&self, words: &str) -> Command {
         self.0.command(&words.split(' ').collect::<Vec<_>>())
     }
 
     /// `shelf` is `disks` for the volume's latest files, or `old` for a snapshot.
-    fn launch(&self, program: &str, volume: &str, shelf: &str) -> Program {
+    pub fn launch(&self, program: &str, volume: &str, shelf: &str) -> Program {
         let mut command = self.0.run_command(program, volume, &self.0.scratch(shelf).join(volume));
         Program::start(command.args(["--timeout", "60"]))
     }
 
-    /// What release 0.1 answered on this volume.
-    fn answers(&self, volume: &str) -> Vec<Value> {
+    /// What the release answered on this volume.
+    pub fn answers(&self, volume: &str) -> Vec<Value> {
         let lines = std::fs::read_to_string(self.0.scratch("answers").join(volume)).unwrap();
         lines.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
     }
 
-    fn last_counter(&self, volume: &str) -> u64 {
+    pub fn last_counter(&self, volume: &str) -> u64 {
         self.answers(volume).iter().filter_map(|answer| answer["counter"].as_u64()).max().unwrap()
     }
 
     /// Asserts that the snapshot is refused, and that the latest files boot on a new counter.
     #[track_caller]
-    fn boot(&self, program: &str, volume: &str) -> Program {
+    pub fn boot(&self, program: &str, volume: &str) -> Program {
         self.launch(program, volume, "old").refused("stale", 5);
         let booted = self.launch(program, volume, "disks").booted();
         assert!(booted.boot["counter"].as_u64().unwrap() > self.last_counter(volume));
@@ -60,105 +49,8 @@ impl Stored {
 }
 
 /// The stored machines' keys name their platforms' sockets, so only one copy can run at a time.
-fn take_machines() -> UnixListener {
-    let name = SocketAddr::from_abstract_name("tallyguard/test/release-0.1").unwrap();
+pub fn take_machines(release: &str) -> UnixListener {
+    let name =
+        SocketAddr::from_abstract_name(format!("tallyguard/test/release-{release}")).unwrap();
     eventually("no other test runs these machines", || UnixListener::bind_addr(&name).ok())
-}
-
-#[test]
-fn a_mesh_that_lost_power_under_release_0_1_is_recovered_with_everything_in_it() {
-    let (stored, _machines) = (Stored::unpack(), take_machines());
-    let _dev = Process::spawn(&mut stored.0.dev_command(&["--recover"])).expect_ready();
-
-    let view = &stored.0.healthy()["cells"][0]["view"];
-    let kept = ["generation", "volumes", "node_floor", "signer_floor", "program_floors"];
-    assert_eq!(json!(kept.map(|field| &view[field])), json!([2, 8, 1, 1, [["outdated", 5]]]));
-
-    assert_eq!(view["moving"], 1);
-    for (volume, value, cell) in [
-        ("notes", "after the swap", "main"),
-        ("early", "last", "main"),
-        ("moved", "last", "second"),
-        ("returned", "last", "main"),
-    ] {
-        let mut kv = stored.boot("kv", volume);
-        assert_eq!(kv.get("a").as_deref(), Some(value), "{volume}");
-        kv.put("a", "upgraded");
-        let found = run(&mut stored.operator(&format!("volume inspect {volume}"))).ok().stdout;
-        assert!(found.contains(&format!("is live in cell {cell}")), "{found}");
-    }
-    stored.launch("kv", "retired", "disks").refused("destroyed", 5);
-
-    let mut limiter = stored.boot("limiter", "pins");
-    let mut guess =
-        |account, pin| limiter.call(json!({"op": "guess", "account": account, "pin": pin}));
-    assert_eq!(guess("a", "1234")["verdict"], "locked");
-    assert_eq!(guess("b", "0")["remaining"], 1);
-    assert_eq!(guess("b", "5678")["secret"], "t");
-
-    let mut vault = stored.boot("vault", "keys");
-    assert_eq!(vault.call(json!({"op": "describe", "key": "kept"})), stored.answers("keys")[1]);
-    let mut sign =
-        |key| vault.call(json!({"op": "sign", "key": key, "message": "m"}))["ok"].clone();
-    assert_eq!([sign("kept"), sign("deleted")], [true, false]);
-
-    let outdated = "manifest program --name outdated --security-version 4 --volume floored --out .";
-    run(stored.operator(outdated).args(["--image", BINARY, "--", "enclave", "kv"])).ok();
-    Program::start(&mut stored.operator("run kv --manifest floored.manifest --disk floored"))
-        .refused("version_too_low", 5);
-}
-
-/// One node joined last, so its checkpoint is release 0.1's own result for the others' entries.
-#[test]
-fn entries_replay_to_the_state_that_release_0_1_made_of_them() {
-    let stored = Stored::unpack();
-    let cell = MeshDir::open(&stored.0.dir).unwrap().cells().remove(0);
-    let certificate = cell.charter().unwrap().certificate.unverified().clone();
-    let secrets = MachineSecrets::load(&stored.0.dir.join("throwaway/main-0.machine")).unwrap();
-    let manifest = SignedManifest::load(&cell.node_manifest_path()).unwrap();
-    let key = secrets.into_machine().issue(manifest, Secret::random()).unwrap().sealing_key;
-
-    let names = ["notes", "early", "pins", "keys", "retired", "moved", "returned", "moving"];
-    let states = [0, 1, 2].map(|seat| {
-        let dir = Dir::at(stored.0.dir.join(format!("nodes/main-{seat}/data"))).unwrap();
-        let [log] = &tallyguard_node::read_logs(&dir, &key, &certificate).unwrap()[..] else {
-            panic!()
-        };
-        let summary = log.summary();
-        let volume_states =
-            names.map(|name| log.volume_state(VolumeId::new(certificate.lineage, name)));
-        (
-            volume_states,
-            summary.voter_sets.clone(),
-            summary.node_floor,
-            summary.signer_floor,
-            summary.detail.clone(),
-        )
-    });
-    assert_eq!([&states[1], &states[2]], [&states[0]; 2]);
-    let [VolumeState::Live(notes), .., VolumeState::Destroyed, moved, _, moving] = states[0].0
-    else {
-        panic!("{states:?}")
-    };
-    assert_eq!(notes.counter, stored.last_counter("notes"));
-    assert!([moved, moving].iter().all(|it| matches!(it, VolumeState::Moved { moves: 1, .. })));
-}
-
-#[test]
-fn the_signed_files_of_release_0_1_still_verify() {
-    let stored = Stored::unpack();
-    let (mesh, path) = (MeshDir::open(&stored.0.dir).unwrap(), |name| stored.0.scratch(name));
-    let (cell, authority) = (mesh.cells().remove(0), &mesh.authority);
-    let [first, recovered] = [0, 1].map(|generation| {
-        let charter = Charter::load(&cell.generation_path(generation)).unwrap();
-        charter.verify(&cell.rules().unwrap().origin()).unwrap().id()
-    });
-    assert_eq!(cell.charter().unwrap().body.recovery.unwrap().from, first);
-
-    let order = SignedOrder::load(&path("unsent.order")).unwrap();
-    assert_eq!(order.verify(authority).unwrap().cell, recovered);
-    let halt = ForRoots::<Halt>::load(&path("halt.json")).unwrap();
-    assert_eq!(authority.verify(&halt.statement).unwrap().cell, recovered);
-    let manifest = SignedManifest::load(&path("manifests/floored.manifest")).unwrap();
-    assert_eq!(manifest.verify(authority).unwrap().program().unwrap().cell.id, recovered);
 }

@@ -1,58 +1,24 @@
 //! The upgrade page, run command for command on a mesh of release 0.1's real binary.
 
-use crate::support::rehearsal::{Rehearsal, sections};
-use crate::support::{BINARY, Load, Program};
-use std::io::Write;
+use super::running::{assert_says, binary_of, old_kv, rehearse};
+use crate::support::rehearsal::{LOADED, Rehearsal, sections};
+use crate::support::{Load, Program};
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
 use std::sync::LazyLock;
 use tallyguard_platform::tied_command;
 
-const PAGE: &str = "upgrading.md";
-const LOADED: [&str; 3] = ["account-2", "account-300", "account-999"];
+const PAGE: &str = "upgrading-from-0.1.md";
 
-/// None if the repository's history is not there to build it from.
-static RELEASE: LazyLock<Option<PathBuf>> = LazyLock::new(|| {
-    if let Some(path) = std::env::var_os("TALLYGUARD_RELEASE_0_1") {
-        return Some(Path::new(&path).canonicalize().unwrap());
-    }
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/build-release-0.1");
-    let built = Command::new(script).stderr(Stdio::inherit()).output().unwrap();
-    if built.status.code() == Some(3) {
-        // The test harness would hide `eprintln!`.
-        let why =
-            "SKIPPED: the upgrade from release 0.1. Set TALLYGUARD_RELEASE_0_1 to its binary.";
-        std::io::stderr().write_all(format!("{why}\n").as_bytes()).unwrap();
-        return None;
-    }
-    assert!(built.status.success(), "release 0.1 does not build");
-    Some(String::from_utf8(built.stdout).unwrap().trim_end().into())
-});
+static RELEASE: LazyLock<Option<PathBuf>> = LazyLock::new(|| binary_of("0.1"));
 
 fn set_up(release: &Path) -> Rehearsal {
-    let mut operator = Rehearsal::with_binary(release);
-    operator.shell(include_str!("release-0.1/set-up.sh"));
-    std::os::unix::fs::symlink(Path::new(BINARY).parent().unwrap(), operator.path("new")).unwrap();
-    operator
-}
-
-/// Release 0.1's `kv`, launched by that release.
-fn old_kv(operator: &Rehearsal, release: &Path, volume: &str) -> Command {
-    let mut kv = tied_command(release);
-    kv.current_dir(operator.path("")).args(["run", "kv", "--mesh=host-1/mesh", "--machine=host-1"]);
-    kv.args([format!("--manifest=manifests/{volume}.manifest"), format!("--disk=host-1/{volume}")]);
-    kv
-}
-
-#[track_caller]
-fn assert_says(printed: &str, words: &str, times: usize) {
-    assert_eq!(printed.matches(words).count(), times, "{words:?} in:\n{printed}");
+    rehearse(release, include_str!("release-0.1/set-up.sh"))
 }
 
 #[test]
 fn every_heading_with_commands_is_rehearsed_here() {
     for (heading, _) in sections(PAGE) {
-        assert!(include_str!("runbook.rs").contains(&format!("{heading:?}")), "{heading}");
+        assert!(include_str!("from_0_1.rs").contains(&format!("{heading:?}")), "{heading}");
     }
 }
 

@@ -1,0 +1,113 @@
+//! Everything that release 0.2 stored opens whole. `release-0.2/make` tells the files' story.
+
+use super::stored::{Stored, take_machines};
+use crate::examples::example;
+use crate::support::{Process, run};
+use serde_json::{Value, json};
+use tallyguard_ops::MeshDir;
+use tallyguard_ops::document::Document;
+use tallyguard_ops::keys::ForRoots;
+use tallyguard_protocol::manifest::SignedManifest;
+use tallyguard_protocol::order::{Halt, SignedOrder};
+
+#[test]
+fn a_mesh_that_lost_power_under_release_0_2_is_recovered_with_everything_in_it() {
+    let (stored, _machines) = (Stored::unpack("0.2"), take_machines("0.2"));
+    let _dev = Process::spawn(&mut stored.0.dev_command(&["--recover"])).expect_ready();
+
+    let view = &stored.0.healthy()["cells"][0]["view"];
+    let kept = ["generation", "volumes", "volume_limit", "node_floor", "signer_floor"];
+    assert_eq!(json!(kept.map(|field| &view[field])), json!([2, 11, 5000, 1, 1]));
+    assert_eq!(view["program_floors"], json!([["outdated", 5]]));
+    assert_eq!(view["revoked_machines"].as_array().unwrap().len(), 1);
+    assert_eq!(view["moving"], 1);
+
+    assert_events_are_kept(&stored);
+    assert_key_value_volumes_are_whole(&stored);
+    assert_limiter_and_vault_are_whole(&stored);
+    assert_database_is_whole(&stored);
+    assert_bare_files_are_whole(&stored);
+}
+
+fn assert_events_are_kept(stored: &Stored) {
+    let shown = |listing: Value| -> Vec<Value> {
+        let fields = ["number", "kind", "reason", "volume", "program", "machine", "launch"];
+        let events = listing["events"].as_array().unwrap().iter();
+        events.map(|event| json!(fields.map(|field| &event[field]))).collect()
+    };
+    let released = std::fs::read(stored.0.scratch("events.json")).unwrap();
+    let today = run(&mut stored.operator("events --cell main --json")).ok().json();
+    assert_eq!(shown(today), shown(serde_json::from_slice(&released).unwrap()));
+}
+
+fn assert_key_value_volumes_are_whole(stored: &Stored) {
+    for (volume, value, cell) in [
+        ("notes", "only a tip", "main"),
+        ("early", "last", "main"),
+        ("moved", "last", "second"),
+        ("returned", "last", "main"),
+    ] {
+        let mut kv = stored.boot("kv", volume);
+        assert_eq!(kv.get("a").as_deref(), Some(value), "{volume}");
+        kv.put("a", "upgraded");
+        let found = run(&mut stored.operator(&format!("volume inspect {volume}"))).ok().stdout;
+        assert!(found.contains(&format!("is live in cell {cell}")), "{found}");
+    }
+    stored.launch("kv", "retired", "disks").refused("destroyed", 5);
+    let given = run(&mut stored.operator("volume inspect given --json")).ok().json();
+    assert_eq!(given["program"], "limiter");
+}
+
+fn assert_limiter_and_vault_are_whole(stored: &Stored) {
+    let mut limiter = stored.boot("limiter", "pins");
+    let mut guess =
+        |account, pin| limiter.call(json!({"op": "guess", "account": account, "pin": pin}));
+    assert_eq!(guess("a", "1234")["verdict"], "locked");
+    assert_eq!(guess("b", "0")["remaining"], 1);
+    assert_eq!(guess("b", "5678")["secret"], "t");
+
+    let mut vault = stored.boot("vault", "keys");
+    assert_eq!(vault.call(json!({"op": "describe", "key": "kept"})), stored.answers("keys")[1]);
+    let mut sign =
+        |key| vault.call(json!({"op": "sign", "key": key, "message": "m"}))["ok"].clone();
+    assert_eq!([sign("kept"), sign("deleted")], [true, false]);
+}
+
+fn assert_database_is_whole(stored: &Stored) {
+    let mut database = stored.boot("sql", "ledger");
+    let mut rows = |sql: &str| database.call(json!({"op": "execute", "sql": sql}))["rows"].clone();
+    let total: u64 = (1..=600).filter(|id| id % 3 != 0).map(|id| id * id).sum();
+    let summary = "select count(*), sum(amount), max(length(note)) from entries";
+    assert_eq!(rows(summary), json!([[401, total + 7, 20_000]]));
+    assert_eq!(rows("select note from entries where amount = 358801"), json!([["entry 599"]]));
+    assert_eq!(rows("delete from entries where id = 1000"), json!([]));
+    assert_eq!(rows("pragma integrity_check"), json!([["ok"]]));
+}
+
+fn assert_bare_files_are_whole(stored: &Stored) {
+    let image = example("sealed_file");
+    let read = |shelf: &str| {
+        let disk = stored.0.scratch(shelf).join("file");
+        run(stored.0.run_command(&image, "file", &disk).args(["--timeout", "60", "--", "read"]))
+    };
+    read("old").fails(5, "stale");
+    assert_eq!(read("disks").ok().stdout, "last");
+}
+
+#[test]
+fn the_signed_files_of_release_0_2_still_verify() {
+    let stored = Stored::unpack("0.2");
+    let (mesh, path) = (MeshDir::open(&stored.0.dir).unwrap(), |name| stored.0.scratch(name));
+    let (cell, authority) = (mesh.cells().remove(0), &mesh.authority);
+    let identity = cell.charter().unwrap().verify(&cell.rules().unwrap().origin()).unwrap().id();
+
+    let order = SignedOrder::load(&path("unsent.order")).unwrap();
+    assert_eq!(order.verify(authority).unwrap().cell, identity);
+    let halt = ForRoots::<Halt>::load(&path("halt.json")).unwrap();
+    assert_eq!(authority.verify(&halt.statement).unwrap().cell, identity);
+    let by_a_limited_key = SignedManifest::load(&path("manifests/trial-1.manifest")).unwrap();
+    assert_eq!(by_a_limited_key.verify(authority).unwrap().program().unwrap().cell.id, identity);
+
+    let proof = "proof check answers/keys --program vault --volume keys --deleted-key deleted";
+    run(stored.operator(proof).args(["--nonce", "n"])).ok();
+}
