@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 use tallyguard_protocol::admin::{AdminReply, Review};
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::order::Receipt;
+use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::status::Condition;
 
 const MAX_UNANSWERED: usize = 512;
@@ -19,7 +20,7 @@ const MAX_UNANSWERED: usize = 512;
 pub(crate) enum PendingReply {
     Review { nonce: Hash },
     Receipt { subject: Hash },
-    OrderReceipt { subject: Hash },
+    OrderReceipt { subject: Hash, sequence: u64 },
 }
 
 struct ProposalInFlight {
@@ -82,6 +83,13 @@ impl AdminProposals {
                         index: state.index,
                     })))
                 }
+                // Its number is still free, so a signed refusal could turn out to be false.
+                PendingReply::OrderReceipt { sequence, .. }
+                    if outcome.as_ref().is_err_and(|refusal| !refusal.is_final_for(sequence))
+                        && !Bug::RefusalLeavesNumberFree.is_planted() =>
+                {
+                    Some(AdminReply::NotLeader)
+                }
                 // The identity may yet be abandoned, and a receipt would then promise what is not so.
                 PendingReply::OrderReceipt { .. } if !state.is_active() => {
                     Some(AdminReply::Refused(match outcome {
@@ -89,7 +97,7 @@ impl AdminProposals {
                         Err(refusal) => refusal.to_string(),
                     }))
                 }
-                PendingReply::Receipt { subject } | PendingReply::OrderReceipt { subject } => {
+                PendingReply::Receipt { subject } | PendingReply::OrderReceipt { subject, .. } => {
                     let outcome = state.final_outcome(subject, outcome)?;
                     Some(AdminReply::Receipt(cell.sign(Receipt { subject, outcome })))
                 }

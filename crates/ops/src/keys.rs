@@ -204,7 +204,7 @@ pub fn check_may_sign(
 }
 
 pub fn check_may_order(signer: &Signer, action: &Action) -> Result<()> {
-    let what = format_args!("this {} order", OrderKind::of(action).as_str());
+    let what = format_args!("this {} order", OrderKind::name(OrderKind::of(action)));
     check_may_sign(signer, what, |limits| limits.allow_action(action))
 }
 

@@ -3,6 +3,7 @@
 use crate::cell::{Cell, complaint};
 use crate::receipts::Receipts;
 use crate::status;
+use crate::unanswered::{self, Fate, OrderHistory};
 use crate::waiting::retry;
 use crate::{floor_records, invalid, unavailable};
 use anyhow::{Context, Result, anyhow};
@@ -58,6 +59,14 @@ impl Leader {
             let order = signer.sign(Order { cell: self.id, sequence, action: action.clone() });
             match self.decide(&order)? {
                 Ok(()) => Ok(order),
+                // Its receipt was lost. A floor is given again, which gets one and does no harm.
+                Err(OrderRefused::Sequence { .. })
+                    if !action.raises_a_floor()
+                        && self.order_history()?.fate_of(order.unverified())
+                            == Fate::CarriedOut =>
+                {
+                    Ok(order)
+                }
                 Err(refusal) if passes(&refusal) => Err(unavailable!("{refusal}")),
                 Err(refusal) => Err(refusal.into()),
             }
@@ -121,6 +130,20 @@ impl Leader {
         })
     }
 
+    /// The cell's orders, as of some moment after this call began.
+    pub fn order_history(&mut self) -> Result<OrderHistory> {
+        let Review { view, index, .. } = self.review()?;
+        if view.level < 3 {
+            return Ok(OrderHistory { cell: self.id, next: view.next_order, latest: Vec::new() });
+        }
+        let request = AdminRequest::Orders { nonce: Hash::random() };
+        let page = self.page(&request, index, |reply| match reply {
+            AdminReply::Orders(page) => Some(page),
+            _ => None,
+        })?;
+        Ok(OrderHistory { cell: self.id, next: page.total + 1, latest: page.items })
+    }
+
     /// Has the next request go first to another seat, but to none that has failed to answer.
     pub(crate) fn turn_to_next_seat(&mut self) {
         let seats = self.cell.seats.len();
@@ -131,7 +154,13 @@ impl Leader {
     pub(crate) fn decide(&mut self, order: &SignedOrder) -> Result<Result<(), OrderRefused>> {
         Receipts::of(&self.cell).prepare()?;
         let request = AdminRequest::Order(Box::new(order.clone()));
-        let receipt = self.receipt(&request, order.unverified().hash())?;
+        unanswered::note(&self.cell, order.unverified())?;
+        let sequence = order.unverified().sequence;
+        // A node of release 0.2 also signs refusals that leave the order's number free.
+        let is_final = |refusal: &OrderRefused| refusal.is_final_for(sequence);
+        let receipt = self.receipt(&request, order.unverified().hash(), is_final);
+        let receipt = receipt.with_context(|| Fate::Open.describe(order.unverified()))?;
+        unanswered::forget(&self.cell, order.unverified())?;
         let kept = Receipts::of(&self.cell).keep_order(order.unverified(), &receipt);
         kept.context("the cell has decided the order, but its receipt could not be kept")?;
         let outcome = receipt.statement.unverified().outcome.clone();
@@ -143,19 +172,25 @@ impl Leader {
 
     pub(crate) fn activate(&mut self, order: SignedActivation) -> Result<FromCell<Receipt>> {
         let subject = order.unverified().hash();
-        self.receipt(&AdminRequest::Activate(Box::new(order)), subject)
+        let receipt = self.receipt(&AdminRequest::Activate(Box::new(order)), subject, |_| true);
+        receipt.context("no receipt came, so the order may yet take effect")
     }
 
     /// The cell's verified receipt for `subject`.
-    fn receipt(&mut self, request: &AdminRequest, subject: Hash) -> Result<FromCell<Receipt>> {
-        let decided = self.ask(request, |this, reply| match reply {
+    fn receipt(
+        &mut self,
+        request: &AdminRequest,
+        subject: Hash,
+        is_final: impl Fn(&OrderRefused) -> bool,
+    ) -> Result<FromCell<Receipt>> {
+        self.ask(request, |this, reply| match reply {
             AdminReply::Receipt(signed) => this
                 .believe(signed)
                 .filter(|receipt| receipt.subject == subject)
+                .filter(|receipt| receipt.outcome.as_ref().err().is_none_or(&is_final))
                 .map(|_| (**signed).clone()),
             _ => None,
-        });
-        decided.map_err(|error| error.context("no receipt came, so the order may yet take effect"))
+        })
     }
 
     fn believe<'a, T: Statement>(&self, signed: &'a FromCell<T>) -> Option<&'a T> {

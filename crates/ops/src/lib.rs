@@ -38,6 +38,7 @@ pub mod signing;
 pub mod status;
 mod succession;
 pub mod supervisor;
+pub mod unanswered;
 pub mod volume_list;
 pub mod volumes;
 mod waiting;

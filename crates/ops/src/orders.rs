@@ -3,11 +3,13 @@
 use crate::cell::Cell;
 use crate::document::Document;
 use crate::leader::{Leader, check_running_nodes};
+use crate::unanswered::{self, Fate};
 use crate::{MeshDir, invalid, keys, moves, volumes};
 use anyhow::Result;
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::order::{Action, MovingVolume, Order, OrderRefused, SignedOrder};
+use tallyguard_serve::logging::say;
 
 impl Document for SignedOrder {
     const FORMAT: &'static str = "order";
@@ -25,9 +27,11 @@ pub fn give(
     let mut drafts = drafts.into_iter().peekable();
     let mut give_all = || {
         while let Some((cell, action)) = drafts.next() {
-            let mut leader = Leader::of(cell, timeout)?;
+            let mut leader = Leader::of(cell.clone(), timeout)?;
             moves::check(mesh, &mut leader, &action)?;
-            accepted.push(leader.order(signer, &action)?.unverified().clone());
+            let outcome = leader.order(signer, &action).map(|signed| signed.unverified().clone());
+            accepted.extend(outcome.as_ref().ok().cloned());
+            settle_after(mesh, &cell, &mut leader, outcome)?;
             // Volumes stay in transit until the last resend has corrected their addresses.
             if !(matches!(action, Action::Resend { .. }) && drafts.peek().is_some()) {
                 leader.await_effect(&action)?;
@@ -47,17 +51,64 @@ pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result
     let cell = mesh.cells().into_iter().find(is_addressed).ok_or_else(|| {
         invalid!("the order is for {:.16}, which is no cell's current identity", order.cell)
     })?;
-    let mut leader = Leader::of(cell, timeout)?;
+    let mut leader = Leader::of(cell.clone(), timeout)?;
     let view = leader.review()?.view;
     check_running_nodes(&order.action, &view)?;
     moves::check(mesh, &mut leader, &order.action)?;
     // Once it is sent, a host could keep it until its number came up.
     if order.sequence > view.next_order {
-        return Err(OrderRefused::Sequence { next: view.next_order }.into());
+        let early = anyhow::Error::from(OrderRefused::Sequence { next: view.next_order });
+        return Err(early.context("it was not sent; delete it, for it holds once its number comes"));
     }
-    leader.decide(signed)??;
+    let outcome = leader.decide(signed)?.map_err(Into::into);
+    settle_after(mesh, &cell, &mut leader, outcome)?;
     volumes::record(mesh, [&order.action].into_iter())?;
     leader.await_effect(&order.action)
+}
+
+/// Uses up the cell's next number, so that no order that has been sent can still take effect.
+pub fn withdraw(
+    mesh: &MeshDir,
+    signer: &Signer,
+    cell: Cell,
+    timeout: Duration,
+) -> Result<Vec<Order>> {
+    if Leader::of(cell.clone(), timeout)?.review()?.view.level < 3 {
+        return Err(invalid!(
+            "cell {} still has nodes of release 0.2; any other order uses up the number too",
+            cell.name
+        ));
+    }
+    give(mesh, signer, vec![(cell, Action::Skip)], timeout)
+}
+
+/// Says what became of the cell's unanswered orders, and notes in the register what they did.
+pub fn settle(mesh: &MeshDir, cell: &Cell, leader: &mut Leader) -> Result<()> {
+    for (order, fate) in unanswered::fates(cell, leader)? {
+        say(format_args!("cell {}: {}", cell.name, fate.describe(&order)));
+        if fate == Fate::CarriedOut {
+            volumes::record(mesh, [&order.action].into_iter())?;
+        }
+        if fate != Fate::Open {
+            unanswered::forget(cell, &order)?;
+        }
+    }
+    Ok(())
+}
+
+/// Settles once the cell has decided a later order, and passes on that order's `outcome`.
+fn settle_after<T>(
+    mesh: &MeshDir,
+    cell: &Cell,
+    leader: &mut Leader,
+    outcome: Result<T>,
+) -> Result<T> {
+    if outcome.as_ref().err().is_none_or(|error| error.is::<OrderRefused>())
+        && let Err(error) = settle(mesh, cell, leader)
+    {
+        say(format_args!("cell {} still has unanswered orders: {error:#}", cell.name));
+    }
+    outcome
 }
 
 /// Brings the volumes to `to`, and returns once they have all arrived.

@@ -3,7 +3,7 @@
 use crate::cell::Cell;
 use crate::config::{Address, Name, SeatConfig};
 use crate::waiting::{in_parallel, retry};
-use crate::{MeshDir, unavailable};
+use crate::{MeshDir, unanswered, unavailable};
 use anyhow::Result;
 use serde::Serialize;
 use std::net::SocketAddr;
@@ -44,6 +44,8 @@ pub struct CellStatus {
     pub reason: String,
     /// The leader's.
     pub view: Option<CellView>,
+    /// The numbers of the orders from this mesh directory whose outcome it has not learnt.
+    pub unanswered_orders: Vec<u64>,
     #[serde(skip)]
     pub nodes: Vec<NodeReport>,
 }
@@ -96,7 +98,8 @@ pub fn when_healthy(mesh: &MeshDir, timeout: Duration) -> Result<MeshStatus> {
 
 fn of_cell(cell: &Cell) -> Result<CellStatus> {
     let id = if cell.is_founded() { Some(cell.charter()?.id()) } else { None };
-    Ok(summarise(cell, id, &probe(cell)))
+    let unanswered_orders = unanswered::of_cell(cell)?.iter().map(|it| it.sequence).collect();
+    Ok(CellStatus { unanswered_orders, ..summarise(cell, id, &probe(cell)) })
 }
 
 pub(crate) fn of_identity(cell: &Cell, id: CellId) -> CellStatus {
@@ -141,6 +144,7 @@ fn summarise(cell: &Cell, id: Option<CellId>, answers: &[Option<NodeStatus>]) ->
         healthy: margin.is_some()
             && view.as_ref().is_some_and(|view| view.healthy && alive >= view.voters),
         failures_tolerated: margin.unwrap_or(0),
+        unanswered_orders: Vec::new(),
         condition,
         reason,
         view,

@@ -6,7 +6,7 @@ use crate::disk::DiskFault;
 use crate::event::RecordedEvent;
 use crate::founding::{Charter, Offer};
 use crate::ids::{Hash, MachineTag, MemberId, ProgramId, VolumeId};
-use crate::order::{Halt, Receipt, SignedOrder, SurvivorHalt};
+use crate::order::{Halt, ListedOrder, Receipt, SignedOrder, SurvivorHalt};
 use crate::record::VolumeState;
 use crate::signed::{Signed, Statement};
 use crate::status::{CellView, NodeStatus};
@@ -42,6 +42,8 @@ pub enum AdminRequest {
     HaltIfClosed(Box<Delegated<SurvivorHalt>>),
     /// A node that has lost its majority answers with [`AdminReply::HaltChallenge`].
     HaltChallenge,
+    /// Any member answers with [`AdminReply::Orders`]. A cell keeps them from level 3 on.
+    Orders { nonce: Hash },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +63,7 @@ pub enum AdminReply {
     Volumes(Box<FromCell<Page<ListedVolume>>>),
     /// What a [`SurvivorHalt`] must list. It expires when the node's outage ends.
     HaltChallenge(Hash),
+    Orders(Box<FromCell<Page<ListedOrder>>>),
 }
 
 /// A volume's state at some moment after the nonce arrived.
@@ -132,6 +135,10 @@ pub enum ListedState {
 
 impl Statement for Page<ListedVolume> {
     const KIND: &'static str = "page of volumes";
+}
+
+impl Statement for Page<ListedOrder> {
+    const KIND: &'static str = "page of orders";
 }
 
 impl AdminRequest {

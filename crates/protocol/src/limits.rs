@@ -63,6 +63,11 @@ impl OrderKind {
         }
     }
 
+    /// The word for an order's kind, which only a withdrawal lacks.
+    pub fn name(kind: Option<Self>) -> &'static str {
+        kind.map_or("withdraw", Self::as_str)
+    }
+
     /// Whether such an order can affect volumes that it does not name.
     pub fn affects_the_whole_cell(self) -> bool {
         !matches!(self, Self::Retire | Self::Move | Self::SetProgram)

@@ -2,7 +2,7 @@
 
 use crate::authority::Delegated;
 use crate::cell::{BadRules, CellCertificate, MAX_VOLUMES, Seat};
-use crate::ids::{CellId, Hash, Lineage, MachineTag, SeatId, VolumeId};
+use crate::ids::{CellId, Hash, Lineage, MachineTag, PublicKey, SeatId, VolumeId};
 use crate::limits::{Limits, OrderKind};
 use crate::signed::{Signed, Statement};
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,33 @@ impl Statement for Order {
     fn is_within(&self, limits: &Limits) -> bool {
         limits.allow_action(&self.action)
     }
+}
+
+impl OrderRefused {
+    /// Whether an order with this number, once refused so, can never take effect. Any other refusal
+    /// decides nothing: a host could keep the order, and deliver it when its turn has come.
+    pub fn is_final_for(&self, sequence: u64) -> bool {
+        match *self {
+            Self::InProgress => false,
+            Self::Sequence { next } => sequence < next,
+            _ => true,
+        }
+    }
+}
+
+/// A cell remembers this many of its latest orders.
+pub const LISTED_ORDERS: usize = 256;
+
+/// What a cell remembers of an order that used a number.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedOrder {
+    pub sequence: u64,
+    pub hash: Hash,
+    pub kind: Option<OrderKind>,
+    pub signer: PublicKey,
+    pub signer_serial: u32,
+    /// None while it is being carried out.
+    pub outcome: Option<Result<(), OrderRefused>>,
 }
 
 pub type SignedOrder = Delegated<Order>;
@@ -74,6 +101,8 @@ pub enum Action {
     DestroyNamed(Vec<MovingVolume>),
     /// Serves no program or node on this machine, ever again.
     RevokeMachine(MachineTag),
+    /// Only uses its number, so that no other order with that number can take effect.
+    Skip,
 }
 
 impl Action {
@@ -87,8 +116,10 @@ impl Action {
 }
 
 impl OrderKind {
-    pub fn of(action: &Action) -> Self {
-        match action {
+    /// None for [`Action::Skip`].
+    pub fn of(action: &Action) -> Option<Self> {
+        Some(match action {
+            Action::Skip => return None,
             Action::Permit(_) | Action::CancelPermit => Self::Permit,
             Action::AddSeat(_) | Action::RemoveSeat(_) | Action::SetVoters(_) => Self::Seats,
             Action::NodeFloor(_) => Self::NodeFloor,
@@ -99,7 +130,7 @@ impl OrderKind {
             Action::SetProgram { .. } => Self::SetProgram,
             Action::VolumeLimit(_) => Self::VolumeLimit,
             Action::RevokeMachine(_) => Self::RevokeMachine,
-        }
+        })
     }
 }
 
@@ -125,9 +156,13 @@ impl Limits {
             | Action::NodeFloor(_)
             | Action::SignerFloor(_)
             | Action::VolumeLimit(_)
-            | Action::RevokeMachine(_) => true,
+            | Action::RevokeMachine(_)
+            | Action::Skip => true,
         };
-        names_are_allowed && self.orders.contains(&OrderKind::of(action))
+        // A key that may give any order can already use up a number, with one that is refused.
+        let kind_is_allowed = OrderKind::of(action)
+            .map_or(!self.orders.is_empty(), |kind| self.orders.contains(&kind));
+        names_are_allowed && kind_is_allowed
     }
 }
 
@@ -195,7 +230,7 @@ pub enum OrderRefused {
     Conflict(VolumeId),
     #[error("the new cell has already used the order for this move")]
     OrderUsed,
-    #[error("an earlier order is still being carried out; give this one again")]
+    #[error("an order was still being carried out")]
     InProgress,
     #[error(
         "the cell is at its limit on records, and this would add some; see `order volume-limit`"

@@ -18,6 +18,7 @@ pub enum Bug {
     ClaimRefusedOutsideLog,
     HeadIgnoresRulesIndex,
     FloorNeverCloses,
+    RefusalLeavesNumberFree,
     RecoveryIgnoresLaterBallot,
     RecoveryDropsGuards,
     ExportBeforeActivation,

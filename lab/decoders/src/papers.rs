@@ -197,6 +197,7 @@ fn is_believed(request: &AdminRequest) -> bool {
         | AdminRequest::Inspect { .. }
         | AdminRequest::Events { .. }
         | AdminRequest::Volumes { .. }
+        | AdminRequest::Orders { .. }
         | AdminRequest::Review { .. } => Some(true),
         AdminRequest::Install { charter, offers } => {
             let _ = draft_genesis(&charter.body.rules, offers);

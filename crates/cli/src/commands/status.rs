@@ -48,6 +48,12 @@ fn describe(cell: &CellStatus) -> String {
     if !stuck.is_empty() {
         lines.push(format!("WARNING: seats {stuck:?} would not come back after a crash"));
     }
+    if !cell.unanswered_orders.is_empty() {
+        lines.push(format!(
+            "WARNING: orders {:?} got no receipt; `tallyguard order list` says what became of them",
+            cell.unanswered_orders
+        ));
+    }
     lines.extend(cell.view.iter().map(facts));
     let heading = ["SEAT", "ZONE", "STATE", "MEMBER", "VERSION", "ADDRESS", "PID", "NOTE"];
     lines.push(table(heading, cell.nodes.iter().map(|node| row(node, cell.view.as_ref()))));

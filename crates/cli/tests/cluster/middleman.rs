@@ -1,19 +1,23 @@
 //! Operator commands, with a hostile network between them and the nodes.
 
-use crate::support::{Local, Outcome, TIMEOUT, run};
+use crate::support::{Local, Outcome, TIMEOUT, eventually, run};
+use serde_json::json;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 use tallyguard_control::admin_client::ask;
+use tallyguard_ops::document::Document;
 use tallyguard_ops::local::CellPlan;
+use tallyguard_ops::register::Register;
 use tallyguard_ops::supervisor::FirstLaunch;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::envelope::{Envelope, Kind};
 use tallyguard_protocol::ids::Hash;
+use tallyguard_protocol::order::{OrderRefused, SignedOrder};
 use tallyguard_protocol::wire;
 
-/// Turns a seat's index, a request and the node's true reply into what the operator hears.
-type Lie = dyn Fn(usize, &AdminRequest, AdminReply) -> AdminReply + Send + Sync;
+/// Turns a seat's index, its node's address and a request into what the operator hears.
+type Lie = dyn Fn(usize, &str, &AdminRequest) -> Option<AdminReply> + Send + Sync;
 
 /// Points the config's client addresses at relays that tell `lie`, until it is dropped.
 struct Middleman<'a> {
@@ -22,9 +26,19 @@ struct Middleman<'a> {
 }
 
 impl<'a> Middleman<'a> {
+    /// Passes each request on. `lie` also gets the node's true reply.
     fn new(
         mesh: &'a Local,
         lie: impl Fn(usize, &AdminRequest, AdminReply) -> AdminReply + Send + Sync + 'static,
+    ) -> Self {
+        Self::intercepting(mesh, move |seat, node, request| {
+            Some(lie(seat, request, ask(node, request, TIMEOUT).ok()?))
+        })
+    }
+
+    fn intercepting(
+        mesh: &'a Local,
+        lie: impl Fn(usize, &str, &AdminRequest) -> Option<AdminReply> + Send + Sync + 'static,
     ) -> Self {
         let path = mesh.dir.join("tallyguard.toml");
         let (true_config, lie) = (std::fs::read_to_string(&path).unwrap(), Arc::new(lie));
@@ -56,7 +70,7 @@ fn pass(mut link: TcpStream, node: &str, seat: usize, lie: &Lie) -> Option<()> {
     }
     let envelope = Envelope::read(&mut &received[..]).ok()??;
     let request = wire::ADMIN.decode(envelope.body).ok()?;
-    let reply = wire::ADMIN.encode(&lie(seat, &request, ask(node, &request, TIMEOUT).ok()?));
+    let reply = wire::ADMIN.encode(&lie(seat, node, &request)?);
     let mut bytes = Vec::new();
     Envelope { kind: Kind::AdminReply, body: &reply, ..envelope }.write(&mut bytes);
     link.write_all(&bytes).ok()
@@ -108,6 +122,74 @@ fn an_order_that_was_signed_offline_gets_the_same_checks() {
     command(&mesh, "order node-floor 20 --yes --sequence 1 --out floor").ok();
     command(&mesh, "order submit floor").fails(2, "run a version below 20");
     assert!(seen.lock().unwrap().is_empty());
+}
+
+/// Runs a command whose order no node gets, and returns that order.
+fn withhold(mesh: &Local, words: &str) -> AdminRequest {
+    let kept = Arc::<Mutex<Option<AdminRequest>>>::default();
+    let keeper = kept.clone();
+    let _middleman = Middleman::intercepting(mesh, move |_, node, request| match request {
+        AdminRequest::Order(_) => {
+            *keeper.lock().unwrap() = Some(request.clone());
+            None
+        }
+        _ => ask(node, request, TIMEOUT).ok(),
+    });
+    command(mesh, &format!("{words} --timeout 2")).fails(3, "may yet take effect");
+    kept.lock().unwrap().take().unwrap()
+}
+
+fn deliver(mesh: &Local, order: &AdminRequest) -> Result<(), OrderRefused> {
+    let nodes = mesh.local.dir().cell(None).unwrap().client_addresses();
+    eventually("the leader decides", || {
+        nodes.iter().find_map(|node| match ask(node, order, TIMEOUT).ok()? {
+            AdminReply::Receipt(receipt) => Some(receipt.statement.unverified().outcome.clone()),
+            _ => None,
+        })
+    })
+}
+
+#[test]
+fn an_order_that_timed_out_stays_in_sight_until_it_is_withdrawn_or_has_landed() {
+    let mesh = three_nodes();
+    mesh.kv("ledger", &mesh.scratch("disk")).booted();
+    let unanswered = || mesh.status()["cells"][0]["unanswered_orders"].clone();
+
+    let retire = withhold(&mesh, "order retire --volume ledger --yes");
+    assert!(command(&mesh, "status").ok().stdout.contains("orders [1] got no receipt"));
+    assert!(command(&mesh, "order list").ok().stderr.contains("may yet take effect"));
+    assert!(command(&mesh, "order withdraw").ok().stderr.contains("never took effect"));
+    assert_eq!(deliver(&mesh, &retire), Err(OrderRefused::Sequence { next: 2 }));
+    assert_eq!(unanswered(), json!([]));
+
+    let handover = withhold(&mesh, "order set-program heir --volume ledger --yes");
+    assert_eq!((unanswered(), deliver(&mesh, &handover)), (json!([2]), Ok(())));
+    let said = command(&mesh, "order cancel-permit").ok().stderr;
+    assert!(said.contains("order 2 (set-program), which got no receipt, WAS CARRIED"), "{said}");
+    let entry = Register::read(&mesh.dir).unwrap().get("ledger").unwrap().unwrap();
+    assert_eq!((unanswered(), entry.program.as_deref()), (json!([]), Some("heir")));
+
+    let listed = command(&mesh, "order list --json").ok().json();
+    let kinds = listed["orders"].as_array().unwrap().iter().map(|order| &order["kind"]);
+    assert_eq!(Vec::from_iter(kinds), ["withdraw", "set-program", "permit"]);
+}
+
+#[test]
+fn an_order_whose_receipt_is_lost_behind_another_order_is_not_given_twice() {
+    let mesh = three_nodes();
+    command(&mesh, "order cancel-permit --sequence 2 --out rival").ok();
+    let rival = SignedOrder::load(&mesh.scratch("rival")).unwrap();
+    let _middleman = Middleman::intercepting(&mesh, move |_, node, request| {
+        let reply = ask(node, request, TIMEOUT).ok()?;
+        if matches!(&reply, AdminReply::Receipt(it) if it.statement.unverified().outcome.is_ok()) {
+            ask(node, &AdminRequest::Order(Box::new(rival.clone())), TIMEOUT).ok()?;
+            return None;
+        }
+        Some(reply)
+    });
+    let done = command(&mesh, "order volume-limit 100 --json").ok().json();
+    assert_eq!(done["orders"][0]["sequence"], 1);
+    assert_eq!(command(&mesh, "order next --json").ok().json()["sequence"], 3);
 }
 
 #[test]

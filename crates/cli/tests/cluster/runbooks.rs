@@ -127,6 +127,18 @@ fn the_signing_key_is_replaced() {
 }
 
 #[test]
+fn a_withdrawal_voids_an_order_that_was_signed_for_its_number() {
+    under_load(|operator| {
+        operator.shell("tallyguard order retire --volume account-2 --yes --sequence 1 --out kept");
+        assert_says(&operator.turn_to(RUNBOOKS, "Withdraw an order").rest(), &["withdraw", "done"]);
+        assert_says(
+            &operator.shell("tallyguard order submit kept 2>&1 || true"),
+            &["out of sequence"],
+        );
+    });
+}
+
+#[test]
 fn an_order_signed_offline_works_once() {
     under_load(|operator| {
         operator.turn_to(RUNBOOKS, "Sign an order offline").rest();

@@ -61,9 +61,11 @@ impl<T> Member<T> {
             }
             AdminProposal::Review { nonce } => Ok((Body::Empty, PendingReply::Review { nonce })),
             AdminProposal::Activate(order) => self.vet_activation(order).map(receipt),
-            AdminProposal::Order(order) => self
-                .vet_order(&order, failure_detector)
-                .map(|(body, subject)| (body, PendingReply::OrderReceipt { subject })),
+            AdminProposal::Order(order) => {
+                let sequence = order.unverified().sequence;
+                self.vet_order(&order, failure_detector)
+                    .map(|(body, subject)| (body, PendingReply::OrderReceipt { subject, sequence }))
+            }
             AdminProposal::Import(batch) => match self.vet_import(&batch) {
                 Ok(vetted) => Ok(receipt(vetted)),
                 Err(refusal) => return Some(AdminReply::Refused(refusal)),

@@ -65,6 +65,9 @@ impl<T> Node<T> {
                     (state.volumes(), rows.map(|(volume, row)| row.listed_as(volume)).collect())
                 }))
             }
+            AdminRequest::Orders { .. } => Some(self.page(&request, AdminReply::Orders, |state| {
+                (state.next_order() - 1, state.latest_orders())
+            })),
             AdminRequest::Activate(order) => {
                 self.admin_proposal(AdminProposal::Activate(order), ticket)
             }

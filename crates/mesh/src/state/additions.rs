@@ -17,7 +17,9 @@ const ADDITIONS: Format = Format::new("additions to the state", 1);
 
 /// What level 3 adds to the state.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Level3 {}
+pub(crate) struct Level3 {
+    pub(super) orders: super::orders::LatestOrders,
+}
 
 impl State {
     /// The only way in which the level changes. A field that starts from the older state gets its

@@ -44,6 +44,7 @@ fn level_of(action: &Action) -> u8 {
         | Action::VolumeLimit(_)
         | Action::DestroyNamed(_)
         | Action::RevokeMachine(_) => 2,
+        Action::Skip => 3,
     }
 }
 

@@ -4,10 +4,14 @@ use super::freezes::DeferredChange;
 use super::policy::raise;
 use super::{Row, State, StateMachine, Vetted};
 use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use tallyguard_protocol::cell::MAX_VOLUMES;
 use tallyguard_protocol::ids::{Hash, ProgramId, VolumeId};
-use tallyguard_protocol::order::{Action, MAX_ORDER_VOLUMES, MovingVolume, OrderRefused};
+use tallyguard_protocol::limits::OrderKind;
+use tallyguard_protocol::order::{
+    Action, LISTED_ORDERS, ListedOrder, MAX_ORDER_VOLUMES, MovingVolume, OrderRefused, SignedOrder,
+};
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::{Record, VolumeState};
 use tallyguard_protocol::signed::Statement;
@@ -24,7 +28,41 @@ pub(crate) struct DecidedOrder {
     pub outcome: Option<Outcome>,
 }
 
+/// The oldest first. An operator whose receipt was lost learns here what became of the order.
+pub(super) type LatestOrders = VecDeque<ListedOrder>;
+
 impl State {
+    pub fn latest_orders(&self) -> Vec<ListedOrder> {
+        self.level_3.iter().flat_map(|added| added.orders.iter().cloned()).collect()
+    }
+
+    fn begin_order(&mut self, signed: &SignedOrder, hash: Hash) {
+        let order = signed.unverified();
+        self.last_order = Some(DecidedOrder { sequence: order.sequence, hash, outcome: None });
+        let Some(added) = &mut self.level_3 else { return };
+        if added.orders.len() == LISTED_ORDERS {
+            added.orders.pop_front();
+        }
+        added.orders.push_back(ListedOrder {
+            sequence: order.sequence,
+            hash,
+            kind: OrderKind::of(&order.action),
+            signer: signed.delegation().key,
+            signer_serial: signed.signer_serial(),
+            outcome: None,
+        });
+    }
+
+    /// Gives the last order this outcome, unless it has one.
+    pub(super) fn decide_last_order(&mut self, outcome: Outcome) {
+        if let Some(listed) = self.level_3.as_mut().and_then(|added| added.orders.back_mut()) {
+            listed.outcome.get_or_insert_with(|| outcome.clone());
+        }
+        if let Some(last) = &mut self.last_order {
+            last.outcome.get_or_insert(outcome);
+        }
+    }
+
     /// What to sign for `subject`, once it has had its whole effect.
     ///
     /// Call it after every entry from the subject's own on. It keeps `so_far` up to date, since a
@@ -52,7 +90,7 @@ impl StateMachine {
         if sequence != next {
             return Err(OrderRefused::Sequence { next });
         }
-        self.state.last_order = Some(DecidedOrder { sequence, hash, outcome: None });
+        self.state.begin_order(&vetted.signed, hash);
         let volumes = volumes_ended_by(&order.action);
         if volumes.is_empty()
             || check_count(&volumes).is_err()
@@ -73,8 +111,7 @@ impl StateMachine {
         if self.state.floors.retires_more_than(&floors) {
             self.state.rules.index = self.state.index;
         }
-        self.state.last_order.as_mut().expect("it is the last order").outcome =
-            Some(outcome.clone());
+        self.state.decide_last_order(outcome.clone());
         outcome
     }
 
@@ -93,6 +130,7 @@ impl StateMachine {
                 membership.permit = None;
                 Ok(())
             }
+            Action::Skip => Ok(()),
             Action::NodeFloor(version) => raise(&mut floors.node, version),
             Action::ProgramFloor { ref program, version } => {
                 raise(floors.program_mut(program), version)

@@ -1,8 +1,11 @@
 use crate::harness::Cell;
-use tallyguard_protocol::admin::AdminRequest;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::frame::Answer;
-use tallyguard_protocol::order::{Action, Order, OrderRefused};
+use tallyguard_protocol::ids::Hash;
+use tallyguard_protocol::limits::OrderKind;
+use tallyguard_protocol::order::{Action, LISTED_ORDERS, Order, OrderRefused, Receipt};
 use tallyguard_protocol::record::{Command, VolumeState};
+use tallyguard_protocol::signed::Statement;
 use tallyguard_protocol::status::SeatState;
 
 #[test]
@@ -132,4 +135,46 @@ fn a_floor_binds_from_the_first_moment_of_the_next_leader() {
     let mut current = cell.caller("a");
     current.sender.security_version = 2;
     assert_eq!(cell.record(current, Command::Head), record);
+}
+
+#[test]
+fn an_order_behind_one_in_progress_is_not_refused_while_its_number_is_free() {
+    let mut cell = Cell::found(3, 0);
+    let (doomed, _) = cell.written_volume("a");
+    let first = cell.give(Action::Destroy(vec![doomed.volume]));
+    let [second, early] = [2, 9].map(|sequence| {
+        let order = Order { sequence, action: Action::NodeFloor(1), ..first.clone() };
+        let request = AdminRequest::Order(Box::new(cell.keys.signer.sign(order.clone())));
+        cell.node(cell.leader().unwrap()).node.admin(request, 0);
+        order
+    });
+    cell.run(50);
+    let receipts = cell.replies.drain(..).filter_map(|reply| match reply {
+        AdminReply::Receipt(receipt) => Some(receipt.statement.unverified().clone()),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(receipts), [Receipt { subject: first.hash(), outcome: Ok(()) }]);
+    assert_eq!(cell.view().next_order, 2, "neither {second:?} nor {early:?} was taken");
+
+    cell.order(Action::Skip).unwrap();
+    assert_eq!(cell.send_order(second), Err(OrderRefused::Sequence { next: 3 }));
+    assert_eq!(cell.view().node_floor, 0);
+}
+
+#[test]
+fn a_cell_remembers_its_latest_orders_through_a_recovery() {
+    let mut cell = Cell::found(3, 0);
+    for _ in 0..LISTED_ORDERS {
+        cell.order(Action::Skip).unwrap();
+    }
+    cell.order(Action::SetVoters(4)).unwrap_err();
+    cell.recover(&[0, 1, 2]).unwrap();
+    let request = AdminRequest::Orders { nonce: Hash([0; 32]) };
+    let AdminReply::Orders(page) = cell.admin(cell.members()[0], request) else { panic!() };
+    let listed = &page.statement.unverified().items;
+    assert_eq!((listed.len(), listed[0].sequence), (LISTED_ORDERS, 2));
+    assert_eq!(listed[0].outcome, Some(Ok(())));
+    let last = listed.last().unwrap();
+    assert_eq!(last.kind, Some(OrderKind::Seats));
+    assert!(matches!(last.outcome, Some(Err(OrderRefused::Seats(_)))));
 }

@@ -91,7 +91,7 @@ fn an_order_needs_its_kind_and_every_volume_and_program_in_it_allowed() {
     let whole_cell = [Action::CancelPermit, Action::SetVoters(5), Action::SignerFloor(1)];
     for action in on(&["trial-1", "trial-2"], "test").iter().chain(&whole_cell) {
         let (own, others): (Vec<_>, Vec<_>) =
-            OrderKind::ALL.into_iter().partition(|&kind| kind == OrderKind::of(action));
+            OrderKind::ALL.into_iter().partition(|&kind| Some(kind) == OrderKind::of(action));
         assert!(passes(&own, action) && !passes(&others, action), "{action:?}");
     }
     let verdicts = |actions: [Action; 5]| actions.map(|action| passes(&OrderKind::ALL, &action));

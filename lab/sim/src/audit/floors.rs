@@ -44,6 +44,7 @@ impl World {
     }
 
     pub fn audit_order(&mut self, order: &Order) {
+        self.audit.orders.give(order);
         if let Action::SignerFloor(floor) | Action::ProgramFloor { version: floor, .. } =
             order.action
         {
@@ -55,6 +56,7 @@ impl World {
     }
 
     pub fn audit_receipt(&mut self, cell: usize, receipt: &Receipt) {
+        self.audit_refusals(receipt);
         let Floors { ordered, signed_for, revocations, revoked } = &mut self.audit.floors;
         if let (Some(&machine), Ok(())) = (revocations.get(&receipt.subject), &receipt.outcome) {
             revoked.insert((cell, machine));

@@ -6,6 +6,7 @@
 //! | `records` | All that cells have shown of one volume fits one history, in whatever order it came |
 //! | `durability` | Enough nodes have synced what an answer shows |
 //! | `floors` | A floor binds from its receipt on |
+//! | `orders` | A refusal is final |
 //! | `events` | The record of claims, fencings and refusals |
 //! | `cells` | Activations, recovery plans, dismissals, and where volumes end up |
 
@@ -14,6 +15,7 @@ mod cells;
 mod durability;
 mod events;
 mod floors;
+mod orders;
 mod records;
 
 pub use answers::Asked;
@@ -25,6 +27,7 @@ pub struct Audit {
     volumes: BTreeMap<usize, records::Shown>,
     syncs: durability::Syncs,
     floors: floors::Floors,
+    orders: orders::Orders,
     events: events::Events,
     /// The furthest term and index that an identity had applied when it told anyone anything.
     promised: BTreeMap<CellId, (u64, u64)>,

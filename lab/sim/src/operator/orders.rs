@@ -78,6 +78,9 @@ impl World {
         self.audit_order(&order);
         let decided =
             LastOrder { sequence: order.sequence, hash: order.hash(), is_carried_out: true };
+        if !self.is_calm() && self.rng.chance(0.1) {
+            self.give_rival_order(cell, &order);
+        }
         let request = AdminRequest::Order(Box::new(keys::signer(self.release).sign(order)));
         if !self.is_calm() && self.rng.chance(0.3) {
             self.replay_later(cell, request.clone());
@@ -96,6 +99,16 @@ impl World {
             self.cells[cell].records.last_order = Some(decided);
         }
         Ok(is_obeyed)
+    }
+
+    /// A second operator's order arrives just before or after `first`, and a host keeps it.
+    fn give_rival_order(&mut self, cell: usize, first: &Order) {
+        let rival = Order { cell: first.cell, sequence: first.sequence + 1, action: Action::Skip };
+        self.audit_order(&rival);
+        let request = AdminRequest::Order(Box::new(keys::signer(self.release).sign(rival)));
+        let arrival = self.now + self.hop();
+        self.send_and_forget(cell, request.clone(), arrival);
+        self.replay_later(cell, request);
     }
 
     fn achieve(&mut self, cell: usize, action: Action, state: Hard) -> Checked {

@@ -111,6 +111,11 @@ fn a_head_that_ignores_the_rules_index_is_caught() {
 }
 
 #[test]
+fn a_refusal_that_leaves_the_orders_number_free_is_caught() {
+    is_caught(Bug::RefusalLeavesNumberFree, "was refused, and then carried out");
+}
+
+#[test]
 fn a_floor_that_never_closes_is_caught() {
     is_caught(Bug::FloorNeverCloses, "after its sender's floor");
 }

@@ -1,3 +1,5 @@
+mod list;
+
 use crate::args::{CellArg, Confirm, SignerArg, TimeoutArg, VolumesArg};
 use crate::failure::Failure;
 use crate::output::OutputMode;
@@ -94,6 +96,10 @@ enum Verb {
         #[arg(long)]
         delivered: bool,
     },
+    /// Use up the next number, so that an order that got no receipt can no longer take effect.
+    Withdraw,
+    /// Show the cell's latest orders, whoever gave them, and what became of unanswered ones.
+    List,
     /// Show the cell's next order number, as the cell signs for it, for --sequence.
     Next,
     /// Submit an order that was written with --out.
@@ -113,8 +119,15 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         let next = leader.review()?.view.next_order;
         return Ok(output.print(&json!({"sequence": next}), next)?);
     }
+    if let Verb::List = args.verb {
+        return list::run(&mesh, &mesh.cell(args.cell.cell.as_deref())?, timeout, output);
+    }
     let signer = args.signer.load(&mesh)?;
     let drafts = match (args.verb, &args.out) {
+        (Verb::Withdraw, None) => {
+            let cell = mesh.cell(args.cell.cell.as_deref())?;
+            return print_done(&orders::withdraw(&mesh, &signer, cell, timeout)?, output);
+        }
         (Verb::Move { volumes, to }, None) => {
             let (names, to) = (volumes.read()?, mesh.cell(Some(&to))?);
             return print_done(
@@ -170,6 +183,7 @@ fn draft(
     let action = match verb {
         Verb::Permit { seat } => Action::Permit(seat),
         Verb::CancelPermit => Action::CancelPermit,
+        Verb::Withdraw => Action::Skip,
         Verb::AddSeat { seat } => {
             Action::AddSeat(founding::enrolled_seat(mesh, mesh.cell(cell)?.seat(seat)?)?)
         }
@@ -215,7 +229,7 @@ fn draft(
             }
             return Ok(orders);
         }
-        Verb::Next | Verb::Submit { .. } | Verb::RevokeMachine { .. } => {
+        Verb::List | Verb::Next | Verb::Submit { .. } | Verb::RevokeMachine { .. } => {
             unreachable!("the caller has dealt with these")
         }
     };

@@ -1,0 +1,57 @@
+//! `order list`.
+
+use crate::output::OutputMode;
+use crate::table::table;
+use serde_json::json;
+use std::time::Duration;
+use tallyguard_ops::cell::Cell;
+use tallyguard_ops::leader::Leader;
+use tallyguard_ops::{MeshDir, orders};
+use tallyguard_protocol::limits::OrderKind;
+use tallyguard_protocol::order::ListedOrder;
+
+pub fn run(
+    mesh: &MeshDir,
+    cell: &Cell,
+    timeout: Duration,
+    output: OutputMode,
+) -> anyhow::Result<()> {
+    let mut leader = Leader::of(cell.clone(), timeout)?;
+    orders::settle(mesh, cell, &mut leader)?;
+    let history = leader.order_history()?;
+    let fields = |order: &ListedOrder| {
+        json!({
+            "sequence": order.sequence,
+            "kind": OrderKind::name(order.kind),
+            "signer": order.signer,
+            "signer_serial": order.signer_serial,
+            "outcome": outcome(order),
+            "refusal": refusal(order),
+        })
+    };
+    let row = |order: &ListedOrder| {
+        [
+            order.sequence.to_string(),
+            OrderKind::name(order.kind).into(),
+            format!("{:.16}", order.signer),
+            order.signer_serial.to_string(),
+            refusal(order).map_or(outcome(order).into(), |why| format!("refused: {why}")),
+        ]
+    };
+    let rows =
+        table(["NUMBER", "KIND", "KEY", "SERIAL", "OUTCOME"], history.latest.iter().map(row));
+    let orders = Vec::from_iter(history.latest.iter().map(fields));
+    Ok(output.print(&json!({"orders": orders, "next": history.next}), rows)?)
+}
+
+fn outcome(order: &ListedOrder) -> &'static str {
+    match order.outcome {
+        Some(Ok(())) => "done",
+        Some(Err(_)) => "refused",
+        None => "running",
+    }
+}
+
+fn refusal(order: &ListedOrder) -> Option<String> {
+    order.outcome.clone()?.err().map(|refusal| refusal.to_string())
+}
