@@ -173,6 +173,7 @@ static void bare(void) {
     BAD(tg_head_verify_empty(old_head, &error));
     count++;
     OK(tg_owner_key(owner, "count", &key, &error));
+    FAILS(TG_TOO_LARGE, tg_key_seal(key, &count, (size_t)1 << 36, &sealed, &error));
     OK(tg_key_seal(key, &count, 1, &sealed, &error));
     OK(tg_draft_begin(owner, &draft, &drafted, &error));
     BAD(tg_draft_create(draft, "../count", &file, &error));

@@ -275,3 +275,13 @@ def test_the_bare_api_keeps_a_log_that_grows(launch: Launch) -> None:
     assert python("draft.assume_durable('').advance()", "owner.files()") == []
     python.run("owner.destroy()")
     assert launch().failure(*BARE, OPEN_BARE)["code"] == "destroyed"
+
+
+def test_no_number_is_cut_short_on_its_way_to_or_from_the_library(launch: Launch) -> None:
+    python = launch().run(*BARE, OPEN_BARE, "born = stage(b'one').advance()")
+    for call in ("owner.open_file({}, 'state')", "owner.draft().retire({}, 'state')"):
+        for counter in ("born + 2**64", "born - 2**64"):
+            assert python.failure(call.format(counter))["error"] == "OverflowError"
+    # Its low 32 bits say 5 bytes, and no machine has the memory for all of it.
+    python.run("from tallyguard._library import Bytes", "five = b'12345'")
+    assert python.failure("Bytes(id(five), 2**62 + 5).copy()")["error"] == "MemoryError"

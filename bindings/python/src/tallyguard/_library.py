@@ -43,11 +43,17 @@ class RawError(ctypes.Structure):
         return error
 
 
+_new_bytes: Callable[[int, int], bytes] = ctypes.PYFUNCTYPE(
+    ctypes.py_object, c_void_p, ctypes.c_ssize_t
+)(("PyBytes_FromStringAndSize", ctypes.pythonapi))
+
+
 class Bytes(ctypes.Structure):
     _fields_ = (("data", c_void_p), ("length", c_size_t))
 
     def copy(self) -> bytes:
-        return ctypes.string_at(self.data, self.length)
+        # `ctypes.string_at` takes its length as an `int`, and would cut it at 32 bits.
+        return _new_bytes(self.data, self.length)
 
     def take(self) -> bytes:
         try:
@@ -138,6 +144,13 @@ def sized(data: Data) -> tuple[bytes, int]:
     """The two arguments that stand for `data` in C."""
     encoded = as_bytes(data)
     return encoded, len(encoded)
+
+
+def as_counter(number: int) -> int:
+    """ctypes would drop the bits that do not fit, and so name another state."""
+    if not 0 <= number < 1 << 64:
+        raise OverflowError(f"{number} is not a counter")
+    return number
 
 
 def as_c_string(text: str) -> bytes:

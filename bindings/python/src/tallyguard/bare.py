@@ -21,6 +21,7 @@ from ._library import (
     Data,
     RawError,
     as_c_string,
+    as_counter,
     ending,
     function,
     releaser,
@@ -112,7 +113,7 @@ class _Files:
     def open_file(self, counter: int, label: str) -> BinaryIO:
         """Opens, for reading, the file that the draft of state `counter` created as `label`."""
         descriptor = c_int()
-        self._open(self._handle, counter, as_c_string(label), descriptor)
+        self._open(self._handle, as_counter(counter), as_c_string(label), descriptor)
         return os.fdopen(descriptor.value, "rb")
 
     def key(self, purpose: str) -> Key:
@@ -180,7 +181,7 @@ class Draft:
 
     def retire(self, counter: int, label: str) -> None:
         """Says that this state no longer needs a file. It is removed once this state is acked."""
-        _retire(self._handle, counter, as_c_string(label))
+        _retire(self._handle, as_counter(counter), as_c_string(label))
 
     def sync(self, state: Data) -> Synced:
         """Flushes and syncs the files. `state` must cover every byte that a boot will believe."""

@@ -24,7 +24,7 @@ pub(super) unsafe fn give_key(
     Ok(())
 }
 
-/// Encrypts and authenticates `plaintext`. It needs no nonce.
+/// Encrypts and authenticates `plaintext`. It needs no nonce. From 64 GiB on, it is TG_TOO_LARGE.
 #[must_use]
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tg_key_seal(
@@ -38,6 +38,10 @@ pub unsafe extern "C" fn tg_key_seal(
         report(error, || {
             let sealed = place("sealed", sealed, tg_bytes::NONE)?;
             let plaintext = bytes("plaintext", plaintext, plaintext_length)?;
+            let (found, limit) = (plaintext.len(), Key::MAX_PLAINTEXT);
+            if found > limit {
+                return Err(Error::TooLarge { what: "plaintext", found, limit }.into());
+            }
             *sealed = tg_bytes::copy_of(&handles::get(key)?.0.seal(plaintext));
             Ok(())
         })

@@ -25,6 +25,9 @@ impl Key {
     /// How many bytes [`Self::seal`] adds.
     pub const OVERHEAD: usize = PREAMBLE_LEN + TAG_LEN;
 
+    /// The longest plaintext that AES-GCM takes: 32 bytes short of 64 GiB.
+    pub const MAX_PLAINTEXT: usize = (1 << 36) - 32;
+
     pub(super) fn new(driver: &Driver, purpose: &str) -> Result<Self, Error> {
         driver.derive("tallyguard bare key", purpose.as_bytes()).map(Self)
     }
@@ -35,6 +38,9 @@ impl Key {
     }
 
     /// Encrypts and authenticates `plaintext`, with AES-256-GCM under a key that is used only once.
+    ///
+    /// # Panics
+    /// If it is longer than [`Self::MAX_PLAINTEXT`].
     pub fn seal(&self, plaintext: &[u8]) -> Vec<u8> {
         let mut sealed = Vec::with_capacity(plaintext.len() + Self::OVERHEAD);
         sealed.push(VERSION);
