@@ -84,7 +84,7 @@ filled whatever room had been added. It also removed files by name, so a volume 
 | Lock the directory | A successor must be able to take over from a paused instance that holds the lock |
 | **Record the fingerprint only once the file is whole** | Chosen. A checkpoint that the chain does not name can never be acked once its writer is fenced, so the successor may remove it |
 
-A small checkpoint is still recorded at once, to spare an empty write, unless the boot found such a one unfinished. Logs could still grow without end if no checkpoint ever finished, so writes now
+A small checkpoint is still recorded at once, to spare an empty write. ([That lost volumes](failed-syncs.md), until its advance waited for its sync.) Logs could still grow without end if no checkpoint ever finished, so writes now
 wait for the checkpoint once the other files hold twice the live data. A file is removed only if its header opens with the volume's key.
 
 With the same crash loop, the directory held between 200 and 251 MiB at every tenth of 60 launches. With 40 MiB of live data on a 100 MiB disk, checkpoints fail for lack of room, each launch still boots, reads and

@@ -43,6 +43,22 @@ pub struct DirLock {
     _held: OwnedFd,
 }
 
+/// Makes a directory's creations, removals and renamings durable. See [`Dir::prepare_sync`].
+#[derive(Debug)]
+pub struct DirSync(File);
+
+impl DirSync {
+    pub fn sync(&self) -> io::Result<()> {
+        self.0.sync_all()
+    }
+}
+
+impl AsFd for DirSync {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
 const DIRECTORY: OFlags = OFlags::RDONLY.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
 /// Without `NONBLOCK`, opening a FIFO would wait for a writer. Regular files ignore it.
 const WARY: OFlags =
@@ -134,7 +150,7 @@ impl Dir {
     }
 
     /// Makes a new, empty file for reading and writing. Fails with `AlreadyExists` rather than
-    /// write to anything that was there. The name is durable after [`Self::sync`].
+    /// write to anything that was there. The name is durable after a [`DirSync`].
     pub fn create(&self, name: &str) -> io::Result<File> {
         let flags = WARY | OFlags::RDWR | OFlags::CREATE | OFlags::EXCL;
         Ok(rustix::fs::openat(self, plain(name)?, flags, Mode::from_raw_mode(0o644))?.into())
@@ -150,6 +166,16 @@ impl Dir {
                 let file = File::from(opened?);
                 if file.metadata()?.is_file() { Ok(file) } else { Err(irregular()) }
             }
+        }
+    }
+
+    /// Like [`Self::open`]. None if the name is gone, or is a link or some other trap.
+    pub fn open_if_regular(&self, name: &str) -> io::Result<Option<File>> {
+        match self.open(name) {
+            Err(it) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) => {
+                Ok(None)
+            }
+            opened => opened.map(Some),
         }
     }
 
@@ -183,14 +209,22 @@ impl Dir {
         Ok(rustix::fs::unlinkat(self, plain(name)?, AtFlags::empty())?)
     }
 
+    pub fn remove_if_present(&self, name: &str) -> io::Result<()> {
+        match self.remove(name) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed,
+        }
+    }
+
     /// Replaces `to`, if it exists, in one step.
     pub fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         Ok(rustix::fs::renameat(self, plain(from)?, self, plain(to)?)?)
     }
 
-    /// Makes every earlier creation, removal and renaming durable.
-    pub fn sync(&self) -> io::Result<()> {
-        Ok(rustix::fs::fsync(self)?)
+    /// Call it before the changes that are to be synced. Linux reports a failed write once to each
+    /// open file, so on a shared one another thread's sync could take the error.
+    pub fn prepare_sync(&self) -> io::Result<DirSync> {
+        Ok(DirSync(rustix::fs::openat(self, ".", DIRECTORY, Mode::empty())?.into()))
     }
 }
 
@@ -235,7 +269,7 @@ mod tests {
         dir.create("c").unwrap();
         assert_eq!(dir.create("b").unwrap_err().kind(), ErrorKind::AlreadyExists);
         dir.rename("b", "a").unwrap();
-        dir.sync().unwrap();
+        dir.prepare_sync().unwrap().sync().unwrap();
         assert_eq!(dir.list().unwrap(), ["a", "c"]);
         dir.remove("c").unwrap();
         assert_eq!(dir.list().unwrap(), ["a"]);

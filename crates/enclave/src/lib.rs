@@ -13,7 +13,7 @@ pub mod channel;
 mod dir;
 pub mod stand_in;
 
-pub use dir::{Dir, DirLock, FileId};
+pub use dir::{Dir, DirLock, DirSync, FileId};
 pub use stand_in::StandIn;
 
 use tallyguard_protocol::token::Credentials;

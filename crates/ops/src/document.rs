@@ -113,7 +113,10 @@ fn already_exists(path: &Path) -> anyhow::Error {
 pub(crate) fn create_file(path: &Path, content: &[u8], secret: bool) -> Result<()> {
     match stage(path, content, secret)?.persist_noclobber(path) {
         Err(failed) if failed.error.kind() == ErrorKind::AlreadyExists => Err(already_exists(path)),
-        outcome => outcome.map_err(Into::into).and_then(|_| sync_parent(path)),
+        // A name that may not be durable must not make a second attempt think the work done.
+        outcome => outcome
+            .map_err(Into::into)
+            .and_then(|_| sync_parent(path).inspect_err(|_| drop(fs::remove_file(path)))),
     }
 }
 
@@ -131,7 +134,7 @@ pub(crate) fn create_dir(path: &Path) -> Result<()> {
     }
     create_dir(parent(path))?;
     fs::create_dir_all(path).with_context(|| format!("cannot create the directory {path:?}"))?;
-    sync_parent(path)
+    sync_parent(path).inspect_err(|_| drop(fs::remove_dir(path)))
 }
 
 fn stage(path: &Path, content: &[u8], secret: bool) -> Result<NamedTempFile> {

@@ -76,9 +76,12 @@ impl MachineSecrets {
     /// Writes a new file that only this user can read. It never replaces one.
     pub fn save(&self, path: &Path) -> io::Result<()> {
         let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
-        file.write_all(MAGIC)?;
-        file.write_all(&Zeroizing::new(wire::MACHINE_SECRETS.encode(self)))?;
-        file.sync_all()
+        let written = file
+            .write_all(MAGIC)
+            .and_then(|()| file.write_all(&Zeroizing::new(wire::MACHINE_SECRETS.encode(self))))
+            .and_then(|()| file.sync_all());
+        // After a failed sync the file would read well until the next power cut.
+        written.inspect_err(|_| drop(std::fs::remove_file(path)))
     }
 
     /// Refuses a file that any other user could read or change.

@@ -10,6 +10,7 @@ pub enum Bug {
     NoFence,
     VoteFromOwnDisk,
     AdvanceBeforeLocalSync,
+    UnsyncedCheckpointTrusted,
     NoCounterJump,
     UnconfirmedRead,
     ReplayedReplyAccepted,

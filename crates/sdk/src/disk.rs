@@ -30,6 +30,8 @@ pub enum DiskOp {
         bytes: Vec<u8>,
     },
     /// Syncs those of the files that exist, and the directory.
+    /// If an earlier launch began this and did not succeed, a second sync proves nothing: the files
+    /// must then be written afresh before any append succeeds.
     Sync(Vec<FileName>),
     /// Cuts off a log's zeros, or records that were never acked. It saves room and nothing else.
     Trim {

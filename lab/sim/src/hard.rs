@@ -76,6 +76,7 @@ hard_states! {
     ClaimLost: "A claim lost a race",
     SharedDirectory: "Two instances ran in one directory",
     BootRefused: "A boot refused an old or damaged disk",
+    BootAfterFailedSync: "A program booted beside bytes that a failed sync had left only in the cache",
     TornVolume: "A program's host lost power during a write",
     VolumeCheckpoint: "A volume made a checkpoint",
     InDoubt: "A write was reported as in doubt",

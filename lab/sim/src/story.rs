@@ -26,8 +26,17 @@ pub fn is_harsh(seed: u64) -> bool {
     seed % 4 == 3
 }
 
+/// In every eighth seed the syncs of volumes fail, as they do on Linux.
+pub fn fails_syncs(seed: u64) -> bool {
+    seed % 8 == 2
+}
+
 pub fn run(seed: u64) -> Run {
-    run_with(seed, if is_harsh(seed) { Plan::draw_harsh } else { Plan::draw })
+    match seed {
+        _ if is_harsh(seed) => run_with(seed, Plan::draw_harsh),
+        _ if fails_syncs(seed) => run_with(seed, Plan::draw_with_failing_syncs),
+        _ => run_with(seed, Plan::draw),
+    }
 }
 
 pub fn run_with(seed: u64, draw: fn(&mut SeededRng) -> Plan) -> Run {

@@ -5,7 +5,7 @@ use rustix::fs::{OFlags, fcntl_setfl};
 use std::fs::File;
 use std::io::{self, Write};
 use std::time::Duration;
-use tallyguard_enclave::{Dir, FileId};
+use tallyguard_enclave::{Dir, DirSync, FileId};
 
 /// Frames fill whole blocks, so a torn write cannot damage one that was synced before it.
 pub const BLOCK: usize = 4096;
@@ -20,12 +20,25 @@ pub fn create_file(
     name: LogFileName,
     fill: impl FnOnce(&File) -> io::Result<()>,
 ) -> io::Result<File> {
+    let names = dir.prepare_sync()?;
     let file = dir.create(&name.to_string())?;
     // A file system that has no direct I/O refuses, and the file then works through the cache.
     fcntl_setfl(&file, OFlags::DIRECT).ok();
-    let written = fill(&file).and_then(|()| file.sync_data()).and_then(|()| dir.sync());
+    let written = fill(&file).and_then(|()| sync_data(&file)).and_then(|()| sync_names(&names));
     written.inspect_err(|_| drop(dir.remove(&name.to_string())))?;
     Ok(file)
+}
+
+pub fn sync_data(file: &File) -> io::Result<()> {
+    #[cfg(test)]
+    super::tests::failed_syncs::intercept(file)?;
+    file.sync_data()
+}
+
+pub fn sync_names(names: &DirSync) -> io::Result<()> {
+    #[cfg(test)]
+    super::tests::failed_syncs::intercept(names)?;
+    names.sync()
 }
 
 /// One step of a big write that nothing waits for.

@@ -4,7 +4,7 @@
 //! So a new segment is filled with zeros, and a spent one is renamed and used again: its old frames
 //! do not open under its new name's key.
 
-use super::blocks::{AlignedBuffer, RequiredFile, create_file, write_gently};
+use super::blocks::{AlignedBuffer, RequiredFile, create_file, sync_names, write_gently};
 use super::format::{FileCipher, LogKeys};
 use super::names::{LogFileKind, LogFileName};
 use crate::threads::spawn;
@@ -109,9 +109,10 @@ fn create(dir: &Dir, name: LogFileName) -> io::Result<File> {
 }
 
 fn reuse(dir: &Dir, (old_name, file): (LogFileName, File), name: LogFileName) -> io::Result<File> {
+    let names = dir.prepare_sync()?;
     dir.rename(&old_name.to_string(), &name.to_string())?;
     // One huge frame may have stretched it.
     file.set_len(SEGMENT_SIZE)?;
-    dir.sync()?;
+    sync_names(&names)?;
     Ok(file)
 }

@@ -1,3 +1,5 @@
+pub mod failed_syncs;
+
 use super::blocks::BLOCK;
 use super::checkpoints::PIECE_SIZE;
 use super::segments::{MAX_SPENT, SEGMENT_SIZE};

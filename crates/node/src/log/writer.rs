@@ -4,7 +4,7 @@
 //! without writing anything. So no file is written again after an error: the next run has its own.
 
 use super::Loggable;
-use super::blocks::RequiredFile;
+use super::blocks::{RequiredFile, sync_data};
 use super::checkpoints::{self, CheckpointJob, Checkpointer};
 use super::format::{Frame, FramePosition, LogKeys};
 use super::names::{LogFileKind, LogFileName};
@@ -188,7 +188,7 @@ impl<R: Loggable> LogWriter<R> {
             unreachable!("a run starts with a segment, and its last is open")
         };
         file.write_all_at(self.frame.seal(cipher, self.next.frame), self.next.offset)?;
-        file.sync_data()?;
+        sync_data(file)?;
         self.next.offset += size;
         self.next.frame += 1;
         Ok(())

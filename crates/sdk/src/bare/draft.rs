@@ -26,7 +26,7 @@ pub struct Draft {
     /// The last write that had been acked when the draft began.
     acked_write: u64,
     created: Vec<(FileKey, File)>,
-    included: Vec<File>,
+    included: Vec<(FileKey, File)>,
     retired: Vec<FileKey>,
 }
 
@@ -87,12 +87,12 @@ impl Draft {
     /// dots, dashes and underscores. [`Error::Io`] ends the instance.
     pub fn create(&mut self, label: &str) -> Result<File, Error> {
         let key = (self.counter, label.to_owned());
-        let file = self.owner.files.create(key.clone(), self.acked_write).map_err(|error| {
-            if error.io_kind().is_some() { self.owner.fail(error) } else { error }
-        })?;
-        let copy = file.try_clone();
-        self.created.push((key, file));
-        copy.map_err(|error| self.owner.fail(Error::disk(error)))
+        let [file, to_sync] =
+            self.owner.files.create(key.clone(), self.acked_write).map_err(|error| {
+                if error.io_kind().is_some() { self.owner.fail(error) } else { error }
+            })?;
+        self.created.push((key, to_sync));
+        Ok(file)
     }
 
     /// Like [`Self::create`], and retires every earlier file with this label.
@@ -110,18 +110,19 @@ impl Draft {
     /// that this one has appended to. Never change bytes that the last acked state needs.
     ///
     /// # Errors
-    /// [`Error::BadRequest`] if no earlier state has `file`. [`Error::Io`] ends the instance.
+    /// [`Error::BadRequest`] unless the last state that was advanced to has `file`. [`Error::Io`] ends
+    /// the instance.
     pub fn include(&mut self, file: &File) -> Result<(), Error> {
         let found = FileId::of(file).and_then(|id| Ok((id, file.try_clone()?)));
         let (id, file) = found.map_err(|error| self.owner.fail(Error::disk(error)))?;
-        if !self.owner.files.uses(id) {
-            return Err(Error::BadRequest("the file is not part of an earlier state".into()));
-        }
-        self.included.push(file);
+        let key = self.owner.files.key_in_last_state(id).ok_or_else(|| {
+            Error::BadRequest("the file is not part of the last state that was advanced to".into())
+        })?;
+        self.included.push((key, file));
         Ok(())
     }
 
-    /// Says that this state no longer needs a file. It is removed once this state is acked.
+    /// Says that this state no longer needs an earlier state's file. It is removed once this state is acked.
     pub fn retire(&mut self, counter: u64, label: &str) {
         self.retired.push((counter, label.into()));
     }
@@ -132,16 +133,16 @@ impl Draft {
     /// or a collision-resistant hash of it. The boot gives the same bytes to [`Head::verify`](super::Head::verify).
     ///
     /// # Errors
-    /// [`Error::BadRequest`] if the draft has no file to sync. [`Error::Io`] ends the instance, since
-    /// after a failed sync nobody knows what the disk holds.
+    /// [`Error::BadRequest`] if the draft has no file to sync, or retires a file that it includes or
+    /// that is no earlier state's. [`Error::Io`] ends the instance, since after a failed sync nobody
+    /// knows what the disk holds.
     pub fn sync(self, state: &[u8]) -> Result<Synced, Error> {
         if self.created.is_empty() && self.included.is_empty() {
             return Err(Error::BadRequest(
                 "the draft has no file to sync; create or include one".into(),
             ));
         }
-        self.sync_files().map_err(|error| self.owner.fail(Error::disk(error)))?;
-        self.finish(state)
+        self.assume_durable(state)
     }
 
     /// Like [`Self::sync`], for a state that the caller has made durable somewhere else.
@@ -150,31 +151,43 @@ impl Draft {
     /// in a crash, the volume may never boot again.
     ///
     /// # Errors
-    /// [`Error::Io`] if the draft has files too, and they cannot be synced.
+    /// Those of [`Self::sync`], but that the draft may have no file.
     pub fn assume_durable(self, state: &[u8]) -> Result<Synced, Error> {
-        if self.created.is_empty() && self.included.is_empty() {
-            self.finish(state)
-        } else {
-            self.sync(state)
-        }
+        self.check_retired()?;
+        let files = &self.owner.files;
+        let synced = files.sync_with(|| self.sync_files());
+        synced.map_err(|error| self.owner.fail(Error::disk(error)))?;
+        let digest = key::digest(&files.driver, self.counter, state)?;
+        Ok(Synced { draft: self, digest })
+    }
+
+    /// The ack would remove a file that this state, or a later one, needs.
+    fn check_retired(&self) -> Result<(), Error> {
+        let is_needed = |key: &&FileKey| {
+            key.0 >= self.counter || self.included.iter().any(|(included, _)| included == *key)
+        };
+        self.retired.iter().find(is_needed).map_or(Ok(()), |(counter, label)| {
+            Err(Error::BadRequest(format!(
+                "the draft retires the file {label:?} of state {counter}, which it includes or \
+                 which is not an earlier state's"
+            )))
+        })
     }
 
     fn sync_files(&self) -> io::Result<()> {
+        if self.created.is_empty() && self.included.is_empty() {
+            return Ok(());
+        }
         let files = &self.owner.files;
-        self.included.iter().try_for_each(File::sync_data)?;
+        self.included.iter().try_for_each(|(_, file)| file.sync_data())?;
         for (key, file) in &self.created {
             file.sync_data()?;
             files.note_in_use(key, file)?;
         }
         if !self.created.is_empty() {
-            files.dir.sync()?;
+            files.names.sync()?;
         }
         files.check_in_place()
-    }
-
-    fn finish(self, state: &[u8]) -> Result<Synced, Error> {
-        let digest = key::digest(&self.owner.files.driver, self.counter, state)?;
-        Ok(Synced { draft: self, digest })
     }
 }
 
@@ -212,7 +225,8 @@ impl Synced {
             bare.take_call(CallKind::Write)
         });
         if taken.is_ok() {
-            draft.created.clear();
+            let created = draft.created.drain(..).map(|(key, _)| key);
+            draft.owner.files.note_advance(created, &draft.retired);
             progress.retired.push_back((draft.counter, std::mem::take(&mut draft.retired)));
         }
         Pending::counter(driver, taken)

@@ -5,11 +5,12 @@
 
 use crate::Error;
 use crate::driver::Driver;
+use crate::os::InheritedFiles;
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use tallyguard_enclave::{Dir, FileId};
+use tallyguard_enclave::{Dir, DirSync, FileId};
 
 const MAX_LABEL: usize = 64;
 
@@ -21,25 +22,39 @@ pub(super) struct StateFile {
     pub acked: u64,
     /// The identity and the least length of a file that the program has opened or synced.
     in_use: Option<(FileId, u64)>,
+    /// Otherwise it is a draft's or is retired, and may be removed at any time.
+    is_in_last_state: bool,
+}
+
+#[derive(Default)]
+struct SyncHistory {
+    /// From the boot's sync until the first draft's.
+    inherited: Option<InheritedFiles>,
+    has_failed: bool,
 }
 
 /// One listing of the directory, kept up to date with this instance's own changes.
 pub(super) struct StateFiles {
     pub driver: Arc<Driver>,
-    pub dir: Dir,
+    dir: Dir,
+    pub names: DirSync,
     entries: Mutex<BTreeMap<FileKey, StateFile>>,
+    syncs: Mutex<SyncHistory>,
     /// Whether the listing had a well-formed name with a wrong tag, as another volume's files have.
     pub saw_foreign_file: bool,
 }
 
 impl StateFiles {
     pub fn list(driver: Arc<Driver>, dir: Dir) -> Result<Self, Error> {
-        let names = dir.check_in_place().and_then(|()| dir.list()).map_err(Error::disk)?;
-        let mut files = Self { driver, dir, entries: Mutex::default(), saw_foreign_file: false };
-        for name in names {
+        let listed = dir.check_in_place().and_then(|()| dir.list()).map_err(Error::disk)?;
+        let names = dir.prepare_sync().map_err(Error::disk)?;
+        let (entries, syncs) = Default::default();
+        let mut files = Self { driver, dir, names, entries, syncs, saw_foreign_file: false };
+        for name in listed {
             let Some((key, acked)) = parse(&name) else { continue };
             if files.name_of(&key, acked)? == name {
-                files.entries().insert(key, StateFile { name, acked, in_use: None });
+                let entry = StateFile { name, acked, in_use: None, is_in_last_state: true };
+                files.entries().insert(key, entry);
             } else {
                 files.saw_foreign_file = true;
             }
@@ -57,32 +72,23 @@ impl StateFiles {
 
     fn name_of(&self, (counter, label): &FileKey, acked: u64) -> Result<String, Error> {
         let named = format!("{counter:016x}-{acked:016x}");
-        let mac = self
-            .driver
-            .derive("tallyguard bare file name", format!("{named}.{label}").as_bytes())?;
-        let tag = u64::from_le_bytes(std::array::from_fn(|at| mac.expose()[at]));
-        Ok(format!("{named}-{tag:016x}.{label}"))
+        Ok(format!("{named}-{}.{label}", self.tag(&format!("{named}.{label}"))?))
+    }
+
+    fn tag(&self, text: &str) -> Result<String, Error> {
+        let mac = self.driver.derive("tallyguard bare file name", text.as_bytes())?;
+        Ok(format!("{:016x}", u64::from_le_bytes(std::array::from_fn(|at| mac.expose()[at]))))
     }
 
     /// None if there is no such file, or something other than a regular file has its name.
     pub fn open(&self, key: &FileKey) -> Result<Option<File>, Error> {
-        let file = self.open_unused(key)?;
-        file.as_ref().map_or(Ok(()), |file| self.note_in_use(key, file)).map_err(Error::disk)?;
-        Ok(file)
-    }
-
-    fn open_unused(&self, key: &FileKey) -> Result<Option<File>, Error> {
         let Some(name) = self.entries().get(key).map(|entry| entry.name.clone()) else {
             return Ok(None);
         };
-        match self.dir.open(&name) {
-            Err(it) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) => {
-                Ok(None)
-            }
-            opened => opened
-                .map(Some)
-                .map_err(|error| Error::io(format_args!("cannot open {name}"), error)),
-        }
+        let file = self.dir.open_if_regular(&name);
+        let file = file.map_err(|error| Error::io(format_args!("cannot open {name}"), error))?;
+        file.as_ref().map_or(Ok(()), |file| self.note_in_use(key, file)).map_err(Error::disk)?;
+        Ok(file)
     }
 
     pub fn note_in_use(&self, key: &FileKey, file: &File) -> io::Result<()> {
@@ -93,11 +99,26 @@ impl StateFiles {
         Ok(())
     }
 
-    pub fn uses(&self, file: FileId) -> bool {
-        self.entries().values().any(|entry| entry.in_use.is_some_and(|(id, _)| id == file))
+    /// The key of a file that is in use, if the last state that was advanced to has it.
+    pub fn key_in_last_state(&self, file: FileId) -> Option<FileKey> {
+        let is_it = |entry: &StateFile| entry.in_use.is_some_and(|(id, _)| id == file);
+        let entries = self.entries();
+        let found = entries.iter().find(|(_, entry)| entry.is_in_last_state && is_it(entry));
+        found.map(|(key, _)| key.clone())
     }
 
-    pub fn create(&self, key: FileKey, acked: u64) -> Result<File, Error> {
+    /// Notes that a state has been advanced to, which `adds` some files and `retires` others.
+    pub fn note_advance(&self, adds: impl Iterator<Item = FileKey>, retires: &[FileKey]) {
+        let mut entries = self.entries();
+        let changes = adds.map(|key| (key, true));
+        for (key, is_kept) in changes.chain(retires.iter().map(|key| (key.clone(), false))) {
+            entries.entry(key).and_modify(|entry| entry.is_in_last_state = is_kept);
+        }
+    }
+
+    /// Makes a file, and opens it a second time. Linux reports a failed write once to each open file,
+    /// so a sync of the second hears of it whatever the program does with the first.
+    pub fn create(&self, key: FileKey, acked: u64) -> Result<[File; 2], Error> {
         let label = &key.1;
         let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
         if !(1..=MAX_LABEL).contains(&label.len()) || !label.bytes().all(is_plain) {
@@ -110,16 +131,46 @@ impl StateFiles {
         }
         let name = self.name_of(&key, acked)?;
         let file = self.dir.create(&name).map_err(Error::disk)?;
-        self.entries().insert(key, StateFile { name, acked, in_use: None });
-        Ok(file)
+        let second = self.dir.open(&name);
+        self.entries()
+            .insert(key, StateFile { name, acked, in_use: None, is_in_last_state: false });
+        Ok([file, second.map_err(Error::disk)?])
     }
 
     /// Syncs every file up to state `counter`. They may be a copy that was never synced.
     pub fn sync_through(&self, counter: u64) -> Result<(), Error> {
-        for key in self.keys().iter().take_while(|key| key.0 <= counter) {
-            self.open_unused(key)?.map_or(Ok(()), |file| file.sync_data()).map_err(Error::disk)?;
+        let earlier =
+            |(key, entry): (&FileKey, &StateFile)| (key.0 <= counter).then(|| entry.name.clone());
+        let names = self.entries().iter().filter_map(earlier).collect();
+        let synced = InheritedFiles::sync(&self.dir, &self.tag("")?, names).map_err(Error::disk)?;
+        self.syncs().inherited = Some(synced);
+        Ok(())
+    }
+
+    /// Runs `sync` alone, once the inherited files are durable, and only if no sync has failed:
+    /// a later one could succeed without writing anything.
+    pub fn sync_with(&self, sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let mut syncs = self.syncs();
+        if syncs.has_failed {
+            return Err(io::Error::other("an earlier sync has failed"));
         }
-        self.dir.sync().map_err(Error::disk)
+        let settled = syncs.inherited.take().map_or(Ok(()), |inherited| {
+            inherited.settle(|name, copy| self.note_replacement(name, copy))
+        });
+        settled.and_then(|()| sync()).inspect_err(|_| syncs.has_failed = true)
+    }
+
+    fn syncs(&self) -> MutexGuard<'_, SyncHistory> {
+        self.syncs.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn note_replacement(&self, name: &str, copy: &File) -> io::Result<()> {
+        let (new_id, mut entries) = (FileId::of(copy)?, self.entries());
+        let entry = parse(name).and_then(|(key, _)| entries.get_mut(&key));
+        if let Some(StateFile { in_use: Some((id, _)), .. }) = entry {
+            *id = new_id;
+        }
+        Ok(())
     }
 
     /// Fails with `NotFound` if the next boot would not find the files that are in use.

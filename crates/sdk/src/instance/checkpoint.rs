@@ -6,17 +6,23 @@
 //!
 //! A checkpoint that no record names is of no use to anyone, and the next launch removes it. So the
 //! fingerprint waits until the file is whole, and crashes cannot pile up checkpoints. A small one is
-//! recorded at once instead, with the write that started it, which spares an empty write.
+//! recorded at once instead, with the write that started it, which spares an empty write. The two
+//! files are synced side by side, and the advance waits for both: a boot can read a file whose sync
+//! has failed, so only the head can tell it that a checkpoint is durable.
 
 use crate::disk::{DiskOp, FileName};
 use crate::format::Keys;
 use crate::format::chain::Fingerprint;
 use crate::format::file::{Block, Writer};
+use crate::limits::MAX_VALUE;
 use crate::store::StorePage;
 use tallyguard_protocol::ids::{Digest, Hash};
+use tallyguard_protocol::planted::Bug;
 
 /// Sealing a piece holds up the volume's calls, and syncing it holds up the log's syncs.
 const PIECE_BYTES: usize = 512 << 10;
+/// No file of one piece is longer than this.
+pub(super) const MAX_SMALL_BYTES: usize = PIECE_BYTES + MAX_VALUE + (8 << 10);
 
 pub(super) struct Checkpoint {
     pub file: FileName,
@@ -27,20 +33,16 @@ pub(super) struct Checkpoint {
     pub flushed_bytes: usize,
     /// Its first piece has been synced, so the file with its name is this instance's.
     exists: bool,
-    may_be_recorded: bool,
+    is_small: bool,
+    /// All of it has been synced.
+    is_whole: bool,
     /// The counter of the record that carries the fingerprint.
     recorded_at: Option<u64>,
 }
 
 impl Checkpoint {
-    /// `pages` are the state at `digest`. A `cautious` one waits to be whole, however small.
-    pub fn new(
-        keys: &Keys,
-        file: FileName,
-        digest: Digest,
-        pages: Vec<StorePage>,
-        cautious: bool,
-    ) -> Self {
+    /// `pages` are the state at `digest`.
+    pub fn new(keys: &Keys, file: FileName, digest: Digest, pages: Vec<StorePage>) -> Self {
         let mut checkpoint = Self {
             file,
             writer: Some(Writer::create(keys, file, digest)),
@@ -48,11 +50,12 @@ impl Checkpoint {
             fingerprint: Fingerprint::new(digest),
             flushed_bytes: 0,
             exists: false,
-            may_be_recorded: false,
+            is_small: false,
+            is_whole: false,
             recorded_at: None,
         };
         checkpoint.seal_piece();
-        checkpoint.may_be_recorded = checkpoint.unsealed.len() == 0 && !cautious;
+        checkpoint.is_small = checkpoint.unsealed.len() == 0;
         checkpoint
     }
 
@@ -89,7 +92,12 @@ impl Checkpoint {
 
     pub fn piece_synced(&mut self) {
         self.exists = true;
-        self.may_be_recorded |= self.writer.is_none();
+        self.is_whole = self.writer.is_none();
+    }
+
+    /// Whether a record names it, and must not be advanced to yet.
+    pub fn holds_back_its_record(&self) -> bool {
+        self.recorded_at.is_some() && !self.is_whole && !Bug::UnsyncedCheckpointTrusted.is_planted()
     }
 
     /// Whether there is a file, and no record names it.
@@ -98,7 +106,7 @@ impl Checkpoint {
     }
 
     pub fn awaits_record(&self) -> bool {
-        self.may_be_recorded && self.recorded_at.is_none()
+        (self.is_small || self.is_whole) && self.recorded_at.is_none()
     }
 
     /// The fingerprint, if the record that ends at `counter` is the one to carry it.

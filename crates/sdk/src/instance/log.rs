@@ -15,6 +15,7 @@ use crate::format::entry::KeyChange;
 use crate::format::file::{Block, Writer};
 use crate::store::{Store, StorePage};
 use std::collections::VecDeque;
+use std::ops::Range;
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::record::{Record, WINDOW};
 
@@ -70,8 +71,10 @@ pub(super) struct Log {
     /// From the snapshot until the files that it replaces are let go.
     checkpointing: bool,
     checkpoint: Option<Box<Checkpoint>>,
-    /// An earlier launch recorded a checkpoint and did not finish it.
-    inherited_unfinished: bool,
+    /// The state came from a checkpoint that may be only in the host's cache.
+    must_replace_checkpoint: bool,
+    /// The tip's record is synced, and has not been given out for an advance.
+    tip_is_synced: bool,
     /// The volume had no files at its boot, so another may have booted in this directory too.
     may_be_shared: bool,
     /// A log that exists, and that no advance has named.
@@ -91,7 +94,10 @@ impl Log {
     ) -> Self {
         let epoch = claimed.epoch;
         let earlier = own_files.iter().filter(|file| file.counter < epoch);
-        let (files, dead) = earlier.partition(|file| loaded.may_need(**file));
+        let doubtful = loaded.doubtful_checkpoint();
+        let fallback = doubtful.map(|checkpoint| replaced_by(checkpoint, own_files));
+        let is_fallback = |file| fallback.as_ref().is_some_and(|range| range.contains(file));
+        let (files, dead) = earlier.partition(|file| loaded.may_need(**file) || is_fallback(*file));
         let stored_bytes = loaded.sources.iter().map(|source| source.length as usize).sum();
         Self {
             keys,
@@ -107,7 +113,8 @@ impl Log {
             bytes_before_last_write: 0,
             checkpointing: false,
             checkpoint: None,
-            inherited_unfinished: !loaded.unfinished.is_empty(),
+            must_replace_checkpoint: doubtful.is_some(),
+            tip_is_synced: false,
             may_be_shared: loaded.sources.is_empty(),
             unannounced: None,
             main: None,
@@ -143,8 +150,9 @@ impl Log {
         if length > 0 || !self.checkpointing {
             self.bytes_before_last_write = store.encoded_bytes();
         }
-        let is_due = !self.checkpointing
-            && self.budget.checkpoint_is_due(store, self.files.len(), self.backlog_bytes);
+        let is_due = std::mem::take(&mut self.must_replace_checkpoint)
+            || !self.checkpointing
+                && self.budget.checkpoint_is_due(store, self.files.len(), self.backlog_bytes);
         let snapshot = is_due.then(|| {
             self.checkpointing = true;
             self.budget.bytes_since_snapshot = 0;
@@ -167,7 +175,7 @@ impl Log {
     /// Starts what the disk is free for.
     pub fn drive(&mut self, ownership: &Ownership, store: &Store, out: &mut Outputs) {
         let acked = ownership.acked();
-        if self.main.is_none() && !self.backlog.is_empty() {
+        if self.main.is_none() && !self.backlog.is_empty() && !self.tip_is_synced {
             if !self.dead.is_empty() {
                 let remove = DiskOp::Remove(std::mem::take(&mut self.dead));
                 self.submit(Lane::Main, Task::Tidying, remove, out);
@@ -179,11 +187,16 @@ impl Log {
         // An instance that only reads changes nothing on the disk.
         let writes = self.writer.is_some() || self.checkpointing;
         if self.background.is_none() && writes {
-            let trim = self.trims.pop().map(|trim| (Task::Tidying, trim));
+            let is_awaited = self.checkpoint_holds_back_tip();
+            let trim = self.trims.pop_if(|_| !is_awaited).map(|trim| (Task::Tidying, trim));
             if let Some((task, op)) = trim.or_else(|| self.continue_checkpoint(acked)) {
                 self.submit(Lane::Background, task, op, out);
             }
         }
+    }
+
+    fn checkpoint_holds_back_tip(&self) -> bool {
+        self.checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.holds_back_its_record())
     }
 
     /// Starts the checkpoint that the oldest batch brings, and takes that batch if it need not wait.
@@ -191,8 +204,7 @@ impl Log {
         let batch = self.backlog.front_mut().filter(|batch| batch.last <= window_end)?;
         if let Some(pages) = batch.snapshot.take() {
             let file = FileName { counter: batch.first, kind: FileKind::Log }.its_checkpoint();
-            let cautious = std::mem::take(&mut self.inherited_unfinished);
-            let checkpoint = Checkpoint::new(&self.keys, file, self.tip, pages, cautious);
+            let checkpoint = Checkpoint::new(&self.keys, file, self.tip, pages);
             self.files.push(file);
             self.checkpoint = Some(Box::new(checkpoint));
             self.writer = None;
@@ -290,6 +302,17 @@ impl Log {
         reply: DiskReply,
         out: &mut Outputs,
     ) -> Result<bool, Error> {
+        self.tip_is_synced |= self.finish_task(lane, reply, out)?;
+        Ok(!self.checkpoint_holds_back_tip() && std::mem::take(&mut self.tip_is_synced))
+    }
+
+    /// Returns whether the tip's own record has just become durable.
+    fn finish_task(
+        &mut self,
+        lane: Lane,
+        reply: DiskReply,
+        out: &mut Outputs,
+    ) -> Result<bool, Error> {
         match (self.task(lane).take(), reply) {
             (Some(Task::NewLog(log)), _) => {
                 self.unannounced = Some(log);
@@ -342,4 +365,10 @@ impl Log {
             Lane::Background => &mut self.background,
         }
     }
+}
+
+/// The files that `checkpoint` was to replace: those from the checkpoint before it, if there is one.
+fn replaced_by(checkpoint: FileName, files: &[FileName]) -> Range<FileName> {
+    let earlier = files.iter().filter(|it| it.kind == FileKind::Checkpoint && **it < checkpoint);
+    earlier.max().copied().unwrap_or(FileName { counter: 0, kind: FileKind::Log })..checkpoint
 }

@@ -1,6 +1,7 @@
 //! A state being rebuilt from a checkpoint's blocks and the records after it.
 
-use crate::disk::{DiskOp, FileName};
+use super::checkpoint::MAX_SMALL_BYTES;
+use crate::disk::{DiskOp, FileKind, FileName};
 use crate::format::Keys;
 use crate::format::chain::Trailer;
 use crate::format::entry::Entries;
@@ -9,6 +10,7 @@ use crate::limits::MAX_LIVE;
 use crate::store::Store;
 use crate::wiped::Wiped;
 use tallyguard_protocol::ids::{Digest, Hash};
+use tallyguard_protocol::planted::Bug;
 
 /// Records are merged into the store together, but no more than this many bytes or entries.
 const MERGE_BYTES: usize = MAX_LIVE;
@@ -20,8 +22,8 @@ pub(super) struct Loaded {
     pub store: Store,
     /// The files that it came from, in order.
     pub sources: Vec<Source>,
-    /// Later checkpoints that the chain records, and that were not whole. The instance that wrote
-    /// one may only be paused: it can still finish it, and then remove the files before it.
+    /// Later checkpoints that the chain records, and that were not whole. The instance of release
+    /// 0.2 that wrote one may only be paused: it can still finish it, and remove the files before it.
     pub unfinished: Vec<FileName>,
     /// How much was replayed after the checkpoint.
     pub log_bytes: usize,
@@ -40,6 +42,14 @@ impl Loaded {
     pub fn may_need(&self, file: FileName) -> bool {
         self.sources.binary_search_by_key(&file, |source| source.file).is_ok()
             || self.unfinished.contains(&file)
+    }
+
+    /// The checkpoint that the state came from, if its sync may have failed. Release 0.2 advanced to
+    /// a small one without waiting for that sync, and nothing shows which release wrote a file.
+    pub fn doubtful_checkpoint(&self) -> Option<FileName> {
+        let Source { file, length, .. } = *self.sources.first()?;
+        let is_small = file.kind == FileKind::Checkpoint && length <= MAX_SMALL_BYTES as u64;
+        (is_small && !Bug::UnsyncedCheckpointTrusted.is_planted()).then_some(file)
     }
 
     pub fn trims(&self) -> impl Iterator<Item = DiskOp> {

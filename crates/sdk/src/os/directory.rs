@@ -1,5 +1,6 @@
 //! A volume's disk operations, as system calls on a real directory.
 
+use super::inherited::{InheritedFiles, about};
 use super::needed::NeededFiles;
 use crate::{DiskOp, DiskReply, DiskResult, FileKind, FileName};
 use std::fs::File;
@@ -19,6 +20,8 @@ pub struct Directory {
     log: Mutex<Option<Growing>>,
     checkpoint: Mutex<Option<Growing>>,
     needed: Mutex<NeededFiles>,
+    /// From the boot's sync until the first append.
+    inherited: Mutex<Option<InheritedFiles>>,
 }
 
 /// A file that this instance created. It appends to no other.
@@ -34,7 +37,8 @@ struct Growing {
 impl Directory {
     /// Takes the directory of one instance of one volume.
     pub fn new(dir: Dir) -> Self {
-        Self { dir, log: Mutex::new(None), checkpoint: Mutex::new(None), needed: Mutex::default() }
+        let (log, checkpoint, needed, inherited) = Default::default();
+        Self { dir, log, checkpoint, needed, inherited }
     }
 
     /// Carries out `op`, and returns once it is done.
@@ -54,15 +58,13 @@ impl Directory {
                 return self.read(file, offset, length).map(DiskReply::Bytes).map_err(about(file));
             }
             DiskOp::Append { file, offset, bytes } => {
-                let appended = self.append(file, offset, &bytes).map_err(about(file));
+                let appended = self
+                    .settle_inherited()
+                    .and_then(|()| self.append(file, offset, &bytes).map_err(about(file)));
                 // A directory that is gone explains a failure best.
                 self.needed().check(&self.dir).and(appended)?;
             }
-            DiskOp::Sync(files) => {
-                *self.needed() = NeededFiles::default();
-                files.into_iter().try_for_each(|file| self.sync(file).map_err(about(file)))?;
-                self.dir.sync()?;
-            }
+            DiskOp::Sync(files) => self.sync(&files)?,
             DiskOp::Trim { file, length } => self.trim(file, length).map_err(about(file))?,
             DiskOp::Remove(files) => {
                 *self.slot(FileKind::Checkpoint) = None;
@@ -80,23 +82,17 @@ impl Directory {
         slot.lock().expect("no disk operation panics")
     }
 
+    fn inherited(&self) -> MutexGuard<'_, Option<InheritedFiles>> {
+        self.inherited.lock().expect("no disk operation panics")
+    }
+
     fn needed(&self) -> MutexGuard<'_, NeededFiles> {
         self.needed.lock().expect("no disk operation panics")
     }
 
-    /// None if the name is gone, or is a link or some other trap: it holds nothing sealed.
-    fn open(&self, name: FileName) -> io::Result<Option<File>> {
-        match self.dir.open(&name.to_string()) {
-            Err(it) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) => {
-                Ok(None)
-            }
-            opened => opened.map(Some),
-        }
-    }
-
     fn read(&self, name: FileName, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::with_capacity(length);
-        if let Some(mut file) = self.open(name)? {
+        if let Some(mut file) = self.dir.open_if_regular(&name.to_string())? {
             file.seek(SeekFrom::Start(offset))?;
             file.take(length as u64).read_to_end(&mut bytes)?;
         }
@@ -105,20 +101,18 @@ impl Directory {
 
     fn append(&self, name: FileName, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut slot = self.slot(name.kind);
+        let directory = (offset == 0).then(|| self.dir.prepare_sync()).transpose()?;
         if offset == 0 {
             *slot = Some(Growing { name, file: self.create(name)?, length: 0, last_bytes: None });
         }
         let growing = slot.as_mut().filter(|open| open.name == name).ok_or(ErrorKind::NotFound)?;
-        if let Err(error) = growing.write(offset, bytes) {
+        let synced = growing.write(offset, bytes).and_then(|()| growing.file.sync_data());
+        if let Err(error) = synced.and_then(|()| directory.map_or(Ok(()), |it| it.sync())) {
             // With no header, no later launch could prove the file its own and remove it.
             if offset == 0 {
                 self.remove(name)?;
             }
             return Err(error);
-        }
-        growing.file.sync_data()?;
-        if offset == 0 {
-            self.dir.sync()?;
         }
         growing.check_unchanged_before(offset)?;
         growing.last_bytes = bytes.last_chunk().copied();
@@ -135,10 +129,25 @@ impl Directory {
         })
     }
 
-    fn sync(&self, name: FileName) -> io::Result<()> {
-        let Some(file) = self.open(name)? else { return Ok(()) };
-        file.sync_data()?;
-        self.needed().inherit(name, &file)
+    fn sync(&self, files: &[FileName]) -> io::Result<()> {
+        let names = files.iter().map(FileName::to_string).collect();
+        *self.inherited() = Some(InheritedFiles::sync(&self.dir, "store", names)?);
+        let mut needed = self.needed();
+        *needed = NeededFiles::default();
+        files.iter().try_for_each(|&name| {
+            let file = self.dir.open_if_regular(&name.to_string())?;
+            file.map_or(Ok(()), |file| needed.inherit(name, &file))
+        })
+    }
+
+    /// An append comes only after the claim. One on the other lane waits here until this is done.
+    fn settle_inherited(&self) -> io::Result<()> {
+        let mut inherited = self.inherited();
+        let Some(files) = &*inherited else { return Ok(()) };
+        let mut needed = self.needed();
+        files.settle(|name, copy| needed.note_replacement(name, copy))?;
+        *inherited = None;
+        Ok(())
     }
 
     fn trim(&self, name: FileName, length: u64) -> io::Result<()> {
@@ -153,10 +162,7 @@ impl Directory {
     }
 
     fn remove(&self, name: FileName) -> io::Result<()> {
-        match self.dir.remove(&name.to_string()) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            removed => removed,
-        }
+        self.dir.remove_if_present(&name.to_string())
     }
 }
 
@@ -188,8 +194,4 @@ impl Growing {
             Err(io::Error::new(ErrorKind::NotFound, "something else has overwritten the file"))
         }
     }
-}
-
-fn about(file: FileName) -> impl Fn(io::Error) -> io::Error {
-    move |error| io::Error::new(error.kind(), format!("{file}: {error}"))
 }

@@ -2,12 +2,14 @@
 
 mod dir_disk;
 mod directory;
+mod inherited;
 mod needed;
 mod settings;
 mod tcp_link;
 
 pub use dir_disk::{DirDisk, DiskThreads};
 pub use directory::Directory;
+pub(crate) use inherited::InheritedFiles;
 pub use settings::{HostSettings, setting};
 pub use tcp_link::TcpLink;
 

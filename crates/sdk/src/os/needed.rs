@@ -39,6 +39,13 @@ impl NeededFiles {
         Ok(())
     }
 
+    /// Takes `copy` in place of the inherited file that had its name.
+    pub fn note_replacement(&mut self, name: &str, copy: &File) -> io::Result<()> {
+        let id = FileId::of(copy)?;
+        self.0.iter_mut().filter(|needed| needed.text == name).for_each(|needed| needed.id = id);
+        Ok(())
+    }
+
     pub fn id_of(&self, name: FileName) -> Option<FileId> {
         self.0.iter().find(|needed| needed.name == name).map(|needed| needed.id)
     }

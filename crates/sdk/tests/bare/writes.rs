@@ -3,7 +3,7 @@ use std::fs;
 use std::io::Write;
 use std::time::Duration;
 use tallyguard_protocol::record::WINDOW;
-use tallyguard_sdk::bare::Boot;
+use tallyguard_sdk::bare::{Boot, Draft};
 use tallyguard_sdk::enclave::Dir;
 use tallyguard_sdk::{Code, Error, Options, Stall};
 
@@ -148,4 +148,41 @@ fn sealing_hides_the_plaintext_never_repeats_and_opens_only_whole_and_with_its_k
         flipped[at] ^= 1;
         assert!(key.open(&flipped).is_err() && key.open(&sealed[..at]).is_err());
     }
+}
+
+#[test]
+fn no_state_is_acked_with_a_file_that_is_about_to_be_removed() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    let with_log = || {
+        let mut draft = owner.draft().unwrap();
+        (draft.counter(), draft.create("log").unwrap(), draft.sync(b"").unwrap())
+    };
+    let refusal = |result: Result<(), Error>| result.unwrap_err().code();
+
+    let (_, log, _never_advanced) = with_log();
+    assert_eq!(refusal(owner.draft().unwrap().include(&log)), Code::BadRequest);
+
+    let (born, log, synced) = with_log();
+    synced.advance().unwrap();
+    let retirements: [fn(&mut Draft, u64); 4] = [
+        |draft, born| draft.retire(born, "log"),
+        |draft, _| drop(draft.replace("log")),
+        |draft, _| draft.retire(draft.counter(), "its-own"),
+        |draft, _| draft.retire(draft.counter() + 1, "a-later-drafts"),
+    ];
+    for retire in retirements {
+        let mut draft = owner.draft().unwrap();
+        draft.include(&log).unwrap();
+        retire(&mut draft, born);
+        assert_eq!(refusal(draft.sync(b"").map(drop)), Code::BadRequest);
+    }
+
+    let silent_mesh = site.mesh.cell();
+    let mut retiring = owner.draft().unwrap();
+    retiring.retire(born, "log");
+    let in_flight = retiring.assume_durable(b"").unwrap().start_advance();
+    assert_eq!(refusal(owner.draft().unwrap().include(&log)), Code::BadRequest);
+    drop(silent_mesh);
+    in_flight.wait().unwrap();
 }

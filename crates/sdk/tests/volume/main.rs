@@ -2,6 +2,7 @@
 
 mod clones;
 mod crashes;
+mod failed_syncs;
 mod forgery;
 mod handles;
 mod handshakes;

@@ -15,10 +15,16 @@ fn written(mut rig: Rig, value: &str) -> (Rig, usize, Vec<Files>) {
     let (mut snapshots, mut owner) = (Vec::new(), 0);
     for writes in [vec![value.repeat(300), value.into()], vec![value.into(), value.into()]] {
         owner = rig.boot(0).unwrap();
+        let inherited = rig.files(0).0;
         for value in writes {
             snapshots.push(rig.files(0));
             rig.put(owner, &snapshots.len().to_string(), &value).unwrap();
             rig.settle();
+            // A launch replaces a small checkpoint. Undoing that leaves a large volume's kinds of file.
+            if !inherited.is_empty() {
+                rig.disks[0].visible.0.retain(|file, _| file.kind == FileKind::Log);
+                rig.disks[0].visible.0.extend(inherited.clone());
+            }
         }
     }
     let kinds: Vec<_> = rig.files(0).0.keys().map(|file| file.kind).collect();

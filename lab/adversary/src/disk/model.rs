@@ -4,6 +4,7 @@ use super::Snapshot;
 use rand::Rng;
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 use tallyguard_sdk::{DiskOp, DiskReply, DiskResult, FileName};
 
@@ -22,6 +23,8 @@ struct Directory {
     /// Removed since the directory was last synced, so a power cut may bring them back.
     removed: Vec<(FileName, File)>,
     syncs_since_removal: u8,
+    /// The files of a boot whose sync failed, which the next append must write afresh.
+    doubted: Vec<FileName>,
     /// How many times it has lost power or been replaced.
     life: u64,
 }
@@ -31,6 +34,16 @@ struct File {
     bytes: Arc<Vec<u8>>,
     synced: usize,
     name_is_synced: bool,
+    /// Bytes whose writeback failed. They stay readable, and no later sync writes them.
+    lost: Vec<Range<usize>>,
+}
+
+/// Which of an operation's syncs fails.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum FailedSync {
+    Data,
+    /// The data is durable, and new names are not. An operation that makes none fails as `Data`.
+    Directory,
 }
 
 /// An operation that readers already see. If it is never finished, its sync never happens.
@@ -77,6 +90,20 @@ impl ModelDisk {
         })
     }
 
+    /// Like [`Self::finish`], but the sync fails as it does on Linux: this is the only report of it.
+    pub fn fail(&self, started: Started, how: FailedSync) -> Option<DiskResult> {
+        let mut directory = self.lock();
+        (directory.life == started.life).then(|| {
+            directory.fail(started.owed, how);
+            Err(io::Error::other("the disk could not write"))
+        })
+    }
+
+    /// Whether some file holds bytes that are only in the cache, and always will be.
+    pub fn has_lost_writes(&self) -> bool {
+        self.lock().files.values().any(|file| !file.lost.is_empty())
+    }
+
     /// Cuts the power. What was not synced is kept, lost or torn, and so are names.
     pub fn crash(&self, rng: &mut impl Rng) {
         let Directory { files, removed, life, .. } = &mut *self.lock();
@@ -94,7 +121,8 @@ impl ModelDisk {
 
     pub fn restore(&self, snapshot: &Snapshot) {
         let files = snapshot.0.iter().filter_map(|(name, bytes)| {
-            let file = File { bytes: bytes.clone(), synced: bytes.len(), name_is_synced: true };
+            let file =
+                File { synced: bytes.len(), name_is_synced: true, ..File::new(bytes.clone()) };
             Some((FileName::parse(name)?, file))
         });
         let mut directory = self.lock();
@@ -149,7 +177,7 @@ impl Directory {
     /// A write to a removed file succeeds unseen, as it would through an open descriptor.
     fn write(&mut self, name: FileName, offset: usize, bytes: Vec<u8>) {
         if offset == 0 {
-            self.files.insert(name, File { bytes: bytes.into(), synced: 0, name_is_synced: false });
+            self.files.insert(name, File::new(bytes.into()));
         } else if let Some(file) = self.files.get_mut(&name) {
             let contents = Arc::make_mut(&mut file.bytes);
             contents.resize(offset, 0);
@@ -161,6 +189,9 @@ impl Directory {
         match owed {
             Owed::Nothing => {}
             Owed::Append { file, end, created } => {
+                for doubted in std::mem::take(&mut self.doubted) {
+                    self.files.entry(doubted).and_modify(|file| file.lost.clear());
+                }
                 self.sync_file(file, end);
                 self.syncs_since_removal = self.syncs_since_removal.saturating_add(1);
                 if created {
@@ -173,6 +204,26 @@ impl Directory {
                 files.into_iter().for_each(|file| self.sync_file(file, usize::MAX));
                 self.sync_names();
             }
+        }
+    }
+
+    fn fail(&mut self, owed: Owed, how: FailedSync) {
+        let (files, end, syncs_names) = match owed {
+            Owed::Nothing => return,
+            Owed::Append { file, end, created } => (vec![file], end, created),
+            Owed::Sync(files) => {
+                self.doubted.extend(&files);
+                (files, usize::MAX, true)
+            }
+        };
+        for name in files {
+            if let Some(file) = self.files.get_mut(&name)
+                && (how == FailedSync::Data || !syncs_names)
+            {
+                let dirty = file.synced..end.min(file.bytes.len());
+                file.lost.extend((!dirty.is_empty()).then_some(dirty));
+            }
+            self.sync_file(name, end);
         }
     }
 
@@ -189,7 +240,12 @@ impl Directory {
 }
 
 impl File {
+    fn new(bytes: Arc<Vec<u8>>) -> Self {
+        Self { bytes, synced: 0, name_is_synced: false, lost: Vec::new() }
+    }
+
     fn tear(&mut self, rng: &mut impl Rng) {
+        self.lost.drain(..).for_each(|lost| Arc::make_mut(&mut self.bytes)[lost].fill(0));
         let (synced, length) = (self.synced, self.bytes.len());
         if synced < length {
             let bytes = Arc::make_mut(&mut self.bytes);
@@ -242,6 +298,20 @@ mod tests {
         });
         let possible = [&b"s"[..], b"sa", b"sab", b"sa\0", b"s\0\0"];
         assert_eq!(left, possible.map(|bytes| Some(bytes.to_vec())).into());
+    }
+
+    #[test]
+    fn bytes_whose_sync_failed_stay_readable_and_no_later_sync_writes_them() {
+        let left = survivals(|disk| {
+            disk.finish(append(disk, 0, b"s"));
+            assert!(disk.fail(append(disk, 1, b"a"), FailedSync::Data).unwrap().is_err());
+            assert!(disk.finish(disk.start(DiskOp::Sync(vec![LOG]))).unwrap().is_ok());
+            disk.finish(append(disk, 2, b"b"));
+            assert!(disk.snapshot().shows(b"sab"));
+        });
+        assert_eq!(left, [Some(b"s\0b".to_vec())].into());
+        let left = survivals(|disk| drop(disk.fail(append(disk, 0, b"a"), FailedSync::Directory)));
+        assert_eq!(left, [None, Some(b"a".to_vec())].into());
     }
 
     #[test]

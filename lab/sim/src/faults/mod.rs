@@ -7,7 +7,7 @@ mod relays;
 use crate::rng::ms;
 use crate::world::World;
 pub use nodes::NodeFault;
-use programs::ProgramFault;
+pub use programs::ProgramFault;
 use relays::RelayFault;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -18,6 +18,8 @@ pub enum ProgramFault {
     Stonewall,
     StallDisk,
     FillDisk,
+    /// Fails some syncs for a while, and then cuts the power, which empties the cache.
+    FailSyncs,
     WarpClock,
 }
 
@@ -49,6 +51,11 @@ impl World {
             }
             ProgramFault::StallDisk => self.volumes[volume].stalled_until = until,
             ProgramFault::FillDisk => self.volumes[volume].full_until = until,
+            ProgramFault::FailSyncs => {
+                self.volumes[volume].failing_until = until;
+                let later = until + self.rng.up_to(ms(300));
+                self.at(later.min(self.calm_at), move |world| world.cut_power(id));
+            }
             ProgramFault::WarpClock => self.programs[id].tick = ms(self.rng.one_of(&[2, 20, 700])),
         }
     }

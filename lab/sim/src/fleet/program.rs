@@ -6,7 +6,7 @@ use crate::keys;
 use crate::world::{Event, World, log};
 use std::io;
 use std::time::Duration;
-use tallyguard_adversary::disk::ModelDisk;
+use tallyguard_adversary::disk::{FailedSync, ModelDisk};
 use tallyguard_protocol::cell::CellRef;
 use tallyguard_protocol::frame::Caller;
 use tallyguard_protocol::ids::{self, CellId, MachineTag, OwnerId};
@@ -81,6 +81,9 @@ impl World {
         let is_thief = !of.revoked_machines.is_empty() && !self.is_calm() && self.rng.chance(0.4);
         let machine = if is_thief { self.rng.one_of(&of.revoked_machines) } else { of.machine };
         let has_true_disk = disk == of.true_disk;
+        if of.disks[disk].has_lost_writes() {
+            self.reach(Hard::BootAfterFailedSync);
+        }
         if self.running(volume).iter().any(|&other| self.programs[other].disk == disk) {
             self.reach(Hard::SharedDirectory);
         }
@@ -219,6 +222,7 @@ impl World {
     fn start(&mut self, id: ProgramId, lane: Lane, op: DiskOp) {
         let volume = &self.volumes[self.programs[id].volume];
         let (is_full, stalled_until) = (self.now < volume.full_until, volume.stalled_until);
+        let is_failing = self.now < volume.failing_until;
         let appended = if let DiskOp::Append { file, .. } = op { Some(file.kind) } else { None };
         self.reached
             .extend((appended == Some(FileKind::Checkpoint)).then_some(Hard::VolumeCheckpoint));
@@ -234,11 +238,16 @@ impl World {
             true => stalled_until.max(self.now) + self.rng.about(self.plan.sync),
             false => self.now,
         };
+        let fails = is_failing && started.needs_sync() && self.rng.chance(0.2);
+        let failure = fails.then(|| self.rng.one_of(&[FailedSync::Data, FailedSync::Directory]));
         self.at(time, move |world| {
             world.programs[id].appending -= appends;
-            if let Some(result) =
-                world.programs[id].is_alive().then(|| disk.finish(started)).flatten()
-            {
+            let result = match failure {
+                // Writeback goes on after its process has died, and can fail then too.
+                Some(how) => disk.fail(started, how),
+                None => world.programs[id].is_alive().then(|| disk.finish(started)).flatten(),
+            };
+            if let Some(result) = result {
                 world.drive(id, move |core| core.disk_done(lane, result));
             }
         });

@@ -32,6 +32,8 @@ pub struct Volume {
     pub snapshots: Vec<Snapshot>,
     pub stalled_until: Duration,
     pub full_until: Duration,
+    /// Until this, any of its syncs may fail.
+    pub failing_until: Duration,
     /// The mesh has acked a write.
     pub is_written: bool,
     /// Somebody has asked to destroy it.
@@ -57,6 +59,7 @@ impl World {
             snapshots: vec![Snapshot::default()],
             stalled_until: Duration::ZERO,
             full_until: Duration::ZERO,
+            failing_until: Duration::ZERO,
             is_written: false,
             is_condemned: false,
         });

@@ -6,7 +6,7 @@ use crate::mesh::Place;
 use crate::operator::Chore;
 use crate::plan::{FaultRates, Plan};
 use crate::rng::{SeededRng, ms};
-use crate::story::{is_harsh, run_with};
+use crate::story::{fails_syncs, is_harsh, run_with};
 use crate::world::World;
 use crate::{keys, run};
 use tallyguard_mesh::Node;
@@ -55,6 +55,12 @@ fn a_node_that_votes_from_its_own_disk_is_caught() {
 #[test]
 fn an_advance_before_the_local_sync_is_caught() {
     is_caught(Bug::AdvanceBeforeLocalSync, "ended for no good reason");
+}
+
+#[test]
+fn a_checkpoint_that_is_trusted_unsynced_is_caught() {
+    let seeds = (0..10 * SEEDS.end).filter(|&seed| fails_syncs(seed));
+    is_caught_among(seeds, Bug::UnsyncedCheckpointTrusted, "ended for no good reason");
 }
 
 #[test]

@@ -3,11 +3,12 @@
 mod disk;
 mod story;
 
-pub use disk::CachedDisk;
+pub use disk::{CachedDisk, FailedSync};
 pub use story::Life;
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::LazyLock;
 use std::time::Duration;
 use tallyguard_protocol::cell::CellRef;
@@ -61,6 +62,8 @@ pub struct Rig {
     pub loss: f64,
     /// Tell an owner as little as a node may: its request's own counter, or for a read a low one.
     pub terse_replies: bool,
+    /// Has a sync fail, after this many more operations that sync.
+    pub failing_sync: Option<(usize, FailedSync)>,
 }
 
 impl Rig {
@@ -80,6 +83,7 @@ impl Rig {
             pinned: 0,
             loss: 0.0,
             terse_replies: false,
+            failing_sync: None,
         }
     }
 
@@ -188,6 +192,18 @@ impl Rig {
                 program.events.push(Event::Sync(lane, op, result));
             }
             Event::Sync(lane, op, result) => {
+                match &mut self.failing_sync {
+                    Some((0, how)) if disk.fail_sync_for(&op, *how) => {
+                        self.failing_sync = None;
+                        return program.instance.disk_done(lane, Err(io::Error::other("EIO")));
+                    }
+                    Some((left @ 1.., _))
+                        if matches!(op, DiskOp::Append { .. } | DiskOp::Sync(_)) =>
+                    {
+                        *left -= 1;
+                    }
+                    _ => {}
+                }
                 disk.sync_for(&op);
                 program.instance.disk_done(lane, result);
             }

@@ -1,0 +1,50 @@
+/* Stands between a program and its syncs. It prints what each one covers, for power_cut.py, and
+ * with the argument `--fail=N` it fails the one with that number. */
+#define _GNU_SOURCE
+#include <dirent.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+static int syncs_before_failure = -1;
+
+__attribute__((constructor)) static void read_arguments(int count, char **arguments) {
+    sscanf(arguments[count - 1], "--fail=%d", &syncs_before_failure);
+}
+
+static void print_names(const char *path) {
+    DIR *directory = opendir(path);
+    for (struct dirent *entry; (entry = readdir(directory));) printf(" %s", entry->d_name);
+    closedir(directory);
+}
+
+static void print_bytes(const char *path) {
+    FILE *file = fopen(path, "r");
+    putchar(' ');
+    for (int byte; (byte = getc(file)) != EOF;) printf("%02x", byte);
+    fclose(file);
+}
+
+int fsync(int descriptor) {
+    char path[32];
+    struct statx facts;
+    snprintf(path, sizeof path, "/proc/self/fd/%d", descriptor);
+    if (statx(descriptor, "", AT_EMPTY_PATH, STATX_BASIC_STATS | STATX_BTIME, &facts)) return -1;
+    flockfile(stdout);
+    int fails = syncs_before_failure-- == 0;
+    printf("sync %s %s %llu-%lld.%09u", fails ? "failed" : "done",
+           S_ISDIR(facts.stx_mode) ? "directory" : "file", facts.stx_ino, facts.stx_btime.tv_sec,
+           facts.stx_btime.tv_nsec);
+    (S_ISDIR(facts.stx_mode) ? print_names : print_bytes)(path);
+    putchar('\n');
+    fflush(stdout);
+    funlockfile(stdout);
+    errno = EIO;
+    return fails ? -1 : 0;
+}
+
+int fdatasync(int descriptor) {
+    return fsync(descriptor);
+}

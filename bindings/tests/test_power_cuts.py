@@ -1,0 +1,99 @@
+"""Real programs on real directories, with each sync failed in turn, and the power cut later."""
+
+import itertools
+import json
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import Mesh, build_c
+from power_cut import Disk
+
+HERE = Path(__file__).parent
+FAILING_DISK = str(HERE / "failing_disk.c")
+
+
+class Site:
+    """A volume of a `kv` program, and the keys that it has acked."""
+
+    def __init__(self, mesh: Mesh, program: Path, volume: str) -> None:
+        self.mesh, self.program, self.volume = mesh, program, volume
+        self.disk = Disk(mesh.folder / volume)
+        self.acked: list[str] = []
+        self.numbers = itertools.count()
+
+    def launch(self, puts: int, fail: int = -1) -> None:
+        """Checks that every acked key is there, and adds more until the disk fails."""
+        keys = [f"key-{next(self.numbers)}" for _ in range(puts)]
+        lines = [f'{{"op":"get","key":"{key}"}}\n' for key in self.acked]
+        lines += [f'{{"op":"put","key":"{key}","value":"{key}"}}\n' for key in keys]
+        command = self.mesh.command([self.program, "--", f"--fail={fail}"], self.volume)
+        done = subprocess.run(command, input="".join(lines), stdout=subprocess.PIPE, text=True)
+        self.disk.has_failed = False
+        boot, *answers = (json.loads(line) for line in self.disk.follow(done.stdout))
+        for answer in (boot, *answers):
+            assert answer["ok"] or (answer["error"] == "io" and self.disk.has_failed), answer
+        gets, writes = answers[: len(self.acked)], answers[len(self.acked) :]
+        assert not boot["ok"] or [answer["value"] for answer in gets] == self.acked
+        self.acked += [key for key, answer in zip(keys, writes, strict=False) if answer["ok"]]
+
+    def replace_with_a_copy(self) -> None:
+        old = self.disk.root.rename(self.disk.root.with_suffix(".old"))
+        shutil.copytree(old, self.disk.root)
+        shutil.rmtree(old)
+
+
+@pytest.fixture(scope="module", params=["kv", "bare_kv"])
+def program(request: pytest.FixtureRequest, mesh: Mesh) -> Path:
+    source, out = HERE / f"{request.param}.c", mesh.folder / f"failing-{request.param}"
+    # On the bare API, each state then keeps the files of those before it.
+    return build_c(source, out, FAILING_DISK, "-Dtg_draft_replace=tg_draft_create")
+
+
+def test_no_failed_sync_loses_an_acked_write(mesh: Mesh, program: Path, volume: str) -> None:
+    site = Site(mesh, program, volume)
+    # So many launches give the key-value store a checkpoint.
+    for _ in range(10 if program.name == "failing-kv" else 1):
+        site.launch(puts=1)
+    for fail in range(12):
+        site.launch(puts=2, fail=fail)
+        site.launch(puts=1)
+        site.disk.cut_power()
+    site.launch(puts=0)
+
+
+def test_no_write_rests_on_a_copy_whose_sync_failed(mesh: Mesh, program: Path, volume: str) -> None:
+    for first, second in [(0, -1), (1, -1), (2, -1), *((0, second) for second in range(8))]:
+        site = Site(mesh, program, f"{volume}{first}{second}")
+        site.launch(puts=1)
+        site.launch(puts=1)
+        site.replace_with_a_copy()
+        copied = {path: path.read_bytes().rstrip(b"\0") for path in site.disk.root.iterdir()}
+        site.launch(puts=1, fail=first)
+        assert site.disk.has_failed
+        site.launch(puts=1, fail=second)
+        site.launch(puts=1)
+        site.disk.cut_power()
+        assert copied == {path: path.read_bytes().rstrip(b"\0") for path in copied}
+        assert not list(site.disk.root.glob("*.syncing"))
+        site.launch(puts=0)
+
+
+def test_a_new_directory_and_those_above_it_survive_a_power_cut(mesh: Mesh, volume: str) -> None:
+    kv = build_c(HERE / "kv.c", mesh.folder / "traced-kv", FAILING_DISK)
+    tracer = mesh.folder / "failing_disk.so"
+    subprocess.run(["cc", "-shared", "-fPIC", FAILING_DISK, "-o", tracer], check=True)
+    disk = Disk(mesh.folder / volume)
+    disk.root.mkdir()
+
+    def ask(line: str) -> dict[str, object]:
+        command = mesh.command([kv], volume, disk=f"{volume}/new/parent/disk")
+        traced = {**os.environ, "LD_PRELOAD": str(tracer)}
+        output = subprocess.check_output(command, input=line + "\n", env=traced, text=True)
+        return dict(json.loads(disk.follow(output)[-1]))
+
+    assert ask('{"op":"put","key":"k","value":"kept"}')["ok"]
+    disk.cut_power()
+    assert ask('{"op":"get","key":"k"}')["value"] == "kept"
