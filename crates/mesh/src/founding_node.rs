@@ -57,7 +57,11 @@ impl FoundingNode {
             None => StateMachine::new(State::blank(&charter.body.rules)),
             Some(plan) => {
                 let log = self.logs.iter().find(|log| log.summary.position == plan.chosen);
-                log.ok_or("this node does not hold the chosen log")?.state_machine.clone()
+                let log = log.ok_or("this node does not hold the chosen log")?;
+                let mut state = log.state_machine.state().clone();
+                let seats = plan.detail.iter().flat_map(|it| it.operator.seats_not_left_out());
+                seats.for_each(|seat| state.membership.take_planned_seat(seat));
+                StateMachine::new(state)
             }
         };
         let founders = charter

@@ -27,6 +27,10 @@ pub enum Bug {
     ForgetBeforeActivation,
     PlanTrustsAnyMachine,
     PlanHidesSilentSeat,
+    OnlyVotersLogsRanked,
+    LongestLogWins,
+    SparesCountAsVoters,
+    OnlyNewestVotersCount,
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -159,6 +159,14 @@ impl Membership {
         Ok(())
     }
 
+    /// Adds a seat that the plan of a recovery has checked, in place of any with the same number.
+    pub fn take_planned_seat(&mut self, seat: &Seat) {
+        if self.seat_on(seat.machine) != Some(seat.id) {
+            self.retired.remove(&seat.id);
+            self.seats.insert(seat.id, seat.clone());
+        }
+    }
+
     pub fn retire_seat(&mut self, id: SeatId) -> Result<(), OrderRefused> {
         self.seats.get(&id).ok_or(OrderRefused::NoSuchSeat(id))?;
         check_seats(

@@ -67,8 +67,23 @@ pub struct LogDetail {
 }
 
 impl LogSummary {
+    pub(super) fn seat(&self, id: SeatId) -> Option<&Seat> {
+        self.seats.iter().find(|seat| seat.id == id)
+    }
+
     pub(super) fn machine_of(&self, seat: SeatId) -> Option<PublicKey> {
-        self.seats.iter().find(|known| known.id == seat).map(|known| known.machine)
+        self.seat(seat).map(|seat| seat.machine)
+    }
+
+    /// Whether `machine` has a seat that the operator has not removed.
+    pub(super) fn is_open_to(&self, machine: PublicKey) -> bool {
+        let is_retired = |id| self.detail.as_ref().is_some_and(|it| it.retired.contains(&id));
+        self.seats.iter().any(|seat| seat.machine == machine && !is_retired(seat.id))
+    }
+
+    /// The members of all its sets of voters, some of them more than once.
+    pub(super) fn voters(&self) -> impl Iterator<Item = &Seated> {
+        self.voter_sets.iter().flatten()
     }
 
     /// The seat on `machine`, if the operator has revoked that machine.
@@ -85,7 +100,7 @@ impl LogSummary {
     }
 
     pub(super) fn has_voter_on(&self, seat: SeatId) -> bool {
-        self.voter_sets.iter().flatten().any(|voter| voter.seat == seat)
+        self.voters().any(|voter| voter.seat == seat)
     }
 }
 

@@ -4,12 +4,15 @@
 //! same offers before it starts. So the rules here bind even a careless signer.
 
 mod charter;
+mod choice;
 mod hashing;
 mod logs;
 mod operator;
 mod recovery;
+mod seating;
 
 pub use charter::{Charter, CharterBody, MAX_PREDECESSORS, PlanDetail, Recovery, VerifiedCharter};
+pub use choice::{OfferedLog, choose_log};
 pub use logs::{LastOrder, LaterIdentity, LogDetail, LogPosition, LogSummary};
 pub use operator::OperatorRecords;
 pub use recovery::draft_recovery;
@@ -52,7 +55,7 @@ pub enum DraftError {
     Absent(Vec<SeatId>),
     #[error("this cell's genesis rules forbid recovery")]
     RecoveryForbidden,
-    #[error("no voter's machine holds a readable log of this cell")]
+    #[error("no machine holds a readable log of this cell")]
     NoLogs,
     #[error(
         "too few logs: a majority of the voters is needed, and those of seats {0:?} are missing \
@@ -60,10 +63,20 @@ pub enum DraftError {
     )]
     TooFewLogs(Vec<SeatId>),
     #[error(
-        "the log of member {0} reaches further than any on a voter's machine; copy it to one and \
-         plan again"
+        "too few machines run a recovery node to make a majority of the voters; start one on \
+         seats {0:?}, or enrol new machines, list them as seats and start one on each"
     )]
-    BetterLogElsewhere(MemberId),
+    TooFewNodes(Vec<SeatId>),
+    #[error(
+        "the most advanced log was read only by node {0}, whose machine has no seat in that log; \
+         copy its files to a machine that has one, and plan again"
+    )]
+    BestLogHasNoSeat(MemberId),
+    #[error(
+        "the logs are old or cut copies: the most advanced of them ends before an entry that \
+         member {0} saw committed"
+    )]
+    LacksCommitted(MemberId),
     #[error("node {0} is below the cell's floors; start it again with a current manifest")]
     BelowFloor(MemberId),
     #[error(

@@ -42,6 +42,11 @@ impl OperatorRecords {
         offer.later.iter().copied().filter(|later| !is_abandoned(later)).max()
     }
 
+    /// The successor has each of these seats, whether or not the chosen log does.
+    pub fn seats_not_left_out(&self) -> impl Iterator<Item = &Seat> {
+        self.seats.iter().filter(|seat| !self.without.contains(&seat.id))
+    }
+
     /// Checks that each offer is from a listed machine and shows no unknown successor, and that
     /// each listed seat has made one or is named. Returns the seats that made none.
     pub(super) fn check_offers(&self, nodes: &[VerifiedOffer]) -> Result<Vec<SeatId>, DraftError> {
@@ -65,13 +70,16 @@ impl OperatorRecords {
     }
 
     /// Checks that each seat on which `log` and the operator disagree is named, and returns those.
+    /// That leaves out the seats that the plan has `added`.
     pub(super) fn check_seats(
         &self,
         log: &LogSummary,
         detail: &LogDetail,
+        added: &[&Seat],
     ) -> Result<Vec<SeatId>, DraftError> {
         let is_among = |seat: &Seat, seats: &[Seat]| {
             seats.iter().any(|other| (other.id, other.machine) == (seat.id, seat.machine))
+                || added.iter().any(|added| added.id == seat.id)
         };
         let may_vote =
             |seat: &Seat| !detail.retired.contains(&seat.id) || log.has_voter_on(seat.id);

@@ -1,11 +1,12 @@
-//! Drafting the plan of a recovery: which log the successor starts from, and who its voters are.
+//! Drafting the plan of a recovery from the nodes' offers.
 
+use super::seating::Seating;
 use super::{
-    Charter, DraftError, LogPosition, LogSummary, MAX_PREDECESSORS, Offer, OperatorRecords,
-    PlanDetail, Recovery, VerifiedOffer, charter, verify_offers,
+    Charter, DraftError, LogSummary, MAX_PREDECESSORS, Offer, OfferedLog, OperatorRecords,
+    PlanDetail, Recovery, VerifiedOffer, charter, choose_log, verify_offers,
 };
-use crate::cell::{RecoveryRule, Seated};
-use crate::ids::{CellId, Hash, MemberId, PublicKey, SeatId, prefix};
+use crate::cell::{RecoveryRule, Seat};
+use crate::ids::{CellId, Hash, MemberId, SeatId};
 use crate::planted::Bug;
 use crate::token::EnclaveSigned;
 use std::collections::BTreeSet;
@@ -53,20 +54,22 @@ pub(super) fn draft(
     if let Some(seat) = nodes.iter().find_map(revoked) {
         return Err(DraftError::Revoked(seat));
     }
-    let (bootstrap_node, chosen, voters) = logs()
-        .filter_map(|(holder, log)| Some((holder, log, log.voter_set_seating(holder.machine)?)))
-        .max_by_key(|(_, log, _)| (log.position.rank(), log.position.committed))
-        .ok_or(DraftError::NoLogs)?;
-    let reaches: Vec<_> = logs().map(|(holder, log)| (holder.machine, log.position)).collect();
-    let mut recovery = count_logs(certificate.id(), chosen, &reaches)?;
+    let (readers, offered): (Vec<_>, Vec<_>) =
+        logs().map(|(node, log)| (node, OfferedLog { machine: node.machine, log })).unzip();
+    let place = choose_log(&offered)?;
+    let (bootstrap_node, chosen) = (readers[place], offered[place].log);
+    let listed = operator.iter().flat_map(|operator| operator.seats_not_left_out());
+    let seating = Seating::new(chosen, bootstrap_node, &nodes, listed)?;
+    let mut recovery = list_logs(certificate.id(), chosen, &offered);
     if let Some((operator, silent)) = operator.zip(silent) {
         let tips = logs().filter_map(|(node, log)| Some((node.member, log.detail.as_ref()?.tips?)));
-        recovery.detail = Some(check_against(old, operator, chosen, silent, tips.collect())?);
+        let detail = check_against(old, operator, chosen, &seating.added, silent, tips.collect())?;
+        recovery.detail = Some(detail);
     }
 
     let used = logs().map(|(_, log)| log.generation).fold(certificate.generation, u16::max);
     let generation = used.checked_add(1).ok_or(DraftError::NoGenerationLeft)?.max(min_generation);
-    let founders = seat_founders(chosen, voters, bootstrap_node, &nodes)?;
+    let founders = seating.founders(bootstrap_node)?;
     Ok(charter(rules, bootstrap_node, founders, generation, Some(recovery)))
 }
 
@@ -79,6 +82,7 @@ fn check_against(
     old: &Charter,
     operator: &OperatorRecords,
     chosen: &LogSummary,
+    added: &[&Seat],
     silent: Vec<SeatId>,
     tips: BTreeSet<(MemberId, Hash)>,
 ) -> Result<PlanDetail, DraftError> {
@@ -86,7 +90,7 @@ fn check_against(
     let mut without = BTreeSet::from_iter(silent);
     if !Bug::PlanTrustsAnyMachine.is_planted() {
         operator.check_receipts(detail)?;
-        without.extend(operator.check_seats(chosen, detail)?);
+        without.extend(operator.check_seats(chosen, detail, added)?);
     }
     Ok(PlanDetail {
         operator: OperatorRecords { without, ..operator.clone() },
@@ -96,61 +100,22 @@ fn check_against(
     })
 }
 
-/// Checks that `chosen` would win an election among the logs that were read, counted by member.
-fn count_logs(
-    from: CellId,
-    chosen: &LogSummary,
-    reaches: &[(PublicKey, LogPosition)],
-) -> Result<Recovery, DraftError> {
-    let voters: BTreeSet<Seated> = chosen.voter_sets.iter().flatten().copied().collect();
-    let votes = |member| voters.iter().any(|voter| voter.member == member);
-    let outreaches = |log: &&LogPosition| {
-        log.committed > chosen.position.last_index
-            || (votes(log.member) && log.rank() > chosen.position.rank())
-    };
-    if let Some(log) = reaches.iter().map(|(_, log)| log).find(outreaches) {
-        return Err(DraftError::BetterLogElsewhere(log.member));
-    }
+/// Lists, for the signers, whose logs were read of those who vote in `chosen`.
+fn list_logs(from: CellId, chosen: &LogSummary, offered: &[OfferedLog]) -> Recovery {
     let (mut found, mut missing, mut copied) = (Vec::new(), Vec::new(), Vec::new());
-    for &voter in &voters {
-        let copies = || reaches.iter().filter(|(_, log)| log.member == voter.member);
-        let Some(&(_, best)) = copies().max_by_key(|(_, log)| (log.rank(), log.halted)) else {
+    for &voter in BTreeSet::from_iter(chosen.voters()) {
+        let copies = || offered.iter().filter(|it| it.log.position.member == voter.member);
+        let positions = copies().map(|it| it.log.position);
+        let Some(best) = positions.max_by_key(|log| (log.rank(), log.halted)) else {
             missing.push(voter);
             continue;
         };
         found.push((voter.seat, best));
         let home = chosen.machine_of(voter.seat);
-        if !best.halted && copies().all(|&(machine, _)| Some(machine) != home) {
+        if !best.halted && copies().all(|it| Some(it.machine) != home) {
             copied.push(voter.seat);
         }
     }
-    let lacks_majority = |voter_set: &Vec<Seated>| {
-        2 * voter_set.iter().filter(|voter| missing.contains(voter)).count() >= voter_set.len()
-    };
-    if chosen.voter_sets.iter().any(lacks_majority) {
-        return Err(DraftError::TooFewLogs(missing.iter().map(|voter| voter.seat).collect()));
-    }
     let (chosen, volumes) = (chosen.position, chosen.volumes);
-    Ok(Recovery { from, chosen, volumes, found, missing, copied, detail: None })
-}
-
-/// Seats the new voters. An absent seat gets a member that never runs, for a joiner to replace.
-fn seat_founders(
-    log: &LogSummary,
-    voters: &[Seated],
-    bootstrap_node: &VerifiedOffer,
-    nodes: &[VerifiedOffer],
-) -> Result<Vec<Seated>, DraftError> {
-    let (mut founders, mut absent) = (Vec::new(), Vec::new());
-    for &Seated { seat, .. } in voters {
-        let machine = log.machine_of(seat);
-        let present =
-            std::iter::once(bootstrap_node).chain(nodes).find(|node| Some(node.machine) == machine);
-        let member = present.map(|node| node.member).unwrap_or_else(|| {
-            absent.push(seat);
-            MemberId(prefix(&Hash::of("tallyguard vacant seat", &(bootstrap_node.member, seat)).0))
-        });
-        founders.push(Seated { seat, member });
-    }
-    if 2 * absent.len() >= voters.len() { Err(DraftError::Absent(absent)) } else { Ok(founders) }
+    Recovery { from, chosen, volumes, found, missing, copied, detail: None }
 }

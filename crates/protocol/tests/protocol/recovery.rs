@@ -1,10 +1,11 @@
 use crate::founding::{found, fresh_node, genesis_offer};
 use proptest::prelude::*;
-use tallyguard_protocol::cell::{GenesisRules, Seated};
+use tallyguard_protocol::cell::{GenesisRules, Seated, survives_a_zone};
 use tallyguard_protocol::founding::{
     Charter, DraftError, LogDetail, LogPosition, LogSummary, Offer, OperatorRecords, draft_recovery,
+    redraft,
 };
-use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::ids::{MemberId, SeatId};
 use tallyguard_protocol::testbed::Testbed;
 use tallyguard_protocol::token::EnclaveSigned;
 
@@ -85,13 +86,80 @@ fn during_a_swap_each_half_needs_its_majority() {
     assert!(ruin.draft(&offers).is_ok());
 }
 
+fn founding_seats(charter: &Charter) -> Vec<SeatId> {
+    charter.body.founders.iter().map(|founder| founder.seat).collect()
+}
+
 #[test]
-fn a_better_log_off_the_voters_machines_stops_the_plan() {
+fn a_shorter_log_of_a_later_term_is_chosen_although_its_member_has_no_vote() {
     let ruin = Ruin::new();
-    let better = ruin.log(3, 2, 4);
+    let mut later = ruin.log(3, 2, 4);
+    later.position.member = MemberId([5; 8]);
     let mut offers = ruin.offers(ruin.majority());
-    offers.push(ruin.offer(5, vec![better.clone()]));
-    assert_eq!(ruin.draft(&offers), Err(DraftError::BetterLogElsewhere(better.position.member)));
+    offers.push(ruin.offer(5, vec![later.clone()]));
+    let charter = ruin.draft(&offers).unwrap();
+    assert!(founding_seats(&charter).contains(&5), "the node that read it founds the successor");
+    assert_eq!(charter.body.recovery.unwrap().chosen, later.position);
+
+    offers.remove(0);
+    assert_eq!(ruin.draft(&offers), Err(DraftError::TooFewLogs(vec![0, 3, 4])));
+}
+
+#[test]
+fn the_best_log_waits_to_be_copied_off_a_seat_that_was_removed() {
+    let ruin = Ruin::new();
+    let mut best = ruin.log(3, 2, 4);
+    best.detail.as_mut().unwrap().retired = vec![5];
+    let mut offers = ruin.offers(ruin.majority());
+    offers.push(ruin.offer(5, vec![best.clone()]));
+    assert!(matches!(ruin.draft(&offers), Err(DraftError::BestLogHasNoSeat(_))));
+    offers.insert(0, ruin.offer(4, vec![best]));
+    assert_eq!(founding_seats(&ruin.draft(&offers).unwrap()), [0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn logs_that_end_before_a_committed_entry_are_refused() {
+    let ruin = Ruin::new();
+    let mut logs = ruin.majority();
+    logs[0] = ruin.log(0, 2, 4);
+    logs[1].position.committed = 5;
+    let witness = logs[1].position.member;
+    assert_eq!(ruin.draft(&ruin.offers(logs)), Err(DraftError::LacksCommitted(witness)));
+}
+
+#[test]
+fn a_spare_takes_a_vote_only_if_too_few_voters_run() {
+    let ruin = Ruin::new();
+    let mut offers = vec![ruin.offer(0, ruin.majority().into()), ruin.offer(1, Vec::new())];
+    assert_eq!(ruin.draft(&offers), Err(DraftError::TooFewNodes(vec![2, 3, 4, 5])));
+    offers.push(ruin.offer(5, Vec::new()));
+    let charter = ruin.draft(&offers).unwrap();
+    let seats = founding_seats(&charter);
+    assert!([0, 1, 5].iter().all(|seat| seats.contains(seat)) && seats.len() == 5, "{seats:?}");
+    let rules = &charter.body.rules;
+    assert!(survives_a_zone(&Vec::from_iter(rules.seats.iter().filter(|it| seats.contains(&it.id)))));
+
+    offers.push(ruin.offer(2, Vec::new()));
+    assert_eq!(founding_seats(&ruin.draft(&offers).unwrap()), [0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn new_machines_are_seated_only_if_too_few_old_ones_run() {
+    let ruin = Ruin::new();
+    // One has a new seat, and one replaces the machine of seat 1.
+    let mut operator = OperatorRecords { without: [2, 3, 4, 5].into(), ..ruin.lenient() };
+    operator.seats[1].machine = ruin.bed.seat(7).machine;
+    operator.seats.push(ruin.bed.seat(6));
+    let mut offers = vec![ruin.offer(0, ruin.majority().into())];
+    offers.extend([6, 7].map(|machine| ruin.offer(machine, Vec::new())));
+    let charter = draft_recovery(&ruin.old, &operator, &offers, 0).unwrap();
+    assert!([0, 1, 6].iter().all(|seat| founding_seats(&charter).contains(seat)));
+    assert_eq!(redraft(&charter, Some(&ruin.old), &offers).as_ref(), Ok(&charter));
+    assert!(!charter.body.recovery.unwrap().is_complete());
+
+    offers.extend([2, 3].map(|machine| ruin.offer(machine, Vec::new())));
+    let refused = draft_recovery(&ruin.old, &operator, &offers, 0);
+    assert_eq!(refused, Err(DraftError::UnknownSeats(vec![1, 6])));
 }
 
 #[test]

@@ -100,13 +100,13 @@ fn each_flaw_in_the_design_is_caught() {
     for (flaw, bounds, broken) in [
         (Flaw::FoundingStartsRecord, LOST_RECORD, ONE_LINE),
         (Flaw::FoundingCountsAsConfirmed, FOUNDED_TWICE, CAN_REOPEN),
-        (Flaw::FoundingsShareLine, Bounds { plans: 3, ..FOUNDED_TWICE }, ONE_LINE),
+        (Flaw::FoundingsShareLine, Bounds { plans: 3, losses: 0, ..FOUNDED_TWICE }, ONE_LINE),
         (Flaw::WaiverContinuesLine, Bounds { threshold: 1, ..waived_once }, ONE_LINE),
         (Flaw::WaiverStartsRecord, Bounds { losses: 1, ..waived_once }, ONE_LINE),
         (Flaw::MajorityRenews, WAIVED, ONE_LINE),
         (Flaw::EnrolmentKeepsPlan, WAIVED, ONE_LINE),
         (Flaw::EnrolsFromSavedAnswer, LOST_RECORD, ONE_LINE),
-        (Flaw::EnrolsFromInactive, Bounds { plans: 3, ..LOST_RECORD }, ONE_LINE),
+        (Flaw::EnrolsFromInactive, Bounds { enrolments: 1, ..PLAIN }, ONE_LINE),
         (Flaw::NobodyVouches, WAIVED, ONE_LINE),
         (Flaw::ThresholdIsQuorum, Bounds { threshold: 1, ..PLAIN }, ONE_LINE),
     ] {

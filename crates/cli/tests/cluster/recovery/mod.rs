@@ -10,6 +10,7 @@ mod orders;
 mod power_cuts;
 mod seats;
 mod signatures;
+mod spares;
 mod witness;
 
 use crate::support::{Load, Local, Mesh, Outcome, Signal, Written, run, signal};

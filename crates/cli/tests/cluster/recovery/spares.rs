@@ -1,0 +1,67 @@
+//! Machines that had no vote take part in a recovery: with their logs, and as its first voters.
+
+use super::{assert_kept, load};
+use crate::support::rehearsal::Rehearsal;
+use crate::support::{Local, copy_files, eventually};
+use tallyguard_ops::local::CellPlan;
+
+#[test]
+fn a_spares_log_is_chosen_when_every_voters_host_shows_an_old_one() {
+    let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 1)]);
+    mesh.status_when("the spare has joined", |status| status["nodes"][3]["state"] == "spare");
+    let old = mesh.copy_disks();
+    let written = load(&mesh).kill();
+    // A boot puts its volume's writes in the log, which is all that a spare is sent.
+    assert_kept(&mesh, &written);
+    let applied = |seat: usize| mesh.status()["nodes"][seat]["synced"].as_u64();
+    let booted = applied(mesh.leader()).unwrap();
+    eventually("the spare has the boots", || applied(3).filter(|&index| index >= booted));
+    mesh.cut_power();
+    mesh.restore_disks(&old, 0..3);
+
+    let plan = mesh.plan().ok().json();
+    let logs = plan["logs"].as_array().unwrap().iter();
+    let mut chosen = logs.filter(|log| log["member"] == plan["plan"]["chosen"]["member"]);
+    assert_eq!(chosen.next().unwrap()["on_seat"], 3, "{plan:#}");
+    mesh.sign_and_apply();
+    assert_kept(&mesh, &written);
+}
+
+#[test]
+fn spares_take_the_votes_when_most_voters_machines_are_gone() {
+    let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 2)]);
+    let written = mesh.cut_power_under(load(&mesh));
+    for gone in 0..2 {
+        copy_files(&mesh.disk(gone), &mesh.disk(2));
+    }
+    mesh.read_logs_on([2]);
+    mesh.plan_without(&[0, 1, 3, 4]).fails(1, "too few machines run a recovery node");
+    mesh.read_logs_on(3..5);
+    mesh.plan_without(&[0, 1]).ok();
+    mesh.sign_and_apply();
+    assert_kept(&mesh, &written);
+    let votes = |status: &serde_json::Value, seat: usize| status["nodes"][seat]["state"] == "voter";
+    mesh.status_when("the three that are left vote", |it| (2..5).all(|seat| votes(it, seat)));
+}
+
+#[test]
+fn new_machines_take_the_votes_when_there_are_no_spares() {
+    let (mut operator, _) = Rehearsal::set_up();
+    let load = operator.load();
+    load.progress(20);
+    let written = load.kill();
+    operator.shell(
+        "for n in 1 2 3; do stop node-$n node; done
+        enrol node-4; list_seat 4 east; enrol node-5; list_seat 5 west; publish
+        for n in 4 5; do
+          cp node.manifest node-$n; cp -r node-$((n - 3))/data node-$n; start node-$n platform
+        done
+        for n in 3 4 5; do start node-$n node --start recover; done",
+    );
+    operator.recover("--without 1 --without 2");
+    operator.assert_kept(&written);
+    operator.shell(
+        "until [ $(tallyguard status --json | grep -c '\"state\": *\"voter\"') -ge 3 ]; do sleep 0.1; done
+        tallyguard order remove-seat 1; tallyguard order remove-seat 2",
+    );
+}

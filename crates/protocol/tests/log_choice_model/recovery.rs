@@ -1,0 +1,108 @@
+//! Every recovery that the hosts can bring about once the power is cut.
+
+use crate::world::{EVERYONE, FOLDED, Log, NODES, Nodes, Tip, World, each_of, rank, stage};
+use tallyguard_protocol::cell::{Seat, Seated};
+use tallyguard_protocol::founding::{LogPosition, LogSummary, OfferedLog, choose_log};
+use tallyguard_protocol::ids::{MemberId, PublicKey, SeatId};
+
+/// What the signers may count on, if some hosts show old logs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Hosts {
+    /// Each majority that accepted the write, or that committed an entry, has an honest host.
+    OneHonestInEachMajority,
+    /// Only the one that accepted the write has, and so only the write need be kept.
+    OneHonestHolderOfTheWrite,
+}
+
+/// What one host shows.
+#[derive(Clone, Copy)]
+struct Disk<'a> {
+    node: usize,
+    log: &'a Log,
+    committed: usize,
+    has_tip: bool,
+}
+
+fn machine(node: usize) -> PublicKey {
+    PublicKey([node as u8; 32])
+}
+
+fn member(node: usize) -> MemberId {
+    MemberId([node as u8; 8])
+}
+
+impl<'a> Disk<'a> {
+    /// A node drops its tip once it has applied an entry that folds it.
+    fn honest(world: &'a World, at: usize) -> Self {
+        let node = &world.nodes[at];
+        let has_tip = node.tip != Tip::None && stage(&node.log[..node.committed]) != FOLDED;
+        Self { node: at, log: &node.log, committed: node.committed, has_tip }
+    }
+
+    fn summary(&self, world: &World) -> LogSummary {
+        let lengths = (self.committed..=self.log.len()).rev();
+        let sets = lengths.flat_map(|length| world.change.voter_sets(&self.log[..length]));
+        let seated = |node| Seated { seat: node as SeatId, member: member(node) };
+        let seat = |node| Seat { id: node as SeatId, machine: machine(node), zone: String::new() };
+        let (last_term, last_index) = rank(self.log);
+        LogSummary {
+            position: LogPosition {
+                member: member(self.node),
+                last_term: last_term.into(),
+                last_index: last_index as u64,
+                committed: self.committed as u64,
+                halted: false,
+            },
+            voter_sets: sets.map(|&set| each_of(set).map(seated).collect()).collect(),
+            seats: (0..NODES).map(seat).collect(),
+            generation: 0,
+            volumes: 1,
+            node_floor: 0,
+            signer_floor: 0,
+            detail: None,
+        }
+    }
+}
+
+impl Hosts {
+    pub fn cannot_lose_anything(self, world: &World) -> bool {
+        (1..=EVERYONE).all(|honest: Nodes| {
+            let disks: Vec<_> = each_of(honest).map(|node| Disk::honest(world, node)).collect();
+            // Honest hosts need no assumption, however few of them answer.
+            self.recovery_keeps_all(world, &disks)
+                && (!self.holds_for(world, &disks) || self.survives_lies(world, honest, &disks))
+        })
+    }
+
+    fn holds_for(self, world: &World, honest: &[Disk]) -> bool {
+        let has_accepted = honest.iter().any(|disk| world.nodes[disk.node].tip != Tip::None);
+        let holds_entries = honest.iter().any(|disk| disk.log.starts_with(&world.committed));
+        match self {
+            Self::OneHonestInEachMajority => {
+                holds_entries && (!world.is_acked || has_accepted || stage(&world.committed) == FOLDED)
+            }
+            Self::OneHonestHolderOfTheWrite => has_accepted,
+        }
+    }
+
+    /// Only the liars' best log can matter, so they all show the same one.
+    fn survives_lies(self, world: &World, honest: Nodes, disks: &[Disk]) -> bool {
+        world.past_logs.iter().all(|log| {
+            let lie = |node| Disk { node, log, committed: 0, has_tip: false };
+            let shown = disks.iter().copied().chain(each_of(EVERYONE & !honest).map(lie));
+            self.recovery_keeps_all(world, &shown.collect::<Vec<_>>())
+        })
+    }
+
+    /// It also holds if there is no plan.
+    fn recovery_keeps_all(self, world: &World, disks: &[Disk]) -> bool {
+        let summaries: Vec<_> = disks.iter().map(|disk| disk.summary(world)).collect();
+        let offer = |(disk, log): (&Disk, _)| OfferedLog { machine: machine(disk.node), log };
+        let offered: Vec<_> = disks.iter().zip(&summaries).map(offer).collect();
+        let Ok(chosen) = choose_log(&offered).map(|place| disks[place].log) else { return true };
+        let has_tip = disks.iter().any(|disk| disk.has_tip) && !world.change.fences_writer(chosen);
+        let keeps_write = !world.is_acked || has_tip || stage(chosen) == FOLDED;
+        let keeps_entries = chosen.starts_with(&world.committed);
+        keeps_write && (keeps_entries || self == Self::OneHonestHolderOfTheWrite)
+    }
+}
