@@ -46,7 +46,9 @@ impl Model for LogChoice {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(KEEPS_ALL, Self::keeps_all),
-            Property::sometimes(COMPLETES, |it: &Self, world: &World| world.has_done_everything(it.bounds)),
+            Property::sometimes(COMPLETES, |it: &Self, world: &World| {
+                world.has_done_everything(it.bounds)
+            }),
         ]
     }
 }

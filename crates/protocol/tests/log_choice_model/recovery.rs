@@ -79,7 +79,8 @@ impl Hosts {
         let holds_entries = honest.iter().any(|disk| disk.log.starts_with(&world.committed));
         match self {
             Self::OneHonestInEachMajority => {
-                holds_entries && (!world.is_acked || has_accepted || stage(&world.committed) == FOLDED)
+                holds_entries
+                    && (!world.is_acked || has_accepted || stage(&world.committed) == FOLDED)
             }
             Self::OneHonestHolderOfTheWrite => has_accepted,
         }

@@ -118,13 +118,15 @@ pub struct World {
 
 impl World {
     pub fn new(change: Change) -> Self {
-        let nodes = std::array::from_fn(|node| Node { term: 1, leads: node == 0, ..Node::default() });
+        let nodes =
+            std::array::from_fn(|node| Node { term: 1, leads: node == 0, ..Node::default() });
         let past_logs = [Log::new()].into();
         Self { change, nodes, past_logs, committed: Log::new(), is_acked: false, is_off: false }
     }
 
     pub fn has_done_everything(&self, bounds: Bounds) -> bool {
-        let has_changed = self.change == Change::None || stage(&self.committed) > Some(Entry::Begin);
+        let has_changed =
+            self.change == Change::None || stage(&self.committed) > Some(Entry::Begin);
         rank(&self.committed).0 == bounds.terms && has_changed && self.is_acked == bounds.has_write
     }
 
@@ -149,11 +151,17 @@ impl World {
             let elections = (0..=EVERYONE).map(|voters| Step::Elect { candidate: at, voters });
             steps.extend(elections.filter(|_| may_elect));
             if node.leads {
-                steps.extend(self.proposals(node, bounds).map(|entry| Step::Propose { leader: at, entry }));
+                steps.extend(
+                    self.proposals(node, bounds).map(|entry| Step::Propose { leader: at, entry }),
+                );
                 for length in 1..=node.log.len() {
                     steps.push(Step::Commit { leader: at, length });
                     let followers = each_of(EVERYONE & !(1 << at));
-                    steps.extend(followers.map(|follower| Step::Replicate { leader: at, follower, length }));
+                    steps.extend(followers.map(|follower| Step::Replicate {
+                        leader: at,
+                        follower,
+                        length,
+                    }));
                 }
             }
         }
@@ -162,8 +170,8 @@ impl World {
     fn proposals(&self, leader: &Node, bounds: Bounds) -> impl Iterator<Item = Entry> {
         let orders = leader.log.iter().filter(|&&(_, entry)| entry == Entry::Order).count();
         // A leader takes the next step only once it has applied the last, and an entry of its term.
-        let is_settled =
-            stage(&leader.log) == stage(leader.applied()) && rank(leader.applied()).0 == leader.term;
+        let is_settled = stage(&leader.log) == stage(leader.applied())
+            && rank(leader.applied()).0 == leader.term;
         let may_begin = is_settled && self.change != Change::None && stage(&leader.log).is_none();
         let may_finish = is_settled && stage(&leader.log) == Some(Entry::Begin);
         let drained = self.those(|node| stage(node.applied()).is_some());
@@ -171,7 +179,10 @@ impl World {
         [
             (Entry::Order, orders < bounds.orders),
             (Entry::Begin, may_begin),
-            (Entry::Finish { folds_write: false }, may_finish && self.is_quorum(drained & !holders, leader)),
+            (
+                Entry::Finish { folds_write: false },
+                may_finish && self.is_quorum(drained & !holders, leader),
+            ),
             (
                 Entry::Finish { folds_write: true },
                 may_finish && self.is_quorum(drained, leader) && drained & holders != 0,
@@ -186,7 +197,9 @@ impl World {
         match step {
             Step::Elect { candidate, voters } => next.elect(candidate, voters)?,
             Step::Propose { leader, entry } => next.append(leader, entry),
-            Step::Replicate { leader, follower, length } => next.replicate(leader, follower, length)?,
+            Step::Replicate { leader, follower, length } => {
+                next.replicate(leader, follower, length)?
+            }
             Step::Commit { leader, length } => next.commit(leader, length)?,
             Step::Accept(node) => next.accept(node)?,
             Step::Ack { coordinator } => next.ack(coordinator)?,
@@ -240,7 +253,8 @@ impl World {
         let is_own = rank(&entries).0 == node.term;
         (length > node.committed && is_own && self.is_quorum(holders, node)).then_some(())?;
         self.nodes[leader].committed = length;
-        let is_consistent = entries.starts_with(&self.committed) || self.committed.starts_with(&entries);
+        let is_consistent =
+            entries.starts_with(&self.committed) || self.committed.starts_with(&entries);
         assert!(is_consistent, "the model's Raft commits one log");
         if length > self.committed.len() {
             self.committed = entries;
@@ -266,7 +280,8 @@ impl World {
         let applied = stage(coordinator.applied());
         let is_open = self.change != Change::Claim || applied.is_none() || applied == FOLDED;
         let counts = |tip| tip == Tip::Accepted || tip == Tip::AcceptedInSwap && applied.is_some();
-        (is_open && self.is_quorum(self.those(|node| counts(node.tip)), coordinator)).then_some(())?;
+        (is_open && self.is_quorum(self.those(|node| counts(node.tip)), coordinator))
+            .then_some(())?;
         self.is_acked = true;
         Some(())
     }

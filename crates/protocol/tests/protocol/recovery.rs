@@ -2,8 +2,8 @@ use crate::founding::{found, fresh_node, genesis_offer};
 use proptest::prelude::*;
 use tallyguard_protocol::cell::{GenesisRules, Seated, survives_a_zone};
 use tallyguard_protocol::founding::{
-    Charter, DraftError, LogDetail, LogPosition, LogSummary, Offer, OperatorRecords, draft_recovery,
-    redraft,
+    Charter, DraftError, LogDetail, LogPosition, LogSummary, Offer, OperatorRecords,
+    draft_recovery, redraft,
 };
 use tallyguard_protocol::ids::{MemberId, SeatId};
 use tallyguard_protocol::testbed::Testbed;
@@ -137,7 +137,9 @@ fn a_spare_takes_a_vote_only_if_too_few_voters_run() {
     let seats = founding_seats(&charter);
     assert!([0, 1, 5].iter().all(|seat| seats.contains(seat)) && seats.len() == 5, "{seats:?}");
     let rules = &charter.body.rules;
-    assert!(survives_a_zone(&Vec::from_iter(rules.seats.iter().filter(|it| seats.contains(&it.id)))));
+    assert!(survives_a_zone(&Vec::from_iter(
+        rules.seats.iter().filter(|it| seats.contains(&it.id))
+    )));
 
     offers.push(ruin.offer(2, Vec::new()));
     assert_eq!(founding_seats(&ruin.draft(&offers).unwrap()), [0, 1, 2, 3, 4]);

@@ -39,7 +39,9 @@ impl Model for Succession {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(ONE_LINE, |_, world: &World| !world.has_forked()),
-            Property::always(CAN_REOPEN, |it: &Self, world: &World| world.can_reopen(it.bounds, it.flaw)),
+            Property::always(CAN_REOPEN, |it: &Self, world: &World| {
+                world.can_reopen(it.bounds, it.flaw)
+            }),
             Property::sometimes(GOES_ON, |_, world: &World| world.confirmed_successors() >= 2),
         ]
     }

@@ -44,7 +44,8 @@ impl Record {
 
     pub fn sign_plan(self, world: &World, plan: Id, flaw: Option<Flaw>) -> Option<Self> {
         let source = world[plan].source?;
-        let is_newer = self.last_plan.is_none_or(|it| world[plan].generation > world[it].generation);
+        let is_newer =
+            self.last_plan.is_none_or(|it| world[plan].generation > world[it].generation);
         let may_judge = world[plan].is_waived || self.covers(world, source, flaw);
         (may_judge && is_newer && self.accepts_source(world, source))
             .then_some(Self { last_plan: Some(plan), ..self })

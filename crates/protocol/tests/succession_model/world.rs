@@ -74,7 +74,12 @@ enum Stage {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Step {
     /// A plan is drafted, which stops its source for good, and gets its first signature.
-    Draft { source: Id, generation: u8, is_waived: bool, by: Holder },
+    Draft {
+        source: Id,
+        generation: u8,
+        is_waived: bool,
+        by: Holder,
+    },
     Sign(Holder, Id),
     Confirm(Holder, Id),
     LoseRecord(Holder),
@@ -173,7 +178,8 @@ impl World {
             record.covers(self, latest, flaw)
                 && confirmed.is_none_or(|id| record.covers(self, id, flaw))
         };
-        let quorums = (0..1 << bounds.holders).filter(|it: &Holders| it.count_ones() == bounds.quorum());
+        let quorums =
+            (0..1 << bounds.holders).filter(|it: &Holders| it.count_ones() == bounds.quorum());
         quorums.into_iter().all(|quorum| {
             let records = || {
                 let holders = (0..bounds.holders).filter(move |holder| quorum >> holder & 1 == 1);
@@ -196,9 +202,13 @@ impl World {
             }
             for source in self.reached(Stage::Open) {
                 steps.push(Step::Confirm(holder, source));
-                steps.extend((self.enrolments < bounds.enrolments).then_some(Step::Enrol(holder, source)));
-                for generation in (self[source].generation + 1..=bounds.plans).filter(|_| may_draft) {
-                    let draft = |is_waived| Step::Draft { source, generation, is_waived, by: holder };
+                steps.extend(
+                    (self.enrolments < bounds.enrolments).then_some(Step::Enrol(holder, source)),
+                );
+                for generation in (self[source].generation + 1..=bounds.plans).filter(|_| may_draft)
+                {
+                    let draft =
+                        |is_waived| Step::Draft { source, generation, is_waived, by: holder };
                     steps.push(draft(false));
                     steps.extend(may_waive.then_some(draft(true)));
                 }
@@ -261,7 +271,13 @@ impl World {
         Some(())
     }
 
-    fn confirm(&mut self, holder: Holder, id: Id, bounds: Bounds, flaw: Option<Flaw>) -> Option<()> {
+    fn confirm(
+        &mut self,
+        holder: Holder,
+        id: Id,
+        bounds: Bounds,
+        flaw: Option<Flaw>,
+    ) -> Option<()> {
         self.records[holder] = self.records[holder].confirm(id)?;
         let needed = self.signatures_needed(id, bounds, flaw);
         let plan = &mut self.identities[usize::from(id)];
@@ -287,7 +303,8 @@ impl World {
         {
             return None;
         }
-        let kept = self.records[holder].last_plan.filter(|_| flaw == Some(Flaw::EnrolmentKeepsPlan));
+        let kept =
+            self.records[holder].last_plan.filter(|_| flaw == Some(Flaw::EnrolmentKeepsPlan));
         self.records[holder] = Record { last_plan: kept, ..Record::enrolled(self, id, flaw) };
         self.enrolments += 1;
         for waived in self.ancestry(id).collect::<Vec<_>>() {

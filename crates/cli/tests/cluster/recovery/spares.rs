@@ -2,8 +2,10 @@
 
 use super::{assert_kept, load};
 use crate::support::rehearsal::Rehearsal;
-use crate::support::{Local, copy_files, eventually};
+use crate::support::{Local, TIMEOUT, copy_files, eventually};
+use tallyguard_control::admin_client::ask;
 use tallyguard_ops::local::CellPlan;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 
 #[test]
 fn a_spares_log_is_chosen_when_every_voters_host_shows_an_old_one() {
@@ -13,8 +15,14 @@ fn a_spares_log_is_chosen_when_every_voters_host_shows_an_old_one() {
     let written = load(&mesh).kill();
     // A boot puts its volume's writes in the log, which is all that a spare is sent.
     assert_kept(&mesh, &written);
-    let applied = |seat: usize| mesh.status()["nodes"][seat]["synced"].as_u64();
-    let booted = applied(mesh.leader()).unwrap();
+    let applied = |seat: usize| {
+        let address = mesh.nodes()[seat].addresses.client.to_string();
+        match ask(&address, &AdminRequest::Status, TIMEOUT) {
+            Ok(AdminReply::Status(status)) => Some(status.applied),
+            _ => None,
+        }
+    };
+    let booted = (0..3).filter_map(applied).max().unwrap();
     eventually("the spare has the boots", || applied(3).filter(|&index| index >= booted));
     mesh.cut_power();
     mesh.restore_disks(&old, 0..3);
@@ -56,12 +64,14 @@ fn new_machines_take_the_votes_when_there_are_no_spares() {
         for n in 4 5; do
           cp node.manifest node-$n; cp -r node-$((n - 3))/data node-$n; start node-$n platform
         done
-        for n in 3 4 5; do start node-$n node --start recover; done",
+        for n in 3 4 5; do start node-$n node --start recover; done
+        tallyguard recover plan --without 1 --without 2
+        roots_sign mesh/cells/main/proposal.json; tallyguard recover apply; publish",
     );
-    operator.recover("--without 1 --without 2");
     operator.assert_kept(&written);
-    operator.shell(
-        "until [ $(tallyguard status --json | grep -c '\"state\": *\"voter\"') -ge 3 ]; do sleep 0.1; done
-        tallyguard order remove-seat 1; tallyguard order remove-seat 2",
-    );
+    eventually("the three that run vote", || {
+        let status = operator.status();
+        (2..5).all(|at| status["nodes"][at]["state"] == "voter").then_some(())
+    });
+    operator.shell("tallyguard order remove-seat 1; tallyguard order remove-seat 2");
 }
