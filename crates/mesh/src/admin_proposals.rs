@@ -16,11 +16,19 @@ use tallyguard_protocol::status::Condition;
 const MAX_UNANSWERED: usize = 512;
 
 /// What a caller is owed.
-#[derive(Clone, Copy)]
 pub(crate) enum PendingReply {
-    Review { nonce: Hash },
-    Receipt { subject: Hash },
-    OrderReceipt { subject: Hash, sequence: u64 },
+    Review {
+        nonce: Hash,
+    },
+    Receipt {
+        subject: Hash,
+    },
+    OrderReceipt {
+        subject: Hash,
+        sequence: u64,
+    },
+    /// The entry holds only a part of what was asked for.
+    Refusal(String),
 }
 
 struct ProposalInFlight {
@@ -90,6 +98,7 @@ impl AdminProposals {
                 {
                     Some(AdminReply::NotLeader)
                 }
+                PendingReply::Refusal(ref why) => Some(AdminReply::Refused(why.clone())),
                 // The identity may yet be abandoned, and a receipt would then promise what is not so.
                 PendingReply::OrderReceipt { .. } if !state.is_active() => {
                     Some(AdminReply::Refused(match outcome {

@@ -6,19 +6,24 @@ use crate::state::State;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallyguard_protocol::admin::AdminRequest;
+use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::order::Receipt;
 use tallyguard_protocol::signed::Statement;
 use tallyguard_protocol::transfer::FromCell;
 
 const RESEND: Duration = Duration::from_millis(250);
+/// The least time between two repeats for one signing key. Signing a large batch takes a while, and
+/// one key's stuck moves must not take the leader's time from other volumes.
+const REPEAT_GAP: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(crate) struct MigrationScheduler {
     resend_at: BTreeMap<u64, Duration>,
+    resting_until: BTreeMap<PublicKey, Duration>,
 }
 
 impl MigrationScheduler {
-    /// Sends one batch at most, since signing a large one takes a while.
+    /// Sends one batch at most.
     pub fn send_migration<T>(
         &mut self,
         state: &State,
@@ -27,14 +32,18 @@ impl MigrationScheduler {
         out: &mut Vec<Output<T>>,
     ) {
         self.resend_at.retain(|sequence, _| state.migrations.contains_key(sequence));
-        let due = |sequence| self.resend_at.get(sequence).copied().unwrap_or_default();
-        let ordered = state.migrations.iter().filter(|(_, sent)| sent.batch.order.is_some());
-        let next = ordered.min_by_key(|(sequence, _)| due(*sequence));
-        if let Some((&sequence, migration)) = next.filter(|(sequence, _)| due(*sequence) <= now) {
-            self.resend_at.insert(sequence, now + RESEND);
-            let request = AdminRequest::Import(cell.sign(migration.batch.clone()));
-            out.push(Output::SendMigration { addresses: migration.addresses.clone(), request });
-        }
+        self.resting_until.retain(|_, until| now < *until);
+        let due = state.migrations.iter().filter_map(|(&sequence, migration)| {
+            let (signer, resend_at) = (migration.signer()?, self.resend_at.get(&sequence).copied());
+            let is_due = |at| at <= now && !self.resting_until.contains_key(&signer);
+            resend_at.is_none_or(is_due).then_some((resend_at, sequence, signer))
+        });
+        let Some((_, sequence, signer)) = due.min() else { return };
+        self.resend_at.insert(sequence, now + RESEND);
+        self.resting_until.insert(signer, now + REPEAT_GAP);
+        let migration = &state.migrations[&sequence];
+        let request = AdminRequest::Import(cell.sign(migration.batch.clone()));
+        out.push(Output::SendMigration { addresses: migration.addresses.clone(), request, signer });
     }
 }
 

@@ -8,7 +8,7 @@ use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::envelope::RoutingHint;
 use tallyguard_protocol::event::RecordedEvent;
 use tallyguard_protocol::frame::Answer;
-use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::ids::{MemberId, PublicKey};
 use tallyguard_protocol::keys::CellSecret;
 
 /// `T` is the caller's ticket for one request.
@@ -57,7 +57,11 @@ pub enum Output<T> {
     SendMigration {
         addresses: Vec<String>,
         request: AdminRequest,
+        /// The key that ordered the move, and so chose the addresses.
+        signer: PublicKey,
     },
+    /// Whether the records that are left are kept for signing keys with no limits.
+    ReserveReached(bool),
     /// No recovery of this cell can need the logs that earlier launches left here.
     ForgetPredecessors,
     /// No recovery can need the logs of this identity that earlier launches left here, but these.

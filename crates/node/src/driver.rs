@@ -20,6 +20,7 @@ use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::frame::{AuthenticatedRequest, SessionRoot};
 use tallyguard_protocol::handshake::Responder;
 use tallyguard_protocol::keys::CellSecret;
+use tallyguard_protocol::limits::Reserve;
 use tallyguard_protocol::token::Credentials;
 
 /// The most new requests in one turn. Under overload the rest wait, so that turns stay short, peers
@@ -45,6 +46,7 @@ pub struct CoreLoop {
     pub disk: NodeDisk,
     pub admin_queue: AdminQueue,
     pub migration_sender: MigrationSender,
+    pub reserve: Reserve,
     pub metrics: Arc<Metrics>,
     pub reporter: Reporter,
 }
@@ -129,9 +131,10 @@ impl CoreLoop {
                 }
                 self.reporter.log_events(events)
             }
-            Output::SendMigration { addresses, request } => {
-                self.migration_sender.send_migration(addresses, request)
+            Output::SendMigration { addresses, request, signer } => {
+                self.migration_sender.send_migration(addresses, request, signer)
             }
+            Output::ReserveReached(is_reached) => self.reserve.set_reached(is_reached),
             Output::Chartered(certificate) => self.enter_cell(certificate)?,
             Output::Activated(activation) => self.io_threads.show_activation(&activation),
             Output::Admitted(secret) => self.serve_programs(&secret),
@@ -159,7 +162,8 @@ impl CoreLoop {
         let certificate = self.certificate.clone().expect("the charter comes before admission");
         self.io_threads.admit(
             SessionRoot::new(secret),
-            Responder::new(&self.credentials, certificate, secret),
+            Responder::new(&self.credentials, certificate, secret)
+                .with_reserve(self.reserve.clone()),
         );
     }
 }

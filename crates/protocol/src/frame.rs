@@ -71,7 +71,7 @@ impl Deref for AuthenticatedRequest {
     }
 }
 
-/// What the mesh said, after a log entry that it proposed once the request had arrived.
+/// What was true in the mesh at some moment after the request had arrived.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Answer {
     VolumeState(VolumeState),
@@ -112,6 +112,9 @@ pub struct Session {
     caller: Caller,
     request_key: Secret,
     reply_key: Secret,
+    /// The volume was born in this cell, which would yet not let this caller create it.
+    #[serde(skip)]
+    pub lacks_room: bool,
 }
 
 impl Session {
@@ -155,7 +158,7 @@ impl SessionRoot {
         let mut keys = zeroize::Zeroizing::new([0; 64]);
         blake3::Hasher::new_keyed(self.0.expose()).update(header).finalize_xof().fill(&mut *keys);
         let key = |at: usize| Secret::from_bytes(prefix(&keys[at..]));
-        Session { caller, request_key: key(0), reply_key: key(32) }
+        Session { caller, request_key: key(0), reply_key: key(32), lacks_room: false }
     }
 
     pub fn open_request(&self, frame: &[u8]) -> Result<(AuthenticatedRequest, ReplyTo), BadFrame> {

@@ -9,8 +9,9 @@ use crate::activation::{self, NotFollowed, Pin};
 use crate::authority::Authority;
 use crate::cell::{CellCertificate, CellRef};
 use crate::frame::{Caller, Session, SessionRoot};
-use crate::ids::CellId;
+use crate::ids::{CellId, Lineage};
 use crate::keys::{CellSecret, LaunchPublic};
+use crate::limits::Reserve;
 use crate::signed::{Signed, Statement, Untrusted};
 use crate::token::{Credentials, Token};
 use crate::wire;
@@ -101,6 +102,7 @@ pub struct Initiator {
     noise: Box<snow::HandshakeState>,
     hello: Vec<u8>,
     authority: Authority,
+    born_in: Lineage,
     pinned: CellRef,
     signer_serial: u32,
     /// The identity that answered, once its node has been verified.
@@ -121,6 +123,7 @@ impl Initiator {
             noise,
             hello,
             authority,
+            born_in: credentials.identity().manifest.origin.lineage(),
             pinned: cell,
             signer_serial,
             certificate: None,
@@ -148,7 +151,10 @@ impl Initiator {
             }
             None => self.take_welcome(message)?,
         };
-        session.map_err(HandshakeError::Refused)
+        let mut session = session.map_err(HandshakeError::Refused)?;
+        let is_born_here = self.certificate.as_ref().is_some_and(|it| it.lineage == self.born_in);
+        session.lacks_room = is_born_here && !session.caller().sender.native;
+        Ok(session)
     }
 
     fn take_activation(
@@ -197,6 +203,7 @@ pub struct Responder {
     key: Zeroizing<[u8; 32]>,
     introduction: Introduction,
     sessions: SessionRoot,
+    reserve: Reserve,
 }
 
 impl Responder {
@@ -206,7 +213,13 @@ impl Responder {
             key: node.launch_key.exchange(),
             introduction: Introduction { token: node.token.clone(), certificate, endorsement },
             sessions: SessionRoot::new(secret),
+            reserve: Reserve::default(),
         }
+    }
+
+    /// While `reserve` is reached, a program that a limited key signed cannot create its volume.
+    pub fn with_reserve(self, reserve: Reserve) -> Self {
+        Self { reserve, ..self }
     }
 
     /// The welcome to send back, and whom it admits or why it refuses.
@@ -217,10 +230,13 @@ impl Responder {
         let mut noise = noise(&self.key).build_responder().expect("the pattern has its keys");
         let token: Token = read(&mut noise, hello)?;
         let authority = &self.introduction.token.unverified().manifest.origin.authority;
-        let caller = token
+        let mut caller = token
             .verify(authority)
             .and_then(|program| program.holds(noise.get_remote_static()))
             .and_then(|program| Caller::new(&program, self.introduction.certificate.lineage));
+        if let Ok(caller) = &mut caller {
+            caller.sender.native &= !(self.reserve.is_reached() && token.has_limited_signer());
+        }
         let session = caller
             .as_ref()
             .map(|&caller| self.sessions.session(caller))

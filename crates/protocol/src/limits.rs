@@ -2,9 +2,31 @@
 
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 /// The most bytes that limits may take, encoded. They travel in every handshake.
 pub const MAX_LIMITS: usize = 1024;
+
+/// How many more records limited keys may add to a cell that holds `volumes`. The last eighth of its
+/// `limit` is kept for keys with no limits.
+pub fn room_for_limited_keys(volumes: u64, limit: u64) -> u64 {
+    (limit - limit.div_ceil(8)).saturating_sub(volumes)
+}
+
+/// Tells a node's handshakes whether its cell has any [`room_for_limited_keys`].
+#[derive(Debug, Clone, Default)]
+pub struct Reserve(Arc<AtomicBool>);
+
+impl Reserve {
+    pub fn set_reached(&self, is_reached: bool) {
+        self.0.store(is_reached, Ordering::Relaxed);
+    }
+
+    pub(crate) fn is_reached(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+}
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

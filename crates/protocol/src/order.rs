@@ -217,7 +217,7 @@ pub enum OrderRefused {
     TooManyVolumes,
     #[error("the destination is this cell's own lineage")]
     SameCell,
-    #[error("too many moves are under way; wait for them to finish")]
+    #[error("too many of this signing key's moves are under way; wait for them to finish")]
     TooManyMoves,
     #[error("the move would not fit one message to the other cell; name fewer volumes")]
     TooLarge,
@@ -247,6 +247,11 @@ pub enum OrderRefused {
     MachineRevoked,
     #[error("a cell can revoke at most {MAX_REVOKED} machines")]
     TooManyRevoked,
+    #[error(
+        "the order's key is limited, and this would add more than its share of the cell's records; \
+         use a key with no limits, or see `order volume-limit`"
+    )]
+    ShareOfRecordsUsed,
 }
 
 /// The order that a cell's survivors write out their memory and stop, before a recovery.

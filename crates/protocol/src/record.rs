@@ -44,6 +44,11 @@ impl Record {
         moves: 0,
     };
 
+    /// Whether a cell could have made this record. A counter only rises from its owner's epoch.
+    pub fn is_sound(&self) -> bool {
+        self.epoch <= self.counter
+    }
+
     /// Whether this record could have grown from `earlier`.
     pub fn follows(&self, earlier: &Self) -> bool {
         self.moves >= earlier.moves
@@ -131,7 +136,8 @@ impl Command {
 pub struct Sender {
     pub owner: OwnerId,
     pub security_version: u32,
-    /// The volume was born in this cell's lineage. Only such a cell may create it.
+    /// The sender may create the volume here. That needs the cell that it was born in, and room for
+    /// the key that signed the sender's manifest.
     pub native: bool,
 }
 
@@ -178,7 +184,9 @@ fn claim(record: Record, sender: &Sender, generation: u16) -> Option<Record> {
     let jump = if Bug::NoCounterJump.is_planted() { 1 } else { CLAIM_JUMP };
     let epoch = record.counter.checked_add(jump)?.max(u64::from(generation) << GENERATION_SHIFT);
     let Sender { owner, security_version, .. } = *sender;
-    (security_version >= record.security_version && fits(epoch, generation)).then_some(Record {
+    // Release 0.2 imported unsound records, whose epoch a claim would lower.
+    let may_claim = security_version >= record.security_version && epoch >= record.epoch;
+    (may_claim && fits(epoch, generation)).then_some(Record {
         counter: epoch,
         epoch,
         owner: Some(owner),

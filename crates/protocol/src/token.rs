@@ -93,6 +93,10 @@ impl Token {
         }
     }
 
+    pub(crate) fn has_limited_signer(&self) -> bool {
+        self.launch.unverified().manifest.delegation().limits.is_some()
+    }
+
     /// Checks both chains: platform root to machine to launch, and root keys to signer to manifest.
     pub fn verify(&self, authority: &Authority) -> Result<VerifiedToken<'_>, Untrusted> {
         if self.unverified().manifest.origin.authority != *authority {

@@ -58,15 +58,16 @@ pub enum Export {
 pub struct Binding {
     /// The only program that may claim. None until a claim or an order sets it.
     pub program: Option<ProgramId>,
-    /// The serial of the key that signed the operator's manifest.
+    /// The serial of the key that signed the last claimant's manifest.
     pub signer_serial: u32,
     /// Where the last claimant ran.
     pub machine: Option<MachineTag>,
 }
 
-/// A migration batch whose signatures have been checked, and that keeps within the operator's
-/// order.
+/// A migration batch whose signatures have been checked, that keeps within the operator's order,
+/// and whose records are sound. Only [`FromCell::verify_import`] makes one.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[non_exhaustive]
 pub struct Import {
     pub source: Lineage,
     pub order: OrderNumber,
@@ -79,17 +80,28 @@ pub struct Import {
     pub volumes: Vec<(VolumeId, Export)>,
 }
 
+/// What a cell may take of a migration batch.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct CheckedBatch {
+    pub import: Import,
+    /// Why some volume was left out. One bad record must not strand the others.
+    pub left_out: Option<BadMigrationBatch>,
+    pub has_limited_signer: bool,
+}
+
 /// Why a migration batch is not believed.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum BadMigrationBatch {
     #[error(transparent)]
     Untrusted(#[from] Untrusted),
-    #[error("the consignment does not carry the owner's order for a move from its sender")]
+    #[error("the batch of volumes does not carry the operator's order to its sender")]
     NoOrder,
-    #[error("the owner's order does not name volume {0}")]
+    #[error("the operator's order does not name volume {0}")]
     NotOrdered(VolumeId),
     #[error("volume {0} has a counter from a generation that the roots never signed")]
     Generation(VolumeId),
+    #[error("volume {0} has an epoch above its counter, so the cell that sent it is broken")]
+    Unsound(VolumeId),
 }
 
 /// A statement by a cell, with the roots' word on whose key that is.
@@ -113,7 +125,7 @@ impl FromCell<MigrationBatch> {
         &self,
         authority: &Authority,
         receiver: &CellCertificate,
-    ) -> Result<Import, BadMigrationBatch> {
+    ) -> Result<CheckedBatch, BadMigrationBatch> {
         let (sender, batch) = self.verify(authority)?;
         let move_order = batch.order.as_ref().ok_or(BadMigrationBatch::NoOrder)?;
         let order = move_order.signed.verify(authority)?;
@@ -123,7 +135,7 @@ impl FromCell<MigrationBatch> {
             return Err(BadMigrationBatch::NoOrder);
         }
         if !batch.is_for(receiver) {
-            return Err(Untrusted::OtherCell("consignment").into());
+            return Err(Untrusted::OtherCell("batch of volumes").into());
         }
         let highest = match &batch.highest_generation {
             Some(certificate) if authority.verify(certificate)?.generation > sender.generation => {
@@ -132,22 +144,33 @@ impl FromCell<MigrationBatch> {
             _ => &self.certificate,
         };
         let mut named: BTreeSet<VolumeId> = named.iter().map(MovingVolume::id).collect();
+        let (mut volumes, mut left_out) = (Vec::new(), None);
         for &(volume, export) in &batch.volumes {
-            if !named.remove(&volume) {
-                return Err(BadMigrationBatch::NotOrdered(volume));
-            } else if export.generation() > highest.unverified().generation {
-                return Err(BadMigrationBatch::Generation(volume));
+            match export {
+                _ if !named.remove(&volume) => return Err(BadMigrationBatch::NotOrdered(volume)),
+                _ if export.generation() > highest.unverified().generation => {
+                    left_out = Some(BadMigrationBatch::Generation(volume));
+                }
+                Export::Live(record, _) if !record.is_sound() => {
+                    left_out = Some(BadMigrationBatch::Unsound(volume));
+                }
+                _ => volumes.push((volume, export)),
             }
         }
-        Ok(Import {
+        if let Some(why) = left_out.take_if(|_| volumes.is_empty()) {
+            return Err(why);
+        }
+        let import = Import {
             source: sender.lineage,
             order: move_order.number(),
             signer_serial: move_order.signed.signer_serial(),
             oldest_open: batch.oldest_open.min(move_order.number()),
             floors: batch.floors.clone(),
             highest_generation: highest.clone(),
-            volumes: batch.volumes.clone(),
-        })
+            volumes,
+        };
+        let has_limited_signer = move_order.signed.delegation().limits.is_some();
+        Ok(CheckedBatch { import, left_out, has_limited_signer })
     }
 }
 

@@ -2,8 +2,10 @@
 //!
 //! The old identity can say nothing, so the instance asks any node for its activation. It asks when
 //! a relay names a later generation, and when the mesh has been silent for a while. An idle
-//! instance of a healthy cell sends nothing.
+//! instance of a healthy cell sends nothing, and so may not know that its volume has moved. It looks
+//! once whenever a relay tells of another cell's recovery.
 
+use std::collections::BTreeMap;
 use tallyguard_protocol::activation;
 use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::cell::{CellCertificate, CellRef};
@@ -14,6 +16,21 @@ use tallyguard_protocol::ids::Route;
 const HINTED_TICKS: u32 = 5;
 /// Ticks without a reply before a query, for links that deliver no routing hints.
 const SILENT_TICKS: u32 = 20;
+/// More cells than any mesh has. A host that invents further ones only hides recoveries from itself.
+const MAX_CELLS: usize = 256;
+
+/// The last generation that a relay has named for each recovered cell.
+#[derive(Default)]
+pub(crate) struct HintedGenerations(BTreeMap<Route, u16>);
+
+impl HintedGenerations {
+    /// Whether `hint` tells of a recovery for the first time.
+    pub fn is_news(&mut self, route: Route, hint: RoutingHint) -> bool {
+        let has_room = self.0.len() < MAX_CELLS || self.0.contains_key(&route);
+        let generation = hint.generation();
+        generation > 0 && has_room && self.0.insert(route, generation) != Some(generation)
+    }
+}
 
 pub(crate) struct RecoveryWatch {
     cell: CellRef,
@@ -29,10 +46,12 @@ impl RecoveryWatch {
         Self { cell, generation, is_hinted: false, ticks_since_news: 0 }
     }
 
-    pub fn take_hint(&mut self, route: Route, hint: RoutingHint) {
-        if route != self.cell.route {
-            return;
-        }
+    pub fn route(&self) -> Route {
+        self.cell.route
+    }
+
+    /// Takes a hint for [`Self::route`].
+    pub fn take_hint(&mut self, hint: RoutingHint) {
         let is_later = hint.generation() > self.generation;
         if is_later && !self.is_hinted {
             self.ticks_since_news = HINTED_TICKS;

@@ -67,7 +67,7 @@ impl<T> Member<T> {
                     .map(|(body, subject)| (body, PendingReply::OrderReceipt { subject, sequence }))
             }
             AdminProposal::Import(batch) => match self.vet_import(&batch) {
-                Ok(vetted) => Ok(receipt(vetted)),
+                Ok(vetted) => Ok(vetted),
                 Err(refusal) => return Some(AdminReply::Refused(refusal)),
             },
         };
@@ -117,13 +117,20 @@ impl<T> Member<T> {
     }
 
     /// The sender repeats what is refused, so a refusal from a state that lags does no harm.
-    fn vet_import(&self, signed: &FromCell<MigrationBatch>) -> Result<(Body, Hash), String> {
-        let import = signed.verify_import(self.cell.authority(), self.cell.certificate());
-        let import = import.map_err(|bad| bad.to_string())?;
-        match self.state_machine.certain_refusal(&import) {
-            Some(refusal) => Err(refusal.to_string()),
-            None => Ok((Body::Import(Box::new(import)), signed.statement.unverified().hash())),
+    fn vet_import(
+        &self,
+        signed: &FromCell<MigrationBatch>,
+    ) -> Result<(Body, PendingReply), String> {
+        let batch = signed.verify_import(self.cell.authority(), self.cell.certificate());
+        let batch = batch.map_err(|bad| bad.to_string())?;
+        if let Some(objection) = self.state_machine.objection_to(&batch) {
+            return Err(objection);
         }
+        let reply = match batch.left_out {
+            Some(why) => PendingReply::Refusal(why.to_string()),
+            None => PendingReply::Receipt { subject: signed.statement.unverified().hash() },
+        };
+        Ok((Body::Import(Box::new(batch.import)), reply))
     }
 
     pub fn delivered(&mut self, receipt: &FromCell<Receipt>) {

@@ -156,7 +156,7 @@ impl Logs {
                 let sent = state.migrations.values().next()?.batch.clone();
                 let (signed, receiver) =
                     (self.cells[cell].sign(sent), self.cells[1 - cell].certificate());
-                let import = signed.verify_import(&self.keys.authority, receiver).unwrap();
+                let import = signed.verify_import(&self.keys.authority, receiver).unwrap().import;
                 return Some(Body::Import(Box::new(import)));
             }
             Event::Floor => Action::ProgramFloor { program, version: 2 },

@@ -9,6 +9,8 @@ use super::State;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::collections::BTreeMap;
+use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::wire::Format;
 
 /// Each level's additions are a byte string, so a release can decode a state of a later level far
@@ -19,6 +21,8 @@ const ADDITIONS: Format = Format::new("additions to the state", 1);
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Level3 {
     pub(super) orders: super::orders::LatestOrders,
+    /// How many records each limited key's orders have added.
+    pub records_added: BTreeMap<PublicKey, u64>,
 }
 
 impl State {
@@ -28,6 +32,7 @@ impl State {
         self.level = self.level.max(level);
         if self.level >= 3 && self.level_3.is_none() {
             self.level_3 = Some(Level3::default());
+            self.end_returned_moves();
         }
     }
 }

@@ -11,7 +11,7 @@ use tallyguard_protocol::ids::{Lineage, VolumeId};
 use tallyguard_protocol::order::OrderRefused;
 use tallyguard_protocol::record::VolumeState;
 use tallyguard_protocol::signed::Signed;
-use tallyguard_protocol::transfer::{Binding, Export, Import, OrderNumber};
+use tallyguard_protocol::transfer::{Binding, CheckedBatch, Export, Import, OrderNumber};
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Imports {
@@ -54,7 +54,7 @@ enum Arrival {
 
 impl StateMachine {
     /// A refusal that an entry would not change or record, so that repeats stay out of the log.
-    pub fn certain_refusal(&self, import: &Import) -> Option<OrderRefused> {
+    fn certain_refusal(&self, import: &Import) -> Option<OrderRefused> {
         if self.state.imports.has_used(import) {
             let unsettled = |&&(volume, export): &&(VolumeId, Export)| {
                 self.arrival(import.source, volume, export) != Arrival::Known
@@ -67,6 +67,20 @@ impl StateMachine {
         } else {
             let missing = self.state.floors.levels().orders_to_reach(&import.floors);
             (!missing.is_empty()).then_some(OrderRefused::FloorsLower)
+        }
+    }
+
+    /// Why the leader should not propose `batch`, if there is a reason.
+    pub fn objection_to(&self, batch: &CheckedBatch) -> Option<String> {
+        let CheckedBatch { import, left_out, has_limited_signer } = batch;
+        let new = self.state.count_new(import.volumes.iter().map(|&(volume, _)| volume));
+        match self.certain_refusal(import) {
+            Some(refusal) => Some(refusal.to_string()),
+            None if self.state.imports.has_used(import) => {
+                left_out.as_ref().map(|it| it.to_string())
+            }
+            None => (*has_limited_signer && new > self.state.room_for_limited_keys())
+                .then(|| OrderRefused::ShareOfRecordsUsed.to_string()),
         }
     }
 
@@ -86,6 +100,9 @@ impl StateMachine {
                     outcome = Err(OrderRefused::Conflict(volume));
                 }
             }
+        }
+        if self.state.level >= 3 {
+            self.state.end_returned_moves();
         }
         outcome
     }

@@ -107,7 +107,9 @@ impl StateMachine {
     /// Carries out the last order, whose volumes' records now hold every acked write.
     pub(super) fn complete_order(&mut self, vetted: &Vetted) -> Outcome {
         let floors = self.state.floors.clone();
-        let outcome = self.carry_out(vetted);
+        let (signer, order) = (vetted.signed.delegation(), vetted.signed.unverified());
+        let volumes = volumes_ended_by(&order.action);
+        let outcome = self.within_share(signer, volumes, |this| this.carry_out(vetted));
         if self.state.floors.retires_more_than(&floors) {
             self.state.rules.index = self.state.index;
         }

@@ -10,7 +10,7 @@ use tallyguard_protocol::status::{Condition, SeatState};
 use tallyguard_protocol::wire::Malformed;
 
 impl Cell {
-    fn restart_at(&mut self, seat: u16, level: u8) -> MemberId {
+    pub fn restart_at(&mut self, seat: u16, level: u8) -> MemberId {
         self.kill(self.on_seat(seat));
         self.level = level;
         let joiner = self.join(seat, 1);

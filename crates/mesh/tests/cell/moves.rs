@@ -10,14 +10,16 @@ use tallyguard_protocol::order::{Action, Destination, MovingVolume, Order, Order
 use tallyguard_protocol::record::{Command, GENERATION_SHIFT, Record, Sender, VolumeState};
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::testbed::PaperCell;
-use tallyguard_protocol::transfer::{Export, FromCell, MigrationBatch, MoveOrder};
+use tallyguard_protocol::transfer::{
+    BadMigrationBatch, Export, FromCell, MigrationBatch, MoveOrder,
+};
 
 /// Their seats differ, and so do their lineages.
 pub fn two_cells() -> (Cell, Cell) {
     (Cell::found(3, 0), Cell::found(3, 1))
 }
 
-fn at(to: &Charter, address: &str) -> Box<Destination> {
+pub fn at(to: &Charter, address: &str) -> Box<Destination> {
     Box::new(Destination { certificate: to.certificate.clone(), addresses: vec![address.into()] })
 }
 
@@ -254,4 +256,57 @@ fn a_volume_from_a_recovered_cell_passes_through_cells_that_never_were() {
     let advance = Command::Advance { counter: record.counter + 1, digest: Digest([8; 32]) };
     assert_eq!(c.record(abroad(owner), advance).counter, record.counter + 1);
     assert_eq!(c.view().generation, 1);
+}
+
+#[test]
+fn an_unsound_record_is_refused_by_name_and_strands_no_other() {
+    let mut a = Cell::found(3, 0);
+    let rogue = Rogue(a.keys.paper_cell());
+    let born_in = rogue.0.charter.body.rules.lineage();
+    let volumes = ["bad", "good"].map(|name| MovingVolume { born_in, name: name.into() });
+    let good = Record { counter: 20_000, epoch: 20_000, moves: 1, ..Record::UNBORN };
+    let records = [(volumes[0].id(), Record { epoch: 20_001, ..good }), (volumes[1].id(), good)];
+    let order = rogue.order(&a, 1, move_to(a.charter(), volumes.to_vec()));
+    let mut applied = Vec::new();
+    for _first_and_repeated in 0..2 {
+        let refusal = rogue.send(&mut a, order.clone(), &records).unwrap_err();
+        assert_eq!(refusal, BadMigrationBatch::Unsound(records[0].0).to_string());
+        applied.push(a.node(a.leader().unwrap()).node.status().applied);
+    }
+    assert_eq!(applied[0], applied[1], "a repeat stays out of the log");
+    let [bad, good] = records.map(|(volume, _)| Caller { volume, ..abroad(a.caller("any")) });
+    assert_eq!(ask(&mut a, bad, Command::Head), Answer::VolumeState(VolumeState::Unknown));
+    assert_eq!(a.record(good, claim(records[1].1)).owner, Some(good.sender.owner));
+}
+
+/// Moves a volume from `a` to `b` and back, and loses the first receipt.
+fn move_there_and_back(a: &mut Cell, b: &mut Cell) {
+    a.written_volume("v");
+    a.order(move_to(b.charter(), named(a, &["v", "stays away"]))).unwrap();
+    offer(b, migration(a).1).unwrap();
+    b.order(move_to(a.charter(), named(a, &["v"]))).unwrap();
+    deliver(b, a).unwrap();
+}
+
+#[test]
+fn a_volume_that_comes_back_ends_its_move_and_no_other() {
+    let (mut a, mut b) = two_cells();
+    move_there_and_back(&mut a, &mut b);
+    assert_eq!(a.view().moving, 1);
+    deliver(&mut a, &mut b).unwrap();
+    assert_eq!(a.view().moving, 0);
+}
+
+#[test]
+fn an_upgrade_or_a_recovery_ends_such_a_move_of_level_2() {
+    for is_upgraded in [true, false] {
+        let (mut a, mut b) = (Cell::found_at(2, 3, 0), Cell::found(3, 1));
+        move_there_and_back(&mut a, &mut b);
+        assert_eq!(a.view().moving, 2, "that is what release 0.2 makes of these entries");
+        match is_upgraded {
+            true => (0..3).for_each(|seat| _ = a.restart_at(seat, 3)),
+            false => a.recover(&[0, 1, 2]).unwrap(),
+        }
+        assert_eq!(a.view().moving, 1);
+    }
 }

@@ -155,6 +155,13 @@ impl MeshChannel {
         let record = match reply.answer {
             Answer::VolumeState(VolumeState::Live(record)) => Ok(record),
             Answer::VolumeState(VolumeState::Unknown) if born_here => Ok(Record::UNBORN),
+            Answer::VolumeState(VolumeState::Unknown) if session.lacks_room && self.moves == 0 => {
+                Err(Refusal::CellFull.because(
+                    "the volume is new, and its cell keeps its last records for signing keys with \
+                     no limits; have the operator sign it with one, or run `tallyguard order \
+                     volume-limit`",
+                ))
+            }
             Answer::VolumeState(VolumeState::Moved { to, moves }) if moves > self.moves => {
                 self.cell = to;
                 self.moves = moves;
@@ -171,15 +178,14 @@ impl MeshChannel {
             Answer::VersionTooLow { floor } => Err(too_low(floor)),
             Answer::SignerRetired => Err(Refusal::NotAttested
                 .because("the key that signed this program's manifest is retired; sign it anew")),
-            Answer::MachineRevoked => Err(Refusal::Revoked.because(
-                "the mesh's owner has revoked this machine; launch the program on another",
-            )),
+            Answer::MachineRevoked => Err(Refusal::Revoked
+                .because("the operator has revoked this machine; launch the program on another")),
             Answer::CellFull => Err(Refusal::CellFull.because(
-                "the volume is new, and its cell holds as many records as it may; have the mesh's \
-                 owner move the volume to another cell, or run `tallyguard order volume-limit`",
+                "the volume is new, and its cell holds as many records as it may; have the \
+                 operator move the volume to another cell, or run `tallyguard order volume-limit`",
             )),
             Answer::WrongProgram => Err(Refusal::WrongProgram.because(
-                "the volume belongs to another program; launch that one, or have the mesh's owner \
+                "the volume belongs to another program; launch that one, or have the operator \
                  run `tallyguard order set-program`",
             )),
         };

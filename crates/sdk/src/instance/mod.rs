@@ -181,9 +181,18 @@ impl Instance {
         self.with_bare(|bare| bare.receive(frame));
     }
 
-    /// The owner has activated a successor of the cell that this instance talks to.
+    /// The operator has activated a successor of the cell that this instance talks to.
     pub fn cell_recovered(&mut self) {
         self.with_bare(|bare| bare.end_on(Err(Error::Recovered)));
+    }
+
+    /// Has an owner ask where its volume is now, and follow it there.
+    pub fn look_for_move(&mut self) {
+        self.with_bare(|bare| {
+            if bare.check_serving().is_ok() {
+                bare.demand_confirmation();
+            }
+        });
     }
 
     /// A relay shed a request. It is sent again at the next tick.

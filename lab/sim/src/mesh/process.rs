@@ -165,7 +165,7 @@ impl World {
             Output::Events { events, .. } => {
                 events.into_iter().for_each(|event| self.audit_event(id, event))
             }
-            Output::SendMigration { addresses, request } => {
+            Output::SendMigration { addresses, request, .. } => {
                 self.send_migration(id, &addresses, request)
             }
             Output::ForgetPredecessors => {
@@ -173,6 +173,7 @@ impl World {
                 self.forget_predecessors(id);
             }
             Output::ForgetLaunches { except } => self.forget_launches(id, &except),
+            Output::ReserveReached(_) => {}
             Output::Exit(reason) => {
                 match reason {
                     ExitReason::Replaced => self.audit_dismissal(id),

@@ -1,0 +1,113 @@
+//! What a limited signing key does to its own volumes must cost no other volume anything.
+
+use crate::harness::Cell;
+use crate::moves::{at, deliver, migration, move_to, offer, two_cells};
+use crate::programs::named;
+use tallyguard_protocol::limits::{Limits, OrderKind};
+use tallyguard_protocol::order::{Action, MovingVolume, OrderRefused};
+
+impl Cell {
+    /// Its later orders are signed by a new key that reaches only names with this prefix.
+    fn limit_key_to(&mut self, prefix: &str) {
+        let orders = [OrderKind::Retire, OrderKind::Move, OrderKind::SetProgram].into();
+        let limits = Limits { volume_prefixes: [prefix.into()].into(), orders, ..<_>::default() };
+        // Each serial has a key of its own.
+        let serial = self.keys.signer.delegation.unverified().serial + 1;
+        self.keys.signer = self.keys.bound_signer(serial, Some(limits));
+    }
+
+    fn numbered(&self, prefix: &str, number: usize) -> Vec<MovingVolume> {
+        named(self, &[&format!("{prefix}{number}")])
+    }
+
+    /// How many orders succeed before one meets `refusal`.
+    fn order_until(
+        &mut self,
+        refusal: OrderRefused,
+        action: impl Fn(&Self, usize) -> Action,
+    ) -> usize {
+        let refused =
+            (0..200).find_map(|number| Some((number, self.order(action(self, number)).err()?)));
+        let (count, found) = refused.expect("the key has a limit");
+        assert_eq!(found, refusal);
+        count
+    }
+}
+
+#[test]
+fn one_keys_stuck_moves_hold_up_no_other_keys_and_are_repeated_slowly() {
+    let (mut a, mut b) = two_cells();
+    let main_key = a.keys.signer.clone();
+    a.limit_key_to("trial-");
+    let nowhere = at(b.charter(), "nowhere");
+    let stuck = a.order_until(OrderRefused::TooManyMoves, |a, number| Action::Move {
+        volumes: a.numbered("trial-", number),
+        to: nowhere.clone(),
+    });
+    assert_eq!(stuck, 64);
+    a.shipped.clear();
+    a.run(1000);
+    assert!((15..=21).contains(&a.shipped.len()), "{}", a.shipped.len());
+
+    a.keys.signer = main_key;
+    a.order(move_to(b.charter(), named(&a, &["ledger"]))).unwrap();
+    let sent = a.shipped.iter().find(|(addresses, _)| addresses == &["right"]).unwrap();
+    offer(&mut b, sent.1.clone()).unwrap();
+}
+
+#[test]
+fn resends_cannot_open_moves_without_end() {
+    let (mut a, b) = two_cells();
+    a.limit_key_to("trial-");
+    let volumes = (0..200).flat_map(|number| a.numbered("trial-", number)).collect();
+    a.order(move_to(b.charter(), volumes)).unwrap();
+    let resend =
+        |volumes| Action::Resend { volumes, to: at(b.charter(), "x"), delivered_too: true };
+    let open =
+        1 + a.order_until(OrderRefused::TooManyMoves, |a, it| resend(a.numbered("trial-", it)));
+    assert_eq!(open, 128);
+    a.order(resend(a.numbered("trial-", 0))).expect("one that ends another always has room");
+}
+
+#[test]
+fn a_keys_orders_add_no_more_records_than_they_leave_to_other_limited_keys() {
+    let elsewhere = Cell::found(3, 1);
+    let kinds: [&dyn Fn(Vec<MovingVolume>) -> Action; 3] = [
+        &Action::DestroyNamed,
+        &|volumes| Action::SetProgram { volumes, program: "other".into() },
+        &|volumes| move_to(elsewhere.charter(), volumes),
+    ];
+    for action in kinds {
+        let mut cell = Cell::found(3, 0);
+        let main_key = cell.keys.signer.clone();
+        cell.order(Action::VolumeLimit(32)).unwrap();
+        let added = ["a-", "b-", "c-"].map(|prefix| {
+            cell.limit_key_to(prefix);
+            let order = |cell: &Cell, number| action(cell.numbered(prefix, number));
+            cell.order_until(OrderRefused::ShareOfRecordsUsed, order)
+        });
+        assert_eq!(added, [14, 7, 3]);
+
+        let limited_key = std::mem::replace(&mut cell.keys.signer, main_key.clone());
+        cell.recover(&[0, 1, 2]).unwrap();
+        cell.keys.signer = limited_key;
+        let refusal = cell.order(action(cell.numbered("c-", 3)));
+        assert_eq!(refusal, Err(OrderRefused::ShareOfRecordsUsed), "a recovery forgets no share");
+        cell.order(action(cell.numbered("c-", 0))).expect("it adds no record");
+        cell.keys.signer = main_key;
+        (0..8).for_each(|number| cell.order(action(cell.numbered("main-", number))).unwrap());
+    }
+}
+
+#[test]
+fn a_limited_keys_move_does_not_fill_another_cell() {
+    let (mut a, mut b) = two_cells();
+    b.order(Action::VolumeLimit(8)).unwrap();
+    a.limit_key_to("trial-");
+    let volumes = (0..8).flat_map(|number| a.numbered("trial-", number)).collect();
+    a.order(move_to(b.charter(), volumes)).unwrap();
+    let refusal = offer(&mut b, migration(&mut a).1).unwrap_err();
+    assert_eq!((refusal, b.view().volumes), (OrderRefused::ShareOfRecordsUsed.to_string(), 0));
+    b.order(Action::VolumeLimit(10)).unwrap();
+    deliver(&mut a, &mut b).unwrap();
+}
