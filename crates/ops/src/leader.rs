@@ -5,7 +5,7 @@ use crate::receipts::Receipts;
 use crate::status;
 use crate::unanswered::{self, Fate, OrderHistory};
 use crate::waiting::retry;
-use crate::{floor_records, invalid, unavailable};
+use crate::{floor_records, invalid, moves, unavailable};
 use anyhow::{Context, Result, anyhow};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -75,9 +75,12 @@ impl Leader {
 
     /// Waits until an accepted order has had its effect on the seats, or its volumes have arrived.
     pub(crate) fn await_effect(&mut self, action: &Action) -> Result<()> {
-        let view = self
-            .view_when(|review| pending_effect(action, review))
-            .context("the cell accepted the order, and is still working on it")?;
+        let still_working = "the cell accepted the order, and is still working on it";
+        if let Some((volumes, _)) = action.as_move() {
+            return moves::await_arrival(self, volumes).context(still_working);
+        }
+        let view =
+            self.view_when(|review| pending_effect(action, review)).context(still_working)?;
         match *action {
             // A receipt stays true for ever, but a permit does not.
             Action::Permit(seat) if view.permit != Some(seat) => Err(anyhow!(
@@ -266,19 +269,8 @@ fn pending_effect(action: &Action, Review { leader, view, .. }: &Review) -> Opti
         Action::SetVoters(wanted) if view.voters != wanted => {
             Some(format!("{} seats vote; more can once their nodes are running", view.voters))
         }
-        Action::Move { .. } | Action::Resend { .. } => in_transit(view),
         _ => None,
     }
-}
-
-fn in_transit(view: &CellView) -> Option<String> {
-    (view.moving > 0).then(|| {
-        format!(
-            "the new cell has not yet confirmed {} volumes, and the old leader's log says why. If \
-             the config's addresses were wrong, mend them and run this again",
-            view.moving
-        )
-    })
 }
 
 /// The cell would accept such a floor, and then turn these seats away at their next restart.

@@ -24,20 +24,21 @@ pub fn give(
 ) -> Result<Vec<Order>> {
     drafts.iter().try_for_each(|(_, action)| keys::check_may_order(signer, action))?;
     let mut accepted = Vec::new();
-    let mut drafts = drafts.into_iter().peekable();
-    let mut give_all = || {
-        while let Some((cell, action)) = drafts.next() {
+    let give_all = || {
+        let mut resends = Vec::new();
+        for (cell, action) in drafts {
             let mut leader = Leader::of(cell.clone(), timeout)?;
-            moves::check(mesh, &mut leader, &action)?;
+            moves::check(mesh, &mut leader, signer.delegation.unverified(), &action)?;
             let outcome = leader.order(signer, &action).map(|signed| signed.unverified().clone());
             accepted.extend(outcome.as_ref().ok().cloned());
             settle_after(mesh, &cell, &mut leader, outcome)?;
-            // Volumes stay in transit until the last resend has corrected their addresses.
-            if !(matches!(action, Action::Resend { .. }) && drafts.peek().is_some()) {
-                leader.await_effect(&action)?;
+            // One resend that is stuck must not keep the others from correcting their addresses.
+            match action {
+                Action::Resend { .. } => resends.push((leader, action)),
+                _ => leader.await_effect(&action)?,
             }
         }
-        Ok(())
+        resends.into_iter().try_for_each(|(mut leader, action)| leader.await_effect(&action))
     };
     let outcome = give_all();
     volumes::record(mesh, accepted.iter().map(|order| &order.action))?;
@@ -54,7 +55,7 @@ pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result
     let mut leader = Leader::of(cell.clone(), timeout)?;
     let view = leader.review()?.view;
     check_running_nodes(&order.action, &view)?;
-    moves::check(mesh, &mut leader, &order.action)?;
+    moves::check(mesh, &mut leader, signed.delegation(), &order.action)?;
     // Once it is sent, a host could keep it until its number came up.
     if order.sequence > view.next_order {
         let early = anyhow::Error::from(OrderRefused::Sequence { next: view.next_order });

@@ -5,8 +5,8 @@ use crate::authority::Delegated;
 use crate::disk::DiskFault;
 use crate::event::RecordedEvent;
 use crate::founding::{Charter, Offer};
-use crate::ids::{Hash, MachineTag, MemberId, ProgramId, VolumeId};
-use crate::order::{Halt, ListedOrder, Receipt, SignedOrder, SurvivorHalt};
+use crate::ids::{Hash, Lineage, MachineTag, MemberId, ProgramId, VolumeId};
+use crate::order::{Halt, ListedOrder, MovingVolume, Receipt, SignedOrder, SurvivorHalt};
 use crate::record::VolumeState;
 use crate::signed::{Signed, Statement};
 use crate::status::{CellView, NodeStatus};
@@ -44,6 +44,9 @@ pub enum AdminRequest {
     HaltChallenge,
     /// Any member answers with [`AdminReply::Orders`]. A cell keeps them from level 3 on.
     Orders { nonce: Hash },
+    /// Any member answers with [`AdminReply::Moves`]: the first open move whose order is numbered
+    /// above `after`, if there is one. Release 0.2 does not know it.
+    Moves { nonce: Hash, after: u64 },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +67,7 @@ pub enum AdminReply {
     /// What a [`SurvivorHalt`] must list. It expires when the node's outage ends.
     HaltChallenge(Hash),
     Orders(Box<FromCell<Page<ListedOrder>>>),
+    Moves(Box<FromCell<Page<OpenMove>>>),
 }
 
 /// A volume's state at some moment after the nonce arrived.
@@ -109,7 +113,7 @@ pub struct Page<T> {
     pub index: u64,
     /// How many items the list has ever had.
     pub total: u64,
-    /// Fewer than [`PAGE_ITEMS`] only at the end of the list.
+    /// Fewer than [`PAGE_ITEMS`] only at the end of the list, unless the request says otherwise.
     pub items: Vec<T>,
 }
 
@@ -139,6 +143,18 @@ impl Statement for Page<ListedVolume> {
 
 impl Statement for Page<ListedOrder> {
     const KIND: &'static str = "page of orders";
+}
+
+/// The volumes that one order has sent away, and that their new cell has not signed for.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenMove {
+    pub sequence: u64,
+    pub to: Lineage,
+    pub volumes: Vec<MovingVolume>,
+}
+
+impl Statement for Page<OpenMove> {
+    const KIND: &'static str = "page of moves";
 }
 
 impl AdminRequest {

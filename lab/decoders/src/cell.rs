@@ -103,6 +103,7 @@ fn signed_part(reply: &AdminReply) -> Option<&dyn Claim> {
         AdminReply::Review(signed) => Some(&**signed),
         AdminReply::Events(signed) => Some(&**signed),
         AdminReply::Volumes(signed) => Some(&**signed),
+        AdminReply::Moves(signed) => Some(&**signed),
         AdminReply::Orders(signed) => Some(&**signed),
         AdminReply::Status(_)
         | AdminReply::Offer(_)

@@ -198,6 +198,7 @@ fn is_believed(request: &AdminRequest) -> bool {
         | AdminRequest::Events { .. }
         | AdminRequest::Volumes { .. }
         | AdminRequest::Orders { .. }
+        | AdminRequest::Moves { .. }
         | AdminRequest::Review { .. } => Some(true),
         AdminRequest::Install { charter, offers } => {
             let _ = draft_genesis(&charter.body.rules, offers);

@@ -46,6 +46,7 @@ pub static RECORDING: LazyLock<Recording> = LazyLock::new(|| {
     cell.ask_all(AdminRequest::Review { nonce: NONCE });
     cell.ask_all(AdminRequest::Events { nonce: NONCE, after: 0 });
     cell.ask_all(AdminRequest::Volumes { nonce: NONCE, after: None });
+    cell.ask_all(AdminRequest::Moves { nonce: NONCE, after: 0 });
     cell.ask_all(AdminRequest::Orders { nonce: NONCE });
     cell.recording
 });

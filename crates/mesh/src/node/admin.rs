@@ -68,6 +68,11 @@ impl<T> Node<T> {
             AdminRequest::Orders { .. } => Some(self.page(&request, AdminReply::Orders, |state| {
                 (state.next_order() - 1, state.latest_orders())
             })),
+            AdminRequest::Moves { after, .. } => {
+                Some(self.page(&request, AdminReply::Moves, |state| {
+                    (state.next_order() - 1, Vec::from_iter(state.open_move_after(after)))
+                }))
+            }
             AdminRequest::Activate(order) => {
                 self.admin_proposal(AdminProposal::Activate(order), ticket)
             }

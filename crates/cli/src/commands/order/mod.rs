@@ -96,6 +96,8 @@ enum Verb {
         #[arg(long)]
         delivered: bool,
     },
+    /// Have a cell send again all that it has in transit, whichever key ordered it.
+    ResendAll,
     /// Use up the next number, so that an order that got no receipt can no longer take effect.
     Withdraw,
     /// Show the cell's latest orders, whoever gave them, and what became of unanswered ones.
@@ -134,6 +136,9 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
                 &orders::move_volumes(&mesh, &signer, &names, &to, timeout)?,
                 output,
             );
+        }
+        (Verb::ResendAll, _) => {
+            moves::resends_of_all(&mesh, &mesh.cell(args.cell.cell.as_deref())?, timeout)?
         }
         (Verb::RevokeMachine { name }, out) => {
             let machine = MachineTag::new(mesh.machine(&name)?);
@@ -229,7 +234,11 @@ fn draft(
             }
             return Ok(orders);
         }
-        Verb::List | Verb::Next | Verb::Submit { .. } | Verb::RevokeMachine { .. } => {
+        Verb::List
+        | Verb::Next
+        | Verb::ResendAll
+        | Verb::Submit { .. }
+        | Verb::RevokeMachine { .. } => {
             unreachable!("the caller has dealt with these")
         }
     };
