@@ -131,11 +131,11 @@ pub(crate) fn check(
         && let Ok(Review { view, .. }) = Leader::of(to.clone(), from.timeout())?.review()
         && room_for_limited_keys(view.volumes, view.volume_limit) < volumes.len() as u64
     {
-        bail!(
+        return Err(invalid!(
             "cell {} keeps its last records for signing keys with no limits, so nothing was moved; \
              use such a key, or see `order volume-limit`",
             to.name
-        );
+        ));
     }
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! Two cells behind one agent and its gateways: they fail alone, and volumes move between them.
 
-use crate::support::{BINARY, Load, Local, Program, Signal, Written, run, signal};
+use crate::support::{BINARY, Load, Local, Program, Signal, Written, run, signal, tallyguard};
 use serde_json::Value;
 use std::process::Command;
 use tallyguard_ops::local::{CellPlan, LocalNode};
@@ -69,6 +69,35 @@ impl TwoCells {
 
     fn signal(&self, cell: usize, what: Signal) {
         self.nodes(cell).for_each(|node| signal(node.pid().unwrap(), what));
+    }
+
+    /// While `work` runs, the config gives the second cell addresses at which nothing answers.
+    fn with_wrong_addresses(&self, work: impl FnOnce()) {
+        let config = self.mesh.dir.join("tallyguard.toml");
+        let right = std::fs::read_to_string(&config).unwrap();
+        let mut wrong = right.clone();
+        let mut silent = Vec::new();
+        for address in self.mesh.local.dir().cells()[1].client_addresses() {
+            let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+            let unanswered = listener.local_addr().unwrap();
+            wrong = wrong.replace(&format!("\"{address}\""), &format!("\"{unanswered}\""));
+            silent.push(listener);
+        }
+        std::fs::write(&config, wrong).unwrap();
+        work();
+        std::fs::write(&config, right).unwrap();
+    }
+
+    /// Makes `trial.key`, which reaches only the volumes whose names start with `trial-`.
+    fn limit_a_key(&self) {
+        let new = "signer new trial.key --serial 1 --volume-prefix trial- --order move,retire";
+        run(&mut self.operator(new)).ok();
+        for holder in 1..=2 {
+            let key = self.mesh.local.keys().dir.join(format!("root-{holder}.key"));
+            let delegation = self.mesh.scratch("trial.key.delegation");
+            run(tallyguard().args(["root", "sign", "--yes", "--key"]).arg(key).arg(delegation))
+                .ok();
+        }
     }
 
     fn of_cells(&self, field: &str) -> [Value; 2] {
@@ -190,20 +219,10 @@ fn repeating_a_move_corrects_its_addresses() {
     let cells = TwoCells::start();
     cells.sign(&["mover"], &["--cell", &cells.names[0]]);
     let load = cells.load(&["mover"]);
-    let config = cells.mesh.dir.join("tallyguard.toml");
-    let right = std::fs::read_to_string(&config).unwrap();
-    let mut wrong = right.clone();
-    let mut silent = Vec::new();
-    for address in cells.mesh.local.dir().cells()[1].client_addresses() {
-        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let unanswered = listener.local_addr().unwrap();
-        wrong = wrong.replace(&format!("\"{address}\""), &format!("\"{unanswered}\""));
-        silent.push(listener);
-    }
-    std::fs::write(&config, wrong).unwrap();
-    run(cells.move_all(1).args(["--timeout", "3"])).fails(3, "not yet confirmed 1 volumes");
+    cells.with_wrong_addresses(|| {
+        run(cells.move_all(1).args(["--timeout", "3"])).fails(3, "not yet confirmed 1 volumes");
+    });
 
-    std::fs::write(&config, right).unwrap();
     run(&mut cells.move_all(1)).ok();
     cells.assert_live("mover", 1);
     load.progress(20);
@@ -227,4 +246,41 @@ fn a_retired_volume_that_a_move_names_is_destroyed_in_both_cells() {
     Program::start(&mut cells.kv("gone")).refused("destroyed", 5);
     cells.sign(&["gone"], &[]);
     Program::start(&mut cells.kv("gone")).refused("destroyed", 5);
+}
+
+#[test]
+fn a_stuck_move_fails_no_other_and_is_cleared_without_its_name() {
+    let cells = TwoCells::start();
+    cells.sign(&["stuck", "ledger"], &["--cell", &cells.names[0]]);
+    let [from, to] = &cells.names;
+    cells.with_wrong_addresses(|| {
+        let stuck = format!("order move --volume stuck --to {to} --timeout 3");
+        run(&mut cells.operator(&stuck)).fails(3, "not yet confirmed 1 volumes");
+    });
+    run(&mut cells.operator(&format!("order move --volume ledger --to {to}"))).ok();
+    assert_eq!(cells.of_cells("/view/volumes"), [2, 1]);
+
+    run(&mut cells.operator(&format!("order resend-all --cell {from}"))).ok();
+    cells.assert_live("stuck", 1);
+}
+
+#[test]
+fn a_limited_key_leaves_the_last_records_to_other_keys() {
+    let (cells, trial_key) = (TwoCells::start(), ["--signing-key", "trial.key"]);
+    let [first, second] = &cells.names;
+    cells.limit_a_key();
+    run(&mut cells.operator(&format!("order volume-limit 3 --cell {first}"))).ok();
+    cells.sign(&["trial-1", "trial-2", "trial-3"], &[&["--cell", first][..], &trial_key].concat());
+    run(cells.operator("order retire --volumes volumes.txt --yes").args(trial_key))
+        .fails(1, "share");
+    for volume in ["trial-1", "trial-2"] {
+        Program::start(&mut cells.kv(volume)).booted().put("key", "value");
+    }
+    Program::start(&mut cells.kv("trial-3")).refused("cell_full", 5);
+    assert_eq!(Program::start(&mut cells.kv("trial-1")).booted().get("key").unwrap(), "value");
+
+    cells.sign(&["trial-4"], &["--cell", second]);
+    run(cells.move_all(0).args(trial_key)).fails(2, "nothing was moved");
+    cells.sign(&["ledger"], &["--cell", first]);
+    Program::start(&mut cells.kv("ledger")).booted().put("key", "value");
 }

@@ -1,7 +1,7 @@
 //! Programs follow an activation with the manifests that they have, and clients keep their checks.
 
 use super::{assert_kept, load, three_nodes};
-use crate::support::{BINARY, Local, Program, run};
+use crate::support::{BINARY, Local, Program, Signal, descendants, freeze, run, signal};
 use serde_json::{Value, json};
 use tallyguard_ops::document::Document;
 use tallyguard_ops::local::CellPlan;
@@ -151,6 +151,27 @@ fn a_volume_that_has_moved_follows_the_recovery_of_either_cell() {
     running.send(&json!({"op": "get", "key": "key"}));
     assert_told_of_recovery(&mut running);
     assert_eq!(mesh.launch("first", "kv", "60").booted().get("key").unwrap(), "2");
+}
+
+#[test]
+fn an_owner_that_has_been_idle_since_its_move_hears_of_the_new_cells_recovery() {
+    let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0); 2]);
+    mesh.sign_into("first", "kv", "");
+    for is_back_before_it_wakes in [false, true] {
+        mesh.move_away("kv");
+        let mut idle = mesh.launch("first", "kv", "60").booted();
+        idle.put("key", "value");
+        let asleep = if is_back_before_it_wakes { descendants(idle.pid()) } else { Vec::new() };
+        asleep.iter().for_each(|&pid| freeze(pid));
+        mesh.operator("order move --volume kv --to main").ok();
+        mesh.recover();
+        if is_back_before_it_wakes {
+            mesh.move_away("kv");
+        }
+        asleep.iter().for_each(|&pid| signal(pid, Signal::CONT));
+        assert_told_of_recovery(&mut idle);
+    }
+    assert_eq!(mesh.launch("first", "kv", "60").booted().get("key").unwrap(), "value");
 }
 
 #[test]
