@@ -1,4 +1,5 @@
-//! Deliberate faults, so that tests can show that the checks notice them.
+//! Deliberate faults, so that tests can show that the checks notice them, and shrunk size limits, so
+//! that a few volumes reach the code that otherwise needs thousands.
 //!
 //! They need both the `planted-bugs` feature and debug assertions. The feature alone is not
 //! enough, because `cargo test --release` turns it on for the binaries in `target/release` too.
@@ -22,6 +23,9 @@ pub enum Bug {
     RefusalLeavesNumberFree,
     RecoveryIgnoresLaterBallot,
     RecoveryDropsGuards,
+    DrainSkipsAPart,
+    DrainOutlivesItsRules,
+    ReportEndsWithinAnEntry,
     ExportBeforeActivation,
     ImportBeforeActivation,
     ForgetBeforeActivation,
@@ -59,5 +63,38 @@ impl Bug {
     #[inline(always)]
     pub const fn is_planted(self) -> bool {
         false
+    }
+}
+
+#[cfg(feature = "planted-bugs")]
+thread_local!(static ARE_SIZES_SHRUNK: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
+
+/// A limit on how much is done in one step. No promise may depend on its value.
+#[derive(Debug, Clone, Copy)]
+pub struct Size {
+    pub usual: usize,
+    pub shrunk: usize,
+}
+
+impl Size {
+    #[inline(always)]
+    pub fn get(self) -> usize {
+        #[cfg(feature = "planted-bugs")]
+        if cfg!(debug_assertions) && ARE_SIZES_SHRUNK.get() {
+            return self.shrunk;
+        }
+        self.usual
+    }
+
+    /// Runs `test` with every size shrunk on the current thread.
+    #[cfg(feature = "planted-bugs")]
+    pub fn shrink_all<R>(test: impl FnOnce() -> R) -> R {
+        if !cfg!(debug_assertions) {
+            panic!("shrunk sizes need debug assertions");
+        }
+        let before = ARE_SIZES_SHRUNK.replace(true);
+        let result = test();
+        ARE_SIZES_SHRUNK.set(before);
+        result
     }
 }

@@ -29,6 +29,14 @@ pub struct Summary {
 
 /// Runs every seed. `progress` hears of each, with the totals so far.
 pub fn sweep(seeds: Range<u64>, progress: impl Fn(&Summary) + Sync) -> Summary {
+    sweep_with(seeds, run, progress)
+}
+
+pub(crate) fn sweep_with(
+    seeds: Range<u64>,
+    run: fn(u64) -> Run,
+    progress: impl Fn(&Summary) + Sync,
+) -> Summary {
     let hard_states = Hard::ALL.iter().map(|&state| (state, 0)).collect();
     let (seeds, summary) =
         (Mutex::new(seeds), Mutex::new(Summary { hard_states, ..Summary::default() }));

@@ -86,7 +86,7 @@ fn shards_stay_small_and_writes_beside_two_snapshots_copy_no_row_and_leave_none_
     };
     let rows_in_memory = || Rc::strong_count(&copies) - 1;
     write_all(&mut map);
-    assert!(map.shards.iter().all(|shard| shard.len() < 3 * SHARD_ROWS));
+    assert!(map.shards.iter().all(|shard| shard.len() < 3 * SHARD_ROWS.usual));
 
     let snapshots = [(); 2].map(|()| {
         let snapshot = map.clone();

@@ -5,6 +5,8 @@
 mod planted;
 mod scenarios;
 mod seeds;
+#[cfg(debug_assertions)]
+mod shrunk;
 
 /// Just over 2,000 ordinary seeds, and a third as many harsh ones.
 const SEEDS: std::ops::Range<u64> = 0..2700;
