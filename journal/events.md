@@ -54,7 +54,18 @@ Recording 400,000 events, release build, on a shared machine:
 | 2,000 machines | 0.38 µs | 370 µs | 1.0 MB |
 | A new machine each time | 0.57 µs | 1.4 ms | 1.3 MB |
 
-Events have no time. The only clock is a host's, and a signed list should not carry a host's word. The log lines have one.
+## Takeovers, and the time
+
+Taking from the machine that has the most protected other machines' events, but let a host erase its own: a reviewer's host took a volume over, booted its own volumes
+1,030 times, and left only the victim's `fenced` on record. It had also used up its quota of log lines first. A store for takeovers that counts against their author would
+only raise the price to an accomplice and 1,024 swaps. So a takeover counts against the machine that lost the volume, in the record and in the log.
+
+At first events had no time, since the only clock is a host's. But an operator could not place an attack without searching five logs. A time in each submission would have
+changed a frozen format, and a time that each node keeps for itself is lost in a rolling upgrade. So the leader proposes a stamp, at most once a second and only if there
+are new events. The manual says whose word it is.
+
+After a recovery, frames of the old identity fail their MAC and looked like tampering. The old secret is gone, so nothing can prove what they are. The generation in
+every request would tell, but would lengthen each write. A write's counter already has it, and a read gets the benefit of the doubt for five minutes.
 
 ## The sealed write
 

@@ -6,7 +6,7 @@ use tallyguard_protocol::activation::SignedActivation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::envelope::RoutingHint;
-use tallyguard_protocol::event::RecordedEvent;
+use tallyguard_protocol::event::DetailedEvent;
 use tallyguard_protocol::frame::Answer;
 use tallyguard_protocol::ids::{MemberId, PublicKey};
 use tallyguard_protocol::keys::CellSecret;
@@ -50,7 +50,7 @@ pub enum Output<T> {
     /// The cell has recorded these. Every member is told, and for one of them they were
     /// `reported_here`.
     Events {
-        events: Vec<RecordedEvent>,
+        events: Vec<DetailedEvent>,
         reported_here: bool,
     },
     /// Offer this to another cell's nodes, and pass its receipt to [`crate::Node::delivered`].

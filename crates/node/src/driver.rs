@@ -127,7 +127,7 @@ impl CoreLoop {
             Output::ForgetLaunches { except } => self.disk.forget_launches(except),
             Output::Events { events, reported_here } => {
                 if reported_here {
-                    events.iter().for_each(|recorded| self.metrics.count_event(&recorded.event));
+                    events.iter().for_each(|it| self.metrics.count_event(&it.recorded.event));
                 }
                 self.reporter.log_events(events)
             }

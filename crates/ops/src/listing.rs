@@ -5,8 +5,8 @@ use crate::cell::Cell;
 use crate::leader::Leader;
 use anyhow::Result;
 use std::time::Duration;
-use tallyguard_protocol::admin::{AdminReply, AdminRequest, ListedVolume, PAGE_ITEMS};
-use tallyguard_protocol::event::RecordedEvent;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest, ListedVolume, PAGE_ITEMS, Review};
+use tallyguard_protocol::event::DetailedEvent;
 use tallyguard_protocol::ids::{Hash, VolumeId};
 
 /// A node rests after each page, so a long list asks the members in turn. A short one does not,
@@ -15,29 +15,48 @@ const PAGES_FROM_ONE_NODE: usize = 32;
 
 pub struct CellEvents {
     /// The oldest first.
-    pub events: Vec<RecordedEvent>,
+    pub events: Vec<DetailedEvent>,
     /// How many the cell has dropped to make room.
     pub dropped: u64,
 }
 
 pub fn events(cell: &Cell, timeout: Duration) -> Result<CellEvents> {
     let mut leader = Leader::of(cell.clone(), timeout)?;
-    let index = leader.review()?.index;
-    let (mut events, mut end) = (Vec::<RecordedEvent>::new(), None);
+    let review = leader.review()?;
+    let (mut events, mut end) = (Vec::<DetailedEvent>::new(), None);
     loop {
-        let after = events.last().map_or(0, |recorded| recorded.number);
-        let request = AdminRequest::Events { nonce: Hash::random(), after };
-        let page = leader.page(&request, index, |reply| match reply {
-            AdminReply::Events(page) => Some(page),
-            _ => None,
-        })?;
+        let after = events.last().map_or(0, |event| event.recorded.number);
+        let (total, items) = page_of_events(&mut leader, &review, after)?;
         // A flood may add events faster than they are read, so the first page fixes the end.
-        let (end, before) = (*end.get_or_insert(page.total), events.len());
-        events.extend(page.items.into_iter().filter(|recorded| recorded.number <= end));
+        let (end, before) = (*end.get_or_insert(total), events.len());
+        events.extend(items.into_iter().filter(|event| event.recorded.number <= end));
         if events.len() - before < PAGE_ITEMS {
             return Ok(CellEvents { dropped: end - events.len() as u64, events });
         }
     }
+}
+
+/// How many events there have been, and the first of those above `after`.
+fn page_of_events(
+    leader: &mut Leader,
+    review: &Review,
+    after: u64,
+) -> Result<(u64, Vec<DetailedEvent>)> {
+    let nonce = Hash::random();
+    if review.view.level < 3 {
+        let request = AdminRequest::Events { nonce, after };
+        let page = leader.page(&request, review.index, |reply| match reply {
+            AdminReply::Events(page) => Some(page),
+            _ => None,
+        })?;
+        return Ok((page.total, page.items.into_iter().map(DetailedEvent::from).collect()));
+    }
+    let request = AdminRequest::DetailedEvents { nonce, after };
+    let page = leader.page(&request, review.index, |reply| match reply {
+        AdminReply::DetailedEvents(page) => Some(page),
+        _ => None,
+    })?;
+    Ok((page.total, page.items))
 }
 
 /// A cell's volumes, in an order that their ids fix. One that is created meanwhile may be missed.

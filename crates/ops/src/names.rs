@@ -33,6 +33,18 @@ impl Names {
         Ok(())
     }
 
+    /// Whether the mesh directory has a volume with this name or id.
+    pub fn has_volume(&mut self, name_or_id: &str) -> Result<bool> {
+        Ok(self.register.get(name_or_id)?.is_some()
+            || !self.register.names_of(&name_or_id.parse().into_iter().collect())?.is_empty())
+    }
+
+    /// The enrolled machine with this name, id or public key.
+    pub fn find_machine(&self, text: &str) -> Option<MachineTag> {
+        let named = self.machines.iter().find(|(_, name)| *name == text).map(|(&id, _)| id);
+        named.or(machine_id(text).filter(|id| self.machines.contains_key(id)))
+    }
+
     pub fn volume(&self, id: VolumeId) -> String {
         name_or_id(&self.volumes, id)
     }
@@ -44,6 +56,11 @@ impl Names {
     pub fn machine(&self, id: MachineTag) -> String {
         name_or_id(&self.machines, id)
     }
+}
+
+/// The machine with this id or public key, whether or not it is known here.
+pub fn machine_id(text: &str) -> Option<MachineTag> {
+    text.parse().or_else(|_| text.parse().map(MachineTag::new)).ok()
 }
 
 fn name_or_id<I: Hash + Eq + Display>(names: &HashMap<I, String>, id: I) -> String {

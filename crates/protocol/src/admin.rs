@@ -3,7 +3,7 @@
 use crate::activation::SignedActivation;
 use crate::authority::Delegated;
 use crate::disk::DiskFault;
-use crate::event::RecordedEvent;
+use crate::event::{DetailedEvent, RecordedEvent};
 use crate::founding::{Charter, Offer};
 use crate::ids::{Hash, Lineage, MachineTag, MemberId, ProgramId, VolumeId};
 use crate::order::{Halt, ListedOrder, MovingVolume, Receipt, SignedOrder, SurvivorHalt};
@@ -47,6 +47,8 @@ pub enum AdminRequest {
     /// Any member answers with [`AdminReply::Moves`]: the first open move whose order is numbered
     /// above `after`, if there is one. Release 0.2 does not know it.
     Moves { nonce: Hash, after: u64 },
+    /// Like [`Self::Events`], with [`AdminReply::DetailedEvents`]. Release 0.2 does not know it.
+    DetailedEvents { nonce: Hash, after: u64 },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +70,7 @@ pub enum AdminReply {
     HaltChallenge(Hash),
     Orders(Box<FromCell<Page<ListedOrder>>>),
     Moves(Box<FromCell<Page<OpenMove>>>),
+    DetailedEvents(Box<FromCell<Page<DetailedEvent>>>),
 }
 
 /// A volume's state at some moment after the nonce arrived.
@@ -119,6 +122,10 @@ pub struct Page<T> {
 
 impl Statement for Page<RecordedEvent> {
     const KIND: &'static str = "page of events";
+}
+
+impl Statement for Page<DetailedEvent> {
+    const KIND: &'static str = "page of detailed events";
 }
 
 /// What a list shows of a volume. It has no counter, since the latest is known only to a majority.

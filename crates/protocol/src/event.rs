@@ -45,6 +45,24 @@ pub struct RecordedEvent {
     pub event: Event,
 }
 
+/// Seconds since 1970, on a host's word. They are only ever shown.
+pub type UnixTime = u32;
+
+/// A recorded event, with what a cell keeps beside it from level 3 on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DetailedEvent {
+    pub recorded: RecordedEvent,
+    /// For a claim or an interruption, the volume's last claimant's machine, if that is another.
+    pub taken_from: Option<MachineTag>,
+    pub time: Option<UnixTime>,
+}
+
+impl From<RecordedEvent> for DetailedEvent {
+    fn from(recorded: RecordedEvent) -> Self {
+        Self { recorded, taken_from: None, time: None }
+    }
+}
+
 impl Event {
     fn new(kind: EventKind, caller: &Caller) -> Self {
         let &Caller { volume, program, machine, sender, .. } = caller;

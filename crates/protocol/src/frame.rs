@@ -171,6 +171,11 @@ impl SessionRoot {
     }
 }
 
+/// What a frame asks for, whether or not its MAC is right.
+pub fn unverified_command(frame: &[u8]) -> Option<Command> {
+    wire::FRAME.decode::<Request>(split(frame).ok()?.0).ok().map(|request| request.command)
+}
+
 impl ReplyTo {
     /// Appends the reply frame to `out`.
     pub fn seal(&self, answer: Answer, out: &mut Vec<u8>) {

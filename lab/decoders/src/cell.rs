@@ -102,6 +102,7 @@ fn signed_part(reply: &AdminReply) -> Option<&dyn Claim> {
         AdminReply::Receipt(signed) => Some(&**signed),
         AdminReply::Review(signed) => Some(&**signed),
         AdminReply::Events(signed) => Some(&**signed),
+        AdminReply::DetailedEvents(signed) => Some(&**signed),
         AdminReply::Volumes(signed) => Some(&**signed),
         AdminReply::Moves(signed) => Some(&**signed),
         AdminReply::Orders(signed) => Some(&**signed),

@@ -196,6 +196,7 @@ fn is_believed(request: &AdminRequest) -> bool {
         | AdminRequest::Offer { .. }
         | AdminRequest::Inspect { .. }
         | AdminRequest::Events { .. }
+        | AdminRequest::DetailedEvents { .. }
         | AdminRequest::Volumes { .. }
         | AdminRequest::Orders { .. }
         | AdminRequest::Moves { .. }

@@ -47,6 +47,7 @@ pub static RECORDING: LazyLock<Recording> = LazyLock::new(|| {
     cell.ask_all(AdminRequest::Events { nonce: NONCE, after: 0 });
     cell.ask_all(AdminRequest::Volumes { nonce: NONCE, after: None });
     cell.ask_all(AdminRequest::Moves { nonce: NONCE, after: 0 });
+    cell.ask_all(AdminRequest::DetailedEvents { nonce: NONCE, after: 0 });
     cell.ask_all(AdminRequest::Orders { nonce: NONCE });
     cell.recording
 });

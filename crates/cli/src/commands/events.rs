@@ -1,13 +1,15 @@
 use crate::args::{CellArg, TimeoutArg};
+use crate::failure::Failure;
 use crate::output::OutputMode;
 use crate::table::{or_dash, table};
 use serde::Serialize;
 use std::fmt;
+use std::time::{Duration, UNIX_EPOCH};
 use tallyguard_ops::config::Name;
-use tallyguard_ops::listing;
-use tallyguard_ops::names::Names;
-use tallyguard_protocol::event::RecordedEvent;
-use tallyguard_protocol::ids::OwnerId;
+use tallyguard_ops::names::{self, Names};
+use tallyguard_ops::{MeshDir, listing};
+use tallyguard_protocol::event::{DetailedEvent, RecordedEvent};
+use tallyguard_protocol::ids::{MachineTag, OwnerId, VolumeId};
 
 /// Show refused boots, fencings and claims, with the machine that each came from.
 ///
@@ -28,10 +30,10 @@ struct Filter {
     /// Only events of this kind. Repeat it for more.
     #[arg(long = "kind", value_name = "KIND", value_parser = ["refused", "fenced", "claimed", "interrupted"])]
     kinds: Vec<String>,
-    /// Only events of this volume.
+    /// Only events of the volume with this name or id.
     #[arg(long, value_name = "NAME")]
     volume: Option<String>,
-    /// Only events from this machine.
+    /// Only events from the machine with this name or id.
     #[arg(long, value_name = "NAME")]
     machine: Option<String>,
 }
@@ -46,60 +48,126 @@ struct EventsReport {
 struct NamedEvent {
     cell: Name,
     number: u64,
+    time: Option<String>,
     kind: &'static str,
     reason: Option<&'static str>,
     volume: String,
     program: String,
     machine: String,
+    taken_from: Option<String>,
     launch: OwnerId,
 }
 
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let mesh = args.cell.mesh.open()?;
     let cells = mesh.founded_cells(args.cell.cell.as_deref())?;
-    let (mut report, mut recorded) = (EventsReport::default(), Vec::new());
+    let (mut report, mut listed) = (EventsReport::default(), Vec::new());
     for cell in &cells {
-        let listed = listing::events(cell, args.timeout.timeout)?;
-        report.dropped += listed.dropped;
-        recorded.extend(listed.events.into_iter().map(|event| (&cell.name, event)));
+        let of_cell = listing::events(cell, args.timeout.timeout)?;
+        report.dropped += of_cell.dropped;
+        listed.extend(of_cell.events.into_iter().map(|event| (&cell.name, event)));
     }
     let mut names = Names::read(&mesh)?;
-    names.look_up_volumes(recorded.iter().map(|(_, recorded)| recorded.event.volume))?;
-    let named = recorded.into_iter().map(|(cell, RecordedEvent { number, event })| NamedEvent {
-        cell: cell.clone(),
-        number,
-        kind: event.kind.as_str(),
-        reason: event.kind.reason(),
-        volume: names.volume(event.volume),
-        program: names.program(event.program),
-        machine: names.machine(event.machine),
-        launch: event.launch,
-    });
-    report.events = named.filter(|event| args.filter.admits(event)).collect();
+    let all = Vec::from_iter(listed.iter().map(|&(_, event)| event));
+    let wanted = args.filter.resolve(&mesh, &mut names, &all)?;
+    listed.retain(|(_, event)| wanted.admits(event));
+    names.look_up_volumes(listed.iter().map(|(_, it)| it.recorded.event.volume))?;
+    let named = |(cell, DetailedEvent { recorded, taken_from, time }): (&Name, _)| {
+        let RecordedEvent { number, event } = recorded;
+        let time = time.map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds.into()));
+        NamedEvent {
+            cell: cell.clone(),
+            number,
+            time: time.map(|time| humantime::format_rfc3339_seconds(time).to_string()),
+            kind: event.kind.as_str(),
+            reason: event.kind.reason(),
+            volume: names.volume(event.volume),
+            program: names.program(event.program),
+            machine: names.machine(event.machine),
+            taken_from: taken_from.map(|machine| names.machine(machine)),
+            launch: event.launch,
+        }
+    };
+    report.events = listed.into_iter().map(named).collect();
     Ok(output.print(&report, &report)?)
 }
 
+/// A filter, with ids in place of names.
+struct Wanted {
+    kinds: Vec<String>,
+    volumes: Option<Vec<VolumeId>>,
+    machine: Option<MachineTag>,
+}
+
 impl Filter {
-    fn admits(&self, event: &NamedEvent) -> bool {
-        (self.kinds.is_empty() || self.kinds.iter().any(|kind| kind == event.kind))
-            && self.volume.as_ref().is_none_or(|volume| *volume == event.volume)
-            && self.machine.as_ref().is_none_or(|machine| *machine == event.machine)
+    /// A name that nobody knows is an error, since an empty list would pass for a clean record.
+    fn resolve(
+        self,
+        mesh: &MeshDir,
+        names: &mut Names,
+        events: &[DetailedEvent],
+    ) -> anyhow::Result<Wanted> {
+        let unknown = |what: &str, text: &str| {
+            Failure::usage(format!(
+                "neither the mesh directory nor any event has the {what} {text:?}"
+            ))
+        };
+        let mut wanted = Wanted { kinds: self.kinds, volumes: None, machine: None };
+        if let Some(text) = &self.volume {
+            // The volume may have been signed for from another copy of the directory.
+            let mut ids = Vec::from_iter(text.parse().ok());
+            for cell in mesh.founded_cells(None)? {
+                ids.push(VolumeId::new(cell.rules()?.lineage(), text));
+            }
+            let is_recorded = events.iter().any(|it| ids.contains(&it.recorded.event.volume));
+            if !is_recorded && !names.has_volume(text)? {
+                return Err(unknown("volume", text).into());
+            }
+            wanted.volumes = Some(ids);
+        }
+        if let Some(text) = &self.machine {
+            let is_recorded = |&id: &_| events.iter().any(|it| it.recorded.event.machine == id);
+            let id = names.find_machine(text).or(names::machine_id(text).filter(is_recorded));
+            wanted.machine = Some(id.ok_or_else(|| unknown("machine", text))?);
+        }
+        Ok(wanted)
+    }
+}
+
+impl Wanted {
+    fn admits(&self, detailed: &DetailedEvent) -> bool {
+        let event = detailed.recorded.event;
+        (self.kinds.is_empty() || self.kinds.iter().any(|kind| kind == event.kind.as_str()))
+            && self.volumes.as_ref().is_none_or(|volumes| volumes.contains(&event.volume))
+            && self.machine.is_none_or(|machine| machine == event.machine)
     }
 }
 
 impl fmt::Display for EventsReport {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let heading =
-            ["CELL", "NUMBER", "KIND", "REASON", "VOLUME", "PROGRAM", "MACHINE", "LAUNCH"];
+        let heading = [
+            "CELL",
+            "NUMBER",
+            "TIME",
+            "KIND",
+            "REASON",
+            "VOLUME",
+            "PROGRAM",
+            "MACHINE",
+            "TAKEN FROM",
+            "LAUNCH",
+        ];
         let row = |event: &NamedEvent| {
             [
                 event.cell.to_string(),
                 event.number.to_string(),
+                or_dash(event.time.as_ref()),
                 event.kind.into(),
                 or_dash(event.reason),
                 event.volume.clone(),
                 event.program.clone(),
                 event.machine.clone(),
+                or_dash(event.taken_from.as_ref()),
                 format!("{:.16}", event.launch),
             ]
         };

@@ -1,17 +1,22 @@
 //! `events` and `volume inspect` on running cells: who did what, and from which machine.
 
-use crate::support::{Local, Mesh, copy_files, eventually, run};
+use crate::support::{Local, Mesh, Program, copy_files, eventually, run};
 use serde_json::{Value, json};
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::local::CellPlan;
 use tallyguard_protocol::admin::Inspection;
-use tallyguard_protocol::ids::{MachineTag, PublicKey, Signature};
+use tallyguard_protocol::ids::{MachineTag, PublicKey, Signature, VolumeId};
 use tallyguard_protocol::signed::Statement;
 use tallyguard_protocol::transfer::FromCell;
 
 fn events(mesh: &Mesh, flags: &[&str]) -> Vec<Value> {
     let mut report = run(mesh.command(&["events", "--json"]).args(flags)).ok().json();
-    serde_json::from_value(report["events"].take()).unwrap()
+    let mut events: Vec<Value> = serde_json::from_value(report["events"].take()).unwrap();
+    // A time may still change by a second, until the leader has stamped it.
+    for event in &mut events {
+        humantime::parse_rfc3339(event["time"].take().as_str().unwrap()).unwrap();
+    }
+    events
 }
 
 /// Waits for the `count`th event, since a program does not stay for the answer to its alarm.
@@ -56,7 +61,7 @@ fn rollbacks_and_clones_are_named_in_order_and_outlive_every_node() {
     );
     assert_eq!(recorded[0]["launch"], recorded[3]["launch"]);
     assert_eq!(events(&mesh, &["--kind=refused", "--volume=other"]), recorded[6..]);
-    assert_eq!(events(&mesh, &["--machine=elsewhere"]), recorded[..0]);
+    assert_eq!(events(&mesh, &["--machine=main-0"]), recorded[..0]);
     let text = run(&mut mesh.command(&["events"])).ok().stdout;
     assert_eq!(text.lines().count(), 1 + recorded.len(), "{text}");
 
@@ -77,6 +82,29 @@ fn rollbacks_and_clones_are_named_in_order_and_outlive_every_node() {
         assert_eq!(events(&mesh, &[]), recorded);
         node.start().unwrap();
         mesh.healthy();
+    }
+}
+
+#[test]
+fn a_takeover_names_both_machines_and_filters_take_names_and_ids_and_no_typing_errors() {
+    let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0)]);
+    let _owner = mesh.kv("ledger", &mesh.scratch("disk")).booted();
+    let copy = copy_files(&mesh.scratch("disk"), &mesh.scratch("copy"));
+    let mut clone = mesh.run_command("kv", "ledger", &copy);
+    Program::start(clone.arg("--machine=main-0")).booted();
+    let recorded = events(&mesh, &[]);
+    let machines = fields(&recorded, ["machine", "taken_from"]);
+    assert_eq!(machines, json!([["host", null], ["main-0", "host"]]));
+
+    let dir = MeshDir::open(&mesh.dir).unwrap();
+    let id = VolumeId::new(dir.cells()[0].rules().unwrap().lineage(), "ledger");
+    assert_eq!(events(&mesh, &[&format!("--volume={id}")]), recorded);
+    let key = dir.machine("main-0").unwrap();
+    for machine in ["main-0".into(), key.to_string(), MachineTag::new(key).to_string()] {
+        assert_eq!(events(&mesh, &["--machine", &machine]), recorded[1..]);
+    }
+    for typed in ["--volume=leger", "--volume=", "--machine=hots", "--machine=0123456789abcdef"] {
+        run(&mut mesh.command(&["events", typed])).fails(2, "neither the mesh directory nor any");
     }
 }
 

@@ -233,13 +233,15 @@ fn a_replayed_page_cannot_hide_an_event_or_a_volume() {
     let mesh = three_nodes();
     let node = &mesh.local.dir().cell(None).unwrap().client_addresses()[0];
     let nonce = Hash::random();
-    let [no_events, no_volumes] =
-        [AdminRequest::Events { nonce, after: 0 }, AdminRequest::Volumes { nonce, after: None }]
-            .map(|request| ask(node, &request, TIMEOUT).unwrap());
+    let [no_events, no_volumes] = [
+        AdminRequest::DetailedEvents { nonce, after: 0 },
+        AdminRequest::Volumes { nonce, after: None },
+    ]
+    .map(|request| ask(node, &request, TIMEOUT).unwrap());
     mesh.kv("ledger", &mesh.scratch("disk")).booted();
 
     let _middleman = Middleman::new(&mesh, move |_, _, reply| match reply {
-        AdminReply::Events(_) => no_events.clone(),
+        AdminReply::DetailedEvents(_) => no_events.clone(),
         AdminReply::Volumes(_) => no_volumes.clone(),
         reply => reply,
     });

@@ -59,6 +59,12 @@ impl<T> Node<T> {
                     (state.events.last_number(), state.events.after(after, PAGE_ITEMS))
                 }))
             }
+            AdminRequest::DetailedEvents { after, .. } => {
+                Some(self.page(&request, AdminReply::DetailedEvents, |state| {
+                    let events = state.detailed_events(after, PAGE_ITEMS, self.wall_clock);
+                    (state.events.last_number(), events)
+                }))
+            }
             AdminRequest::Volumes { after, .. } => {
                 Some(self.page(&request, AdminReply::Volumes, |state| {
                     let rows = state.rows.after(after, PAGE_ITEMS).into_iter();

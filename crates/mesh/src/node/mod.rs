@@ -9,6 +9,7 @@ mod level;
 mod revoked;
 mod stage;
 mod status;
+mod wall_clock;
 
 pub use status::RollCall;
 
@@ -64,6 +65,7 @@ pub struct Node<T> {
     /// The host's last reading, and our own time, which only creeps forward whatever that says.
     host_time: Duration,
     now: Duration,
+    wall_clock: Option<tallyguard_protocol::event::UnixTime>,
     last_heartbeat: Duration,
     next_heartbeat: Duration,
     hint: RoutingHint,
@@ -123,6 +125,7 @@ impl<T> Node<T> {
             retention: Retention::default(),
             host_time: Duration::ZERO,
             now: Duration::ZERO,
+            wall_clock: None,
             last_heartbeat: Duration::ZERO,
             next_heartbeat: Duration::ZERO,
             hint: RoutingHint::default(),

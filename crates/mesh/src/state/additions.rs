@@ -23,6 +23,7 @@ pub(crate) struct Level3 {
     pub(super) orders: super::orders::LatestOrders,
     /// How many records each limited key's orders have added.
     pub records_added: BTreeMap<PublicKey, u64>,
+    pub(super) event_details: super::event_details::EventDetails,
 }
 
 impl State {
@@ -33,6 +34,7 @@ impl State {
         if self.level >= 3 && self.level_3.is_none() {
             self.level_3 = Some(Level3::default());
             self.end_returned_moves();
+            self.stamp_events(None);
         }
     }
 }

@@ -35,6 +35,8 @@ pub(crate) enum Body {
     Activate(Box<SignedActivation>),
     /// Every voter and learner has said that it reads this level.
     RaiseLevel(u8),
+    /// The time on the leader's host, for the events that have none yet.
+    StampEvents(tallyguard_protocol::event::UnixTime),
 }
 
 impl Entry {

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use tallyguard_protocol::event::{Event, EventKind, RecordedEvent};
 use tallyguard_protocol::ids::MachineTag;
 
-/// These limits hold for the claims, and again for the rest.
-const MAX_EVENTS: usize = 16 << 10;
+/// These limits hold for each store.
+pub(super) const MAX_EVENTS: usize = 16 << 10;
 const MAX_OF_A_MACHINE: usize = 1 << 10;
 /// Of one machine's events that have the same volume, kind and reason.
 const MAX_ALIKE: usize = 32;
@@ -24,8 +24,8 @@ pub(crate) struct Events {
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-struct FairStore {
-    /// Each machine's events, the oldest first. A machine with none is left out.
+pub(super) struct FairStore {
+    /// The events that count against each machine, the oldest first. A machine with none is left out.
     by_machine: BTreeMap<MachineTag, Arc<Vec<RecordedEvent>>>,
     /// The last is the next to lose an event.
     ranking: BTreeSet<Rank>,
@@ -54,16 +54,15 @@ impl Events {
         self.last_number += 1;
         let recorded = RecordedEvent { number: self.last_number, event };
         let is_claim = event.kind == EventKind::Claimed;
-        Arc::make_mut(if is_claim { &mut self.claims } else { &mut self.incidents }).push(recorded);
+        let store = if is_claim { &mut self.claims } else { &mut self.incidents };
+        Arc::make_mut(store).push(event.machine, recorded);
         Some(recorded)
     }
 
     /// The first `limit` events whose numbers are above `number`, in order.
     pub fn after(&self, number: u64, limit: usize) -> Vec<RecordedEvent> {
-        let machines = self.claims.by_machine.values().chain(self.incidents.by_machine.values());
-        let mut later: Vec<&RecordedEvent> = machines
-            .flat_map(|held| &held[held.partition_point(|recorded| recorded.number <= number)..])
-            .collect();
+        let later = self.claims.after(number).chain(self.incidents.after(number));
+        let mut later: Vec<&RecordedEvent> = later.map(|(_, recorded)| recorded).collect();
         if later.len() > limit {
             later.select_nth_unstable_by_key(limit, |recorded| recorded.number);
             later.truncate(limit);
@@ -74,11 +73,18 @@ impl Events {
 }
 
 impl FairStore {
-    fn push(&mut self, new: RecordedEvent) {
-        let is_alike = |old: &RecordedEvent| {
-            (old.event.volume, old.event.kind) == (new.event.volume, new.event.kind)
-        };
-        self.change(new.event.machine, |held| {
+    /// The events whose numbers are above `number`, each with the machine that it counts against.
+    pub fn after(&self, number: u64) -> impl Iterator<Item = (MachineTag, &RecordedEvent)> {
+        self.by_machine.iter().flat_map(move |(&machine, held)| {
+            let first = held.partition_point(|recorded| recorded.number <= number);
+            held[first..].iter().map(move |recorded| (machine, recorded))
+        })
+    }
+
+    pub fn push(&mut self, counts_against: MachineTag, new: RecordedEvent) {
+        let likeness = |event: &Event| (event.volume, event.kind, event.machine);
+        let is_alike = |old: &RecordedEvent| likeness(&old.event) == likeness(&new.event);
+        self.change(counts_against, |held| {
             let mut alike = held.iter().enumerate().filter(|(_, old)| is_alike(old));
             match alike.next() {
                 Some((oldest, _)) if 1 + alike.count() == MAX_ALIKE => drop(held.remove(oldest)),

@@ -22,6 +22,7 @@ impl Body {
             | Self::Delivered(_)
             | Self::Activate(_) => 1,
             Self::Order(vetted) => level_of(&vetted.signed.unverified().action),
+            Self::StampEvents(_) => 3,
             Self::RaiseLevel(level) => *level,
         }
     }

@@ -52,7 +52,7 @@ impl StateMachine {
         self.state.progress.insert(*member, *progress);
         self.state.rows.prefetch(tips.iter().map(|&(volume, _)| volume));
         tips.iter().for_each(|&(volume, tip)| self.fold(volume, tip));
-        events.iter().for_each(|&event| self.record_event(event));
+        self.new_events.extend(events.iter().filter_map(|&it| self.state.record_event(it, None)));
         operations.iter().for_each(|operation| self.begin(operation));
     }
 }

@@ -125,6 +125,27 @@ fn events_outlive_the_leader_every_other_member_and_a_recovery() {
 }
 
 #[test]
+fn the_leaders_time_for_an_event_outlives_a_recovery() {
+    let mut cell = Cell::found(3, 0);
+    let set_clocks = |cell: &mut Cell, time| {
+        cell.nodes.values_mut().for_each(|running| running.node.set_wall_clock(time));
+        cell.run(100);
+    };
+    for (volume, time) in [("a", 100), ("b", 200)] {
+        cell.written_volume(volume);
+        set_clocks(&mut cell, time);
+    }
+    cell.written_volume("unstamped at the power cut");
+    cell.recover(&[0, 1, 2]).unwrap();
+    set_clocks(&mut cell, 300);
+    cell.written_volume("c");
+    let request = AdminRequest::DetailedEvents { nonce: Hash::random(), after: 0 };
+    let AdminReply::DetailedEvents(page) = cell.admin(cell.members()[0], request) else { panic!() };
+    let times = page.statement.unverified().items.iter().map(|event| event.time);
+    assert_eq!(Vec::from_iter(times), [Some(100), Some(200), None, Some(300)]);
+}
+
+#[test]
 fn a_flood_of_alarms_flushes_nothing_of_another_machine() {
     let mut cell = Cell::found(3, 0);
     let (victim, voter) = (cell.caller("a"), cell.leader().unwrap());

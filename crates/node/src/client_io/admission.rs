@@ -10,14 +10,17 @@ use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
 use slab::Slab;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use tallyguard_protocol::activation;
 use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
-use tallyguard_protocol::frame::BadFrame;
+use tallyguard_protocol::frame::{self, BadFrame};
 use tallyguard_protocol::ids::Route;
+use tallyguard_protocol::record::{Command, generation_of};
 use tallyguard_protocol::wire;
 
 const MAX_ADMIN_REQUESTS: usize = 16;
+/// How long after a recovery the earlier identity's programs are expected to go on reading.
+const LEFT_OVER_FRAMES: Duration = Duration::from_secs(300);
 
 /// A request that the core has yet to answer.
 struct UnansweredRequest {
@@ -32,6 +35,8 @@ pub struct Admission {
     metrics: Arc<Metrics>,
     pub hint: RoutingHint,
     pub authenticator: Option<Authenticator>,
+    /// When the first request came that this node could serve.
+    serving_since: Option<Instant>,
     pub activation_answer: Vec<u8>,
     /// For the core, at the end of the round.
     pub admitted: Vec<Input>,
@@ -54,6 +59,7 @@ impl Admission {
             metrics,
             hint: RoutingHint::default(),
             authenticator: None,
+            serving_since: None,
             activation_answer: activation::encode_answer(None),
             admitted: Vec::new(),
             pending: Slab::new(),
@@ -104,6 +110,7 @@ impl Admission {
             from.respond(Kind::Redirect, &[], out);
             return false;
         };
+        self.serving_since.get_or_insert(now);
         let admitted =
             match self.quotas.admit(frame, link_number(from.link), &authenticator.sessions, now) {
                 Ok(admitted) => admitted,
@@ -111,14 +118,7 @@ impl Admission {
                     match rejection {
                         Rejection::NoRoom => from.shed(&self.metrics.shed_requests, out),
                         Rejection::TooManyRepeats => from.shed(&self.metrics.shed_repeats, out),
-                        Rejection::Bad(BadFrame::Forged) => {
-                            self.metrics.forged.inc();
-                            // After a recovery, relays are full of the old identity's frames. Unanswered,
-                            // those would keep new boots out until they expire.
-                            if self.hint.generation() > 0 {
-                                from.respond(Kind::Busy, &[], out);
-                            }
-                        }
+                        Rejection::Bad(BadFrame::Forged) => self.turn_away(frame, from, now, out),
                         Rejection::Bad(BadFrame::Malformed(_)) => _ = self.metrics.malformed.inc(),
                     }
                     return false;
@@ -128,6 +128,25 @@ impl Admission {
         let slot = self.pending.insert(UnansweredRequest { from, admitted, arrived: now }) as u32;
         self.admitted.push(Input::Request(request, Ticket { io_thread: self.io_thread, slot }));
         is_new
+    }
+
+    /// Deals with a frame whose MAC is wrong.
+    fn turn_away(&mut self, frame: &[u8], from: ReturnAddress, now: Instant, out: &mut Vec<u8>) {
+        let generation = self.hint.generation();
+        // The earlier identity's secret is gone, so only the frame's own word and the time can
+        // tell its programs from a forger. Nothing but the choice of a counter rests on this.
+        let is_left_over = generation > 0
+            && match frame::unverified_command(frame) {
+                Some(Command::Advance { counter, .. }) => generation_of(counter) < generation,
+                _ => self.serving_since.is_some_and(|since| now - since < LEFT_OVER_FRAMES),
+            };
+        let Metrics { shed_earlier_identity, forged, .. } = &*self.metrics;
+        if is_left_over { shed_earlier_identity } else { forged }.inc();
+        // After a recovery, relays are full of the old identity's frames. Unanswered, those would
+        // keep new boots out until they expire.
+        if generation > 0 {
+            from.respond(Kind::Busy, &[], out);
+        }
     }
 
     fn take_hello(&mut self, body: &[u8], from: ReturnAddress, out: &mut Vec<u8>) -> bool {

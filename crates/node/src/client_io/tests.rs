@@ -7,7 +7,7 @@ use std::io::{Read, Write};
 use std::net::SocketAddr;
 use tallyguard_protocol::frame::{Caller, Request, Session};
 use tallyguard_protocol::handshake::Initiator;
-use tallyguard_protocol::ids::OwnerId;
+use tallyguard_protocol::ids::{Digest, OwnerId};
 use tallyguard_protocol::record::{Command, VolumeState};
 use tallyguard_protocol::testbed::{PaperCell, Testbed};
 
@@ -168,6 +168,18 @@ fn a_recovered_cell_turns_away_frames_that_it_cannot_check() {
     assert_eq!(client.receive().unwrap().0, Kind::RoutingHint);
     *frame.last_mut().unwrap() ^= 1;
     assert_eq!(client.exchange(&frame), [Kind::Busy]);
+    let counts = |rig: &Rig| (rig.metrics.shed_earlier_identity.get(), rig.metrics.forged.get());
+    assert_eq!(counts(&rig), (1, 0));
+
+    // Only a write that claims to be of this generation cannot be left over from the last.
+    for (generation, expected) in [(0, (2, 0)), (1, (2, 1))] {
+        let (counter, mut frame) = (RoutingHint::term_of(generation) + 1, Vec::new());
+        let advance = Command::Advance { counter, digest: Digest::EMPTY };
+        rig.session(1).seal_request(2, advance, &mut frame);
+        *frame.last_mut().unwrap() ^= 1;
+        assert_eq!(client.exchange(&envelope(Kind::Request, 2, &frame)), [Kind::Busy]);
+        assert_eq!(counts(&rig), expected);
+    }
     assert!(rig.admitted().is_empty());
 }
 

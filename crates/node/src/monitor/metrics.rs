@@ -39,6 +39,7 @@ pub struct Metrics {
     pub shed_repeats: Counter,
     pub shed_hellos: Counter,
     pub shed_admin: Counter,
+    pub shed_earlier_identity: Counter,
 
     pub forged: Counter,
     pub malformed: Counter,
@@ -87,6 +88,7 @@ impl Metrics {
             shed_repeats: shed("repeat"),
             shed_hellos: shed("handshake"),
             shed_admin: shed("admin"),
+            shed_earlier_identity: shed("earlier_identity"),
             forged: dropped("forged"),
             malformed: dropped("malformed"),
             slow_hellos,
@@ -140,6 +142,10 @@ impl Metrics {
             |&why: &AlarmReason| event.kind == EventKind::Refused(Reason::Reported(why));
         if let Some(at) = BAD_DISKS.iter().position(is_its_reason) {
             self.bad_disks[at].inc();
+        }
+        // The answer to a read that fences an instance looks like any other.
+        if event.kind == EventKind::Fenced {
+            self.fenced.inc();
         }
     }
 

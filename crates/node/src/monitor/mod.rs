@@ -16,9 +16,9 @@ use prometheus_client::registry::Registry;
 use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 use tallyguard_mesh::{Node, RollCall};
-use tallyguard_protocol::event::RecordedEvent;
+use tallyguard_protocol::event::DetailedEvent;
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::status::{Condition, NodeStatus, SeatState};
 use tallyguard_serve::serve_monitoring;
@@ -56,7 +56,7 @@ impl Reporter {
         self.board.gauges.show_links(clients, peers);
     }
 
-    pub fn log_events(&self, events: Vec<RecordedEvent>) {
+    pub fn log_events(&self, events: Vec<DetailedEvent>) {
         self.events.write(events);
     }
 
@@ -64,6 +64,8 @@ impl Reporter {
         self.answer_probes(node);
         if now >= self.next_review {
             self.next_review = now + REVIEW_PERIOD;
+            let seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+            node.set_wall_clock(seconds.try_into().unwrap_or(u32::MAX));
             let status = node.status();
             self.log_change(&status);
             self.board.note_progress(now, status.state);

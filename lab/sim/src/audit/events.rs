@@ -5,12 +5,12 @@ use crate::hard::Hard;
 use crate::mesh::NodeId;
 use crate::world::{Checked, World};
 use std::collections::{BTreeMap, BTreeSet};
-use tallyguard_protocol::event::{Event, EventKind, RecordedEvent};
+use tallyguard_protocol::event::{DetailedEvent, EventKind, RecordedEvent};
 use tallyguard_protocol::ids::{CellId, OwnerId};
 
 #[derive(Default)]
 pub struct Events {
-    numbered: BTreeMap<(CellId, u64), Event>,
+    numbered: BTreeMap<(CellId, u64), DetailedEvent>,
     claimants: BTreeSet<OwnerId>,
 }
 
@@ -22,14 +22,15 @@ impl Events {
 }
 
 impl World {
-    pub fn audit_event(&mut self, id: NodeId, RecordedEvent { number, event }: RecordedEvent) {
+    pub fn audit_event(&mut self, id: NodeId, detailed: DetailedEvent) {
+        let RecordedEvent { number, event } = detailed.recorded;
         let identity = self.nodes[id].identity.expect("a member has an identity");
         let (program, cell) = (Program::id_of(event.launch), self.nodes[id].place.cell);
         // The simulator's own reader is no launch, and asks about every volume.
         let truth = (program != ProgramId::MAX).then(|| self.caller(program, cell));
-        let first = *self.audit.events.numbered.entry((identity, number)).or_insert(event);
+        let first = *self.audit.events.numbered.entry((identity, number)).or_insert(detailed);
         let fault = match event.kind {
-            _ if first != event => Some("another member has another event of that number"),
+            _ if first != detailed => Some("another member has another event of that number"),
             _ if truth
                 .is_some_and(|it| (event.volume, event.machine) != (it.volume, it.machine)) =>
             {

@@ -127,7 +127,10 @@ impl World {
     fn poll(&mut self, id: NodeId) {
         let (node, mut outputs) = (&mut self.nodes[id], Vec::new());
         let core = node.core.as_mut().expect("it is alive");
-        core.poll(node.clock.read(self.now), &mut outputs);
+        let host_time = node.clock.read(self.now);
+        // A tenth of a second stands for a second, since a seed lasts only a few.
+        core.set_wall_clock((host_time.as_millis() / 100) as u32);
+        core.poll(host_time, &mut outputs);
         let sleep = core.wake_in().max(Duration::from_micros(50));
         self.poll_within(id, sleep);
         self.note_leadership(id);

@@ -38,6 +38,16 @@ fn fencings_are_counted_and_the_alerts_and_guide_name_real_metrics() {
 }
 
 #[test]
+fn a_fencing_that_an_instance_learns_of_from_a_read_is_counted() {
+    let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0)]);
+    let mut owner = mesh.kv("ledger", &mesh.scratch("disk")).booted();
+    let _clone = mesh.kv("ledger", &mesh.scratch("disk")).booted();
+    assert_eq!(owner.call(json!({"op": "get", "key": "key"}))["error"], "fenced");
+    let fenced = || total(mesh.local.nodes(), "refused_total{reason=\"fenced\"}");
+    eventually("the fencing is counted", || (fenced() == 1).then_some(()));
+}
+
+#[test]
 fn boots_refused_for_their_disk_are_counted_by_reason() {
     let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0)]);
     let disk = mesh.scratch("disk");
