@@ -12,6 +12,7 @@ pub mod config;
 pub mod data_dir;
 pub mod document;
 mod error;
+mod first_program;
 pub mod floor_records;
 pub mod floors;
 pub mod founding;

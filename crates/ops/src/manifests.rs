@@ -6,7 +6,7 @@ use crate::image::check_executable;
 use crate::keys::{check_may_sign, check_name, version_to_hold};
 use crate::register::{Home, REGISTER, Register, RegisterEntry};
 use crate::waiting::in_parallel;
-use crate::{MeshDir, invalid, main_key};
+use crate::{MeshDir, first_program, invalid, main_key};
 use anyhow::{Context, Result};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use std::collections::btree_map::{self, BTreeMap};
@@ -18,7 +18,6 @@ use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::manifest::{
     MAX_FILES, Manifest, MeasuredFile, Program, Role, SignedManifest,
 };
-use tallyguard_serve::logging::say;
 
 const MAX_FILE_STEM: usize = 200;
 const ESCAPED_BY_RELEASE_0_1: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
@@ -84,9 +83,9 @@ pub struct Hints<'a> {
      `tallyguard order set-program`"
 )]
 pub struct WrongProgram {
-    volume: String,
-    owner: String,
-    wanted: String,
+    pub(crate) volume: String,
+    pub(crate) owner: String,
+    pub(crate) wanted: String,
 }
 
 /// The hash of an executable. Any other file is refused.
@@ -141,6 +140,10 @@ pub fn sign_programs(
         let what = format_args!("the program {:?} for the volume {volume:?}", release.program);
         check_may_sign(signer, what, |limits| limits.allow_launch(&release.program, volume))?;
     }
+    if claims(release, hints) {
+        let unassigned = without_program(mesh, release, volumes, hints)?;
+        first_program::assign(mesh, signer, &unassigned, &release.program)?;
+    }
     let homes = register(mesh, signer, release, volumes, hints)?;
     let mut pins = BTreeMap::new();
     for &home in &homes {
@@ -170,22 +173,14 @@ fn register(
     let lineages = cells.iter().map(lineage).collect::<Result<Vec<_>>>()?;
     // With one cell, a name has one possible birthplace, whatever the register has lost.
     let may_be_placed = hints.new || mesh.config.cells.len() == 1;
-    let mut adopted = 0;
-    let mut enter = |register: &mut Register, volume: &String| {
-        let listed = register.get(volume)?;
-        let had_no_program = listed.as_ref().is_some_and(|entry| entry.program.is_none());
-        let mut entry = match listed {
+    let enter = |register: &mut Register, volume: &String| {
+        let mut entry = match register.get(volume)? {
             Some(entry) => entry,
             None if may_be_placed => RegisterEntry::new(register.emptiest(&lineages)),
             None => return Err(not_listed(volume)),
         };
-        if !hints.only_verifies && release.args != VERIFIER_ARGS {
-            let owner = entry.program.or_else(|| earlier_program(hints.earlier_manifests?, volume));
-            if let Some(owner) = owner.filter(|owner| *owner != release.program) {
-                let (volume, wanted) = (volume.clone(), release.program.clone());
-                return Err(WrongProgram { volume, owner, wanted }.into());
-            }
-            adopted += usize::from(had_no_program);
+        if claims(release, hints) {
+            check_program(release, volume, entry.program, hints)?;
             entry.program = Some(release.program.clone());
             entry.security_version = entry.security_version.max(release.security_version);
             entry.signer_serial = entry.signer_serial.max(signer.delegation.unverified().serial);
@@ -193,18 +188,45 @@ fn register(
         let home = entry.home;
         register.set(volume, entry).map(|()| home)
     };
-    let homes = Register::update(&mesh.path, |register| {
+    Register::update(&mesh.path, |register| {
         register.record_release(&release.program, release.security_version);
         volumes.iter().map(|volume| enter(register, volume)).collect()
-    })?;
-    if adopted > 0 {
-        say(format_args!(
-            "{adopted} of these volumes had no program on record, and now belong to {:?}. If that \
-             is wrong, keep these manifests from the hosts and run `tallyguard order set-program`",
-            release.program
-        ));
+    })
+}
+
+fn claims(release: &Release, hints: Hints) -> bool {
+    !hints.only_verifies && release.args != VERIFIER_ARGS
+}
+
+/// Those of `volumes` that the register lists with no program. It fails if any is another's.
+fn without_program(
+    mesh: &MeshDir,
+    release: &Release,
+    volumes: &[String],
+    hints: Hints,
+) -> Result<Vec<String>> {
+    let (mut register, mut found) = (Register::read(&mesh.path)?, Vec::new());
+    for volume in volumes {
+        if let Some(RegisterEntry { program, .. }) = register.get(volume)? {
+            found.extend(program.is_none().then(|| volume.clone()));
+            check_program(release, volume, program, hints)?;
+        }
     }
-    Ok(homes)
+    Ok(found)
+}
+
+fn check_program(
+    release: &Release,
+    volume: &str,
+    on_record: Option<String>,
+    hints: Hints,
+) -> Result<(), WrongProgram> {
+    match on_record.or_else(|| earlier_program(hints.earlier_manifests?, volume)) {
+        Some(owner) if owner != release.program => {
+            Err(WrongProgram { volume: volume.into(), owner, wanted: release.program.clone() })
+        }
+        _ => Ok(()),
+    }
 }
 
 fn not_listed(volume: &str) -> anyhow::Error {

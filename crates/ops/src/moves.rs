@@ -2,13 +2,13 @@
 
 use crate::cell::Cell;
 use crate::leader::Leader;
-use crate::volumes::{PER_ORDER, in_batches, registered};
-use crate::waiting::{in_parallel, retry};
+use crate::volumes::{PER_ORDER, in_batches, inspect_each, registered};
+use crate::waiting::retry;
 use crate::{MeshDir, floors, invalid, unavailable};
 use anyhow::{Result, bail};
 use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
-use tallyguard_protocol::admin::{AdminReply, AdminRequest, OpenMove, Review};
+use tallyguard_protocol::admin::{AdminReply, AdminRequest, Inspection, OpenMove, Review};
 use tallyguard_protocol::authority::Delegation;
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::limits::room_for_limited_keys;
@@ -148,26 +148,15 @@ pub(crate) fn check_all_held(
     cell: &Cell,
     timeout: Duration,
 ) -> Result<()> {
-    const INSPECTIONS_AT_ONCE: usize = 16;
-    let check_share = |share: &[MovingVolume]| {
-        let mut leader = Leader::of(cell.clone(), timeout)?;
-        share.iter().try_for_each(|volume| check_held(mesh, volume, cell, &mut leader))
-    };
-    let shares = volumes.chunks(volumes.len().div_ceil(INSPECTIONS_AT_ONCE).max(1));
-    in_parallel(shares, check_share).into_iter().collect()
+    inspect_each(cell, volumes, timeout, |volume, seen| check_held(mesh, volume, cell, seen))
 }
 
-fn check_held(
-    mesh: &MeshDir,
-    volume: &MovingVolume,
-    cell: &Cell,
-    leader: &mut Leader,
-) -> Result<()> {
+fn check_held(mesh: &MeshDir, volume: &MovingVolume, cell: &Cell, seen: &Inspection) -> Result<()> {
     let missing = format!(
         "the register has volume {:?} in cell {}, which does not hold it",
         volume.name, cell.name
     );
-    match leader.inspect(volume.id())?.statement.unverified().volume_state {
+    match seen.volume_state {
         VolumeState::Live(_) | VolumeState::Destroyed => Ok(()),
         VolumeState::Unknown if volume.born_in == cell.rules()?.lineage() => Ok(()),
         VolumeState::Unknown => bail!(

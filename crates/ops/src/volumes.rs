@@ -4,6 +4,7 @@ use crate::cell::Cell;
 use crate::keys::check_name;
 use crate::leader::Leader;
 use crate::register::{Home, Register, RegisterEntry};
+use crate::waiting::in_parallel;
 use crate::{MeshDir, invalid, unavailable};
 use anyhow::Result;
 use std::collections::BTreeMap;
@@ -64,6 +65,22 @@ fn follow(
     Err(unavailable!(
         "volume {id} is between two cells; ask again once `tallyguard status` shows no move"
     ))
+}
+
+/// Asks `cell` about each of `volumes`, several at a time, and fails if any `check` does.
+pub(crate) fn inspect_each(
+    cell: &Cell,
+    volumes: &[MovingVolume],
+    timeout: Duration,
+    check: impl Fn(&MovingVolume, &Inspection) -> Result<()> + Sync,
+) -> Result<()> {
+    const INSPECTIONS_AT_ONCE: usize = 16;
+    let check_share = |share: &[MovingVolume]| {
+        let mut leader = Leader::of(cell.clone(), timeout)?;
+        share.iter().try_for_each(|it| check(it, leader.inspect(it.id())?.statement.unverified()))
+    };
+    let shares = volumes.chunks(volumes.len().div_ceil(INSPECTIONS_AT_ONCE).max(1));
+    in_parallel(shares, check_share).into_iter().collect()
 }
 
 /// The orders that destroy these volumes for ever, each with the cell that it is for.

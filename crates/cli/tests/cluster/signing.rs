@@ -32,7 +32,7 @@ fn register_of_release_0_1(mesh: &Local, names: &[&str]) {
     let lineage = mesh.local.charters()[0].body.rules.lineage();
     let groups = json!([{"home": {"born_in": lineage, "kept_by": lineage}, "volumes": names}]);
     let document = json!({"format": "volume register", "version": 1, "body": groups});
-    fs::remove_dir_all(mesh.dir.join("volumes")).unwrap();
+    fs::remove_dir_all(mesh.dir.join("volumes")).ok();
     fs::write(mesh.dir.join("volumes.json"), document.to_string()).unwrap();
 }
 
@@ -48,6 +48,8 @@ fn a_volume_is_refused_to_another_program_until_an_order_gives_it_away() {
 
     // With no program in the register, the cell still knows.
     register_of_release_0_1(&mesh, &["pins"]);
+    run(&mut sign(&mesh, "kv", pins)).fails(5, "belongs to the program");
+    register_of_release_0_1(&mesh, &[]);
     run(&mut sign(&mesh, "kv", pins)).ok();
     launch(&mesh, "kv", "pins").refused("wrong_program", 5);
     run(&mut operator(&mesh, "volume verify pins --disk pins")).ok();
@@ -77,6 +79,17 @@ fn a_volume_of_release_0_1_keeps_the_program_of_the_manifest_that_it_replaces() 
     assert!(said.contains("1 of these volumes had no program on record"), "{said}");
     assert!(!mesh.scratch("kv/a%2Eb.manifest").exists(), "it would pin an old identity");
     assert_eq!(launch(&mesh, "kv", "a.b").booted().get("key").as_deref(), Some("value"));
+}
+
+#[test]
+fn a_volume_of_release_0_1_goes_to_the_first_program_signed_and_not_the_first_launched() {
+    let (mesh, pins) = (one_cell(), "--volume pins --security-version 1");
+    run(&mut sign(&mesh, "kv", pins)).ok();
+    register_of_release_0_1(&mesh, &["pins"]);
+    let said = run(&mut sign(&mesh, "limiter", pins)).ok().stderr;
+    assert!(said.contains("now belong to \"limiter\""), "{said}");
+    launch(&mesh, "kv", "pins").refused("wrong_program", 5);
+    launch(&mesh, "limiter", "pins").booted();
 }
 
 #[test]

@@ -1,0 +1,54 @@
+//! Giving a program the volumes that have been signed for, but have no program on record.
+//!
+//! Release 0.1 kept none, so hosts may hold manifests of several programs for one such volume. Its
+//! cell would give it to the first that claims. So the cell is told before a manifest is signed.
+
+use crate::manifests::WrongProgram;
+use crate::names::Names;
+use crate::volumes::{inspect_each, reassignments};
+use crate::{MeshDir, orders};
+use anyhow::{Context, Result};
+use std::time::Duration;
+use tallyguard_protocol::admin::Inspection;
+use tallyguard_protocol::authority::Signer;
+use tallyguard_protocol::ids::ProgramId;
+use tallyguard_protocol::order::{Action, MovingVolume};
+use tallyguard_serve::logging::say;
+
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// It gives away no volume that another program has claimed.
+pub(crate) fn assign(
+    mesh: &MeshDir,
+    signer: &Signer,
+    names: &[String],
+    program: &str,
+) -> Result<()> {
+    if names.is_empty() {
+        return Ok(());
+    }
+    let is_free = |volume: &MovingVolume, seen: &Inspection| match seen.program {
+        Some(owner) if owner != ProgramId::new(program) => {
+            let (volume, owner) = (volume.name.clone(), Names::read(mesh)?.program(owner));
+            Err(WrongProgram { volume, owner, wanted: program.into() }.into())
+        }
+        _ => Ok(()),
+    };
+    let drafts = reassignments(mesh, names, program)?;
+    let checked = drafts.iter().try_for_each(|(cell, action)| match action {
+        Action::SetProgram { volumes, .. } => inspect_each(cell, volumes, TIMEOUT, is_free),
+        _ => Ok(()),
+    });
+    let count = names.len();
+    checked.and_then(|()| orders::give(mesh, signer, drafts, TIMEOUT)).with_context(|| {
+        format!(
+            "{count} of these volumes have no program on record, and could not be given to this one, \
+             as `tallyguard order set-program` does"
+        )
+    })?;
+    say(format_args!(
+        "{count} of these volumes had no program on record, and now belong to {program:?}. If that \
+         is wrong, keep these manifests from the hosts and run `tallyguard order set-program`"
+    ));
+    Ok(())
+}
