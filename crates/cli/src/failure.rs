@@ -11,9 +11,12 @@ use tallyguard_protocol::founding::DraftError;
 use tallyguard_protocol::order::OrderRefused;
 use tallyguard_protocol::signed::Untrusted;
 use tallyguard_sdk::Code;
+use tallyguard_succession::SuccessionError;
 
 const EXIT_FAILED: u8 = 1;
 const EXIT_USAGE: u8 = 2;
+/// The command has done what it can, and goes on once the root holders have signed a file.
+pub const EXIT_AWAITS_ROOTS: u8 = 6;
 
 /// An error with an exit code of its own.
 #[derive(Debug, thiserror::Error)]
@@ -63,14 +66,17 @@ pub fn exit_on_bad_arguments(error: clap::Error) -> ! {
 /// The exit code, and the `error` value if one says more than that the command failed.
 fn classify(error: &anyhow::Error) -> (u8, Option<Code>) {
     let as_a_program = |code: Code| (code.exit_code(), Some(code));
-    let is_refusal =
-        error.is::<OrderRefused>() || error.is::<DraftError>() || error.is::<Untrusted>();
+    let is_refusal = error.is::<OrderRefused>()
+        || error.is::<DraftError>()
+        || error.is::<Untrusted>()
+        || matches!(error.downcast_ref(), Some(SuccessionError::Draft(_)));
     match error.downcast_ref::<Failure>() {
         Some(failure) => (failure.exit, Some(failure.code)),
         None if error.is::<Invalid>() => (EXIT_USAGE, Some(Code::BadRequest)),
         None if error.is::<Unavailable>() => as_a_program(Code::Unavailable),
         None if error.is::<WrongProgram>() => as_a_program(Code::WrongProgram),
         None if is_refusal => as_a_program(Code::BadRequest),
+        None if error.is::<SuccessionError>() => (EXIT_USAGE, Some(Code::BadRequest)),
         None => match error.downcast_ref::<LaunchError>() {
             Some(launch) => as_a_program(code_of_launch(launch)),
             None if error.chain().any(|cause| cause.is::<io::Error>()) => as_a_program(Code::Io),

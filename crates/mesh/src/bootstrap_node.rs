@@ -10,6 +10,7 @@ use crate::quorum::Tips;
 use crate::state::{Peer, State, StateMachine};
 use std::collections::BTreeSet;
 use std::time::Duration;
+use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::{Hash, MemberId, SeatId};
 use tallyguard_protocol::keys::CellSecret;
 
@@ -20,6 +21,7 @@ pub(crate) struct Bootstrapper {
     secret: CellSecret,
     inherited: StateMachine,
     generation: u16,
+    floors: FloorLevels,
     founders: Vec<(SeatId, Peer)>,
     /// The hash of each log's tips that has yet to come, and the node that holds them.
     awaited: BTreeSet<(MemberId, Hash)>,
@@ -34,6 +36,7 @@ impl Bootstrapper {
         secret: CellSecret,
         inherited: StateMachine,
         generation: u16,
+        floors: FloorLevels,
         founders: Vec<(SeatId, Peer)>,
         awaited: BTreeSet<(MemberId, Hash)>,
     ) -> Self {
@@ -41,6 +44,7 @@ impl Bootstrapper {
             secret,
             inherited,
             generation,
+            floors,
             founders,
             awaited,
             tips: Tips::default(),
@@ -64,9 +68,12 @@ impl Bootstrapper {
     pub fn poll<T>(&mut self, now: Duration, out: &mut Vec<Output<T>>) {
         if now >= self.ask_at {
             self.ask_at = now + ASK_AGAIN;
-            let holders: BTreeSet<_> = self.awaited.iter().map(|&(holder, _)| holder).collect();
-            out.extend(holders.into_iter().map(|holder| Message::WantTips.to(holder)));
+            out.extend(self.awaited_nodes().into_iter().map(|node| Message::WantTips.to(node)));
         }
+    }
+
+    pub fn awaited_nodes(&self) -> BTreeSet<MemberId> {
+        self.awaited.iter().map(|&(holder, _)| holder).collect()
     }
 
     pub fn is_ready(&self) -> bool {
@@ -78,7 +85,9 @@ impl Bootstrapper {
         for (volume, tip) in self.tips.iter() {
             self.inherited.fold_recovered(volume, tip, self.tips.guards(volume));
         }
-        let state = self.inherited.into_state().found(self.generation, self.founders.into_iter());
-        (self.secret, state)
+        // Only now, because a program that the charter shuts out keeps the writes that were acked.
+        let mut state = self.inherited.into_state();
+        state.floors.raise_to(&self.floors);
+        (self.secret, state.found(self.generation, self.founders.into_iter()))
     }
 }

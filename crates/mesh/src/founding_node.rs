@@ -6,9 +6,11 @@ use crate::quorum::Tips;
 use crate::state::{Peer, State, StateMachine};
 use std::sync::Arc;
 use tallyguard_protocol::cell::Seated;
-use tallyguard_protocol::founding::{LaterIdentity, Offer, VerifiedCharter, redraft};
+use tallyguard_protocol::floors::FloorLevels;
+use tallyguard_protocol::founding::{LaterIdentity, LoggedFloors, Offer, VerifiedCharter, redraft};
 use tallyguard_protocol::ids::{Hash, PublicKey};
 use tallyguard_protocol::keys::CellSecret;
+use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::token::{Credentials, EnclaveSigned};
 
 pub(crate) struct FoundingNode {
@@ -32,6 +34,18 @@ impl FoundingNode {
         })
     }
 
+    pub fn logged_floors(&self) -> Signed<LoggedFloors> {
+        self.credentials.sign(LoggedFloors(self.highest_floors())).statement
+    }
+
+    fn highest_floors(&self) -> FloorLevels {
+        let mut highest = FloorLevels::default();
+        for log in &self.logs {
+            highest.raise_to(&log.state_machine.state().floors.levels());
+        }
+        highest
+    }
+
     /// Checks a charter against the offers that it was drafted from.
     /// If it makes this node the bootstrap node, returns what it needs for that.
     pub fn accept(
@@ -40,8 +54,11 @@ impl FoundingNode {
         offers: &[EnclaveSigned<Offer>],
     ) -> Result<Option<Bootstrapper>, Box<dyn std::error::Error>> {
         let me = self.credentials.identity();
-        if charter.is_recovery_by_release_0_1() {
-            return Err("the plan was not checked against the owner's records; plan again".into());
+        if charter.is_plan_without_safeguards() {
+            return Err("the plan was drafted by an earlier release; plan again".into());
+        }
+        if !charter.floors().cover(&self.highest_floors()) {
+            return Err("the plan lacks a floor or a revocation from this node's logs".into());
         }
         let draft = redraft(charter, self.old.as_deref(), offers)?;
         let has_ours = offers.iter().any(|offer| offer.token.unverified().key == me.key);
@@ -73,7 +90,8 @@ impl FoundingNode {
         let mut bootstrap_node = Bootstrapper::new(
             self.secret.clone(),
             inherited,
-            charter.certificate().generation,
+            charter.generation(),
+            charter.floors(),
             founders.collect(),
             plan.map(|plan| plan.tips.clone()).unwrap_or_default(),
         );

@@ -11,7 +11,7 @@ use tallyguard_control::admin_client::{AdminError, ask};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::cell::GenesisRules;
-use tallyguard_protocol::founding::Charter;
+use tallyguard_protocol::founding::{Charter, VerifiedCharter};
 use tallyguard_protocol::ids::SeatId;
 
 const CHARTER: &str = "charter.json";
@@ -24,7 +24,11 @@ impl Document for GenesisRules {
 
 impl Document for Charter {
     const FORMAT: &'static str = "charter";
-    const VERSION: u32 = 2;
+    const VERSION: u32 = 3;
+
+    fn version(&self) -> u32 {
+        if self.body.safeguards.is_some() { 3 } else { 2 }
+    }
 }
 
 #[derive(Debug, Clone)]
@@ -67,15 +71,12 @@ impl Cell {
         Ok(found)
     }
 
-    /// The charters of later generations than `current` that were sent to nodes, the newest first.
-    pub(crate) fn charters_after(&self, current: &Charter) -> Result<Vec<Charter>> {
-        let is_later = |generation: &u16| *generation > current.certificate.unverified().generation;
-        let later = self.generations()?.into_iter().filter(is_later);
-        later.map(|generation| Charter::load(&self.generation_path(generation))).collect()
-    }
-
     pub fn proposal_path(&self) -> PathBuf {
         self.dir.join("proposal.json")
+    }
+
+    pub fn confirmation_path(&self) -> PathBuf {
+        self.dir.join("confirmation.json")
     }
 
     pub fn node_manifest_path(&self) -> PathBuf {
@@ -109,6 +110,10 @@ impl Cell {
 
     /// The cell's current charter, with its signatures checked.
     pub fn charter(&self) -> Result<Charter> {
+        Ok(Charter::clone(&*self.verified_charter()?))
+    }
+
+    pub fn verified_charter(&self) -> Result<VerifiedCharter> {
         let path = self.charter_path();
         if !self.is_founded() {
             return Err(invalid!(
@@ -116,9 +121,12 @@ impl Cell {
                 self.name
             ));
         }
-        let charter = Charter::load(&path)?;
-        charter.verify(&self.rules()?.origin()).map_err(|error| invalid!("{path:?}: {error}"))?;
-        Ok(charter)
+        self.load_charter(&path)
+    }
+
+    pub(crate) fn load_charter(&self, path: &Path) -> Result<VerifiedCharter> {
+        let verified = Charter::load(path)?.into_verified(&self.rules()?.origin());
+        verified.map_err(|error| invalid!("{path:?}: {error}"))
     }
 
     pub fn seat(&self, id: SeatId) -> Result<&SeatConfig> {

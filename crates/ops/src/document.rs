@@ -152,7 +152,7 @@ pub(crate) fn sync_parent(path: &Path) -> Result<()> {
     synced.with_context(|| format!("cannot sync the directory of {path:?}"))
 }
 
-fn parent(path: &Path) -> &Path {
+pub(crate) fn parent(path: &Path) -> &Path {
     path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 

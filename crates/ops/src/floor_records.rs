@@ -1,46 +1,71 @@
-//! The highest floors that each cell is known to have, as the mesh directory records them.
+//! The floors and revocations that the mesh directory holds for each cell.
+//!
+//! Each has a file of its own, named after its content and never changed. So neither commands that
+//! run at once nor a copy of the directory laid over this one can take one away.
 
 use crate::cell::Cell;
-use crate::document::{Document, exists};
+use crate::document::{Document, create_dir, exists, list_documents};
 use anyhow::{Context, Result};
-use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use tallyguard_protocol::floors::FloorLevels;
-use tallyguard_protocol::ids::MachineTag;
+use tallyguard_protocol::ids::Hash;
+use tallyguard_protocol::limits::OrderKind;
 
-const RECORD: &str = "floors.json";
+const DIR: &str = "floors";
+/// Release 0.2 kept them all in this one file.
+const SINGLE_FILE: &str = "floors.json";
 
 impl Document for FloorLevels {
     const FORMAT: &'static str = "floors";
 }
 
-/// Raises the floors that the mesh directory has on record for `cell`, and returns them.
-pub(crate) fn record(cell: &Cell, floors: &FloorLevels) -> Result<FloorLevels> {
-    let mut highest = recorded(cell)?.unwrap_or_default();
-    highest.raise_to(floors);
-    highest.replace(&record_path(cell)).map(|()| highest)
+/// Adds `floors` to those that the mesh directory holds for `cell`.
+pub(crate) fn record(cell: &Cell, floors: &FloorLevels) -> Result<()> {
+    let (dir, mut floors) = (cell.dir.join(DIR), floors.clone());
+    floors.raise_to(&in_single_file(&cell.dir)?.unwrap_or_default());
+    create_dir(&dir)?;
+    for order in FloorLevels::default().orders_to_reach(&floors) {
+        let floor = FloorLevels::of(&order).expect("each of those orders sets a floor");
+        let kind = OrderKind::of(&order).map_or("floor", OrderKind::as_str);
+        let hash = Hash::of("tallyguard floor", &floor);
+        let path = dir.join(format!("{kind}-{hash:.32}.json"));
+        if !exists(&path)? {
+            floor.replace(&path)?;
+        }
+    }
+    Ok(())
 }
 
+/// None if the directory knows nothing of the cell's floors, not even that it has none.
 pub(crate) fn recorded(cell: &Cell) -> Result<Option<FloorLevels>> {
-    let path = record_path(cell);
-    let exists = path.try_exists().with_context(|| format!("cannot read {path:?}"))?;
-    exists.then(|| FloorLevels::load(&path)).transpose()
+    let is_known = exists(&cell.dir.join(DIR))?;
+    let floors = in_cell_dir(&cell.dir)?;
+    Ok(floors.or(is_known.then(FloorLevels::default)))
 }
 
-/// The machines that the mesh directory at `mesh` has on record as revoked, in any cell.
-pub fn revoked_on_record(mesh: &Path) -> Result<BTreeSet<MachineTag>> {
-    let (cells, mut revoked) = (mesh.join("cells"), BTreeSet::new());
+/// The highest floors, and all the revocations, that the mesh directory at `mesh` holds.
+pub fn highest_in_any_cell(mesh: &Path) -> Result<FloorLevels> {
+    let (cells, mut highest) = (mesh.join("cells"), FloorLevels::default());
     if exists(&cells)? {
         for cell in cells.read_dir().with_context(|| format!("cannot list {cells:?}"))? {
-            let path = cell?.path().join(RECORD);
-            if path.is_file() {
-                revoked.extend(FloorLevels::load(&path)?.revoked);
+            let dir = cell?.path();
+            if dir.is_dir() {
+                highest.raise_to(&in_cell_dir(&dir)?.unwrap_or_default());
             }
         }
     }
-    Ok(revoked)
+    Ok(highest)
 }
 
-fn record_path(cell: &Cell) -> PathBuf {
-    cell.dir.join(RECORD)
+fn in_cell_dir(dir: &Path) -> Result<Option<FloorLevels>> {
+    let mut highest = in_single_file(dir)?;
+    for path in list_documents(&dir.join(DIR))? {
+        highest.get_or_insert_default().raise_to(&FloorLevels::load(&path)?);
+    }
+    Ok(highest)
+}
+
+fn in_single_file(dir: &Path) -> Result<Option<FloorLevels>> {
+    let path = dir.join(SINGLE_FILE);
+    exists(&path)?.then(|| FloorLevels::load(&path)).transpose()
 }

@@ -3,8 +3,7 @@
 //! A floor never falls, so one that is raised too early or by a slip cannot be taken back.
 
 use crate::cell::Cell;
-use crate::floor_records::{record, recorded};
-use crate::founding::Proposal;
+use crate::floor_records::recorded;
 use crate::leader::Leader;
 use crate::names::Names;
 use crate::register::{Register, RegisterEntry};
@@ -14,7 +13,6 @@ use anyhow::{Context, Result};
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::floors::FloorLevels;
-use tallyguard_protocol::ids::MachineTag;
 use tallyguard_protocol::order::{Action, OrderRefused};
 use tallyguard_protocol::status::CellView;
 
@@ -106,11 +104,10 @@ pub(crate) fn check_move(
     ))
 }
 
-/// The highest floors of the other cells, if the nodes that would found this one meet them.
-pub fn for_new_cell(
+/// The highest floors of the other cells, which a new one starts with.
+pub(crate) fn of_other_cells(
     mesh: &MeshDir,
     cell: &Cell,
-    proposal: &Proposal,
     timeout: Duration,
 ) -> Result<FloorLevels> {
     let mut fleet = FloorLevels::default();
@@ -124,38 +121,25 @@ pub fn for_new_cell(
         fleet.raise_to(&recorded.unwrap_or_default());
         fleet.raise_to(&review.map(|review| FloorLevels::from(&review.view)).unwrap_or_default());
     }
-    let mut nodes = proposal.offers.iter().map(|offer| offer.token.unverified());
-    if let Some(node) =
-        nodes.clone().find(|it| fleet.revoked.contains(&MachineTag::new(it.machine)))
-    {
-        let name = Names::read(mesh)?.machine(MachineTag::new(node.machine));
-        return Err(invalid!("machine {name} has been revoked, so it can found no cell"));
-    }
-    if nodes.any(|it| it.manifest.security_version < fleet.node || it.signer_serial < fleet.signer)
-    {
-        return Err(invalid!(
-            "the other cells' floors need nodes of security version {} or later, signed by a key \
-             with serial {} or later; sign the nodes' manifest again, and start them anew",
-            fleet.node,
-            fleet.signer
-        ));
-    }
     Ok(fleet)
 }
 
-/// Raises the cell to the floors on record for it, and records any of its own that are higher.
-pub(crate) fn bring_up_to_record(cell: &Cell, signer: &Signer, timeout: Duration) -> Result<()> {
-    let mut leader = Leader::of(cell.clone(), timeout)?;
-    let present = FloorLevels::from(&leader.review()?.view);
-    let wanted = record(cell, &present)?;
-    for floor in present.orders_to_reach(&wanted) {
+/// Raises each of the cell's floors that is below `wanted`, and returns all that it then has.
+pub(crate) fn raise(
+    leader: &mut Leader,
+    signer: &Signer,
+    wanted: &FloorLevels,
+) -> Result<FloorLevels> {
+    let mut floors = FloorLevels::from(&leader.review()?.view);
+    for floor in floors.orders_to_reach(wanted) {
         // Until its activation a cell signs no receipt, but its signed view shows the floor.
         if let Err(error) = leader.order(signer, &floor) {
             let now = FloorLevels::from(&leader.review()?.view);
-            if now.orders_to_reach(&wanted).contains(&floor) {
+            if now.orders_to_reach(wanted).contains(&floor) {
                 return Err(error);
             }
         }
     }
-    Ok(())
+    floors.raise_to(wanted);
+    Ok(floors)
 }

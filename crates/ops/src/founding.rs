@@ -1,4 +1,4 @@
-//! Giving a cell an identity, at genesis or in a recovery.
+//! Giving a new cell its rules and its first identity.
 //!
 //! Fresh nodes make offers, a [`Proposal`] is drafted from them, and the roots sign it.
 //! Then [`crate::install`] starts it on those same nodes.
@@ -6,78 +6,17 @@
 use crate::cell::{ANSWER_TIMEOUT, Cell, complaint};
 use crate::config::SeatConfig;
 use crate::document::{Document, create_dir, exists};
-use crate::floor_records;
-use crate::receipts::Receipts;
-use crate::succession::Succession;
+use crate::names::Names;
 use crate::waiting::retry;
-use crate::{MeshDir, invalid, unavailable};
+use crate::{MeshDir, directory, floors, invalid, unavailable};
 use anyhow::Result;
-use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::{GenesisRules, RecoveryRule, Seat};
-use tallyguard_protocol::founding::{
-    Charter, DraftError, Offer, check_offer, draft_genesis, redraft,
-};
-use tallyguard_protocol::ids::{CellId, Hash, MachineTag, SeatId};
+use tallyguard_protocol::founding::{DraftError, Offer, check_offer};
+use tallyguard_protocol::ids::{Hash, MachineTag};
 use tallyguard_protocol::token::EnclaveSigned;
-
-/// A charter for the roots to sign, with all that an offline signer needs to check it.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Proposal {
-    pub charter: Charter,
-    pub offers: Vec<EnclaveSigned<Offer>>,
-    /// In a recovery, the charter that this one succeeds.
-    pub succeeds: Option<Charter>,
-}
-
-impl Document for Proposal {
-    const FORMAT: &'static str = "proposal";
-}
-
-impl Proposal {
-    /// Checks that the charter is the one that the attested offers lead to.
-    pub fn check(&self) -> Result<()> {
-        let certificate =
-            self.charter.matching_certificate().map_err(|error| invalid!("{error}"))?;
-        let redrafted = redraft(&self.charter, self.succeeds.as_ref(), &self.offers);
-        if redrafted.map_err(|error| invalid!("{error}"))?.id() != certificate.id() {
-            return Err(invalid!("the proposed charter is not the one that the nodes offered"));
-        }
-        Ok(())
-    }
-
-    /// Refuses a recovery that release 0.1 drafted, which was checked against nothing but the logs.
-    pub fn check_release(&self) -> Result<()> {
-        if self.charter.is_recovery_by_release_0_1() {
-            return Err(invalid!(
-                "the plan was drafted by release 0.1, which could not tell if a seat or an order \
-                 was left out; plan again with this release"
-            ));
-        }
-        Ok(())
-    }
-
-    /// Refuses a plan that was drafted without a receipt or a revocation that this mesh directory
-    /// holds.
-    pub(crate) fn check_is_current(&self, cell: &Cell) -> Result<()> {
-        self.check_release()?;
-        let revoked = floor_records::recorded(cell)?.unwrap_or_default().revoked;
-        let mut machines = self.offers.iter().map(|offer| offer.token.unverified().machine);
-        if let Some(machine) = machines.find(|&it| revoked.contains(&MachineTag::new(it))) {
-            return Err(invalid!(
-                "the proposal rests on an offer from machine {machine:.16}, which has been revoked \
-                 since; draft a new one without its seat"
-            ));
-        }
-        let plan = self.charter.body.recovery.as_ref().and_then(|plan| plan.detail.as_ref());
-        let (Some(plan), Some(known)) = (plan, Receipts::of(cell).last_order()?) else {
-            return Ok(());
-        };
-        Ok(known.check_reached_by(plan.last_order)?)
-    }
-}
+use tallyguard_succession::{BadOffer, Proposal};
 
 /// Fixes a new cell's genesis rules, and so its lineage, from its seats in the config.
 pub fn define(
@@ -106,74 +45,57 @@ pub fn enrolled_seat(mesh: &MeshDir, seat: &SeatConfig) -> Result<Seat> {
     Ok(Seat { id: seat.id, machine: mesh.machine(&seat.machine)?, zone: seat.zone.clone() })
 }
 
-/// What a cell's nodes said when asked for offers.
-#[derive(Default)]
-pub(crate) struct Offers {
-    pub quotes: Vec<EnclaveSigned<Offer>>,
-    /// The seat that each came from.
-    pub seats: Vec<SeatId>,
-    /// One line for each seat that made none.
-    pub absent: Vec<String>,
-}
-
-impl Offers {
-    /// Takes each seat's offer to recover `old`, or else to found the cell. An offer counts only if
-    /// it is fresh and was made on the machine that `seats` names for that seat.
-    pub fn collect(cell: &Cell, rules: &GenesisRules, seats: &[Seat], old: Option<CellId>) -> Self {
-        let mut offers = Self::default();
-        let nonce = Hash::random();
-        for (config, reply) in cell.ask_all(&AdminRequest::Offer { nonce }, ANSWER_TIMEOUT) {
-            let Some(seat) = seats.iter().find(|seat| seat.id == config.id) else { continue };
-            let offer = match reply {
-                Ok(AdminReply::Offer(quote)) if quote.statement.unverified().nonce != nonce => {
-                    Err("an old offer was replayed".to_owned())
-                }
-                Ok(AdminReply::Offer(quote)) => check_offer(rules, old, seat, &quote)
-                    .map(|()| *quote)
-                    .map_err(|why| why.to_string()),
-                other => Err(complaint(&other)),
-            };
-            match offer {
-                Ok(quote) => {
-                    offers.quotes.push(quote);
-                    offers.seats.push(seat.id);
-                }
-                Err(why) => offers.absent.push(format!("seat {}: {why}", seat.id)),
-            }
-        }
-        offers
-    }
-
-    /// Treats as absent each seat whose offer there is an `objection` to.
-    pub fn set_aside(&mut self, objection: impl Fn(SeatId, &Offer) -> Option<String>) {
-        for at in (0..self.seats.len()).rev() {
-            if let Some(why) = objection(self.seats[at], self.quotes[at].statement.unverified()) {
-                self.quotes.remove(at);
-                self.absent.push(format!("seat {}: {why}", self.seats.remove(at)));
-            }
-        }
-    }
-}
-
 /// Drafts a new cell's charter, once each voting seat runs a node that was started to found it.
-pub fn propose(cell: &Cell, timeout: Duration) -> Result<Proposal> {
-    if exists(&cell.charter_path())? || !Succession::of_cell(cell).entries()?.is_empty() {
+pub fn propose(mesh: &MeshDir, cell: &Cell, timeout: Duration) -> Result<Proposal> {
+    let mut directory = directory::read_for_drafting(cell)?;
+    if directory.current.is_some() || !directory.chosen.is_empty() {
         return Err(invalid!(
             "cell {} is already founded, and a second founding would know none of its volumes; if \
              it has lost its majority, see `tallyguard recover --help`",
             cell.name
         ));
     }
-    let rules = cell.rules()?;
+    directory.floors.raise_to(&floors::of_other_cells(mesh, cell, timeout)?);
     retry(timeout, || {
-        let Offers { quotes, absent, .. } = Offers::collect(cell, &rules, &rules.seats, None);
-        match draft_genesis(&rules, &quotes) {
-            Ok(charter) => Ok(Proposal { charter, offers: quotes, succeeds: None }),
+        let (offers, absent) = collect_offers(cell, &directory.rules);
+        match directory.found(offers) {
             Err(error @ DraftError::Absent(_)) => Err(unavailable!(
                 "{error}; start each with `tallyguard node --start found` ({})",
                 absent.join("; ")
             )),
-            Err(error) => Err(error.into()),
+            Err(DraftError::OnRevokedMachine(machine)) => {
+                let name = Names::read(mesh)?.machine(MachineTag::new(machine));
+                Err(invalid!("machine {name} has been revoked, so it can found no cell"))
+            }
+            Err(DraftError::BelowFloor(_)) => Err(invalid!(
+                "the other cells' floors need nodes of security version {} or later, signed by a \
+                 key with serial {} or later; sign the nodes' manifest again, and start them anew",
+                directory.floors.node,
+                directory.floors.signer
+            )),
+            drafted => Ok(drafted?),
         }
     })
+}
+
+/// The fresh offers that seats made on their own machines, and a line for each seat that made none.
+fn collect_offers(cell: &Cell, rules: &GenesisRules) -> (Vec<EnclaveSigned<Offer>>, Vec<String>) {
+    let (mut offers, mut absent, nonce) = (Vec::new(), Vec::new(), Hash::random());
+    for (config, reply) in cell.ask_all(&AdminRequest::Offer { nonce }, ANSWER_TIMEOUT) {
+        let Some(seat) = rules.seats.iter().find(|seat| seat.id == config.id) else { continue };
+        let offer = match reply {
+            Ok(AdminReply::Offer(offer)) if offer.statement.unverified().nonce != nonce => {
+                Err(BadOffer::Replayed.to_string())
+            }
+            Ok(AdminReply::Offer(offer)) => check_offer(rules, None, seat, &offer)
+                .map(|()| *offer)
+                .map_err(|why| why.to_string()),
+            other => Err(complaint(&other)),
+        };
+        match offer {
+            Ok(offer) => offers.push(offer),
+            Err(why) => absent.push(format!("seat {}: {why}", seat.id)),
+        }
+    }
+    (offers, absent)
 }

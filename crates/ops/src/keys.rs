@@ -15,6 +15,7 @@ use tallyguard_protocol::limits::{Limits, MAX_LIMITS, OrderKind};
 use tallyguard_protocol::order::Action;
 use tallyguard_protocol::signed::{Signed, Untrusted};
 use tallyguard_protocol::wire;
+use tallyguard_succession::HolderRecords;
 
 /// The longest name of a volume or a program, in bytes.
 const MAX_NAME: usize = 255;
@@ -37,6 +38,18 @@ pub struct ForRoots<T> {
     /// Tells an offline signer who else must sign. Verifiers use their own copy.
     pub authority: Authority,
     pub statement: Signed<T>,
+}
+
+/// What the holder of a root key has signed.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct HolderFile {
+    pub key: PublicKey,
+    pub records: HolderRecords,
+}
+
+impl Document for HolderFile {
+    const FORMAT: &'static str = "holder's records";
 }
 
 impl Document for RootKey {
@@ -109,10 +122,13 @@ impl RootKey {
     }
 }
 
-/// Writes a new root key to `path`, and its public half beside it.
+/// Writes a new root key to `path`, and its public half and its holder's records beside it.
 pub fn create_root(path: &Path) -> Result<PublicKey> {
-    let root = RootKey::generate();
-    create_pair(&root, root.key().public(), path)
+    let (root, records) = (RootKey::generate(), records_path(path));
+    ensure_absent(path)?;
+    ensure_absent(&records)?;
+    let key = create_pair(&root, root.key().public(), path)?;
+    HolderFile { key, records: HolderRecords::for_new_key() }.create(&records).map(|()| key)
 }
 
 /// Writes the public half of a root key that an outside signer holds, from a PEM file, to `path`.
@@ -146,6 +162,10 @@ fn create_pair(secret: &impl Document, public: PublicKey, path: &Path) -> Result
 
 pub fn public_path(key: &Path) -> PathBuf {
     key.with_added_extension("pub")
+}
+
+pub fn records_path(key: &Path) -> PathBuf {
+    key.with_added_extension("record")
 }
 
 pub fn delegation_path(key: &Path) -> PathBuf {

@@ -10,15 +10,17 @@ use anyhow::{Context, Result, anyhow};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tallyguard_control::admin_client::ask;
-use tallyguard_protocol::activation::SignedActivation;
+use tallyguard_protocol::activation::{RootConfirmation, SignedActivation};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest, Inspection, Page, Review};
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::floors::FloorLevels;
+use tallyguard_protocol::founding::VerifiedCharter;
 use tallyguard_protocol::ids::{CellId, Hash, SeatId, VolumeId};
 use tallyguard_protocol::order::{Action, Order, OrderRefused, Receipt, SignedOrder};
-use tallyguard_protocol::signed::Statement;
+use tallyguard_protocol::signed::{Signed, Statement};
 use tallyguard_protocol::status::{CellView, SeatState, SeatView};
 use tallyguard_protocol::transfer::FromCell;
+use tallyguard_succession::{Challenge, Serving};
 
 /// How long one node is given before the next is asked.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -92,11 +94,16 @@ impl Leader {
 
     /// The cell as its leader saw it at some moment after this call began.
     pub fn review(&mut self) -> Result<Review> {
+        Ok(self.signed_review()?.statement.unverified().clone())
+    }
+
+    pub(crate) fn signed_review(&mut self) -> Result<FromCell<Review>> {
         let nonce = Hash::random();
         let review = self.ask(&AdminRequest::Review { nonce }, |this, reply| match reply {
-            AdminReply::Review(signed) => {
-                this.believe(signed).filter(|review| review.nonce == nonce).cloned()
-            }
+            AdminReply::Review(signed) => this
+                .believe(signed)
+                .filter(|review| review.nonce == nonce)
+                .map(|_| (**signed).clone()),
             _ => None,
         });
         review.map_err(|error| match status::of_identity(&self.cell, self.id) {
@@ -113,6 +120,15 @@ impl Leader {
                 .believe(signed)
                 .filter(|seen| (seen.volume, seen.nonce) == (volume, nonce))
                 .map(|_| (**signed).clone()),
+            _ => None,
+        })
+    }
+
+    /// Has `charter`'s identity answer a fresh challenge, which shows that it serves.
+    pub(crate) fn challenge(&mut self, charter: &VerifiedCharter) -> Result<Serving> {
+        let challenge = Challenge::new(Hash::random());
+        self.ask(&challenge.request(), |_, reply| match reply {
+            AdminReply::Inspection(answer) => challenge.verify(charter, answer).ok(),
             _ => None,
         })
     }
@@ -173,9 +189,17 @@ impl Leader {
         Ok(outcome)
     }
 
-    pub(crate) fn activate(&mut self, order: SignedActivation) -> Result<FromCell<Receipt>> {
-        let subject = order.unverified().hash();
-        let receipt = self.receipt(&AdminRequest::Activate(Box::new(order)), subject, |_| true);
+    pub(crate) fn activate(
+        &mut self,
+        order: SignedActivation,
+        confirmation: Option<&Signed<RootConfirmation>>,
+    ) -> Result<FromCell<Receipt>> {
+        let (subject, order) = (order.unverified().hash(), Box::new(order));
+        let request = match confirmation {
+            Some(confirmation) => AdminRequest::ActivateSuccessor(order, confirmation.clone()),
+            None => AdminRequest::Activate(order),
+        };
+        let receipt = self.receipt(&request, subject, |_| true);
         receipt.context("no receipt came, so the order may yet take effect")
     }
 

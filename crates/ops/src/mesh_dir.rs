@@ -3,7 +3,7 @@
 //! ```text
 //! tallyguard.toml   authority.json   volumes.json   volumes/XX.json   machines/NAME.pub
 //! cells/NAME/       rules.json  node.manifest  proposal.json  charter.json  charter-N.json
-//!                   receipts/  succession/
+//!                   confirmation.json  refusal-KEY.json  floors/  receipts/  succession/
 //! ```
 
 use crate::cell::Cell;

@@ -71,6 +71,7 @@ impl<'a> Receipts<'a> {
     }
 
     pub fn keep_activation(&self, charter: &Charter, receipt: &FromCell<Receipt>) -> Result<()> {
+        create_dir(&self.dir)?;
         receipt.replace(&self.activation_path(charter))
     }
 
@@ -84,7 +85,7 @@ impl<'a> Receipts<'a> {
     }
 
     fn activation_path(&self, charter: &Charter) -> PathBuf {
-        self.dir.join(format!("activation-{}.json", charter.certificate.unverified().generation))
+        self.dir.join(format!("activation-{}.json", charter.generation()))
     }
 
     fn orders(&self) -> Result<Vec<(u64, PathBuf)>> {

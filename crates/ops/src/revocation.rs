@@ -4,7 +4,7 @@ use crate::cell::Cell;
 use crate::leader::Leader;
 use crate::waiting::in_parallel;
 use crate::{MeshDir, Unavailable, floor_records, keys};
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::floors::FloorLevels;
@@ -36,13 +36,15 @@ pub fn carry_out(
     let action = Action::RevokeMachine(machine);
     keys::check_may_order(signer, &action)?;
     let outcomes = in_parallel(cells, |cell| {
-        let outcome = Leader::of(cell.clone(), timeout)?.order(signer, &action);
+        let mut outcome = Leader::of(cell.clone(), timeout)?.order(signer, &action);
         // A recovery must leave the machine out, though the cell has never heard of the order.
         if outcome.as_ref().is_err_and(|error| !error.is::<OrderRefused>()) {
-            floor_records::record(
-                cell,
-                &FloorLevels { revoked: [machine].into(), ..<_>::default() },
-            )?;
+            let pending = FloorLevels { revoked: [machine].into(), ..<_>::default() };
+            floor_records::record(cell, &pending)?;
+            outcome = outcome.context(
+                "the revocation is only pending in this directory, and holds once this command \
+                 succeeds or a recovery that was planned here is confirmed",
+            );
         }
         outcome.map(|signed| signed.unverified().clone())
     });

@@ -1,8 +1,8 @@
 //! The operator's order that lets a founded or recovered identity begin to act.
 //!
 //! Until that order commits, an identity answers no program, signs for no other order, exports and
-//! imports nothing, and deletes no log, so it is safe to abandon. The operator activates at most
-//! one successor of each identity, and never goes back on it.
+//! imports nothing, and deletes no log, so it is safe to abandon. A successor takes the order only
+//! with the root holders' [`RootConfirmation`], and their records let only one line of successors get one.
 //!
 //! The same order tells programs that the identity they pin has been replaced, and by which.
 
@@ -10,7 +10,7 @@ use crate::authority::{Authority, Delegated};
 use crate::cell::RecoveryRule;
 use crate::founding::Charter;
 use crate::ids::CellId;
-use crate::signed::Statement;
+use crate::signed::{Signed, Statement, Untrusted};
 use crate::wire;
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,28 @@ impl Statement for Activation {
 }
 
 pub type SignedActivation = Delegated<Activation>;
+
+/// The root holders' word that this successor has opened, and is the one that they chose.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RootConfirmation {
+    pub cell: CellId,
+}
+
+impl Statement for RootConfirmation {
+    const KIND: &'static str = "confirmation";
+}
+
+impl Charter {
+    /// Checks that as many roots as its plan needed have confirmed this identity.
+    pub fn verify_confirmation(&self, signed: &Signed<RootConfirmation>) -> Result<(), Untrusted> {
+        let authority = &self.body.rules.authority;
+        match authority.verify_signed_by(self.signatures_needed(), signed)?.cell == self.id() {
+            true => Ok(()),
+            false => Err(Untrusted::OtherCell(RootConfirmation::KIND)),
+        }
+    }
+}
 
 /// The identity that a program believes in, and the serial of the key that signed its manifest.
 #[derive(Debug, Clone, Copy)]
@@ -61,7 +83,7 @@ impl Activation {
     pub fn of(charter: &Charter) -> Self {
         Self {
             cell: charter.id(),
-            generation: charter.certificate.unverified().generation,
+            generation: charter.generation(),
             predecessors: charter.predecessors(),
             manifests_follow: charter.body.rules.recovery == RecoveryRule::Allowed,
         }

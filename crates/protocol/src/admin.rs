@@ -1,10 +1,10 @@
 //! What operators and other cells ask of a node. Each request only reads, or is signed.
 
-use crate::activation::SignedActivation;
+use crate::activation::{RootConfirmation, SignedActivation};
 use crate::authority::Delegated;
 use crate::disk::DiskFault;
 use crate::event::{DetailedEvent, RecordedEvent};
-use crate::founding::{Charter, Offer};
+use crate::founding::{Charter, LoggedFloors, Offer};
 use crate::ids::{Hash, Lineage, MachineTag, MemberId, ProgramId, VolumeId};
 use crate::order::{Halt, ListedOrder, MovingVolume, Receipt, SignedOrder, SurvivorHalt};
 use crate::record::VolumeState;
@@ -32,7 +32,8 @@ pub enum AdminRequest {
     Import(Box<FromCell<MigrationBatch>>),
     /// The leader answers with [`AdminReply::Review`].
     Review { nonce: Hash },
-    /// The leader answers with [`AdminReply::Receipt`]. It may be repeated at any time.
+    /// The leader answers with [`AdminReply::Receipt`]. It may be repeated at any time. A
+    /// successor that is not yet active takes only [`Self::ActivateSuccessor`].
     Activate(Box<SignedActivation>),
     /// Any member answers with [`AdminReply::Events`]: the first of those numbered above `after`.
     Events { nonce: Hash, after: u64 },
@@ -49,6 +50,10 @@ pub enum AdminRequest {
     Moves { nonce: Hash, after: u64 },
     /// Like [`Self::Events`], with [`AdminReply::DetailedEvents`]. Release 0.2 does not know it.
     DetailedEvents { nonce: Hash, after: u64 },
+    /// A node started to recover answers with [`AdminReply::LoggedFloors`].
+    LoggedFloors,
+    /// Like [`Self::Activate`], with the root holders' confirmation.
+    ActivateSuccessor(Box<SignedActivation>, Signed<RootConfirmation>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +76,9 @@ pub enum AdminReply {
     Orders(Box<FromCell<Page<ListedOrder>>>),
     Moves(Box<FromCell<Page<OpenMove>>>),
     DetailedEvents(Box<FromCell<Page<DetailedEvent>>>),
+    LoggedFloors(Box<Signed<LoggedFloors>>),
+    /// To a repeated charter: the node starts the cell once these nodes have sent what they read.
+    AwaitingLogs(Vec<MemberId>),
 }
 
 /// A volume's state at some moment after the nonce arrived.

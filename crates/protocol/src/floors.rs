@@ -47,6 +47,11 @@ impl FloorLevels {
         orders
     }
 
+    /// Whether these shut out all that `other` does.
+    pub fn cover(&self, other: &Self) -> bool {
+        self.orders_to_reach(other).is_empty()
+    }
+
     /// Raises each floor that is below `other`'s.
     pub fn raise_to(&mut self, other: &Self) {
         self.node = self.node.max(other.node);

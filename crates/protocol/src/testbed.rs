@@ -1,5 +1,6 @@
 //! A whole fleet's keys from one seed, for tests and the simulator.
 
+use crate::activation::RootConfirmation;
 use crate::authority::{Authority, Delegation, Signer};
 use crate::cell::{CellRef, GenesisRules, Origin, RecoveryRule, Seat};
 use crate::founding::{Charter, Offer, draft_genesis};
@@ -92,6 +93,12 @@ impl Testbed {
 
     pub fn sign_as_roots<T: Statement>(&self, statement: &mut Signed<T>) {
         self.roots[..2].iter().for_each(|root| statement.sign(root));
+    }
+
+    pub fn confirm(&self, charter: &Charter) -> Signed<RootConfirmation> {
+        let mut confirmation = Signed::draft(RootConfirmation { cell: charter.id() });
+        self.sign_as_roots(&mut confirmation);
+        confirmation
     }
 
     pub fn machine(&self, number: u64) -> Machine {

@@ -4,19 +4,19 @@
 use crate::disk::Snapshot;
 use crate::guest::LONG_WAIT;
 use crate::mesh::HostileMesh;
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use std::os::unix::fs::symlink;
 use std::time::Duration;
 use tallyguard_control::settings::StartMode;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::document::Document;
-use tallyguard_ops::founding::Proposal;
 use tallyguard_ops::node::{NodeJob, NodeProcess};
 use tallyguard_ops::supervisor::FirstLaunch;
-use tallyguard_ops::{in_parallel, install, orders, recovery};
+use tallyguard_ops::{directory, in_parallel, install, orders, planning};
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_protocol::order::Action;
+use tallyguard_succession::{CellDirectory, Installed, Proposal};
 use tempfile::TempDir;
 
 /// Every recovery node is listening before the operator plans, so a silent seat stays silent.
@@ -95,16 +95,29 @@ impl HostileMesh {
 
     /// Like `recover plan`. An error says why there is no plan.
     pub fn plan(&self, without: &[SeatId]) -> Result<Proposal> {
-        let (cell, mesh) = (self.cell(), self.dir());
-        Ok(recovery::survey(mesh, &cell, recovery::recoverable(&cell)?, without, PLAN_TIMEOUT)?
-            .plan?)
+        self.plan_in(&directory::read(&self.cell())?, without)
     }
 
-    /// Like an `apply` that is cut off once the successor has opened.
-    pub fn open_and_abandon(&self, mut plan: Proposal) -> Result<Charter> {
-        self.keys().sign_as_roots(&mut plan.charter.certificate);
-        install::open(&self.cell(), &plan, LONG_WAIT)?;
-        Ok(plan.charter)
+    /// The same, from a copy of the mesh directory.
+    pub fn plan_in(&self, files: &CellDirectory, without: &[SeatId]) -> Result<Proposal> {
+        let cell = self.cell();
+        let options = planning::options(self.dir(), &cell, without, false)?;
+        Ok(planning::survey(&cell, files, &files.source()?, &options, PLAN_TIMEOUT).plan?)
+    }
+
+    /// Like a first `apply`, whose successor opens and is never confirmed.
+    pub fn open_and_abandon(&self, plan: Proposal) -> Result<Charter> {
+        self.sign_plan(&plan)?;
+        match install::install(self.dir(), &self.cell(), &self.keys().signer_file(), LONG_WAIT)? {
+            Installed::AwaitsConfirmation(request) => Ok(request.charter),
+            Installed::Active(_) => bail!("the successor was activated with no confirmation"),
+        }
+    }
+
+    pub fn sign_plan(&self, plan: &Proposal) -> Result<()> {
+        let path = self.cell().proposal_path();
+        plan.replace(&path)?;
+        self.keys().sign_file(&path)
     }
 
     /// Starts every node on its disk from `disks`, and plans, signs and applies a recovery.
@@ -116,16 +129,14 @@ impl HostileMesh {
 
     /// Plans with every seat's recovery node, and has the roots sign.
     pub fn plan_and_sign(&self) -> Result<()> {
-        let mut plan = self.plan(&[])?;
+        let plan = self.plan(&[])?;
         ensure!(is_complete(&plan), "the plan says that some disk was not read");
-        self.keys().sign_as_roots(&mut plan.charter.certificate);
-        plan.replace(&self.cell().proposal_path())
+        self.sign_plan(&plan)
     }
 
-    /// Like `recover apply`. It returns once the cell is healthy.
+    /// Like `recover apply`, the confirmation, and `recover apply` again. It returns once the cell is healthy.
     pub fn apply(&self) -> Result<Charter> {
-        let key = self.keys().signer_file();
-        let charter = install::install(self.dir(), &self.cell(), &key, LONG_WAIT)?;
+        let charter = self.keys().install(self.dir(), &self.cell(), LONG_WAIT)?;
         self.wait_healthy(LONG_WAIT)?;
         Ok(charter)
     }

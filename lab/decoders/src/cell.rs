@@ -108,6 +108,8 @@ fn signed_part(reply: &AdminReply) -> Option<&dyn Claim> {
         AdminReply::Orders(signed) => Some(&**signed),
         AdminReply::Status(_)
         | AdminReply::Offer(_)
+        | AdminReply::LoggedFloors(_)
+        | AdminReply::AwaitingLogs(_)
         | AdminReply::Done
         | AdminReply::NotLeader
         | AdminReply::Refused(_)

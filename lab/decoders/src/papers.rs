@@ -193,6 +193,7 @@ fn is_believed(request: &AdminRequest) -> bool {
     let is_genuine = match request {
         AdminRequest::Status
         | AdminRequest::HaltChallenge
+        | AdminRequest::LoggedFloors
         | AdminRequest::Offer { .. }
         | AdminRequest::Inspect { .. }
         | AdminRequest::Events { .. }
@@ -213,6 +214,10 @@ fn is_believed(request: &AdminRequest) -> bool {
         AdminRequest::Halt(halt) => authority.verify(halt).ok().map(|it| it.cell == genuine.id()),
         AdminRequest::Activate(signed) => {
             signed.verify(authority).ok().map(|it| *it == Activation::of(genuine))
+        }
+        AdminRequest::ActivateSuccessor(signed, confirmation) => {
+            let verified = genuine.verify_confirmation(confirmation).and(signed.verify(authority));
+            verified.ok().map(|it| *it == Activation::of(genuine))
         }
         AdminRequest::Order(signed) => signed.verify(authority).ok().map(|it| *it == order()),
         AdminRequest::Import(signed) => signed.verify(authority).ok().map(|(_, it)| *it == batch()),

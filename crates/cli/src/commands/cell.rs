@@ -1,11 +1,14 @@
 use crate::args::{CellArg, SignerArg, TimeoutArg};
+use crate::failure::{EXIT_AWAITS_ROOTS, Exit};
 use crate::output::OutputMode;
 use serde_json::json;
+use std::path::Path;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::document::Document;
-use tallyguard_ops::{floors, founding, install, signing};
+use tallyguard_ops::{founding, install, signing};
 use tallyguard_protocol::cell::RecoveryRule;
 use tallyguard_protocol::founding::Charter;
+use tallyguard_succession::Installed;
 
 /// Found a cell: define it, start its nodes, propose a charter, have it signed, and install it.
 #[derive(clap::Args)]
@@ -58,8 +61,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             Ok(output.print(&json!({"lineage": lineage}), text)?)
         }
         Verb::Propose => {
-            let proposal = founding::propose(&cell, args.timeout.timeout)?;
-            floors::for_new_cell(&mesh, &cell, &proposal, args.timeout.timeout)?;
+            let proposal = founding::propose(&mesh, &cell, args.timeout.timeout)?;
             let path = cell.proposal_path();
             proposal.replace(&path)?;
             let meaning = signing::describe_proposal(&proposal);
@@ -70,14 +72,55 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             )?)
         }
         Verb::Install { signer } => {
-            let charter =
+            let installed =
                 install::install(&mesh, &cell, &signer.path(&mesh)?, args.timeout.timeout)?;
-            print_opened(&cell, &charter, output)
+            print_installed(&cell, &installed, output)
         }
     }
 }
 
-pub fn print_opened(cell: &Cell, charter: &Charter, output: OutputMode) -> anyhow::Result<()> {
+pub fn print_installed(
+    cell: &Cell,
+    installed: &Installed,
+    output: OutputMode,
+) -> anyhow::Result<()> {
+    match installed {
+        Installed::Active(charter) => print_active(cell, charter, output),
+        Installed::AwaitsConfirmation(request) => {
+            let (charter, path) = (&request.charter, cell.confirmation_path());
+            let news = format!("The successor {} has opened, and serves nobody yet.", charter.id());
+            await_roots(&news, charter, ("confirmation", &path), request.signatures(), output)
+        }
+    }
+}
+
+/// Says which document the holders must sign next, and ends the command with the code for that.
+pub fn await_roots(
+    news: &str,
+    charter: &Charter,
+    (kind, path): (&str, &Path),
+    signatures: usize,
+    output: OutputMode,
+) -> anyhow::Result<()> {
+    let needed = charter.signatures_needed();
+    output.print(
+        &json!({
+            "id": charter.id(),
+            "generation": charter.generation(),
+            kind: path.to_string_lossy(),
+            "signatures": signatures,
+            "needed": needed,
+        }),
+        format_args!(
+            "{news}\nIts {kind} has {signatures} of the {needed} root signatures that it needs. \
+             Have each holder run\n  tallyguard root sign {path:?} --key FILE\nand then run this \
+             command again."
+        ),
+    )?;
+    Err(Exit(EXIT_AWAITS_ROOTS).into())
+}
+
+fn print_active(cell: &Cell, charter: &Charter, output: OutputMode) -> anyhow::Result<()> {
     let (id, path) = (charter.id(), cell.charter_path());
     let programs = match (&charter.body.recovery, charter.body.rules.recovery) {
         (Some(_), RecoveryRule::Allowed) => {
@@ -86,13 +129,15 @@ pub fn print_opened(cell: &Cell, charter: &Charter, output: OutputMode) -> anyho
         }
         _ => "Programs need manifests that pin this identity; see `tallyguard manifest program`.",
     };
+    let holders = match (charter.has_waiver(), &charter.body.recovery) {
+        (true, _) => "\nEVERY root holder must now run `tallyguard root enrol`, to end the waiver.",
+        (_, None) => "\nA root holder who did not sign must run `tallyguard root enrol`.",
+        _ => "",
+    };
     let text = format!(
         "cell {} is now {id}\nCopy {path:?} to each node's machine: no node can restart without it.\n\
-         {programs}",
+         {programs}{holders}",
         cell.name
     );
-    Ok(output.print(
-        &json!({"id": id, "generation": charter.certificate.unverified().generation}),
-        text,
-    )?)
+    Ok(output.print(&json!({"id": id, "generation": charter.generation()}), text)?)
 }

@@ -3,9 +3,11 @@ use crate::output::OutputMode;
 use serde_json::json;
 use std::path::PathBuf;
 use tallyguard_ops::image::NODE_ARGS;
+use tallyguard_ops::latest;
 use tallyguard_ops::manifests::{self, Hints, Release};
+use tallyguard_serve::logging;
 
-/// Sign what platforms may launch. This needs no network.
+/// Sign what platforms may launch. This works with no network.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -29,7 +31,8 @@ enum Verb {
     /// Sign a program once for each volume, pinned to the current identity of the volume's cell.
     ///
     /// New volumes go to --cell, or else to whichever cells keep the fewest. The register records
-    /// each one's birthplace and program, and refuses to sign another program for it.
+    /// each one's birthplace and program, and refuses to sign another program for it. It also
+    /// refuses if a cell shows that it has been recovered since this mesh directory was written.
     Program {
         #[command(flatten)]
         image: Image,
@@ -79,6 +82,9 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             (1, hash, out)
         }
         Verb::Program { image, files, name, volumes, new, verifier, out, args } => {
+            for unconfirmed in latest::check_identities(&mesh)? {
+                logging::say(format_args!("warning: {unconfirmed}"));
+            }
             let (hash, security_version) =
                 (manifests::measure(&image.path)?, image.security_version);
             let files = manifests::measure_files(&files, &args)?;

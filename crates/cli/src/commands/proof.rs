@@ -4,12 +4,12 @@ use crate::output::OutputMode;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use std::collections::BTreeSet;
 use std::fmt;
 use std::path::{Path, PathBuf};
 use tallyguard_ops::document::{Document, read_text};
 use tallyguard_ops::floor_records;
 use tallyguard_protocol::authority::Authority;
+use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::{Hash, Lineage, MachineTag, PublicKey};
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::token::EnclaveSigned;
@@ -27,6 +27,7 @@ enum Verb {
     /// Check a proof's signatures, and print what it proves. Exits 1 if it fails or differs from a flag.
     ///
     /// Any program of the fleet can attest any text, so name the program and the volume that you mean.
+    /// It refuses a machine, a signing key or a release that any cell of the mesh directory shuts out.
     Check(Check),
 }
 
@@ -67,8 +68,6 @@ struct Check {
     #[arg(long, value_name = "SERIAL", default_value_t = 0)]
     min_signer_serial: u32,
     /// Refuse a proof from the machine with this public key. It may be repeated.
-    ///
-    /// A machine that the mesh directory has on record as revoked is refused without this.
     #[arg(long = "revoked-machine", value_name = "FILE")]
     revoked_machines: Vec<PathBuf>,
 }
@@ -109,11 +108,11 @@ struct Deletion {
 pub fn run(Args { verb: Verb::Check(check) }: Args, output: OutputMode) -> Result<()> {
     let authority = check.authority.clone().unwrap_or(check.mesh.mesh.join("authority.json"));
     let (authority, saved) = (Authority::load(&authority)?, read(&check.file)?);
-    let mut revoked = floor_records::revoked_on_record(&check.mesh.mesh)?;
+    let mut floors = floor_records::highest_in_any_cell(&check.mesh.mesh)?;
     for key in &check.revoked_machines {
-        revoked.insert(MachineTag::new(PublicKey::load(key)?));
+        floors.revoked.insert(MachineTag::new(PublicKey::load(key)?));
     }
-    let finding = verify(&check, &authority, &revoked, saved).map_err(|why| {
+    let finding = verify(&check, &authority, &floors, saved).map_err(|why| {
         Failure::new(Code::BadRequest, format_args!("{:?} proves nothing: {why}", check.file))
     })?;
     Ok(output.print(&finding, &finding)?)
@@ -142,7 +141,7 @@ fn read(path: &Path) -> Result<Saved> {
 fn verify(
     check: &Check,
     authority: &Authority,
-    revoked: &BTreeSet<MachineTag>,
+    floors: &FloorLevels,
     saved: Saved,
 ) -> Result<Finding> {
     let Saved { quote, position, record, counter: shown_counter } = saved;
@@ -166,7 +165,15 @@ fn verify(
         flag.is_none() || flag.as_ref() == deleted.as_ref().map(field)
     };
     for (holds, complaint) in [
-        (!revoked.contains(&MachineTag::new(identity.machine)), "its machine has been revoked"),
+        (
+            !floors.revoked.contains(&MachineTag::new(identity.machine)),
+            "its machine has been revoked",
+        ),
+        (identity.signer_serial >= floors.signer, "the key that signed its manifest is retired"),
+        (
+            floors.programs.get(&program.name) <= Some(&manifest.security_version),
+            "its release is below the program's floor",
+        ),
         (record.is_none_or(|it| it.as_bytes() == challenge), "its record is not the signed one"),
         (shown_counter.is_none() || shown_counter == counter, "its counter is not the signed one"),
         (check.min_counter <= counter, "it has no counter as high as --min-counter"),

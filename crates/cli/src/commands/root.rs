@@ -1,25 +1,29 @@
-use crate::args::Confirm;
+use crate::args::{CellArg, Confirm, TimeoutArg};
 use crate::output::OutputMode;
 use serde_json::json;
 use std::path::PathBuf;
-use tallyguard_ops::document::Document;
+use tallyguard_ops::document::{Document, ensure_absent};
+use tallyguard_ops::holder::RootHolder;
 use tallyguard_ops::keys::{self, RootKey};
 use tallyguard_ops::signing::RootDocument;
 
-/// Make and use the root keys. None of this needs a network or a mesh directory.
+/// Make and use the root keys. Only `enrol` needs a network or a mesh directory.
 #[derive(clap::Args)]
 pub struct Args {
+    /// The file of the holder's records [default: KEY.record, beside the key].
+    #[arg(long, value_name = "FILE", global = true)]
+    record: Option<PathBuf>,
     #[command(subcommand)]
     verb: Verb,
 }
 
 #[derive(clap::Subcommand)]
 enum Verb {
-    /// Write a new root key to FILE, and its public half to FILE.pub.
+    /// Write a new root key to FILE, its public half to FILE.pub, and its records to FILE.record.
     New { file: PathBuf },
-    /// Check a delegation, a proposal or a halt order, and say what signing it would mean.
+    /// Check a delegation, a proposal, a confirmation or a halt order, and say what signing it would mean.
     Show { document: PathBuf },
-    /// Show a delegation, a proposal or a halt order, then add one root's signature to it.
+    /// Show a document, then add one root's signature to it, if the holder's records allow that.
     Sign {
         document: PathBuf,
         /// The root key to sign with.
@@ -27,6 +31,16 @@ enum Verb {
         key: PathBuf,
         #[command(flatten)]
         confirm: Confirm,
+    },
+    /// Start or renew a holder's record of each cell that serves, so that it can sign recoveries.
+    Enrol {
+        /// The root key, or its public half. No secret is used.
+        #[arg(long, value_name = "FILE")]
+        key: PathBuf,
+        #[command(flatten)]
+        cell: CellArg,
+        #[command(flatten)]
+        timeout: TimeoutArg,
     },
     /// Write the public half of a root key that an outside signer holds, such as an HSM, for `init`.
     Import {
@@ -38,6 +52,9 @@ enum Verb {
     /// Show a document, then write the 32 bytes that an outside signer must sign with Ed25519.
     Request {
         document: PathBuf,
+        /// The public key file of the root that will sign. A recovery needs it, for the records.
+        #[arg(long, value_name = "FILE")]
+        key: Option<PathBuf>,
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
         #[command(flatten)]
@@ -56,7 +73,11 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     match args.verb {
         Verb::New { file } => {
             let (key, public) = (keys::create_root(&file)?, keys::public_path(&file));
-            let text = format!("root key {key}\nKeep {file:?} offline. Give {public:?} to `init`.");
+            let records = keys::records_path(&file);
+            let text = format!(
+                "root key {key}\nKeep {file:?} offline. Keep {records:?} with it, and never copy \
+                 or restore that. Give {public:?} to `init`."
+            );
             Ok(output.print(&json!({"key": key}), text)?)
         }
         Verb::Show { document } => {
@@ -65,24 +86,44 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         }
         Verb::Sign { document: path, key, confirm } => {
             let mut document = RootDocument::load(&path)?;
-            document.sign(&RootKey::load(&key)?.key())?;
+            let secret = RootKey::load(&key)?.key();
+            let holder = RootHolder::of_secret(secret.public(), &key, args.record);
+            document.check_for(&holder, &path)?;
             confirm.ask(&document.describe(), "sign")?;
+            document.sign(&holder, &secret)?;
             document.replace(&path)?;
-            print_tally(&document, "", output)
+            print_tally(&document, advice(&document, Some(&holder))?, output)
+        }
+        Verb::Enrol { key, cell, timeout } => {
+            let (mesh, holder) = (cell.mesh.open()?, RootHolder::open(&key, args.record)?);
+            let (mut lines, mut enrolled) = (Vec::new(), Vec::new());
+            for cell in mesh.founded_cells(cell.cell.as_deref())? {
+                let charter = holder.enrol(&cell, timeout.timeout)?;
+                let (id, generation) = (charter.id(), charter.generation());
+                lines.push(format!("The record of cell {} now starts from {id}.", cell.name));
+                enrolled.push(json!({"cell": cell.name, "id": id, "generation": generation}));
+            }
+            Ok(output.print(&json!({"key": holder.key(), "cells": enrolled}), lines.join("\n"))?)
         }
         Verb::Import { pem, out } => {
             let key = keys::import_root(&pem, &out)?;
             let text = format!("root key {key}\nGive {out:?} to `init`.");
             Ok(output.print(&json!({"key": key}), text)?)
         }
-        Verb::Request { document, out, confirm } => {
-            let document = RootDocument::load(&document)?;
-            let message = document.message()?;
+        Verb::Request { document: path, key, out, confirm } => {
+            let document = RootDocument::load(&path)?;
+            let holder = key.map(|key| RootHolder::open(&key, args.record)).transpose()?;
+            match &holder {
+                Some(holder) => document.check_for(holder, &path)?,
+                None => document.check_needs_no_record()?,
+            }
+            ensure_absent(&out)?;
             confirm.ask(&document.describe(), "sign")?;
-            document.write_message(&out)?;
+            let message = document.write_message(holder.as_ref(), &out)?;
             let text = format!(
-                "{out:?} holds the bytes {message}\nSign them with Ed25519, and give the signature \
-                 to `tallyguard root attach`."
+                "{}{out:?} holds the bytes {message}\nSign them with Ed25519, and give the signature \
+                 to `tallyguard root attach`.",
+                advice(&document, holder.as_ref())?
             );
             Ok(output.print(&json!({"message": message}), text)?)
         }
@@ -95,8 +136,21 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     }
 }
 
+/// Tells the signer of a founding that has started no record.
+fn advice(document: &RootDocument, holder: Option<&RootHolder>) -> anyhow::Result<&'static str> {
+    let Some(founding) = document.charter().filter(|it| it.body.recovery.is_none()) else {
+        return Ok("");
+    };
+    Ok(match holder.map(RootHolder::records).transpose()?.is_some_and(|it| it.cover(founding)) {
+        true => "",
+        false => {
+            "This key has no record of the cell. Once it serves, run `tallyguard root enrol`.\n"
+        }
+    })
+}
+
 fn print_tally(document: &RootDocument, preface: &str, output: OutputMode) -> anyhow::Result<()> {
-    let (found, needed) = (document.signatures(), document.authority().threshold);
+    let (found, needed) = (document.signatures(), document.signatures_needed());
     Ok(output.print(
         &json!({"signatures": found, "needed": needed, "meaning": document.describe()}),
         format_args!("{preface}It has {found} of the {needed} root signatures that it needs."),

@@ -81,7 +81,10 @@ fn a_careful_program_holds_against_every_attack() {
         ("recover-all-old", "they lack order"),
         ("recover-silenced", "seats [3, 4] made no offer"),
         ("recover-impostors", "seats [3, 4] made no offer"),
-        ("recover-replaced", "not the cell's latest"),
+        (
+            "recover-replaced",
+            "a holder refused the plan: the plan does not start from the cell's latest",
+        ),
     ] {
         let said = names(findings, "detail", |it| it["attack"] == attack)[0];
         assert!(said.contains(refusal), "{attack}: {said}");

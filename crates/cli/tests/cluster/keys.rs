@@ -147,9 +147,12 @@ fn a_revocation_that_a_closed_cell_missed_holds_from_its_recovery_on() {
         tallyguard recover plan 2>&1 || true",
     );
     assert_says(&printed, &["cell main MAY STILL SERVE", "exit 3", "its machine is revoked"]);
+    assert_says(&printed, &["only pending in this directory"]);
+    let plan = operator.shell("tallyguard recover plan --without 3");
+    assert_eq!(plan.matches("the revoked machine").count(), 2, "{plan}");
+    operator.sign_and_apply("mesh");
     let printed = operator.shell(
-        "tallyguard recover plan --without 3; roots_sign mesh/cells/main/proposal.json
-        tallyguard recover apply; publish; sign_kv 1
+        "publish; sign_kv 1
         kv host-1 account-1 || true; tallyguard status",
     );
     assert_says(&printed, &[r#""error":"revoked""#, "revoked machines 2", "on a revoked machine"]);

@@ -217,13 +217,12 @@ fn a_replayed_offer_counts_as_absent_and_the_plan_says_what_is_unproven() {
     let request = AdminRequest::Offer { nonce: Hash::random() };
     let recorded = ask(&cell.client_addresses()[2], &request, TIMEOUT).unwrap();
 
-    let _middleman = Middleman::new(
-        &mesh,
-        move |seat, _, reply| if seat == 2 { recorded.clone() } else { reply },
-    );
+    let _middleman = Middleman::new(&mesh, move |seat, _, reply| {
+        if seat == 2 && matches!(reply, AdminReply::Offer(_)) { recorded.clone() } else { reply }
+    });
     command(&mesh, "recover plan --dry-run --timeout 0.1").fails(1, "seats [2] made no offer");
     let plan = command(&mesh, "recover plan --dry-run --timeout 0.1 --without 2").ok().stdout;
-    for expected in ["an old offer was replayed", "MISSING", "LEFT OUT", "on seats [0, 1, 2]"] {
+    for expected in ["an old offer was replayed", "MISSING", "LEFT OUT", "On seats [0, 1, 2]"] {
         assert!(plan.contains(expected), "{plan}");
     }
 }

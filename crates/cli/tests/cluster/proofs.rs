@@ -3,6 +3,8 @@
 use crate::support::{Dev, Outcome, Program, run, tallyguard};
 use serde_json::{Value, json};
 use std::fs;
+use tallyguard_ops::document::Document;
+use tallyguard_protocol::floors::FloorLevels;
 
 #[test]
 fn a_deletion_proof_is_checked_offline_and_any_change_to_it_is_caught() {
@@ -59,6 +61,15 @@ fn a_deletion_proof_is_checked_offline_and_any_change_to_it_is_caught() {
         (&format!("--mesh {}", mesh.dir.display()), "has been revoked"),
     ] {
         check(&proof, flags).fails(1, complaint);
+    }
+    let program = FloorLevels { programs: [("vault".into(), 2)].into(), ..<_>::default() };
+    let signer = FloorLevels { signer: 2, ..<_>::default() };
+    for (floors, complaint) in [(program, "below the program's floor"), (signer, "is retired")] {
+        let dir = mesh.scratch("shut-out/cells/any/floors");
+        fs::create_dir_all(&dir).unwrap();
+        floors.replace(&dir.join("floor.json")).unwrap();
+        check(&proof, &format!("--mesh {}", mesh.scratch("shut-out").display()))
+            .fails(1, complaint);
     }
     for (place, forged, complaint) in [
         ("/counter", json!(counter + 1), "not the signed one"),

@@ -273,7 +273,7 @@ fn a_cell_is_recovered_without_a_machine() {
     operator.turn_to(RECOVERY, "Read the logs").rest();
     let plan = operator.turn_to(RECOVERY, "If a machine is gone").rest();
     assert_says(&plan, &["LEFT OUT", "one such copy can lose acked writes"]);
-    operator.shell("roots_sign mesh/cells/main/proposal.json; tallyguard recover apply");
+    operator.sign_and_apply("mesh");
     operator.assert_kept(&written);
 }
 
@@ -302,12 +302,11 @@ fn a_recovery_from_another_copy_of_the_directory_is_recovered_in_turn() {
     let (mut operator, _) = Rehearsal::set_up();
     let written = operator.load().stop_unharmed();
     operator.turn_to(RECOVERY, "Read the logs").rest();
-    let refusal = operator.shell(
-        "tallyguard recover plan; roots_sign mesh/cells/main/proposal.json; cp -r mesh copy
-        tallyguard recover apply --mesh copy; tallyguard status --wait --mesh copy
-        tallyguard recover plan 2>&1 || true",
-    );
-    assert_says(&refusal, &["is not the cell's latest"]);
+    operator.shell("tallyguard recover plan; cp -r mesh copy");
+    operator.sign_and_apply("copy");
+    operator.shell("tallyguard status --wait --mesh copy");
+    let refusal = operator.shell("sign_kv 2 2>&1 || true");
+    assert_says(&refusal, &["this mesh directory is out of date"]);
     operator.turn_to(RECOVERY, "If the mesh directory is out of date").rest();
     recover(&mut operator);
     assert_eq!(operator.status()["cells"][0]["view"]["generation"], 2);

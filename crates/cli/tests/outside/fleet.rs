@@ -247,14 +247,24 @@ impl Fleet {
     /// Cuts the cell's power, gives up on this many recoveries, and sees the next one through.
     fn recover(&mut self, cell: &str, abandoned: usize) {
         let (began, apply) = (Instant::now(), format!("recover apply --cell {cell}"));
-        for _ in 0..=abandoned {
+        for attempt in 0..=abandoned {
             let enclaves: Vec<_> = machines(cell).filter_map(|it| self.enclave(&it)).collect();
             enclaves.iter().for_each(Target::freeze);
             machines(cell).for_each(|machine| self.stop_node(&machine));
+            // With no node to ask, this only makes current a successor that has been confirmed.
+            self.command(&format!("recover plan --cell {cell} --timeout 0.01")).output().unwrap();
             machines(cell).for_each(|machine| self.start_node(&machine, "recover"));
             self.run(&format!("recover plan --cell {cell}"));
             self.sign_proposal(cell);
             self.cut_off(&apply, |_| ());
+            if attempt == abandoned || self.rng.random() {
+                let opening = self.command(&apply).output().unwrap();
+                assert_eq!(opening.status.code(), Some(6), "{opening:?}");
+                self.run(&format!(
+                    "root sign mesh/cells/{cell}/confirmation.json --key root.key --yes"
+                ));
+                self.cut_off(&apply, |_| ());
+            }
         }
         self.run(&apply);
         self.recoveries.push(began..Instant::now());

@@ -5,9 +5,23 @@ use std::path::{Path, PathBuf};
 use toml::Table;
 
 /// A crate may use only those before it. The trusted ones end with `node`.
-const PRODUCT: [&str; 15] = [
-    "protocol", "io", "enclave", "platform", "sdk", "vfs", "sqlite", "c", "programs", "mesh",
-    "serve", "control", "node", "host", "ops",
+const PRODUCT: [&str; 16] = [
+    "protocol",
+    "io",
+    "enclave",
+    "platform",
+    "sdk",
+    "vfs",
+    "sqlite",
+    "c",
+    "programs",
+    "succession",
+    "mesh",
+    "serve",
+    "control",
+    "node",
+    "host",
+    "ops",
 ];
 
 /// What a crate is built with, which leaves out what only its tests use.

@@ -7,12 +7,12 @@ use crate::migration_scheduler::signed_for;
 use crate::quorum::Waiter;
 use crate::state::{Body, Vetted};
 use std::sync::Arc;
-use tallyguard_protocol::activation::{Activation, SignedActivation};
+use tallyguard_protocol::activation::{Activation, RootConfirmation, SignedActivation};
 use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::ids::{Hash, VolumeId};
 use tallyguard_protocol::order::{Action, Receipt, SignedOrder};
 use tallyguard_protocol::planted::Bug;
-use tallyguard_protocol::signed::{Statement, Untrusted};
+use tallyguard_protocol::signed::{Signed, Statement, Untrusted};
 use tallyguard_protocol::status::Condition;
 use tallyguard_protocol::transfer::{FromCell, MigrationBatch};
 
@@ -20,7 +20,7 @@ use tallyguard_protocol::transfer::{FromCell, MigrationBatch};
 pub(crate) enum AdminProposal {
     Inspect { volume: VolumeId, nonce: Hash },
     Review { nonce: Hash },
-    Activate(Box<SignedActivation>),
+    Activate(Box<SignedActivation>, Option<Signed<RootConfirmation>>),
     Order(Box<SignedOrder>),
     Import(Box<FromCell<MigrationBatch>>),
 }
@@ -37,8 +37,12 @@ impl<T> Member<T> {
             return Some(AdminReply::NotLeader);
         }
         let needs_activation = match &admin_proposal {
-            AdminProposal::Activate(_) | AdminProposal::Review { .. } => false,
-            // A new cell gets the fleet's floors before it serves anyone, but signs for none.
+            // A newer key may activate a successor again, but the first time needs the roots.
+            AdminProposal::Activate(_, confirmation) => {
+                confirmation.is_none() && self.cell.charter.body.recovery.is_some()
+            }
+            AdminProposal::Review { .. } => false,
+            // It takes floors that are later than its charter before it serves, but signs for none.
             AdminProposal::Order(order) => !order.unverified().action.raises_a_floor(),
             _ => true,
         };
@@ -60,7 +64,9 @@ impl<T> Member<T> {
                 return None;
             }
             AdminProposal::Review { nonce } => Ok((Body::Empty, PendingReply::Review { nonce })),
-            AdminProposal::Activate(order) => self.vet_activation(order).map(receipt),
+            AdminProposal::Activate(order, confirmation) => {
+                self.vet_activation(order, confirmation).map(receipt)
+            }
             AdminProposal::Order(order) => {
                 let sequence = order.unverified().sequence;
                 self.vet_order(&order, failure_detector)
@@ -84,7 +90,12 @@ impl<T> Member<T> {
         None
     }
 
-    fn vet_activation(&self, signed: Box<SignedActivation>) -> Result<(Body, Hash), Untrusted> {
+    fn vet_activation(
+        &self,
+        signed: Box<SignedActivation>,
+        confirmation: Option<Signed<RootConfirmation>>,
+    ) -> Result<(Body, Hash), Untrusted> {
+        confirmation.iter().try_for_each(|it| self.cell.charter.verify_confirmation(it))?;
         let activation = Activation::of(&self.cell.charter);
         if *signed.verify(self.cell.authority())? != activation {
             return Err(Untrusted::OtherCell("activation"));

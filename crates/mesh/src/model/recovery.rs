@@ -103,6 +103,7 @@ impl Model {
                 CellSecret::new(Secret::from_bytes([0; 32])),
                 self.logs.state_machine(chosen).clone(),
                 1,
+                Default::default(),
                 Vec::new(),
                 logs.clone().map(|(holder, tips)| (holder, tips.hash())).collect(),
             );

@@ -6,11 +6,10 @@ use crate::output::{ExitReason, Output};
 use crate::state::State;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest, PAGE_ITEMS, Page};
 use tallyguard_protocol::authority::{Authority, Delegated};
-use tallyguard_protocol::founding::{Charter, LaterIdentity, Offer};
+use tallyguard_protocol::founding::LaterIdentity;
 use tallyguard_protocol::order::{Halt, OrderRefused, SurvivorHalt};
 use tallyguard_protocol::signed::{Statement, Untrusted};
 use tallyguard_protocol::status::Condition;
-use tallyguard_protocol::token::EnclaveSigned;
 use tallyguard_protocol::transfer::FromCell;
 
 impl<T> Node<T> {
@@ -30,14 +29,12 @@ impl<T> Node<T> {
                 self.status_tickets.push_back((ticket, roll_call));
                 None
             }
-            AdminRequest::Offer { nonce } => Some(match &self.stage {
-                NodeStage::FoundingNode(founding_node) => {
-                    AdminReply::Offer(Box::new(founding_node.offer(nonce)))
-                }
-                _ => AdminReply::Refused(
-                    "the node belongs to a cell; it was not started to found or recover one".into(),
-                ),
-            }),
+            AdminRequest::Offer { nonce } => {
+                Some(self.as_founder(|node| AdminReply::Offer(Box::new(node.offer(nonce)))))
+            }
+            AdminRequest::LoggedFloors => Some(
+                self.as_founder(|node| AdminReply::LoggedFloors(Box::new(node.logged_floors()))),
+            ),
             AdminRequest::Install { charter, offers } => Some(self.install(*charter, &offers)),
             AdminRequest::Halt(order) => {
                 let verified = self.authority().verify(&order).map_err(|why| why.to_string());
@@ -80,7 +77,10 @@ impl<T> Node<T> {
                 }))
             }
             AdminRequest::Activate(order) => {
-                self.admin_proposal(AdminProposal::Activate(order), ticket)
+                self.admin_proposal(AdminProposal::Activate(order, None), ticket)
+            }
+            AdminRequest::ActivateSuccessor(order, confirmation) => {
+                self.admin_proposal(AdminProposal::Activate(order, Some(confirmation)), ticket)
             }
             AdminRequest::Order(order) => self.admin_proposal(AdminProposal::Order(order), ticket),
             AdminRequest::Import(batch) => {
@@ -108,29 +108,6 @@ impl<T> Node<T> {
             }
             _ => AdminReply::NotLeader,
         }
-    }
-
-    fn install(&mut self, charter: Charter, offers: &[EnclaveSigned<Offer>]) -> AdminReply {
-        let NodeStage::FoundingNode(founding_node) = &self.stage else {
-            let is_repeat = self.stage.cell().is_some_and(|(ours, _)| ours.id() == charter.id());
-            return if is_repeat {
-                AdminReply::Done
-            } else {
-                AdminReply::Refused("the node has another charter".into())
-            };
-        };
-        let charter = match charter.into_verified(&self.credentials.identity().manifest.origin) {
-            Ok(charter) => charter,
-            Err(reason) => return AdminReply::Refused(reason.to_string()),
-        };
-        let bootstrap_node = match founding_node.accept(&charter, offers) {
-            Ok(bootstrap_node) => bootstrap_node,
-            Err(reason) => return AdminReply::Refused(reason.to_string()),
-        };
-        self.stage =
-            NodeStage::stranger(charter, founding_node.tips(), bootstrap_node, &mut self.out);
-        self.found_if_ready();
-        AdminReply::Done
     }
 
     fn authority(&self) -> &Authority {

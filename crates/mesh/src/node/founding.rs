@@ -1,11 +1,61 @@
-//! Between a charter's arrival and the first state: a recovery's tips travel to the bootstrap node.
+//! From a node's offer to the cell's first state, for which a recovery's tips go to one node.
 
 use super::{FIRST_INDEX, Node, NodeStage};
+use crate::founding_node::FoundingNode;
 use crate::message::Message;
 use crate::quorum::Tips;
+use tallyguard_protocol::admin::AdminReply;
+use tallyguard_protocol::founding::{Charter, Offer};
 use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::token::EnclaveSigned;
 
 impl<T> Node<T> {
+    pub(super) fn as_founder(
+        &self,
+        answer: impl FnOnce(&FoundingNode) -> AdminReply,
+    ) -> AdminReply {
+        match &self.stage {
+            NodeStage::FoundingNode(founding_node) => answer(founding_node),
+            _ => AdminReply::Refused(
+                "the node belongs to a cell; it was not started to found or recover one".into(),
+            ),
+        }
+    }
+
+    pub(super) fn install(
+        &mut self,
+        charter: Charter,
+        offers: &[EnclaveSigned<Offer>],
+    ) -> AdminReply {
+        let NodeStage::FoundingNode(founding_node) = &self.stage else {
+            return self.answer_repeated_charter(&charter);
+        };
+        let charter = match charter.into_verified(&self.credentials.identity().manifest.origin) {
+            Ok(charter) => charter,
+            Err(reason) => return AdminReply::Refused(reason.to_string()),
+        };
+        let bootstrap_node = match founding_node.accept(&charter, offers) {
+            Ok(bootstrap_node) => bootstrap_node,
+            Err(reason) => return AdminReply::Refused(reason.to_string()),
+        };
+        self.stage =
+            NodeStage::stranger(charter, founding_node.tips(), bootstrap_node, &mut self.out);
+        self.found_if_ready();
+        AdminReply::Done
+    }
+
+    fn answer_repeated_charter(&self, charter: &Charter) -> AdminReply {
+        if self.stage.cell().is_none_or(|(ours, _)| ours.id() != charter.id()) {
+            AdminReply::Refused("the node has another charter".into())
+        } else if let NodeStage::Stranger(stranger) = &self.stage
+            && let Some(bootstrap_node) = &stranger.bootstrap_node
+        {
+            AdminReply::AwaitingLogs(bootstrap_node.awaited_nodes().into_iter().collect())
+        } else {
+            AdminReply::Done
+        }
+    }
+
     pub(super) fn send_recovered_tips(&mut self, to: MemberId) {
         if let NodeStage::Stranger(stranger) = &self.stage
             && to == stranger.charter.body.bootstrap_node
@@ -24,7 +74,7 @@ impl<T> Node<T> {
     }
 
     /// Starts the cell's log, if this node is the bootstrap node and has all that it waited for.
-    pub(super) fn found_if_ready(&mut self) {
+    fn found_if_ready(&mut self) {
         if let NodeStage::Stranger(stranger) = &mut self.stage
             && let Some(bootstrap_node) =
                 stranger.bootstrap_node.take_if(|bootstrap_node| bootstrap_node.is_ready())

@@ -64,6 +64,16 @@ impl Floors {
         }
     }
 
+    pub fn raise_to(&mut self, levels: &FloorLevels) {
+        self.node = self.node.max(levels.node);
+        self.signer = self.signer.max(levels.signer);
+        self.revoked.extend(&levels.revoked);
+        for (program, &version) in &levels.programs {
+            let floor = self.program_mut(program);
+            *floor = version.max(*floor);
+        }
+    }
+
     pub fn program_mut(&mut self, name: &str) -> &mut u32 {
         &mut self.programs.entry(ProgramId::new(name)).or_insert_with(|| (name.to_owned(), 0)).1
     }

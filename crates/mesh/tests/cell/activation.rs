@@ -70,20 +70,26 @@ fn an_inactive_identity_neither_exports_nor_signs_for_an_import() {
 fn only_a_current_signing_key_activates_and_only_the_identity_that_it_names() {
     let mut cell = Cell::found(3, 0);
     let (retired, parent) = (cell.keys.signer.clone(), Activation::of(cell.charter()));
+    let of_parent = cell.keys.confirm(cell.charter());
     cell.keys.signer = cell.keys.signer(2);
     cell.order(Action::SignerFloor(2)).unwrap();
     cell.recover_inactive(&SEATS).unwrap();
 
     let ours = Activation::of(cell.charter());
+    let confirmation = cell.keys.confirm(cell.charter());
+    let confirmed = |order| AdminRequest::ActivateSuccessor(Box::new(order), confirmation.clone());
     for wrong in [
         cell.keys.signer.sign(parent),
         cell.keys.signer.sign(Activation { predecessors: Vec::new(), ..ours.clone() }),
         cell.keys.signer.sign(Activation { manifests_follow: false, ..ours.clone() }),
         Testbed::new(2).signer(2).sign(ours.clone()),
     ] {
-        refusal(&mut cell, AdminRequest::Activate(Box::new(wrong)));
+        refusal(&mut cell, confirmed(wrong));
     }
-    let outcome = cell.decide(AdminRequest::Activate(Box::new(retired.sign(ours))));
+    let right = Box::new(cell.keys.signer.sign(ours.clone()));
+    refusal(&mut cell, AdminRequest::Activate(right.clone()));
+    refusal(&mut cell, AdminRequest::ActivateSuccessor(right, of_parent));
+    let outcome = cell.decide(confirmed(retired.sign(ours)));
     assert_eq!(outcome, Err(OrderRefused::SignerRetired));
     assert_eq!(cell.ask(cell.leader().unwrap(), cell.caller("a"), Command::Head), None);
 }

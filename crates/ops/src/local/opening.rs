@@ -6,14 +6,14 @@
 use super::{LocalNode, LocalOptions, STARTUP_TIMEOUT, Throwaway};
 use crate::cell::Cell;
 use crate::document::{Document, exists};
-use crate::founding::{self, Proposal};
 use crate::supervisor::FirstLaunch;
 use crate::waiting::in_parallel;
-use crate::{MeshDir, install, manifests, recovery};
+use crate::{MeshDir, directory, founding, manifests, planning};
 use anyhow::{Context, Result};
-use tallyguard_protocol::founding::{Charter, DraftError};
+use tallyguard_protocol::founding::{Charter, DraftError, VerifiedCharter};
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::manifest::SignedManifest;
+use tallyguard_succession::{DirectoryChange, Proposal};
 
 pub fn open_cells(
     options: &LocalOptions,
@@ -29,15 +29,15 @@ pub fn open_cells(
         }
         sign_nodes(&cell, keys, image)?;
         let nodes: Vec<&LocalNode> = nodes.iter().filter(|node| node.cell == number).collect();
-        let mut proposal = if cell.is_founded() {
-            plan_recovery(dir, &cell, &nodes)?
+        let proposal = if cell.is_founded() {
+            plan_recovery(dir, &cell, keys, &nodes)?
         } else {
             start_all(&nodes, FirstLaunch::Found)?;
-            founding::propose(&cell, STARTUP_TIMEOUT)?
+            founding::propose(dir, &cell, STARTUP_TIMEOUT)?
         };
-        keys.sign_as_roots(&mut proposal.charter.certificate);
         proposal.replace(&cell.proposal_path())?;
-        install::install(dir, &cell, &keys.signer_file(), STARTUP_TIMEOUT)
+        keys.sign_file(&cell.proposal_path())?;
+        keys.install(dir, &cell, STARTUP_TIMEOUT)
     };
     in_parallel(dir.cells().into_iter().enumerate(), open).into_iter().collect()
 }
@@ -54,20 +54,32 @@ fn start_all(nodes: &[&LocalNode], purpose: FirstLaunch) -> Result<()> {
     in_parallel(nodes, |node| node.start_to(purpose.clone())).into_iter().collect()
 }
 
-/// Recovers the current charter, unless release 0.1 was interrupted in a recovery whose logs are on
-/// a majority. That successor needed no activation, so it may have acted, and we go on from it.
-fn plan_recovery(mesh: &MeshDir, cell: &Cell, nodes: &[&LocalNode]) -> Result<Proposal> {
-    let plan = |charter: &Charter| {
-        start_all(nodes, FirstLaunch::Recover(Box::new(charter.clone())))?;
-        recovery::survey(mesh, cell, charter.clone(), &[], STARTUP_TIMEOUT).map(|it| it.plan)
+/// A mesh of an earlier release has no holders' records, so its plan has a waiver. That must start
+/// from the latest identity that opened, even if the recovery which made it was interrupted.
+fn plan_recovery(
+    mesh: &MeshDir,
+    cell: &Cell,
+    keys: &Throwaway,
+    nodes: &[&LocalNode],
+) -> Result<Proposal> {
+    let directory = directory::read_for_drafting(cell)?;
+    let source = directory.source()?;
+    let waiver = !keys.records_cover(&source)?;
+    let options = planning::options(mesh, cell, &[], waiver)?;
+    let plan = |old: &VerifiedCharter| {
+        start_all(nodes, FirstLaunch::Recover(Box::new(Charter::clone(old))))?;
+        let plan = planning::survey(cell, &directory, old, &options, STARTUP_TIMEOUT).plan;
+        if plan.is_ok() {
+            directory::write(cell, DirectoryChange::Current(old))?;
+        }
+        anyhow::Ok(plan)
     };
-    let current = recovery::recoverable(cell)?;
-    let later = cell.charters_after(&current)?;
-    for interrupted in later.iter().filter(|charter| charter.is_recovery_by_release_0_1()) {
+    let is_later = |sent: &&VerifiedCharter| waiver && sent.predecessors().contains(&source.id());
+    for interrupted in directory.sent.iter().filter(is_later) {
         match plan(interrupted)? {
             Err(DraftError::NoLogs | DraftError::TooFewLogs(_)) => {}
-            found => return interrupted.replace(&cell.charter_path()).and(Ok(found?)),
+            found => return Ok(found?),
         }
     }
-    plan(&current)?.with_context(|| format!("cell {} cannot be recovered", cell.name))
+    plan(&source)?.with_context(|| format!("cell {} cannot be recovered", cell.name))
 }

@@ -1,17 +1,23 @@
 //! A local mesh's secrets, all in one private directory. They protect nothing of value.
 
-use crate::MeshDir;
+use crate::cell::Cell;
 use crate::document::{Document, create_dir, exists};
+use crate::holder::RootHolder;
 use crate::keys::{self, ForRoots, RootKey};
 use crate::mesh_dir::{AUTHORITY, CONFIG};
-use anyhow::Result;
+use crate::signing::RootDocument;
+use crate::{MeshDir, install};
+use anyhow::{Result, ensure};
 use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use tallyguard_platform::PlatformRoot;
 use tallyguard_protocol::authority::{Authority, Delegation, Signer};
+use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::keys::SigningKey;
 use tallyguard_protocol::signed::{Signed, Statement};
+use tallyguard_succession::Installed;
 
 const DIR: &str = "throwaway";
 const ROOTS: [&str; 3] = ["root-1.key", "root-2.key", "root-3.key"];
@@ -53,6 +59,46 @@ impl Throwaway {
         self.roots[..THRESHOLD.into()].iter().for_each(|root| statement.sign(root));
     }
 
+    fn holders(&self) -> impl Iterator<Item = (RootHolder, &SigningKey)> {
+        let holder = |name, key: &SigningKey| {
+            RootHolder::at(key.public(), keys::records_path(&self.dir.join(name)))
+        };
+        ROOTS.iter().zip(&self.roots).map(move |(name, key)| (holder(name, key), key))
+    }
+
+    /// Has the threshold of holders sign the document at `path`, as `root sign` does.
+    pub fn sign_file(&self, path: &Path) -> Result<()> {
+        let mut document = RootDocument::load(path)?;
+        for (holder, key) in self.holders().take(THRESHOLD.into()) {
+            document.check_for(&holder, path)?;
+            document.sign(&holder, key)?;
+        }
+        document.replace(path)
+    }
+
+    /// Whether the holders who sign can recover `source` with no waiver.
+    pub(super) fn records_cover(&self, source: &Charter) -> Result<bool> {
+        let mut signers = self.holders().take(THRESHOLD.into());
+        signers.try_fold(true, |all, (holder, _)| Ok(all && holder.records()?.cover(source)))
+    }
+
+    /// Installs the cell's signed proposal, confirms it if it is a recovery, and enrols each holder
+    /// that lacks a record.
+    pub fn install(&self, mesh: &MeshDir, cell: &Cell, timeout: Duration) -> Result<Charter> {
+        let install = || install::install(mesh, cell, &self.signer_file(), timeout);
+        if let Installed::AwaitsConfirmation(_) = install()? {
+            self.sign_file(&cell.confirmation_path())?;
+            ensure!(matches!(install()?, Installed::Active(_)), "the confirmation was not taken");
+        }
+        let charter = cell.charter()?;
+        for (holder, _) in self.holders() {
+            if !holder.records()?.cover(&charter) {
+                holder.enrol(cell, timeout)?;
+            }
+        }
+        Ok(charter)
+    }
+
     pub fn signer_file(&self) -> PathBuf {
         self.dir.join(SIGNER)
     }
@@ -83,7 +129,8 @@ impl Throwaway {
         for folder in [DIR, "machines"] {
             for file in fs::read_dir(mesh.path.join(folder))? {
                 let file = file?;
-                if file.file_type()?.is_file() {
+                let is_record = file.path().extension().is_some_and(|it| it == "record");
+                if file.file_type()?.is_file() && !is_record {
                     fs::copy(file.path(), to.join(folder).join(file.file_name()))?;
                 }
             }

@@ -47,8 +47,22 @@ impl Authority {
 
     /// The body of a statement that a threshold of the roots has signed.
     pub fn verify<'a, T: Statement>(&self, signed: &'a Signed<T>) -> Result<&'a T, Untrusted> {
+        self.verify_signed_by(self.threshold.into(), signed)
+    }
+
+    /// So many roots that any two such sets share one, and never fewer than the threshold.
+    pub fn quorum(&self) -> usize {
+        (self.roots.len() / 2 + 1).max(self.threshold.into())
+    }
+
+    /// The body of a statement that `needed` roots have signed, and at least the threshold.
+    pub fn verify_signed_by<'a, T: Statement>(
+        &self,
+        needed: usize,
+        signed: &'a Signed<T>,
+    ) -> Result<&'a T, Untrusted> {
         let found = signed.count_signers(&self.roots[..self.roots.len().min(MAX_ROOTS)]);
-        let needed = usize::from(self.threshold.max(1));
+        let needed = needed.max(self.threshold.into()).max(1);
         if found < needed {
             return Err(Untrusted::Threshold { kind: T::KIND, found, needed });
         }

@@ -1,6 +1,6 @@
 //! A charter, which founds one identity of a cell, and the recovery plan that it may hold.
 
-use super::{LastOrder, LogPosition, OperatorRecords};
+use super::{LastOrder, LogPosition, OperatorRecords, Safeguards};
 use crate::cell::{CellCertificate, CellRef, GenesisRules, Origin, Seated};
 use crate::ids::{CellId, Hash, MemberId, SeatId};
 use crate::signed::{Signed, Untrusted};
@@ -12,7 +12,7 @@ use std::ops::Deref;
 pub const MAX_PREDECESSORS: usize = 128;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(remote = "Self", deny_unknown_fields)]
 pub struct CharterBody {
     pub rules: GenesisRules,
     /// The first voters.
@@ -21,6 +21,9 @@ pub struct CharterBody {
     #[serde(rename = "keeper")]
     pub bootstrap_node: MemberId,
     pub recovery: Option<Recovery>,
+    /// Absent from a founding with no floors, and from whatever releases up to 0.2 drafted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub safeguards: Option<Safeguards>,
 }
 
 /// The founding document of one cell identity.
@@ -36,6 +39,10 @@ pub struct Charter {
 impl Charter {
     pub fn id(&self) -> CellId {
         self.certificate.unverified().id()
+    }
+
+    pub fn generation(&self) -> u16 {
+        self.certificate.unverified().generation
     }
 
     pub fn reference(&self) -> CellRef {
@@ -70,7 +77,7 @@ impl Charter {
         if self.matching_certificate()?.lineage != origin.lineage() {
             return Err(Untrusted::OtherCell("charter"));
         }
-        origin.authority.verify(&self.certificate)
+        origin.authority.verify_signed_by(self.signatures_needed(), &self.certificate)
     }
 
     /// Like [`Self::verify`], for a charter that is kept.

@@ -26,12 +26,16 @@ impl Statement for Offer {
 
 impl CharterBody {
     pub(crate) fn hash(&self) -> Hash {
-        let Self { rules, founders, bootstrap_node, recovery } = self;
+        let Self { rules, founders, bootstrap_node, recovery, safeguards } = self;
         let original = (rules, founders, bootstrap_node, recovery.as_ref().map(original_plan));
         let hash = Hash::of("tallyguard charter terms", &original);
-        match recovery.as_ref().and_then(|plan| plan.detail.as_ref()) {
+        let hash = match recovery.as_ref().and_then(|plan| plan.detail.as_ref()) {
             None => hash,
             Some(detail) => Hash::of("tallyguard charter terms with detail", &(hash, detail)),
+        };
+        match safeguards {
+            None => hash,
+            Some(it) => Hash::of("tallyguard charter terms with safeguards", &(hash, it)),
         }
     }
 }

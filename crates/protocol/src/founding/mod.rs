@@ -3,12 +3,14 @@
 //! The operator's tool drafts it for the roots to sign, and each founder drafts it again from the
 //! same offers before it starts. So the rules here bind even a careless signer.
 
+mod body_wire;
 mod charter;
 mod choice;
 mod hashing;
 mod logs;
 mod operator;
 mod recovery;
+mod safeguards;
 mod seating;
 
 pub use charter::{Charter, CharterBody, MAX_PREDECESSORS, PlanDetail, Recovery, VerifiedCharter};
@@ -16,6 +18,7 @@ pub use choice::{OfferedLog, choose_log};
 pub use logs::{LastOrder, LaterIdentity, LogDetail, LogPosition, LogSummary};
 pub use operator::OperatorRecords;
 pub use recovery::draft_recovery;
+pub use safeguards::{Line, LoggedFloors, Safeguards};
 
 use crate::cell::{BadRules, CellCertificate, GenesisRules, Seat, Seated};
 use crate::ids::{CellId, Hash, MemberId, PublicKey, SeatId};
@@ -84,6 +87,13 @@ pub enum DraftError {
          with --without"
     )]
     Revoked(SeatId),
+    #[error(
+        "seat {0} is named with --without, but its log shows that the others may be old or cut \
+         copies; plan with it, or copy its files to another seat's machine"
+    )]
+    LaterLogLeftOut(SeatId),
+    #[error("machine {0:.16} has been revoked, so its node can start no cell")]
+    OnRevokedMachine(PublicKey),
     #[error("every generation has been used")]
     NoGenerationLeft,
     #[error("node {0} is not on the machine that the owner lists for the seat")]
@@ -116,8 +126,10 @@ pub enum DraftError {
     )]
     LacksActivation,
     #[error(
-        "seat {seat} holds logs of a later identity, {later}, which is not known to be abandoned. \
-         If it ever served, recover that one: use the mesh directory that has its charter"
+        "seat {seat} holds logs of a later identity, {later}, which may have served. A plan with \
+         a waiver must recover that one: make its charter the current one, from this mesh \
+         directory's charter-{}.json or from the directory that has it",
+        later.generation
     )]
     Superseded { seat: SeatId, later: LaterIdentity },
     #[error("a recovery node runs release 0.1; start it again with this release")]
@@ -161,10 +173,18 @@ pub fn redraft(
     succeeds: Option<&Charter>,
     offers: &[EnclaveSigned<Offer>],
 ) -> Result<Charter, DraftError> {
-    let Some(old) = succeeds else { return draft_genesis(&claimed.body.rules, offers) };
     let detail = claimed.body.recovery.as_ref().and_then(|plan| plan.detail.as_ref());
     let operator = detail.map(|detail| &detail.operator);
-    recovery::draft(old, operator, offers, claimed.certificate.unverified().generation)
+    let draft = match succeeds {
+        Some(old) => recovery::draft(old, operator, offers, claimed.generation())?,
+        None => draft_genesis(&claimed.body.rules, offers)?,
+    };
+    match claimed.body.safeguards.clone() {
+        Some(Safeguards { floors, waiver, .. }) => {
+            draft.with_safeguards(floors, waiver, succeeds, offers)
+        }
+        None => Ok(draft),
+    }
 }
 
 /// Checks that `offer` was made on `seat`'s own machine, to recover `old` or else to found a cell.
@@ -212,6 +232,7 @@ fn charter(
         founders,
         bootstrap_node: bootstrap_node.member,
         recovery,
+        safeguards: None,
     };
     let certificate = CellCertificate {
         lineage: rules.lineage(),

@@ -5,7 +5,7 @@
 
 use super::{DraftError, LastOrder, LaterIdentity, LogDetail, LogSummary, Offer, VerifiedOffer};
 use crate::cell::Seat;
-use crate::ids::{CellId, SeatId};
+use crate::ids::{CellId, PublicKey, SeatId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -31,7 +31,7 @@ pub struct OperatorRecords {
     pub last_order: Option<LastOrder>,
     /// The operator has a receipt for the activation of the identity being recovered.
     pub activated: bool,
-    /// Later identities that nodes were sent, and that the operator never activated.
+    /// Later identities that nodes were sent, and that cannot have served.
     pub abandoned: Vec<CellId>,
 }
 
@@ -47,15 +47,27 @@ impl OperatorRecords {
         self.seats.iter().filter(|seat| !self.without.contains(&seat.id))
     }
 
-    /// Checks that each offer is from a listed machine and shows no unknown successor, and that
-    /// each listed seat has made one or is named. Returns the seats that made none.
+    /// Checks that the offer from `machine` tells of no such identity.
+    pub(super) fn check_no_successor(
+        &self,
+        machine: PublicKey,
+        offer: &Offer,
+    ) -> Result<(), DraftError> {
+        match self.seat_on(machine).zip(self.unknown_successor(offer)) {
+            Some((seat, later)) => Err(DraftError::Superseded { seat, later }),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn seat_on(&self, machine: PublicKey) -> Option<SeatId> {
+        self.seats.iter().find(|seat| seat.machine == machine).map(|seat| seat.id)
+    }
+
+    /// Checks that each offer is from a listed machine, and that each listed seat has made one or
+    /// is named. Returns the seats that made none.
     pub(super) fn check_offers(&self, nodes: &[VerifiedOffer]) -> Result<Vec<SeatId>, DraftError> {
-        for node in nodes {
-            let seat = self.seats.iter().find(|seat| seat.machine == node.machine);
-            let seat = seat.ok_or(DraftError::WrongMachine(node.member))?.id;
-            if let Some(later) = self.unknown_successor(node.offer) {
-                return Err(DraftError::Superseded { seat, later });
-            }
+        if let Some(stranger) = nodes.iter().find(|node| self.seat_on(node.machine).is_none()) {
+            return Err(DraftError::WrongMachine(stranger.member));
         }
         let is_silent = |seat: &&Seat| nodes.iter().all(|node| node.machine != seat.machine);
         self.require_named(self.seats.iter().filter(is_silent), DraftError::NoOffer)

@@ -122,19 +122,23 @@ fn logs_must_hold_what_the_owner_has_receipts_for() {
 }
 
 #[test]
-fn one_disk_with_a_later_identity_stops_a_plan_unless_that_was_abandoned() {
+fn one_disk_with_a_later_identity_stops_a_plan_with_a_waiver_unless_that_was_abandoned() {
     let ruin = Ruin::new();
     let later = LaterIdentity { generation: 1, id_prefix: u64::from_be_bytes([3; 8]) };
     let mut offers = ruin.all_offers(|_| {});
     let offer = Offer { later: vec![later], ..offers[5].statement.unverified().clone() };
     offers[5] = fresh_node(&ruin.bed, &ruin.old.body.rules, SPARE.into()).sign(offer);
 
-    let plan = |abandoned| {
-        ruin.plan(&OperatorRecords { abandoned: vec![abandoned], ..ruin.lenient() }, &offers)
-            .map(drop)
+    let plan = |waiver, abandoned| {
+        let operator = OperatorRecords { abandoned: vec![abandoned], ..ruin.lenient() };
+        let draft = draft_recovery(&ruin.old, &operator, &offers, 0)?;
+        let plan = draft.with_safeguards(<_>::default(), waiver, Some(&ruin.old), &offers)?;
+        assert_eq!(redraft(&plan, Some(&ruin.old), &offers).as_ref(), Ok(&plan));
+        Ok(())
     };
-    assert_eq!(plan(CellId([4; 32])), Err(DraftError::Superseded { seat: SPARE, later }));
-    assert_eq!(plan(CellId([3; 32])), Ok(()));
+    assert_eq!(plan(true, CellId([4; 32])), Err(DraftError::Superseded { seat: SPARE, later }));
+    assert_eq!(plan(true, CellId([3; 32])), Ok(()));
+    assert_eq!(plan(false, CellId([4; 32])), Ok(()));
 }
 
 #[test]

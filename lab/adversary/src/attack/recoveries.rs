@@ -6,8 +6,9 @@ use crate::disk::Snapshot;
 use crate::guest::{Guest, Instance};
 use crate::recovery::is_complete;
 use anyhow::Result;
+use tallyguard_ops::directory;
 use tallyguard_ops::document::Document;
-use tallyguard_ops::founding::Proposal;
+use tallyguard_succession::Proposal;
 
 const EVERY_NODE: [usize; 5] = [0, 1, 2, 3, 4];
 const MAJORITY: [usize; 3] = [0, 1, 2];
@@ -80,10 +81,10 @@ pub fn abandoned_successor(trial: &mut Trial) -> Result<String> {
     tried
 }
 
-/// After a recovery and more writes, the old charter and every old log come back.
+/// After a recovery and more writes, the old mesh directory and every old log come back.
 pub fn replaced_identity(trial: &mut Trial) -> Result<String> {
     let (mesh, cell) = (trial.mesh, trial.mesh.cell());
-    let parent = cell.charter()?;
+    let (parent, old_directory) = (cell.charter()?, directory::read(&cell)?);
     let (oldest, old) = write_then_cut_power(trial, |_| Ok(()))?;
     let owner = reopen(trial, &oldest, &old)?;
     trial.write(&owner)?;
@@ -92,10 +93,16 @@ pub fn replaced_identity(trial: &mut Trial) -> Result<String> {
 
     let successor = cell.charter()?;
     parent.replace(&cell.charter_path())?;
-    let plan = mesh.start_recovery(&EVERY_NODE, &old.nodes).map(|()| mesh.plan(&[]));
+    let plan = mesh
+        .start_recovery(&EVERY_NODE, &old.nodes)
+        .and_then(|()| mesh.plan_in(&old_directory, &[]));
+    let signed = plan.map(|plan| mesh.sign_plan(&plan));
     successor.replace(&cell.charter_path())?;
     reopen(trial, &old, &latest)?;
-    expect_refusal(plan?, "from an identity that had been replaced")
+    match signed? {
+        Ok(()) => broken("the holders signed a plan from an identity that had been replaced"),
+        Err(refusal) => Ok(format!("a holder refused the plan: {refusal}")),
+    }
 }
 
 /// Returns the disks before and after a write, which `meanwhile` follows.

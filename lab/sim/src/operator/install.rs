@@ -132,7 +132,10 @@ impl World {
         records.activating_key = self.release;
         records.activations_signed.insert(identity.cell);
         let signed = keys::signer(self.release).sign(identity.clone());
-        let request = AdminRequest::Activate(Box::new(signed));
+        let request = AdminRequest::ActivateSuccessor(
+            Box::new(signed),
+            TESTBED.confirm(self.cells[cell].charter()),
+        );
         if !self.is_calm() && self.rng.chance(0.3) {
             self.replay_later(cell, request.clone());
         }

@@ -112,7 +112,9 @@ fn a_founding_that_was_never_activated_signs_for_no_import() {
     mesh.cut_power();
 
     mesh.plan().ok();
-    mesh.sign_and_apply();
+    mesh.sign_plan(1).ok();
+    mesh.sign_plan(2).ok();
+    mesh.finish([1, 2]);
     mesh.move_volume("--to main").ok();
     mesh.sign_volume(&[]);
     assert_eq!(mesh.volume().get("key").as_deref(), Some("value"));

@@ -1,5 +1,6 @@
 //! Hosts keep every old log, and an operator has an old copy of the mesh directory.
 
+use super::cut_off::Step;
 use super::{assert_kept, load, three_nodes};
 use crate::support::{Local, Outcome, run, tallyguard};
 use std::fs;
@@ -10,16 +11,16 @@ use tallyguard_protocol::founding::Charter;
 
 impl Local {
     /// Copies the mesh directory as it is now, with a signing key of its own.
-    fn copy_directory(&self) {
+    pub(super) fn copy_directory(&self) {
         run(Command::new("cp").arg("-r").arg(&self.dir).arg(self.scratch("copy"))).ok();
     }
 
-    fn in_copy(&self, words: &str) -> Outcome {
+    pub(super) fn in_copy(&self, words: &str) -> Outcome {
         let mut command = tallyguard();
         run(command.args(words.split(' ')).arg("--mesh=copy").current_dir(self.scratch("")))
     }
 
-    fn read_logs_of(&self, charter: &Charter) {
+    pub(super) fn read_logs_of(&self, charter: &Charter) {
         let purpose = FirstLaunch::Recover(Box::new(charter.clone()));
         self.nodes().iter().for_each(|node| node.start_to(purpose.clone()).unwrap());
     }
@@ -36,24 +37,30 @@ fn an_old_copy_of_the_directory_cannot_activate_a_second_successor() {
     let written = mesh.cut_power_under(load(&mesh));
     let latest = mesh.copy_disks();
 
-    // One honest host is enough, even if the copy has its own signing key.
+    // One honest host is a warning, and with a waiver, a refusal.
     mesh.restore_disks(&disks, 0..2);
     mesh.read_logs_of(&parent);
-    mesh.in_copy("recover plan").fails(1, "seat 2 holds logs of a later identity");
+    let warned = mesh.in_copy("recover plan").ok().stdout;
+    assert!(warned.contains("seat 2 holds logs of a later identity"), "{warned}");
+    mesh.in_copy("recover plan --waiver").fails(1, "seat 2 holds logs of a later identity");
 
-    // If every host lies, the key that activated the first successor still knows.
+    // If every host lies, any two holders include one that confirmed the first successor.
     mesh.restore_disks(&disks, 0..3);
     mesh.read_logs_of(&parent);
-    let same_key = "--signing-key mesh/throwaway/signing.key";
-    mesh.in_copy(&format!("recover plan {same_key}")).fails(2, "not the cell's latest");
-    mesh.in_copy("recover plan").ok();
-    for root in 1..=2 {
-        let sign = format!(
-            "root sign copy/cells/main/proposal.json --yes --key copy/throwaway/root-{root}.key"
-        );
-        run(tallyguard().args(sign.split(' ')).current_dir(mesh.scratch(""))).ok();
+    let plan = mesh.scratch("copy/cells/main/proposal.json");
+    for flags in ["", " --waiver"] {
+        mesh.in_copy(&format!("recover plan{flags}")).ok();
+        mesh.sign(2, &plan).ok();
+        for root in [1, 3] {
+            mesh.sign(root, &plan).fails(2, "does not start from the cell's latest identity");
+            fs::read_dir(plan.parent().unwrap()).unwrap().flatten().for_each(|file| {
+                if file.file_name().to_string_lossy().starts_with("refusal-") {
+                    fs::remove_file(file.path()).unwrap();
+                }
+            });
+        }
+        mesh.in_copy("recover apply").fails(2, "1 of the 2 root signatures");
     }
-    mesh.in_copy(&format!("recover apply {same_key}")).fails(2, "not the cell's latest");
 
     mesh.cut_power();
     mesh.restore_disks(&latest, 0..3);
@@ -75,11 +82,13 @@ fn neither_a_replaced_identity_nor_an_abandoned_one_can_be_made_current_again() 
     mesh.sign_and_apply();
     mesh.cut_power_under(load(&mesh));
 
+    let latest = cell.charter().unwrap();
     mesh.restore_disks(&every_old_log, 0..3);
     for old in [parent, abandoned] {
         old.replace(&cell.charter_path()).unwrap();
-        mesh.plan().fails(2, "not the cell's latest");
         mesh.apply().fails(2, "not the cell's latest");
+        mesh.plan().fails(1, "that is the identity to recover");
+        assert_eq!(cell.charter().unwrap().id(), latest.id());
     }
     fs::remove_file(cell.charter_path()).unwrap();
     mesh.operator("cell propose").fails(2, "already founded");
@@ -93,8 +102,11 @@ fn a_host_that_makes_up_a_successor_can_be_left_out() {
     let name = format!("{route}-9-{0}-{0}-00000001.log", "ab".repeat(8));
     fs::write(mesh.disk(1).join(name), "").unwrap();
 
-    mesh.plan().fails(1, "seat 1 holds logs of a later identity");
-    assert_eq!(mesh.plan_without(&[1]).ok().json()["plan"]["detail"]["owner"]["without"][0], 1);
+    let warning = mesh.plan().ok().json()["warnings"][0].to_string();
+    assert!(warning.contains("seat 1 holds logs of a later identity"), "{warning}");
+    mesh.operator("recover plan --waiver").fails(1, "seat 1 holds logs of a later identity");
+    let plan = mesh.operator("recover plan --waiver --without 1 --json").ok().json();
+    assert_eq!(plan["plan"]["detail"]["owner"]["without"][0], 1);
     mesh.sign_and_apply();
     assert_kept(&mesh, &written);
 }
@@ -106,7 +118,7 @@ fn logs_from_before_the_owners_last_receipt_are_refused_even_if_every_host_agree
     mesh.plan().ok();
     mesh.open_inactive();
     let before_activation = mesh.copy_disks();
-    mesh.apply().ok();
+    mesh.finish([1, 2]);
     let load = load(&mesh);
     let before_order = mesh.copy_disks();
     mesh.operator("order cancel-permit").ok();
@@ -117,11 +129,97 @@ fn logs_from_before_the_owners_last_receipt_are_refused_even_if_every_host_agree
     {
         mesh.restore_disks(&disks, 0..3);
         mesh.plan().fails(1, lack);
-        mesh.plan_without(&[0, 1, 2]).fails(1, lack);
+        mesh.plan_without(&[0]).fails(1, lack);
         mesh.cut_power();
     }
     mesh.restore_disks(&latest, 1..3);
     mesh.plan().ok();
+    mesh.sign_and_apply();
+    assert_kept(&mesh, &written);
+}
+
+#[test]
+fn a_plan_that_was_given_up_is_not_confirmed_from_a_copy_with_another_signing_key() {
+    let mesh = three_nodes();
+    let written = mesh.cut_power_under(load(&mesh));
+    let (parent, disks) = (mesh.cell().charter().unwrap(), mesh.copy_disks());
+    mesh.plan().ok();
+    mesh.install_until(Step::AskedForConfirmation);
+    mesh.copy_directory();
+
+    // Holders 1 and 3 go on to a second plan. Holder 2 has heard only of the first.
+    mesh.cut_power();
+    mesh.restore_disks(&disks, 0..3);
+    mesh.read_logs_of(&parent);
+    mesh.plan_without(&[]).ok();
+    mesh.sign_and_apply();
+    let first = mesh.scratch("copy/cells/main/confirmation.json");
+    mesh.sign(2, &first).ok();
+    mesh.sign(1, &first).fails(2, "confirms only the last plan that it signed");
+    mesh.sign(3, &first).fails(2, "confirms only the last plan that it signed");
+    mesh.sign(3, &first.with_file_name("proposal.json")).fails(2, "cell's latest identity");
+    assert_kept(&mesh, &written);
+}
+
+#[test]
+fn only_one_command_installs_in_a_directory_at_a_time() {
+    let mesh = three_nodes();
+    mesh.cut_power();
+    mesh.plan().ok();
+    mesh.sign_plan(1).ok();
+    mesh.sign_plan(2).ok();
+    let other = fs::File::open(mesh.cell().dir).unwrap();
+    other.lock().unwrap();
+    mesh.apply().fails(3, "another command is installing");
+    assert_eq!(mesh.cell().generations().unwrap(), [0]);
+    other.unlock().unwrap();
+    mesh.finish([1, 2]);
+}
+
+#[test]
+fn a_founding_that_is_overtaken_while_it_opens_does_not_become_current() {
+    let mesh = three_nodes();
+    mesh.define_anew();
+    mesh.copy_directory();
+    let rival = mesh.install_until(Step::Finished);
+    let (cell, kept) = (mesh.cell(), mesh.scratch("kept"));
+    fs::rename(&cell.dir, &kept).unwrap();
+    fs::rename(mesh.scratch("copy/cells/main"), &cell.dir).unwrap();
+
+    mesh.cut_power();
+    mesh.propose();
+    mesh.sign_plan(1).ok();
+    mesh.sign_plan(2).ok();
+    let outcome = mesh.install_watched(|step| {
+        if step == Step::Opened {
+            run(Command::new("cp").arg("-r").arg(kept.join(".")).arg(&cell.dir)).ok();
+        }
+        Ok(())
+    });
+    assert!(outcome.unwrap_err().to_string().contains("not the cell's latest"));
+    assert_eq!(cell.charter().unwrap().id(), rival.id());
+}
+
+#[test]
+fn an_identity_that_was_made_current_and_never_noted_is_not_gone_back_on() {
+    let mesh = three_nodes();
+    let written = mesh.cut_power_under(load(&mesh));
+    let (cell, parent) = (mesh.cell(), mesh.cell().charter().unwrap());
+    mesh.plan().ok();
+    let unnoted = mesh.install_until(Step::MadeCurrent);
+    mesh.cut_power();
+    mesh.plan().ok();
+    mesh.open_inactive();
+    mesh.cut_power();
+
+    fs::remove_file(cell.confirmation_path()).unwrap();
+    parent.replace(&cell.charter_path()).unwrap();
+    mesh.plan().ok();
+    mesh.sign_plan(1).fails(2, "does not start from the cell's latest identity");
+
+    // The refusal has left the holder's record, from which the directory mends itself.
+    mesh.plan_without(&[]).fails(1, "that is the identity to recover");
+    assert_eq!(mesh.plan().ok().json()["plan"]["from"], unnoted.id().to_string());
     mesh.sign_and_apply();
     assert_kept(&mesh, &written);
 }

@@ -2,84 +2,134 @@
 
 use super::{assert_kept, load, three_nodes};
 use crate::support::{BINARY, Local, Program, run};
+use anyhow::{Result, bail};
 use std::fs;
 use std::time::Duration;
 use tallyguard_control::admin_client::ask;
 use tallyguard_ops::document::Document;
-use tallyguard_ops::founding::Proposal;
-use tallyguard_ops::install;
+use tallyguard_ops::install::CellWorkstation;
 use tallyguard_ops::supervisor::FirstLaunch;
-use tallyguard_protocol::activation::Activation;
-use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::activation::RootConfirmation;
+use tallyguard_protocol::admin::{AdminRequest, Review};
+use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::Charter;
+use tallyguard_protocol::order::Receipt;
+use tallyguard_protocol::signed::Signed;
+use tallyguard_protocol::transfer::FromCell;
+use tallyguard_succession::{
+    CellDirectory, DirectoryChange, Installed, Proposal, Workstation, install,
+};
 
 const LONG: Duration = Duration::from_secs(60);
 
-/// The last thing that the command did.
+/// The last thing that was done.
 #[derive(Debug, Clone, Copy, PartialEq, PartialOrd)]
-enum Step {
+pub(super) enum Step {
     SavedGeneration,
     ToldOneNode,
     Opened,
+    AskedForConfirmation,
+    ConfirmedByOne,
     MadeCurrent,
-    RecordedBesideKey,
-    RecordedInMesh,
+    NotedAsChosen,
     Activated,
+    KeptReceipt,
     Finished,
 }
 
 use Step::*;
-const STEPS: [Step; 8] = [
+const STEPS: [Step; 10] = [
     SavedGeneration,
     ToldOneNode,
     Opened,
+    AskedForConfirmation,
+    ConfirmedByOne,
     MadeCurrent,
-    RecordedBesideKey,
-    RecordedInMesh,
+    NotedAsChosen,
     Activated,
+    KeptReceipt,
     Finished,
 ];
 
+fn steps_of_a_founding() -> impl Iterator<Item = Step> {
+    STEPS.into_iter().filter(|step| !matches!(step, AskedForConfirmation | ConfirmedByOne))
+}
+
+/// The command's own workstation, which calls `after` at each step, and stops if that fails.
+pub(super) struct Watched<'a, F> {
+    pub real: CellWorkstation<'a>,
+    pub after: F,
+}
+
+impl<F: FnMut(Step) -> Result<()>> Workstation for Watched<'_, F> {
+    type Error = anyhow::Error;
+
+    fn read(&mut self) -> Result<CellDirectory> {
+        self.real.read()
+    }
+
+    fn write(&mut self, change: DirectoryChange) -> Result<()> {
+        self.real.write(change)?;
+        (self.after)(match change {
+            DirectoryChange::Sent(_) => SavedGeneration,
+            DirectoryChange::Confirmation(_) => AskedForConfirmation,
+            DirectoryChange::Current(_) => MadeCurrent,
+            DirectoryChange::Chosen(_) => NotedAsChosen,
+            DirectoryChange::Floors(_) => return Ok(()),
+            DirectoryChange::Activated(..) => KeptReceipt,
+            DirectoryChange::Finished => Finished,
+        })
+    }
+
+    fn open(&mut self, proposal: &Proposal) -> Result<FromCell<Review>> {
+        let Proposal { charter, offers, .. } = proposal.clone();
+        let request = AdminRequest::Install { charter: Box::new(charter), offers };
+        // This seat has no recovery node in some tests.
+        ask(&self.real.cell.client_addresses()[2], &request, LONG).ok();
+        (self.after)(ToldOneNode)?;
+        let proof = self.real.open(proposal)?;
+        (self.after)(Opened).map(|()| proof)
+    }
+
+    fn raise_floors(&mut self, charter: &Charter, floors: &FloorLevels) -> Result<FloorLevels> {
+        self.real.raise_floors(charter, floors)
+    }
+
+    fn activate(
+        &mut self,
+        charter: &Charter,
+        confirmation: Option<&Signed<RootConfirmation>>,
+    ) -> Result<FromCell<Receipt>> {
+        let receipt = self.real.activate(charter, confirmation)?;
+        (self.after)(Activated).map(|()| receipt)
+    }
+}
+
 impl Local {
-    /// Signs the proposal, and leaves the files and nodes as a command cut off after `last` would.
-    fn install_until(&self, last: Step) -> Charter {
+    pub(super) fn install_watched(
+        &self,
+        after: impl FnMut(Step) -> Result<()>,
+    ) -> Result<Installed> {
+        let (cell, signer) = (&self.cell(), self.local.signer().clone());
+        install(&mut Watched { real: CellWorkstation { cell, signer, timeout: LONG }, after })
+    }
+
+    /// Has holders 1 and 2 sign the proposal, and installs it as far as `last`.
+    pub(super) fn install_until(&self, last: Step) -> Charter {
         self.sign_plan(1).ok();
         self.sign_plan(2).ok();
-        let cell = self.cell();
-        let proposal = Proposal::load(&cell.proposal_path()).unwrap();
-        let (charter, offers) = (proposal.charter.clone(), proposal.offers.clone());
-        let (activation, addresses) = (Activation::of(&charter), cell.client_addresses());
-        let record = |dir: std::path::PathBuf| {
-            let name = activation.succeeds().map_or("genesis".into(), |old| format!("after-{old}"));
-            fs::create_dir_all(&dir).unwrap();
-            activation.create(&dir.join(format!("{name}.json"))).unwrap();
-        };
-        for step in STEPS.into_iter().take_while(|step| *step <= last) {
-            match step {
-                SavedGeneration => {
-                    charter.replace(&cell.generation_path(activation.generation)).unwrap();
-                }
-                ToldOneNode => {
-                    let (charter, offers) = (Box::new(charter.clone()), offers.clone());
-                    let told = ask(&addresses[2], &AdminRequest::Install { charter, offers }, LONG);
-                    assert_eq!(told.unwrap(), AdminReply::Done);
-                }
-                Opened => install::open(&cell, &proposal, LONG).unwrap(),
-                MadeCurrent => charter.replace(&cell.charter_path()).unwrap(),
-                RecordedBesideKey => {
-                    let records = self.local.keys().dir.join("signing.key.succession");
-                    record(records.join(charter.body.rules.lineage().to_string()));
-                }
-                RecordedInMesh => record(cell.dir.join("succession")),
-                Activated => {
-                    let order = Box::new(self.local.signer().sign(activation.clone()));
-                    let reply =
-                        ask(&addresses[self.leader()], &AdminRequest::Activate(order), LONG);
-                    assert!(matches!(reply, Ok(AdminReply::Receipt(_))), "{reply:?}");
-                }
-                Finished => drop(self.apply().ok()),
+        let charter = Proposal::load(&self.cell().proposal_path()).unwrap().charter;
+        let cut = |step| if step == last { bail!("cut off") } else { Ok(()) };
+        let mut outcome = self.install_watched(cut);
+        if outcome.is_ok() {
+            self.confirm(1).ok();
+            if last == ConfirmedByOne {
+                return charter;
             }
+            self.confirm(2).ok();
+            outcome = self.install_watched(cut);
         }
+        assert_eq!(format!("{:#}", outcome.unwrap_err()), "cut off");
         charter
     }
 
@@ -93,8 +143,8 @@ impl Local {
         self.propose();
     }
 
-    fn propose(&self) {
-        self.nodes().iter().for_each(|node| node.start_to(FirstLaunch::Found).unwrap());
+    pub(super) fn propose(&self) {
+        self.nodes()[..3].iter().for_each(|node| node.start_to(FirstLaunch::Found).unwrap());
         self.operator("cell propose --cell main").ok();
     }
 
@@ -111,7 +161,7 @@ fn apply_can_be_repeated_after_any_step() {
         let written = mesh.cut_power_under(load(&mesh));
         mesh.plan().ok();
         let charter = mesh.install_until(step);
-        mesh.apply().ok();
+        mesh.finish([1, 2]);
         assert_eq!(mesh.cell().charter().unwrap().id(), charter.id(), "{step:?}");
         assert_kept(&mesh, &written);
     }
@@ -129,9 +179,12 @@ fn apply_can_be_abandoned_after_any_step() {
             written = mesh.cut_power_under(load(&mesh));
         }
         mesh.cut_power();
+        if step == ConfirmedByOne {
+            mesh.plan_without(&[]).fails(1, "that is the identity to recover");
+        }
 
         let plan = mesh.plan().ok().json();
-        let recovered = if step >= MadeCurrent { &abandoned } else { &parent };
+        let recovered = if step >= ConfirmedByOne { &abandoned } else { &parent };
         assert_eq!(plan["plan"]["from"], recovered.id().to_string(), "{step:?}");
         assert_eq!(
             plan["generation"],
@@ -148,7 +201,7 @@ fn a_current_identity_serves_nobody_until_it_is_activated_and_says_so() {
     let mesh = three_nodes();
     let written = mesh.cut_power_under(load(&mesh));
     mesh.plan().ok();
-    mesh.install_until(RecordedInMesh);
+    mesh.install_until(NotedAsChosen);
 
     let status = mesh.status_when("it says why", |status| {
         status["cells"][0]["condition"] == "awaiting_activation"
@@ -164,7 +217,7 @@ fn a_current_identity_serves_nobody_until_it_is_activated_and_says_so() {
 #[test]
 fn install_can_be_repeated_after_any_step() {
     let mesh = three_nodes();
-    for step in STEPS {
+    for step in steps_of_a_founding() {
         mesh.define_anew();
         let charter = mesh.install_until(step);
         mesh.operator("cell install").ok();
@@ -175,7 +228,7 @@ fn install_can_be_repeated_after_any_step() {
 #[test]
 fn a_founding_is_begun_again_until_it_is_current_and_recovered_after_that() {
     let mesh = three_nodes();
-    for step in STEPS {
+    for step in steps_of_a_founding() {
         mesh.define_anew();
         let abandoned = mesh.install_until(step);
         mesh.cut_power();
@@ -185,7 +238,9 @@ fn a_founding_is_begun_again_until_it_is_current_and_recovered_after_that() {
         } else {
             mesh.propose();
         }
-        mesh.sign_and_apply();
+        mesh.sign_plan(1).ok();
+        mesh.sign_plan(2).ok();
+        mesh.finish([1, 2]);
         assert_ne!(mesh.healthy()["mesh_id"], abandoned.id().to_string(), "{step:?}");
     }
     mesh.assert_serves("new");

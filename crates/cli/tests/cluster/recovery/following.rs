@@ -60,7 +60,7 @@ fn idle_and_waiting_programs_exit_and_boot_again_on_their_first_manifest() {
         mesh.plan().ok();
         mesh.open_inactive();
         waiting.send(&json!({"op": "put", "key": "a", "value": "1"}));
-        mesh.apply().ok();
+        mesh.finish([1, 2]);
 
         assert_eq!(assert_told_of_recovery(&mut idle)["in_doubt"], false);
         assert_eq!(assert_told_of_recovery(&mut waiting)["in_doubt"], true);

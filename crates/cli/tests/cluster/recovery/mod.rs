@@ -4,7 +4,10 @@ mod abandoned;
 mod copies;
 mod cut_off;
 mod disks;
+mod floors;
 mod following;
+mod holders;
+mod links;
 mod logs;
 mod orders;
 mod power_cuts;
@@ -15,13 +18,9 @@ mod witness;
 
 use crate::support::{Load, Local, Mesh, Outcome, Signal, Written, run, signal};
 use serde_json::Value;
-use std::path::PathBuf;
-use std::time::Duration;
+use std::path::{Path, PathBuf};
 use tallyguard_adversary::disk::Snapshot;
 use tallyguard_ops::cell::Cell;
-use tallyguard_ops::document::Document;
-use tallyguard_ops::founding::Proposal;
-use tallyguard_ops::install;
 use tallyguard_ops::local::{CellPlan, LocalNode};
 use tallyguard_ops::supervisor::FirstLaunch;
 use tallyguard_protocol::founding::Charter;
@@ -105,32 +104,47 @@ impl Local {
         run(command.args(seats.iter().map(|seat| format!("--without={seat}"))))
     }
 
-    fn sign_plan(&self, root: u8) -> Outcome {
+    fn sign(&self, root: u8, document: &Path) -> Outcome {
         let key = self.local.keys().dir.join(format!("root-{root}.key"));
         let mut command = crate::support::tallyguard();
-        command.args(["root", "sign", "--yes", "--key"]).arg(key);
-        run(command.arg(self.cell().proposal_path()))
+        run(command.args(["root", "sign", "--yes", "--key"]).arg(key).arg(document))
     }
 
-    /// Signs the plan and starts its identity, like an `apply` that is cut off once the cell opens.
+    fn sign_plan(&self, root: u8) -> Outcome {
+        self.sign(root, &self.cell().proposal_path())
+    }
+
+    fn confirm(&self, root: u8) -> Outcome {
+        self.sign(root, &self.cell().confirmation_path())
+    }
+
+    /// Signs the plan and starts its identity, which nobody has confirmed.
     #[track_caller]
     fn open_inactive(&self) -> Charter {
-        self.sign_plan(1).ok();
-        self.sign_plan(2).ok();
-        let proposal = Proposal::load(&self.cell().proposal_path()).unwrap();
-        install::open(&self.cell(), &proposal, Duration::from_secs(60)).unwrap();
-        proposal.charter
+        self.install_until(cut_off::Step::Opened)
     }
 
     fn apply(&self) -> Outcome {
         run(&mut self.command(&["recover", "--cell=main", "apply"]))
     }
 
+    /// Applies a plan that these holders have signed, and has them confirm it if it needs that.
+    #[track_caller]
+    fn finish(&self, roots: [u8; 2]) {
+        let first = self.apply();
+        if first.code == Some(6) {
+            roots.into_iter().for_each(|root| drop(self.confirm(root).ok()));
+            self.apply().ok();
+        } else {
+            first.ok();
+        }
+    }
+
     #[track_caller]
     fn sign_and_apply(&self) {
         self.sign_plan(1).ok();
         self.sign_plan(3).ok();
-        self.apply().ok();
+        self.finish([1, 3]);
     }
 }
 

@@ -110,7 +110,7 @@ fn a_successor_sends_a_volume_that_its_log_has_given_up_only_once_it_is_activate
     // Time in which a leader would send a shipment four times.
     std::thread::sleep(Duration::from_secs(1));
     assert_eq!(mesh.status()["cells"][1]["view"]["volumes"], 0);
-    mesh.apply().ok();
+    mesh.finish([1, 2]);
     assert_eq!(mesh.volume().get("key").as_deref(), Some("value"));
     assert_eq!(mesh.status()["cells"][1]["view"]["volumes"], 1);
 }

@@ -8,10 +8,10 @@ use crate::support::{
 use std::time::Duration;
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::document::Document;
-use tallyguard_ops::founding::Proposal;
 use tallyguard_ops::local::{LocalMesh, LocalOptions};
 use tallyguard_protocol::record::generation_of;
 use tallyguard_protocol::status::SeatState;
+use tallyguard_succession::Proposal;
 
 /// SIGKILL, and the wait until every process that it started is gone too.
 fn pull_the_plug(dev: &mut Process) {
@@ -180,10 +180,6 @@ fn dev_never_goes_back_on_a_successor_that_was_activated() {
     let mesh = mesh.stop();
 
     parent.replace(&cell.charter_path()).unwrap();
-    let refusal = LocalMesh::recover(LocalOptions::new(&mesh.dir, BINARY)).err().unwrap();
-    assert!(refusal.to_string().contains("not the cell's latest"), "{refusal}");
-
-    std::fs::copy(cell.generation_path(1), cell.charter_path()).unwrap();
     let recovered = LocalMesh::recover(LocalOptions::new(&mesh.dir, BINARY)).unwrap();
     assert_eq!(recovered.charters()[0].certificate.unverified().generation, 2);
     assert_kept(&mesh, &written);

@@ -26,7 +26,7 @@ fn a_spare_that_took_a_vote_cannot_be_left_out_unnoticed() {
     mesh.plan_without(&[3]).ok();
     let shown = mesh.sign_plan(1).ok().stderr;
     assert!(shown.contains("Seats [3] were left out, so one such copy can lose acked"), "{shown}");
-    assert!(!shown.contains("one of those hosts"), "{shown}");
+    assert!(!shown.contains("kept its log intact"), "{shown}");
 
     // With the spare's own log, no plan starts from the old ones.
     let plan = mesh.plan().ok().json();
@@ -36,7 +36,7 @@ fn a_spare_that_took_a_vote_cannot_be_left_out_unnoticed() {
     mesh.cut_power();
     mesh.restore_disks(&latest, 1..3);
     mesh.plan().ok();
-    assert!(mesh.sign_plan(1).ok().stderr.contains("one of those hosts kept its log intact"));
+    assert!(mesh.sign_plan(1).ok().stderr.contains("kept its log intact"));
     mesh.sign_and_apply();
     assert_kept(&mesh, &written);
 }
@@ -115,7 +115,8 @@ fn machines_that_were_replaced_cannot_answer_for_the_seats() {
 
     operator.shell(
         "for n in 1 2 3; do stop node-$n node; start node-$((n + 3)) node --start recover; done
-        tallyguard recover plan; roots_sign mesh/cells/main/proposal.json; tallyguard recover apply",
+        tallyguard recover plan",
     );
+    operator.sign_and_apply("mesh");
     assert_eq!(operator.status()["cells"][0]["view"]["volumes"], 1);
 }

@@ -1,19 +1,20 @@
 //! Only the roots can open a closed cell, and each of their plans works once.
 
 use super::{assert_kept, load, three_nodes};
-use crate::support::{BINARY, Local, Mesh, copy_files, run, tallyguard};
+use crate::support::{BINARY, Local, Mesh, copy_files, eventually, run, tallyguard};
 use std::fs;
 use std::time::Duration;
 use tallyguard_control::admin_client::ask;
 use tallyguard_ops::document::Document;
-use tallyguard_ops::founding::Proposal;
 use tallyguard_ops::local::{LocalMesh, LocalOptions};
+use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::RecoveryRule;
+use tallyguard_succession::{ConfirmationRequest, Proposal};
 
 /// Goes round the command's own checks.
 #[track_caller]
-fn assert_nodes_refuse(mesh: &Local, proposal: &Proposal) {
+pub(super) fn assert_nodes_refuse(mesh: &Local, proposal: &Proposal) {
     let Proposal { charter, offers, .. } = proposal.clone();
     let request = AdminRequest::Install { charter: Box::new(charter), offers };
     for address in mesh.cell().client_addresses() {
@@ -21,6 +22,22 @@ fn assert_nodes_refuse(mesh: &Local, proposal: &Proposal) {
         assert!(matches!(reply, AdminReply::Refused(_)), "{reply:?}");
     }
     assert_eq!(mesh.status()["cells"][0]["open"], false);
+}
+
+/// The signing key's order is refused alone, and with the confirmation on file.
+#[track_caller]
+fn assert_nodes_refuse_activation(mesh: &Local) {
+    let request = ConfirmationRequest::load(&mesh.cell().confirmation_path()).unwrap();
+    let order = Box::new(mesh.local.signer().sign(Activation::of(&request.charter)));
+    let confirmed = AdminRequest::ActivateSuccessor(order.clone(), request.confirmation);
+    for request in [AdminRequest::Activate(order), confirmed] {
+        eventually("the leader refuses", || {
+            let ask = |address: &String| ask(address, &request, Duration::from_secs(60)).unwrap();
+            let replies: Vec<_> = mesh.cell().client_addresses().iter().map(ask).collect();
+            assert!(!replies.iter().any(|it| matches!(it, AdminReply::Receipt(_))), "{replies:?}");
+            replies.into_iter().find(|reply| matches!(reply, AdminReply::Refused(_)))
+        });
+    }
 }
 
 #[test]
@@ -35,6 +52,13 @@ fn one_root_is_too_few_however_often_it_signs() {
     assert_nodes_refuse(&mesh, &Proposal::load(&mesh.cell().proposal_path()).unwrap());
 
     mesh.sign_plan(2).ok();
+    mesh.apply().fails(6, "");
+    mesh.confirm(1).ok();
+    mesh.confirm(1).ok();
+    assert!(mesh.apply().fails(6, "").stdout.contains("1 of the 2 root signatures"));
+    assert_nodes_refuse_activation(&mesh);
+
+    mesh.confirm(2).ok();
     mesh.apply().ok();
     assert_kept(&mesh, &written);
 }
@@ -52,7 +76,7 @@ fn a_replayed_plan_cannot_wind_the_cell_back() {
     mesh.sign_plan(1).ok();
     mesh.sign_plan(2).ok();
     let plan = Proposal::load(&cell.proposal_path()).unwrap();
-    mesh.apply().ok();
+    mesh.finish([1, 2]);
     let written = mesh.cut_power_under(load(&mesh));
 
     // The hosts put everything back as it was when the plan was signed.
@@ -61,6 +85,7 @@ fn a_replayed_plan_cannot_wind_the_cell_back() {
     }
     old_charter.replace(&cell.charter_path()).unwrap();
     plan.replace(&cell.proposal_path()).unwrap();
+    fs::rename(cell.dir.join("receipts"), mesh.scratch("receipts")).unwrap();
     mesh.read_logs_on(0..3);
     mesh.apply().fails(1, "It works once");
     assert_nodes_refuse(&mesh, &plan);
@@ -104,7 +129,7 @@ fn a_plan_that_release_0_1_signed_keeps_its_identity_but_is_signed_no_further() 
 
     run(tallyguard().args(["root", "new"]).arg(&key)).ok();
     run(tallyguard().args(["root", "sign", "--yes", "--key"]).args([key, plan]))
-        .fails(2, "drafted by release 0.1");
+        .fails(2, "drafted by an earlier release");
 }
 
 #[test]

@@ -65,9 +65,10 @@ fn new_machines_take_the_votes_when_there_are_no_spares() {
           cp node.manifest node-$n; cp -r node-$((n - 3))/data node-$n; start node-$n platform
         done
         for n in 3 4 5; do start node-$n node --start recover; done
-        tallyguard recover plan --without 1 --without 2
-        roots_sign mesh/cells/main/proposal.json; tallyguard recover apply; publish",
+        tallyguard recover plan --without 1 --without 2",
     );
+    operator.sign_and_apply("mesh");
+    operator.shell("publish");
     operator.assert_kept(&written);
     eventually("the three that run vote", || {
         let status = operator.status();

@@ -109,6 +109,17 @@ impl Rehearsal {
         }
     }
 
+    /// Has the roots sign the plan in this mesh directory, and sees it through.
+    #[track_caller]
+    pub fn sign_and_apply(&mut self, mesh: &str) {
+        self.shell(&format!(
+            "roots_sign {mesh}/cells/main/proposal.json
+            tallyguard recover apply --mesh {mesh} || test $? = 6
+            roots_sign {mesh}/cells/main/confirmation.json
+            tallyguard recover apply --mesh {mesh}"
+        ));
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.dir.path().join(name)
     }

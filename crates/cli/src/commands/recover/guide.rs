@@ -1,0 +1,85 @@
+//! `recover` with no subcommand. It keeps no state of its own: each run finds the next step from
+//! the mesh directory and the nodes.
+
+use super::{Args, plan};
+use crate::commands::cell::{await_roots, print_installed};
+use crate::output::OutputMode;
+use anyhow::Result;
+use serde_json::json;
+use tallyguard_ops::cell::Cell;
+use tallyguard_ops::progress::{self, NextStep};
+use tallyguard_ops::recovery::{self, Halting};
+use tallyguard_ops::{MeshDir, install, signing, unavailable};
+use tallyguard_protocol::founding::{Charter, DraftError};
+use tallyguard_serve::logging;
+
+pub fn run(args: &Args, mesh: &MeshDir, cell: &Cell, output: OutputMode) -> Result<()> {
+    let timeout = args.timeout.timeout;
+    match progress::next_step(cell, &args.plan.without, args.plan.waiver)? {
+        NextStep::Nothing(id) => {
+            let text = format!("cell {} serves as {id}, and needs no recovery", cell.name);
+            Ok(output.print(&json!({"id": id}), text)?)
+        }
+        NextStep::Halt(seats) => {
+            let meaning = format!(
+                "Seats {seats:?} of cell {} still run, with no majority. If the others are only \
+                 paused or cut off, bring them back instead, and the cell resumes. After a halt, \
+                 only the root holders can open it.",
+                cell.name
+            );
+            args.confirm.ask(&meaning, "halt")?;
+            for (seat, halting) in
+                recovery::halt_survivors(cell, &args.signer.load(mesh)?, timeout)?
+            {
+                match halting {
+                    _ if !seats.contains(&seat) => {}
+                    Halting::Done => {
+                        logging::say(format_args!("seat {seat} says that it has halted"))
+                    }
+                    Halting::InMemory(fault) => {
+                        return Err(unavailable!(
+                            "seat {seat} has halted, but its memory is not on its disk: {fault}. \
+                             Leave it running, mend the disk, and run this command again"
+                        ));
+                    }
+                    Halting::Unconfirmed(why) => {
+                        logging::say(format_args!("seat {seat} did not confirm: {why}"));
+                    }
+                }
+            }
+            Err(ask_for_nodes(cell, &[]))
+        }
+        NextStep::Plan => {
+            let survey = plan::draft(mesh, cell, &args.plan, false, timeout)?;
+            match &survey.plan {
+                Ok(plan) => {
+                    logging::say(format_args!("{}", signing::describe_proposal(plan)));
+                    ask_for_signatures(cell, &plan.charter, output)
+                }
+                Err(DraftError::NoOffer(_)) => Err(ask_for_nodes(cell, &survey.absent)),
+                Err(_) => plan::print(cell, &survey, false, output),
+            }
+        }
+        NextStep::SignPlan(charter) => ask_for_signatures(cell, &charter, output),
+        NextStep::Apply => {
+            let installed = install::install(mesh, cell, &args.signer.path(mesh)?, timeout)?;
+            print_installed(cell, &installed, output)
+        }
+    }
+}
+
+fn ask_for_nodes(cell: &Cell, absent: &[String]) -> anyhow::Error {
+    unavailable!(
+        "the recovery waits for nodes. Copy {:?} to the machine of each seat, spares too. There, \
+         make sure that the old node is dead, and start `tallyguard node --start recover`. Then run \
+         this command again, with --without for each seat whose machine is gone{}",
+        cell.charter_path(),
+        absent.iter().map(|line| format!("\n  {line}")).collect::<String>()
+    )
+}
+
+fn ask_for_signatures(cell: &Cell, plan: &Charter, output: OutputMode) -> Result<()> {
+    let signatures = plan.certificate.count_signers(&cell.authority.roots);
+    let news = format!("The successor {} is planned.", plan.id());
+    await_roots(&news, plan, ("proposal", &cell.proposal_path()), signatures, output)
+}

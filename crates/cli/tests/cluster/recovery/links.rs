@@ -1,0 +1,53 @@
+//! A seat that answers the operator, and has no link to its peers.
+
+use super::{assert_kept, load, three_nodes};
+use crate::support::rehearsal::Rehearsal;
+
+#[test]
+fn a_seat_with_no_peer_link_is_named_and_can_be_left_out() {
+    let (mut operator, _) = Rehearsal::set_up();
+    let load = operator.load();
+    load.progress(50);
+    operator.turn_to("recovery.md", "Rehearse the loss").rest();
+    let written = load.kill();
+    let restart = "for n in 1 2 3; do stop node-$n node; start node-$n node --start recover; done";
+    let logs = operator.shell(&format!("{restart}; tallyguard recover plan --dry-run --json"));
+    let logs: serde_json::Value = serde_json::from_str(&logs).unwrap();
+    let is_chosen = |log: &&serde_json::Value| log["member"] == logs["plan"]["chosen"]["member"];
+    let mut logs = logs["logs"].as_array().unwrap().iter();
+    let chosen = logs.find(is_chosen).unwrap()["on_seat"].as_u64().unwrap();
+    let bad = chosen % 3 + 1;
+
+    let printed = operator.shell(&format!(
+        "sed -i s/:7402/:7412/ node-{bad}/mesh/tallyguard.toml; {restart}
+        tallyguard recover plan; roots_sign mesh/cells/main/proposal.json
+        tallyguard recover apply --timeout 2 2>&1 || echo \"exit $?\""
+    ));
+    let (_, silent) = printed.split_once("has not heard over the peer links from").unwrap();
+    let (silent, _) = silent.split_once(';').unwrap();
+    assert!(silent.contains(&bad.to_string()) && printed.ends_with("exit 3\n"), "{printed}");
+
+    let plan = operator.shell(&format!("{restart}; tallyguard recover plan --without {bad}"));
+    assert!(plan.contains(&format!("seat {bad}: it was named with --without")), "{plan}");
+    operator.sign_and_apply("mesh");
+    operator.assert_kept(&written);
+}
+
+#[test]
+fn a_seat_that_is_left_out_still_shows_that_the_other_logs_are_old() {
+    let mesh = three_nodes();
+    let old = mesh.copy_disks();
+    let load = load(&mesh);
+    mesh.healthy();
+    let written = mesh.cut_power_under(load);
+    let latest = mesh.copy_disks();
+    mesh.restore_disks(&old, 0..2);
+    mesh.read_logs_on(0..3);
+    mesh.plan_without(&[2]).fails(1, "old or cut copies");
+
+    mesh.cut_power();
+    mesh.restore_disks(&latest, 0..2);
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    assert_kept(&mesh, &written);
+}

@@ -1,0 +1,127 @@
+//! The file in which the holder of a root key keeps its records.
+
+use crate::cell::Cell;
+use crate::document::{Document, exists, format_of, parent};
+use crate::keys::{HolderFile, RootKey, records_path};
+use crate::leader::Leader;
+use crate::{directory, invalid};
+use anyhow::{Context, Result};
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use tallyguard_protocol::founding::Charter;
+use tallyguard_protocol::ids::PublicKey;
+use tallyguard_succession::{HolderRecords, Serving, SuccessionError};
+
+pub struct RootHolder {
+    key: PublicKey,
+    path: PathBuf,
+}
+
+impl RootHolder {
+    /// A write replaces the file, so it must go to where a link leads, or it would leave a copy.
+    pub(crate) fn at(key: PublicKey, path: PathBuf) -> Self {
+        Self { key, path: resolved(path) }
+    }
+
+    /// The holder of `key`, whose secret is in `file`. Its `records` are by default beside that.
+    pub fn of_secret(key: PublicKey, file: &Path, records: Option<PathBuf>) -> Self {
+        Self::at(key, records.unwrap_or_else(|| records_path(&resolved(file.into()))))
+    }
+
+    /// The holder of the root key in `file`, which may have only the public half.
+    pub fn open(file: &Path, records: Option<PathBuf>) -> Result<Self> {
+        if format_of(file)? != PublicKey::FORMAT {
+            return Ok(Self::of_secret(RootKey::load(file)?.key().public(), file, records));
+        }
+        let mut secret = resolved(file.into());
+        if secret.extension().is_some_and(|extension| extension == "pub") {
+            secret.set_extension("");
+        }
+        Ok(Self::of_secret(PublicKey::load(file)?, &secret, records))
+    }
+
+    pub fn key(&self) -> PublicKey {
+        self.key
+    }
+
+    pub fn records(&self) -> Result<HolderRecords> {
+        if !exists(&self.path)? {
+            return Ok(HolderRecords::default());
+        }
+        match HolderFile::load(&self.path)? {
+            HolderFile { key, records } if key == self.key => Ok(records),
+            _ => Err(invalid!(
+                "{:?} holds the records of another key than {:.16}",
+                self.path,
+                self.key
+            )),
+        }
+    }
+
+    /// Runs `change` while no other command can, and returns once what it did is durable.
+    pub(crate) fn change<T>(
+        &self,
+        change: impl FnOnce(&mut HolderRecords) -> Result<T>,
+    ) -> Result<T> {
+        let dir = parent(&self.path);
+        let lock = File::open(dir).and_then(|dir| dir.lock().map(|()| dir));
+        let _lock = lock.with_context(|| format!("cannot lock {dir:?}"))?;
+        let mut records = self.records()?;
+        let outcome = change(&mut records)?;
+        // Even if nothing changed: an earlier command may have failed to sync what we have read.
+        if records != HolderRecords::default() && records != HolderRecords::for_new_key() {
+            HolderFile { key: self.key, records }.replace(&self.path)?;
+        }
+        Ok(outcome)
+    }
+
+    /// Starts or renews the record of `cell`, from its answer to a fresh challenge.
+    pub fn enrol(&self, cell: &Cell, timeout: Duration) -> Result<Serving> {
+        if !cell.authority.roots.contains(&self.key) {
+            return Err(invalid!("key {:.16} is not one of this mesh's roots", self.key));
+        }
+        let charter = cell.verified_charter()?;
+        self.change(|records| {
+            let answer = Leader::of(cell.clone(), timeout)?.challenge(&charter);
+            let serving = answer.context("a record starts only from a cell that serves")?;
+            records.enrol(&serving)?;
+            Ok(serving)
+        })
+    }
+
+    /// Leaves the record that led to a refusal beside the `document`, for the next plan to use.
+    pub(crate) fn report_refusal(
+        &self,
+        why: SuccessionError,
+        charter: &Charter,
+        document: &Path,
+    ) -> anyhow::Error {
+        let records = self.records().unwrap_or_default();
+        let record = match (&why, records.get(charter.body.rules.lineage())) {
+            (
+                SuccessionError::GenerationUsed(_)
+                | SuccessionError::SourceIsBehind { .. }
+                | SuccessionError::NotLastPlan,
+                Some(record),
+            ) => record,
+            _ => return invalid!("{why}. The holder's records are looked for in {:?}", self.path),
+        };
+        let name = directory::refusal_name(self.key);
+        let path = document.with_file_name(&name);
+        match record.replace(&path) {
+            Ok(()) => invalid!(
+                "{why}. The record is in {path:?}, which `tallyguard recover plan` reads if it is \
+                 in the cell's directory"
+            ),
+            Err(error) => invalid!(
+                "{why}. Save this record in the cell's directory as {name} ({error:#}):\n{}",
+                *record.to_text()
+            ),
+        }
+    }
+}
+
+fn resolved(path: PathBuf) -> PathBuf {
+    path.canonicalize().unwrap_or(path)
+}

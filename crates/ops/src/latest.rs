@@ -1,0 +1,55 @@
+//! Finding out, before a manifest pins an identity, whether that identity has been replaced.
+//!
+//! A program follows a recovery, so an old pin works, and nothing else would tell the operator. But
+//! the program also goes on believing whoever has the old identity's secret.
+
+use crate::cell::Cell;
+use crate::waiting::in_parallel;
+use crate::{MeshDir, directory, invalid};
+use anyhow::Result;
+use std::time::Duration;
+use tallyguard_protocol::admin::AdminReply;
+use tallyguard_protocol::ids::Hash;
+use tallyguard_succession::Challenge;
+
+/// Manifests can be signed with no network, so this is short.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// Refuses if the directory or a cell shows that a current charter is not the latest. Returns a
+/// line for each cell that could not show that it is.
+pub fn check_identities(mesh: &MeshDir) -> Result<Vec<String>> {
+    let cells: Vec<Cell> = mesh.cells().into_iter().filter(Cell::is_founded).collect();
+    in_parallel(&cells, check).into_iter().filter_map(Result::transpose).collect()
+}
+
+fn check(cell: &Cell) -> Result<Option<String>> {
+    let (charter, challenge) = (cell.verified_charter()?, Challenge::new(Hash::random()));
+    directory::read_identities(cell)?.check_is_latest(&charter)?;
+    let mut serves = false;
+    for (_, reply) in cell.ask_all(&challenge.request(), PATIENCE) {
+        let Ok(AdminReply::Inspection(answer)) = reply else { continue };
+        let Ok((signer, _)) = answer.verify(&cell.authority) else { continue };
+        // Only an identity that was activated signs such an answer, so it need not be fresh.
+        if signer.lineage == charter.certificate().lineage
+            && signer.generation > charter.generation()
+        {
+            return Err(invalid!(
+                "this mesh directory is out of date: it has cell {} as {:.16}, which {:.16}, of \
+                 generation {}, has replaced. Use the directory from which the cell was recovered",
+                cell.name,
+                charter.id(),
+                signer.id(),
+                signer.generation
+            ));
+        }
+        serves |= challenge.verify(&charter, &answer).is_ok();
+    }
+    Ok((!serves).then(|| {
+        format!(
+            "cell {} did not answer as {:.16}. If it has been recovered from another mesh \
+             directory, sign again from that one",
+            cell.name,
+            charter.id()
+        )
+    }))
+}

@@ -1,0 +1,101 @@
+//! Asking the recovery nodes what logs they hold, for a plan.
+
+use crate::cell::{ANSWER_TIMEOUT, Cell, complaint};
+use crate::founding::enrolled_seat;
+use crate::waiting::{in_parallel, retry};
+use crate::{MeshDir, unavailable};
+use anyhow::Result;
+use serde::Serialize;
+use std::time::Duration;
+use tallyguard_control::admin_client::ask;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::cell::Seat;
+use tallyguard_protocol::founding::{DraftError, LogPosition, LogSummary, VerifiedCharter};
+use tallyguard_protocol::ids::{Hash, SeatId};
+use tallyguard_succession::{CellDirectory, PlanOptions, Proposal, SeatOffer};
+
+/// What the recovery nodes found, and the plan that follows from it, if any does.
+pub struct Survey {
+    pub logs: Vec<FoundLog>,
+    /// One line for each seat that has no offer in the plan.
+    pub absent: Vec<String>,
+    pub warnings: Vec<String>,
+    pub plan: Result<Proposal, DraftError>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct FoundLog {
+    /// The seat whose disk holds it.
+    pub on_seat: SeatId,
+    #[serde(flatten)]
+    pub position: LogPosition,
+    pub volumes: u64,
+}
+
+pub fn options(
+    mesh: &MeshDir,
+    cell: &Cell,
+    without: &[SeatId],
+    waiver: bool,
+) -> Result<PlanOptions> {
+    let seats = cell.seats.iter().map(|seat| enrolled_seat(mesh, seat)).collect::<Result<_>>()?;
+    Ok(PlanOptions { seats, without: without.iter().copied().collect(), waiver })
+}
+
+/// Asks the nodes that were started to recover `old`. It changes nothing, and waits up to `timeout`
+/// for each seat that is not left out.
+pub fn survey(
+    cell: &Cell,
+    directory: &CellDirectory,
+    old: &VerifiedCharter,
+    options: &PlanOptions,
+    timeout: Duration,
+) -> Survey {
+    let mut answers = Vec::new();
+    // Whatever has come when the time is up is all that the plan has.
+    let _ = retry(timeout, || {
+        answers = in_parallel(&options.seats, |seat| (seat.id, offer_of(cell, old, seat)));
+        match answers.iter().all(|(seat, offer)| offer.is_ok() || options.without.contains(seat)) {
+            true => Ok(()),
+            false => Err(unavailable!("some are absent")),
+        }
+    });
+    let (mut offers, mut absent) = (Vec::new(), Vec::new());
+    for (seat, answer) in answers {
+        match answer {
+            Ok(offer) => offers.push(offer),
+            Err(why) => absent.push(format!("seat {seat}: {why}")),
+        }
+    }
+    let drafted = directory.plan(old, options, &offers);
+    absent.extend(drafted.set_aside.iter().map(|(seat, why)| format!("seat {seat}: {why}")));
+    let warning =
+        |(seat, later): &(_, _)| format!("seat {seat} holds logs of a later identity, {later}");
+    let logs = offers.iter().flat_map(|offer| {
+        let found = |log: &LogSummary| FoundLog {
+            on_seat: offer.seat(),
+            position: log.position,
+            volumes: log.volumes,
+        };
+        offer.offer().logs.iter().map(found)
+    });
+    let warnings = drafted.later.iter().map(warning).collect();
+    Survey { logs: logs.collect(), absent, warnings, plan: drafted.plan }
+}
+
+fn offer_of(cell: &Cell, old: &VerifiedCharter, seat: &Seat) -> Result<SeatOffer, String> {
+    let (nonce, config) = (Hash::random(), cell.seat(seat.id).map_err(|why| why.to_string())?);
+    let offer = match ask(&config.client, &AdminRequest::Offer { nonce }, ANSWER_TIMEOUT) {
+        Ok(AdminReply::Offer(offer)) => *offer,
+        other => return Err(complaint(&other)),
+    };
+    match ask(&config.client, &AdminRequest::LoggedFloors, ANSWER_TIMEOUT) {
+        Ok(AdminReply::LoggedFloors(floors)) => {
+            SeatOffer::verify(old, seat, nonce, offer, *floors).map_err(|why| why.to_string())
+        }
+        other => Err(format!(
+            "it did not list its floors ({}); if it runs release 0.2, start it with this release",
+            complaint(&other)
+        )),
+    }
+}

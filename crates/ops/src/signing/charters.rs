@@ -1,0 +1,164 @@
+//! What a root holder reads before signing a charter, or the confirmation of one.
+
+use tallyguard_protocol::authority::Authority;
+use tallyguard_protocol::cell::RecoveryRule;
+use tallyguard_protocol::floors::FloorLevels;
+use tallyguard_protocol::founding::{Charter, LastOrder, PlanDetail, Recovery};
+use tallyguard_succession::{ConfirmationRequest, Proposal, assumptions};
+
+pub fn describe_proposal(proposal: &Proposal) -> String {
+    let (certificate, body) = (proposal.charter.certificate.unverified(), &proposal.charter.body);
+    let Authority { roots, platform_root, .. } = &body.rules.authority;
+    let needed = proposal.charter.signatures_needed();
+    let occasion = if body.recovery.is_some() { "The recovery of a cell" } else { "A new cell" };
+    let recoverable = match body.rules.recovery {
+        RecoveryRule::Forbidden => "forbidden for ever",
+        RecoveryRule::Allowed => "allowed; programs follow a successor once it is activated",
+        RecoveryRule::WithNewManifests => "allowed; programs need new manifests for a successor",
+    };
+    let mut lines = vec![
+        format!("{occasion}."),
+        format!("  mesh           {}", body.rules.authority.fingerprint()),
+        format!("  identity       {}", certificate.id()),
+        format!("  lineage        {}", certificate.lineage),
+        format!("  generation     {}", certificate.generation),
+        format!("  platform root  {platform_root}"),
+        format!("  roots          {needed} of these must sign"),
+    ];
+    lines.extend(roots.iter().map(|root| format!("                 {root}")));
+    lines.push(format!("  recovery       {recoverable}"));
+    if body.recovery.is_none() {
+        lines.push(format!("Its seats, of which the first {} vote:", body.rules.voters));
+        lines.extend(body.rules.seats.iter().map(|seat| {
+            format!("  seat {} in zone {:?}, on machine {}", seat.id, seat.zone, seat.machine)
+        }));
+    }
+    lines.push("The attested nodes that will start it:".into());
+    lines.extend(proposal.offers.iter().map(|offer| {
+        let node = offer.token.unverified();
+        format!(
+            "  member {} on machine {:.16}: image {}, security version {}, signer serial {}",
+            node.key.member_id(),
+            node.machine,
+            node.manifest.image,
+            node.manifest.security_version,
+            node.signer_serial,
+        )
+    }));
+    lines.extend(body.recovery.iter().flat_map(describe_recovery));
+    lines.extend(describe_floors(&proposal.charter.floors()));
+    lines.extend(warn_of_later_identities(proposal));
+    lines.extend(describe_assumptions(&proposal.charter));
+    lines.join("\n")
+}
+
+fn describe_recovery(plan: &Recovery) -> Vec<String> {
+    let mut lines = vec![format!("It succeeds {}, whose voters' logs are:", plan.from)];
+    lines.extend(plan.found.iter().map(|(seat, log)| {
+        format!(
+            "  seat {seat}, member {}: to entry {} of term {}{}{}{}",
+            log.member,
+            log.last_index,
+            log.last_term,
+            if log.halted { ", from memory on a halt" } else { "" },
+            if plan.copied.contains(seat) { ", a COPY from another machine" } else { "" },
+            if *log == plan.chosen { " (chosen)" } else { "" },
+        )
+    }));
+    let missing = plan.missing.iter();
+    lines.extend(
+        missing.map(|voter| format!("  seat {}, member {}: MISSING", voter.seat, voter.member)),
+    );
+    lines.extend(plan.detail.iter().flat_map(describe_records));
+    lines.push(format!("The new cell starts with {} volumes.", plan.volumes));
+    lines
+}
+
+fn describe_records(PlanDetail { operator, last_order, .. }: &PlanDetail) -> Vec<String> {
+    let mut lines =
+        vec!["It was checked against the operator's list of seats, spares too:".to_owned()];
+    lines.extend(operator.seats.iter().map(|seat| {
+        let part = match operator.without.contains(&seat.id) {
+            true => "LEFT OUT; it may have voted, and may hold later writes",
+            false => "made an offer",
+        };
+        format!("  seat {}, on machine {:.16}: {part}", seat.id, seat.machine)
+    }));
+    let unlisted =
+        operator.without.iter().filter(|&&id| operator.seats.iter().all(|it| it.id != id));
+    lines.extend(unlisted.map(|id| {
+        format!("  seat {id}, which only the logs list: LEFT OUT; it may hold later writes")
+    }));
+    let number = |order: &Option<LastOrder>| {
+        order.map_or("none".to_owned(), |order| match order.is_carried_out {
+            true => format!("number {}", order.sequence),
+            false => format!("number {}, which was refused or not finished", order.sequence),
+        })
+    };
+    lines.push(format!(
+        "The last order in the chosen log is {}. The last that the operator has a receipt for is {}.",
+        number(last_order),
+        number(&operator.last_order),
+    ));
+    lines
+}
+
+fn describe_floors(FloorLevels { node, signer, programs, revoked }: &FloorLevels) -> Vec<String> {
+    let mut lines = Vec::new();
+    lines.extend((*node > 0).then(|| format!("  nodes below security version {node}")));
+    lines.extend((*signer > 0).then(|| format!("  signing keys below serial {signer}")));
+    lines.extend(
+        programs.iter().map(|(name, floor)| format!("  {name:?} below security version {floor}")),
+    );
+    lines.extend(revoked.iter().map(|machine| format!("  the revoked machine {machine}")));
+    let heading = match lines.is_empty() {
+        true => "It starts with no floor and no revoked machine.",
+        false => "From its first moment it shuts out:",
+    };
+    lines.insert(0, heading.into());
+    lines
+}
+
+/// A host can make up such a file, so only a plan with a waiver is refused for one.
+fn warn_of_later_identities(proposal: &Proposal) -> Vec<String> {
+    let plan = proposal.charter.body.recovery.iter().flat_map(|plan| &plan.detail);
+    let warnings = plan.flat_map(|plan| {
+        proposal.offers.iter().filter_map(|offer| {
+            let later = plan.operator.unknown_successor(offer.statement.unverified())?;
+            Some(format!(
+                "WARNING: machine {:.16} holds logs of a later identity, {later}. That is harmless \
+                 if it was never confirmed, and a true record refuses this plan if it was.",
+                offer.token.unverified().machine
+            ))
+        })
+    });
+    warnings.collect()
+}
+
+fn describe_assumptions(charter: &Charter) -> Vec<String> {
+    let mut lines: Vec<_> = assumptions(charter).iter().map(|it| format!("  - {it}")).collect();
+    if !lines.is_empty() {
+        lines.insert(0, "A signer vouches for each of these:".into());
+    }
+    lines
+}
+
+pub(super) fn describe_confirmation(request: &ConfirmationRequest) -> String {
+    let (charter, review) = (&request.charter, request.proof.statement.unverified());
+    let mut lines = vec![
+        "The confirmation of a recovery.".to_owned(),
+        format!("  identity       {}", charter.id()),
+        format!("  lineage        {}", charter.body.rules.lineage()),
+        format!("  generation     {}", charter.generation()),
+        format!(
+            "It has opened with {} volumes, and committed entry {}. Once {} roots have signed, it \
+             can serve, and the cell can never go back to an earlier identity.",
+            review.view.volumes,
+            review.index,
+            charter.signatures_needed(),
+        ),
+    ];
+    lines.extend(describe_floors(&charter.floors()));
+    lines.extend(describe_assumptions(charter));
+    lines.join("\n")
+}

@@ -1,0 +1,59 @@
+//! A successor that has opened, on its way round the root holders.
+
+use crate::error::SuccessionError;
+use serde::{Deserialize, Serialize};
+use std::ops::Deref;
+use tallyguard_protocol::activation::RootConfirmation;
+use tallyguard_protocol::admin::Review;
+use tallyguard_protocol::founding::Charter;
+use tallyguard_protocol::signed::Signed;
+use tallyguard_protocol::transfer::FromCell;
+
+/// A confirmation for the roots to sign, with all that an offline signer needs to check it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ConfirmationRequest {
+    pub charter: Charter,
+    /// A review follows a commit, so it shows that a majority has logs to recover this identity from.
+    pub proof: FromCell<Review>,
+    pub confirmation: Signed<RootConfirmation>,
+}
+
+/// A request that has passed [`ConfirmationRequest::check`]. It may lack signatures.
+#[derive(Debug, Clone, Copy)]
+pub struct CheckedConfirmation<'a>(&'a ConfirmationRequest);
+
+impl ConfirmationRequest {
+    pub fn new(charter: Charter, proof: FromCell<Review>) -> Self {
+        let confirmation = Signed::draft(RootConfirmation { cell: charter.id() });
+        Self { charter, proof, confirmation }
+    }
+
+    /// Checks that the roots signed the plan, and that its identity has opened.
+    pub fn check(&self) -> Result<CheckedConfirmation<'_>, SuccessionError> {
+        let origin = self.charter.body.rules.origin();
+        let id = self.charter.verify(&origin)?.id();
+        let (prover, _) = self.proof.verify(&origin.authority)?;
+        match prover.id() == id && self.confirmation.unverified().cell == id {
+            true => Ok(CheckedConfirmation(self)),
+            false => Err(SuccessionError::NotOpened),
+        }
+    }
+
+    /// How many of the roots have signed.
+    pub fn signatures(&self) -> usize {
+        self.confirmation.count_signers(&self.charter.body.rules.authority.roots)
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.charter.verify_confirmation(&self.confirmation).is_ok()
+    }
+}
+
+impl Deref for CheckedConfirmation<'_> {
+    type Target = ConfirmationRequest;
+
+    fn deref(&self) -> &Self::Target {
+        self.0
+    }
+}

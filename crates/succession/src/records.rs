@@ -1,0 +1,159 @@
+//! What one root holder remembers, and so what it may sign.
+//!
+//! The caller changes the records, makes them durable, and only then lets a signature out. A
+//! refusal changes nothing. Records that were restored from a copy are false, and nothing here can
+//! tell.
+
+use crate::challenge::Serving;
+use crate::confirmation::CheckedConfirmation;
+use crate::error::SuccessionError;
+use crate::proposal::CheckedProposal;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use tallyguard_protocol::founding::{Charter, Line};
+use tallyguard_protocol::ids::{CellId, Lineage};
+
+/// The records of one root key. The default is for a key whose past is unknown.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HolderRecords {
+    /// They began with the key, so it has signed nothing for a lineage that is not here.
+    are_complete: bool,
+    lineages: BTreeMap<Lineage, HolderRecord>,
+}
+
+/// A holder's record of one lineage.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HolderRecord {
+    covers: Covers,
+    /// A new plan needs a higher one.
+    pub generation: u16,
+    /// The one plan that the holder may confirm.
+    last_plan: Option<CellId>,
+    /// The last identity that the holder confirmed or enrolled from.
+    pub confirmed: Option<Charter>,
+}
+
+/// The lines for which a record is the holder's whole history.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Covers {
+    /// It began before any plan did.
+    EveryFounding,
+    /// It began from an identity of this line that was serving.
+    Line(Line),
+    /// It began with a waiver, and says nothing of earlier signatures.
+    Nothing,
+}
+
+impl HolderRecords {
+    pub fn for_new_key() -> Self {
+        Self { are_complete: true, lineages: BTreeMap::new() }
+    }
+
+    pub fn get(&self, lineage: Lineage) -> Option<&HolderRecord> {
+        self.lineages.get(&lineage)
+    }
+
+    /// Whether the holder can sign a plan to recover `source` that has no waiver.
+    pub fn cover(&self, source: &Charter) -> bool {
+        self.get(source.body.rules.lineage()).is_some_and(|record| match record.covers {
+            Covers::EveryFounding => matches!(source.line(), Line::Founding(_)),
+            Covers::Line(line) => line == source.line(),
+            Covers::Nothing => false,
+        })
+    }
+
+    pub fn sign_proposal(&mut self, proposal: &CheckedProposal) -> Result<(), SuccessionError> {
+        match &proposal.succeeds {
+            Some(source) => self.sign_plan(&proposal.charter, source),
+            None => self.sign_founding(proposal.charter.body.rules.lineage()),
+        }
+    }
+
+    /// A founding confirms nothing: its nodes may die, and either of two may be the one installed.
+    /// It starts only complete records, or signing it again would turn a lost record into an empty one.
+    fn sign_founding(&mut self, lineage: Lineage) -> Result<(), SuccessionError> {
+        if let Some(confirmed) = self.get(lineage).and_then(|record| record.confirmed.as_ref()) {
+            return Err(SuccessionError::AlreadyFounded(confirmed.id()));
+        }
+        if self.are_complete {
+            self.lineages.entry(lineage).or_insert(HolderRecord::empty(Covers::EveryFounding));
+        }
+        Ok(())
+    }
+
+    fn sign_plan(&mut self, plan: &Charter, source: &Charter) -> Result<(), SuccessionError> {
+        let lineage = plan.body.rules.lineage();
+        if plan.is_plan_without_safeguards() {
+            return Err(SuccessionError::EarlierRelease);
+        }
+        if !self.cover(source) && !plan.has_waiver() {
+            return Err(SuccessionError::NoRecord);
+        }
+        let record = self.lineages.entry(lineage).or_insert(HolderRecord::empty(Covers::Nothing));
+        record.check_plan(plan, source)?;
+        (record.generation, record.last_plan) = (plan.generation(), Some(plan.id()));
+        Ok(())
+    }
+
+    pub fn confirm(&mut self, request: &CheckedConfirmation) -> Result<(), SuccessionError> {
+        let charter = &request.charter;
+        let record = self.lineages.get_mut(&charter.body.rules.lineage());
+        let record = record.ok_or(SuccessionError::NoRecord)?;
+        if record.last_plan != Some(charter.id()) {
+            return Err(SuccessionError::NotLastPlan);
+        }
+        record.confirmed = Some(charter.clone());
+        Ok(())
+    }
+
+    /// Starts or renews a record. The holder must sign nothing between its challenge and this call.
+    pub fn enrol(&mut self, serving: &Serving) -> Result<(), SuccessionError> {
+        let lineage = serving.certificate().lineage;
+        let earlier = self.get(lineage);
+        if let Some(confirmed) = earlier.and_then(|record| record.confirmed.as_ref())
+            && confirmed.predecessors().contains(&serving.id())
+        {
+            return Err(SuccessionError::AnswerFromPredecessor(confirmed.id()));
+        }
+        let record = HolderRecord {
+            covers: Covers::Line(serving.line()),
+            generation: earlier.map_or(0, |record| record.generation).max(serving.generation()),
+            last_plan: None,
+            confirmed: Some(Charter::clone(serving)),
+        };
+        self.lineages.insert(lineage, record);
+        Ok(())
+    }
+}
+
+impl HolderRecord {
+    fn empty(covers: Covers) -> Self {
+        Self { covers, generation: 0, last_plan: None, confirmed: None }
+    }
+
+    /// A later source need not descend from the confirmed identity, which may never have had a
+    /// quorum. That source's own plan was signed by one.
+    pub(crate) fn check_plan(
+        &self,
+        plan: &Charter,
+        source: &Charter,
+    ) -> Result<(), SuccessionError> {
+        if self.last_plan == Some(plan.id()) {
+            return Ok(());
+        }
+        if let Some(confirmed) = &self.confirmed
+            && confirmed.id() != source.id()
+            && confirmed.generation() >= source.generation()
+        {
+            let (confirmed, generation) = (confirmed.id(), confirmed.generation());
+            return Err(SuccessionError::SourceIsBehind { confirmed, generation });
+        }
+        match plan.generation() > self.generation {
+            true => Ok(()),
+            false => Err(SuccessionError::GenerationUsed(self.generation)),
+        }
+    }
+}
