@@ -9,8 +9,6 @@ use tallyguard_protocol::ids::{Hash, MemberId};
 /// Every node sends each linked peer a [`Heartbeat`] this often.
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(20);
 const SILENT: Duration = Duration::from_millis(300);
-/// A leader that has heard no majority for this long makes way.
-const DEAF: Duration = Duration::from_millis(100);
 /// A healthy member has applied what we had applied at least this long ago.
 const BEHIND: Duration = Duration::from_millis(500);
 
@@ -153,15 +151,17 @@ impl FailureDetector {
         heartbeat.report.asks > self.last_report(from).asks
     }
 
-    /// Whether each peer has answered the roll call, or has gone silent.
-    pub fn all_answered(&self, roll_call: u64) -> bool {
-        self.heard().all(|(_, heartbeat)| heartbeat.report.answers >= roll_call)
+    /// Whether each peer has answered the roll call, has gone silent, or is `left_out`.
+    pub fn all_answered(&self, roll_call: u64, left_out: impl Fn(MemberId) -> bool) -> bool {
+        self.heard().all(|(peer, it)| it.report.answers >= roll_call || left_out(peer.member))
     }
 
-    /// What we know without the peers that have not answered the roll call.
-    pub fn confirmed_by(&self, roll_call: u64) -> Self {
+    /// What we know without the peers that have not answered the roll call, or are `left_out`.
+    pub fn confirmed_by(&self, roll_call: u64, left_out: impl Fn(MemberId) -> bool) -> Self {
         let mut confirmed = self.clone();
-        confirmed.contacts.retain(|&member, _| self.last_report(member).answers >= roll_call);
+        confirmed.contacts.retain(|&member, _| {
+            self.last_report(member).answers >= roll_call && !left_out(member)
+        });
         confirmed
     }
 
@@ -194,12 +194,15 @@ impl FailureDetector {
         (self.now - heard < SILENT).then_some(heartbeat)
     }
 
-    pub fn hears_majority(&self, membership: &Membership) -> bool {
-        let is_heard = |voter: &&MemberId| {
-            let heartbeat = self.contacts.get(voter).and_then(|contact| contact.heartbeat);
-            **voter == self.me || heartbeat.is_some_and(|(_, heard)| self.now - heard < DEAF)
-        };
-        2 * membership.voters.iter().filter(is_heard).count() > membership.voters.len()
+    /// Whether `member` is this node, or has been heard within `time`.
+    pub fn has_heard(&self, member: MemberId, time: Duration) -> bool {
+        let heartbeat = self.contacts.get(&member).and_then(|contact| contact.heartbeat);
+        member == self.me || heartbeat.is_some_and(|(_, heard)| self.now - heard < time)
+    }
+
+    pub fn hears_majority(&self, membership: &Membership, within: Duration) -> bool {
+        let heard = membership.voters.iter().filter(|&&voter| self.has_heard(voter, within));
+        2 * heard.count() > membership.voters.len()
     }
 
     /// The linked nodes that have been heard lately.

@@ -1,6 +1,7 @@
 //! What nodes send each other over their attested links.
 
 use crate::failure_detector::Heartbeat;
+use crate::links::LinkReport;
 use crate::quorum::{Question, Round, Tips, Vote};
 use crate::state::{Entry, Row, State, Submission};
 use crate::volume_map::Shard;
@@ -35,6 +36,15 @@ pub(crate) enum Message {
     WantTips,
     /// The tips of each of those logs.
     Tips(Vec<Tips>),
+    /// Between members, in place of a plain heartbeat.
+    HeartbeatAndLinks(Heartbeat, LinkReport),
+    Committed(CommittedEntries),
+    /// Asks for [`Self::Committed`].
+    WantCommitted {
+        after: u64,
+    },
+    /// Any member's submission that has not been applied in good time, to be passed to the leader.
+    LateSubmission(Arc<Submission>),
 }
 
 impl Message {
@@ -54,11 +64,20 @@ impl Message {
             | Self::Submit(_)
             | Self::WantTips
             | Self::Tips(_) => 1,
+            Self::HeartbeatAndLinks(..)
+            | Self::Committed(_)
+            | Self::WantCommitted { .. }
+            | Self::LateSubmission(_) => 3,
         }
     }
 }
 
 impl PeerMessage {
+    /// It goes round the leader's own links. Tests drop these to keep a voter behind.
+    pub fn is_peer_help(&self) -> bool {
+        matches!(self.0, Message::Committed(_) | Message::LateSubmission(_))
+    }
+
     /// It may hold thousands of volumes, so encoding it takes a while.
     pub fn is_bulky(&self) -> bool {
         matches!(self.0, Message::Snapshot(_) | Message::Tips(_))
@@ -77,6 +96,17 @@ pub(crate) struct RaftMessage {
     /// The hint, if this is a rejection.
     pub rejection: Option<u64>,
     pub context: bytes::Bytes,
+    pub entries: Vec<Entry>,
+}
+
+/// Entries that the sender has applied. With none, it says how far the sender has applied.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct CommittedEntries {
+    /// The term of the last entry that the sender has applied.
+    pub term: u64,
+    /// The index and term of the entry before the first.
+    pub after: u64,
+    pub after_term: u64,
     pub entries: Vec<Entry>,
 }
 

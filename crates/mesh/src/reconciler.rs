@@ -41,6 +41,7 @@ pub(crate) struct Reconciler<'a> {
     pub state: &'a State,
     pub failure_detector: &'a FailureDetector,
     pub consensus: &'a Consensus,
+    pub now: Duration,
 }
 
 /// Who would vote for a seat, and how little we want that.
@@ -85,8 +86,10 @@ impl Reconciler<'_> {
         if self.failure_detector.clients != ClientTraffic::Absent {
             return None;
         }
-        let reached =
-            self.failure_detector.heard().filter(|(_, it)| it.clients == ClientTraffic::Steady);
+        // A host can make its node look reached, to get back the lead that it has just lost.
+        let reached = self.failure_detector.heard().filter(|(peer, it)| {
+            it.clients == ClientTraffic::Steady && !self.consensus.distrusts(peer.member, self.now)
+        });
         self.hand_over(&reached.map(|(peer, _)| peer.member).collect())
     }
 
@@ -108,7 +111,9 @@ impl Reconciler<'_> {
         };
         let transferees = voters.intersection(&membership.voters).filter(able);
         transferees
-            .max_by_key(|&&voter| self.consensus.matched(voter))
+            .max_by_key(|&&voter| {
+                (!self.consensus.distrusts(voter, self.now), self.consensus.matched(voter))
+            })
             .map(|&transferee| ReconcileStep::HandOver(transferee))
     }
 

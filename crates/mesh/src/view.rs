@@ -37,9 +37,14 @@ pub(crate) fn condition(
     if membership.voter_sets().any(|voters| waits_for_disks(voters, failure_detector)) {
         return Condition::DisksStalled;
     }
-    if own.leader.is_some()
-        || (own.applied == 0 && nodes.iter().any(|(_, heartbeat)| heartbeat.leader.is_some()))
-    {
+    // Writes need no leader, so neither an election nor a cut link to the leader closes a cell.
+    let is_member =
+        |voter| failure_detector.heartbeat(voter).is_some_and(|it| it.membership_proof.is_some());
+    let is_open = match own.applied {
+        0 => nodes.iter().any(|(_, heartbeat)| heartbeat.leader.is_some()),
+        _ => membership.has_majority(is_member),
+    };
+    if is_open {
         return Condition::Open;
     }
     let is_closed = if membership.voters.is_empty() {

@@ -35,6 +35,8 @@ pub enum Bug {
     LongestLogWins,
     SparesCountAsVoters,
     OnlyNewestVotersCount,
+    OnlyTheLeaderHelps,
+    LeaderJudgedBySilence,
 }
 
 #[cfg(feature = "planted-bugs")]

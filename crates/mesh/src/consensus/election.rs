@@ -1,7 +1,11 @@
-//! When to campaign. The library's own timer is random and slow, so it is switched off.
+//! When to campaign, and whose campaigns to hear. The library's own timer is random and slow, so it
+//! is switched off.
 //!
-//! Voters take turns by rank, so the first usually wins unopposed. Only progress depends on this.
+//! Voters take turns by rank, so the first usually wins unopposed. A candidate's host can run its
+//! clock fast and hold its messages, so no candidate may use up the others' turns. Only progress
+//! depends on this.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallyguard_protocol::ids::MemberId;
 
@@ -14,54 +18,119 @@ const TURN: Duration = Duration::from_millis(15);
 /// Time for one election. It doubles with each failure, for slow disks and far zones.
 const ROUND: Duration = Duration::from_millis(80);
 const MAX_DOUBLINGS: u32 = 4;
+/// A candidate that has let us down is not heard for this long, unless another wins first. It
+/// doubles each time. The candidate may have the only log that can win, so it is never for ever.
+const PASSED_OVER: Duration = Duration::from_millis(300);
+/// How long a leader that was replaced for being slow goes last.
+const DISTRUST: Duration = Duration::from_secs(60);
 
 pub(super) struct Election {
-    due: Option<Duration>,
-    link_was_reset: bool,
-    attempts: u32,
+    vacancy: Vacancy,
+    /// Each with the time at which that ends.
+    distrusted: BTreeMap<MemberId, Duration>,
     /// Differs between members, which keeps their retries apart.
     jitter: u64,
 }
 
+/// All that is forgotten once there is a leader.
+#[derive(Default)]
+struct Vacancy {
+    since: Option<Duration>,
+    due: Option<Duration>,
+    others_know: bool,
+    attempts: u32,
+    /// The candidates that have had our pre-vote.
+    backed: BTreeSet<MemberId>,
+    /// How often each has had our vote, and when it may next be heard.
+    voted_for: BTreeMap<MemberId, (u32, Duration)>,
+    /// Until then, the candidate that has our vote may yet win.
+    vote_stands_until: Duration,
+}
+
 impl Election {
     pub fn new(me: MemberId) -> Self {
-        Self { due: None, link_was_reset: false, attempts: 0, jitter: u64::from_le_bytes(me.0) }
+        let (vacancy, distrusted) = Default::default();
+        Self { vacancy, distrusted, jitter: u64::from_le_bytes(me.0) }
     }
 
-    /// Forgets earlier attempts: there is a leader, or someone new to ask.
-    pub fn reset(&mut self) {
-        self.due = None;
-        self.link_was_reset = false;
-        self.attempts = 0;
+    pub fn has_leader(&mut self) {
+        self.vacancy = Vacancy::default();
     }
 
-    pub fn leader_link_reset(&mut self) {
-        self.link_was_reset = true;
+    /// Cuts short the long wait that follows several failures, since the next attempt may succeed.
+    pub fn try_afresh(&mut self) {
+        if self.vacancy.attempts > 1 {
+            self.vacancy.attempts = 0;
+            self.vacancy.due = None;
+        }
     }
 
-    /// Gives a candidate that we have just backed the time to finish.
-    pub fn stand_aside(&mut self, now: Duration) {
-        self.due = self.due.max(Some(now + self.round()));
+    /// The other voters are giving up on the leader at this moment too.
+    pub fn others_know(&mut self) {
+        self.vacancy.others_know = true;
+    }
+
+    pub fn distrust(&mut self, leader: MemberId, now: Duration) {
+        self.distrusted.retain(|_, until| now < *until);
+        self.distrusted.insert(leader, now + DISTRUST);
+        // We may have been without a leader for long, while the others had one.
+        self.vacancy.since = Some(now);
+    }
+
+    pub fn distrusts(&self, member: MemberId, now: Duration) -> bool {
+        self.distrusted.get(&member).is_some_and(|&until| now < until)
+    }
+
+    /// Whether to consider a request for a pre-vote. One that was granted while another candidate
+    /// was winning could be kept, and used later to unseat the winner.
+    pub fn hears(&self, candidate: MemberId, now: Duration) -> bool {
+        let Vacancy { since, voted_for, vote_stands_until, .. } = &self.vacancy;
+        let is_early = since.is_none_or(|since| now - since < PASSED_OVER);
+        now >= *vote_stands_until
+            && voted_for.get(&candidate).is_none_or(|&(_, heard_from)| now >= heard_from)
+            && !(is_early && self.distrusts(candidate, now))
+    }
+
+    /// Gives a candidate that has our pre-vote the time to ask for our vote, but only once.
+    pub fn backed(&mut self, candidate: MemberId, now: Duration) {
+        if self.vacancy.backed.insert(candidate) {
+            self.vacancy.due = self.vacancy.due.max(Some(now + 2 * TURN));
+        }
+    }
+
+    /// Gives the candidate, which may be this voter, the time to finish.
+    pub fn voted_for(&mut self, candidate: MemberId, now: Duration) {
+        let due = now + self.round();
+        let vacancy = &mut self.vacancy;
+        vacancy.due = vacancy.due.max(Some(due));
+        vacancy.vote_stands_until = now + ROUND;
+        let (votes, heard_from) = vacancy.voted_for.entry(candidate).or_default();
+        *heard_from = now + PASSED_OVER * (1 << (*votes).min(MAX_DOUBLINGS));
+        *votes += 1;
     }
 
     /// Whether to campaign now, given that there is no leader and `rank` voters go before us.
     pub fn is_due(&mut self, now: Duration, rank: u32) -> bool {
-        let wait = if self.link_was_reset { AFTER_RESET } else { AFTER_SILENCE };
-        if now < *self.due.get_or_insert(now + wait + TURN * rank) {
+        let wait = if self.vacancy.others_know { AFTER_RESET } else { AFTER_SILENCE };
+        if now < *self.vacancy.due.get_or_insert(now + wait + TURN * rank) {
             return false;
         }
-        self.due = Some(now + self.round());
-        self.attempts += 1;
+        self.vacancy.due = Some(now + self.round());
+        self.vacancy.attempts += 1;
         true
     }
 
+    pub fn has_no_leader(&mut self, now: Duration) {
+        self.vacancy.since.get_or_insert(now);
+    }
+
     pub fn due(&self) -> Option<Duration> {
-        self.due
+        self.vacancy.due
     }
 
     fn round(&mut self) -> Duration {
         self.jitter = self.jitter.rotate_left(7);
-        let round = ROUND * (1 << self.attempts.min(MAX_DOUBLINGS));
+        let round = ROUND * (1 << self.vacancy.attempts.min(MAX_DOUBLINGS));
         round + round * u32::from(self.jitter as u8) / 512
     }
 }

@@ -1,6 +1,8 @@
 //! The one place that touches the Raft library, and that keeps clear of its known faults.
 
+mod committed;
 mod election;
+mod leadership;
 mod ready;
 mod snapshots;
 mod store;
@@ -14,7 +16,7 @@ use crate::message::{RaftMessage, SnapshotAck, SnapshotPart};
 use crate::state::{Body, Change, Entry, Membership, State};
 use election::Election;
 use raft::eraftpb::{Message, MessageType};
-use raft::{INVALID_ID, RawNode, SnapshotStatus, StateRole};
+use raft::{RawNode, SnapshotStatus, StateRole};
 use snapshots::{Incoming, OutgoingSnapshot, Received};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,13 +28,9 @@ use unsynced::Unsynced;
 
 pub(crate) const TICK: Duration = Duration::from_millis(10);
 const HEARTBEAT_TICKS: usize = 2;
-/// A follower gives up on a leader that has been silent this long.
-const SILENCE_TICKS: usize = 10;
 /// A leader steps down after this long without a majority's answers, even if it hears their
 /// heartbeats.
 const QUORUM_TICKS: usize = 100;
-/// A leader proposes nothing during a handover, so it gives up on a slow one.
-const HANDOVER_TICKS: usize = 15;
 /// Far enough that the library never campaigns by itself.
 const NEVER_TICKS: usize = 1 << 30;
 const APPEND_SIZE: usize = 256 << 10;
@@ -54,6 +52,10 @@ pub(crate) struct Consensus {
     logged: usize,
     /// The last leader that this member knew, and its term.
     last_leader: Option<(MemberId, u64)>,
+    /// A majority doubts that leader, so its messages are ignored.
+    is_overruled: bool,
+    /// The ticks since the leader was heard in which the other voters were.
+    silent_ticks: usize,
     elections: u64,
 }
 
@@ -84,6 +86,8 @@ impl Consensus {
             settled: 0,
             logged: 0,
             last_leader: None,
+            is_overruled: false,
+            silent_ticks: 0,
             elections: 0,
         }
     }
@@ -96,8 +100,8 @@ impl Consensus {
         member_id(self.node.raft.leader_id)
     }
 
-    pub fn last_leader(&self) -> Option<MemberId> {
-        self.last_leader.map(|(leader, _)| leader)
+    pub fn last_leader(&self) -> Option<(MemberId, u64)> {
+        self.last_leader
     }
 
     pub fn leads(&self) -> bool {
@@ -117,12 +121,13 @@ impl Consensus {
         self.node.raft.prs().get(raft_id(member)).map_or(0, |progress| progress.matched)
     }
 
-    pub fn receive(&mut self, from: MemberId, message: RaftMessage) {
+    pub fn receive(&mut self, from: MemberId, message: RaftMessage, now: Duration) {
         let Some(message) = message.into_raft() else { return };
         match message.msg_type {
             _ if self.unsynced.has_backpressure() => {}
             MessageType::MsgAppend if self.unsynced.is_full() => {}
             MessageType::MsgTimeoutNow if !self.may_campaign() => {}
+            MessageType::MsgRequestPreVote => self.consider_pre_vote(from, message, now),
             _ => self.step(from, message),
         }
     }
@@ -163,13 +168,11 @@ impl Consensus {
     }
 
     fn step(&mut self, from: MemberId, message: Message) {
+        if self.is_overruled && self.last_leader == Some((from, message.term)) {
+            return;
+        }
         // It fails only for a response from someone who is no longer a member.
         let _ = self.node.step(Message { from: raft_id(from), to: self.node.raft.id, ..message });
-    }
-
-    /// A member that was out of reach can now be asked for its vote.
-    pub fn met_member(&mut self) {
-        self.election.reset();
     }
 
     pub fn lost_link(&mut self, member: MemberId) {
@@ -178,61 +181,13 @@ impl Consensus {
         self.forget_leader(member);
     }
 
-    /// If `member` is our leader, starts an election without waiting for its silence.
-    pub fn forget_leader(&mut self, member: MemberId) {
-        if self.leader() == Some(member) {
-            self.node.raft.leader_id = INVALID_ID;
-            self.election.leader_link_reset();
-        }
-    }
-
-    pub fn tick(&mut self) {
+    /// `others_are_heard` says whether a majority without the leader has just been heard.
+    pub fn tick(&mut self, others_are_heard: bool) {
         self.node.tick();
         self.incoming_snapshot.tick();
         let leads = self.leads();
         self.abandon_snapshots(|_, snapshot| !leads || !snapshot.tick());
-        let raft = &mut self.node.raft;
-        if raft.state == StateRole::Leader {
-            if raft.election_elapsed >= HANDOVER_TICKS {
-                raft.abort_leader_transfer();
-            }
-        } else if raft.election_elapsed >= SILENCE_TICKS {
-            // While it names a leader, a follower ignores campaigns. No read relies on that lease.
-            raft.leader_id = INVALID_ID;
-        }
-    }
-
-    /// Campaigns if there is no leader and it is our turn. `rank` counts the voters before us.
-    pub fn watch_leader(&mut self, now: Duration, rank: impl FnOnce(&Self) -> u32) {
-        if let Some(leader) = self.leader() {
-            let known = self.last_leader.replace((leader, self.term()));
-            self.elections += u64::from(known.is_some_and(|(_, term)| term != self.term()));
-            self.election.reset();
-        } else if self.may_campaign() && self.election.is_due(now, rank(self)) {
-            self.node.campaign().expect("a campaign is always accepted");
-        }
-    }
-
-    pub fn next_campaign(&self) -> Option<Duration> {
-        self.election.due().filter(|_| self.leader().is_none() && self.may_campaign())
-    }
-
-    /// The library would let a learner campaign, and panics on a campaign while a snapshot syncs.
-    fn may_campaign(&self) -> bool {
-        let log = &self.node.raft.raft_log;
-        self.node.raft.promotable()
-            && !self.unsynced.has_backpressure()
-            && self.node.snap().is_none()
-            && log.applied + 1 >= log.first_index()
-    }
-
-    pub fn hand_over(&mut self, to: MemberId) {
-        self.node.transfer_leader(raft_id(to));
-    }
-
-    pub fn step_down(&mut self) {
-        let term = self.term();
-        self.node.raft.become_follower(term, INVALID_ID);
+        self.tick_leadership(others_are_heard);
     }
 
     pub fn can_propose(&self) -> bool {

@@ -14,6 +14,9 @@ use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::timing::RoundTiming;
 use tallyguard_protocol::transfer::Binding;
 
+/// A voter that has heard no majority for this long sends its requests elsewhere.
+const OUT_OF_TOUCH: Duration = Duration::from_millis(100);
+
 impl<T> Member<T> {
     pub fn request(&mut self, request: Request, ticket: T, out: &mut Vec<Output<T>>) {
         if self.serves {
@@ -52,19 +55,21 @@ impl<T> Member<T> {
         let members = &self.state_machine.state().membership.members;
         self.last_proposed.retain(|member, _| members.contains_key(member));
         if self.consensus.can_propose()
-            && self.last_proposed.insert(submission.member, this) != Some(this)
+            && self.last_proposed.get(&submission.member).is_none_or(|&last| last < this)
         {
+            self.last_proposed.insert(submission.member, this);
             self.consensus.propose(&Body::Submission(submission));
         }
     }
 
     /// Takes requests only while it could get them answered, so that relays go elsewhere otherwise.
-    pub(super) fn review_service(&mut self, failure_detector: &FailureDetector) {
+    pub(super) fn review_service(&mut self, now: Duration, failure_detector: &FailureDetector) {
         let state = self.state_machine.state();
         let serves = !self.halted
             && state.is_active()
             && state.membership.votes(self.me)
-            && failure_detector.hears_majority(&state.membership)
+            && failure_detector.hears_majority(&state.membership, OUT_OF_TOUCH)
+            && !self.is_lagging(now)
             && !self.consensus.disk_is_backed_up();
         if std::mem::replace(&mut self.serves, serves) && !serves {
             self.coordinator.abandon_all(&mut self.effects);
@@ -85,9 +90,14 @@ impl<T> Member<T> {
             self.coordinator.resend_now();
         }
         if state.membership.votes(self.me) {
+            self.coordinator.reroute_owners(&self.state_machine, &self.tips, now);
             self.coordinator.poll(&self.state_machine, &self.tips, now, &mut self.effects);
         }
+        if self.coordinator.holds_claims() {
+            self.coordinator.release_claims(self.widely_applied(), &mut self.effects);
+        }
         self.carry_out_effects(now, out);
+        self.pass_on_late_submissions(now, out);
     }
 
     pub(super) fn carry_out_effects(&mut self, now: Duration, out: &mut Vec<Output<T>>) {
@@ -113,11 +123,7 @@ impl<T> Member<T> {
             }
             Effect::Ask(voter, round) if voter == self.me => self.vote(voter, &round, now, out),
             Effect::Ask(voter, round) => out.push(Message::Round(round).to(voter)),
-            Effect::Submit(submission) => match self.consensus.leader() {
-                Some(leader) if leader == self.me => self.propose_submission(submission),
-                Some(leader) => out.push(Message::Submit(submission).to(leader)),
-                None => {}
-            },
+            Effect::Submit(submission) => self.submit(submission, now, out),
         }
     }
 

@@ -165,6 +165,7 @@ impl Voters {
             let now = own.now();
             own.coordinator.resend_now();
             own.coordinator.poll(state_machine, &tips, now, &mut effects);
+            own.coordinator.release_claims(u64::MAX, &mut effects);
             for effect in effects.drain(..) {
                 match effect {
                     Effect::Answer(ticket, answer) => turn.answers.push((ticket, answer)),

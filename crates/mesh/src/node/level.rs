@@ -1,7 +1,7 @@
 //! A node that meets a newer release keeps running, takes nothing that it cannot read, and says so.
 
 use super::Node;
-use crate::message::Message;
+use crate::message::{CommittedEntries, Message, RaftMessage};
 
 impl<T> Node<T> {
     /// Plays a release that reads up to this level, for tests of upgrades.
@@ -15,8 +15,9 @@ impl<T> Node<T> {
         let level = self.failure_detector.level;
         let is_readable = match message {
             _ if message.level() > level => false,
-            Message::Raft(message) if !message.entries.is_empty() => {
-                message.entries.iter().all(|entry| entry.is_readable_at(level))
+            Message::Raft(RaftMessage { entries, .. })
+            | Message::Committed(CommittedEntries { entries, .. }) => {
+                entries.iter().all(|entry| entry.is_readable_at(level))
             }
             Message::Snapshot(part) => part.level().is_none_or(|needed| needed <= level),
             _ => return true,

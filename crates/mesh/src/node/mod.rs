@@ -183,12 +183,21 @@ impl<T> Node<T> {
     }
 
     pub fn receive(&mut self, from: MemberId, PeerMessage(message): PeerMessage) {
+        if self.failure_detector.is_insider(from) && !self.can_read(&message) {
+            return;
+        }
+        if let Message::HeartbeatAndLinks(heartbeat, links) = message {
+            self.receive(from, PeerMessage(Message::Heartbeat(heartbeat)));
+            if let NodeStage::Member(me) = &mut self.stage
+                && self.failure_detector.is_insider(from)
+            {
+                me.links.hear(from, links);
+            }
+            return;
+        }
         if matches!(&message, Message::Heartbeat(heartbeat) if self.failure_detector.is_roll_call(from, heartbeat))
         {
             self.heartbeat_soon();
-        }
-        if self.failure_detector.is_insider(from) && !self.can_read(&message) {
-            return;
         }
         let me = match &mut self.stage {
             NodeStage::Member(me) if !me.halted => me,
@@ -212,7 +221,7 @@ impl<T> Node<T> {
                 );
             }
             _ if !self.failure_detector.is_insider(from) => {}
-            Message::Raft(message) => me.consensus.receive(from, message),
+            Message::Raft(message) => me.consensus.receive(from, message, self.now),
             Message::Snapshot(part) => {
                 let ack = me.consensus.receive_snapshot(from, part);
                 self.out.extend(ack.map(|ack| Message::SnapshotAck(ack).to(from)));
@@ -226,7 +235,13 @@ impl<T> Node<T> {
             Message::Submit(submission) if submission.member == from => {
                 me.propose_submission(submission)
             }
-            Message::Dismiss { .. }
+            Message::Committed(committed) => me.receive_committed(from, committed),
+            Message::WantCommitted { after } => {
+                self.out.extend(me.send_committed(from, after, self.now).map(|it| it.to(from)))
+            }
+            Message::LateSubmission(submission) => me.leader_watch.watch(submission, self.now),
+            Message::HeartbeatAndLinks(..)
+            | Message::Dismiss { .. }
             | Message::Admit { .. }
             | Message::Submit(_)
             | Message::WantTips
@@ -285,7 +300,11 @@ impl<T> Node<T> {
             }
             NodeStage::Member(me) if !me.halted => {
                 me.disk_has_failed = self.disk_fault.is_some();
+                let doubted_term = me.doubted_term;
                 me.poll(self.now, &mut self.failure_detector, self.retention, out);
+                if me.doubted_term != doubted_term {
+                    self.heartbeat_soon();
+                }
                 self.forget_dropped_launches();
             }
             NodeStage::Member(me) if me.consensus.is_synced() => self.exit(ExitReason::Halted),
@@ -328,11 +347,15 @@ impl<T> Node<T> {
     }
 
     fn heartbeat_to(&self, peer: MemberId) -> Output<T> {
-        let heartbeat = match &self.stage {
-            NodeStage::Member(me) => me.heartbeat(self.now),
-            _ => Heartbeat::default(),
+        let (heartbeat, links) = match &self.stage {
+            NodeStage::Member(me) => (me.heartbeat(self.now), me.link_report(peer, self.now)),
+            _ => (Heartbeat::default(), None),
         };
-        Message::Heartbeat(self.failure_detector.heartbeat_for(peer, heartbeat)).to(peer)
+        let heartbeat = self.failure_detector.heartbeat_for(peer, heartbeat);
+        match links {
+            Some(links) => Message::HeartbeatAndLinks(heartbeat, links).to(peer),
+            None => Message::Heartbeat(heartbeat).to(peer),
+        }
     }
 
     /// Turns a stranger into a member, if `secret` is its cell's.

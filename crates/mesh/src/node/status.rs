@@ -2,7 +2,7 @@
 //!
 //! An operator may stop one node and ask at once whether another can go. What we last heard would
 //! still count the first, so a report for operators counts only the peers that answer a roll call
-//! begun after the question.
+//! begun after the question. It leaves out those whose links have long been poor.
 
 use super::{Node, NodeStage};
 use crate::failure_detector::{FailureDetector, HEARTBEAT};
@@ -50,8 +50,11 @@ impl<T> Node<T> {
 
     /// The status that `roll_call` confirms, once it is over.
     pub fn confirmed_status(&self, roll_call: RollCall) -> Option<NodeStatus> {
-        (self.now >= roll_call.deadline || self.failure_detector.all_answered(roll_call.number))
-            .then(|| self.status_given(&self.failure_detector.confirmed_by(roll_call.number)))
+        let RollCall { number, deadline } = roll_call;
+        let is_poor =
+            |peer| matches!(&self.stage, NodeStage::Member(me) if me.links.is_lastingly_poor(peer));
+        (self.now >= deadline || self.failure_detector.all_answered(number, is_poor))
+            .then(|| self.status_given(&self.failure_detector.confirmed_by(number, is_poor)))
     }
 
     pub(super) fn heartbeat_soon(&mut self) {

@@ -113,6 +113,12 @@ impl Membership {
         carries(&self.voters) && (self.outgoing.is_empty() || carries(&self.outgoing))
     }
 
+    /// The highest `value` that a majority of each set of voters has reached.
+    pub fn reached_by_majority<V: Copy + Default + Ord>(&self, value: impl Fn(MemberId) -> V) -> V {
+        let is_reached = |&bar: &V| self.has_majority(|voter| value(voter) >= bar);
+        self.all_voters().map(&value).filter(is_reached).max().unwrap_or_default()
+    }
+
     pub fn voter_of(&self, seat: SeatId) -> Option<&Holder> {
         self.voters.iter().map(|member| &self.members[member]).find(|holder| holder.seat == seat)
     }

@@ -34,11 +34,14 @@ impl State {
 
     /// The highest index that a majority of each set of voters has reached.
     pub(super) fn majority_index(&self, index_in: impl Fn(SubmissionProgress) -> u64) -> u64 {
-        let is_reached = |&index: &u64| {
-            self.membership.has_majority(|voter| index_in(self.progress_of(voter)) >= index)
-        };
-        let indexes = self.progress.values().map(|&progress| index_in(progress));
-        indexes.filter(is_reached).max().unwrap_or(0)
+        self.membership.reached_by_majority(|voter| index_in(self.progress_of(voter)))
+    }
+
+    /// Whether `submission` has yet to be applied, and its member may still put it in the log.
+    pub fn awaits(&self, Submission { member, progress, .. }: &Submission) -> bool {
+        let holder = self.membership.members.get(member);
+        holder.is_some_and(|holder| !self.floors.has_revoked(holder.peer.machine))
+            && progress.submitted > self.progress_of(*member).submitted
     }
 }
 

@@ -17,7 +17,8 @@ pub enum NodeFault {
     Isolate,
     /// Cuts some of the directions between all machines.
     Partition,
-    /// The node hears everyone but the leader, so it serves on with a state that grows old.
+    /// The node hears everyone but the leader. Mostly its host also drops the entries that the
+    /// others send it, so it serves on with a state that grows old.
     Lag,
     ResetLink,
     Clone,
@@ -67,6 +68,9 @@ impl World {
                 let leader = self.leader(place.cell).map(|leader| self.nodes[leader].place.machine);
                 let is_cut = |from, to| Some(from) == leader && to == place.machine;
                 self.cut_where(place.cell, until, is_cut);
+                if self.rng.chance(0.7) {
+                    self.machine(place).unhelped_until = until;
+                }
             }
             NodeFault::ResetLink => {
                 if let Some(&(peer, _)) = self.rng.any(self.nodes[id].links.values()) {

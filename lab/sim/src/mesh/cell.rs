@@ -28,6 +28,11 @@ pub struct Machine {
     pub down_until: Duration,
     pub stalled_until: Duration,
     pub full_until: Duration,
+    /// Until this, its node gets nothing of the log from any peer but the leader.
+    pub unhelped_until: Duration,
+    /// What its host adds to the time that a message takes to each other machine, and from it.
+    pub link_delays: BTreeMap<usize, [Duration; 2]>,
+    pub is_hidden_from_relays: bool,
 }
 
 pub struct Cell {

@@ -35,7 +35,8 @@ impl World {
     /// The node that holds the machine's client port: the newest that serves, if any does.
     pub fn listener_on(&self, place: Place) -> Option<NodeId> {
         let here = self.live(place.cell).filter(|(_, node)| node.place == place);
-        here.max_by_key(|(_, node)| node.hint.serves).map(|(id, _)| id)
+        let listener = here.max_by_key(|(_, node)| node.hint.serves).map(|(id, _)| id);
+        listener.filter(|_| !self.cells[place.cell].machines[place.machine].is_hidden_from_relays)
     }
 
     pub fn node_hears(&mut self, id: NodeId, connection: ConnectionId, packet: Packet) {

@@ -25,6 +25,16 @@ impl World {
         cut.copied().filter(|cut| cut.until > self.now)
     }
 
+    /// What the hosts at the two ends add to a hop.
+    fn added_delay(&self, from: NodeId, to: NodeId) -> Duration {
+        let (from, to) = (self.nodes[from].place, self.nodes[to].place);
+        let machines = &self.cells[from.cell].machines;
+        let added = |by: usize, other, way: usize| {
+            machines[by].link_delays.get(&other).map_or(Duration::ZERO, |delays| delays[way])
+        };
+        added(from.machine, to.machine, 0) + added(to.machine, from.machine, 1)
+    }
+
     pub fn dial_all(&mut self, id: NodeId) {
         for other in self.live_ids(self.nodes[id].place.cell) {
             if other != id && self.nodes[other].identity == self.nodes[id].identity {
@@ -60,6 +70,10 @@ impl World {
             Some(Cut { until, .. }) => until,
             None => self.now,
         };
+        let unhelped_until = self.machine(self.nodes[to].place).unhelped_until;
+        if message.is_peer_help() && self.now < unhelped_until {
+            return;
+        }
         if message.is_bulky() && self.nodes[to].sessions.is_some() {
             self.reach(Hard::SnapshotToMember);
         }
@@ -67,7 +81,7 @@ impl World {
         let arrive =
             move |world: &mut Self| world.feed(to, move |core| core.receive(sender, message));
         // A pair may have two links, so a host can lose and reorder messages without breaking both.
-        let due = sent + self.hop();
+        let due = sent + self.hop() + self.added_delay(from, to);
         if let Some(time) = self.send_in_order(self.plan.peer_fault_rates, due, last, arrive) {
             self.nodes[from].links.insert(member, (to, time));
         }

@@ -3,6 +3,7 @@
 // Planted bugs need debug assertions.
 #[cfg(debug_assertions)]
 mod planted;
+mod progress;
 mod scenarios;
 mod seeds;
 #[cfg(debug_assertions)]

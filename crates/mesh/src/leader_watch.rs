@@ -1,0 +1,102 @@
+//! Judging the leader by the work that it finishes.
+//!
+//! A voter whose submission is late passes it to the other voters. Each of them sends it on to the
+//! leader, and races it: it runs empty rounds, which take the same messages and syncs as a commit.
+//! A voter that finishes several while the submission is still not applied could have done the
+//! leader's work itself, and *doubts* the leader. If the whole cell is slow, so are those rounds,
+//! and nobody doubts. Each voter goes by its own sending and its own clock, so a hostile one can
+//! add only its own doubt, and it takes a majority's to replace a leader.
+
+use crate::state::{State, Submission};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tallyguard_protocol::ids::MemberId;
+
+/// The leader's start in a race.
+const HEAD_START: Duration = Duration::from_millis(10);
+/// The rounds that win a race. At most one counts in each tick.
+const ROUNDS_TO_WIN: u32 = 7;
+const RESEND: Duration = Duration::from_millis(50);
+/// Long enough for the voters' doubts to overlap.
+const DOUBT_LASTS: Duration = Duration::from_millis(300);
+/// While the log grows by this many bytes a tick, its entries queue under any leader.
+const BUSY_WEIGHT: usize = 32 << 10;
+/// Large entries come in bursts, so a burst excuses the leader for up to this many ticks.
+const BUSY_TICKS: usize = 20;
+
+struct Race {
+    submission: Arc<Submission>,
+    began: Duration,
+    resend_at: Duration,
+    rounds: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct LeaderWatch {
+    /// By the member that made the submission.
+    races: BTreeMap<MemberId, Race>,
+    doubt_ends: Duration,
+    /// The weight of the entries that were applied lately, less what the ticks since account for.
+    recent_weight: usize,
+}
+
+impl LeaderWatch {
+    pub fn watch(&mut self, submission: Arc<Submission>, now: Duration) {
+        let number = submission.progress.submitted;
+        let known = self.races.get(&submission.member);
+        if known.is_none_or(|race| race.submission.progress.submitted < number) {
+            let race = Race { submission, began: now, resend_at: now, rounds: 0 };
+            self.races.insert(race.submission.member, race);
+        }
+    }
+
+    /// The submissions to send to the leader now.
+    pub fn due(&mut self, state: &State, now: Duration) -> Vec<Arc<Submission>> {
+        self.races.retain(|_, race| state.awaits(&race.submission));
+        let due = self.races.values_mut().filter(|race| now >= race.resend_at);
+        due.map(|race| {
+            race.resend_at = now + RESEND;
+            race.submission.clone()
+        })
+        .collect()
+    }
+
+    pub fn applied(&mut self, weight: usize) {
+        self.recent_weight = (self.recent_weight + weight).min(BUSY_TICKS * BUSY_WEIGHT);
+    }
+
+    /// Whether the leader is getting through so much that it may be late with the rest.
+    pub fn is_busy(&self) -> bool {
+        self.recent_weight > BUSY_WEIGHT
+    }
+
+    /// Call once a tick, with whether a round has finished that counts against the leader. Returns
+    /// whether another is wanted.
+    pub fn tick(&mut self, won_a_round: bool, now: Duration) -> bool {
+        self.recent_weight = self.recent_weight.saturating_sub(BUSY_WEIGHT);
+        let (is_busy, mut wants_a_round) = (self.is_busy(), false);
+        for race in self.races.values_mut().filter(|race| now - race.began >= HEAD_START) {
+            wants_a_round = !is_busy;
+            race.rounds += u32::from(won_a_round && !is_busy);
+            if race.rounds >= ROUNDS_TO_WIN {
+                race.rounds = 0;
+                self.doubt_ends = now + DOUBT_LASTS;
+            }
+        }
+        wants_a_round
+    }
+
+    pub fn doubts(&self, now: Duration) -> bool {
+        now < self.doubt_ends
+    }
+
+    /// The races do not start afresh, or two hostile nodes could hand over to each other for ever.
+    pub fn new_leader(&mut self) {
+        self.doubt_ends = Duration::ZERO;
+        for race in self.races.values_mut() {
+            race.rounds /= 2;
+            race.resend_at = Duration::ZERO;
+        }
+    }
+}

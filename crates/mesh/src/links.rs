@@ -1,0 +1,116 @@
+//! How quick each link to another member is, beside the links to a majority.
+//!
+//! Every heartbeat carries the time at which it was sent, and echoes the last such time that came
+//! the other way. So the age of the newest echo grows whether a link is cut, slow or backed up, in
+//! either direction, and only this node's clock is read. Only progress depends on it.
+
+use crate::state::Membership;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tallyguard_protocol::ids::MemberId;
+
+/// An echo waits for a heartbeat at each end, so even a perfect link's is up to 40 ms old.
+const POOR_AGE: Duration = Duration::from_millis(100);
+/// When a stall of the whole network ends, the links come back one by one.
+const POOR_AFTER: Duration = Duration::from_millis(30);
+/// Operators are told only of a link that stays poor for this long.
+const REPORTED_AFTER: Duration = Duration::from_secs(1);
+/// A peer's report stands for this long.
+const REPORT_LIFE: Duration = Duration::from_millis(300);
+
+/// What a member says of the others, beside its heartbeat.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct LinkReport {
+    sent: Duration,
+    /// The last `sent` that it had from the recipient.
+    echo: Duration,
+    poor: Vec<MemberId>,
+    /// The term whose leader it would replace.
+    doubted_term: Option<u64>,
+}
+
+#[derive(Clone, Default)]
+struct Link {
+    report: LinkReport,
+    heard: Duration,
+    /// Our newest time that has come back, or else when the peer became a member.
+    echoed: Duration,
+    looks_poor_since: Option<Duration>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Links {
+    links: BTreeMap<MemberId, Link>,
+    now: Duration,
+}
+
+impl Links {
+    pub fn hear(&mut self, from: MemberId, report: LinkReport) {
+        if let Some(link) = self.links.get_mut(&from) {
+            link.echoed = link.echoed.max(report.echo);
+            link.heard = self.now;
+            link.report = report;
+        }
+    }
+
+    /// None if `to` is not a member.
+    pub fn report_for(
+        &self,
+        to: MemberId,
+        doubted_term: Option<u64>,
+        now: Duration,
+    ) -> Option<LinkReport> {
+        let echo = self.links.get(&to)?.report.sent;
+        Some(LinkReport { sent: now, echo, poor: self.poor().collect(), doubted_term })
+    }
+
+    /// Brings every judgement up to `now`.
+    pub fn review(&mut self, me: MemberId, membership: &Membership, now: Duration) {
+        self.now = now;
+        self.links.retain(|member, _| membership.members.contains_key(member));
+        for &member in membership.members.keys().filter(|&&member| member != me) {
+            self.links.entry(member).or_insert_with(|| Link { echoed: now, ..Link::default() });
+        }
+        let echoed = |voter| self.links.get(&voter).map_or(now, |link| link.echoed);
+        let usual_age = now.saturating_sub(membership.reached_by_majority(echoed));
+        let limit = POOR_AGE.max(2 * usual_age);
+        for link in self.links.values_mut() {
+            let looks_poor = now.saturating_sub(link.echoed) > limit;
+            link.looks_poor_since = looks_poor.then(|| link.looks_poor_since.unwrap_or(now));
+        }
+    }
+
+    /// The members that answer far more slowly than a majority does, or not at all.
+    pub fn poor(&self) -> impl Iterator<Item = MemberId> {
+        self.links.keys().copied().filter(|&member| self.is_poor(member))
+    }
+
+    pub fn is_poor(&self, member: MemberId) -> bool {
+        self.has_looked_poor_for(POOR_AFTER, member)
+    }
+
+    pub fn is_lastingly_poor(&self, member: MemberId) -> bool {
+        self.has_looked_poor_for(REPORTED_AFTER, member)
+    }
+
+    fn has_looked_poor_for(&self, time: Duration, member: MemberId) -> bool {
+        let since = self.links.get(&member).and_then(|link| link.looks_poor_since);
+        since.is_some_and(|since| self.now - since >= time)
+    }
+
+    /// Whether `peer` says that its link to `member` is poor.
+    pub fn blames(&self, peer: MemberId, member: MemberId) -> bool {
+        self.report_of(peer).is_some_and(|report| report.poor.contains(&member))
+    }
+
+    /// Whether `peer` would replace the leader of `term`.
+    pub fn doubts(&self, peer: MemberId, term: u64) -> bool {
+        self.report_of(peer).is_some_and(|report| report.doubted_term == Some(term))
+    }
+
+    fn report_of(&self, peer: MemberId) -> Option<&LinkReport> {
+        let link = self.links.get(&peer).filter(|link| self.now - link.heard < REPORT_LIFE)?;
+        Some(&link.report)
+    }
+}

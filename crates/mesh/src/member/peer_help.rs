@@ -1,0 +1,174 @@
+//! What members do for each other when the leader, or a link to it, is slow or gone.
+//!
+//! Entries come from any peer that has them, submissions go through any peer that reaches the
+//! leader, and a majority replaces a leader that is slow for them all.
+
+use super::Member;
+use crate::failure_detector::FailureDetector;
+use crate::links::LinkReport;
+use crate::message::{CommittedEntries, Message};
+use crate::output::Output;
+use crate::state::Submission;
+use std::sync::Arc;
+use std::time::Duration;
+use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::planted::Bug;
+
+/// The level from which every member reads the messages that are sent here.
+const PEER_HELP_LEVEL: u8 = 3;
+
+impl<T> Member<T> {
+    fn has_peer_help(&self) -> bool {
+        self.state().level >= PEER_HELP_LEVEL
+    }
+
+    pub fn link_report(&self, to: MemberId, now: Duration) -> Option<LinkReport> {
+        self.links.report_for(to, self.doubted_term, now).filter(|_| !self.halted)
+    }
+
+    pub fn receive_committed(&mut self, from: MemberId, committed: CommittedEntries) {
+        let has_entries = !committed.entries.is_empty();
+        let applied = committed.after + committed.entries.len() as u64;
+        self.coordinator.note_applied(from, applied, &self.state_machine);
+        if self.takes_peer_help() && self.consensus.receive_committed(committed) && has_entries {
+            self.catch_up.helped_by(from);
+        }
+    }
+
+    pub fn send_committed(&mut self, to: MemberId, after: u64, now: Duration) -> Option<Message> {
+        if self.catch_up.has_just_sent(to, after, now) {
+            return None;
+        }
+        let committed = self.consensus.committed_after(after, self.state())?;
+        self.catch_up.sent(to, committed.entries.last()?.index, now);
+        Some(Message::Committed(committed))
+    }
+
+    /// Only a voter must keep up without the leader.
+    fn takes_peer_help(&self) -> bool {
+        self.state().membership.votes(self.me) && !Bug::OnlyTheLeaderHelps.is_planted()
+    }
+
+    /// Tells the other voters how far we have applied, and asks for what they have and we lack.
+    pub(super) fn compare_progress(
+        &mut self,
+        now: Duration,
+        failure_detector: &FailureDetector,
+        out: &mut Vec<Output<T>>,
+    ) {
+        if !self.has_peer_help() {
+            return;
+        }
+        let (after, term) = (self.state().index, self.state().term);
+        if std::mem::replace(&mut self.told_applied, after) != after {
+            let notice = CommittedEntries { term, after, after_term: term, entries: Vec::new() };
+            out.extend(self.other_voters().map(|to| Message::Committed(notice.clone()).to(to)));
+        }
+        let (after, may_ask) = (self.consensus.committed(), self.takes_peer_help());
+        let applied = self.coordinator.applied_by_peers().iter().map(|(&peer, &at)| (peer, at));
+        let heard =
+            applied.filter(|&(peer, _)| may_ask && failure_detector.heartbeat(peer).is_some());
+        let peer = self.catch_up.next_ask(after, heard, now);
+        // While we are the slow one, more entries would only add to our backlog.
+        if !self.consensus.has_unapplied() && !self.consensus.disk_is_backed_up() {
+            out.extend(peer.map(|peer| Message::WantCommitted { after }.to(peer)));
+        }
+    }
+
+    /// The last entry that a majority is known to have applied. No minority can keep it from us.
+    pub(super) fn widely_applied(&self) -> u64 {
+        if !self.has_peer_help() {
+            return u64::MAX;
+        }
+        self.state().membership.reached_by_majority(|voter| match voter == self.me {
+            true => self.state().index,
+            false => self.coordinator.applied_by_peers().get(&voter).copied().unwrap_or(0),
+        })
+    }
+
+    /// Sends our own submission to the leader, and if it is late or will be, through the others too.
+    pub(super) fn submit(
+        &mut self,
+        submission: Arc<Submission>,
+        now: Duration,
+        out: &mut Vec<Output<T>>,
+    ) {
+        let number = submission.progress.submitted;
+        let is_repeat = std::mem::replace(&mut self.last_submitted, number) == number;
+        let leader = self.consensus.leader();
+        let is_late = is_repeat || leader.is_none_or(|leader| self.links.is_poor(leader));
+        if is_late && self.has_peer_help() && self.takes_peer_help() {
+            let others = self.other_voters().filter(|&voter| Some(voter) != leader);
+            out.extend(others.map(|to| Message::LateSubmission(submission.clone()).to(to)));
+            self.leader_watch.watch(submission, now);
+            return self.pass_on_late_submissions(now, out);
+        }
+        self.send_to_leader(submission, Message::Submit, out);
+    }
+
+    pub(super) fn pass_on_late_submissions(&mut self, now: Duration, out: &mut Vec<Output<T>>) {
+        for submission in self.leader_watch.due(self.state_machine.state(), now) {
+            self.send_to_leader(submission, Message::LateSubmission, out);
+        }
+    }
+
+    fn send_to_leader(
+        &mut self,
+        submission: Arc<Submission>,
+        message: fn(Arc<Submission>) -> Message,
+        out: &mut Vec<Output<T>>,
+    ) {
+        match self.consensus.leader() {
+            Some(leader) if leader == self.me => self.propose_submission(submission),
+            Some(leader) => out.push(message(submission).to(leader)),
+            None => {}
+        }
+    }
+
+    /// Call once a tick.
+    pub(super) fn review_links_and_leader(&mut self, now: Duration) {
+        if !self.has_peer_help() {
+            return;
+        }
+        let membership = &self.state_machine.state().membership;
+        self.links.review(self.me, membership, now);
+        let judges = membership.votes(self.me)
+            && self.consensus.leader().is_some_and(|leader| leader != self.me)
+            && !self.consensus.has_unapplied();
+        let won_a_round = self.coordinator.take_finished_trial() && judges;
+        if self.leader_watch.tick(won_a_round, now) && judges {
+            self.coordinator.start_trial();
+        }
+    }
+
+    /// Gives up on the leader for as long as a majority doubts it.
+    pub(super) fn count_doubts(&mut self, now: Duration) {
+        let Some((leader, term)) = self.consensus.last_leader() else { return };
+        if !self.has_peer_help() || Bug::LeaderJudgedBySilence.is_planted() {
+            return;
+        }
+        if std::mem::replace(&mut self.watched_term, term) != term {
+            self.leader_watch.new_leader();
+        }
+        let finds_it_slow = self.leader_watch.doubts(now)
+            || (self.links.is_poor(leader) && !self.leader_watch.is_busy());
+        let doubts = finds_it_slow || self.consensus.leader().is_none();
+        self.doubted_term = doubts.then_some(term);
+        let is_outvoted = self.state().membership.has_majority(|voter| match voter == self.me {
+            true => doubts,
+            false => self.links.doubts(voter, term),
+        });
+        // Without grounds of our own, voters that we do not know to have left could keep us deaf.
+        self.consensus.overrule_leader(is_outvoted && (finds_it_slow || leader == self.me), now);
+    }
+
+    /// Whether the other voters would serve our requests better than we do.
+    pub(super) fn is_lagging(&self, now: Duration) -> bool {
+        self.catch_up.is_stuck(now)
+            || self.state().membership.has_majority(|voter| self.links.blames(voter, self.me))
+    }
+
+    fn other_voters(&self) -> impl Iterator<Item = MemberId> {
+        self.state().membership.all_voters().filter(|&voter| voter != self.me)
+    }
+}

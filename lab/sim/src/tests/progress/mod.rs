@@ -1,0 +1,113 @@
+//! Progress during faults: while a majority is well and connected, the rest can do no more harm
+//! than by stopping.
+
+mod cuts;
+mod hosts;
+mod trial;
+
+use crate::world::Checked;
+use cuts::Pattern;
+use hosts::Plot;
+use std::fmt::Debug;
+use std::sync::Mutex;
+use trial::Harm;
+
+/// Plays every case, on all cores, and fails if any breaks the promise.
+fn assert_harmless<C: Send, D: Debug>(
+    cases: impl Iterator<Item = C> + Send,
+    play: impl Fn(C) -> Checked<(D, Harm)> + Sync,
+) {
+    let (cases, results) = (Mutex::new(cases), Mutex::new((0, Harm::default(), Vec::new())));
+    let next_case = || cases.lock().unwrap().next();
+    std::thread::scope(|scope| {
+        for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
+            scope.spawn(|| {
+                while let Some(case) = next_case() {
+                    let (description, harm) = play(case).unwrap();
+                    let (played, worst, broken) = &mut *results.lock().unwrap();
+                    (*played, *worst) = (*played + 1, worst.worst(harm));
+                    broken
+                        .extend((!harm.is_allowed()).then(|| format!("{harm:?}: {description:?}")));
+                }
+            });
+        }
+    });
+    let (played, worst, broken) = results.into_inner().unwrap();
+    println!("the worst of {played} cases: {worst:?}");
+    let first = broken[..broken.len().min(5)].join("\n");
+    assert!(broken.is_empty(), "{} of {played} cases break the promise:\n{first}", broken.len());
+}
+
+fn assert_cuts_harmless(patterns: impl Iterator<Item = Pattern> + Send) {
+    assert_harmless((0..).zip(patterns), |(seed, pattern)| {
+        pattern.play(seed).map(|harm| ((seed, pattern), harm))
+    });
+}
+
+fn assert_creeping_harmless(seeds: std::ops::Range<u64>) {
+    assert_harmless(seeds.map(Plot::creeping), |plot| plot.play().map(|harm| (plot, harm)));
+}
+
+#[test]
+fn no_pattern_of_cuts_among_three_voters_is_felt() {
+    assert_cuts_harmless(std::iter::repeat_n(Pattern::all(3), 8).flatten());
+}
+
+#[test]
+fn a_sample_of_the_patterns_of_cuts_among_five_voters_is_not_felt() {
+    assert_cuts_harmless(Pattern::all(5).into_iter().step_by(23));
+}
+
+#[test]
+fn creeping_delays_are_not_felt() {
+    assert_creeping_harmless(0..100);
+}
+
+#[test]
+fn hosts_that_search_for_the_most_harmful_delays_find_none() {
+    assert_harmless((0..12).map(Plot::hostile), |plot| plot.sharpen(15));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn at_length_no_pattern_of_cuts_among_five_voters_is_felt() {
+    assert_cuts_harmless(Pattern::all(5).into_iter());
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn at_length_creeping_delays_are_not_felt() {
+    assert_creeping_harmless(100..2100);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn at_length_hostile_hosts_find_no_harmful_delays() {
+    assert_harmless((12..72).map(Plot::hostile), |plot| plot.sharpen(80));
+}
+
+#[cfg(debug_assertions)]
+mod planted {
+    use super::*;
+    use tallyguard_protocol::planted::Bug;
+
+    fn is_caught(bug: Bug, play: impl Fn(u64) -> Checked<Harm>) {
+        let stops_boots = |&seed: &u64| bug.plant(|| play(seed)).unwrap().stopped_a_boot();
+        let seed = (0..100).find(stops_boots).unwrap_or_else(|| panic!("nothing caught {bug:?}"));
+        assert!(play(seed).unwrap().is_allowed(), "case {seed} fails without the bug too");
+    }
+
+    #[test]
+    fn a_voter_that_needs_its_own_link_to_the_leader_is_caught() {
+        let single_cuts: Vec<_> =
+            Pattern::all(3).into_iter().filter(|pattern| pattern.cuts.len() == 1).collect();
+        is_caught(Bug::OnlyTheLeaderHelps, |seed| {
+            single_cuts[seed as usize % single_cuts.len()].play(seed)
+        });
+    }
+
+    #[test]
+    fn a_leader_that_is_replaced_only_when_silent_is_caught() {
+        is_caught(Bug::LeaderJudgedBySilence, |seed| Plot::creeping(seed).play());
+    }
+}

@@ -1,0 +1,198 @@
+//! One spell of trouble among a minority, and what programs felt of it.
+
+use crate::calm::CALM_TIMEOUT;
+use crate::fleet::ProgramId;
+use crate::keys;
+use crate::mesh::{NodeId, Place};
+use crate::plan::{FaultRates, Plan};
+use crate::rng::{SeededRng, ms};
+use crate::world::{Checked, World};
+use std::time::Duration;
+use tallyguard_check::{Call, Op, Outcome};
+use tallyguard_mesh::Retention;
+use tallyguard_protocol::admin::AdminRequest;
+use tallyguard_protocol::order::{Action, Order};
+use tallyguard_protocol::verified::remember_good_signatures;
+use tallyguard_sdk::Options;
+
+/// The promise, in simulated time.
+const LONGEST_WAIT: Duration = ms(50);
+const LONGEST_BOOT: Duration = ms(1000);
+/// A well leader may lose its place once, in the confusion as the trouble begins.
+const MOST_UNSEATED: usize = 1;
+
+/// One volume's program keeps running. The others' are restarted all the time.
+const VOLUMES: usize = 3;
+const CALLS_BEFORE_A_RESTART: u64 = 3;
+
+pub struct Trial {
+    pub world: World,
+    /// The machines that are well and connected, which are a majority, and the others.
+    pub well: Vec<usize>,
+    pub troubled: Vec<usize>,
+}
+
+/// The worst that happened.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Harm {
+    pub failed_calls: usize,
+    pub longest_wait: Duration,
+    pub longest_boot: Duration,
+    pub well_leaders_unseated: usize,
+}
+
+impl Harm {
+    /// Each kind of harm, as a share of what the promise allows.
+    fn shares(&self) -> [f64; 4] {
+        [
+            2.0 * self.failed_calls as f64,
+            self.longest_wait.div_duration_f64(LONGEST_WAIT),
+            self.longest_boot.div_duration_f64(LONGEST_BOOT),
+            self.well_leaders_unseated as f64 / MOST_UNSEATED as f64,
+        ]
+    }
+
+    pub fn total(&self) -> f64 {
+        self.shares().iter().sum()
+    }
+
+    pub fn is_allowed(&self) -> bool {
+        self.shares().iter().all(|&share| share <= 1.0)
+    }
+
+    #[cfg(debug_assertions)]
+    pub fn stopped_a_boot(&self) -> bool {
+        self.longest_boot > LONGEST_BOOT
+    }
+
+    pub fn worst(self, other: Self) -> Self {
+        Self {
+            failed_calls: self.failed_calls.max(other.failed_calls),
+            longest_wait: self.longest_wait.max(other.longest_wait),
+            longest_boot: self.longest_boot.max(other.longest_boot),
+            well_leaders_unseated: self.well_leaders_unseated.max(other.well_leaders_unseated),
+        }
+    }
+
+    fn add(&mut self, call: &Call, now: Duration) {
+        let end = call.end_ns.map_or(now, Duration::from_nanos);
+        let longest = match call.op {
+            Op::Boot { .. } => &mut self.longest_boot,
+            _ => &mut self.longest_wait,
+        };
+        *longest = (end - Duration::from_nanos(call.start_ns)).max(*longest);
+        self.failed_calls += usize::from(call.end_ns.is_some() && call.outcome != Outcome::Ok);
+    }
+}
+
+impl Trial {
+    /// A cell under load. The leader is the first of the well machines, or of the troubled ones.
+    /// Relays reach one well machine, or all the well ones.
+    pub fn new(seed: u64, voters: u8, leader_is_well: bool) -> Checked<Self> {
+        remember_good_signatures();
+        let mut rng = SeededRng::new(seed);
+        let drawn = Plan::draw(&mut rng);
+        let plan = Plan {
+            cells: 1,
+            voters,
+            spares: 0,
+            volumes: VOLUMES,
+            gateways: 0,
+            retention: Retention::default(),
+            limits: Default::default(),
+            options: Options::default(),
+            hop: Duration::from_micros(500),
+            sync: ms(1),
+            peer_fault_rates: FaultRates::default(),
+            host_fault_rates: FaultRates::default(),
+            hosts_meddle: false,
+            faults: Vec::new(),
+            liar: None,
+            ..drawn
+        };
+        let mut world = World::new(plan, rng);
+        world.set_up()?;
+        let leader = world.nodes[world.leader(0).expect("it is whole")].place.machine;
+        let mut well: Vec<usize> =
+            (0..voters.into()).map(|it| (leader + it) % voters as usize).collect();
+        if !leader_is_well {
+            well.reverse();
+        }
+        let mut troubled = well.split_off(usize::from(voters / 2 + 1));
+        troubled.reverse();
+        let reached =
+            if world.rng.chance(0.5) { vec![world.rng.one_of(&well)] } else { well.clone() };
+        for place in world.places(0).filter(|place| !reached.contains(&place.machine)) {
+            world.hide_from_relays(place);
+        }
+        for volume in 0..VOLUMES {
+            let id = world.launch_on_true_disk(volume);
+            world.run_until(CALM_TIMEOUT, |world| world.programs[id].has_booted)?;
+            world.keep_calling(id, volume > 0);
+        }
+        let warm_up = ms(50) + world.rng.up_to(ms(20));
+        world.run_for(warm_up)?;
+        Ok(Self { world, well, troubled })
+    }
+
+    /// Runs for `time` under whatever trouble has been set up. A floor is raised at some moment of
+    /// it, so that voters fall behind a rules index too.
+    pub fn run(mut self, time: Duration) -> Checked<Harm> {
+        let world = &mut self.world;
+        let first_call = world.history.iter().position(|call| call.end_ns.is_none());
+        let (first_call, end) = (first_call.unwrap_or(world.history.len()), world.now + time);
+        let order_time = world.now + world.rng.one_of(&[ms(0), ms(5), time / 2]);
+        world.send_and_forget(0, world.floor_for_another_program(), order_time);
+
+        let (mut harm, mut well_leader) = (Harm::default(), None);
+        while world.now < end {
+            let leader = world.leader(0).map(|id| (id, world.nodes[id].leads));
+            let is_well =
+                |&(id, _): &(NodeId, _)| self.well.contains(&world.nodes[id].place.machine);
+            harm.well_leaders_unseated +=
+                usize::from(well_leader.is_some() && well_leader != leader);
+            well_leader = leader.filter(is_well);
+            world.run_for(ms(2))?;
+        }
+        world.history[first_call..].iter().for_each(|call| harm.add(call, end));
+        world.check_history(false)?;
+        Ok(harm)
+    }
+}
+
+impl World {
+    pub(super) fn node_on(&self, machine: usize) -> NodeId {
+        self.live(0).find(|(_, node)| node.place.machine == machine).expect("it runs").0
+    }
+
+    fn hide_from_relays(&mut self, place: Place) {
+        self.machine(place).is_hidden_from_relays = true;
+        for client in self.nodes[self.node_on(place.machine)].clients.clone() {
+            self.break_connection(client);
+        }
+    }
+
+    /// Has the program make one call after another, from the moment that it has booted.
+    fn keep_calling(&mut self, mut id: ProgramId, restarts: bool) {
+        let program = &self.programs[id];
+        let is_idle = program.has_booted && program.waiting.is_empty();
+        if !program.is_alive() || (restarts && is_idle && program.acks >= CALLS_BEFORE_A_RESTART) {
+            let volume = program.volume;
+            self.kill_program(id);
+            id = self.launch_on_true_disk(volume);
+        } else if is_idle {
+            self.make_any_call(id);
+        }
+        let pause = self.rng.about(ms(if restarts { 1 } else { 5 }));
+        self.after(pause, move |world| world.keep_calling(id, restarts));
+    }
+
+    fn floor_for_another_program(&self) -> AdminRequest {
+        let order = Order {
+            cell: self.cells[0].charter().id(),
+            sequence: self.view(0).expect("it has a leader").next_order,
+            action: Action::ProgramFloor { program: "another".into(), version: 1 },
+        };
+        AdminRequest::Order(Box::new(keys::signer(self.release).sign(order)))
+    }
+}
