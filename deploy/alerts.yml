@@ -33,6 +33,28 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} is down, or cannot join its cell."
+      # Each end of a bad link blames the other, so only a majority's word names a node.
+      - record: cell_peer:blamed_by_a_majority
+        expr: >-
+          count by (cell, peer) (avg_over_time(tallyguard_peer_unreached[5m]) > 0.2)
+          > (count by (cell, peer) (tallyguard_peer_unreached) + 1) / 2
+      - alert: TallyguardNodeCutOff
+        expr: >-
+          cell_peer:blamed_by_a_majority
+          and on (cell, peer) label_replace(count by (cell, seat) (tallyguard_peer_unreached), "peer", "$1", "seat", "(.*)")
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: Seat {{ $labels.peer }} of cell {{ $labels.cell }} runs, but most nodes cannot reach it in time. Mend its network.
+      - alert: TallyguardLinkFault
+        expr: >-
+          avg_over_time(tallyguard_peer_unreached[5m]) > 0.2
+          unless on (cell, peer) cell_peer:blamed_by_a_majority
+          unless on (cell, seat) label_replace(cell_peer:blamed_by_a_majority, "seat", "$1", "peer", "(.*)")
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: The link between seats {{ $labels.seat }} and {{ $labels.peer }} of cell {{ $labels.cell }} is cut or slow. Restart neither.
       - alert: TallyguardNodeUnreached
         expr: tallyguard_links{kind="client"} == 0 and on (cell) max by (cell) (tallyguard_links{kind="client"}) > 0
         for: 5m

@@ -3,7 +3,7 @@
 //! The channel is not authenticated. Verify the signatures in a reply before relying on it.
 
 use std::io::{self, Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
 use std::time::{Duration, Instant};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::envelope::{Envelope, Kind, MAX_ADMIN};
@@ -43,12 +43,22 @@ pub fn ask(
     request: &AdminRequest,
     timeout: Duration,
 ) -> Result<AdminReply, AdminError> {
-    match ask_in(wire::ADMIN, address, request, timeout) {
+    let addresses: Vec<_> = address.to_socket_addrs().map_err(AdminError::Unreachable)?.collect();
+    ask_at(&addresses, request, timeout)
+}
+
+/// Asks the node at the first of `addresses` that takes a connection, and waits at most `timeout`.
+pub fn ask_at(
+    addresses: &[SocketAddr],
+    request: &AdminRequest,
+    timeout: Duration,
+) -> Result<AdminReply, AdminError> {
+    match ask_in(wire::ADMIN, addresses, request, timeout) {
         // An upgrade from release 0.1 starts with a halt, which has the same fields in both formats.
         Err(AdminError::Malformed(Malformed::Version { found: 1, expected: wire::ADMIN }))
             if matches!(request, AdminRequest::Halt(_)) =>
         {
-            ask_in(wire::ADMIN.at(1), address, request, timeout)
+            ask_in(wire::ADMIN.at(1), addresses, request, timeout)
         }
         reply => reply,
     }
@@ -56,7 +66,7 @@ pub fn ask(
 
 fn ask_in(
     format: Format,
-    address: &str,
+    addresses: &[SocketAddr],
     request: &AdminRequest,
     timeout: Duration,
 ) -> Result<AdminReply, AdminError> {
@@ -69,7 +79,7 @@ fn ask_in(
     Envelope { kind: Kind::Admin, route: Route([0; 8]), tag: 0, body: &body }.write(&mut envelope);
 
     let deadline = Instant::now() + timeout;
-    let mut stream = connect(address, timeout).map_err(AdminError::Unreachable)?;
+    let mut stream = connect(addresses, timeout).map_err(AdminError::Unreachable)?;
     let mut received = Vec::new();
     loop {
         stream.set_write_timeout(Some(time_until(deadline)?))?;

@@ -2,6 +2,7 @@
 
 use crate::cell::{Cell, complaint};
 use crate::receipts::Receipts;
+use crate::seat_line::SeatLine;
 use crate::status;
 use crate::unanswered::{self, Fate, OrderHistory};
 use crate::waiting::retry;
@@ -9,7 +10,6 @@ use crate::{floor_records, invalid, moves, unavailable};
 use anyhow::{Context, Result, anyhow};
 use std::collections::BTreeSet;
 use std::time::Duration;
-use tallyguard_control::admin_client::ask;
 use tallyguard_protocol::activation::{RootConfirmation, SignedActivation};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest, Inspection, Page, Review};
 use tallyguard_protocol::authority::Signer;
@@ -30,6 +30,7 @@ pub struct Leader {
     cell: Cell,
     id: CellId,
     timeout: Duration,
+    lines: Vec<SeatLine>,
     /// The index of the seat to try first.
     likely: usize,
     /// The indexes of the seats that have failed to answer.
@@ -43,7 +44,8 @@ impl Leader {
     }
 
     pub(crate) fn of_identity(cell: Cell, id: CellId, timeout: Duration) -> Self {
-        Self { cell, id, timeout, likely: 0, silent: BTreeSet::new() }
+        let lines = cell.seats.iter().map(SeatLine::open).collect();
+        Self { cell, id, timeout, lines, likely: 0, silent: BTreeSet::new() }
     }
 
     pub(crate) fn timeout(&self) -> Duration {
@@ -235,7 +237,7 @@ impl Leader {
             let (mut complaints, mut refused) = (Vec::new(), false);
             for _ in 0..self.cell.seats.len() {
                 let seat = &self.cell.seats[self.likely];
-                let reply = ask(&seat.client, request, ANSWER_TIMEOUT.min(self.timeout));
+                let reply = self.lines[self.likely].ask(request, ANSWER_TIMEOUT.min(self.timeout));
                 if let Some(believed) = reply.as_ref().ok().and_then(|reply| accept(self, reply)) {
                     return Ok(believed);
                 }

@@ -40,6 +40,7 @@ pub mod recovery;
 pub mod register;
 mod restart;
 pub mod revocation;
+mod seat_line;
 pub mod signing;
 pub mod status;
 pub mod supervisor;

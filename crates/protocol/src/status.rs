@@ -24,7 +24,7 @@ pub struct NodeStatus {
     pub disk: Option<DiskFault>,
     /// Why its host could not launch it again, as the host says.
     pub restart_obstacle: Option<RestartObstacle>,
-    /// None until the node has the cell's state. The leader's is the one to show.
+    /// None until the node has the cell's state. A seat is down in it if this node cannot reach it.
     pub view: Option<CellView>,
 }
 
@@ -36,6 +36,9 @@ impl NodeStatus {
         }
         let can_spare_one = self.view.as_ref().is_some_and(|view| view.failures_tolerated > 0);
         match (self.condition, self.state) {
+            (Condition::Open, SeatState::Voter | SeatState::Spare) if self.leader.is_none() => {
+                Err("the cell serves, but this node has no leader".into())
+            }
             (Condition::Open, SeatState::Voter | SeatState::Spare) if can_spare_one => Ok(()),
             (Condition::Open, SeatState::Voter | SeatState::Spare) => {
                 Err("the cell serves, but it cannot lose another voter".into())
@@ -102,7 +105,7 @@ pub enum Condition {
 impl std::fmt::Display for Condition {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         f.write_str(match self {
-            Self::Open => "the cell has a leader",
+            Self::Open => "a majority of the voters is in reach",
             Self::AwaitingCharter => "the node is waiting for a charter signed by the root keys",
             Self::NoMajority => {
                 "no majority is in reach; voters that are paused or cut off can still resume the \

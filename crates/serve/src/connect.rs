@@ -5,7 +5,7 @@ use std::net::{TcpStream, ToSocketAddrs};
 use std::time::Duration;
 
 /// Connects to the first of a name's addresses that answers. They share `timeout`.
-pub fn connect(address: &str, timeout: Duration) -> io::Result<TcpStream> {
+pub fn connect(address: impl ToSocketAddrs, timeout: Duration) -> io::Result<TcpStream> {
     let candidates: Vec<_> = address.to_socket_addrs()?.collect();
     let mut outcome = Err(io::Error::new(io::ErrorKind::NotFound, "the name has no address"));
     for candidate in &candidates {

@@ -123,9 +123,8 @@ fn targets() -> Vec<(String, Value)> {
 
 #[test]
 fn every_query_has_data_and_the_panels_and_alerts_show_an_attack_and_an_outage() {
-    if run(Command::new("sh").args(["-c", "command -v prometheus"])).code != Some(0) {
-        // The test harness would hide `eprintln!`.
-        return io::stderr().write_all(b"SKIPPED: the dashboard. Install Prometheus.\n").unwrap();
+    if !is_installed("prometheus") {
+        return;
     }
     let (mut operator, _) = Rehearsal::set_up();
     operator.shell("stop host-1 agent; start host-1 agent --metrics 127.0.0.1:7408");
@@ -179,4 +178,51 @@ fn every_query_has_data_and_the_panels_and_alerts_show_an_attack_and_an_outage()
     prometheus.await_panel("Relays out of reach of a cell", "relays", |relays| relays == 1.0);
     prometheus.await_alert("TallyguardCellClosed");
     prometheus.await_alert("TallyguardNoLeader");
+}
+
+/// Seat 0 is cut off from all, the link between 1 and 2 flaps, and seat 5 of the six is dead.
+#[test]
+fn the_alerts_name_the_node_that_a_majority_blames_and_otherwise_the_link() {
+    if !is_installed("promtool") {
+        return;
+    }
+    let pairs = (0..5).flat_map(|seat| (0..6).map(move |peer| (seat, peer)));
+    let series = pairs.filter(|(seat, peer)| seat != peer).map(|(seat, peer)| {
+        let values = match (seat, peer) {
+            (0, _) | (_, 0 | 5) => "1x10",
+            (1, 2) => "1 0 1 0 1 0 1 0 1 0 1",
+            _ => "0x10",
+        };
+        let labels = format!(r#"cell="main",seat="{seat}",peer="{peer}""#);
+        json!({"series": format!("tallyguard_peer_unreached{{{labels}}}"), "values": values})
+    });
+    let firing = |alert: &str, labels: &str| {
+        let name = format!(r#"alertname="Tallyguard{alert}""#);
+        json!({"labels": format!("{{{name},{labels}}}"), "value": 1})
+    };
+    let test = json!({"rule_files": [ALERTS], "tests": [{
+        "interval": "1m",
+        "input_series": Vec::from_iter(series),
+        "promql_expr_test": [{
+            "expr": r#"sum by (alertname, seat, peer) (ALERTS{alertstate="firing"})"#,
+            "eval_time": "9m",
+            "exp_samples": [
+                firing("NodeCutOff", r#"peer="0""#),
+                firing("LinkFault", r#"seat="1",peer="2""#),
+            ],
+        }],
+    }]});
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, test.to_string()).unwrap();
+    run(Command::new("promtool").args(["test", "rules"]).arg(file.path())).ok();
+}
+
+fn is_installed(program: &str) -> bool {
+    let is_found = run(Command::new("sh").args(["-c", "command -v $0", program])).code == Some(0);
+    if !is_found {
+        // The test harness would hide `eprintln!`.
+        writeln!(io::stderr(), "SKIPPED: a test that needs {program}. Install Prometheus.")
+            .unwrap();
+    }
+    is_found
 }

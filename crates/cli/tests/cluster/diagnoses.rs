@@ -2,10 +2,12 @@
 
 use crate::node::metric;
 use crate::support::rehearsal::Rehearsal;
-use crate::support::{Dev, eventually, run};
+use crate::support::{Dev, Local, eventually, run};
 use serde_json::{Value, json};
 use std::fs;
 use std::os::unix::fs::symlink;
+use std::process::Command;
+use tallyguard_ops::local::CellPlan;
 
 /// Waits until seat 1 reports this obstacle to its restart, and returns its gauge.
 fn can_restart_given(operator: &mut Rehearsal, obstacle: Value) -> u64 {
@@ -94,4 +96,38 @@ fn what_cannot_be_read_is_never_called_absent() {
         fs::remove_file(&path).unwrap();
         fs::rename(&aside, &path).unwrap();
     }
+}
+
+/// Takes longer over each name than any node is given to answer, and counts the lookups.
+const SLOW_RESOLVER: &str = r#"
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <netdb.h>
+#include <stdio.h>
+#include <unistd.h>
+
+int getaddrinfo(const char *name, const char *service, const struct addrinfo *hints,
+                struct addrinfo **found) {
+    __typeof__(getaddrinfo) *next = dlsym(RTLD_NEXT, "getaddrinfo");
+    fputs("slow lookup\n", stderr);
+    sleep(3);
+    return next("127.0.0.1", service, hints, found);
+}
+"#;
+
+#[test]
+fn orders_and_status_work_when_every_name_is_slow_to_look_up() {
+    let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0)]);
+    let [source, library] = ["resolver.c", "resolver.so"].map(|name| mesh.scratch(name));
+    fs::write(&source, SLOW_RESOLVER).unwrap();
+    run(Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source])).ok();
+    let config = mesh.dir.join("tallyguard.toml");
+    let numeric = fs::read_to_string(&config).unwrap();
+    fs::write(&config, numeric.replace("client = \"127.0.0.1:", "client = \"localhost:")).unwrap();
+
+    let slowly = |args: &[&str]| run(mesh.command(args).env("LD_PRELOAD", &library)).ok();
+    let status = slowly(&["status", "--json"]);
+    assert!(status.stderr.contains("slow lookup"), "{}", status.stderr);
+    assert_eq!(status.json()["cells"][0]["open"], true);
+    slowly(&["order", "cancel-permit", "--timeout", "60"]);
 }

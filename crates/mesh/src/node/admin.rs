@@ -132,8 +132,10 @@ impl<T> Node<T> {
 
     /// Only the roots may close a cell that still serves, since only they can open it again.
     pub(super) fn check_lost_majority(&self) -> Result<(), String> {
-        match self.status().condition {
-            Condition::NoMajority | Condition::MajorityRestarted | Condition::Halted => Ok(()),
+        let status = self.status();
+        match status.condition {
+            Condition::NoMajority if status.leader.is_none() => Ok(()),
+            Condition::MajorityRestarted | Condition::Halted => Ok(()),
             _ => Err("the node has not lost its majority, so only the roots can halt it".into()),
         }
     }

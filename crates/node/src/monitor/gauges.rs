@@ -2,6 +2,7 @@
 
 use super::register::{family, series};
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
@@ -52,6 +53,7 @@ pub struct Gauges {
     of_the_node: [Gauge; OF_THE_NODE.len()],
     of_the_cell: [Gauge; OF_THE_CELL.len()],
     core_stuck: Gauge,
+    peers_unreached: Family<[(&'static str, String); 2], Gauge>,
     elections: Counter,
     client_links: Gauge,
     peer_links: Gauge,
@@ -76,6 +78,12 @@ impl Gauges {
             of_the_cell: OF_THE_CELL.map(|(name, help, _)| gauge(name, help)),
             core_stuck: gauge("core_stuck", "1 if the core did not answer this scrape"),
             elections: series(registry, "elections", "Changes of leader", Counter::default()),
+            peers_unreached: series(
+                registry,
+                "peer_unreached",
+                "1 if this node's seat cannot reach the peer's seat in good time",
+                Family::default(),
+            ),
             client_links: links("client"),
             peer_links: links("peer"),
         }
@@ -96,11 +104,22 @@ impl Gauges {
         }
         self.elections.inc_by(status.elections.saturating_sub(self.elections.get()));
         self.core_stuck.set(0);
+        self.show_peers(status);
+    }
+
+    fn show_peers(&self, status: &NodeStatus) {
+        self.peers_unreached.clear();
+        let (Some(own), Some(view)) = (status.seat, &status.view) else { return };
+        for peer in view.seats.iter().filter(|peer| peer.seat.id != own && peer.member.is_some()) {
+            let labels = [("seat", own.to_string()), ("peer", peer.seat.id.to_string())];
+            self.peers_unreached.get_or_create(&labels).set((peer.state == SeatState::Down).into());
+        }
     }
 
     /// Nothing is known of the cell now, so it must not look healthy.
     pub fn show_stuck(&self) {
         self.core_stuck.set(1);
+        self.peers_unreached.clear();
         self.of_the_cell.iter().for_each(|gauge| _ = gauge.set(0));
     }
 

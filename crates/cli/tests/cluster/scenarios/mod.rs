@@ -2,6 +2,7 @@
 
 mod deposed;
 mod genesis;
+mod links;
 mod owners;
 mod swaps;
 mod wiretap;

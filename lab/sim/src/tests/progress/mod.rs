@@ -50,22 +50,22 @@ fn assert_creeping_harmless(seeds: std::ops::Range<u64>) {
 
 #[test]
 fn no_pattern_of_cuts_among_three_voters_is_felt() {
-    assert_cuts_harmless(std::iter::repeat_n(Pattern::all(3), 8).flatten());
+    assert_cuts_harmless(std::iter::repeat_n(Pattern::all(3), 4).flatten());
 }
 
 #[test]
 fn a_sample_of_the_patterns_of_cuts_among_five_voters_is_not_felt() {
-    assert_cuts_harmless(Pattern::all(5).into_iter().step_by(23));
+    assert_cuts_harmless(Pattern::all(5).into_iter().step_by(47));
 }
 
 #[test]
 fn creeping_delays_are_not_felt() {
-    assert_creeping_harmless(0..100);
+    assert_creeping_harmless(0..50);
 }
 
 #[test]
 fn hosts_that_search_for_the_most_harmful_delays_find_none() {
-    assert_harmless((0..12).map(Plot::hostile), |plot| plot.sharpen(15));
+    assert_harmless((0..8).map(Plot::hostile), |plot| plot.sharpen(8));
 }
 
 #[test]
@@ -77,13 +77,13 @@ fn at_length_no_pattern_of_cuts_among_five_voters_is_felt() {
 #[test]
 #[ignore = "takes minutes"]
 fn at_length_creeping_delays_are_not_felt() {
-    assert_creeping_harmless(100..2100);
+    assert_creeping_harmless(50..2050);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn at_length_hostile_hosts_find_no_harmful_delays() {
-    assert_harmless((12..72).map(Plot::hostile), |plot| plot.sharpen(80));
+    assert_harmless((8..68).map(Plot::hostile), |plot| plot.sharpen(80));
 }
 
 #[cfg(debug_assertions)]

@@ -1,14 +1,19 @@
 //! What the nodes say of themselves and their cell, put together. Nothing here is authenticated.
 
+mod link_faults;
+mod node_views;
+
 use crate::cell::Cell;
 use crate::config::{Address, Name, SeatConfig};
+use crate::seat_line::SeatLine;
 use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, unanswered, unavailable};
 use anyhow::Result;
+use node_views::NodeViews;
 use serde::Serialize;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::disk::DiskFault;
 use tallyguard_protocol::ids::{CellId, MachineTag, MemberId, SeatId};
@@ -18,6 +23,9 @@ use tallyguard_protocol::status::{
 
 /// A node that takes longer to answer counts as down.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// While a majority answers and none of it leads, the nodes are asked again for this long.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(3);
+const ELECTION_PAUSE: Duration = Duration::from_millis(25);
 
 #[derive(Debug, Clone, Serialize)]
 pub struct MeshStatus {
@@ -34,15 +42,17 @@ pub struct MeshStatus {
 pub struct CellStatus {
     pub name: Name,
     pub id: Option<CellId>,
-    /// It has a leader and a majority.
+    /// A majority of its voters is in touch, so it serves running programs.
     pub open: bool,
-    /// Every voter is alive and no swap is open.
+    /// Every voter is alive and in touch with the others, and no swap is open.
     pub healthy: bool,
     pub failures_tolerated: u8,
     pub condition: Condition,
     /// The condition, in words.
     pub reason: String,
-    /// The leader's.
+    /// Pairs of seats whose nodes run, but cannot reach each other in good time.
+    pub faulty_links: Vec<[SeatId; 2]>,
+    /// The leader's, or another voter's if no leader answers.
     pub view: Option<CellView>,
     /// The numbers of the orders from this mesh directory whose outcome it has not learnt.
     pub unanswered_orders: Vec<u64>,
@@ -59,6 +69,8 @@ pub struct NodeReport {
     pub member: Option<MemberId>,
     pub state: SeatState,
     pub leader: bool,
+    /// It answers, but most voters cannot reach it in good time. Its state is `down`.
+    pub cut_off: bool,
     pub security_version: Option<u32>,
     /// All that is amiss with a node that answers, in words.
     pub note: Option<String>,
@@ -99,39 +111,59 @@ pub fn when_healthy(mesh: &MeshDir, timeout: Duration) -> Result<MeshStatus> {
 fn of_cell(cell: &Cell) -> Result<CellStatus> {
     let id = if cell.is_founded() { Some(cell.charter()?.id()) } else { None };
     let unanswered_orders = unanswered::of_cell(cell)?.iter().map(|it| it.sequence).collect();
-    Ok(CellStatus { unanswered_orders, ..summarise(cell, id, &probe(cell)) })
+    Ok(CellStatus { unanswered_orders, ..survey(cell, id) })
 }
 
 pub(crate) fn of_identity(cell: &Cell, id: CellId) -> CellStatus {
-    summarise(cell, Some(id), &probe(cell))
+    survey(cell, Some(id))
 }
 
-fn probe(cell: &Cell) -> Vec<Option<NodeStatus>> {
-    let status = |(_, reply)| match reply {
+/// An election takes a moment and stops no running program, so it is waited out.
+fn survey(cell: &Cell, id: Option<CellId>) -> CellStatus {
+    let mut lines: Vec<SeatLine> = cell.seats.iter().map(SeatLine::open).collect();
+    let mut first_answered = None;
+    loop {
+        let answers = in_parallel(&mut lines, probe);
+        let status = summarise(cell, id, &answers);
+        let voters = answers.iter().flatten().filter(|node| node.state == SeatState::Voter);
+        let wanted = voters.clone().filter_map(|node| Some(node.view.as_ref()?.voters)).max();
+        let may_elect = matches!(status.condition, Condition::Open | Condition::NoMajority)
+            && wanted.is_some_and(|wanted| 2 * voters.count() > wanted.into());
+        if status.has_leader()
+            || !may_elect
+            || first_answered.get_or_insert_with(Instant::now).elapsed() >= ELECTION_TIMEOUT
+        {
+            return status;
+        }
+        std::thread::sleep(ELECTION_PAUSE);
+    }
+}
+
+fn probe(line: &mut SeatLine) -> Option<NodeStatus> {
+    match line.ask(&AdminRequest::Status, PROBE_TIMEOUT) {
         Ok(AdminReply::Status(status)) => Some(*status),
         _ => None,
-    };
-    cell.ask_all(&AdminRequest::Status, PROBE_TIMEOUT).into_iter().map(status).collect()
+    }
 }
 
 fn summarise(cell: &Cell, id: Option<CellId>, answers: &[Option<NodeStatus>]) -> CellStatus {
-    let members = || answers.iter().flatten().filter(|node| id.is_some() && node.cell == id);
-    let leads = |node: &&NodeStatus| node.leader == Some(node.member) && node.view.is_some();
-    let leader = members().filter(leads).max_by_key(|node| node.term);
-    let view = leader.and_then(|leader| leader.view.clone());
-    let report = |(seat, answer): (_, &Option<_>)| report(cell, seat, id, answer.as_ref(), leader);
+    let views = NodeViews::new(cell, id, answers);
+    let report = |(seat, answer): (_, &Option<_>)| report(cell, seat, id, answer.as_ref(), &views);
     let nodes: Vec<NodeReport> = cell.seats.iter().zip(answers).map(report).collect();
+    let witness = views.witness();
+    let condition = witness.map_or_else(|| why_closed(id, answers), |(node, _)| node.condition);
+    let view = witness.map(|(_, view)| view.clone());
 
-    // The leader takes a moment to notice a death, so count only the voters that answered too.
-    let alive = nodes.iter().filter(|node| node.state == SeatState::Voter).count() as u8;
-    let margin = view.as_ref().and_then(|view| {
-        Some(alive.checked_sub(view.voters / 2 + 1)?.min(view.failures_tolerated))
-    });
-    let condition = match (margin, leader) {
-        (Some(_), Some(leader)) => leader.condition,
-        _ => why_closed(id, answers),
+    // To be safe, count only the voters that answered here too.
+    let is_alive = |(node, answer): &(&NodeReport, &Option<_>)| {
+        node.state == SeatState::Voter && answer.is_some()
     };
-    let margin = margin.filter(|_| condition == Condition::Open);
+    let alive = nodes.iter().zip(answers).filter(is_alive).count() as u8;
+    let open_view = view.as_ref().filter(|_| condition == Condition::Open);
+    let margin = open_view
+        .map(|view| alive.saturating_sub(view.voters / 2 + 1).min(views.failures_tolerated()));
+    let healthy = open_view.is_some_and(|view| view.healthy && alive >= view.voters)
+        && views.faults.links.is_empty();
     let reason = if answers.iter().all(Option::is_none) {
         "no node answers".to_owned()
     } else {
@@ -141,12 +173,12 @@ fn summarise(cell: &Cell, id: Option<CellId>, answers: &[Option<NodeStatus>]) ->
         name: cell.name.clone(),
         id,
         open: margin.is_some(),
-        healthy: margin.is_some()
-            && view.as_ref().is_some_and(|view| view.healthy && alive >= view.voters),
+        healthy,
         failures_tolerated: margin.unwrap_or(0),
         unanswered_orders: Vec::new(),
         condition,
         reason,
+        faulty_links: views.faults.links.into_iter().collect(),
         view,
         nodes,
     }
@@ -171,17 +203,22 @@ fn report(
     seat: &SeatConfig,
     id: Option<CellId>,
     answer: Option<&NodeStatus>,
-    leader: Option<&NodeStatus>,
+    views: &NodeViews,
 ) -> NodeReport {
-    let view = leader.and_then(|leader| leader.view.as_ref());
-    let seen = view.and_then(|view| view.seats.iter().find(|seen| seen.seat.id == seat.id));
+    let (witness, seen) = (views.witness(), views.seen(seat.id));
+    let view = witness.map(|(_, view)| view);
+    let cut_off = witness.is_some() && views.faults.cut_off.contains(&seat.id);
     let is_below_floor = |seen: &SeatView| seen.security_version < view.map(|view| view.node_floor);
     let is_revoked = |seen: &SeatView| {
         view.is_some_and(|view| view.revoked_machines.contains(&MachineTag::new(seen.seat.machine)))
     };
     let (state, note) = match (answer, seen) {
         (_, Some(seen)) if is_revoked(seen) => (SeatState::Down, Some("is on a revoked machine")),
+        (None, Some(seen)) if seen.state != SeatState::Down => {
+            (seen.state, Some("does not answer here, but its peers reach it"))
+        }
         (None, _) => (SeatState::Down, None),
+        _ if cut_off => (SeatState::Down, Some("runs, but most voters cannot reach it in time")),
         (Some(node), _) if node.cell.is_none() => (SeatState::Joining, Some("awaits a charter")),
         (Some(node), _) if node.cell != id => (SeatState::Down, Some("runs under another charter")),
         (Some(node), _) if node.condition == Condition::ReleaseTooOld => {
@@ -198,11 +235,13 @@ fn report(
         }
         (Some(_), Some(seen)) => (seen.state, seen.retired.then_some("is being removed")),
     };
-    let member = answer.map(|node| node.member);
+    let member = answer.map(|node| node.member).or(seen.and_then(|seen| seen.member));
+    let lost = views.faults.lost_by(seat.id);
     let disk = answer.and_then(|node| node.disk);
     let restart_obstacle = answer.and_then(|node| node.restart_obstacle);
     let notes = [
         note.map(String::from),
+        (!lost.is_empty()).then(|| format!("has cut or slow links to seats {lost:?}")),
         disk.map(|fault| fault.to_string()),
         restart_obstacle.map(|obstacle| obstacle.to_string()),
     ];
@@ -211,9 +250,11 @@ fn report(
         seat: seat.id,
         zone: seat.zone.clone(),
         address: seat.client.to_string(),
-        member: member.or(seen.and_then(|seen| seen.member)),
+        member,
         state,
-        leader: leader.is_some_and(|leader| Some(leader.member) == member),
+        leader: state != SeatState::Down
+            && witness.is_some_and(|(node, _)| node.leader.is_some() && node.leader == member),
+        cut_off,
         security_version: seen.and_then(|seen| seen.security_version),
         note: notes.into_iter().flatten().reduce(|first, next| format!("{first}; {next}")),
         disk,
@@ -238,15 +279,38 @@ impl CellStatus {
         if !self.open {
             return self.reason.clone();
         }
+        if !self.has_leader() {
+            return "it has no leader, so boots and orders wait; running programs are served"
+                .into();
+        }
+        if let Some([from, to]) = self.faulty_links.first() {
+            let more = match self.faulty_links.len() - 1 {
+                0 => String::new(),
+                more => format!(", and {more} more"),
+            };
+            return format!(
+                "the link between seats {from} and {to} is cut or slow{more}; mend the network, \
+                 and restart no node"
+            );
+        }
         let troubles = [
+            (self.seats(|node| node.cut_off), "run, but are cut off or slow"),
             (self.seats(|node| node.state == SeatState::Down), "are down"),
             (self.seats(|node| node.disk.is_some()), "have a faulty disk"),
             (self.seats(|node| node.state == SeatState::Joining), "are joining"),
         ];
         match troubles.into_iter().find(|(seats, _)| !seats.is_empty()) {
             Some((seats, trouble)) => format!("seats {seats:?} {trouble}"),
-            None => "a voter is behind, a swap is open, or the config lacks a voter's seat".into(),
+            None => {
+                "a voter is behind or does not answer here, a swap is open, or the config lacks a \
+                     voter's seat"
+                    .into()
+            }
         }
+    }
+
+    fn has_leader(&self) -> bool {
+        self.nodes.iter().any(|node| node.leader)
     }
 
     pub fn seats(&self, whose: impl Fn(&NodeReport) -> bool) -> Vec<SeatId> {
