@@ -39,6 +39,7 @@ fn describe(cell: &CellStatus) -> String {
         many => format!("it can take {many} more failures"),
     };
     let verdict = match (cell.open, cell.healthy) {
+        (false, _) if cell.is_unreached() => format!("OUT OF REACH: {}", cell.reason),
         (false, _) => format!("CLOSED: {}", cell.reason),
         (true, false) => format!("DEGRADED: {}; {margin}", cell.trouble()),
         (true, true) => format!("healthy; {margin}"),

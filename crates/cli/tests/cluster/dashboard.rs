@@ -221,8 +221,8 @@ fn is_installed(program: &str) -> bool {
     let is_found = run(Command::new("sh").args(["-c", "command -v $0", program])).code == Some(0);
     if !is_found {
         // The test harness would hide `eprintln!`.
-        writeln!(io::stderr(), "SKIPPED: a test that needs {program}. Install Prometheus.")
-            .unwrap();
+        let warning = format!("SKIPPED: a test that needs {program}. Install Prometheus.\n");
+        io::stderr().write_all(warning.as_bytes()).unwrap();
     }
     is_found
 }

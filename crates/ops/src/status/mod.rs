@@ -309,6 +309,11 @@ impl CellStatus {
         }
     }
 
+    /// Whether the cell may be serving after all, out of this machine's reach.
+    pub fn is_unreached(&self) -> bool {
+        self.nodes.iter().all(|node| node.member.is_none())
+    }
+
     fn has_leader(&self) -> bool {
         self.nodes.iter().any(|node| node.leader)
     }

@@ -3,6 +3,7 @@
 
 mod cuts;
 mod hosts;
+mod stalls;
 mod trial;
 
 use crate::world::Checked;
