@@ -57,10 +57,7 @@ impl SigningKey {
 
 impl PublicKey {
     pub(crate) fn signed(&self, hash: &Hash, signature: &Signature) -> bool {
-        #[cfg(feature = "testbed")]
-        return crate::verified::check_once(self, hash, signature, || self.verify(hash, signature));
-        #[cfg(not(feature = "testbed"))]
-        self.verify(hash, signature)
+        crate::signature_cache::check(self, hash, signature, || self.verify(hash, signature))
     }
 
     fn verify(&self, hash: &Hash, signature: &Signature) -> bool {

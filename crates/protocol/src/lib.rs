@@ -27,6 +27,7 @@ pub mod manifest;
 pub mod order;
 pub mod planted;
 pub mod record;
+mod signature_cache;
 pub mod signed;
 pub mod status;
 #[cfg(feature = "testbed")]
@@ -34,6 +35,4 @@ pub mod testbed;
 pub mod timing;
 pub mod token;
 pub mod transfer;
-#[cfg(feature = "testbed")]
-pub mod verified;
 pub mod wire;

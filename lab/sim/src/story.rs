@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 use tallyguard_check::Call;
-use tallyguard_protocol::verified::remember_good_signatures;
 
 /// What came of a seed. The same seed and release always give the same.
 #[derive(Debug, PartialEq, Eq)]
@@ -40,7 +39,6 @@ pub fn run(seed: u64) -> Run {
 }
 
 pub fn run_with(seed: u64, draw: fn(&mut SeededRng) -> Plan) -> Run {
-    remember_good_signatures();
     let mut rng = SeededRng::new(seed);
     let mut world = World::new(draw(&mut rng), rng);
     log!(world, "seed {seed}: {:?}", world.plan);

@@ -63,6 +63,22 @@ fn only_tests_turn_on_the_planted_bugs() {
     }
 }
 
+/// A build of the whole workspace turns the feature on for the node's image too. So it may add a
+/// module, which the image does not call, and must change no other code.
+#[test]
+fn the_testbed_feature_only_adds_its_own_module() {
+    fn check(path: &Path) {
+        if path.is_dir() {
+            return entries(path).iter().for_each(|entry| check(entry));
+        }
+        for gated in read(path).split(r#"feature = "testbed""#).skip(1) {
+            let item = gated.lines().skip(1).find(|line| !line.starts_with("#["));
+            assert_eq!(item, Some("pub mod testbed;"), "{path:?}");
+        }
+    }
+    entries(&root().join("crates")).iter().for_each(|dir| check(&dir.join("src")));
+}
+
 #[test]
 fn the_operators_library_does_not_depend_on_the_node() {
     let used = siblings(&root().join("crates/ops"));
