@@ -2,7 +2,7 @@
 
 One file for each key design decision: the problem, the options and their numbers, what failed, and
 why one was chosen. Figures here belong to the commit and the day that they name. The current ones are in
-[docs/performance.md](../docs/understand/performance.md).
+[the manual](../docs/understand/performance.md).
 
 *Keyhold* is the example fleet that the design is sized for: 40,000 programs on 2,000 hosts, writing 400,000 times a second.
 

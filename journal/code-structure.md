@@ -59,8 +59,8 @@ keep them too, so some fields have a `serde(rename)`.
 | courier, shipment, consignment | migration sender, migration, batch | badge, card, keeper | membership proof, certificate, bootstrap node |
 | parcel, letter, notice | envelope, message, routing hint | standing, reach, mark | volume state, log position, sequence number |
 | patience, rest | timeout, backoff or pause | dice, weather, siege | RNG, fault rates, attack run |
-| `Candidate` | `FoundingNode`, `VerifiedOffer` | `CharterBody`, `EnclaveSigned` | `CharterBody`, `EnclaveSigned` |
-| `StateMachine`, `ReplayedLog` | `StateMachine`, `ReplayedLog` | owner of keys, floor of latency | operator, baseline |
+| `Candidate` | `FoundingNode`, `VerifiedOffer` | `Terms`, `Quote` | `CharterBody`, `EnclaveSigned` |
+| `Ledger`, `SealedLog` | `StateMachine`, `ReplayedLog` | owner of keys, floor of latency | operator, baseline |
 
 The roster did not become the "configuration", which already means the operator's file. A notice did not become a
 "leader hint", since any voter now serves. [A test](../crates/cli/tests/repository/names.rs) keeps two types from

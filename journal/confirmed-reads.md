@@ -1,5 +1,7 @@
 # Confirmed reads: through the log, or by quorum rounds
 
+**Replaced** by [any voter acks](quorum-writes.md): an owner's read is now a round, and needs no leader.
+
 ## The problem
 
 A read must be answered by a leader that was still the leader after the read arrived. A lease would need a clock, and hosts own the clocks.

@@ -1,5 +1,7 @@
 # Hosts straight to the leader, or through gateways
 
+**Partly replaced** by [any voter acks](quorum-writes.md) and [hedging](hedging.md): relays now send to any near voter, and not to the leader.
+
 A host makes about 200 writes a second, so it has nothing to batch, and each write is a packet in
 each direction. Someone must take 400,000 of them a second. An agent can do either (`--cell` or
 `--gateway`), so both stay in the product and there is no loser to remove.

@@ -1,5 +1,7 @@
 # One Raft group in a cell, or several
 
+**Replaced** by [any voter acks](quorum-writes.md): a cell is still one group, but no write passes through its leader.
+
 ## The problem
 
 One leader checks every frame of its cell. If it were the limit, several groups on the same seats would spread that work over all five nodes.
