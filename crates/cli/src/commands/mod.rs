@@ -14,7 +14,6 @@ mod machine;
 mod manifest;
 mod node;
 mod order;
-mod platform;
 mod proof;
 mod recover;
 mod relay;
@@ -27,6 +26,7 @@ mod volume;
 
 use crate::output::OutputMode;
 use crate::signals;
+use tallyguard_service::platform;
 
 #[derive(clap::Subcommand)]
 pub enum CliCommand {
@@ -63,9 +63,7 @@ impl CliCommand {
     pub fn run(self, output: OutputMode) -> anyhow::Result<()> {
         match self {
             Self::Node(_) => signals::survive_strays()?,
-            Self::Platform(_) | Self::Agent(_) | Self::Gateway(_) => {
-                signals::stop_only_when_told()?
-            }
+            Self::Agent(_) | Self::Gateway(_) => signals::stop_only_when_told()?,
             Self::Dev(_) | Self::Run(_) => signals::survive_strays_but_hang_up()?,
             _ => {}
         }

@@ -70,6 +70,23 @@ fn killing_every_platform_costs_no_node_and_each_still_dies_with_its_supervisor(
 }
 
 #[test]
+fn the_platforms_own_binary_launches_nodes_and_programs() {
+    let (mut operator, _) = Rehearsal::set_up();
+    let printed = operator.shell(
+        r#"for machine in node-1 host-1; do
+          stop $machine platform
+          mkfifo $machine/ready
+          tallyguard-platform --secrets $machine/machine.secrets > $machine/ready &
+          head -n 1 $machine/ready
+        done
+        tallyguard order permit 1; stop node-1 node; start node-1 node; tallyguard status --wait
+        echo '{"op": "get", "key": "balance"}' | kv host-1 account-1"#,
+    );
+    assert_eq!(printed.matches("ready: machine").count(), 2, "{printed}");
+    assert!(printed.contains(r#""value":"100""#), "{printed}");
+}
+
+#[test]
 fn a_stopped_platform_hangs_no_command() {
     let (mut operator, _) = Rehearsal::set_up();
     let platforms = ["host-1/platform", "node-1/platform"].map(|it| pid_of(&operator, it));

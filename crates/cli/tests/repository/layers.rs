@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use toml::Table;
 
 /// A crate may use only those before it. The trusted ones end with `node`.
-const PRODUCT: [&str; 16] = [
+const PRODUCT: [&str; 17] = [
     "protocol",
     "io",
     "enclave",
@@ -18,6 +18,7 @@ const PRODUCT: [&str; 16] = [
     "succession",
     "mesh",
     "serve",
+    "service",
     "control",
     "node",
     "host",

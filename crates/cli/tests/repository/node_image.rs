@@ -1,4 +1,4 @@
-//! What goes into `tallyguard-node`. All of it is measured and trusted.
+//! What goes into `tallyguard-node` and `tallyguard-platform`. All of it is trusted.
 
 use crate::{entries, read, root};
 use std::collections::BTreeSet;
@@ -26,22 +26,39 @@ fn the_node_is_built_from_the_listed_crates_and_no_others() {
     assert!(page.contains(&format!("{} crates", listed.len())), "the page's count is out of date");
 }
 
+fn text_of(binary: &str) -> String {
+    String::from_utf8_lossy(&std::fs::read(binary).unwrap()).into_owned()
+}
+
+/// Asserts which of the workspace's crates have code in `binary`, and that no testbed has.
+fn assert_holds_only(binary: &str, is_listed: impl Fn(&str) -> bool) {
+    // A mangled name follows its length, which tells it from the name of a metric.
+    let holds = |symbol: &str| binary.contains(&format!("{}{symbol}", symbol.len()));
+    for dir in ["crates", "lab"].iter().flat_map(|group| entries(&root().join(group))) {
+        let name = dir.file_name().unwrap().to_str().unwrap();
+        assert_eq!(holds(&format!("tallyguard_{name}")), is_listed(name), "{name}");
+    }
+    assert!(!holds("testbed"));
+}
+
 /// The image's package also depends on all that `tallyguard` needs, so this reads the file itself.
 #[test]
 fn the_image_holds_no_other_code_and_no_test_hook() {
-    let text_of = |path| String::from_utf8_lossy(&std::fs::read(path).unwrap()).into_owned();
     let image = text_of(env!("CARGO_BIN_EXE_tallyguard-node"));
     let whole = text_of(env!("CARGO_BIN_EXE_tallyguard"));
-    for dir in ["crates", "lab"].iter().flat_map(|group| entries(&root().join(group))) {
-        let name = dir.file_name().unwrap().to_str().unwrap();
-        let is_listed = CRATES.lines().any(|listed| listed == format!("tallyguard-{name}"));
-        let symbol = format!("tallyguard_{name}");
-        // A mangled name follows its length, which tells it from the name of a metric.
-        assert_eq!(image.contains(&format!("{}{symbol}", symbol.len())), is_listed, "{name}");
-    }
+    assert_holds_only(&image, |name| CRATES.lines().any(|it| it == format!("tallyguard-{name}")));
     for foreign in ["sqlite3_open", "clap_builder", "tallyguard-test-node", "trace of syncs"] {
         assert!(whole.contains(foreign) && !image.contains(foreign), "{foreign}");
     }
+}
+
+/// It runs as root and holds the machine's secrets.
+#[test]
+fn the_platforms_binary_holds_only_its_own_crates() {
+    let binary = text_of(env!("CARGO_BIN_EXE_tallyguard-platform"));
+    let is_needed =
+        |name: &str| ["protocol", "enclave", "platform", "serve", "service"].contains(&name);
+    assert_holds_only(&binary, is_needed);
 }
 
 #[test]

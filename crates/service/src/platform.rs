@@ -1,4 +1,7 @@
+//! The platform's command line.
+
 use crate::output::OutputMode;
+use crate::signals;
 use anyhow::Context;
 use serde_json::json;
 use std::path::PathBuf;
@@ -22,6 +25,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
+    signals::stop_only_when_told()?;
     let server = Server::open(&args.secrets)
         .with_context(|| format!("cannot start a platform with {:?}", args.secrets))?
         .with_signer_floor(args.signer_floor);

@@ -4,12 +4,39 @@ use serde::Serialize;
 use serde_json::Value;
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::process::ExitCode;
 use std::sync::mpsc;
 use std::time::Duration;
 use tallyguard_serve::logging::{self, Style};
 use tracing::level_filters::LevelFilter;
 
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct OutputFlags {
+    /// Print only JSON on standard output, and log JSON lines to standard error.
+    #[arg(long, global = true)]
+    json: bool,
+    /// The least severe level to log: off, error, warn, info, debug or trace.
+    #[arg(long, global = true, value_name = "LEVEL", env = "TALLYGUARD_LOG")]
+    #[arg(default_value = "info")]
+    log: LevelFilter,
+}
+
+impl OutputFlags {
+    /// Logs to standard error while `command` runs, and exits with the code that it returns.
+    pub fn run(self, command: impl FnOnce(OutputMode) -> u8) -> ExitCode {
+        if let Err(error) =
+            logging::start(if self.json { Style::Json } else { Style::Text }, self.log)
+        {
+            eprintln!("error: cannot start a thread for the log: {error}");
+            return ExitCode::FAILURE;
+        }
+        let exit = command(OutputMode::new(self.json));
+        logging::flush();
+        exit.into()
+    }
+}
 
 #[derive(Debug, Clone, Copy)]
 pub struct OutputMode {
@@ -50,9 +77,5 @@ impl OutputMode {
             tracing::warn!(%error, "cannot write to standard output");
         }
         Ok(())
-    }
-
-    pub fn log_to_stderr(self, level: LevelFilter) -> io::Result<()> {
-        logging::start(if self.json { Style::Json } else { Style::Text }, level)
     }
 }
