@@ -9,7 +9,7 @@ use tallyguard_service::platform;
 /// Run this machine's platform, which stands in for enclave hardware.
 #[derive(Parser)]
 #[command(name = "tallyguard-platform", version)]
-struct Cli {
+struct PlatformCli {
     #[command(flatten)]
     output: OutputFlags,
     #[command(flatten)]
@@ -20,7 +20,7 @@ fn main() -> ExitCode {
     if std::env::args_os().skip(1).eq([shim::ARGUMENT]) {
         return shim::main();
     }
-    let cli = Cli::parse();
+    let cli = PlatformCli::parse();
     cli.output.run(|output| match platform::run(cli.platform, output) {
         Ok(()) => 0,
         Err(error) => {

@@ -12,7 +12,6 @@ use tallyguard_check::{Call, Op, Outcome};
 use tallyguard_mesh::Retention;
 use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_protocol::order::{Action, Order};
-use tallyguard_protocol::verified::remember_good_signatures;
 use tallyguard_sdk::Options;
 
 /// The promise, in simulated time.
@@ -89,7 +88,6 @@ impl Trial {
     /// A cell under load. The leader is the first of the well machines, or of the troubled ones.
     /// Relays reach one well machine, or all the well ones.
     pub fn new(seed: u64, voters: u8, leader_is_well: bool) -> Checked<Self> {
-        remember_good_signatures();
         let mut rng = SeededRng::new(seed);
         let drawn = Plan::draw(&mut rng);
         let plan = Plan {
