@@ -5,11 +5,13 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 import zipapp
 import zipfile
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 CHECKOUT = Path(__file__).resolve().parent.parent
 BUILT = CHECKOUT / "target/bindings"
@@ -85,11 +87,18 @@ class Mesh:
         shutil.copytree(self.folder / disk, self.folder / copy)
         return copy
 
+    def status(self) -> Any:
+        command: Program = [self.tallyguard, "status", "--json", "--mesh", self.folder / "mesh"]
+        return json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout)
+
+    def wait_until_healthy(self) -> None:
+        while not self.status()["healthy"]:
+            time.sleep(0.1)
+
     @contextmanager
     def frozen(self) -> Iterator[None]:
         """Stops every node of this mesh for a while."""
-        status: Program = [self.tallyguard, "status", "--json", "--mesh", self.folder / "mesh"]
-        nodes = [node["pid"] for node in json.loads(subprocess.check_output(status))["nodes"]]
+        nodes = [node["pid"] for node in self.status()["nodes"]]
         try:
             for node in nodes:
                 os.kill(node, signal.SIGSTOP)

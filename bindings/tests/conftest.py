@@ -5,7 +5,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from harness import CHECKOUT, Mesh, dev_mesh
+from evaluated import Launch, Python
+from harness import CHECKOUT, Mesh, Program, build_python, dev_mesh
 
 
 @pytest.fixture(scope="session")
@@ -19,3 +20,16 @@ def mesh(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Mesh]:
 def volume(request: pytest.FixtureRequest) -> str:
     """A volume that no other test uses."""
     return request.node.name
+
+
+@pytest.fixture(scope="session")
+def evaluator(mesh: Mesh) -> Program:
+    return build_python(Path(__file__).with_name("evaluator.py"), mesh.folder / "evaluator.pyz")
+
+
+@pytest.fixture
+def launch(mesh: Mesh, evaluator: Program, volume: str) -> Launch:
+    def start(*flags: str, timeout: int = 60, disk: str = "") -> Python:
+        return Python(mesh.launch(evaluator, volume, f"--timeout={timeout}", *flags, disk=disk))
+
+    return start

@@ -9,7 +9,8 @@ import tallyguard
 
 def describe(error: Exception) -> dict[str, object]:
     cause = tallyguard.cause(error) or error
-    details = {name: getattr(cause, name, None) for name in ("code", "in_doubt", "fatal", "index")}
+    names = ("code", "in_doubt", "rolled_back", "fatal", "index")
+    details = {name: getattr(cause, name, None) for name in names}
     return {"error": type(cause).__name__, "message": str(cause), **details}
 
 

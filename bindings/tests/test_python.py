@@ -1,55 +1,17 @@
 """The Python package, from its wheel, in real enclaves."""
 
-import ast
 import json
 import random
 import subprocess
 import sys
-from collections.abc import Callable
 from pathlib import Path
-from typing import Any
 
 import pytest
-from harness import Guest, Mesh, Program, build_python
+from evaluated import Launch
+from harness import Mesh
 
 OPEN = "v = Volume.open()"
 CONNECT = (OPEN, "db = v.connect('app.db')")
-
-
-class Python:
-    def __init__(self, guest: Guest) -> None:
-        self.guest = guest
-
-    def __call__(self, *lines: str) -> Any:
-        """Runs the lines, and gives the value of the last."""
-        answer = json.loads(self.guest.ask(json.dumps(lines)))
-        assert "value" in answer, answer
-        return ast.literal_eval(answer["value"])
-
-    def run(self, *statements: str) -> "Python":
-        self(*statements, "None")
-        return self
-
-    def failure(self, *statements: str) -> dict[str, Any]:
-        answer = json.loads(self.guest.ask(json.dumps([*statements, "None"])))
-        assert "error" in answer, statements
-        return answer
-
-
-Launch = Callable[..., Python]
-
-
-@pytest.fixture(scope="module")
-def evaluator(mesh: Mesh) -> Program:
-    return build_python(Path(__file__).with_name("evaluator.py"), mesh.folder / "evaluator.pyz")
-
-
-@pytest.fixture
-def launch(mesh: Mesh, evaluator: Program, volume: str) -> Launch:
-    def start(*flags: str, timeout: int = 60, disk: str = "") -> Python:
-        return Python(mesh.launch(evaluator, volume, f"--timeout={timeout}", *flags, disk=disk))
-
-    return start
 
 
 def test_the_installed_wheel_is_typed_and_needs_an_enclave(tmp_path: Path) -> None:
@@ -151,7 +113,8 @@ def test_without_a_majority_reads_fail_and_writes_are_in_doubt(mesh: Mesh, launc
         failures = [python.failure(call) for call in calls]
     assert [it["error"] for it in failures] == ["Unavailable"] * 3
     assert [it["in_doubt"] for it in failures] == [False, True, True]
-    assert python.failure("db.execute('SELECT * FROM t')")["in_doubt"]
+    mesh.wait_until_healthy()
+    assert python("db.execute('SELECT * FROM t').fetchall()") == [(1,)]
     assert launch().run(*CONNECT)("db.execute('PRAGMA integrity_check').fetchall()") == [("ok",)]
 
 
@@ -182,9 +145,9 @@ def test_the_system_sqlite_is_refused_what_would_skip_the_mesh(
         ("PRAGMA locking_mode = EXCLUSIVE", "exclusive locking"),
         ("PRAGMA journal_mode = OFF", "needs its journal"),
         (f"VACUUM INTO 'file:{tmp_path}/plain?vfs=unix'", "no other file"),
-        ("DELETE FROM t RETURNING v", "BEGIN and COMMIT"),
+        ("INSERT INTO t VALUES (2), (3) RETURNING v", "BEGIN and COMMIT"),
     ):
-        assert words in python.failure(f"db.execute({sql!r})")["message"]
+        assert words in python.failure(f"db.execute({sql!r}).fetchone()")["message"]
     immutable = python.failure("sqlite3.connect(v.uri('app.db') + '&immutable=1', uri=True)")
     assert "skip the mesh" in immutable["message"]
     assert python("db.execute('PRAGMA journal_mode = WAL').fetchall()") == [("delete",)]

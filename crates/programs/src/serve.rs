@@ -155,7 +155,12 @@ pub fn boot_failure(error: &Error) -> Value {
 }
 
 fn failure(error: &Error) -> Value {
-    json!({"error": error.code(), "in_doubt": error.in_doubt(), "message": error.to_string()})
+    let mut fields =
+        json!({"error": error.code(), "in_doubt": error.in_doubt(), "message": error.to_string()});
+    if error.rolled_back() {
+        fields["rolled_back"] = true.into();
+    }
+    fields
 }
 
 pub fn write_line(output: &mut impl Write, ok: bool, fields: Value) -> io::Result<()> {

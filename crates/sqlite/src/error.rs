@@ -41,8 +41,14 @@ impl Error {
         }
     }
 
-    /// Whether a commit may still land. Open the database again, and read to find out.
+    /// Whether a commit may still land. Read to find out.
     pub fn in_doubt(&self) -> bool {
         matches!(self, Self::Volume(error) if error.in_doubt())
+    }
+
+    /// Whether the failure undid the whole transaction, which refuses every statement until it is
+    /// ended. Any other failure of the volume that is not in doubt leaves the transaction untouched.
+    pub fn rolled_back(&self) -> bool {
+        matches!(self, Self::Volume(error) if error.rolled_back())
     }
 }

@@ -21,12 +21,12 @@
 #![warn(missing_docs)]
 
 mod error;
-mod pipelined;
+mod withheld;
 
 pub use error::Error;
-pub use pipelined::{Pipelined, Withheld};
 pub use rusqlite;
 pub use tallyguard_vfs::Vfs;
+pub use withheld::{Pipelined, Withheld, transact};
 
 use rusqlite::{Connection, OpenFlags};
 use tallyguard_sdk::Volume;
@@ -36,8 +36,9 @@ use tallyguard_vfs::Library;
 ///
 /// A volume may hold many databases, and each may have many connections.
 pub fn open(volume: &Volume, name: &str) -> Result<Connection, Error> {
-    // SQLite gives these names a meaning of its own, and would open a database that is not sealed.
-    if name.is_empty() || name == ":memory:" || name.starts_with("file:") {
+    tallyguard_vfs::check_name(name.as_bytes())?;
+    // SQLite would take it for a URI, which could open a database that is not sealed.
+    if name.starts_with("file:") {
         let why = format!("{name:?} cannot be the name of a sealed database");
         return Err(tallyguard_sdk::Error::BadRequest(why).into());
     }

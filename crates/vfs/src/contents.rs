@@ -1,4 +1,4 @@
-//! The bytes of a sealed database, as one connection sees them.
+//! The bytes of a sealed database, as one transaction sees them.
 //!
 //! Writes are buffered, and a commit makes them one write to the volume. So the volume only ever
 //! shows committed states, whatever SQLite's journal and sync settings are.
@@ -9,10 +9,12 @@
 
 use crate::block::{BLOCK, PlainBlock, blocks_in, is_zero, pieces};
 use crate::draft::{BlockMap, UncommittedBlocks};
-use crate::stored::{DatabaseKeys, Header};
+use crate::shared::{Ack, SharedDatabase, Snapshot};
+use crate::stored::Header;
 use std::collections::VecDeque;
+use std::sync::Arc;
+use tallyguard_sdk::Error;
 use tallyguard_sdk::limits::{MAX_LIVE, MAX_TRANSACTION};
-use tallyguard_sdk::{Committed, Error, Pending, Volume};
 
 /// This leaves room in the volume's transaction for the blocks' keys.
 const MAX_DRAFT: usize = MAX_TRANSACTION / 16 * 15;
@@ -21,8 +23,6 @@ const SEND_AHEAD_BYTES: u64 = 2 << 20;
 /// A transaction waits for the disk and the mesh once it has this many such writes in flight.
 const MAX_SENT_AHEAD: usize = 4;
 
-pub type Ack = Pending<Committed<()>>;
-
 /// A write that the volume has taken.
 pub struct SentCommit {
     pub ack: Ack,
@@ -30,9 +30,8 @@ pub struct SentCommit {
 }
 
 pub struct FileContents {
-    volume: Volume,
-    keys: DatabaseKeys,
-    /// As the volume has it. Only the holder of the exclusive lock changes it.
+    pub snapshot: Snapshot,
+    /// As the volume had it at the snapshot. Only the holder of the write lock changes it.
     header: Header,
     draft: UncommittedBlocks,
     length: u64,
@@ -44,24 +43,17 @@ pub struct FileContents {
 }
 
 impl FileContents {
-    pub fn new(volume: Volume, name: &[u8]) -> Self {
-        Self {
-            volume,
-            keys: DatabaseKeys::new(name),
-            header: Header::default(),
+    pub fn newest(shared: &Arc<SharedDatabase>) -> Result<Self, Error> {
+        let (snapshot, header) = shared.snapshot()?;
+        Ok(Self {
+            snapshot,
+            header,
             draft: UncommittedBlocks::default(),
-            length: 0,
+            length: header.length,
             is_writing: false,
             sent_ahead: VecDeque::new(),
             failure: None,
-        }
-    }
-
-    /// Catches up with other connections' commits.
-    pub fn refresh(&mut self) -> Result<(), Error> {
-        self.header = self.volume.read_unconfirmed(|view| self.keys.header(view))??;
-        self.length = self.header.length;
-        Ok(())
+        })
     }
 
     pub fn length(&self) -> u64 {
@@ -73,7 +65,7 @@ impl FileContents {
     }
 
     /// Bytes past the end read as zeros.
-    pub fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<(), Error> {
+    pub fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), Error> {
         for piece in pieces(offset, buffer.len()) {
             let copy =
                 |block: &[u8]| buffer[piece.in_buffer].copy_from_slice(&block[piece.in_block]);
@@ -85,12 +77,12 @@ impl FileContents {
         Ok(())
     }
 
-    fn with_stored<T>(&mut self, index: u64, take: impl FnOnce(&[u8]) -> T) -> Result<T, Error> {
+    fn with_stored<T>(&self, index: u64, take: impl FnOnce(&[u8]) -> T) -> Result<T, Error> {
         let end = if self.is_writing { self.header.blocks } else { self.committed_blocks() };
         if index >= end {
             return Ok(take(&[0; BLOCK]));
         }
-        self.volume.read_unconfirmed(|view| self.keys.block(view, index).map(take))?
+        self.snapshot.with_block(index, take)
     }
 
     pub fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<(), Error> {
@@ -121,7 +113,8 @@ impl FileContents {
         let is_first = !std::mem::replace(&mut self.is_writing, true);
         let outcome = check("database", length as usize, MAX_LIVE).and_then(|()| {
             if is_first {
-                // An instance that crashed may have left some.
+                // Since the snapshot, another writer may have sent blocks ahead and given up.
+                self.header = self.snapshot.newest_header()?;
                 self.remove_uncommitted()?;
             }
             self.length = length;
@@ -172,22 +165,26 @@ impl FileContents {
         }
         // The first block stays for the commit, which may have to amend it.
         let (blocks, end) = (self.draft.split_off(first.max(1)), blocks_in(self.length));
-        let ack = self.send(self.header.length, end.max(self.header.blocks), blocks)?;
+        let ack = self.send(self.header.length, end.max(self.header.blocks), blocks, false)?;
         self.sent_ahead.push_back(ack);
         Ok(())
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.draft.is_empty() || self.length != self.header.length
     }
 
     /// Hands the transaction to the volume, if it has changed anything.
     pub fn commit(&mut self) -> Result<Option<SentCommit>, Error> {
         self.failure.clone().map_or(Ok(()), Err)?;
-        if self.draft.is_empty() && self.length == self.header.length {
+        if !self.has_changes() {
             return Ok(None);
         }
         let (bytes, mut blocks) = (self.draft.bytes(), self.draft.split_off(0));
         if let Some(Some(first)) = blocks.get_mut(&0) {
             leave_wal_mode(first);
         }
-        let ack = self.send(self.length, blocks_in(self.length), blocks)?;
+        let ack = self.send(self.length, blocks_in(self.length), blocks, true)?;
         Ok(Some(SentCommit { ack, bytes }))
     }
 
@@ -209,25 +206,18 @@ impl FileContents {
             return Ok(());
         }
         let zeros = uncommitted.map(|index| (index, None)).collect();
-        self.send(self.header.length, self.committed_blocks(), zeros).map(drop)
+        self.send(self.header.length, self.committed_blocks(), zeros, false).map(drop)
     }
 
-    /// Makes one write to the volume. An error means that the volume did not take it.
-    fn send(&mut self, length: u64, end: u64, blocks: BlockMap) -> Result<Ack, Error> {
+    fn send(
+        &mut self,
+        length: u64,
+        end: u64,
+        blocks: BlockMap,
+        commits: bool,
+    ) -> Result<Ack, Error> {
         let header = Header { length, blocks: end, writes: self.header.writes + 1 };
-        let Self { volume, keys, .. } = self;
-        let ack = volume.transact(|tx| {
-            keys.set_header(tx, header)?;
-            let set = |(index, block): (u64, Option<PlainBlock>)| {
-                keys.set_block(tx, index, block.as_deref())
-            };
-            blocks.into_iter().try_for_each(set)
-        });
-        // The volume gives its verdict only with the mesh's answer, but shows a write at once.
-        if volume.read_unconfirmed(|view| keys.header(view)).flatten() != Ok(header) {
-            ack.wait()?;
-            return Err(Error::InDoubt(Box::new(Error::Closed)));
-        }
+        let ack = self.snapshot.write(header, blocks, commits)?;
         self.header = header;
         Ok(ack)
     }

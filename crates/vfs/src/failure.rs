@@ -11,12 +11,15 @@ pub mod code {
     pub const OK: c_int = 0;
     pub const ERROR: c_int = 1;
     pub const BUSY: c_int = 5;
+    pub const READONLY: c_int = 8;
     pub const INTERRUPT: c_int = 9;
     pub const IOERR: c_int = 10;
     pub const NOTFOUND: c_int = 12;
     pub const FULL: c_int = 13;
     pub const CANTOPEN: c_int = 14;
+    pub const PROTOCOL: c_int = 15;
     pub const AUTH: c_int = 23;
+    pub const BUSY_SNAPSHOT: c_int = BUSY | 2 << 8;
     pub const IOERR_READ: c_int = IOERR | 1 << 8;
     pub const IOERR_SHORT_READ: c_int = IOERR | 2 << 8;
     pub const IOERR_WRITE: c_int = IOERR | 3 << 8;
@@ -25,7 +28,8 @@ pub mod code {
 }
 
 thread_local! {
-    static LAST: RefCell<Option<(c_int, Error)>> = const { RefCell::new(None) };
+    /// The codes that SQLite may report the last failure with, and its cause.
+    static LAST: RefCell<Option<([c_int; 3], Error)>> = const { RefCell::new(None) };
 }
 
 /// A result code for SQLite.
@@ -35,8 +39,13 @@ pub struct SqliteFailure(pub c_int);
 impl SqliteFailure {
     /// Records `cause`, for [`cause_of`].
     pub fn new(code: c_int, cause: Error) -> Self {
+        Self::also_as(code, code, cause)
+    }
+
+    /// For a failure that SQLite may drop, and report `other` in its place.
+    pub fn also_as(code: c_int, other: c_int, cause: Error) -> Self {
         // SQLite may be called while the thread's locals are being destroyed.
-        let _ = LAST.try_with(|last| last.replace(Some((code, cause))));
+        let _ = LAST.try_with(|last| last.replace(Some(([code, code & 0xff, other], cause))));
         Self(code)
     }
 
@@ -48,21 +57,29 @@ impl SqliteFailure {
         Self::new(code::IOERR_READ, cause)
     }
 
-    /// Only `FULL` and the `IOERR` codes make SQLite drop its cache after a failed commit.
     pub fn writing(cause: Error) -> Self {
-        let code = match cause {
-            Error::TooLarge { .. } => code::FULL,
-            _ if cause.in_doubt() => code::IOERR_COMMIT_ATOMIC,
-            _ => code::IOERR_WRITE,
-        };
-        Self::new(code, cause)
+        Self::new(code_for_writing(&cause), cause)
     }
+}
+
+/// Only `FULL` and the `IOERR` codes make SQLite drop its cache after a failed commit.
+pub fn code_for_writing(cause: &Error) -> c_int {
+    match cause {
+        Error::TooLarge { .. } => code::FULL,
+        _ if cause.in_doubt() => code::IOERR_COMMIT_ATOMIC,
+        _ => code::IOERR_WRITE,
+    }
+}
+
+/// For a failure that SQLite would drop, so that the caller would take the call for a success.
+pub fn end_process(call: &str, cause: &Error) -> ! {
+    eprintln!("error: {call} failed, and SQLite has no way to report that: {cause}");
+    std::process::exit(cause.code().exit_code().into())
 }
 
 /// Why a SQLite call on this thread has just failed with `code`, if a sealed database made it fail.
 /// The code may be primary or extended. Each cause is given once.
 pub fn cause_of(code: c_int) -> Option<Error> {
-    let matches =
-        |(recorded, _): &mut (c_int, Error)| [*recorded, *recorded & 0xff].contains(&code);
-    LAST.with_borrow_mut(|last| last.take_if(matches)).map(|(_, cause)| cause)
+    LAST.with_borrow_mut(|last| last.take_if(|(codes, _)| codes.contains(&code)))
+        .map(|(_, cause)| cause)
 }

@@ -24,16 +24,20 @@ pub fn may_attach(file: Option<&[u8]>) -> bool {
 pub const ATTACH_REFUSED: &str =
     "a sealed database shares a connection with no other file; open a connection for each";
 
-/// Tells `RETURNING` from the pragmas that also both write and return rows.
-pub fn has_returning(sql: &[u8]) -> bool {
-    sql.windows(b"returning".len()).any(|word| word.eq_ignore_ascii_case(b"returning"))
-}
-
 pub const RETURNING_REFUSED: &str = "RETURNING gives its rows before the write is acked; \
     put the statement between BEGIN and COMMIT, and use the rows after that";
 
 pub const BLOB_REFUSED: &str = "a blob is committed only when it is closed, where drivers drop the \
     error; open it for writing between BEGIN and COMMIT";
 
-pub const OVERLAP_REFUSED: &str = "an earlier statement that writes has not finished, and would \
-    hold back this one's commit; step it to its end, or reset it";
+pub const OVERLAP_REFUSED: &str = "an earlier statement that writes has not finished, and has not \
+    been committed; step it to its end, or reset it";
+
+pub const OUTDATED_REFUSED: &str = "an unfinished query holds this connection on an old state, which \
+    another connection has changed since; step that query to its end, or reset it";
+
+pub const HOOKS_REFUSED: &str = "the connection's trace callback or progress handler was replaced, \
+    and a sealed database needs both to confirm each statement; open a new connection";
+
+pub const MMAP_REFUSED: &str = "this SQLite has memory mapping turned off, and a sealed database \
+    needs its callback to confirm a backup; allow an mmap_size above zero";

@@ -5,7 +5,7 @@
 //! "sqlite/" name 0 index: u32   that block of the file, unless it is all zeros
 //! ```
 
-use crate::block::BLOCK;
+use crate::block::{BLOCK, blocks_in};
 use tallyguard_sdk::{Error, Transaction, View};
 
 const PREFIX: &[u8] = b"sqlite/";
@@ -79,10 +79,28 @@ impl DatabaseKeys {
         }
     }
 
+    pub fn delete_uncommitted(
+        &mut self,
+        tx: &mut Transaction<'_>,
+        old: Header,
+    ) -> Result<(), Error> {
+        let blocks = blocks_in(old.length);
+        (blocks..old.blocks).try_for_each(|index| self.set_block(tx, index, None))?;
+        self.set_header(tx, Header { blocks, writes: old.writes + 1, ..old })
+    }
+
     pub fn delete_all(&self, tx: &mut Transaction<'_>) -> Result<(), Error> {
         let keys: Vec<_> = tx.scan(self.of_header()).map(|(key, _)| key.to_vec()).collect();
         keys.into_iter().try_for_each(|key| tx.delete(key))
     }
+}
+
+/// The databases that hold blocks past their committed length.
+pub fn with_uncommitted_blocks(view: &View<'_>) -> Vec<(DatabaseKeys, Header)> {
+    let names = view.scan(PREFIX).filter_map(|(key, _)| key[PREFIX.len()..].strip_suffix(&[0]));
+    let databases = names.filter(|name| !name.contains(&0)).map(DatabaseKeys::new);
+    let headers = databases.filter_map(|keys| keys.header(view).ok().map(|header| (keys, header)));
+    headers.filter(|(_, header)| header.blocks > blocks_in(header.length)).collect()
 }
 
 fn unreadable() -> Error {

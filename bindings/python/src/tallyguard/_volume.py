@@ -4,7 +4,6 @@ from __future__ import annotations
 
 from ctypes import POINTER, c_char_p, c_size_t, c_uint64, c_void_p
 from typing import TYPE_CHECKING, Any, Self
-from urllib.parse import quote
 
 from . import _sqlite
 from ._errors import Conflict, Error
@@ -157,15 +156,11 @@ class Volume:
 
     def uri(self, database: str) -> str:
         """What opens the database with `sqlite3.connect(..., uri=True)`, as a framework may do."""
-        # SQLite gives these names a meaning of its own, and would open one that is not sealed.
-        if database in ("", ":memory:"):
-            raise ValueError(f"{database!r} cannot be the name of a sealed database")
-        return f"file:{quote(as_c_string(database), safe='')}?vfs={_sqlite.register(self._handle)}"
+        return _sqlite.uri(self._handle, database)
 
     def delete_database(self, database: str) -> None:
         """Removes a database, if it is there. No connection may have it open."""
-        _sqlite.register(self._handle)
-        _sqlite.delete(self._handle, as_c_string(database))
+        _sqlite.delete(self._handle, database)
 
     def wait_ended(self) -> Error:
         """Blocks until the instance ends, and returns why: `Fenced` if a newer one took over.

@@ -90,6 +90,30 @@ fn a_replaced_instance_answers_nothing_even_inside_a_transaction_and_an_old_disk
     launch(&mesh, &disk(&mesh)).refused("stale", 5);
 }
 
+#[test]
+fn without_a_majority_it_says_what_became_of_the_transaction_and_then_goes_on() {
+    let mesh = Dev::start(&["--nodes", "3"]);
+    let mut command = mesh.run_command("sql", "db", &mesh.scratch("disk"));
+    let mut sql = Program::start(command.args(["--timeout", "3"])).booted();
+    for statement in ["create table t as select 100 as v", "begin", "update t set v = v - 90"] {
+        rows(&mut sql, statement);
+    }
+    let fate = |answer: Value| json!([answer["error"], answer["in_doubt"], answer["rolled_back"]]);
+    let (majority, credit) = ([mesh.node_pid(0), mesh.node_pid(1)], "update t set v = v + 90");
+    majority.iter().for_each(|&node| signal(node, Signal::STOP));
+    assert!(sql.send(&request("select v from t")) && sql.send(&request(credit)));
+    let answers = [(); 2].map(|()| fate(sql.receive().unwrap()));
+    majority.iter().for_each(|&node| signal(node, Signal::CONT));
+    let rolled_back = json!(["unavailable", false, true]);
+    assert_eq!(answers, [json!(["unavailable", false, null]), rolled_back.clone()]);
+
+    mesh.healthy();
+    for statement in [credit, "commit"] {
+        assert_eq!(fate(sql.call(request(statement))), rolled_back, "{statement}");
+    }
+    assert_eq!(rows(&mut sql, "select v from t"), json!([[100]]));
+}
+
 fn open_accounts(sql: &mut Program) {
     for statement in [
         "create table accounts as with recursive n (i) as

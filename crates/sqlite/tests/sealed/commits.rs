@@ -1,6 +1,7 @@
 //! A commit is one acked write, and nothing else reaches the volume.
 
 use crate::*;
+use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 
 #[test]
 fn only_commits_are_written_whatever_the_journal_and_sync_settings() {
@@ -50,17 +51,80 @@ fn blocks_that_were_sent_ahead_of_a_commit_that_never_came_are_unseen_and_then_r
 }
 
 #[test]
-fn a_commit_in_doubt_ends_its_connection_and_the_next_one_sees_how_it_ended() {
+fn what_a_killed_transaction_sent_ahead_is_freed_without_opening_its_database() {
+    let launch = Launch::new();
+    let small = launch.stored().len();
+    launch.db.execute_batch(&format!("BEGIN; {}", fill(10_000, 500))).unwrap();
+    assert!(launch.stored().len() > 2 << 20);
+
+    let next = launch.mesh.open("v", &launch.disk.snapshot()).unwrap();
+    tallyguard_sqlite::open(next.pipelined(), "other.db").unwrap();
+    let stored = next.scan("").unwrap().into_iter().map(|(key, value)| key.len() + value.len());
+    assert_eq!(stored.sum::<usize>(), small);
+    assert_intact(&tallyguard_sqlite::open(next.pipelined(), NAME).unwrap());
+}
+
+#[test]
+fn after_a_commit_in_doubt_nothing_is_read_until_it_is_known_how_that_ended() {
     let launch = Launch::waiting(Duration::from_secs(1));
     launch.db.execute_batch("BEGIN; INSERT INTO t VALUES (2)").unwrap();
     let silent = launch.mesh.cell();
     let error = failure(&launch.db, "COMMIT");
     assert_eq!((error.code(), error.in_doubt()), (Code::Unavailable, true));
+    assert_eq!(failure(&launch.db, "SELECT * FROM t").code(), Code::Unavailable);
     drop(silent);
 
-    assert!(failure(&launch.db, "INSERT INTO t VALUES (3)").in_doubt());
-    assert!(failure(&launch.db, "SELECT * FROM t").in_doubt());
-    assert_eq!(one::<i64>(&launch.connect(), "SELECT sum(v) FROM t"), 3);
+    assert_eq!(one::<i64>(&launch.db, "SELECT sum(v) FROM t"), 3);
+    launch.db.execute_batch("INSERT INTO t VALUES (3)").unwrap();
+    assert_eq!(one::<i64>(&launch.take_over(), "SELECT sum(v) FROM t"), 6);
+}
+
+#[test]
+fn a_release_that_fails_to_commit_does_not_succeed_when_it_is_repeated() {
+    let launch = Launch::waiting(Duration::from_secs(1));
+    launch.db.execute_batch("SAVEPOINT s; INSERT INTO t VALUES (2)").unwrap();
+    let silent = launch.mesh.cell();
+    assert!(failure(&launch.db, "RELEASE s").in_doubt());
+    drop(silent);
+    assert!(failure(&launch.db, "RELEASE s").in_doubt());
+    launch.db.execute_batch("ROLLBACK").unwrap();
+    assert_eq!(one::<i64>(&launch.db, "SELECT sum(v) FROM t"), 3);
+}
+
+#[test]
+fn a_load_that_times_out_halfway_is_rolled_back_and_cannot_go_on() {
+    let launch = Launch::waiting(Duration::from_secs(1));
+    launch.db.execute_batch("CREATE TABLE b (v); BEGIN; DELETE FROM t").unwrap();
+    let insert = "INSERT INTO b VALUES (randomblob(1000000))";
+    launch.db.execute_batch(insert).unwrap();
+    let silent = launch.mesh.cell();
+    // Only so much is sent ahead before an insert waits for an ack.
+    let error = (0..100).find_map(|_| launch.db.execute_batch(insert).err()).unwrap();
+    assert!(Error::from(error).rolled_back());
+    drop(silent);
+    assert!(failure(&launch.db, insert).rolled_back() && !launch.db.is_autocommit());
+    // Beginning again shows that the program knows, as `ROLLBACK` does.
+    launch.db.execute_batch("BEGIN; INSERT INTO t VALUES (2); COMMIT").unwrap();
+    let sums = "SELECT sum(v) + (SELECT count(*) FROM b) FROM t";
+    assert_eq!(one::<i64>(&launch.take_over(), sums), 3);
+}
+
+#[test]
+fn a_write_that_is_refused_where_pragmas_are_denied_rolls_back_and_says_so() {
+    let mut launch = Launch::waiting(Duration::from_secs(1));
+    let deny_pragmas = |context: AuthContext| match context.action {
+        AuthAction::Pragma { .. } => Authorization::Deny,
+        _ => Authorization::Allow,
+    };
+    launch.db.authorizer(Some(deny_pragmas)).unwrap();
+    launch.db.execute_batch("BEGIN; INSERT INTO t VALUES (2)").unwrap();
+    let silent = launch.mesh.cell();
+    assert!(failure(&launch.db, "UPDATE t SET v = v + 10").rolled_back());
+    drop(silent);
+    for sql in ["UPDATE t SET v = v + 10", "COMMIT"] {
+        assert!(failure(&launch.db, sql).rolled_back(), "{sql}");
+    }
+    assert_eq!(one::<i64>(&launch.db, "SELECT sum(v) FROM t"), 1);
 }
 
 #[test]
@@ -80,6 +144,9 @@ fn without_the_mesh_nothing_is_read_and_the_connection_goes_on_afterwards() {
 fn no_row_of_a_write_comes_before_its_commit_unless_a_transaction_is_open() {
     let launch = Launch::new();
     assert_refused(failure(&launch.db, "UPDATE t SET v = v + 1 Returning v"), "BEGIN and COMMIT");
+    // SQLite prepares this one again as it runs, and does not trace that.
+    launch.connect().execute_batch("CREATE TABLE other (v)").unwrap();
+    assert_refused(failure(&launch.db, "UPDATE t SET v = v + 1 RETURNING v"), "BEGIN and COMMIT");
     assert_refused(failure(&launch.db, "PRAGMA count_changes = 1"), "before the ack");
     assert_eq!(one::<i64>(&launch.db, "SELECT v FROM t WHERE 'returning' = 'returning'"), 1);
 
@@ -128,70 +195,4 @@ fn the_journal_cannot_be_turned_off() {
         assert_refused(error, "needs its journal");
     }
     assert_eq!(one::<String>(&launch.db, "PRAGMA journal_mode"), "delete");
-}
-
-#[test]
-fn threads_with_a_connection_each_lose_no_update() {
-    let launch = Launch::new();
-    std::thread::scope(|scope| {
-        for db in [(); 4].map(|()| launch.connect()) {
-            scope.spawn(move || {
-                db.busy_timeout(Duration::from_secs(120)).unwrap();
-                for _ in 0..50 {
-                    db.execute_batch("BEGIN IMMEDIATE").unwrap();
-                    let seen: i64 = one(&db, "SELECT v FROM t");
-                    db.execute("UPDATE t SET v = ?", [seen + 1]).unwrap();
-                    db.execute_batch("COMMIT").unwrap();
-                    assert!(one::<i64>(&db, "SELECT v FROM t") > seen);
-                }
-            });
-        }
-    });
-    assert_eq!(one::<i64>(&launch.take_over(), "SELECT v FROM t"), 201);
-}
-
-#[test]
-fn a_reader_keeps_its_snapshot_and_a_writer_waits_for_it() {
-    let (launch, busy) = (Launch::new(), Some(rusqlite::ErrorCode::DatabaseBusy));
-    let (reader, writer, late) = (&launch.db, launch.connect(), launch.connect());
-    [&writer, &late].into_iter().for_each(|db| db.busy_timeout(Duration::ZERO).unwrap());
-    reader.execute_batch("BEGIN; SELECT * FROM t").unwrap();
-    writer.execute_batch("BEGIN; UPDATE t SET v = 2").unwrap();
-    assert_eq!(late.execute_batch("BEGIN IMMEDIATE").unwrap_err().sqlite_error_code(), busy);
-    assert_eq!(one::<i64>(&late, "SELECT v FROM t"), 1);
-    assert_eq!(writer.execute_batch("COMMIT").unwrap_err().sqlite_error_code(), busy);
-    assert_eq!(late.execute_batch("SELECT * FROM t").unwrap_err().sqlite_error_code(), busy);
-    assert_eq!(one::<i64>(reader, "SELECT v FROM t"), 1);
-    reader.execute_batch("COMMIT").unwrap();
-    writer.execute_batch("COMMIT").unwrap();
-    assert_eq!(one::<i64>(reader, "SELECT v FROM t"), 2);
-}
-
-#[test]
-fn databases_and_plain_keys_share_a_volume_and_a_database_can_be_deleted() {
-    let launch = Launch::new();
-    launch.volume.put("plain", "kept").wait().unwrap();
-    let before = launch.stored();
-    let other = tallyguard_sqlite::open(&launch.volume, "test.db2").unwrap();
-    other.execute_batch("CREATE TABLE t (v); INSERT INTO t VALUES (7)").unwrap();
-    assert_eq!(one::<i64>(&launch.db, "SELECT v FROM t"), 1);
-
-    let vfs = tallyguard_sqlite::register(&launch.volume).unwrap();
-    assert_refused(vfs.delete(b"test.db2").unwrap_err().into(), "has the database open");
-    drop(other);
-    vfs.delete(b"test.db2").unwrap();
-    assert_eq!(launch.stored(), before);
-    let read_only = rusqlite::OpenFlags::SQLITE_OPEN_READ_ONLY;
-    let gone = Connection::open_with_flags_and_vfs("test.db2", read_only, vfs.name());
-    assert_refused(gone.unwrap_err().into(), "no such database");
-}
-
-#[test]
-fn a_bad_name_or_a_newer_layout_is_refused() {
-    let launch = Launch::new();
-    for name in ["", ":memory:", "file:a?vfs=unix", "a-journal", "a-wal", &"n".repeat(256)] {
-        assert_refused(tallyguard_sqlite::open(&launch.volume, name).unwrap_err(), "name");
-    }
-    launch.volume.put("sqlite/test.db\0", [2; 25]).wait().unwrap();
-    assert_refused(failure(&launch.db, "SELECT * FROM t"), "a newer release");
 }

@@ -55,29 +55,76 @@ fn a_write_that_changes_nothing_is_no_way_to_read_after_a_takeover() {
     for sql in ["UPDATE t SET v = v RETURNING v", "INSERT INTO copy SELECT v FROM t RETURNING v"] {
         assert_fenced(&open_at_the_takeover().db, sql);
     }
-    // A commit would tell the caller that the row 9 is gone, or that the row 1 is there.
+    // Their counts would tell the caller that the row 9 is gone, or that the row 1 is there.
     for sql in ["DELETE FROM t WHERE v = 9", "INSERT OR IGNORE INTO t VALUES (1)"] {
         let launch = open_at_the_takeover();
-        assert_eq!(launch.db.execute(sql, []), Ok(0));
+        assert_fenced(&launch.db, sql);
         let error = failure(&launch.db, "COMMIT");
         assert_eq!((error.code(), error.in_doubt()), (Code::Fenced, false), "{sql}");
     }
 }
 
 #[test]
-fn a_program_that_replaces_the_hooks_still_has_each_transaction_confirmed() {
-    let mut launch = Launch::new();
-    launch.db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent| ())).unwrap();
-    assert_refused(failure(&launch.db, "PRAGMA locking_mode = EXCLUSIVE"), "exclusive locking");
-    // With a shared cache, this connection would read under the other's lock.
+fn a_connection_whose_hooks_are_replaced_is_refused() {
+    let trace = |db: &mut Connection| {
+        db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent| ())).unwrap()
+    };
+    let progress = |db: &mut Connection| db.progress_handler(1000, Some(|| false)).unwrap();
+    let both = |db: &mut Connection| [trace, progress].into_iter().for_each(|set| set(db));
+    for replace in [&trace as &dyn Fn(&mut Connection), &progress, &both] {
+        for begun in ["", "BEGIN; SELECT v FROM t", "BEGIN; UPDATE t SET v = 2"] {
+            let mut launch = Launch::new();
+            launch.db.execute_batch(begun).unwrap();
+            replace(&mut launch.db);
+            assert_refused(failure(&launch.db, "SELECT v FROM t"), "was replaced");
+            launch.db.execute_batch("UPDATE t SET v = 3; COMMIT").unwrap_err();
+            assert_eq!(one::<i64>(&launch.take_over(), "SELECT v FROM t"), 1);
+        }
+    }
+}
+
+#[test]
+fn connections_share_no_cache() {
+    let launch = Launch::new();
     let shared = OpenFlags::default() | OpenFlags::SQLITE_OPEN_SHARED_CACHE;
-    let first = open_with(&launch, NAME, shared).unwrap();
-    let mut second = open_with(&launch, first.path().unwrap(), shared).unwrap();
-    second.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent| ())).unwrap();
-    first.execute_batch("BEGIN; SELECT v FROM t").unwrap();
-    second.execute_batch("SELECT v FROM t").unwrap();
+    let [first, second] = [(); 2].map(|()| open_with(&launch, NAME, shared).unwrap());
+    // With a shared cache, this would find the table locked, or else read under the other's lock.
+    first.execute_batch("BEGIN; DELETE FROM t").unwrap();
+    assert_eq!(one::<i64>(&second, "SELECT v FROM t"), 1);
     launch.take_over();
     assert_fenced(&second, "SELECT v FROM t");
+}
+
+#[test]
+fn a_backup_beside_an_unfinished_query_is_confirmed_whatever_the_mmap_size() {
+    let launch = Launch::new();
+    launch.db.execute_batch("DROP TABLE t; VACUUM; CREATE TABLE t AS SELECT 1 AS v").unwrap();
+    launch.db.execute_batch("PRAGMA mmap_size = 0; PRAGMA temp.mmap_size = 0").unwrap();
+    // This pins both pages of the database in SQLite's cache.
+    let mut unfinished = launch.db.prepare("SELECT v FROM t").unwrap();
+    let mut rows = unfinished.raw_query();
+    rows.next().unwrap();
+    launch.take_over();
+    let mut copy = Connection::open_in_memory().unwrap();
+    let backup = rusqlite::backup::Backup::new(&launch.db, &mut copy).unwrap();
+    assert_eq!(Error::from(backup.step(-1).unwrap_err()).code(), Code::Fenced);
+}
+
+#[test]
+fn a_load_is_confirmed_at_each_row_if_a_trigger_or_a_collation_could_tell_of_the_database() {
+    for schema in [
+        "CREATE TRIGGER g AFTER INSERT ON u BEGIN INSERT INTO t SELECT max(v) + 1 FROM t; END",
+        "CREATE INDEX i ON u (v COLLATE own)",
+    ] {
+        let launch = Launch::new();
+        if schema.contains("COLLATE") {
+            launch.db.create_collation("own", str::cmp).unwrap();
+        }
+        launch.db.execute_batch(&format!("CREATE TABLE u (v); {schema}; BEGIN")).unwrap();
+        launch.db.execute_batch("INSERT INTO u VALUES ('a'); INSERT INTO u VALUES ('b')").unwrap();
+        launch.take_over();
+        assert_fenced(&launch.db, "INSERT INTO u VALUES ('c')");
+    }
 }
 
 #[test]
@@ -123,6 +170,8 @@ fn an_unfinished_query_does_not_spare_later_ones_their_confirmation() {
     assert_eq!(one::<i64>(&launch.db, "SELECT sum(v) FROM t"), 3);
     launch.take_over();
     assert_fenced(&launch.db, "-- a comment\nSELECT sum(v) FROM t");
+    // Once the instance knows, the query stops too.
+    assert_eq!(Error::from(rows.next().unwrap_err()).code(), Code::Fenced);
 }
 
 #[test]

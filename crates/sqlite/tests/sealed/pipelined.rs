@@ -19,6 +19,8 @@ fn a_replaced_instance_releases_no_row_and_no_error_even_inside_a_transaction() 
     drop(silent);
     assert_eq!(read.wait().unwrap_err().code(), Code::Fenced);
     assert_eq!(clash.wait().unwrap_err().code(), Code::Fenced);
+    let absent = db.run(|db| db.prepare("SELECT * FROM absent").map(drop));
+    assert_eq!(absent.wait().unwrap_err().code(), Code::Fenced);
 }
 
 #[test]
@@ -42,24 +44,32 @@ fn calls_do_not_wait_for_the_mesh_but_their_results_do() {
 fn no_row_is_released_from_a_write_whose_commit_could_fail_unseen() {
     let launch = Launch::new();
     let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
-    db.run(|db| db.busy_timeout(Duration::ZERO)).wait().unwrap();
-    // This reader makes the commit fail, and `query_row` would drop that error.
-    launch.db.execute_batch("BEGIN; SELECT v FROM t").unwrap();
+    // `query_row` would drop the error of the commit.
     let charge = "UPDATE t SET v = v + 1 RETURNING v";
     let charged = db.run(|db| db.query_row(charge, [], |row| row.get::<_, i64>(0))).wait();
     assert_refused(charged.unwrap_err(), "BEGIN and COMMIT");
 }
 
 #[test]
-fn an_unconfirmed_call_inside_a_transaction_is_in_doubt_because_a_commit_would_keep_it() {
+fn an_unconfirmed_write_rolls_back_its_transaction_unless_the_commit_is_already_sent() {
     let launch = Launch::waiting(Duration::from_secs(1));
     let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
-    db.run(|db| db.execute_batch("BEGIN")).wait().unwrap();
+    let mut run = |sql: &str| db.run(|db| db.execute_batch(sql));
+    run("BEGIN; INSERT INTO t VALUES (2)").wait().unwrap();
     let silent = launch.mesh.cell();
-    assert!(db.run(|db| db.execute("INSERT INTO t VALUES (2)", [])).wait().unwrap_err().in_doubt());
+    let read = run("SELECT v FROM t").wait().unwrap_err();
+    assert!(!read.in_doubt() && !read.rolled_back());
+    assert!(run("INSERT INTO t VALUES (4)").wait().unwrap_err().rolled_back());
     drop(silent);
-    db.run(|db| db.execute_batch("COMMIT")).wait().unwrap();
-    assert_eq!(db.run(sum).wait(), Ok(3));
+    for sql in ["INSERT INTO t VALUES (4)", "COMMIT"] {
+        assert!(run(sql).wait().unwrap_err().rolled_back(), "{sql}");
+    }
+
+    let silent = launch.mesh.cell();
+    let calls = ["BEGIN", "INSERT INTO t VALUES (8)", "COMMIT"].map(run);
+    assert!(calls.into_iter().all(|call| call.wait().unwrap_err().in_doubt()));
+    drop(silent);
+    assert_eq!(db.run(sum).wait(), Ok(9));
 }
 
 #[test]

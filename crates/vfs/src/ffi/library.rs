@@ -5,17 +5,19 @@ use std::ptr::NonNull;
 use std::sync::OnceLock;
 use tallyguard_sdk::Error;
 
-pub(super) type Connection = *mut c_void;
+pub(super) type RawConnection = *mut c_void;
 pub(super) type RawStatement = *mut c_void;
 pub(super) type Text = *const c_char;
 type Any = *mut c_void;
-type Extension = unsafe extern "C" fn(Connection, Any, Any) -> c_int;
+type Extension = unsafe extern "C" fn(RawConnection, Any, Any) -> c_int;
 type Authorizer = unsafe extern "C" fn(Any, c_int, Text, Text, Text, Text) -> c_int;
+type Progress = unsafe extern "C" fn(Any) -> c_int;
+type Destructor = unsafe extern "C" fn(Any);
 type Tracer = unsafe extern "C" fn(c_uint, Any, RawStatement, Text) -> c_int;
 
 macro_rules! functions {
     ($(fn $name:ident($($argument:ty),*) $(-> $result:ty)?;)*) => {
-        /// The functions of one copy of SQLite, version 3.14 or later.
+        /// The functions of one copy of SQLite, version 3.31 or later.
         #[derive(Clone, Copy)]
         pub struct Library {
             $(pub(super) $name: unsafe extern "C" fn($($argument),*) $(-> $result)?,)*
@@ -57,21 +59,31 @@ macro_rules! functions {
 functions! {
     fn sqlite3_auto_extension(Extension) -> c_int;
     fn sqlite3_column_count(RawStatement) -> c_int;
-    fn sqlite3_exec(Connection, Text, Any, Any, Any) -> c_int;
-    fn sqlite3_file_control(Connection, Text, c_int, Any) -> c_int;
-    fn sqlite3_get_autocommit(Connection) -> c_int;
-    fn sqlite3_interrupt(Connection);
+    fn sqlite3_column_text(RawStatement, c_int) -> Text;
+    fn sqlite3_create_collation_v2(RawConnection, Text, c_int, Any, *const c_void, Destructor) -> c_int;
+    fn sqlite3_db_status(RawConnection, c_int, *mut c_int, *mut c_int, c_int) -> c_int;
+    fn sqlite3_exec(RawConnection, Text, Any, Any, Any) -> c_int;
+    fn sqlite3_file_control(RawConnection, Text, c_int, Any) -> c_int;
+    fn sqlite3_finalize(RawStatement) -> c_int;
+    fn sqlite3_get_autocommit(RawConnection) -> c_int;
+    fn sqlite3_interrupt(RawConnection);
     fn sqlite3_malloc(c_int) -> Any;
-    fn sqlite3_next_stmt(Connection, RawStatement) -> RawStatement;
+    fn sqlite3_next_stmt(RawConnection, RawStatement) -> RawStatement;
+    fn sqlite3_prepare_v2(RawConnection, Text, c_int, *mut RawStatement, *mut Text) -> c_int;
+    fn sqlite3_progress_handler(RawConnection, c_int, Progress, Any);
     fn sqlite3_randomness(c_int, Any);
-    fn sqlite3_set_authorizer(Connection, Authorizer, Any) -> c_int;
+    fn sqlite3_set_authorizer(RawConnection, Authorizer, Any) -> c_int;
     fn sqlite3_sql(RawStatement) -> Text;
+    fn sqlite3_step(RawStatement) -> c_int;
+    fn sqlite3_stmt_busy(RawStatement) -> c_int;
     fn sqlite3_stmt_readonly(RawStatement) -> c_int;
-    fn sqlite3_trace_v2(Connection, c_uint, Tracer, Any) -> c_int;
+    fn sqlite3_stmt_status(RawStatement, c_int, c_int) -> c_int;
+    fn sqlite3_total_changes(RawConnection) -> c_int;
+    fn sqlite3_trace_v2(RawConnection, c_uint, Tracer, Any) -> c_int;
     fn sqlite3_uri_boolean(Text, Text, c_int) -> c_int;
+    fn sqlite3_uri_parameter(Text, Text) -> Text;
     fn sqlite3_vfs_find(Text) -> *mut c_void;
     fn sqlite3_vfs_register(*mut c_void, c_int) -> c_int;
-    fn sqlite3_vfs_unregister(*mut c_void) -> c_int;
 }
 
 static ADOPTED: OnceLock<Library> = OnceLock::new();

@@ -3,11 +3,14 @@
 //! Each callback relies on what SQLite documents of its VFS: pointers are valid for the call,
 //! strings end in a zero, and no two threads use one file or connection at once.
 
-mod connection;
+mod default_vfs;
 mod file;
+mod handles;
+mod hooks;
 mod library;
 mod vfs;
 
+pub(crate) use handles::{BusyHandler, Connection, Statement};
 pub use library::Library;
 pub use vfs::Vfs;
 

@@ -1,11 +1,42 @@
-//! A connection whose results are held back, so that it need not wait for the mesh itself.
+//! Calls whose results are held back, so that their statements need not wait for the mesh.
 
 use crate::Error;
-use rusqlite::Connection;
+use rusqlite::{Connection, Transaction, TransactionBehavior};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use tallyguard_sdk::Volume;
-use tallyguard_vfs::{Confirmation, Deferred};
+use tallyguard_vfs::{Confirmation, withhold};
+
+/// Runs `body` now as one transaction, which is committed if it returns `Ok`.
+///
+/// Either result is released only once the mesh has confirmed that this instance owns the volume,
+/// and has acked every commit that `body` made or saw. So `body` must let nothing out by another
+/// way. In return its statements wait for nothing, and many connections' calls share their syncs.
+///
+/// ```
+/// # use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
+/// # let volume = MemoryMesh::new(1).open("keys", &MemoryDisk::default())?;
+/// let db = tallyguard_sqlite::open(volume.pipelined(), "limiter.db")?;
+/// db.execute_batch("CREATE TABLE budget AS SELECT 1 AS left")?;
+/// let charge = |db: &rusqlite::Connection| {
+///     let left: i64 = db.query_one("SELECT left FROM budget", [], |row| row.get(0))?;
+///     db.execute("UPDATE budget SET left = ?", [(left - 1).max(0)]).map(|_| left > 0)
+/// };
+/// assert!(tallyguard_sqlite::transact(&db, charge).wait()?); // or .await
+/// assert!(!tallyguard_sqlite::transact(&db, charge).wait()?);
+/// # Ok::<(), tallyguard_sqlite::Error>(())
+/// ```
+pub fn transact<T, E: Into<Error>>(
+    connection: &Connection,
+    body: impl FnOnce(&Connection) -> Result<T, E>,
+) -> Withheld<T> {
+    Withheld::of(|| {
+        let transaction = Transaction::new_unchecked(connection, TransactionBehavior::Immediate)?;
+        let value = body(&transaction).map_err(Into::into)?;
+        transaction.commit()?;
+        Ok(value)
+    })
+}
 
 /// A connection that works as [`Volume::transact`] does: statements run at once, and their results
 /// are released when the mesh has vouched for them.
@@ -27,34 +58,34 @@ use tallyguard_vfs::{Confirmation, Deferred};
 /// ```
 pub struct Pipelined {
     connection: Connection,
-    deferred: Deferred,
+    volume: Volume,
 }
 
 impl Pipelined {
     /// See [`crate::open`].
     pub fn open(volume: &Volume, name: &str) -> Result<Self, Error> {
-        let (connection, deferred) = Deferred::open(volume, || crate::open(volume, name));
-        Ok(Self { connection: connection?, deferred })
+        Ok(Self { connection: crate::open(volume, name)?, volume: volume.clone() })
     }
 
     /// Runs `body` now. Its result, even an `Err`, is released only once the mesh has confirmed
     /// that this instance owns the volume, and has acked every commit that `body` made or saw.
     ///
     /// So `body` must let nothing out by another way. A transaction that it leaves open goes on in
-    /// the next call, and is not saved until it is committed. A call inside one has taken effect there
-    /// even if the mesh does not answer, so that error is in doubt: roll the transaction back.
+    /// the next call, and is not saved until it is committed. If a call that changed it fails, it is
+    /// [rolled back](Error::rolled_back), unless a later call has already sent its commit.
     pub fn run<T, E: Into<Error>>(
         &mut self,
         body: impl FnOnce(&Connection) -> Result<T, E>,
     ) -> Withheld<T> {
-        let began_outside = self.connection.is_autocommit();
-        let result = Some(body(&self.connection).map_err(Into::into));
-        let was_in_transaction = !(began_outside && self.connection.is_autocommit());
-        Withheld { result, confirmation: self.deferred.confirm(was_in_transaction) }
+        Withheld::of(|| {
+            // Even a body that runs no statement can tell of the schema.
+            tallyguard_vfs::await_volume(&self.volume);
+            body(&self.connection).map_err(Into::into)
+        })
     }
 }
 
-/// The result of [`Pipelined::run`]. Any executor can poll it, and dropping it cancels nothing.
+/// The result of [`transact`] or [`Pipelined::run`]. Any executor can poll it, and dropping it cancels nothing.
 #[must_use = "a commit is not saved, and a row is not true, until this resolves to Ok"]
 pub struct Withheld<T> {
     result: Option<Result<T, Error>>,
@@ -62,6 +93,11 @@ pub struct Withheld<T> {
 }
 
 impl<T> Withheld<T> {
+    fn of(body: impl FnOnce() -> Result<T, Error>) -> Self {
+        let (result, confirmation) = withhold(body);
+        Self { result: Some(result), confirmation }
+    }
+
     /// How much the call committed. A caller that keeps calls in flight should bound the sum.
     pub fn committed_bytes(&self) -> usize {
         self.confirmation.bytes()

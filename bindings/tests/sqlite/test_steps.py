@@ -1,0 +1,141 @@
+"""The program in steps.txt is fenced, and timed out, at each of its calls, from each language.
+
+A worker is first told to open a `sealed` or a `plain` database. It then answers each call with how
+often spy() was called, and one of:
+
+    ok RESULT
+    error MESSAGE                                  SQLite's own failure
+    CODE untouched | rolled_back | in_doubt        the volume's
+
+Each call has a launch of its own, so that it is the first to meet the fault. The answers that are
+right are those on a plain database.
+"""
+
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TypeVar
+
+import pytest
+from harness import Guest, Mesh, Program, build_c, build_python
+
+T = TypeVar("T")
+HERE = Path(__file__).parent
+SET_UP = (
+    "sql CREATE TABLE keys AS SELECT column1 AS seed FROM (VALUES ('one'), ('two'), ('six'))",
+    "sql CREATE TABLE accounts (name PRIMARY KEY, balance)",
+    "sql INSERT INTO accounts VALUES ('a', 100), ('b', 0), ('c', 0)",
+    "sql CREATE TABLE cards (name REFERENCES accounts DEFERRABLE INITIALLY DEFERRED)",
+    "sql CREATE VIRTUAL TABLE texts USING fts5 (body)",
+    "sql INSERT INTO texts VALUES ('a sealed text')",
+    "sql PRAGMA foreign_keys = ON",
+)
+
+
+@dataclass(frozen=True)
+class Step:
+    call: str
+    must_ask: bool
+
+
+LINES = (HERE / "steps.txt").read_text().splitlines()
+STEPS = [Step(it.lstrip("~"), it[0] != "~") for it in LINES if it and it[0] != "#"]
+
+
+@dataclass
+class Language:
+    mesh: Mesh
+    program: Program
+    expected: list[str]
+
+    def launch(self, volume: str, kind: str = "sealed", timeout: int = 60, disk: str = "") -> Guest:
+        guest = self.mesh.launch(self.program, volume, f"--timeout={timeout}", disk=disk)
+        assert guest.ask(kind) == "ready"
+        return guest
+
+    def run_until(self, volume: str, end: int, kind: str = "sealed", timeout: int = 60) -> Guest:
+        guest = self.launch(volume, kind, timeout)
+        for call in SET_UP:
+            assert guest.ask(call).startswith("0 ok"), call
+        self.check(guest, range(end))
+        return guest
+
+    def check(self, guest: Guest, places: range) -> None:
+        for place in places:
+            assert guest.ask(STEPS[place].call) == self.expected[place], STEPS[place]
+
+
+@pytest.fixture(scope="module", params=["rust", "c", "python"])
+def language(request: pytest.FixtureRequest, mesh: Mesh) -> Language:
+    builds: dict[str, Callable[[], Program]] = {
+        "rust": lambda: [mesh.tallyguard.parent / "examples/step_worker"],
+        "c": lambda: [build_c(HERE / "worker.c", mesh.folder / "steps", "-Wall", "-Werror")],
+        "python": lambda: build_python(HERE / "worker.py", mesh.folder / "steps.pyz"),
+    }
+    language = Language(mesh, builds[request.param](), [])
+    plain = language.run_until(f"plain-{request.param}", 0, kind="plain")
+    language.expected = [plain.ask(step.call) for step in STEPS]
+    # A second key, a missing row twice, another second key, and a broken foreign key.
+    assert sum(" error " in answer for answer in language.expected) == 5, language.expected
+    return language
+
+
+def at_each_step(work: Callable[[int], T]) -> Iterator[T]:
+    with ThreadPoolExecutor(4) as pool:
+        yield from pool.map(work, range(len(STEPS)))
+
+
+def test_a_replaced_instance_tells_nothing(language: Language, volume: str) -> None:
+    def fence(place: int) -> None:
+        name = f"{volume}-{place}"
+        old = language.run_until(name, place)
+        new = language.launch(name)
+        is_first = True
+        for step in STEPS[place:]:
+            spied, outcome, *_ = old.ask(step.call).split()
+            assert spied == "0", (STEPS[place], step)
+            if step.must_ask:
+                # A later call may lack the table or the handle that a refused one would have made.
+                assert outcome in ("fenced", "fenced" if is_first else "error"), (
+                    STEPS[place],
+                    step,
+                )
+            is_first &= outcome == "ok"
+        assert new.ask("sql PRAGMA integrity_check").count("ok") == 2
+        assert (old.finish(), new.finish()) == (0, 0)
+
+    list(at_each_step(fence))
+
+
+def test_a_timeout_says_what_it_left_of_the_transaction(language: Language, volume: str) -> None:
+    guests = list(
+        at_each_step(lambda place: language.run_until(f"{volume}-{place}", place, timeout=5))
+    )
+    with language.mesh.frozen():
+        for guest, step in zip(guests, STEPS, strict=True):
+            guest.send(step.call)
+        answers = [guest.receive() for guest in guests]
+    language.mesh.wait_until_healthy()
+
+    def go_on(place: int) -> str:
+        """Does what the error says, after which every answer must be as if nothing had failed."""
+        guest, step, answer = guests[place], STEPS[place], answers[place]
+        if not step.must_ask:
+            assert answer == language.expected[place], step
+            answer = "0 unavailable none"
+        *failure, effect = answer.split()
+        assert failure == ["0", "unavailable"], (step, answer)
+        following = place if effect == "untouched" else place + 1
+        if effect == "rolled_back" and not step.call.startswith("transact"):
+            if step.call != "sql COMMIT":
+                for call in ("sql UPDATE accounts SET balance = 0", "sql RELEASE s", "sql COMMIT"):
+                    assert guest.ask(call) == "0 unavailable rolled_back", (step, call)
+            following = max(at for at in range(place) if STEPS[at].call.startswith("sql BEGIN"))
+        elif effect == "rolled_back":
+            following = place
+        language.check(guest, range(following, len(STEPS)))
+        assert guest.finish() == 0
+        return effect
+
+    assert set(at_each_step(go_on)) == {"none", "untouched", "rolled_back", "in_doubt"}

@@ -1,0 +1,58 @@
+//! What `EXPLAIN` tells of a statement, with the views, triggers and indexes that it brings in.
+
+use crate::ffi::Connection;
+use crate::sql_text::mentions;
+
+/// `BINARY`, `NOCASE`, `RTRIM`, and the name under which the connection holds its guard.
+const OWN_COLLATIONS: usize = 4;
+
+/// A statement that runs none of the program's functions, collations or virtual tables, so that
+/// nothing it reads gets out before it ends.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct SelfContained {
+    pub has_triggers: bool,
+}
+
+impl SelfContained {
+    /// `None` also if that cannot be told.
+    pub fn examine(connection: Connection, sql: &[u8]) -> Option<Self> {
+        // Explaining a write resets the count that this function returns.
+        if mentions(sql, "changes") {
+            return None;
+        }
+        let (mut found, mut functions, mut has_virtual_table) =
+            (Self::default(), Vec::new(), false);
+        connection.query(&[b"EXPLAIN ", sql].concat(), |row| match row.text(1) {
+            b"Program" => found.has_triggers = true,
+            b"VOpen" | b"VBegin" | b"VUpdate" => has_virtual_table = true,
+            b"Function" | b"PureFunc" | b"AggStep" | b"AggStep1" => {
+                let call = row.text(5);
+                let name = call.rsplitn(2, |&byte| byte == b'(').last().unwrap_or_default();
+                functions.push(name.to_vec());
+            }
+            _ => {}
+        })?;
+        let is_self_contained = !has_virtual_table
+            && are_built_in(connection, &functions)?
+            && count_rows(connection, b"PRAGMA collation_list")? == OWN_COLLATIONS;
+        is_self_contained.then_some(found)
+    }
+}
+
+fn are_built_in(connection: Connection, functions: &[Vec<u8>]) -> Option<bool> {
+    if functions.is_empty() {
+        return Some(true);
+    }
+    let (mut is_listed, mut are_built_in) = (false, true);
+    connection.query(b"PRAGMA function_list", |row| {
+        is_listed = true;
+        let is_used = || functions.iter().any(|name| name.eq_ignore_ascii_case(row.text(0)));
+        are_built_in &= row.text(1) == b"1" || !is_used();
+    })?;
+    Some(is_listed && are_built_in)
+}
+
+fn count_rows(connection: Connection, sql: &[u8]) -> Option<usize> {
+    let mut rows = 0;
+    connection.query(sql, |_| rows += 1).map(|()| rows)
+}

@@ -1,0 +1,140 @@
+//! A connection and its statements, as its callbacks use them.
+//!
+//! A handle is made only from what a callback is given. SQLite keeps a connection alive while its
+//! callbacks run, and traces the end of a statement before it frees that.
+
+use super::bytes_of;
+use super::library::{RawConnection, RawStatement, sqlite};
+use crate::failure::code;
+use std::ffi::{c_int, c_void};
+use std::ptr::{NonNull, null_mut};
+
+const ROW: c_int = 100;
+const DONE: c_int = 101;
+const STMTSTATUS_RUN: c_int = 6;
+const DBSTATUS_DEFERRED_FKS: c_int = 10;
+
+#[derive(Clone, Copy)]
+pub struct Connection(pub(super) RawConnection);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Statement(pub(super) RawStatement);
+
+/// A statement that has a row.
+pub struct Row<'a>(&'a Prepared);
+
+/// A statement of our own.
+struct Prepared(NonNull<c_void>);
+
+/// The connection's busy handler, as `SQLITE_FCNTL_BUSYHANDLER` gives it.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub struct BusyHandler(Option<unsafe extern "C" fn(*mut c_void) -> c_int>, *mut c_void);
+
+impl Connection {
+    pub fn is_autocommit(self) -> bool {
+        unsafe { (sqlite().sqlite3_get_autocommit)(self.0) != 0 }
+    }
+
+    /// It wraps round.
+    pub fn total_changes(self) -> u32 {
+        unsafe { (sqlite().sqlite3_total_changes)(self.0) }.cast_unsigned()
+    }
+
+    pub fn has_broken_foreign_keys(self) -> bool {
+        let (mut broken, mut highest) = (1, 0);
+        let status = sqlite().sqlite3_db_status;
+        unsafe { status(self.0, DBSTATUS_DEFERRED_FKS, &raw mut broken, &raw mut highest, 0) };
+        broken != 0
+    }
+
+    pub fn interrupt(self) {
+        unsafe { (sqlite().sqlite3_interrupt)(self.0) }
+    }
+
+    /// Newest first.
+    pub fn statements(self) -> impl Iterator<Item = Statement> {
+        let mut last = null_mut();
+        std::iter::from_fn(move || {
+            last = unsafe { (sqlite().sqlite3_next_stmt)(self.0, last) };
+            (!last.is_null()).then_some(Statement(last))
+        })
+        .fuse()
+    }
+
+    /// Runs one statement to its end. `None` if it fails.
+    pub fn query(self, sql: &[u8], mut each: impl FnMut(Row<'_>)) -> Option<()> {
+        let statement = self.prepare(sql)?;
+        loop {
+            match unsafe { (sqlite().sqlite3_step)(statement.0.as_ptr()) } {
+                ROW => each(Row(&statement)),
+                result => return (result == DONE).then_some(()),
+            }
+        }
+    }
+
+    fn prepare(self, sql: &[u8]) -> Option<Prepared> {
+        let (length, mut statement) = (c_int::try_from(sql.len()).ok()?, null_mut());
+        let prepare = sqlite().sqlite3_prepare_v2;
+        let result =
+            unsafe { prepare(self.0, sql.as_ptr().cast(), length, &raw mut statement, null_mut()) };
+        NonNull::new(statement).map(Prepared).filter(|_| result == code::OK)
+    }
+
+    pub fn is_query_only(self) -> bool {
+        let mut is_on = false;
+        self.query(b"PRAGMA query_only", |row| is_on = row.text(0) == b"1");
+        is_on
+    }
+
+    /// The pragma takes effect when it is prepared. Running it would also make open queries fail.
+    pub fn set_query_only(self, is_on: bool) -> bool {
+        self.prepare(format!("PRAGMA query_only = {is_on}").as_bytes()).is_some()
+    }
+}
+
+impl Statement {
+    /// The statements that SQLite runs for a blob and for reading the schema have none.
+    pub fn sql(&self) -> Option<&[u8]> {
+        unsafe { bytes_of((sqlite().sqlite3_sql)(self.0)) }
+    }
+
+    pub fn writes(self) -> bool {
+        unsafe { (sqlite().sqlite3_stmt_readonly)(self.0) == 0 }
+    }
+
+    pub fn column_count(self) -> c_int {
+        unsafe { (sqlite().sqlite3_column_count)(self.0) }
+    }
+
+    /// Whether it has started, and has not ended.
+    pub fn is_busy(self) -> bool {
+        unsafe { (sqlite().sqlite3_stmt_busy)(self.0) != 0 }
+    }
+
+    /// Whether it is behind a blob's handle. One that is still being prepared has no text either.
+    pub fn is_blob(self) -> bool {
+        let has_run = || unsafe { (sqlite().sqlite3_stmt_status)(self.0, STMTSTATUS_RUN, 0) } > 0;
+        self.sql().is_none() && self.column_count() == 0 && has_run()
+    }
+}
+
+impl Row<'_> {
+    pub fn text(&self, column: c_int) -> &[u8] {
+        unsafe { bytes_of((sqlite().sqlite3_column_text)(self.0.0.as_ptr(), column)) }
+            .unwrap_or_default()
+    }
+}
+
+impl Drop for Prepared {
+    fn drop(&mut self) {
+        unsafe { (sqlite().sqlite3_finalize)(self.0.as_ptr()) };
+    }
+}
+
+impl BusyHandler {
+    /// Waits for a while, and returns whether to go on waiting.
+    pub fn call(self) -> bool {
+        self.0.is_some_and(|handler| unsafe { handler(self.1) } != 0)
+    }
+}

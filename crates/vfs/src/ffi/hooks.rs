@@ -1,0 +1,114 @@
+//! The callbacks on each connection to a sealed database, for what a VFS alone cannot see.
+//!
+//! A panic in one of them aborts the process, since the call that it guards would go on.
+
+use super::file::RawFile;
+use super::handles::{Connection, Statement};
+use super::library::{RawConnection, RawStatement, Text, sqlite};
+use super::{bytes_of, default_vfs};
+use crate::failure::{SqliteFailure, code};
+use crate::guard::Guard;
+use crate::policy::{ATTACH_REFUSED, MMAP_REFUSED, may_attach};
+use std::ffi::{CStr, c_int, c_uint, c_void};
+use std::ptr::{null, null_mut};
+use std::rc::Rc;
+
+const FCNTL_FILE_POINTER: c_int = 7;
+const TRACE_STMT: c_uint = 1;
+const TRACE_PROFILE: c_uint = 2;
+const TRACE_ROW: c_uint = 4;
+const ACTION_ATTACH: c_int = 24;
+const DENY: c_int = 1;
+const UTF8: c_int = 1;
+
+/// A build of SQLite may have other defaults. With `secure_delete`, what is deleted leaves the
+/// volume. With any `mmap_size`, SQLite asks the file for a page before it looks in its cache.
+const DEFAULTS: &CStr =
+    c"PRAGMA main.locking_mode = NORMAL; PRAGMA main.secure_delete = ON; PRAGMA main.mmap_size = 1";
+
+/// SQLite calls this at the end of opening any connection, whatever its VFS.
+pub(super) unsafe extern "C" fn on_open(
+    db: RawConnection,
+    _: *mut c_void,
+    _: *mut c_void,
+) -> c_int {
+    let sqlite = sqlite();
+    let mut file: *mut RawFile = null_mut();
+    unsafe {
+        default_vfs::amend();
+        (sqlite.sqlite3_file_control)(
+            db,
+            c"main".as_ptr(),
+            FCNTL_FILE_POINTER,
+            (&raw mut file).cast(),
+        );
+    }
+    let Some(guard) = (unsafe { RawFile::guard(file) }) else { return code::OK };
+    let result =
+        unsafe { (sqlite.sqlite3_exec)(db, DEFAULTS.as_ptr(), null_mut(), null_mut(), null_mut()) };
+    if result != code::OK {
+        return result;
+    }
+    if !unsafe { (*file).is_fetched_from } {
+        return SqliteFailure::refusal(code::CANTOPEN, MMAP_REFUSED).0;
+    }
+    guard.attach(Connection(db));
+
+    // `sqlite3_deserialize` can close the file under a live connection, so the connection owns the
+    // guard as well. A collation is the one thing that any version frees only when it closes.
+    let context = Rc::into_raw(guard.clone()).cast_mut().cast();
+    let name = c"tallyguard's guard".as_ptr();
+    unsafe {
+        let result = (sqlite.sqlite3_create_collation_v2)(db, name, UTF8, context, null(), release);
+        if result != code::OK {
+            release(context);
+            return result;
+        }
+        (sqlite.sqlite3_set_authorizer)(db, authorize, null_mut());
+        (sqlite.sqlite3_progress_handler)(db, 1, on_progress, context);
+        (sqlite.sqlite3_trace_v2)(db, TRACE_STMT | TRACE_ROW | TRACE_PROFILE, on_trace, context)
+    }
+}
+
+unsafe extern "C" fn release(guard: *mut c_void) {
+    drop(unsafe { Rc::from_raw(guard.cast::<Guard>()) });
+}
+
+/// An attached file could name another VFS, and so take pages to the host in the clear.
+unsafe extern "C" fn authorize(
+    _: *mut c_void,
+    action: c_int,
+    file: Text,
+    _: Text,
+    _: Text,
+    _: Text,
+) -> c_int {
+    if action != ACTION_ATTACH || may_attach(unsafe { bytes_of(file) }) {
+        return code::OK;
+    }
+    SqliteFailure::refusal(code::AUTH, ATTACH_REFUSED);
+    DENY
+}
+
+unsafe extern "C" fn on_progress(guard: *mut c_void) -> c_int {
+    unsafe { &*guard.cast::<Guard>() }.on_progress().into()
+}
+
+unsafe extern "C" fn on_trace(
+    event: c_uint,
+    guard: *mut c_void,
+    raw: RawStatement,
+    text: Text,
+) -> c_int {
+    let (guard, statement) = (unsafe { &*guard.cast::<Guard>() }, Statement(raw));
+    match event {
+        TRACE_STMT => {
+            // Triggers, and statements that run inside another, are traced with a comment as their text.
+            let sql = statement.sql().unwrap_or_default();
+            guard.on_statement(statement, sql, sql.as_ptr() == text.cast());
+        }
+        TRACE_ROW => guard.on_row(statement),
+        _ => guard.on_end(statement),
+    }
+    0
+}

@@ -1,0 +1,67 @@
+//! The paths by which SQLite knows a sealed database.
+//!
+//! ```text
+//! NAME                      as a program gives it
+//! tallyguard:sealed/NAME    in a URI that a framework is given; no other VFS opens this
+//! tallyguard:7:PATH         the full path of either, which differs for each connection
+//! ```
+//!
+//! No name starts with `tallyguard:`, so no path stands for two databases.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use tallyguard_sdk::Error;
+
+const MAX_NAME: usize = 255;
+/// Room for a name, with what this module and SQLite add to it.
+pub const MAX_PATH: usize = 512;
+const RESERVED: &str = "tallyguard:";
+const SEALED: &str = "tallyguard:sealed/";
+
+/// Refuses what cannot be the name of a sealed database.
+pub fn check_name(name: &[u8]) -> Result<(), Error> {
+    let is_journal = name.ends_with(b"-journal") || name.ends_with(b"-wal");
+    let is_reserved = name.starts_with(RESERVED.as_bytes()) || name == b":memory:";
+    if (1..=MAX_NAME).contains(&name.len()) && !name.contains(&0) && !is_journal && !is_reserved {
+        return Ok(());
+    }
+    Err(Error::BadRequest(format!(
+        "a database's name has 1 to {MAX_NAME} bytes, none of them zero, does not start with \
+         {RESERVED} or end in -journal or -wal, and is not :memory:"
+    )))
+}
+
+/// A URI that opens the database `name` through the VFS `vfs`, and cannot open a plain file.
+pub fn uri(vfs: &str, name: &[u8]) -> Result<String, Error> {
+    check_name(name)?;
+    let escape = |&byte: &u8| match byte.is_ascii_alphanumeric() || b"._-".contains(&byte) {
+        true => char::from(byte).to_string(),
+        false => format!("%{byte:02X}"),
+    };
+    Ok(format!("file:{SEALED}{}?vfs={vfs}", name.iter().map(escape).collect::<String>()))
+}
+
+/// Whether `path` was made from a [`uri`], whatever a framework has put before it.
+pub fn is_from_uri(path: &[u8]) -> bool {
+    path.windows(SEALED.len()).any(|part| part == SEALED.as_bytes())
+}
+
+/// A path for `path`'s database that no other connection has.
+///
+/// Connections with equal paths could share a cache, and one could then read under a lock that
+/// another took long ago.
+pub fn full_path(path: &[u8]) -> Result<Vec<u8>, Error> {
+    static NEXT: AtomicU64 = AtomicU64::new(1);
+    check_name(path.strip_prefix(SEALED.as_bytes()).unwrap_or(path))?;
+    Ok([format!("{RESERVED}{}:", NEXT.fetch_add(1, Ordering::Relaxed)).as_bytes(), path].concat())
+}
+
+/// The name in a full path, or a name itself. `is_uri` says that the path came in a URI.
+pub fn database_name(path: &[u8], is_uri: bool) -> Result<&[u8], Error> {
+    let unnumbered = path.strip_prefix(RESERVED.as_bytes()).and_then(|numbered| {
+        let digits = numbered.iter().take_while(|byte| byte.is_ascii_digit()).count();
+        numbered[digits..].strip_prefix(b":")
+    });
+    let path = unnumbered.unwrap_or(path);
+    let name = path.strip_prefix(SEALED.as_bytes()).filter(|_| is_uri).unwrap_or(path);
+    check_name(name).map(|()| name)
+}
