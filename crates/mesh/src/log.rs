@@ -50,16 +50,6 @@ impl LogRecord {
         }
     }
 
-    /// Whether this release can decode each of its entries, which a replay needs.
-    pub fn is_readable(&self) -> bool {
-        match &self.0 {
-            Content::Checkpoint { tail: entries, .. } | Content::Append { entries, .. } => {
-                entries.iter().all(|entry| entry.body().is_ok())
-            }
-            Content::Tips(_) | Content::Guards(_) => true,
-        }
-    }
-
     /// The advances that it adds to the log, for audits of what a sync covered.
     pub fn advances(&self) -> &[(VolumeId, Tip)] {
         match &self.0 {
@@ -88,7 +78,7 @@ impl ReplayedLog {
         for LogRecord(content) in records {
             match (content, &mut replay) {
                 (Content::Checkpoint { state, tail, tips, halted }, _) => {
-                    let state_machine = StateMachine::new(*state);
+                    let state_machine = StateMachine::from_stored(*state)?;
                     replay = Some(LogReplay { state_machine, tail: tail.into(), tips, halted });
                 }
                 (_, None) => break,
@@ -212,7 +202,7 @@ impl LogReplay {
         }
         self.tail.extend(entries);
         while let Some(entry) = self.tail.pop_front_if(|entry| entry.index <= committed) {
-            let _refused = self.state_machine.apply(&entry, &entry.body()?);
+            self.state_machine.apply_stored(&entry)?;
         }
         Ok(true)
     }
@@ -222,7 +212,7 @@ impl LogReplay {
         let committed = self.state_machine.state().index;
         let mut memberships = vec![self.state_machine.state().membership.clone()];
         for entry in &self.tail {
-            let _refused = self.state_machine.apply(entry, &entry.body()?);
+            self.state_machine.apply_stored(entry)?;
             if entry.changes_members {
                 memberships.push(self.state_machine.state().membership.clone());
             }

@@ -40,6 +40,8 @@ pub enum Malformed {
     Version { found: u8, expected: Format },
     #[error("the cell is at level {found}, and this release reads up to level {limit}")]
     Level { found: u8, limit: u8 },
+    #[error("no node can have written it, since it breaks the rule that {0}")]
+    Unsound(&'static str),
     #[error("the message is cut short or malformed")]
     Encoding,
     #[error("{found} bytes is over the limit of {limit}")]

@@ -5,12 +5,17 @@
 
 use crate::Target;
 use crate::fixture::FIXTURE;
+use crate::instant_cell::NONCE;
 use crate::recording::RECORDING;
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
 use tallyguard_mesh::{LogRecord, LogRecordV1, PeerMessage, ReplayedLog};
 use tallyguard_protocol::admin::AdminReply;
+use tallyguard_protocol::founding::{Charter, Offer, OperatorRecords, draft_recovery};
 use tallyguard_protocol::ids::{Hash, MemberId};
 use tallyguard_protocol::signed::Statement;
+use tallyguard_protocol::testbed::Testbed;
+use tallyguard_protocol::token::{Credentials, EnclaveSigned};
 use tallyguard_protocol::transfer::FromCell;
 use tallyguard_protocol::wire;
 
@@ -34,14 +39,13 @@ pub const PEER_MESSAGE: Target = Target {
     },
 };
 
-/// The input is a log's records, without their encryption. They are not replayed, because a replay
-/// stops on purpose at an entry that would break a promise.
+/// The input is a log's records, without their encryption, as a leaked machine could seal them.
 pub const LOG_RECORDS: Target = Target {
     name: "log_records",
     samples: || RECORDING.logs.values().map(|log| wire::NODE_LOG.encode(log)).collect(),
     feed: |bytes| {
         let Ok(records) = wire::NODE_LOG.decode::<Vec<LogRecord>>(bytes) else { return false };
-        records.iter().all(LogRecord::is_readable)
+        ReplayedLog::replay(MEMBER, records).is_ok_and(|log| log.is_some())
     },
 };
 
@@ -61,6 +65,39 @@ pub const LOG_RECORDS_V1: Target = Target {
             .is_ok_and(|it| it.is_some())
     },
 };
+
+/// The input is what a recovery node offers, which one node then signs. Two others are honest.
+pub const SIGNED_OFFER: Target = Target {
+    name: "signed_offer",
+    samples: || {
+        HONEST_OFFERS.iter().map(|it| wire::ADMIN.encode(it.statement.unverified())).collect()
+    },
+    feed: |bytes| {
+        let Ok(offer) = wire::ADMIN.decode::<Offer>(bytes) else { return false };
+        let old = RECORDING.charter.as_ref().unwrap();
+        let offers = [&[recovery_node(0).sign(offer)], &HONEST_OFFERS[1..]].concat();
+        let records = OperatorRecords { seats: old.body.rules.seats.clone(), ..<_>::default() };
+        draft_recovery(old, &records, &offers, 0).is_ok()
+    },
+};
+
+/// Each offers every log.
+static HONEST_OFFERS: LazyLock<Vec<EnclaveSigned<Offer>>> = LazyLock::new(|| {
+    let replay = |(&member, log): (_, &Vec<_>)| ReplayedLog::replay(member, log.clone()).unwrap();
+    let offer = Offer {
+        nonce: NONCE,
+        cell_key: FIXTURE.certificate().key,
+        recovering: RECORDING.charter.as_ref().map(Charter::id),
+        logs: RECORDING.logs.iter().filter_map(replay).map(|log| log.summary().clone()).collect(),
+        later: Vec::new(),
+    };
+    (0..3).map(|seat| recovery_node(seat).sign(offer.clone())).collect()
+});
+
+fn recovery_node(seat: u64) -> Credentials {
+    let origin = RECORDING.charter.as_ref().unwrap().body.rules.origin();
+    FIXTURE.bed.launch(seat, Testbed::node_manifest(origin))
+}
 
 /// Statuses, offers, receipts, and pages of events and volumes.
 pub const ADMIN_REPLY: Target = Target {

@@ -6,12 +6,14 @@
 mod archive;
 mod cell;
 mod fixture;
+mod instant_cell;
 mod node;
 mod operator;
 mod papers;
 mod program;
 mod recording;
 mod session;
+pub mod signed_contents;
 mod volume;
 
 /// One decoder.
@@ -40,6 +42,7 @@ pub const TARGETS: &[Target] = &[
     cell::PEER_MESSAGE,
     cell::LOG_RECORDS,
     cell::LOG_RECORDS_V1,
+    cell::SIGNED_OFFER,
     cell::ADMIN_REPLY,
     program::BARE_FILES,
     program::PROOF,
@@ -52,6 +55,9 @@ pub const TARGETS: &[Target] = &[
 
 /// The body of the fuzz target called `name`.
 pub fn fuzz(name: &str, bytes: &[u8]) {
+    if name == "signed_contents" {
+        return drop(signed_contents::play(bytes));
+    }
     let target = TARGETS.iter().find(|target| target.name == name);
     (target.expect("each fuzz target is named after a decoder").feed)(bytes);
 }

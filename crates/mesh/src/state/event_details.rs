@@ -6,6 +6,7 @@
 
 use super::State;
 use super::events::{FairStore, MAX_EVENTS};
+use super::soundness::{Checked, ensure};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,6 +25,12 @@ pub(super) struct EventDetails {
 }
 
 impl EventDetails {
+    pub fn check(&self, last_number: u64) -> Checked {
+        let stamped = self.stamps.iter().map(|&(through, _)| through);
+        ensure(stamped.chain([last_number]).is_sorted(), "events are stamped in turn")?;
+        self.takeovers.check(last_number)
+    }
+
     fn stamp_of(&self, number: u64) -> usize {
         self.stamps.partition_point(|&(through, _)| through < number)
     }

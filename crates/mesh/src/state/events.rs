@@ -3,6 +3,7 @@
 //! Room is always made at the cost of whoever holds the most, so no machine can push another's
 //! events out. Claims have room of their own, since a boot storm is nothing but claims.
 
+use super::soundness::{Checked, ensure};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,9 +36,17 @@ pub(super) struct FairStore {
 /// How many events a machine holds, and the number of its oldest.
 type Rank = (usize, Reverse<u64>, MachineTag);
 
+fn rank_of(machine: MachineTag, held: &[RecordedEvent]) -> Option<Rank> {
+    Some((held.len(), Reverse(held.first()?.number), machine))
+}
+
 impl Events {
     pub fn last_number(&self) -> u64 {
         self.last_number
+    }
+
+    pub(super) fn check(&self) -> Checked {
+        self.claims.check(self.last_number).and(self.incidents.check(self.last_number))
     }
 
     pub fn contains(&self, event: &Event) -> bool {
@@ -81,6 +90,14 @@ impl FairStore {
         })
     }
 
+    pub fn check(&self, last_number: u64) -> Checked {
+        let ranks = self.by_machine.iter().map(|(&machine, held)| rank_of(machine, held));
+        let is_ranked = ranks.collect::<Option<_>>().as_ref() == Some(&self.ranking);
+        let held = || self.by_machine.values().flat_map(|held| held.iter());
+        ensure(is_ranked && held().count() == self.len, "events are counted as they are kept")?;
+        ensure(held().all(|it| it.number <= last_number), "events are numbered in turn")
+    }
+
     pub fn push(&mut self, counts_against: MachineTag, new: RecordedEvent) {
         let likeness = |event: &Event| (event.volume, event.kind, event.machine);
         let is_alike = |old: &RecordedEvent| likeness(&old.event) == likeness(&new.event);
@@ -102,16 +119,14 @@ impl FairStore {
     }
 
     fn change(&mut self, machine: MachineTag, edit: impl FnOnce(&mut Vec<RecordedEvent>)) {
-        let rank =
-            |held: &[RecordedEvent]| Some((held.len(), Reverse(held.first()?.number), machine));
         let held = Arc::make_mut(self.by_machine.entry(machine).or_default());
-        if let Some(before) = rank(held) {
+        if let Some(before) = rank_of(machine, held) {
             self.ranking.remove(&before);
         }
         self.len -= held.len();
         edit(held);
         self.len += held.len();
-        match rank(held) {
+        match rank_of(machine, held) {
             Some(after) => drop(self.ranking.insert(after)),
             None => drop(self.by_machine.remove(&machine)),
         }

@@ -1,6 +1,7 @@
 //! What the promises need of every change to the state. These are asserted in release builds too:
 //! a node that stops is replaced, but a wrong answer cannot be taken back.
 
+use super::soundness::{Checked, ensure};
 use super::{Ballot, Change, Membership};
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::{Record, VolumeState, WINDOW};
@@ -32,18 +33,18 @@ fn assert_record_may_change(old: &Record, new: &Record) {
     }
 }
 
-pub(super) fn assert_members_may_change(membership: &Membership, change: &Change) {
+pub(super) fn check_members_may_change(membership: &Membership, change: &Change) -> Checked {
     match change {
         Change::Admit { peer, .. } => {
-            assert!(!membership.votes(peer.member), "a voter is not admitted again")
+            ensure(!membership.votes(peer.member), "a voter is not admitted again")
         }
-        Change::Evict(member) => assert!(!membership.votes(*member), "only a swap removes a voter"),
+        Change::Evict(member) => ensure(!membership.votes(*member), "a voter is not evicted"),
         Change::EnterJoint(voters) => {
-            assert!(!membership.is_swapping(), "one swap ends before the next begins");
+            ensure(!membership.is_swapping(), "one change of voters ends before the next begins")?;
             let is_member = |voter| membership.members.contains_key(voter);
-            assert!(voters.iter().all(is_member), "only an admitted member becomes a voter");
+            ensure(voters.iter().all(is_member), "only an admitted member becomes a voter")
         }
-        Change::LeaveJoint => {}
+        Change::LeaveJoint => Ok(()),
     }
 }
 
