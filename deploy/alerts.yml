@@ -26,7 +26,7 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: A voter of cell {{ $labels.cell }} is down or behind, or a swap is stuck.
+          summary: A voter of cell {{ $labels.cell }} is down or behind, or a change of voters is stuck.
       - alert: TallyguardNodeDown
         expr: up{job="tallyguard-node"} == 0 or tallyguard_node_state{state="joining"} == 1
         for: 5m

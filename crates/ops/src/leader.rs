@@ -54,7 +54,7 @@ impl Leader {
 
     /// Signs and submits the next order. A refusal is an [`OrderRefused`].
     ///
-    /// Refusals that pass by themselves, such as a permit while a swap is open, are waited out.
+    /// Refusals that pass by themselves, such as a permit during a change of voters, are waited out.
     pub(crate) fn order(&mut self, signer: &Signer, action: &Action) -> Result<SignedOrder> {
         retry(self.timeout, || {
             let view = self.view_when(|review| certain_refusal(action, &review.view))?;

@@ -73,7 +73,7 @@ pub enum NotFollowed {
     #[error("the cell's rules demand a new manifest after a recovery")]
     NeedsNewManifest,
     #[error(
-        "it was activated by an older key than signed this manifest; have the owner run \
+        "it was activated by an older key than signed this manifest; have the operator run \
          `tallyguard recover apply` with the newest signing key"
     )]
     OlderKey,

@@ -205,7 +205,7 @@ pub enum OrderRefused {
     NoSuchSeat(SeatId),
     #[error("seat {0} holds no voter, so it can stop without a permit")]
     NotAVoter(SeatId),
-    #[error("a permit needs every voter healthy and no swap open; wait, then ask again")]
+    #[error("a permit needs healthy voters and no open change of voters; wait, then ask again")]
     Unhealthy,
     #[error("seat {0} already has a permit; restart that node or cancel the permit")]
     PermitOpen(SeatId),

@@ -7,8 +7,10 @@ use serde::{Deserialize, Serialize};
 
 /// Something that can be signed.
 pub trait Statement: Serialize {
-    /// Names the statement in errors, and keeps a signature on one kind from passing for another.
+    /// Keeps a signature on one kind from passing for another. It is hashed, so it never changes.
     const KIND: &'static str;
+    /// What errors call the statement.
+    const NAME: &'static str = Self::KIND;
 
     fn hash(&self) -> Hash {
         Hash::of("tallyguard statement", &(Self::KIND, self))
@@ -92,7 +94,7 @@ impl<T: Statement> Signed<T> {
 
     pub fn verify(&self, key: PublicKey) -> Result<&T, Untrusted> {
         match self.count_signers(&[key]) {
-            0 => Err(Untrusted::Signature(T::KIND)),
+            0 => Err(Untrusted::Signature(T::NAME)),
             _ => Ok(&self.body),
         }
     }

@@ -29,6 +29,7 @@ pub struct MigrationBatch {
 
 impl Statement for MigrationBatch {
     const KIND: &'static str = "consignment";
+    const NAME: &'static str = "batch of volumes";
 }
 
 /// The operator's order for a move, with the certificate of the identity that it was given to.
@@ -135,7 +136,7 @@ impl FromCell<MigrationBatch> {
             return Err(BadMigrationBatch::NoOrder);
         }
         if !batch.is_for(receiver) {
-            return Err(Untrusted::OtherCell("batch of volumes").into());
+            return Err(Untrusted::OtherCell(MigrationBatch::NAME).into());
         }
         let highest = match &batch.highest_generation {
             Some(certificate) if authority.verify(certificate)?.generation > sender.generation => {

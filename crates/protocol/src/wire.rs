@@ -9,7 +9,7 @@ pub const FRAME: Format = Format::new("frame", 1);
 /// The payloads of a program's handshake.
 pub const HANDSHAKE: Format = Format::new("handshake", 1);
 /// The envelope that relays read, and the hints in it.
-pub const ENVELOPE: Format = Format::new("parcel", 1);
+pub const ENVELOPE: Format = Format::new("envelope", 1);
 /// What operators and other cells ask of a node, and its replies.
 pub const ADMIN: Format = Format::new("admin message", 2);
 /// What the nodes of a cell send each other.

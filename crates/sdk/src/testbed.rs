@@ -143,10 +143,10 @@ impl MemoryCell {
     }
 }
 
-/// An owner's keys and a cell, which launch programs and answer them.
+/// An operator's keys and a cell, which launch programs and answer them.
 #[derive(Clone)]
 pub struct MemoryMesh {
-    /// The owner's keys and a machine.
+    /// The operator's keys and a machine.
     pub testbed: Arc<Testbed>,
     cell: Arc<Mutex<MemoryCell>>,
     worker: JobThread,

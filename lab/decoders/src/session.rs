@@ -16,7 +16,7 @@ static RESPONDER: LazyLock<Responder> = LazyLock::new(|| {
 });
 
 pub const ENVELOPES: Target = Target {
-    name: "parcels",
+    name: "envelopes",
     samples: || {
         let (route, mut stream) = (FIXTURE.certificate().lineage.route(), Vec::new());
         let hint =

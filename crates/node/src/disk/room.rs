@@ -21,7 +21,7 @@ pub fn used(dir: &Dir) -> io::Result<u64> {
         .sum())
 }
 
-/// Room for two launches at their largest, since a predecessor's log stays until the swap is over.
+/// Room for two launches at their largest, since a predecessor's log stays until its seat has a new voter.
 pub fn needed(retention: Retention, volumes: u64) -> u64 {
     let (checkpoint, records) = retention.disk_use(volumes, volumes);
     // Padding to whole blocks can double the records. A new checkpoint is written beside the old

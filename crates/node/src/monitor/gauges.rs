@@ -33,7 +33,9 @@ const OF_THE_NODE: [GaugeSpec<NodeStatus>; 5] = [
     ("applied_index", "The last log entry that this node has applied", |node| node.applied),
 ];
 const OF_THE_CELL: [GaugeSpec<CellView>; 8] = [
-    ("healthy", "1 if every voter is healthy and no swap is open", |cell| cell.healthy.into()),
+    ("healthy", "1 if every voter is healthy and no change of voters is open", |cell| {
+        cell.healthy.into()
+    }),
     ("failures_tolerated", "How many more voters may fail", |cell| cell.failures_tolerated.into()),
     ("permit_open", "1 while a seat has a permit to stop", |cell| cell.permit.is_some().into()),
     ("generation", "Zero at genesis, and higher after each recovery", |cell| {

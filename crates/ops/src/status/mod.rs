@@ -44,7 +44,7 @@ pub struct CellStatus {
     pub id: Option<CellId>,
     /// A majority of its voters is in touch, so it serves running programs.
     pub open: bool,
-    /// Every voter is alive and in touch with the others, and no swap is open.
+    /// Every voter is alive and in touch with the others, and no change of voters is open.
     pub healthy: bool,
     pub failures_tolerated: u8,
     pub condition: Condition,
@@ -302,8 +302,8 @@ impl CellStatus {
         match troubles.into_iter().find(|(seats, _)| !seats.is_empty()) {
             Some((seats, trouble)) => format!("seats {seats:?} {trouble}"),
             None => {
-                "a voter is behind or does not answer here, a swap is open, or the config lacks a \
-                     voter's seat"
+                "a voter is behind or does not answer here, the voters are changing, or the config \
+                 lacks a voter's seat"
                     .into()
             }
         }

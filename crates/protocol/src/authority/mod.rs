@@ -64,7 +64,7 @@ impl Authority {
         let found = signed.count_signers(&self.roots[..self.roots.len().min(MAX_ROOTS)]);
         let needed = needed.max(self.threshold.into()).max(1);
         if found < needed {
-            return Err(Untrusted::Threshold { kind: T::KIND, found, needed });
+            return Err(Untrusted::Threshold { kind: T::NAME, found, needed });
         }
         Ok(signed.unverified())
     }
@@ -127,7 +127,7 @@ impl<T: Statement> Delegated<T> {
         let Delegation { key, limits, .. } = authority.verify_delegation(&self.delegation)?;
         let statement = self.statement.verify(*key)?;
         if limits.as_ref().is_some_and(|limits| !statement.is_within(limits)) {
-            return Err(Untrusted::OutsideLimits(T::KIND));
+            return Err(Untrusted::OutsideLimits(T::NAME));
         }
         Ok(statement)
     }

@@ -96,7 +96,7 @@ pub enum DraftError {
     OnRevokedMachine(PublicKey),
     #[error("every generation has been used")]
     NoGenerationLeft,
-    #[error("node {0} is not on the machine that the owner lists for the seat")]
+    #[error("node {0} is not on the machine that the config lists for the seat")]
     WrongMachine(MemberId),
     #[error(
         "seats {0:?} made no offer from their own machines; start a recovery node on each, or \

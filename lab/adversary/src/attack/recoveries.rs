@@ -130,7 +130,7 @@ fn reopen(trial: &mut Trial, old: &Disks, latest: &Disks) -> Result<Instance> {
 
 fn expect_refusal(plan: Result<Proposal>, how: &str) -> Result<String> {
     match plan {
-        Ok(_) => broken(format!("the owner's tool drafted a plan {how}")),
+        Ok(_) => broken(format!("the operator's tool drafted a plan {how}")),
         Err(refusal) => Ok(format!("there was no plan: {refusal}")),
     }
 }

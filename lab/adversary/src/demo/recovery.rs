@@ -14,13 +14,13 @@ pub fn old_logs(stage: &mut Stage) -> Result<&'static str> {
     stage.say("vault", "deletes the key");
     mesh.cut_power()?;
     let (volume, mut disks) = (vault.kill()?, mesh.copy_disks()?);
-    stage.say("host", "cuts the power to every node, so that the owner must recover the cell");
+    stage.say("host", "cuts the power to every node, so that the operator must recover the cell");
 
     mesh.start_recovery(&[0, 1, 2], &old_disks)?;
     let impostors =
         [mesh.impersonate(3, 0, &old_disks[3])?, mesh.impersonate(4, 1, &old_disks[4])?];
     stage.say("host", "offers the old logs from three machines, which answer for all five seats");
-    let refusal = mesh.plan(&[]).err().context("the owner's tool drafted a plan")?;
+    let refusal = mesh.plan(&[]).err().context("the operator's tool drafted a plan")?;
     ensure!(refusal.to_string().contains("made no offer"), "{refusal}");
     stage.say("owner", "gets no plan: seats 3 and 4 made no offer from their own machines");
     drop(impostors);
