@@ -8,10 +8,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 /// The most bytes that limits may take, encoded. They travel in every handshake.
 pub const MAX_LIMITS: usize = 1024;
 
-/// How many more records limited keys may add to a cell that holds `volumes`. The last eighth of its
-/// `limit` is kept for keys with no limits.
+/// How many more records limited keys may add to a cell that holds `volumes`. The last sixteenth of
+/// its `limit` is kept for keys with no limits, which is less than is left when the alert fires.
 pub fn room_for_limited_keys(volumes: u64, limit: u64) -> u64 {
-    (limit - limit.div_ceil(8)).saturating_sub(volumes)
+    (limit - limit.div_ceil(16)).saturating_sub(volumes)
 }
 
 /// Tells a node's handshakes whether its cell has any [`room_for_limited_keys`].

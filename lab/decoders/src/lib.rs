@@ -56,7 +56,8 @@ pub const TARGETS: &[Target] = &[
 /// The body of the fuzz target called `name`.
 pub fn fuzz(name: &str, bytes: &[u8]) {
     if name == "signed_contents" {
-        return drop(signed_contents::play(bytes));
+        signed_contents::play(bytes);
+        return;
     }
     let target = TARGETS.iter().find(|target| target.name == name);
     (target.expect("each fuzz target is named after a decoder").feed)(bytes);

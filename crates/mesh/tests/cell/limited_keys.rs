@@ -86,16 +86,16 @@ fn a_keys_orders_add_no_more_records_than_they_leave_to_other_limited_keys() {
             let order = |cell: &Cell, number| action(cell.numbered(prefix, number));
             cell.order_until(OrderRefused::ShareOfRecordsUsed, order)
         });
-        assert_eq!(added, [14, 7, 3]);
+        assert_eq!(added, [15, 7, 4]);
 
         let limited_key = std::mem::replace(&mut cell.keys.signer, main_key.clone());
         cell.recover(&[0, 1, 2]).unwrap();
         cell.keys.signer = limited_key;
-        let refusal = cell.order(action(cell.numbered("c-", 3)));
+        let refusal = cell.order(action(cell.numbered("c-", 4)));
         assert_eq!(refusal, Err(OrderRefused::ShareOfRecordsUsed), "a recovery forgets no share");
         cell.order(action(cell.numbered("c-", 0))).expect("it adds no record");
         cell.keys.signer = main_key;
-        (0..8).for_each(|number| cell.order(action(cell.numbered("main-", number))).unwrap());
+        (0..6).for_each(|number| cell.order(action(cell.numbered("main-", number))).unwrap());
     }
 }
 
