@@ -6,13 +6,13 @@ use crate::mesh::{OwnMesh, Span};
 use crate::plan::PlannedFault;
 use crate::results::MeshResults;
 use crate::run::Aborted;
-use crate::workload::FaultKind;
+use crate::workload::{FaultKind, Flooding};
 use anyhow::{Context, Result, ensure};
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, SystemTime};
 use tallyguard_adversary::mesh::NodeDisk;
-use tallyguard_adversary::net::Flood;
+use tallyguard_adversary::net::{Flood, Launcher};
 use tallyguard_serve::resolve;
 
 const NAP: Duration = Duration::from_millis(20);
@@ -20,8 +20,10 @@ const SAMPLE: Duration = Duration::from_millis(100);
 const SECOND: Duration = Duration::from_secs(1);
 /// Time for every shard to see the start before it comes.
 const HINT: Duration = Duration::from_millis(50);
-/// More threads than this would take the fleet's cores, and add little.
+/// More threads of junk than this would take the fleet's cores, and add little.
 const FLOOD_THREADS: usize = 2;
+/// How many volumes a flood of boots claims in turn.
+const FLOODED_VOLUMES: usize = 256;
 
 pub struct Conductor<'a> {
     pub setup: &'a Setup<'a>,
@@ -135,8 +137,8 @@ impl Conductor<'_> {
             tracing::info!("{} takes {} {whom}", kind.name(), programs + hosts);
         }
         let outcome = match (kind, self.mesh) {
-            (FaultKind::HostFlood { .. }, _) => {
-                self.flood(&planned.hosts, span).map(|()| Duration::ZERO)
+            (FaultKind::HostFlood { with, .. }, _) => {
+                self.flood(&planned.hosts, with, span).map(|()| Duration::ZERO)
             }
             (FaultKind::CellGrowth { .. }, _) if self.setup.part.index > 0 => Ok(Duration::ZERO),
             (FaultKind::CellGrowth { volumes }, _) => self
@@ -157,17 +159,32 @@ impl Conductor<'_> {
     }
 
     /// Each host floods a gateway, if there is one, and every node of a cell.
-    fn flood(&self, hosts: &[usize], span: &Span) -> Result<()> {
-        let Setup { site, signals, part, .. } = self.setup;
+    fn flood(&self, hosts: &[usize], with: Flooding, span: &Span) -> Result<()> {
+        let Setup { site, signals, part, run, .. } = self.setup;
         let recorded = signals.recorded.lock().expect("no holder of the lock panics").clone();
         let hosts: Vec<usize> = hosts.iter().copied().filter(|&host| part.has_host(host)).collect();
         let mut floods = Vec::new();
-        for group in hosts.chunks(hosts.len().div_ceil(FLOOD_THREADS).max(1)) {
-            let cell = &site.cells[group[0] % site.cells.len()];
+        // Junk is nobody's. What is valid comes from one machine, which then has a thread to itself.
+        let together = if with == Flooding::Junk { hosts.len().div_ceil(FLOOD_THREADS) } else { 1 };
+        for group in hosts.chunks(together.max(1)) {
+            let (first, number) = (group[0], group[0] % site.cells.len());
+            let cell = &site.cells[number];
             let gateway = |host: usize| site.gateways.get(host % site.gateways.len().max(1));
             let targets = group.iter().flat_map(|&host| cell.nodes.iter().chain(gateway(host)));
             let targets = targets.map(|target| resolve(target)).collect::<Result<_, _>>()?;
-            floods.push(Flood::start(targets, cell.reference.route, &recorded, group[0] as u64));
+            let manifest = |volume| site.manifest(&format!("{run}-flood-{first}-{volume}"), number);
+            let launcher = || Launcher {
+                machine: site.enrol(),
+                manifests: (0..FLOODED_VOLUMES).map(manifest).collect(),
+                cell: cell.reference,
+            };
+            floods.push(match with {
+                Flooding::Junk => {
+                    Flood::start(targets, cell.reference.route, &recorded, first as u64)
+                }
+                Flooding::Boots => Flood::of_boots(targets, launcher()),
+                Flooding::Alarms => Flood::of_alarms(targets, launcher()),
+            });
         }
         span.wait_out();
         let sent: u64 = floods.iter().map(Flood::bytes_sent).sum();

@@ -107,10 +107,7 @@ impl Plan {
 
 /// When a fault lets its last victim go.
 fn over_at(fault: &Fault) -> Duration {
-    match fault.kind {
-        FaultKind::ZoneOutage { reboot_over_s, .. } => fault.during().end + reboot_over_s.0,
-        _ => fault.during().end,
-    }
+    fault.during().end + fault.kind.reboot_over().unwrap_or_default()
 }
 
 fn shares(by_heat: &[usize], zipf: f64) -> Vec<f64> {

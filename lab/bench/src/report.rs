@@ -48,6 +48,7 @@ pub struct Boots {
     pub ok: u64,
     pub refused: u64,
     pub p99_ms: f64,
+    pub max_ms: f64,
     pub storm_s: f64,
 }
 
@@ -115,6 +116,7 @@ impl Report {
                 ok: fleet.boots.ok.count(),
                 refused: fleet.boots.refused,
                 p99_ms: fleet.boots.ok.quantile_ms(0.99),
+                max_ms: fleet.boots.ok.longest_ms(),
                 storm_s: rounded(fleet.boots.storm.as_secs_f64()),
             },
             fenced: fleet.fenced,
@@ -182,10 +184,10 @@ impl fmt::Display for Report {
                 writeln!(f, "{name:8}{calls}")?;
             }
         }
-        let Boots { ok, refused, p99_ms, storm_s } = self.boots;
+        let Boots { ok, refused, p99_ms, max_ms, storm_s } = self.boots;
         if ok + refused > 0 {
-            write!(f, "boots   {ok} ok, {refused} refused, p99 {p99_ms} ms, storm {storm_s} s")?;
-            writeln!(f, "; {} instances fenced", self.fenced)?;
+            write!(f, "boots   {ok} ok, {refused} refused, p99 {p99_ms} ms, max {max_ms} ms, ")?;
+            writeln!(f, "storm {storm_s} s; {} instances fenced", self.fenced)?;
         }
         let Mesh { cpu_us_per_write, max_rss_mib, elections, rejoin_s, crashes, volumes } =
             self.mesh;

@@ -12,6 +12,7 @@ use tallyguard_protocol::authority::{Authority, Signer};
 use tallyguard_protocol::cell::{CellCertificate, CellRef, Origin};
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::keys::{Secret, SigningKey};
+use tallyguard_protocol::manifest::SignedManifest;
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::status::NodeStatus;
 use tallyguard_protocol::token::{Credentials, Machine};
@@ -83,10 +84,13 @@ impl Site {
 
     /// What `machine`'s platform would hand to a new launch for `volume`, in cell number `cell`.
     pub fn credentials(&self, machine: &Machine, volume: &str, cell: usize) -> Credentials {
-        let cell = &self.cells[cell];
-        let manifest = self.release.manifest(volume, cell.origin.clone(), cell.reference);
-        let issued = machine.issue(self.signer.sign(manifest), Secret::random());
+        let issued = machine.issue(self.manifest(volume, cell), Secret::random());
         issued.expect("the signer and the platform root are the mesh's own")
+    }
+
+    pub fn manifest(&self, volume: &str, cell: usize) -> SignedManifest {
+        let cell = &self.cells[cell];
+        self.signer.sign(self.release.manifest(volume, cell.origin.clone(), cell.reference))
     }
 
     /// Each cell's newest term. Every election starts one.

@@ -1,4 +1,4 @@
-//! A host that sends junk and replayed frames as fast as it can.
+//! A host that sends as fast as it can: by default, junk and replayed frames.
 
 use super::meddler::{Captured, flip_a_bit};
 use rand::rngs::SmallRng;
@@ -10,14 +10,30 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread::JoinHandle;
 use std::time::Duration;
-use tallyguard_protocol::envelope::Kind;
+use tallyguard_protocol::envelope::{Envelope, Kind};
 use tallyguard_protocol::ids::Route;
 
-const BURST_BYTES: usize = 32 << 10;
+pub(super) const BURST_BYTES: usize = 32 << 10;
 /// Bursts are made ahead, so that the flood's cost falls on its victim and not on this process.
 const BURSTS: usize = 16;
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(100);
 const BLOCKED_WAIT: Duration = Duration::from_millis(1);
+
+/// What a flood is made of. Both methods append envelopes to what one link has yet to send.
+pub(super) trait Source: Send + 'static {
+    /// `number` counts the link's bursts, since it was opened.
+    fn burst(&mut self, number: usize, out: &mut Vec<u8>);
+
+    fn hear(&mut self, _: Envelope, _: &mut Vec<u8>) {}
+}
+
+struct Junk(Vec<Vec<u8>>);
+
+impl Source for Junk {
+    fn burst(&mut self, number: usize, out: &mut Vec<u8>) {
+        out.extend(&self.0[number % BURSTS]);
+    }
+}
 
 /// A running flood. It stops when dropped.
 pub struct Flood {
@@ -39,10 +55,14 @@ impl Flood {
         let mut bursts: Vec<_> = (0..BURSTS).map(|_| burst(route, recorded, &mut rng)).collect();
         // Bytes that are no envelope at all, which should cost the flooder its link.
         bursts[BURSTS - 1].extend(random_bytes(64, &mut rng));
+        Self::pour(targets, Junk(bursts))
+    }
+
+    pub(super) fn pour(targets: Vec<SocketAddr>, mut source: impl Source) -> Self {
         let shared = Arc::new(Shared::default());
         let thread = std::thread::spawn({
             let shared = shared.clone();
-            move || pour(&targets, &bursts.concat(), &shared)
+            move || pour(&targets, &mut source, &shared)
         });
         Self { shared, thread: Some(thread) }
     }
@@ -90,42 +110,49 @@ fn junk(route: Route, rng: &mut SmallRng) -> Captured {
 }
 
 struct Hose {
-    target: SocketAddr,
-    stream: Option<TcpStream>,
-    /// How far into the script this link has come.
-    position: usize,
+    stream: TcpStream,
+    bursts: usize,
+    unsent: Vec<u8>,
+    unread: Vec<u8>,
 }
 
 impl Hose {
-    /// Sends what the link will take now, and discards what it has answered.
-    fn squirt(&mut self, script: &[u8]) -> std::io::Result<usize> {
-        let stream = match &mut self.stream {
-            Some(stream) => stream,
-            None => {
-                let stream = TcpStream::connect_timeout(&self.target, CONNECT_TIMEOUT)?;
-                stream.set_nonblocking(true)?;
-                self.position = 0;
-                self.stream.insert(stream)
-            }
-        };
-        while stream.read(&mut [0; BURST_BYTES]).is_ok_and(|read| read > 0) {}
-        let end = script.len().min(self.position + BURST_BYTES);
-        let sent = stream.write(&script[self.position..end])?;
-        self.position = (self.position + sent) % script.len();
+    fn open(target: &SocketAddr) -> std::io::Result<Self> {
+        let stream = TcpStream::connect_timeout(target, CONNECT_TIMEOUT)?;
+        stream.set_nonblocking(true)?;
+        Ok(Self { stream, bursts: 0, unsent: Vec::new(), unread: Vec::new() })
+    }
+
+    /// Reads what the link has answered, and sends what it will take now.
+    fn squirt(&mut self, source: &mut impl Source) -> std::io::Result<usize> {
+        // It ends with an error once the link has no more. A broken link fails the write too.
+        self.stream.read_to_end(&mut self.unread).ok();
+        let mut rest = &self.unread[..];
+        while let Some(envelope) = Envelope::read(&mut rest).map_err(std::io::Error::other)? {
+            source.hear(envelope, &mut self.unsent);
+        }
+        self.unread = rest.to_vec();
+        if self.unsent.is_empty() {
+            source.burst(self.bursts, &mut self.unsent);
+            self.bursts += 1;
+        }
+        let sent = self.stream.write(&self.unsent)?;
+        self.unsent.drain(..sent);
         Ok(sent)
     }
 }
 
-fn pour(targets: &[SocketAddr], script: &[u8], shared: &Shared) {
-    let mut hoses: Vec<Hose> =
-        targets.iter().map(|&target| Hose { target, stream: None, position: 0 }).collect();
+fn pour(targets: &[SocketAddr], source: &mut impl Source, shared: &Shared) {
+    let mut hoses: Vec<Option<Hose>> = targets.iter().map(|_| None).collect();
     while !shared.stop.load(Relaxed) {
         let mut sent = 0;
-        for hose in &mut hoses {
-            match hose.squirt(script) {
+        for (target, slot) in targets.iter().zip(&mut hoses) {
+            *slot = slot.take().or_else(|| Hose::open(target).ok());
+            let Some(hose) = slot else { continue };
+            match hose.squirt(source) {
                 Ok(bytes) => sent += bytes as u64,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-                Err(_) => hose.stream = None,
+                Err(_) => *slot = None,
             }
         }
         shared.sent.fetch_add(sent, Relaxed);
@@ -139,7 +166,6 @@ fn pour(targets: &[SocketAddr], script: &[u8], shared: &Shared) {
 mod tests {
     use super::*;
     use std::net::TcpListener;
-    use tallyguard_protocol::envelope::Envelope;
 
     #[test]
     fn a_flood_mixes_replays_with_junk_and_comes_back_when_shut_out() {

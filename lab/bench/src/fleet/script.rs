@@ -80,13 +80,16 @@ pub fn of_fault(
             .concat()
     };
     let gag = || vec![Hold(true), Restrain(Restraint::Gagged), Write(0..1), Sent];
-    let steps = match planned.fault.kind {
-        FaultKind::ZoneOutage { reboot_over_s, .. } => {
-            let turn = reboot_over_s.0.mul_f64(nth as f64 / planned.programs.len() as f64);
-            [vec![Hold(true), Crash], come_back(end + turn, Some(end))].concat()
+    let reboot = || match planned.fault.kind.reboot_over() {
+        Some(over) => {
+            come_back(end + over.mul_f64(nth as f64 / planned.programs.len() as f64), Some(end))
         }
+        None => come_back(end, None),
+    };
+    let steps = match planned.fault.kind {
+        FaultKind::ZoneOutage { .. } => [vec![Hold(true), Crash], reboot()].concat(),
         FaultKind::ProgramCrash { .. } => {
-            [vec![Hold(true), Write(0..1), Linger, Crash], come_back(end, None)].concat()
+            [vec![Hold(true), Write(0..1), Linger, Crash], reboot()].concat()
         }
         FaultKind::ProgramRollback { .. } => forge(Forgery::Old),
         FaultKind::ProgramTamper { how, .. } => forge(match how {

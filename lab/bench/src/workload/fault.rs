@@ -81,6 +81,7 @@ pub enum FaultKind {
     ProgramCrash {
         programs: usize,
         for_s: Seconds,
+        reboot_over_s: Option<Seconds>,
         #[serde(default)]
         pick: Pick,
     },
@@ -129,7 +130,18 @@ pub enum FaultKind {
     HostFlood {
         hosts: usize,
         for_s: Seconds,
+        #[serde(default)]
+        with: Flooding,
     },
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Flooding {
+    #[default]
+    Junk,
+    Boots,
+    Alarms,
 }
 
 pub(super) fn one() -> usize {
@@ -202,6 +214,15 @@ impl FaultKind {
             | Self::NodeIsolate { target, count, .. }
             | Self::LinkFault(LinkFault { target, count, .. })
             | Self::NodeSlowDisk { target, count, .. } => Some((target, count)),
+            _ => None,
+        }
+    }
+
+    /// The time over which its programs boot after it has ended, if that counts as a storm.
+    pub fn reboot_over(&self) -> Option<Duration> {
+        match *self {
+            Self::ZoneOutage { reboot_over_s, .. } => Some(reboot_over_s.0),
+            Self::ProgramCrash { reboot_over_s, .. } => reboot_over_s.map(|seconds| seconds.0),
             _ => None,
         }
     }

@@ -7,7 +7,7 @@ mod parse;
 #[cfg(test)]
 mod tests;
 
-pub use fault::{Fault, FaultKind, Tamper, Target};
+pub use fault::{Fault, FaultKind, Flooding, Tamper, Target};
 pub use link_fault::{Direction, LinkFault, Peers};
 pub use parse::BadWorkload;
 

@@ -77,3 +77,18 @@ fn a_flood_fails_no_other_hosts_call() {
     let (report, _) = play(&[flood], &["--gateways", "1"]);
     assert!(report.get("writes.skipped") > 0.0);
 }
+
+#[test]
+fn a_flood_of_valid_boots_or_alarms_fails_no_other_hosts_call_or_boot() {
+    let (report, _) = play(
+        &[
+            r#"at_s = 0.1, kind = "host-flood", hosts = 1, for_s = 1.8, with = "boots""#,
+            r#"at_s = 0.1, kind = "host-flood", hosts = 1, for_s = 1.8, with = "alarms""#,
+            r#"at_s = 0.5, kind = "program-crash", programs = 10, for_s = 0.1, reboot_over_s = 0.5"#,
+        ],
+        &["--gateways", "1"],
+    );
+    assert_eq!(report.boots(), [10, 0, 0]);
+    assert!(report.get("boots.storm_s") >= 0.45);
+    assert!(report.get("mesh.volumes") > 24.0, "the flood's boots claimed volumes");
+}
