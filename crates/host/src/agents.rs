@@ -4,7 +4,7 @@
 use crate::Upstreams;
 use crate::error::MAX_UPSTREAMS;
 use crate::net::{Downlinks, Uplinked};
-use crate::relay::{ClientId, Counts, Violation};
+use crate::relay::{ClientId, Counts, RelayKind, Violation};
 use mio::Registry;
 use mio::event::Event;
 use std::cmp::Reverse;
@@ -79,7 +79,8 @@ impl Agents {
     /// `seed` picks the agent's gateways, so give each agent its own.
     pub fn add(&mut self, upstreams: &Upstreams, seed: u64) -> AgentId {
         let id = self.agents.len();
-        let uplinked = Uplinked::new(upstreams, seed, self.first_token + id * MAX_UPSTREAMS);
+        let uplinked =
+            Uplinked::new(RelayKind::Agent, upstreams, seed, self.first_token + id * MAX_UPSTREAMS);
         self.agents.push(Agent { uplinked, alarm: None, awake: false, touched: false });
         self.wake(id);
         id
@@ -104,7 +105,7 @@ impl Agents {
 
     /// The program has ended. Nothing that it sent will be resent or answered.
     pub fn disconnect(&mut self, agent: AgentId, program: ClientId) {
-        self.agents[agent].uplinked.relay.client_left(program);
+        self.agents[agent].uplinked.relay.client_left(program, Instant::now());
         self.refused.retain(|refused| (refused.0, refused.1) != (agent, program));
     }
 

@@ -19,5 +19,6 @@ mod settings;
 
 pub use agents::{AgentId, Agents};
 pub use error::RelayError;
+pub use relay::RelayKind;
 pub use server::{RelayServer, RunningRelay};
 pub use settings::{RelaySettings, Upstreams};

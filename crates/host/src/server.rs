@@ -69,7 +69,7 @@ impl RelayServer {
             monitor: monitoring.map(Monitor::start).transpose()?,
             accept_at: None,
             clients: Clients::new(FIRST_CLIENT, limit - reserved),
-            uplinked: Uplinked::new(&upstreams, rand::random(), 0),
+            uplinked: Uplinked::new(settings.kind, &upstreams, rand::random(), 0),
             upstream_buffer: net::read_buffer(UPSTREAM_READ),
             client_buffer: net::read_buffer(CLIENT_READ),
         })
@@ -177,7 +177,7 @@ impl RelayServer {
 
     fn drop_client(&mut self, id: ClientId, why: &Broken) {
         self.clients.remove(id, why);
-        self.uplinked.relay.client_left(id);
+        self.uplinked.relay.client_left(id, Instant::now());
     }
 }
 

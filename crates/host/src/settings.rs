@@ -2,13 +2,14 @@
 
 use crate::address::UpstreamAddress;
 use crate::error::{MAX_UPSTREAMS, RelayError};
-use crate::relay::UpstreamRole;
+use crate::relay::{RelayKind, UpstreamRole};
 use rand::rngs::SmallRng;
 use rand::{SeedableRng, seq::SliceRandom};
 
 /// The settings of an agent or a gateway. Every address is `host:port`.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct RelaySettings {
+    pub kind: RelayKind,
     /// Where programs, or a gateway's agents, connect.
     pub listen: String,
     /// For each cell that the relay reaches directly, the client addresses of all its seats.

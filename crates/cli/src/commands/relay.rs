@@ -2,6 +2,7 @@ use crate::args::MeshArg;
 use crate::failure::Failure;
 use crate::output::OutputMode;
 use serde_json::json;
+pub use tallyguard_host::RelayKind;
 use tallyguard_host::{RelayError, RelayServer, RelaySettings};
 use tallyguard_ops::config::Address;
 
@@ -21,12 +22,6 @@ pub struct Args {
     /// Where to serve /metrics, /livez and /readyz, as host:port.
     #[arg(long, value_name = "ADDRESS", env = "TALLYGUARD_METRICS")]
     metrics: Option<String>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-pub enum RelayKind {
-    Agent,
-    Gateway,
 }
 
 pub fn run(role: RelayKind, args: Args, output: OutputMode) -> anyhow::Result<()> {
@@ -59,5 +54,5 @@ fn settings(role: RelayKind, args: Args) -> anyhow::Result<RelaySettings> {
         }
     }
     let missing = || Failure::usage("say where to listen, with --listen or `listen` in the config");
-    Ok(RelaySettings { listen: listen.ok_or_else(missing)?, cells, gateways, metrics })
+    Ok(RelaySettings { kind: role, listen: listen.ok_or_else(missing)?, cells, gateways, metrics })
 }

@@ -3,7 +3,7 @@
 use super::{Broken, check_flush, register};
 use crate::Upstreams;
 use crate::address::UpstreamAddress;
-use crate::relay::{ClientId, LinkId, Relay, RelayLinks};
+use crate::relay::{ClientId, LinkId, Relay, RelayKind, RelayLinks};
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Registry, Token};
@@ -94,7 +94,7 @@ pub(crate) struct Uplinked {
 
 impl Uplinked {
     /// Its links take one token each, from `first_token` on.
-    pub fn new(upstreams: &Upstreams, seed: u64, first_token: usize) -> Self {
+    pub fn new(kind: RelayKind, upstreams: &Upstreams, seed: u64, first_token: usize) -> Self {
         let (roles, addresses) = upstreams.ranked(seed);
         let link = |address| Uplink { address, stream: None, attempts: 0, reported: false };
         let sockets = Sockets {
@@ -104,7 +104,7 @@ impl Uplinked {
             unflushed: Vec::new(),
             broken: Vec::new(),
         };
-        Self { relay: Relay::new(&roles, seed, Instant::now()), sockets }
+        Self { relay: Relay::new(kind, &roles, seed, Instant::now()), sockets }
     }
 
     /// The relay, and the links to call it with.

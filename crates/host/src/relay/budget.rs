@@ -11,7 +11,7 @@ const FADES_OVER: Duration = Duration::from_secs(4);
 /// What an idle relay's savings settle at.
 const IDLE_SAVINGS: f64 = 8.0;
 /// How much longer a relay with no savings left waits before it hedges.
-const MOST_RELUCTANCE: Duration = Duration::from_millis(40);
+const MOST_RELUCTANCE: Duration = Duration::from_millis(25);
 
 #[derive(Debug)]
 pub(super) struct HedgeBudget {

@@ -3,6 +3,7 @@
 use super::LinkId;
 use super::budget::HedgeBudget;
 use super::distance::is_near;
+use super::hellos::HelloWindow;
 use super::pace::Load;
 use super::path::Path;
 use super::upstream::{Upstream, UpstreamRole};
@@ -19,6 +20,7 @@ pub(super) struct CellRoute {
     /// One for each link that has ever named the cell.
     pub paths: Vec<Path>,
     pub budget: HedgeBudget,
+    pub hellos: HelloWindow,
     /// Equally near nodes take turns, a packet at a time. The first from this link on has its turn.
     turn: LinkId,
 }
@@ -30,6 +32,7 @@ impl CellRoute {
             hint: RoutingHint::default(),
             paths: Vec::new(),
             budget: HedgeBudget::new(now),
+            hellos: HelloWindow::new(now),
             turn,
         }
     }
@@ -77,6 +80,22 @@ impl CellRoute {
         self.best(links, now, |path| eligible(path) && is_fit(path), rank)
     }
 
+    /// When `path` counts as stalled, unless its link speaks first: frozen, cut off or far slower
+    /// than it was. Its probe is then overdue by twice what another link's have lately been. So links
+    /// that are all overloaded are not abandoned in turn, and one that flaps earns no patience.
+    pub fn stalls_at(&self, path: &Path, links: &[Upstream], now: Instant) -> Option<Instant> {
+        let link = &links[path.link];
+        let overdue = link.overdue_at().filter(|_| !link.has_stalled)?;
+        if now < overdue {
+            return Some(overdue);
+        }
+        let others = self.paths.iter().filter(|other| !other.is_suspect(now));
+        let sound = others
+            .map(|other| &links[other.link])
+            .filter(|link| self.is_served_by(link) && link.overdue_at().is_none_or(|at| now < at));
+        Some(overdue + 2 * sound.map(Upstream::jitter).min()?)
+    }
+
     /// Healthy links come first, then nodes before gateways, then the nearest, then
     /// those that are not late, then the lowest `rank`. Of what is left, nodes take turns and
     /// gateways keep their order.
@@ -88,8 +107,10 @@ impl CellRoute {
         rank: impl Fn(&Path) -> Rank,
     ) -> Option<LinkId> {
         let is_gateway = |path: &Path| links[path.link].role == UpstreamRole::Gateway;
-        let class =
-            |path: &Path| (path.is_ejected() || links[path.link].is_shunned(), is_gateway(path));
+        let class = |path: &Path| {
+            let link = &links[path.link];
+            (link.has_stalled, path.is_ejected() || link.is_shunned(), is_gateway(path))
+        };
         let distance = |path: &Path| links[path.link].distance.get();
         let paths = || self.paths.iter().filter(|path| eligible(path));
         let (first, nearest) =

@@ -1,17 +1,25 @@
 //! Sending a request on a second link while the first still has it. Duplicates do no harm.
 //!
-//! [`super::path`] says when to. Every copy that is sent here is paid for from the cell's budget.
+//! [`super::path`] says when to. Copies are paid for from the cell's budget, unless their link has
+//! stalled. A real failure then costs little time, whatever jitter has done to the budget.
 
 use super::path::SentRequest;
-use super::table::{Attempt, RequestTable};
+use super::table::{Attempt, PendingRequest, RequestTable};
 use super::{LinkId, Relay, RelayLinks};
 use std::time::{Duration, Instant};
 use tallyguard_protocol::envelope::{Envelope, Kind};
+use tallyguard_protocol::ids::Route;
 
 /// A tick that comes later than this shows that the relay itself was held up.
 const PAUSE: Duration = Duration::from_millis(5);
 /// A hedge can make its new link's older requests late at once. They wait this long for their turn.
 const SOON: Duration = Duration::from_micros(100);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Cost {
+    Budgeted,
+    Free,
+}
 
 impl Relay {
     /// What held up the relay may have kept its requests from leaving, or held up the far ends too.
@@ -21,41 +29,72 @@ impl Relay {
         if !std::mem::replace(&mut self.was_paused, pause > PAUSE) && pause > PAUSE {
             let paths = self.routes.cells.iter_mut().flat_map(|cell| &mut cell.paths);
             paths.for_each(|path| path.postpone_races(pause, now));
+            self.routes.links.iter_mut().for_each(|link| link.excuse(now));
         }
     }
 
-    /// Hedges a few of each link's late requests, and returns when more will be late.
-    pub(super) fn hedge_late(
-        &mut self,
-        now: Instant,
-        out: &mut impl RelayLinks,
-    ) -> Option<Instant> {
+    /// Sends the copies that are due, and returns when more may be.
+    pub(super) fn hedge(&mut self, now: Instant, out: &mut impl RelayLinks) -> Option<Instant> {
+        while let Some((route, link)) = self.ejected.pop() {
+            self.relieve(route, link, Cost::Budgeted, now, out);
+        }
+        self.race_late(now, out);
+        self.eject_stalled(now, out);
+        let paths = self.routes.cells.iter().flat_map(|cell| &cell.paths);
+        let races = paths.filter_map(|path| path.deadline(now));
+        let stalls = self.routes.stalls(now).map(|(at, _)| at);
+        races.chain(stalls).min().map(|at| at.max(now + SOON))
+    }
+
+    /// Hedges a few of each link's late requests, and probes it if it is quiet too.
+    fn race_late(&mut self, now: Instant, out: &mut impl RelayLinks) {
         let waits_on = |link, table: &RequestTable, sent: SentRequest| {
             let attempt = table.find(sent.tag).and_then(|slot| table.get(slot).latest);
             attempt == Some(Attempt { link, sent: sent.at })
         };
-        let mut late = Vec::new();
+        let (mut late, mut doubted) = (Vec::new(), Vec::new());
         for cell in &mut self.routes.cells {
             cell.budget.fade(now);
             cell.compare_paths(&self.routes.links, now);
             for path in &mut cell.paths {
                 let (link, table) = (path.link, &self.table);
-                path.reluctance = cell.budget.reluctance();
                 path.prune(|sent| waits_on(link, table, sent));
                 if path.deadline(now).is_some_and(|deadline| deadline <= now) {
-                    late.extend(path.start_races(now, |sent| waits_on(link, table, sent)));
+                    let reluctance = cell.budget.reluctance();
+                    late.extend(
+                        path.start_races(reluctance, now, |sent| waits_on(link, table, sent)),
+                    );
+                    if self.routes.links[link].is_quiet(now) && path.is_newly_late(now) {
+                        doubted.push(link);
+                    }
                 }
             }
         }
+        doubted.into_iter().for_each(|link| self.routes.doubt(link, now, out));
         for sent in late {
-            self.hedge(self.table.find(sent.tag).expect("it is waiting"), now, out);
+            self.copy(self.table.find(sent.tag).expect("it is waiting"), Cost::Budgeted, now, out);
         }
-        let paths = self.routes.cells.iter().flat_map(|cell| &cell.paths);
-        paths.filter_map(|path| path.deadline(now)).min().map(|at| at.max(now + SOON))
     }
 
-    /// Sends a request to one more link, if the budget allows and some link is not late itself.
-    fn hedge(&mut self, slot: usize, now: Instant, out: &mut impl RelayLinks) {
+    fn eject_stalled(&mut self, now: Instant, out: &mut impl RelayLinks) {
+        let stalled = self.routes.stalls(now).filter(|&(at, _)| at <= now);
+        for (_, link) in Vec::from_iter(stalled) {
+            self.routes.links[link].has_stalled = true;
+            for at in 0..self.routes.cells.len() {
+                let cell = &mut self.routes.cells[at];
+                let route = cell.route;
+                let Some(path) = cell.path(link) else { continue };
+                if !path.is_ejected() {
+                    path.eject(now);
+                    self.counts.ejections += 1;
+                }
+                self.relieve(route, link, Cost::Free, now, out);
+            }
+        }
+    }
+
+    /// Sends an envelope to one more link, if it can be paid for and some link is not late itself.
+    fn copy(&mut self, slot: usize, cost: Cost, now: Instant, out: &mut impl RelayLinks) {
         let entry = self.table.get(slot);
         let (route, links) = (entry.route, &self.routes.links);
         let Some(cell) = self.routes.cells.iter_mut().find(|cell| cell.route == route) else {
@@ -64,11 +103,16 @@ impl Relay {
         let link = cell.challenger(links, now, |path| {
             entry.attempts().all(|attempt| attempt.link != path.link)
         });
-        let Some(link) = link.filter(|_| entry.may_be_hedged() && cell.budget.spend()) else {
+        let is_allowed = entry.has_room_for_an_attempt() && self.table.may_copy(slot);
+        let Some(link) = link.filter(|_| is_allowed && (cost == Cost::Free || cell.budget.spend()))
+        else {
             return;
         };
         cell.path(link).into_iter().for_each(|path| _ = path.hedged_at.get_or_insert(now));
         self.counts.hedged += 1;
+        self.table.note_copy(slot);
+        // What stalled one link may have stalled the next.
+        self.routes.doubt(link, now, out);
         self.routes.links[link].pace.hurry();
         let overtaken = self.recall(slot);
         self.table.entry(slot).earlier.extend(overtaken);
@@ -84,10 +128,13 @@ impl Relay {
         };
         let due = cell.paths.iter().position(|path| {
             path.is_due_a_trial(now)
+                && links[path.link].overdue_at().is_none()
                 && cell.is_served_by(&links[path.link])
                 && entry.attempts().all(|attempt| attempt.link != path.link)
         });
-        let Some(at) = due.filter(|_| cell.budget.spend()) else { return };
+        let Some(at) = due.filter(|_| self.table.may_copy(slot) && cell.budget.spend()) else {
+            return;
+        };
         let path = &mut cell.paths[at];
         path.start_trial(SentRequest { tag, at: now });
         self.counts.hedged += 1;
@@ -107,6 +154,10 @@ impl Relay {
         let route = entry.route;
         let Some(cell) = self.routes.cell_mut(route) else { return };
         cell.budget.earn();
+        // One that was resent is slow by nature, and its answer may be to either sending.
+        if entry.timeouts > 0 {
+            return;
+        }
         let Some(winner) = entry.attempts().find(|attempt| attempt.link == from) else { return };
         let Some(path) = cell.path(from) else { return };
         if path.recent_latency(now).is_none() {
@@ -134,14 +185,21 @@ impl Relay {
         }
     }
 
-    /// Hedges all that newly ejected links hold. The newest go first, in case the budget runs out:
+    /// Hedges all that a newly ejected link holds. The newest go first, in case the budget runs out:
     /// they cover their programs' older writes, and the oldest may be forgeries that nobody answers.
-    pub(super) fn relieve_ejected(&mut self, now: Instant, out: &mut impl RelayLinks) {
-        while let Some((route, link)) = self.ejected.pop() {
-            let held = self.table.select(|entry| {
-                (entry.kind, entry.route, entry.link()) == (Kind::Request, route, Some(link))
-            });
-            held.into_iter().rev().for_each(|slot| self.hedge(slot, now, out));
-        }
+    fn relieve(
+        &mut self,
+        route: Route,
+        link: LinkId,
+        cost: Cost,
+        now: Instant,
+        out: &mut impl RelayLinks,
+    ) {
+        // A link that still speaks is left to finish its handshakes.
+        let is_moved = |entry: &PendingRequest| cost == Cost::Free || !entry.is_handshake();
+        let held = self
+            .table
+            .select(|entry| (entry.route, entry.link()) == (route, Some(link)) && is_moved(entry));
+        held.into_iter().rev().for_each(|slot| self.copy(slot, cost, now, out));
     }
 }

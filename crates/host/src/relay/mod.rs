@@ -9,23 +9,27 @@ mod budget;
 mod cell;
 mod distance;
 mod hedging;
+mod hellos;
 mod holding;
 mod latency;
 mod pace;
 mod path;
 mod routes;
+mod sweep;
 mod table;
 mod timings;
 mod upstream;
 
+pub use sweep::LIFETIME;
 pub(crate) use table::weight;
-pub use table::{CELL_ROOM, CLIENT_ROOM};
+pub use table::{CELL_ROOM, CLIENT_HELLOS, CLIENT_ROOM};
 pub use upstream::UpstreamRole;
 
 use foldhash::HashSet;
 use path::SentRequest;
 use routes::{NO_CELL, Routes};
 use std::time::{Duration, Instant};
+use sweep::SWEEP_EVERY;
 use table::{Attempt, InsertError, PendingRequest, RequestTable};
 use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
@@ -38,19 +42,19 @@ pub type ClientId = usize;
 /// An upstream link: its place in the list that the relay was made with.
 pub type LinkId = usize;
 
-/// The wait before an envelope on a sound link is sent again. It doubles each time.
-const FIRST_TIMEOUT: Duration = Duration::from_millis(500);
-/// A sweep sends one overdue envelope again, and one more for this many answers since the last
-/// sweep. In an overload everything is overdue, at thousands of agents, so any fixed number would
-/// feed it.
-const ANSWERS_PER_TIMEOUT: u64 = 100;
-const SWEEP_EVERY: Duration = Duration::from_millis(100);
 /// How long a hint that is about to change, or that others will soon confirm, is given.
 const GRACE: Duration = Duration::from_millis(10);
 /// An envelope that is redirected more often than this waits between tries, so that it cannot spin.
 const PROMPT_REDIRECTS: u8 = 2;
-/// An older envelope is answered with "busy". Its sender may have stopped waiting long ago.
-pub const LIFETIME: Duration = Duration::from_secs(5);
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum RelayKind {
+    /// Its clients are programs.
+    #[default]
+    Agent,
+    /// Its clients are agents.
+    Gateway,
+}
 
 /// The relay's outputs. No call may block, and a link's failure is reported later.
 pub trait RelayLinks {
@@ -90,6 +94,7 @@ pub struct Counts {
 
 #[derive(Debug)]
 pub struct Relay {
+    kind: RelayKind,
     routes: Routes,
     table: RequestTable,
     counts: Counts,
@@ -109,8 +114,9 @@ pub struct Relay {
 
 impl Relay {
     /// `upstreams` lists nodes, then gateways in order of preference.
-    pub fn new(upstreams: &[UpstreamRole], seed: u64, now: Instant) -> Self {
+    pub fn new(kind: RelayKind, upstreams: &[UpstreamRole], seed: u64, now: Instant) -> Self {
         Self {
+            kind,
             routes: Routes::new(upstreams, seed, now),
             table: RequestTable::new(seed),
             counts: Counts::default(),
@@ -187,11 +193,15 @@ impl Relay {
     }
 
     /// Forgets the client's envelopes. Its number may then be used again.
-    pub fn client_left(&mut self, client: ClientId) {
+    pub fn client_left(&mut self, client: ClientId, now: Instant) {
         self.set_timed(client, false);
         for slot in self.table.slots_of(client) {
-            self.remove(slot);
+            let entry = self.remove(slot);
+            if let (true, Some(cell)) = (self.is_paced(&entry), self.routes.cell_mut(entry.route)) {
+                cell.hellos.abandoned(now - entry.arrived, now);
+            }
         }
+        self.table.forget(client);
     }
 
     pub fn upstream_sent(
@@ -253,8 +263,7 @@ impl Relay {
         if self.routes.settle(now, out) || self.sweep_at.is_some_and(|at| at <= now) {
             self.sweep(now, out);
         }
-        self.relieve_ejected(now, out);
-        self.hedge_at = self.hedge_late(now, out);
+        self.hedge_at = self.hedge(now, out);
         self.wake_at = self.sweep_at.into_iter().fold(self.routes.deadline(now), Instant::min);
     }
 
@@ -276,7 +285,11 @@ impl Relay {
         let account = if self.routes.knows(envelope.route) { envelope.route } else { NO_CELL };
         match self.table.insert(client, envelope, account, now) {
             Ok(slot) => {
-                self.dispatch(slot, None, now, out);
+                if self.is_paced(self.table.get(slot)) {
+                    self.release_hellos(envelope.route, now, out);
+                } else {
+                    self.dispatch(slot, &[], now, out);
+                }
                 if envelope.kind == Kind::Request {
                     self.try_ejected(slot, now, out);
                 }
@@ -290,19 +303,21 @@ impl Relay {
         }
     }
 
-    /// Sends an envelope on its way, if there is one. Otherwise it stays where it is.
+    /// Sends an envelope on its way, if there is one. Otherwise it stays where it is. A link that
+    /// `failed` to answer in time may yet do so, and its work is then not wasted.
     fn dispatch(
         &mut self,
         slot: usize,
-        failed: Option<LinkId>,
+        failed: &[LinkId],
         now: Instant,
         out: &mut impl RelayLinks,
     ) {
         let PendingRequest { kind, route, .. } = *self.table.get(slot);
         let Some((link, route)) = self.routes.choose(kind, route, failed, now) else { return };
-        self.recall(slot);
+        let overdue = self.recall(slot).filter(|_| !failed.is_empty());
         let entry = self.table.entry(slot);
-        entry.earlier.clear();
+        entry.earlier.extend(overdue);
+        entry.earlier.retain(|attempt| attempt.link != link && failed.contains(&attempt.link));
         self.counts.resent += u64::from(std::mem::replace(&mut entry.was_sent, true));
         self.send(slot, link, route, now, out);
     }
@@ -317,11 +332,11 @@ impl Relay {
         out: &mut impl RelayLinks,
     ) {
         self.routes.links[link].sent(now);
-        let tag = self.table.tag(slot);
-        let entry = self.table.entry(slot);
-        entry.latest = Some(Attempt { link, sent: now });
+        self.assign(slot, Attempt { link, sent: now });
+        let (tag, entry) = (self.table.tag(slot), self.table.get(slot));
         self.wake_at = self.wake_at.min(now + QUIET_WHILE_OWING);
-        if let (Kind::Request, Some(path)) = (entry.kind, self.routes.path(route, link)) {
+        let is_watched = entry.kind == Kind::Request && self.table.may_copy(slot);
+        if let Some(path) = self.routes.path(route, link).filter(|_| is_watched) {
             path.sent(SentRequest { tag, at: now });
             let late = now + path.timeout(now);
             self.hedge_at = Some(self.hedge_at.map_or(late, |at| at.min(late)));
@@ -349,7 +364,17 @@ impl Relay {
             self.send_timing(slot, from, now, out);
         }
         self.counts.answered += 1;
-        self.answer(slot, envelope.kind, envelope.body, out);
+        self.table.note_answer(slot);
+        let entry = self.answer(slot, envelope.kind, envelope.body, out);
+        if entry.is_handshake() {
+            let attempt = entry.attempts().find(|attempt| attempt.link == from);
+            if let Some((cell, attempt)) = self.routes.cell_mut(entry.route).zip(attempt) {
+                cell.hellos.welcomed(now - attempt.sent, now);
+            }
+            if self.is_paced(&entry) {
+                self.release_hellos(entry.route, now, out);
+            }
+        }
     }
 
     /// Takes a "busy" or a redirect.
@@ -364,26 +389,38 @@ impl Relay {
         if !self.withdraw(slot, from) {
             return;
         }
+        if refusal == Kind::Busy {
+            return self.take_busy(slot, now, out);
+        }
         let entry = self.table.entry(slot);
         let PendingRequest { kind, route, .. } = *entry;
-        if refusal == Kind::Busy {
-            // A hedge that is shed must not fail a request that its first link may yet answer.
-            entry.latest = entry.earlier.pop();
-            return match entry.latest {
-                Some(attempt) => self.routes.links[attempt.link].owed += 1,
-                None => self.shed(slot, out),
-            };
-        }
         entry.redirects = entry.redirects.saturating_add(1);
         let is_prompt = entry.redirects <= PROMPT_REDIRECTS;
         if is_prompt && self.routes.has_other_than(from, kind, route) {
-            self.dispatch(slot, Some(from), now, out);
+            self.dispatch(slot, &[from], now, out);
         } else {
             // Some hint is out of date, and an echo would only spin.
             self.sweep_by(now + GRACE);
         }
         if let Some(path) = self.routes.path(route, from) {
             path.suspect(now);
+        }
+    }
+
+    fn take_busy(&mut self, slot: usize, now: Instant, out: &mut impl RelayLinks) {
+        // A copy that is shed must not fail an envelope that its first link may yet answer.
+        if let Some(attempt) = self.table.entry(slot).earlier.pop() {
+            return self.assign(slot, attempt);
+        }
+        // A hello keeps its place in the agent's queue.
+        let entry = self.table.get(slot);
+        let is_paced = self.is_paced(entry);
+        match self.routes.cell_mut(entry.route).filter(|_| is_paced) {
+            Some(cell) => {
+                let again_at = cell.hellos.refused(now);
+                self.sweep_by(again_at);
+            }
+            None => self.shed(slot, out),
         }
     }
 
@@ -394,64 +431,48 @@ impl Relay {
         entry.link() == Some(link) && self.recall(slot).is_some()
     }
 
+    fn assign(&mut self, slot: usize, attempt: Attempt) {
+        let (entry, link) = (self.table.entry(slot), &mut self.routes.links[attempt.link]);
+        entry.latest = Some(attempt);
+        link.owed += 1;
+        link.hellos_owed += u32::from(entry.kind == Kind::Hello);
+    }
+
     fn recall(&mut self, slot: usize) -> Option<Attempt> {
-        let attempt = self.table.entry(slot).latest.take()?;
-        self.routes.links[attempt.link].owed -= 1;
+        let entry = self.table.entry(slot);
+        let attempt = entry.latest.take()?;
+        let link = &mut self.routes.links[attempt.link];
+        link.owed -= 1;
+        link.hellos_owed -= u32::from(entry.kind == Kind::Hello);
         Some(attempt)
     }
 
     fn remove(&mut self, slot: usize) -> PendingRequest {
-        self.recall(slot);
+        let latest = self.recall(slot);
         self.hedge_at.take_if(|_| self.table.len() == 1);
-        self.table.remove(slot)
+        let mut entry = self.table.remove(slot);
+        entry.latest = latest;
+        entry
     }
 
-    fn answer(&mut self, slot: usize, kind: Kind, body: &[u8], out: &mut impl RelayLinks) {
-        let PendingRequest { client, route, client_tag: tag, .. } = self.remove(slot);
-        out.send_down(client, Envelope { kind, route, tag, body });
+    fn answer(
+        &mut self,
+        slot: usize,
+        kind: Kind,
+        body: &[u8],
+        out: &mut impl RelayLinks,
+    ) -> PendingRequest {
+        let entry = self.remove(slot);
+        out.send_down(
+            entry.client,
+            Envelope { kind, route: entry.route, tag: entry.client_tag, body },
+        );
+        entry
     }
 
     /// The program backs off, not the relay: only it can merge its next writes into one advance.
     fn shed(&mut self, slot: usize, out: &mut impl RelayLinks) {
         self.counts.shed += 1;
         self.answer(slot, Kind::Busy, &[], out);
-    }
-
-    fn sweep_by(&mut self, at: Instant) {
-        self.sweep_at = Some(self.sweep_at.map_or(at, |planned| planned.min(at)));
-        self.wake_at = self.wake_at.min(at);
-    }
-
-    /// Moves on every envelope that is too old, on no link, on the wrong link, or overdue.
-    fn sweep(&mut self, now: Instant, out: &mut impl RelayLinks) {
-        for slot in self.table.select(|entry| entry.arrived + LIFETIME <= now) {
-            self.shed(slot, out);
-        }
-        let patient = now < self.patient_until;
-        for slot in self.table.select(|entry| self.is_stranded(entry, patient)) {
-            self.dispatch(slot, None, now, out);
-        }
-        let overdue = self.table.select(|entry| {
-            let timeout = FIRST_TIMEOUT * (1 << entry.timeouts);
-            entry.latest.is_some_and(|attempt| attempt.sent + timeout <= now)
-        });
-        let answers = self.counts.answered - self.answered_at_last_sweep;
-        self.answered_at_last_sweep = self.counts.answered;
-        for slot in overdue.into_iter().take(1 + (answers / ANSWERS_PER_TIMEOUT) as usize) {
-            let entry = self.table.entry(slot);
-            entry.timeouts += 1;
-            let failed = entry.link();
-            self.dispatch(slot, failed, now, out);
-        }
-        self.table.shrink();
-        let next = if patient { self.patient_until } else { now + SWEEP_EVERY };
-        self.sweep_at = (self.table.len() > 0).then_some(next);
-    }
-
-    fn is_stranded(&self, entry: &PendingRequest, patient: bool) -> bool {
-        let Some(link) = entry.link() else { return true };
-        let upstream = &self.routes.links[link];
-        let excused = patient && upstream.role == UpstreamRole::Gateway && upstream.is_responsive();
-        !excused && !self.routes.suits(link, entry.kind, entry.route)
     }
 }

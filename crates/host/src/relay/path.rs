@@ -2,7 +2,7 @@
 //!
 //! Lateness alone convicts nobody, since a boot is slow on every node and a stall may be the whole
 //! cell's. It only starts a race, in which a few requests are also sent elsewhere. A link that
-//! keeps losing is ejected, and returns once it has answered the copy of a request in good time.
+//! keeps losing is ejected, as is one that has stalled. It returns once it has answered the copy of a request in good time.
 
 use super::latency::Latency;
 use super::{LinkId, UpstreamRole};
@@ -24,9 +24,11 @@ const DECISIVE_RATIO: u32 = 3;
 const BETWEEN_RACES: Duration = Duration::from_millis(3);
 /// A link that was late is passed over until it answers, or for this long.
 const SUSPECT_FOR: Duration = Duration::from_millis(30);
-/// The wait between an ejected link's trials. It doubles if the link is soon ejected again.
+/// The wait between an ejected link's trials. It grows if the link is soon ejected again, since
+/// each return to a link that flaps costs some requests a wait.
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
-const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
+const BACKOFF_GROWTH: u32 = 3;
+const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
 const PROBATION: Duration = Duration::from_secs(2);
 /// An emptied queue keeps no more room than this.
 const QUEUE_KEPT: usize = 64;
@@ -49,9 +51,7 @@ pub(super) struct Path {
     pub link: LinkId,
     /// What the quickest other link's recent answers suggest that this one's should take.
     pub rival: Option<Duration>,
-    /// Added to the time after which a request is late, as the budget runs low.
-    pub reluctance: Duration,
-    /// Likewise, if the far end does its own hedging.
+    /// Added to the time after which a request is late, if the far end does its own hedging.
     head_start: Duration,
     latency: Option<Latency>,
     /// The lowest mean since the link last won several races in a row.
@@ -63,6 +63,8 @@ pub(super) struct Path {
     waiting: VecDeque<SentRequest>,
     /// When the latest of the answered requests was sent.
     answered_through: Option<Instant>,
+    /// When the latest of the late requests was sent, the last time that the link was probed for them.
+    probed_through: Option<Instant>,
     next_races: Option<Instant>,
     suspect_until: Option<Instant>,
     /// When it was sent a hedge, if it has answered nothing since.
@@ -82,13 +84,13 @@ impl Path {
         Self {
             link,
             rival: None,
-            reluctance: Duration::ZERO,
             head_start: GATEWAYS_HEAD_START * u32::from(role == UpstreamRole::Gateway),
             latency: None,
             usual: Duration::MAX,
             best: Duration::MAX,
             waiting: VecDeque::new(),
             answered_through: None,
+            probed_through: None,
             next_races: None,
             suspect_until: None,
             hedged_at: None,
@@ -106,9 +108,27 @@ impl Path {
         self.ejection.is_some()
     }
 
-    pub fn reinstate(&mut self) {
-        self.ejection = None;
+    /// Its silence has ended. That is enough to end an ejection, unless it has flapped.
+    pub fn revived(&mut self, now: Instant) {
+        if self.backoff == FIRST_BACKOFF {
+            self.reinstate(now);
+        }
+    }
+
+    fn reinstate(&mut self, now: Instant) {
         self.losses = 0;
+        if self.ejection.take().is_some() {
+            self.probation_until = Some(now + PROBATION);
+        }
+    }
+
+    pub fn eject(&mut self, now: Instant) {
+        let relapsed = self.probation_until.is_some_and(|until| now < until);
+        self.backoff = match relapsed {
+            true => LONGEST_BACKOFF.min(BACKOFF_GROWTH * self.backoff),
+            false => FIRST_BACKOFF,
+        };
+        self.ejection = Some(Ejection { next_trial: now + self.backoff, trial: None });
     }
 
     pub fn is_suspect(&self, now: Instant) -> bool {
@@ -134,19 +154,13 @@ impl Path {
             (None, None) => FIRST_TIMEOUT,
             // A hedge has waited once already, and its first link's trouble may be the standby's too.
             (None, Some(rival)) if self.hedged_at.is_some() => rival + rival / 2 + NOISE,
-            (None, Some(rival)) => {
-                Latency::new(rival, now).late_after() + self.head_start + self.reluctance
-            }
+            (None, Some(rival)) => Latency::new(rival, now).late_after() + self.head_start,
             (Some(latency), rival) => {
                 let expected = rival.map_or(self.usual, |rival| rival.min(self.usual));
                 // A link that has grown slow is never late by its own mean. It gets a third of that
                 // as a head start, so it loses only to one that is much quicker.
                 let is_slow = latency.mean > expected + expected / 2 + NOISE;
-                if is_slow {
-                    latency.mean / 3 + self.reluctance
-                } else {
-                    latency.late_after() + self.head_start + self.reluctance
-                }
+                if is_slow { latency.mean / 3 } else { latency.late_after() + self.head_start }
             }
         }
     }
@@ -189,24 +203,39 @@ impl Path {
         self.next_races = Some(now + by.min(self.timeout(now)));
     }
 
-    /// Picks a few of the late requests to send elsewhere too.
+    /// Whether another request has become late since the last call. A link that has answered a probe
+    /// since then need not be asked again.
+    pub fn is_newly_late(&mut self, now: Instant) -> bool {
+        let latest = self.late(self.timeout(now), now).next().map(|sent| sent.at);
+        let is_new = latest > self.probed_through;
+        self.probed_through = self.probed_through.max(latest);
+        is_new
+    }
+
+    /// The requests that have waited for `timeout`, the youngest first.
+    fn late(&self, timeout: Duration, now: Instant) -> impl Iterator<Item = SentRequest> {
+        let late = self.waiting.partition_point(|sent| sent.at + timeout <= now);
+        self.waiting.range(..late).rev().copied()
+    }
+
+    /// Picks a few of the requests that have been late for `reluctance`, to send elsewhere too.
     ///
     /// The youngest go first: a slow link is about to answer its oldest, and would win.
     pub fn start_races(
         &mut self,
+        reluctance: Duration,
         now: Instant,
         waits: impl Fn(SentRequest) -> bool,
     ) -> Vec<SentRequest> {
-        let timeout = self.timeout(now);
-        let late = self.waiting.partition_point(|sent| sent.at + timeout <= now);
-        self.next_races = Some(now + BETWEEN_RACES);
+        let timeout = self.timeout(now) + reluctance;
+        let first = self.waiting.front().map(|oldest| oldest.at + timeout).filter(|&at| now < at);
+        self.next_races = Some(first.into_iter().fold(now + BETWEEN_RACES, Instant::min));
         self.suspect(now);
-        self.waiting.range(..late).rev().copied().filter(|&sent| waits(sent)).take(RACES).collect()
+        self.late(timeout, now).filter(|&sent| waits(sent)).take(RACES).collect()
     }
 
     /// It was the first to answer a request that several links had, and that it got at `sent`.
     pub fn won(&mut self, sent: Instant, now: Instant) {
-        self.losses = 0;
         self.outrun_at = None;
         // Races that ran together were against one link, so they count as one.
         if self.last_win.is_none_or(|last| last <= sent) {
@@ -217,9 +246,7 @@ impl Path {
             self.wins = 0;
             self.usual = self.latency.map_or(Duration::MAX, |latency| latency.mean);
         }
-        if self.ejection.take().is_some() {
-            self.probation_until = Some(now + PROBATION);
-        }
+        self.reinstate(now);
     }
 
     /// Another link was given a request later than `sent`, and answered it first, in `rival_took`.
@@ -234,10 +261,7 @@ impl Path {
         self.wins = 0;
         self.losses += 1;
         if self.losses >= RACES || now - sent >= DECISIVE_RATIO * rival_took {
-            let relapsed = self.probation_until.is_some_and(|until| now < until);
-            self.backoff =
-                if relapsed { LONGEST_BACKOFF.min(2 * self.backoff) } else { FIRST_BACKOFF };
-            self.ejection = Some(Ejection { next_trial: now + self.backoff, trial: None });
+            self.eject(now);
         }
         self.is_ejected()
     }

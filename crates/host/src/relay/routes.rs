@@ -54,7 +54,7 @@ impl Routes {
         self.cells.iter().map(|cell| (cell.route, cell.hint))
     }
 
-    fn cell(&self, route: Route) -> Option<&CellRoute> {
+    pub fn cell(&self, route: Route) -> Option<&CellRoute> {
         self.cells.iter().find(|cell| cell.route == route)
     }
 
@@ -66,23 +66,22 @@ impl Routes {
         self.cell_mut(route)?.path(link)
     }
 
-    /// Where to send an envelope, and under which route. `failed` has had it before, in vain.
+    /// Where to send an envelope, and under which route. The links that have `failed` to answer it
+    /// are the last resort, in order.
     pub fn choose(
         &mut self,
         kind: Kind,
         route: Route,
-        failed: Option<LinkId>,
+        failed: &[LinkId],
         now: Instant,
     ) -> Option<(LinkId, Route)> {
         let link = match (kind, self.cell(route)) {
             (Kind::Hello, None) => return self.witness(route),
             (Kind::Hello, Some(_)) => self.responder(route, failed, now),
-            (_, cell) => {
-                let other = cell?.server(&self.links, now, |path| Some(path.link) != failed);
-                other.or(failed.filter(|&link| self.suits(link, kind, route)))
-            }
+            (_, cell) => cell?.server(&self.links, now, |path| !failed.contains(&path.link)),
         };
-        Some((link?, route))
+        let again = || failed.iter().copied().find(|&link| self.suits(link, kind, route));
+        Some((link.or_else(again)?, route))
     }
 
     /// Whether an envelope that `link` holds is in good hands.
@@ -111,23 +110,23 @@ impl Routes {
         released
     }
 
-    /// Handshakes are costly, so all the nodes take turns, near or far.
-    fn responder(&mut self, route: Route, failed: Option<LinkId>, now: Instant) -> Option<LinkId> {
+    /// Handshakes are costly, so all the nodes share them, near or far. The one that owes fewest gets
+    /// the next, and equals take turns.
+    fn responder(&mut self, route: Route, failed: &[LinkId], now: Instant) -> Option<LinkId> {
         self.next_responder = self.next_responder.wrapping_add(1);
         let answers_hellos = |id: LinkId| self.links[id].offer(route).answers_hellos;
-        let is_candidate = |path: &Path| failed != Some(path.link) && answers_hellos(path.link);
+        let is_candidate = |path: &Path| !failed.contains(&path.link) && answers_hellos(path.link);
         let cell = self.cell(route)?;
         let nodes = cell.paths.iter().filter(|path| {
             self.links[path.link].role != UpstreamRole::Gateway
                 && !path.is_ejected()
                 && is_candidate(path)
         });
-        match self.next_responder.checked_rem(nodes.clone().count()) {
-            Some(turn) => nodes.clone().nth(turn).map(|path| path.link),
-            None => cell
-                .best(&self.links, now, is_candidate, |_| ())
-                .or(failed.filter(|&id| answers_hellos(id))),
-        }
+        let count = nodes.clone().count();
+        let in_turn = nodes.cycle().skip(self.next_responder % count.max(1)).take(count);
+        let idlest =
+            in_turn.min_by_key(|path| (path.is_suspect(now), self.links[path.link].hellos_owed));
+        (idlest.map(|path| path.link)).or_else(|| cell.best(&self.links, now, is_candidate, |_| ()))
     }
 
     /// Takes a hello for a cell that this relay surely does not serve to some other cell, whose
@@ -153,7 +152,10 @@ impl Routes {
         self.changed |= revived;
         // Its silence explains the races that it lost. A node may also have fallen behind its peers.
         if revived && self.links[link].role == UpstreamRole::Gateway {
-            self.cells.iter_mut().filter_map(|cell| cell.path(link)).for_each(Path::reinstate);
+            self.cells
+                .iter_mut()
+                .filter_map(|cell| cell.path(link))
+                .for_each(|path| path.revived(now));
         }
     }
 
@@ -198,8 +200,12 @@ impl Routes {
             match link.due(now) {
                 Some(Due::Dial) => dial(id, link, self.probe_route, now, out),
                 Some(Due::Probe) => {
-                    doubt |= link.role == UpstreamRole::Gateway && link.owed > 0;
+                    let is_in_doubt = link.owed > 0 && link.is_quiet(now);
                     probe(id, link, self.probe_route, now, out);
+                    if is_in_doubt {
+                        link.doubt(now);
+                        doubt |= link.role == UpstreamRole::Gateway;
+                    }
                 }
                 Some(Due::PassOver) => self.changed = true,
                 Some(Due::HangUp) => hopeless.push(id),
@@ -262,6 +268,23 @@ impl Routes {
             if wanted(self.links[id].role) {
                 self.probe(id, now, out);
             }
+        }
+    }
+
+    /// When each link that is in doubt counts as stalled.
+    pub fn stalls(&self, now: Instant) -> impl Iterator<Item = (Instant, LinkId)> {
+        self.cells.iter().flat_map(move |cell| {
+            let stall =
+                move |path: &Path| Some((cell.stalls_at(path, &self.links, now)?, path.link));
+            cell.paths.iter().filter_map(stall)
+        })
+    }
+
+    /// Asks for a sign of life, if the link has been quiet.
+    pub fn doubt(&mut self, id: LinkId, now: Instant, out: &mut impl RelayLinks) {
+        if self.links[id].is_quiet(now) {
+            self.probe(id, now, out);
+            self.links[id].doubt(now);
         }
     }
 

@@ -5,6 +5,7 @@ use foldhash::{HashMap, quality::FixedState};
 use slab::Slab;
 use std::hash::BuildHasher;
 use std::time::Instant;
+use tallyguard_protocol::activation;
 use tallyguard_protocol::envelope::{Envelope, Kind};
 use tallyguard_protocol::frame::MAX_FRAME;
 use tallyguard_protocol::ids::Route;
@@ -14,6 +15,13 @@ use tallyguard_protocol::ids::Route;
 pub const CELL_ROOM: usize = 1 << 17;
 /// The most of that room that one client may take.
 pub const CLIENT_ROOM: usize = 1 << 12;
+/// A client may have this many unanswered hellos. So one host cannot queue more ahead of the others.
+pub const CLIENT_HELLOS: usize = 64;
+/// A client may have this many unanswered envelopes that were copied, and one more for each
+/// [`ANSWERS_PER_COPY`] that it has been given. Junk is never answered, so it soon gets no copies.
+const FIRST_COPIES: usize = 16;
+const MOST_COPIES: usize = 1024;
+const ANSWERS_PER_COPY: usize = 20;
 /// An empty table keeps no more slots than this.
 const SLOTS_KEPT: usize = 64;
 /// A request is with at most this many links at once, so two may fail together.
@@ -34,6 +42,8 @@ pub(super) struct PendingRequest {
     pub client_tag: u64,
     pub body: Box<[u8]>,
     pub arrived: Instant,
+    /// When its client last sent it.
+    pub repeated: Instant,
     /// The link that owes its answer now.
     pub latest: Option<Attempt>,
     /// The links that had it when it was hedged, and may still answer first. Oldest first.
@@ -41,6 +51,7 @@ pub(super) struct PendingRequest {
     pub was_sent: bool,
     pub timeouts: u8,
     pub redirects: u8,
+    was_copied: bool,
     /// Tells this entry from earlier ones in its slot.
     serial: u32,
     fingerprint: u64,
@@ -57,8 +68,13 @@ impl PendingRequest {
         self.earlier.iter().copied().chain(self.latest)
     }
 
-    pub fn may_be_hedged(&self) -> bool {
+    pub fn has_room_for_an_attempt(&self) -> bool {
         self.attempts().count() < MOST_ATTEMPTS
+    }
+
+    /// A hello that is no mere query, and so costs a node a handshake.
+    pub fn is_handshake(&self) -> bool {
+        self.kind == Kind::Hello && *self.body != *activation::QUERY
     }
 }
 
@@ -87,6 +103,9 @@ impl Usage {
 struct ClientSlots {
     slots: HashMap<u64, usize>,
     usage: Usage,
+    hellos: usize,
+    copied: usize,
+    answers: usize,
 }
 
 #[derive(Debug)]
@@ -132,15 +151,21 @@ impl RequestTable {
         let client = &mut self.clients[id];
         let Envelope { kind, route, tag, body } = envelope;
         let fingerprint = self.hasher.hash_one((kind as u8, route, tag, body));
-        if client.slots.contains_key(&fingerprint) {
+        if let Some(&slot) = client.slots.get(&fingerprint) {
+            self.entries[slot].repeated = now;
             return Err(InsertError::Duplicate);
         }
         // A client may take a small part of what is free, so the greedy are refused first.
         let (mine, all) = (client.usage.of(account), self.usage.of(account));
         let free = CELL_ROOM - *all;
-        if *mine >= free / (CELL_ROOM / CLIENT_ROOM) || weight(body) > free {
+        let is_hello = kind == Kind::Hello;
+        if *mine >= free / (CELL_ROOM / CLIENT_ROOM)
+            || weight(body) > free
+            || is_hello && client.hellos == CLIENT_HELLOS
+        {
             return Err(InsertError::NoRoom);
         }
+        client.hellos += usize::from(is_hello);
         *mine += weight(body);
         *all += weight(body);
         self.serial = self.serial.wrapping_add(1);
@@ -151,11 +176,13 @@ impl RequestTable {
             client_tag: tag,
             body: body.into(),
             arrived: now,
+            repeated: now,
             latest: None,
             earlier: Vec::new(),
             was_sent: false,
             timeouts: 0,
             redirects: 0,
+            was_copied: false,
             serial: self.serial,
             fingerprint,
             account,
@@ -168,9 +195,33 @@ impl RequestTable {
         let entry = self.entries.remove(slot);
         let client = &mut self.clients[entry.client];
         client.slots.remove(&entry.fingerprint);
+        client.hellos -= usize::from(entry.kind == Kind::Hello);
+        client.copied -= usize::from(entry.was_copied);
         *client.usage.of(entry.account) -= weight(&entry.body);
         *self.usage.of(entry.account) -= weight(&entry.body);
         entry
+    }
+
+    pub fn note_answer(&mut self, slot: usize) {
+        self.clients[self.entries[slot].client].answers += 1;
+    }
+
+    /// Whether its client's share of copies has room for this envelope.
+    pub fn may_copy(&self, slot: usize) -> bool {
+        let entry = &self.entries[slot];
+        let ClientSlots { copied, answers, .. } = self.clients[entry.client];
+        entry.was_copied || copied < MOST_COPIES.min(FIRST_COPIES + answers / ANSWERS_PER_COPY)
+    }
+
+    pub fn note_copy(&mut self, slot: usize) {
+        let entry = &mut self.entries[slot];
+        let was_copied = std::mem::replace(&mut entry.was_copied, true);
+        self.clients[entry.client].copied += usize::from(!was_copied);
+    }
+
+    /// The client has left, and its envelopes have been removed.
+    pub fn forget(&mut self, client: ClientId) {
+        self.clients.get_mut(client).map(std::mem::take);
     }
 
     pub fn get(&self, slot: usize) -> &PendingRequest {
@@ -211,7 +262,7 @@ impl RequestTable {
     pub fn shrink(&mut self) {
         if self.entries.is_empty() && self.entries.capacity() > SLOTS_KEPT {
             self.entries = Slab::new();
-            self.clients = Vec::new();
+            self.clients.iter_mut().for_each(|client| client.slots = HashMap::default());
         }
     }
 }

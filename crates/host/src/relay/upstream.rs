@@ -8,7 +8,7 @@ use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::timing::Timing;
 
 /// A link that owes answers is probed after this much quiet.
-pub(super) const QUIET_WHILE_OWING: Duration = Duration::from_millis(40);
+pub(super) const QUIET_WHILE_OWING: Duration = Duration::from_millis(30);
 /// A link is passed over while a probe is this late. Probes do not wait for the mesh, so a slow
 /// disk or an election is no cause for alarm.
 const SILENT_AFTER: Duration = Duration::from_millis(100);
@@ -16,6 +16,10 @@ const SILENT_AFTER: Duration = Duration::from_millis(100);
 /// links would be passed over in turn, and each move would double their work.
 const LONGEST_SILENCE: Duration = Duration::from_secs(1);
 const SLOWNESS_KEPT_FOR: Duration = Duration::from_secs(5);
+/// A link with a late request is probed if it has also been quiet for this long.
+const QUIET_WHILE_LATE: Duration = Duration::from_millis(5);
+/// That probe is overdue after two round trips and this much.
+const PROBE_MARGIN: Duration = Duration::from_millis(3);
 const HANG_UP_AFTER: Duration = Duration::from_secs(3);
 /// A gateway that answers probes but no envelope for this long is a last resort until it does.
 const USELESS_AFTER: Duration = Duration::from_millis(400);
@@ -57,6 +61,10 @@ pub(super) struct Upstream {
     pub role: UpstreamRole,
     /// How many envelopes of the table were last sent here.
     pub owed: u32,
+    /// How many of those are hellos.
+    pub hellos_owed: u32,
+    /// Its envelopes have been moved for want of a sign of life, and it has not spoken since.
+    pub has_stalled: bool,
     pub distance: Distance,
     pub pace: PacketPacer,
     /// The last that it sent, with the tag of the reply that it is for.
@@ -67,6 +75,8 @@ pub(super) struct Upstream {
     failures: u32,
     /// The longest that it has lately taken to speak after a probe, and when that was.
     slowness: Option<(Duration, Instant)>,
+    /// When it was probed for being quiet while it owed answers, if it has not spoken since.
+    doubted_at: Option<Instant>,
     astray_since: Option<Instant>,
     unserved_since: Option<Instant>,
     shunned_until: Option<Instant>,
@@ -77,6 +87,8 @@ impl Upstream {
         Self {
             role,
             owed: 0,
+            hellos_owed: 0,
+            has_stalled: false,
             distance: Distance::default(),
             pace: PacketPacer::default(),
             timing: None,
@@ -84,6 +96,7 @@ impl Upstream {
             hints: Vec::new(),
             failures: 0,
             slowness: None,
+            doubted_at: None,
             astray_since: None,
             unserved_since: None,
             shunned_until: None,
@@ -142,6 +155,8 @@ impl Upstream {
         }
         self.state = UpstreamState::Open { quiet_since: now };
         self.failures = 0;
+        self.doubted_at = None;
+        self.has_stalled = false;
         revived
     }
 
@@ -149,9 +164,36 @@ impl Upstream {
         if let (0, UpstreamState::Open { quiet_since }) = (self.owed, &mut self.state) {
             *quiet_since = now;
         }
-        self.owed += 1;
         self.pace.gather();
         self.unserved_since.get_or_insert(now);
+    }
+
+    pub fn is_quiet(&self, now: Instant) -> bool {
+        match self.state {
+            UpstreamState::Open { quiet_since } => quiet_since + QUIET_WHILE_LATE <= now,
+            _ => true,
+        }
+    }
+
+    /// It has a probe to answer, and should have spoken by now.
+    pub fn doubt(&mut self, now: Instant) {
+        self.doubted_at.get_or_insert(now);
+    }
+
+    /// The relay was held up, so its probe may only just have left.
+    pub fn excuse(&mut self, now: Instant) {
+        self.doubted_at = self.doubted_at.map(|_| now);
+    }
+
+    /// When a link that is in doubt should have answered its probe, on a calm network.
+    pub fn overdue_at(&self) -> Option<Instant> {
+        Some(self.doubted_at? + 2 * self.distance.get()? + PROBE_MARGIN)
+    }
+
+    /// How much longer than its distance it has lately taken to speak after a probe.
+    pub fn jitter(&self) -> Duration {
+        let slowness = self.slowness.map_or(Duration::ZERO, |(took, _)| took);
+        slowness.saturating_sub(self.distance.get().unwrap_or_default())
     }
 
     pub fn served(&mut self) {
@@ -174,6 +216,7 @@ impl Upstream {
         let backoff = FIRST_REDIAL.saturating_mul(2u32.saturating_pow(self.failures));
         *self = Self {
             owed: self.owed,
+            hellos_owed: self.hellos_owed,
             state: UpstreamState::BackingOff { until: now + backoff.min(SLOWEST_REDIAL) },
             failures: self.failures.saturating_add(1),
             shunned_until: self.shunned_until,

@@ -83,7 +83,7 @@ impl Run {
             }
             Step::Leave(client) => {
                 self.waiting.retain(|_, waiting| waiting.0 != client);
-                rig.relay.client_left(client);
+                rig.leave(client);
             }
             Step::Serve(link) => self.serve(link),
             Step::Refuse(link, kind) => rig.respond(link, |_| kind),

@@ -4,13 +4,13 @@ use crate::network::{Network, Upstream, ms};
 use std::time::Duration;
 use tallyguard_host::relay::UpstreamRole;
 
-const NODE: UpstreamRole = UpstreamRole::Node { cell: 0 };
-const NEAR: Duration = Duration::from_micros(200);
+pub const NODE: UpstreamRole = UpstreamRole::Node { cell: 0 };
+pub const NEAR: Duration = Duration::from_micros(200);
 const FAR: Duration = ms(20);
-const GATEWAY_RATE: u64 = 70_000;
+pub const GATEWAY_RATE: u64 = 70_000;
 
 /// A gateway, a typical agent and the hottest one. An agent's first choices are links 0 and 1.
-fn relays() -> [Network; 3] {
+pub fn relays() -> [Network; 3] {
     let agent = |rate| Network::new(UpstreamRole::Gateway, &[NEAR; 6], ms(3), rate);
     [Network::new(NODE, &[NEAR; 5], ms(2), GATEWAY_RATE), agent(200), agent(10_000)]
 }

@@ -1,7 +1,9 @@
 //! The relay from outside: its rules on a made-up clock, under seeded chaos, and over real sockets.
 
 mod chaos;
+mod half_working;
 mod hedging;
+mod hellos;
 mod network;
 mod rig;
 mod rules;

@@ -3,7 +3,7 @@
 use crate::{NORTH, leads};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
-use tallyguard_host::relay::{ClientId, LinkId, Relay, RelayLinks, UpstreamRole};
+use tallyguard_host::relay::{ClientId, LinkId, Relay, RelayKind, RelayLinks, UpstreamRole};
 use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::wire;
@@ -13,6 +13,8 @@ const CLIENTS: u64 = 500;
 /// The body of a request that takes [`BOOT_TAKES`] wherever it goes.
 const BOOT: &[u8] = b"boot";
 const BOOT_TAKES: Duration = ms(300);
+/// The body of a request that is never answered.
+const JUNK: &[u8] = b"junk";
 
 pub const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
@@ -41,6 +43,8 @@ pub struct Ends {
     /// How long each answered write waited.
     pub waits: Vec<Duration>,
     pub shed: u64,
+    /// Sent upstream, with its copies.
+    pub junk: u64,
     elapsed: Duration,
     writes: BTreeMap<u64, Duration>,
 }
@@ -59,7 +63,10 @@ impl RelayLinks for Ends {
 
     fn send_up(&mut self, link: LinkId, envelope: Envelope) {
         assert!(self.upstreams[link].linked, "{envelope:?} was sent on closed link {link}");
-        self.upstreams[link].gathered.push((envelope.kind, envelope.tag, envelope.body == BOOT));
+        match envelope.body {
+            JUNK => self.junk += 1,
+            body => self.upstreams[link].gathered.push((envelope.kind, envelope.tag, body == BOOT)),
+        }
     }
 
     fn send_down(&mut self, _: ClientId, envelope: Envelope) {
@@ -94,7 +101,9 @@ impl Network {
         let ends =
             Ends { upstreams: round_trips.iter().map(upstream).collect(), ..Ends::default() };
         let start = Instant::now();
-        let relay = Relay::new(&vec![role; round_trips.len()], 7, start);
+        let kind =
+            if role == UpstreamRole::Gateway { RelayKind::Agent } else { RelayKind::Gateway };
+        let relay = Relay::new(kind, &vec![role; round_trips.len()], 7, start);
         let mut network = Self { relay, ends, writes_per_s, start, unsent: 0, next_tag: 0 };
         network.run(ms(2000));
         network.forget();
@@ -121,7 +130,17 @@ impl Network {
     }
 
     pub fn boot(&mut self) {
-        self.send(BOOT);
+        self.send(self.next_tag % CLIENTS, BOOT);
+    }
+
+    /// From a client that sends nothing else.
+    pub fn send_junk(&mut self, flooder: u64) {
+        self.send(CLIENTS + flooder, JUNK);
+    }
+
+    /// Freezes or wakes the upstreams with these numbers.
+    pub fn freeze(&mut self, links: impl IntoIterator<Item = LinkId>, frozen: bool) {
+        links.into_iter().for_each(|link| self.ends.upstreams[link].frozen = frozen);
     }
 
     pub fn run(&mut self, time: Duration) {
@@ -134,7 +153,7 @@ impl Network {
             while self.unsent >= steps_per_s {
                 self.unsent -= steps_per_s;
                 self.ends.writes.insert(self.next_tag, self.ends.elapsed);
-                self.send(b"write");
+                self.send(self.next_tag % CLIENTS, b"write");
             }
             (0..self.ends.upstreams.len()).for_each(|link| self.flush(link));
         }
@@ -144,11 +163,11 @@ impl Network {
         self.start + self.ends.elapsed
     }
 
-    fn send(&mut self, body: &[u8]) {
+    fn send(&mut self, client: u64, body: &[u8]) {
         let (tag, now) = (self.next_tag, self.now());
         self.next_tag += 1;
         let envelope = Envelope { kind: Kind::Request, route: NORTH, tag, body };
-        self.relay.client_sent((tag % CLIENTS) as usize, envelope, now, &mut self.ends).unwrap();
+        self.relay.client_sent(client as usize, envelope, now, &mut self.ends).unwrap();
     }
 
     fn receive(&mut self, link: LinkId) {

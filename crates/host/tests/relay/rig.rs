@@ -1,7 +1,7 @@
 //! A relay with a made-up clock, between scripted upstreams and a record of what clients get.
 
 use std::time::{Duration, Instant};
-use tallyguard_host::relay::{ClientId, LinkId, Relay, RelayLinks, UpstreamRole};
+use tallyguard_host::relay::{ClientId, LinkId, Relay, RelayKind, RelayLinks, UpstreamRole};
 use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::wire;
@@ -77,16 +77,18 @@ impl RelayLinks for World {
 pub struct Rig {
     pub relay: Relay,
     pub world: World,
-    now: Instant,
+    pub now: Instant,
 }
 
 impl Rig {
     /// Each upstream with the hints that it starts with. The relay has not linked yet.
     pub fn unlinked(upstreams: &[(UpstreamRole, &[(Route, RoutingHint)])]) -> Self {
+        let is_agent = upstreams.iter().any(|it| it.0 == UpstreamRole::Gateway);
+        let kind = if is_agent { RelayKind::Agent } else { RelayKind::Gateway };
         let roles: Vec<UpstreamRole> = upstreams.iter().map(|it| it.0).collect();
         let far = upstreams.iter().map(|it| Far { hints: it.1.to_vec(), ..Far::default() });
         let (now, world) = (Instant::now(), World { far: far.collect(), ..World::default() });
-        Self { relay: Relay::new(&roles, 7, now), world, now }
+        Self { relay: Relay::new(kind, &roles, 7, now), world, now }
     }
 
     pub fn new(upstreams: &[(UpstreamRole, &[(Route, RoutingHint)])]) -> Self {
@@ -131,6 +133,10 @@ impl Rig {
     pub fn send(&mut self, client: ClientId, kind: Kind, route: Route, tag: u64) {
         let envelope = Envelope { kind, route, tag, body: &tag.to_le_bytes() };
         self.relay.client_sent(client, envelope, self.now, &mut self.world).unwrap();
+    }
+
+    pub fn leave(&mut self, client: ClientId) {
+        self.relay.client_left(client, self.now);
     }
 
     pub fn reset(&mut self, link: LinkId) {

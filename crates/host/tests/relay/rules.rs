@@ -168,7 +168,7 @@ fn greedy_clients_leave_room_for_a_modest_one() {
     assert!(rig.delivered().iter().all(|&(_, kind, _)| kind == Busy));
     (0..100).for_each(|tag| rig.send(0, Request, NORTH, tag));
     assert_eq!(rig.delivered(), []);
-    (1..=100).for_each(|client| rig.relay.client_left(client));
+    (1..=100).for_each(|client| rig.leave(client));
     assert_eq!(rig.relay.unanswered(), 100);
 }
 

@@ -99,7 +99,8 @@ fn node(hint: RoutingHint) -> String {
 }
 
 fn relay(cells: Vec<Vec<String>>, gateways: Vec<String>) -> RunningRelay {
-    let settings = RelaySettings { listen: "127.0.0.1:0".into(), cells, gateways, metrics: None };
+    let settings =
+        RelaySettings { listen: "127.0.0.1:0".into(), cells, gateways, ..Default::default() };
     RelayServer::bind(&settings).unwrap().spawn().unwrap()
 }
 
@@ -198,7 +199,7 @@ fn monitored(node: String) -> (RunningRelay, SocketAddr) {
     let any = String::from("127.0.0.1:0");
     let (cells, metrics) = (vec![vec![node]], Some(any.clone()));
     let server =
-        RelayServer::bind(&RelaySettings { listen: any, cells, gateways: vec![], metrics });
+        RelayServer::bind(&RelaySettings { listen: any, cells, metrics, ..Default::default() });
     let server = server.unwrap();
     let metrics = server.metrics_addr().unwrap();
     (server.spawn().unwrap(), metrics)

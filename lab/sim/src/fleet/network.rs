@@ -79,7 +79,8 @@ impl World {
         let Some(server) = self.connections[id].server else { return };
         self.clients_of(server).retain(|&client| client != id);
         if let Server::Gateway(gateway) = server {
-            self.relays[gateway].core.client_left(id);
+            let now = self.instant();
+            self.relays[gateway].core.client_left(id, now);
         }
     }
 

@@ -191,7 +191,8 @@ impl World {
         log!(self, "program {id} ends");
         self.programs[id].core = None;
         self.programs[id].held = None;
-        self.relays[self.volumes[self.programs[id].volume].agent].core.client_left(id);
+        let (agent, now) = (self.volumes[self.programs[id].volume].agent, self.instant());
+        self.relays[agent].core.client_left(id, now);
     }
 
     /// Cuts the power of the program's host, and so of all that share its disk.

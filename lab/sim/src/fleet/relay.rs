@@ -5,7 +5,9 @@ use super::network::{Address, ConnectionId, Packet};
 use crate::hard::Hard;
 use crate::world::{Event, World, log};
 use std::time::{Duration, Instant};
-use tallyguard_host::relay::{self, ClientId, LinkId, RelayLinks, UpstreamRole, Violation};
+use tallyguard_host::relay::{
+    self, ClientId, LinkId, RelayKind, RelayLinks, UpstreamRole, Violation,
+};
 use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::wire;
@@ -159,8 +161,14 @@ impl World {
         };
         let roles: Vec<UpstreamRole> = addresses.iter().map(role).collect();
         let uplink = |address| Uplink { address, connection: None, gathered: Packet::default() };
+        let kind = if self.is_gateway(id) { RelayKind::Gateway } else { RelayKind::Agent };
         Relay {
-            core: relay::Relay::new(&roles, self.rng.within(0..1 << 32) as u64, self.instant()),
+            core: relay::Relay::new(
+                kind,
+                &roles,
+                self.rng.within(0..1 << 32) as u64,
+                self.instant(),
+            ),
             uplinks: addresses.into_iter().map(uplink).collect(),
             clients: Vec::new(),
             held: None,

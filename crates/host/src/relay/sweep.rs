@@ -1,0 +1,88 @@
+//! The slow timer, for envelopes that nothing quicker has moved on.
+
+use super::table::PendingRequest;
+use super::{Relay, RelayLinks, UpstreamRole};
+use std::time::{Duration, Instant};
+
+pub(super) const SWEEP_EVERY: Duration = Duration::from_millis(100);
+/// An envelope that its client has not sent again for this long is answered with "busy". Its sender
+/// may have stopped waiting long ago.
+pub const LIFETIME: Duration = Duration::from_secs(5);
+/// The wait before an envelope on a sound link is sent again. It doubles each time.
+const FIRST_TIMEOUT: Duration = Duration::from_millis(500);
+/// Likewise, if a node has it and another could take it. A node that acks writes may yet be unable
+/// to finish a boot, and a boot has three steps.
+const NODES_TIMEOUT: Duration = Duration::from_millis(150);
+/// No hello waits this long at a node, so a storm alone never has one sent twice to a gateway.
+const HELLOS_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A sweep sends one overdue envelope again, and one more for this many answers since the last
+/// sweep. In an overload everything is overdue, at thousands of agents, so any fixed number would
+/// feed it.
+const ANSWERS_PER_TIMEOUT: u64 = 100;
+
+impl Relay {
+    pub(super) fn sweep_by(&mut self, at: Instant) {
+        self.sweep_at = Some(self.sweep_at.map_or(at, |planned| planned.min(at)));
+        self.wake_at = self.wake_at.min(at);
+    }
+
+    /// Moves on every envelope that is too old, on no link, on the wrong link, or overdue.
+    pub(super) fn sweep(&mut self, now: Instant, out: &mut impl RelayLinks) {
+        for slot in self.table.select(|entry| entry.repeated + LIFETIME <= now) {
+            self.shed(slot, out);
+        }
+        let patient = now < self.patient_until;
+        for slot in self.table.select(|entry| self.is_stranded(entry, patient)) {
+            self.dispatch(slot, &[], now, out);
+        }
+        self.resend_overdue(now, out);
+        for cell in 0..self.routes.cells.len() {
+            self.release_hellos(self.routes.cells[cell].route, now, out);
+        }
+        self.table.shrink();
+        let next = if patient { self.patient_until } else { now + SWEEP_EVERY };
+        self.sweep_at = (self.table.len() > 0).then_some(next);
+    }
+
+    fn is_stranded(&self, entry: &PendingRequest, patient: bool) -> bool {
+        let Some(link) = entry.link() else { return !self.is_paced(entry) };
+        let upstream = &self.routes.links[link];
+        let excused = patient && upstream.role == UpstreamRole::Gateway && upstream.is_responsive();
+        !excused && !self.routes.suits(link, entry.kind, entry.route)
+    }
+
+    fn resend_overdue(&mut self, now: Instant, out: &mut impl RelayLinks) {
+        let answers = self.counts.answered - self.answered_at_last_sweep;
+        self.answered_at_last_sweep = self.counts.answered;
+        let mut allowed = 1 + answers / ANSWERS_PER_TIMEOUT;
+        for slot in self.table.select(|entry| self.is_overdue(entry, now)) {
+            if allowed > 0 && self.table.may_copy(slot) {
+                allowed -= 1;
+                self.table.note_copy(slot);
+                let entry = self.table.entry(slot);
+                entry.timeouts = entry.timeouts.saturating_add(1);
+                let failed = Vec::from_iter(entry.attempts().map(|attempt| attempt.link));
+                self.dispatch(slot, &failed, now, out);
+            }
+        }
+    }
+
+    fn is_overdue(&self, entry: &PendingRequest, now: Instant) -> bool {
+        let Some(attempt) = entry.latest.filter(|it| it.sent + NODES_TIMEOUT <= now) else {
+            return false;
+        };
+        let has_a_rival_node = self.routes.links[attempt.link].role != UpstreamRole::Gateway
+            && self.routes.has_other_than(attempt.link, entry.kind, entry.route);
+        let timeout = match (entry.is_handshake(), has_a_rival_node) {
+            (false, false) => FIRST_TIMEOUT,
+            (false, true) => NODES_TIMEOUT,
+            (true, false) => HELLOS_TIMEOUT,
+            // While the other nodes are slow too, it is only waiting for its turn.
+            (true, true) => {
+                let took = self.routes.cell(entry.route).map(|cell| cell.hellos.took());
+                HELLOS_TIMEOUT.min(NODES_TIMEOUT + 4 * took.unwrap_or_default())
+            }
+        };
+        attempt.sent + LIFETIME.min(timeout * 2u32.saturating_pow(entry.timeouts.into())) <= now
+    }
+}
