@@ -22,6 +22,10 @@ impl RateLimit {
         self.paid_at = self.paid_at.checked_sub(cost).unwrap_or(self.paid_at);
     }
 
+    pub fn owed(&self, now: Instant) -> Duration {
+        self.paid_at.saturating_duration_since(now)
+    }
+
     pub fn is_exceeded(&self, now: Instant) -> bool {
         self.paid_at > now + self.burst
     }

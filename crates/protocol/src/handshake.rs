@@ -9,7 +9,7 @@ use crate::activation::{self, NotFollowed, Pin};
 use crate::authority::Authority;
 use crate::cell::{CellCertificate, CellRef};
 use crate::frame::{Caller, Session, SessionRoot};
-use crate::ids::{CellId, Lineage};
+use crate::ids::{CellId, Lineage, MachineTag};
 use crate::keys::{CellSecret, LaunchPublic};
 use crate::limits::Reserve;
 use crate::signed::{Signed, Statement, Untrusted};
@@ -21,6 +21,8 @@ use zeroize::Zeroizing;
 /// No hello or welcome is longer.
 pub const MAX_HANDSHAKE: usize = 8192;
 const PATTERN: &str = "Noise_IX_25519_AESGCM_SHA256";
+/// The pattern starts with two public keys, and what follows them is not yet encrypted.
+const KEYS_IN_A_HELLO: usize = 64;
 const PROLOGUE: &[u8] = b"tallyguard session 1";
 
 /// A cell's word that a node is one of its own.
@@ -95,6 +97,12 @@ fn read<T: for<'a> Deserialize<'a>>(
     wire::HANDSHAKE
         .decode(&payload[..length])
         .map_err(|why| HandshakeError::Malformed(why.to_string()))
+}
+
+/// The machine that a hello says that it comes from. Nothing has been checked.
+pub fn stated_machine(hello: &[u8]) -> Option<MachineTag> {
+    let token: Token = wire::HANDSHAKE.decode(hello.get(KEYS_IN_A_HELLO..)?).ok()?;
+    Some(MachineTag::new(token.unverified().machine))
 }
 
 /// A program's side of the handshake.

@@ -1,7 +1,9 @@
 //! Decides what becomes of each envelope, and seals the replies. It touches no socket.
 
-use super::handshake_pool::Lanes;
+use super::handshake_pool::HandshakeDone;
+use super::hello_queue::HelloQueue;
 use super::links::{LINK_NUMBERS, link_number};
+use super::machine_rates::HANDSHAKE_PRICE;
 use super::quotas::{Admitted, QuotaLimits, Quotas, Rejection};
 use super::shares::Shares;
 use super::{Authenticator, IoMessage, RequestOutcome};
@@ -42,7 +44,7 @@ pub struct Admission {
     pub admitted: Vec<Input>,
     pending: Slab<UnansweredRequest>,
     quotas: Quotas,
-    pub hellos: Lanes,
+    hellos: HelloQueue,
     admin_by_link: Shares,
 }
 
@@ -64,7 +66,7 @@ impl Admission {
             admitted: Vec::new(),
             pending: Slab::new(),
             quotas: Quotas::new(QuotaLimits::default(), Instant::now()),
-            hellos: Lanes::new(mailbox),
+            hellos: HelloQueue::new(mailbox),
             admin_by_link: Shares::new(MAX_ADMIN_REQUESTS, LINK_NUMBERS),
         }
     }
@@ -83,7 +85,7 @@ impl Admission {
             Kind::Hello if envelope.body == activation::QUERY => {
                 from.respond(Kind::Welcome, &self.activation_answer, out);
             }
-            Kind::Hello => return self.take_hello(envelope.body, from, out),
+            Kind::Hello => return self.take_hello(envelope.body, from, now, out),
             Kind::Admin => self.take_admin(envelope.body, from, out),
             Kind::Probe => self.announce(from.tag, out),
             _ => {
@@ -119,6 +121,7 @@ impl Admission {
                         Rejection::NoRoom => from.shed(&self.metrics.shed_requests, out),
                         Rejection::TooManyRepeats => from.shed(&self.metrics.shed_repeats, out),
                         Rejection::Bad(BadFrame::Forged) => self.turn_away(frame, from, now, out),
+                        Rejection::OverRate => from.shed(&self.metrics.shed_over_rate, out),
                         Rejection::Bad(BadFrame::Malformed(_)) => _ = self.metrics.malformed.inc(),
                     }
                     return false;
@@ -149,16 +152,42 @@ impl Admission {
         }
     }
 
-    fn take_hello(&mut self, body: &[u8], from: ReturnAddress, out: &mut Vec<u8>) -> bool {
-        let Some(authenticator) = &self.authenticator else {
+    fn take_hello(
+        &mut self,
+        body: &[u8],
+        from: ReturnAddress,
+        now: Instant,
+        out: &mut Vec<u8>,
+    ) -> bool {
+        if self.authenticator.is_none() {
             from.respond(Kind::Redirect, &[], out);
             return false;
-        };
-        let taken = self.hellos.submit(body, from, &authenticator.handshake_pool);
+        }
+        let taken = self.quotas.rates.allows_hello(body, now) && self.hellos.push(body, from, now);
         if !taken {
             from.shed(&self.metrics.shed_hellos, out);
         }
         taken
+    }
+
+    /// Returns the senders of the hellos that must be told "busy".
+    pub fn start_handshakes(&mut self, now: Instant) -> Vec<ReturnAddress> {
+        let Some(Authenticator { handshake_pool, .. }) = &self.authenticator else {
+            return Vec::new();
+        };
+        let is_within_rate = |hello: &[u8]| self.quotas.rates.allows_hello(hello, now);
+        let shed = self.hellos.start_handshakes(handshake_pool, is_within_rate, now);
+        if !shed.is_empty() {
+            self.metrics.shed_hellos.inc_by(shed.len() as u64);
+        }
+        shed
+    }
+
+    pub fn finish_handshake(&mut self, done: &HandshakeDone, now: Instant) {
+        self.hellos.finish(done);
+        if let Some(machine) = done.launched_on {
+            self.quotas.rates.charge(machine, HANDSHAKE_PRICE, now);
+        }
     }
 
     fn take_admin(&mut self, body: &[u8], from: ReturnAddress, out: &mut Vec<u8>) {
@@ -184,10 +213,14 @@ impl Admission {
         &mut self,
         ticket: Ticket,
         outcome: RequestOutcome,
+        now: Instant,
         out: Option<&mut Vec<u8>>,
     ) {
         let UnansweredRequest { from, admitted, .. } = self.pending.remove(ticket.slot as usize);
         self.quotas.release(&admitted);
+        if let RequestOutcome::Answer(answer) = &outcome {
+            self.quotas.note_answer(&admitted, answer, now);
+        }
         let Admitted { request, reply_to, .. } = admitted;
         let Some(out) = out else { return };
         match outcome {

@@ -11,10 +11,12 @@ use tallyguard_io::{ClientTable, ConnectionId, Socket};
 pub const LINK_NUMBERS: usize = 1 << 16;
 /// For all links' buffers together. Past it, the links that hold most are closed.
 const MAX_BUFFERED: usize = 16 << 20;
-/// A link earns one for each useful envelope, and pays this for each full turn. A gateway's savings
+/// A link earns this much reading with each useful envelope. A gateway's savings
 /// carry it through a stretch that is all shed, where a pause would hold up the writes behind it.
-const TURN_PRICE: u32 = 8;
-const MAX_SAVINGS: u32 = 1 << 14;
+const BYTES_EARNED: usize = 2 << 10;
+const MAX_SAVINGS: usize = 32 << 20;
+/// What a link with no savings may say in the time of a pause.
+const FREE_BYTES: usize = 16 << 10;
 /// How long a link is left unread when it cannot pay.
 pub const PAUSE: Duration = Duration::from_millis(20);
 
@@ -26,20 +28,27 @@ pub fn link_number(id: ConnectionId) -> usize {
 pub struct LinkState {
     pub wants_timings: bool,
     last_useful: Instant,
-    savings: u32,
+    savings: usize,
+    /// What it has said beyond its savings, and since when.
+    overdraft: (usize, Instant),
     /// Its part of `buffered`.
     charged: usize,
 }
 
 impl LinkState {
-    /// False if the link should be paused.
-    pub fn settle_turn(&mut self, useful: u32, was_full: bool, now: Instant) -> bool {
+    /// False if the link should be paused. Many short turns cost as much as a long one.
+    pub fn settle_turn(&mut self, useful: u32, length: usize, now: Instant) -> bool {
         if useful > 0 {
             self.last_useful = now;
         }
-        let (savings, price) = (self.savings + useful, if was_full { TURN_PRICE } else { 0 });
-        self.savings = savings.saturating_sub(price).min(MAX_SAVINGS);
-        savings >= price
+        self.savings = MAX_SAVINGS.min(self.savings + useful as usize * BYTES_EARNED);
+        let paid = length.min(self.savings);
+        self.savings -= paid;
+        if now >= self.overdraft.1 + PAUSE {
+            self.overdraft = (0, now);
+        }
+        self.overdraft.0 += length - paid;
+        self.overdraft.0 < FREE_BYTES
     }
 }
 
@@ -67,7 +76,13 @@ impl ClientLinks {
             let idlest = self.table.iter_mut().min_by_key(|link| link.state.last_useful)?.id;
             self.close(idlest);
         }
-        let state = LinkState { wants_timings: false, last_useful: now, savings: 0, charged: 0 };
+        let state = LinkState {
+            wants_timings: false,
+            last_useful: now,
+            savings: 0,
+            overdraft: (0, now),
+            charged: 0,
+        };
         let added = self.table.add(state, |token| Socket::from_std(stream, registry, token));
         if added.is_err() {
             self.load.fetch_sub(1, Ordering::Relaxed);

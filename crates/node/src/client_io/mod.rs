@@ -6,7 +6,9 @@
 
 mod admission;
 mod handshake_pool;
+mod hello_queue;
 mod links;
+mod machine_rates;
 pub mod quotas;
 mod repeats;
 mod shares;

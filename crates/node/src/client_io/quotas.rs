@@ -2,11 +2,13 @@
 //! simulator runs it too.
 
 use super::links::LINK_NUMBERS;
+use super::machine_rates::{ALARM_PRICE, LOG_PRICE, MachineRates};
 use super::repeats::{Repeats, Sighting};
 use super::shares::Shares;
 use super::{MACHINE_NUMBERS, machine_number};
-use std::time::Instant;
-use tallyguard_protocol::frame::{AuthenticatedRequest, BadFrame, ReplyTo, SessionRoot};
+use std::time::{Duration, Instant};
+use tallyguard_protocol::frame::{Answer, AuthenticatedRequest, BadFrame, ReplyTo, SessionRoot};
+use tallyguard_protocol::record::{Command, VolumeState};
 
 /// What one I/O thread may have in hand. No limit bears on safety.
 #[derive(Debug, Clone, Copy)]
@@ -34,12 +36,17 @@ pub struct Admitted {
     /// No copy of it has come before.
     pub is_new: bool,
     link: usize,
+    /// It is a write or a read, and its launch was known to be an owner.
+    is_routine: bool,
+    charged: bool,
 }
 
 #[derive(Debug)]
 pub enum Rejection {
     NoRoom,
     TooManyRepeats,
+    /// Its machine has asked for too much costly work.
+    OverRate,
     Bad(BadFrame),
 }
 
@@ -48,6 +55,7 @@ pub struct Quotas {
     by_link: Shares,
     by_machine: Shares,
     repeats: Repeats,
+    pub(super) rates: MachineRates,
 }
 
 impl Quotas {
@@ -57,6 +65,7 @@ impl Quotas {
             by_link: Shares::new(limits.requests, LINK_NUMBERS),
             by_machine: Shares::new(limits.requests, MACHINE_NUMBERS),
             repeats: Repeats::new(limits.launches, now),
+            rates: MachineRates::new(now),
         }
     }
 
@@ -84,13 +93,57 @@ impl Quotas {
         if sighting == Sighting::Later && !self.repeats.allow(&request, now) {
             return Err(Rejection::TooManyRepeats);
         }
+        let is_routine = may_be_routine(request.command) && self.repeats.is_from_an_owner(&request);
+        if !is_routine && !self.rates.allows_request(request.caller.machine, now) {
+            return Err(Rejection::OverRate);
+        }
+        // Nearly every write is an owner's, so it is charged only once it has been refused.
+        let charged = !is_routine && !matches!(request.command, Command::Advance { .. });
+        if charged {
+            self.rates.charge(request.caller.machine, price(request.command), now);
+        }
         self.by_link.take(link);
         self.by_machine.take(machine);
-        Ok(Admitted { request, reply_to, is_new: sighting == Sighting::First, link })
+        Ok(Admitted {
+            request,
+            reply_to,
+            is_new: sighting == Sighting::First,
+            link,
+            is_routine,
+            charged,
+        })
+    }
+
+    /// Learns from the core's answer whether the request was an owner's, and what it has cost.
+    pub fn note_answer(&mut self, admitted: &Admitted, answer: &Answer, now: Instant) {
+        let &Admitted { ref request, is_routine, charged, .. } = admitted;
+        let (machine, sender) = (request.caller.machine, Some(request.caller.sender.owner));
+        let is_owner =
+            matches!(answer, Answer::VolumeState(VolumeState::Live(it)) if it.owner == sender);
+        if is_owner != is_routine {
+            self.repeats.note_ownership(request, is_owner);
+        }
+        if is_owner && may_be_routine(request.command) {
+            self.rates.note_served(machine, now);
+            if charged {
+                self.rates.refund(machine, LOG_PRICE);
+            }
+        } else if !charged {
+            self.rates.charge(machine, LOG_PRICE, now);
+        }
     }
 
     pub fn release(&mut self, admitted: &Admitted) {
         self.by_link.give_back(admitted.link);
         self.by_machine.give_back(machine_number(admitted.request.caller.machine));
     }
+}
+
+/// Whether it takes only a round when an owner sends it.
+fn may_be_routine(command: Command) -> bool {
+    matches!(command, Command::Advance { .. } | Command::Head)
+}
+
+fn price(command: Command) -> Duration {
+    if matches!(command, Command::Alarm(_)) { ALARM_PRICE } else { LOG_PRICE }
 }

@@ -18,7 +18,9 @@ const MACHINE_RATION: u8 = 4;
 
 #[derive(Clone, Copy, Default)]
 struct Seen {
-    launch: u32,
+    launch: [u8; 3],
+    /// The last answer named it as its volume's owner.
+    is_owner: bool,
     /// The low bits of the highest serial.
     serial: u32,
     /// Bit `n` is set if the serial `n` below the highest has come once, or twice.
@@ -53,17 +55,15 @@ impl Repeats {
     }
 
     pub fn note(&mut self, request: &Request) -> Sighting {
-        let owner = u128::from_le_bytes(request.caller.sender.owner.0);
-        let (launch, serial) = ((owner >> 64) as u32, request.serial as u32);
-        let slot = owner as usize % self.seen.len();
+        let ((slot, launch), serial) = (self.locate(request), request.serial as u32);
         let seen = &mut self.seen[slot];
         if seen.launch != launch {
-            *seen = Seen { launch, serial, once: 0, twice: 0 };
+            *seen = Seen { launch, serial, ..Seen::default() };
         }
         let ahead = serial.wrapping_sub(seen.serial);
         if ahead as i32 > 0 {
             let (once, twice) = (seen.once.unbounded_shl(ahead), seen.twice.unbounded_shl(ahead));
-            *seen = Seen { launch, serial, once, twice };
+            *seen = Seen { serial, once, twice, ..*seen };
         }
         let bit = 1u64.unbounded_shl(seen.serial.wrapping_sub(serial));
         if !seen.once & bit != 0 {
@@ -75,6 +75,24 @@ impl Repeats {
         } else {
             Sighting::Later
         }
+    }
+
+    /// Whether the launch that was last noted in this one's slot is known to be an owner.
+    pub fn is_from_an_owner(&self, request: &Request) -> bool {
+        self.seen[self.locate(request).0].is_owner
+    }
+
+    pub fn note_ownership(&mut self, request: &Request, is_owner: bool) {
+        let (slot, launch) = self.locate(request);
+        if self.seen[slot].launch == launch {
+            self.seen[slot].is_owner = is_owner;
+        }
+    }
+
+    /// The slot of the request's launch, and what tells it from others there.
+    fn locate(&self, request: &Request) -> (usize, [u8; 3]) {
+        let owner @ [.., a, b, c] = request.caller.sender.owner.0;
+        (u128::from_le_bytes(owner) as usize % self.seen.len(), [a, b, c])
     }
 
     /// Whether the ration has room for this repeat. If so it is charged.

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use tallyguard_protocol::frame::{Caller, Request, Session};
 use tallyguard_protocol::handshake::Initiator;
 use tallyguard_protocol::ids::{Digest, OwnerId};
-use tallyguard_protocol::record::{Command, VolumeState};
+use tallyguard_protocol::record::{AlarmReason, Command, Record, VolumeState};
 use tallyguard_protocol::testbed::{PaperCell, Testbed};
 
 const LINKS: usize = 128;
@@ -211,6 +211,131 @@ fn a_flooding_machine_gets_busy_while_another_gets_in() {
         .for_each(|(_, ticket)| rig.io_threads.respond(ticket, RequestOutcome::Redirect));
     assert_eq!(rig.admitted().len(), 1);
     assert_eq!(gateway.exchange(&heads(&flooder, [40_002])), []);
+}
+
+#[test]
+fn a_machine_has_a_rate_for_costly_requests_and_its_owners_writes_need_none() {
+    let (rig, start) = (Rig::leading(), std::time::Instant::now());
+    let sessions = SessionRoot::new(&rig.cell.secret);
+    let Record { epoch, digest, .. } = Record::UNBORN;
+    let write = Command::Advance { counter: 1, digest };
+    let alarm = Command::Alarm(AlarmReason::Stale);
+    for command in
+        [alarm, Command::Head, write, Command::Claim { epoch, digest }, Command::Fence { epoch }]
+    {
+        let (mut quotas, mut serial) = (quotas::Quotas::new(Default::default(), start), 0);
+        let mut passes = |session: &Session, command, is_owner: bool, now| {
+            let mut frame = Vec::new();
+            serial += 1;
+            session.seal_request(serial, command, &mut frame);
+            let Ok(admitted) = quotas.admit(&frame, 0, &sessions, now) else { return false };
+            let owner = is_owner.then_some(session.caller().sender.owner);
+            let answer = Answer::VolumeState(VolumeState::Live(Record { owner, ..Record::UNBORN }));
+            quotas.note_answer(&admitted, &answer, now);
+            quotas.release(&admitted);
+            true
+        };
+        let [flooder, honest] = [1, 2].map(|machine| rig.session(machine));
+        let mut neighbour = *flooder.caller();
+        neighbour.sender.owner = OwnerId([9; 16]);
+        let neighbour = sessions.session(neighbour);
+        assert!(passes(&neighbour, write, true, start));
+        assert!((0..5000).all(|_| passes(&flooder, command, false, start)), "it was alone");
+
+        let mut passed = 0;
+        for now in (0..10_000).map(|millis| start + Duration::from_millis(millis)) {
+            assert!(passes(&honest, write, true, now) && passes(&neighbour, write, true, now));
+            assert!(passes(&honest, Command::Head, true, now));
+            passed += (0..3).filter(|_| passes(&flooder, command, false, now)).count();
+        }
+        assert!((700..3100).contains(&passed), "{passed} of {command:?}");
+    }
+}
+
+/// An I/O thread's admission with real handshake threads, on a clock that the test moves.
+struct Storm {
+    rig: Rig,
+    admission: Admission,
+    done: MailboxReceiver<IoMessage>,
+    now: Instant,
+}
+
+impl Storm {
+    fn new() -> Self {
+        let (rig, done) = (Rig::leading(), MailboxReceiver::new().unwrap());
+        let mut admission =
+            Admission::new(0, Route([0; 8]), done.mailbox.clone(), rig.metrics.clone());
+        let handshake_pool = rig.io_threads.handshake_pool.clone();
+        admission.authenticator =
+            Some(Authenticator { sessions: SessionRoot::new(&rig.cell.secret), handshake_pool });
+        admission.hint.serves = true;
+        Self { rig, admission, done, now: Instant::now() }
+    }
+
+    fn take(&mut self, link: u64, kind: Kind, tag: u64, body: &[u8]) -> bool {
+        let (link, route) = (tallyguard_io::ConnectionId { slot: 0, serial: link }, Route([0; 8]));
+        let envelope = Envelope { kind, route, tag, body };
+        self.admission.take(envelope, ReturnAddress { link, route, tag }, self.now, &mut Vec::new())
+    }
+
+    /// Offers the hellos of new launches on one machine, and returns how many were queued.
+    fn launch(&mut self, link: u64, tags: std::ops::Range<u64>) -> usize {
+        let is_queued = |&tag: &u64| {
+            let program = self.rig.testbed.launch_program(&self.rig.cell.charter, "volume");
+            let initiator = Initiator::new(&program, self.rig.cell.charter.reference()).unwrap();
+            self.take(link, Kind::Hello, tag, initiator.hello())
+        };
+        tags.filter(is_queued).count()
+    }
+
+    /// Runs until `count` hellos have been welcomed or shed. Returns the tags of the welcomed.
+    fn serve(&mut self, mut count: usize) -> Vec<u64> {
+        let (mut welcomed, mut messages) = (Vec::new(), Vec::new());
+        loop {
+            count -= self.admission.start_handshakes(self.now).len();
+            if welcomed.len() == count {
+                return welcomed;
+            }
+            self.done.wait(None, Urgency::Routine).unwrap();
+            self.done.collect(&mut messages);
+            for message in messages.drain(..) {
+                let IoMessage::HandshakeDone(done) = message else { unreachable!() };
+                self.admission.finish_handshake(&done, self.now);
+                welcomed.push(done.to.tag);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_storm_of_hellos_waits_and_links_take_turns_and_only_the_stale_are_shed() {
+    let mut storm = Storm::new();
+    assert_eq!(storm.launch(0, 0..1000) + storm.launch(1, 1000..1001), 1001);
+    let welcomed = storm.serve(1001);
+    assert!(welcomed.len() == 1001 && welcomed[..2].contains(&1000));
+
+    assert_eq!(storm.launch(0, 0..10), 10);
+    storm.now += Duration::from_secs(1);
+    assert_eq!(storm.launch(0, 10..11), 1);
+    assert_eq!(storm.serve(11), [10]);
+}
+
+#[test]
+fn a_machine_that_floods_with_launches_is_held_to_its_rate_while_another_writes() {
+    let mut storm = Storm::new();
+    let (honest, mut frame) = (storm.rig.session(2), Vec::new());
+    honest.seal_request(1, Command::Head, &mut frame);
+    assert!(storm.take(1, Kind::Request, 1, &frame));
+    let Some(Input::Request(_, ticket)) = storm.admission.admitted.pop() else { unreachable!() };
+    let record = Record { owner: Some(honest.caller().sender.owner), ..Record::UNBORN };
+    let outcome = RequestOutcome::Answer(Answer::VolumeState(VolumeState::Live(record)));
+    storm.admission.finish_request(ticket, outcome, storm.now, None);
+
+    assert_eq!(storm.launch(0, 0..500), 500);
+    assert!((170..210).contains(&storm.serve(500).len()));
+    assert_eq!(storm.launch(0, 0..10), 0);
+    storm.now += Duration::from_secs(1);
+    assert_eq!(storm.launch(0, 0..10), 10);
 }
 
 #[test]

@@ -53,6 +53,9 @@ impl IoThread {
             self.inbox.collect(&mut messages);
             self.time_oldest(&messages, now);
             messages.drain(..).for_each(|message| self.open(message, now));
+            for sender in self.admission.start_handshakes(now) {
+                self.respond(sender, Kind::Busy, &[]);
+            }
             self.flush();
         }
     }
@@ -78,7 +81,7 @@ impl IoThread {
             useful +=
                 u32::from(self.admission.take(envelope, from, now, &mut link.stream.socket.unsent));
         }
-        if !link.state.settle_turn(useful, length == TURN_BYTES, now) {
+        if !link.state.settle_turn(useful, length, now) {
             self.links.table.pause(id, now + PAUSE);
         }
         Some(length)
@@ -114,11 +117,12 @@ impl IoThread {
                 self.admission.finish_request(
                     ticket,
                     outcome,
+                    now,
                     link.map(|it| &mut it.stream.socket.unsent),
                 );
             }
             IoMessage::HandshakeDone(done) => {
-                self.admission.hellos.finish(&done);
+                self.admission.finish_handshake(&done, now);
                 if let Some(welcome) = done.welcome {
                     self.respond(done.to, Kind::Welcome, &welcome);
                 }

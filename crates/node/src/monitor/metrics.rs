@@ -37,6 +37,7 @@ pub struct Metrics {
 
     pub shed_requests: Counter,
     pub shed_repeats: Counter,
+    pub shed_over_rate: Counter,
     pub shed_hellos: Counter,
     pub shed_admin: Counter,
     pub shed_earlier_identity: Counter,
@@ -86,6 +87,7 @@ impl Metrics {
             bad_disks: BAD_DISKS.map(|why| refused(why.as_str())),
             shed_requests: shed("request"),
             shed_repeats: shed("repeat"),
+            shed_over_rate: shed("over_rate"),
             shed_hellos: shed("handshake"),
             shed_admin: shed("admin"),
             shed_earlier_identity: shed("earlier_identity"),

@@ -87,6 +87,8 @@ impl World {
         match ticket.recipient {
             Recipient::Relay(source, admitted) => {
                 admitted.reply_to.seal(answer, &mut frame);
+                let now = self.instant();
+                self.quotas(id).note_answer(&admitted, &answer, now);
                 self.quotas(id).release(&admitted);
                 self.respond(id, source, Kind::Reply, &frame);
             }
@@ -127,7 +129,7 @@ impl World {
             Ok(admitted) => {
                 self.pass_to_core(id, admitted.request, Recipient::Relay(source, admitted))
             }
-            Err(Rejection::NoRoom | Rejection::TooManyRepeats) => {
+            Err(Rejection::NoRoom | Rejection::TooManyRepeats | Rejection::OverRate) => {
                 self.reach(Hard::Shed);
                 self.respond(id, source, Kind::Busy, &[]);
             }

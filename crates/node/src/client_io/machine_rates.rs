@@ -1,0 +1,70 @@
+//! How much of the cell's costly work one machine may ask for while others are writing.
+//!
+//! An owner's write or read shares a round with thousands. All else takes a handshake or an entry
+//! in the log, which every voter syncs and applies. A machine has a rate for that work, far above
+//! what a real host needs. Only what it has proved with a MAC or a new token is charged to it.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+use tallyguard_io::RateLimit;
+use tallyguard_protocol::handshake::stated_machine;
+use tallyguard_protocol::ids::MachineTag;
+
+/// What a request that goes through the log costs, so an I/O thread takes 200 a second.
+pub const LOG_PRICE: Duration = Duration::from_millis(5);
+/// An alarm is kept as an event too.
+pub const ALARM_PRICE: Duration = LOG_PRICE.saturating_mul(4);
+pub const HANDSHAKE_PRICE: Duration = LOG_PRICE.saturating_mul(3);
+const BURST: Duration = LOG_PRICE.saturating_mul(1024);
+/// Hellos are refused while less than this is left, so that the boots under way can finish.
+const KEPT_FOR_REQUESTS: Duration = LOG_PRICE.saturating_mul(512);
+/// A machine is left alone once no other has been served for this long.
+const ALONE_AFTER: Duration = Duration::from_secs(1);
+
+pub struct MachineRates {
+    /// Only the machines that have lately been charged.
+    debts: HashMap<MachineTag, RateLimit>,
+    pruned: Instant,
+    /// The last two machines whose owners were served, and when. The latest is first.
+    served: [Option<(MachineTag, Instant)>; 2],
+}
+
+impl MachineRates {
+    pub fn new(now: Instant) -> Self {
+        Self { debts: HashMap::new(), pruned: now, served: [None; 2] }
+    }
+
+    pub fn note_served(&mut self, machine: MachineTag, now: Instant) {
+        if self.served[0].is_some_and(|(latest, _)| latest != machine) {
+            self.served[1] = self.served[0];
+        }
+        self.served[0] = Some((machine, now));
+    }
+
+    pub fn allows_request(&self, machine: MachineTag, now: Instant) -> bool {
+        self.debts.get(&machine).is_none_or(|debt| !debt.is_exceeded(now))
+    }
+
+    /// A hello that names another machine than its own is refused later, and charges nobody.
+    pub fn allows_hello(&self, hello: &[u8], now: Instant) -> bool {
+        let debt = stated_machine(hello).and_then(|machine| self.debts.get(&machine));
+        debt.is_none_or(|debt| debt.owed(now) + KEPT_FOR_REQUESTS <= BURST)
+    }
+
+    pub fn charge(&mut self, machine: MachineTag, price: Duration, now: Instant) {
+        if now >= self.pruned + BURST {
+            self.debts.retain(|_, debt| !debt.owed(now).is_zero());
+            self.pruned = now;
+        }
+        let mut served = self.served.iter().flatten();
+        if served.any(|&(other, at)| other != machine && now < at + ALONE_AFTER) {
+            let debt = self.debts.entry(machine).or_insert(RateLimit::new(BURST, now));
+            // Refused writes are charged late and so all at once. They must not cost minutes.
+            debt.charge(price.min((2 * BURST).saturating_sub(debt.owed(now))), now);
+        }
+    }
+
+    pub fn refund(&mut self, machine: MachineTag, price: Duration) {
+        self.debts.entry(machine).and_modify(|debt| debt.refund(price));
+    }
+}
