@@ -10,6 +10,7 @@ const EARNED_BY_AN_ANSWER: f64 = 1.0 / 20.0;
 const FADES_OVER: Duration = Duration::from_secs(4);
 /// What an idle relay's savings settle at.
 const IDLE_SAVINGS: f64 = 8.0;
+const KEPT_FROM_TRIALS: f64 = 0.75;
 /// How much longer a relay with no savings left waits before it hedges.
 const MOST_RELUCTANCE: Duration = Duration::from_millis(25);
 
@@ -45,6 +46,11 @@ impl HedgeBudget {
     pub fn reluctance(&self) -> Duration {
         let spent = (1.0 - self.savings / self.earnings).max(0.0);
         MOST_RELUCTANCE.mul_f64(spent * spent * spent)
+    }
+
+    /// Trials can wait, so they leave most of the savings for requests that cannot.
+    pub fn spend_on_a_trial(&mut self) -> bool {
+        self.savings > KEPT_FROM_TRIALS * self.earnings && self.spend()
     }
 
     /// Returns whether there was enough for one hedge.

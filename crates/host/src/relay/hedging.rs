@@ -132,7 +132,8 @@ impl Relay {
                 && cell.is_served_by(&links[path.link])
                 && entry.attempts().all(|attempt| attempt.link != path.link)
         });
-        let Some(at) = due.filter(|_| self.table.may_copy(slot) && cell.budget.spend()) else {
+        let Some(at) = due.filter(|_| self.table.may_copy(slot) && cell.budget.spend_on_a_trial())
+        else {
             return;
         };
         let path = &mut cell.paths[at];

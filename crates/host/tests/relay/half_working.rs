@@ -41,6 +41,18 @@ fn an_upstream_that_stutters_costs_no_long_wait_and_is_soon_left_alone() {
 }
 
 #[test]
+fn nodes_that_answer_probes_but_only_now_and_then_a_request_do_not_drain_a_quiet_relay() {
+    let mut network = Network::new(NODE, &[NEAR; 5], ms(2), 200);
+    for turn in 0..60 {
+        for (link, period) in [(0, 2), (1, 7)] {
+            network.ends.upstreams[link].service = ms(if turn % period == 0 { 2 } else { 500 });
+        }
+        network.run(ms(170));
+    }
+    assert!(network.wait_at(1.0) <= ms(30), "{:?}", network.wait_at(1.0));
+}
+
+#[test]
 fn a_link_that_slows_down_gradually_or_is_throttled_is_left() {
     for is_throttled in [false, true] {
         for mut network in relays() {
