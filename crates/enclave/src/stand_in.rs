@@ -49,8 +49,8 @@ impl Platform for StandIn {
 
 fn receive_handover() -> io::Result<Enclave> {
     shield_memory()?;
-    // A change of user clears this across exec, so the platform cannot set it for us. If the
-    // platform has died already, the exchange below fails.
+    // A platform of 0.1 or 0.2 has no other way to take us with it. If it has died already, the
+    // exchange below fails.
     set_parent_process_death_signal(Some(Signal::KILL))?;
     let platform = rustix::stdio::stdin();
     channel::send(platform, &Shielded, &[])?;

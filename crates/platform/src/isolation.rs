@@ -76,7 +76,6 @@ impl Isolation {
         host: &UnixStream,
         dir: &OwnedFd,
     ) -> io::Result<()> {
-        sys::before_exec(enclave, PreExecStep::NewSession);
         let caller = socket_peercred(host)?;
         if self == Self::Landlock {
             if caller.uid != geteuid() && !caller.uid.is_root() {

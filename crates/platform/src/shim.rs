@@ -98,12 +98,15 @@ fn run() -> io::Result<()> {
     let (job, [host, files @ ..]): (ShimJob, ShimFiles<OwnedFd>) = channel::receive(io::stdin())?;
     let further = FurtherFile::receive_all(io::stdin(), job.file_names.len())?;
     let host = UnixStream::from(host);
-    let mut enclave = match spawn(&job, &host, files, further) {
+    // However this process ends, these close, and that kills the enclave and its children.
+    let tie: [UnixStream; 2] = UnixStream::pair()?.into();
+    let mut enclave = match spawn(&job, &host, files, further, &tie) {
         Ok(enclave) => enclave,
         Err(error) => return channel::send(&host, &LaunchReply::Err(error.into()), &[]),
     };
     let watched = watch(&enclave, &host);
     enclave.kill()?;
+    drop(tie);
     let status = enclave.wait()?;
     watched?;
     channel::send(&host, &Exited(status.into_raw()), &[])
@@ -114,6 +117,7 @@ fn spawn(
     host: &UnixStream,
     files: [OwnedFd; 5],
     further: Vec<File>,
+    tie: &[UnixStream; 2],
 ) -> io::Result<Child> {
     let [image, dir, stdin, stdout, stderr] = files;
     let mut command = sys::command_for(Arc::new(File::from(image)));
@@ -124,6 +128,11 @@ fn spawn(
         None => arg.clone(),
     };
     command.args(job.args.iter().map(substitute)).stdin(stdin).stdout(stdout).stderr(stderr);
+    sys::before_exec(&mut command, PreExecStep::NewSession);
+    sys::before_exec(
+        &mut command,
+        PreExecStep::DieWhenClosed(tie.each_ref().map(AsRawFd::as_raw_fd)),
+    );
     job.isolation.prepare(&mut command, host, &dir)?;
     command.spawn()
 }

@@ -1,4 +1,4 @@
-//! Tallyguard's only unsafe code: steps between fork and exec, and three calls that `rustix` lacks.
+//! Tallyguard's only unsafe code: steps between fork and exec, and a few calls that `rustix` lacks.
 //!
 //! The child of a fork may not allocate or lock. Each step here makes raw system calls on values
 //! that were built before the fork, and nothing else.
@@ -7,7 +7,7 @@ use rustix::process::{Gid, Signal, Uid};
 use rustix::thread::{self, CapabilitiesSecureBits, CapabilitySet, CapabilitySets};
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
@@ -30,6 +30,10 @@ pub enum PreExecStep {
     Landlock(OwnedFd),
     /// Dies with the thread that spawned it. `Become` undoes this, so it comes later.
     DieWith(rustix::process::Pid),
+    /// Has the kernel kill its process group when either socket of this pair is closed. Unlike
+    /// `DieWith`, this outlasts a change of user, and covers its children. It comes after
+    /// `NewSession`, and before `Become`, since the signal is sent with the rights that it has now.
+    DieWhenClosed([RawFd; 2]),
 }
 
 /// A command that runs an open file, wherever that file is and whoever may reach its directory.
@@ -73,6 +77,24 @@ impl PreExecStep {
                 // SAFETY: the call takes two integers and touches no memory.
                 if unsafe { libc::syscall(libc::SYS_landlock_restrict_self, ruleset, 0) } != 0 {
                     return Err(io::Error::last_os_error());
+                }
+            }
+            Self::DieWhenClosed(pair) => {
+                // The same on every architecture, but `libc` has it only for some.
+                const F_SETSIG: libc::c_int = 10;
+                let group = -rustix::process::getpid().as_raw_pid();
+                let steps = [
+                    (libc::F_SETOWN, group),
+                    (F_SETSIG, libc::SIGKILL),
+                    (libc::F_SETFL, libc::O_ASYNC),
+                ];
+                for socket in *pair {
+                    for (command, value) in steps {
+                        // SAFETY: each of these commands takes an integer and touches no memory.
+                        if unsafe { libc::fcntl(socket, command, value) } == -1 {
+                            return Err(io::Error::last_os_error());
+                        }
+                    }
                 }
             }
             Self::DieWith(parent) => {

@@ -90,3 +90,23 @@ pub fn enclaves_die_with_their_host_alone() {
     guest.tell("exit");
     assert_eq!(guest.running.wait().unwrap().code(), Some(7));
 }
+
+pub fn nothing_of_an_enclave_outlives_its_shim() {
+    let mut rig = Rig::new();
+    rig.manifest.args = vec!["play".into(), "loiterer".into()];
+    let handle = |pid: &str| {
+        pidfd_open(Pid::from_raw(pid.parse().unwrap()).unwrap(), PidfdFlags::empty()).unwrap()
+    };
+    for kills_the_shim in [true, false] {
+        let mut guest = rig.launch(&rig.signed(), &rig.path("host"));
+        let family = guest.hear();
+        let (shim, child) = family.split_once(' ').unwrap();
+        let [shim, child, enclave] = [shim, child, &guest.running.pid().to_string()].map(handle);
+        let victim = if kills_the_shim { &shim } else { &enclave };
+        rustix::process::pidfd_send_signal(victim, Signal::KILL).unwrap();
+        let timeout = Timespec { tv_sec: 60, tv_nsec: 0 };
+        for process in [enclave, child] {
+            assert_eq!(poll(&mut [PollFd::new(&process, PollFlags::IN)], Some(&timeout)), Ok(1));
+        }
+    }
+}

@@ -132,6 +132,10 @@ impl Guest {
 
     pub fn ask(&mut self, question: &str) -> String {
         self.tell(question);
+        self.hear()
+    }
+
+    pub fn hear(&mut self) -> String {
         self.output.by_ref().lines().next().unwrap().unwrap()
     }
 }

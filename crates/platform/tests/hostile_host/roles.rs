@@ -4,6 +4,7 @@ use crate::rig::Guest;
 use crate::{theft, trickery};
 use std::io::{self, Write};
 use std::path::Path;
+use std::process::Command;
 use tallyguard_enclave::{Enclave, Platform, StandIn};
 use tallyguard_platform::{LaunchError, Server};
 use tallyguard_protocol::ids::PublicKey;
@@ -26,6 +27,13 @@ pub fn play(role: &[&str]) {
         ["newborn"] => loop {
             std::thread::park();
         },
+        // An enclave that never enters, and so does nothing to die with its shim.
+        ["loiterer"] => {
+            let mut child = Command::new(tallyguard_platform::OWN_IMAGE);
+            let mut child = child.args(["play", "newborn"]).spawn().unwrap();
+            println!("{} {}", std::os::unix::process::parent_id(), child.id());
+            child.wait().unwrap();
+        }
         ["decoy"] => theft::decoy(),
         ["steal-file", way, path] => theft::report(theft::steal_file(way, Path::new(path))),
         ["steal-memory", way, pid, address] => {
