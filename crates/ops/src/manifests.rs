@@ -14,7 +14,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::cell::{CellRef, Origin};
-use tallyguard_protocol::ids::Hash;
+use tallyguard_protocol::handshake::{MAX_HANDSHAKE, fits_in_a_hello};
+use tallyguard_protocol::ids::{CellId, Hash};
 use tallyguard_protocol::manifest::{
     MAX_FILES, Manifest, MeasuredFile, Program, Role, SignedManifest,
 };
@@ -140,6 +141,7 @@ pub fn sign_programs(
         let what = format_args!("the program {:?} for the volume {volume:?}", release.program);
         check_may_sign(signer, what, |limits| limits.allow_launch(&release.program, volume))?;
     }
+    check_size(mesh, signer, release, volumes)?;
     if claims(release, hints) {
         let unassigned = without_program(mesh, release, volumes, hints)?;
         first_program::assign(mesh, signer, &unassigned, &release.program)?;
@@ -159,6 +161,27 @@ pub fn sign_programs(
         let (born_in, cell) = pins[home].clone();
         signer.sign(release.manifest(volume, born_in, cell))
     }))
+}
+
+/// Refuses a release whose manifest, for any of these volumes, could never boot.
+fn check_size(
+    mesh: &MeshDir,
+    signer: &Signer,
+    release: &Release,
+    volumes: &[String],
+) -> Result<()> {
+    let Some(longest) = volumes.iter().max_by_key(|name| name.len()) else { return Ok(()) };
+    // Every cell's origin and identity have the same size.
+    let origin = Origin { authority: mesh.authority.clone(), rules: release.image };
+    let cell = CellRef { id: CellId(release.image.0), route: origin.lineage().route() };
+    if fits_in_a_hello(signer.sign(release.manifest(longest, origin, cell))) {
+        return Ok(());
+    }
+    Err(invalid!(
+        "these arguments take {} bytes, so with its names and signatures the manifest would not fit \
+         the {MAX_HANDSHAKE} bytes of a handshake; put them in a file, and name it with --file",
+        release.args.iter().map(|arg| arg.len() + 1).sum::<usize>()
+    ))
 }
 
 fn register(

@@ -11,9 +11,12 @@ use crate::cell::{CellCertificate, CellRef};
 use crate::frame::{Caller, Session, SessionRoot};
 use crate::ids::{CellId, Lineage, MachineTag};
 use crate::keys::{CellSecret, LaunchPublic};
+use crate::keys::{Secret, SigningKey};
 use crate::limits::Reserve;
+use crate::manifest::SignedManifest;
 use crate::signed::{Signed, Statement, Untrusted};
 use crate::token::{Credentials, Token};
+use crate::token::{Enrolment, Machine};
 use crate::wire;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -204,6 +207,19 @@ impl Initiator {
         self.held = Some(session);
         Err(HandshakeError::NeedsActivation)
     }
+}
+
+/// Whether a program that is launched from `manifest` can send its token in a hello.
+pub fn fits_in_a_hello(manifest: SignedManifest) -> bool {
+    // Every machine's keys and signatures have the same size.
+    let secret = || Secret::from_bytes([0; 32]);
+    let key = SigningKey::new(&secret());
+    let enrolment = Signed::by(Enrolment { machine: key.public() }, &key);
+    let machine = Machine { platform_root: key.public(), key, enrolment, sealing_root: secret() };
+    let launch = machine.issue_unchecked(manifest, secret());
+    let key = launch.launch_key.exchange();
+    let mut noise = noise(&key).build_initiator().expect("the pattern has its keys");
+    write(&mut noise, &launch.token).is_ok()
 }
 
 /// A node's side of every handshake.

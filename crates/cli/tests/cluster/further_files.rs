@@ -4,6 +4,7 @@ use crate::support::{Dev, run};
 use std::fs;
 use std::process::Command;
 use tallyguard_ops::document::Document;
+use tallyguard_ops::register::Register;
 use tallyguard_protocol::manifest::SignedManifest;
 
 /// It tries to change its own text, then prints its argument and its second file.
@@ -72,4 +73,14 @@ fn a_dev_mesh_signs_files_and_a_file_that_would_go_unmeasured_is_refused() {
     run(sign(&mesh).args(["--file", "script.sh", "--", "./script.sh"])).fails(2, "the same way");
     run(sign(&mesh).args(["--file", "absent", "--", "absent"])).fails(2, "cannot read");
     run(sign(&mesh).args(FILES.repeat(5)).args(ARGS)).fails(2, "at most 8 files");
+}
+
+#[test]
+fn a_manifest_that_could_not_boot_replaces_none_and_changes_no_record() {
+    let mesh = mesh_with_files();
+    run(sign(&mesh).args(FILES).args(ARGS)).ok();
+    let too_long = ["--volume", "other", "--", "-c", &"x".repeat(9000)];
+    run(sign(&mesh).args(too_long)).fails(2, "would not fit the 8192 bytes of a handshake");
+    assert_eq!(run(&mut launch(&mesh)).ok().stdout, "signed bytes\n");
+    assert!(Register::read(&mesh.dir).unwrap().get("other").unwrap().is_none());
 }

@@ -2,8 +2,9 @@ use tallyguard_protocol::activation::{self, Activation, NotFollowed};
 use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::founding::MAX_PREDECESSORS;
 use tallyguard_protocol::frame::{Session, SessionRoot};
-use tallyguard_protocol::handshake::{HandshakeError, Initiator, Responder};
+use tallyguard_protocol::handshake::{HandshakeError, Initiator, Responder, fits_in_a_hello};
 use tallyguard_protocol::keys::{CellSecret, LaunchKey};
+use tallyguard_protocol::manifest::Manifest;
 use tallyguard_protocol::record::Command;
 use tallyguard_protocol::signed::Untrusted;
 use tallyguard_protocol::testbed::{PaperCell, Testbed};
@@ -183,4 +184,21 @@ fn a_damaged_hello_never_reads_as_a_refusal() {
     }
     let (welcome, _) = responder.answer(initiator.hello()).unwrap();
     assert!(initiator.finish(&welcome).is_ok());
+}
+
+#[test]
+fn exactly_the_manifests_that_fit_in_a_hello_get_a_session() {
+    let bed = Testbed::with_nonce(1, 1);
+    let cell = bed.paper_cell();
+    let (origin, pin) = (cell.charter.body.rules.origin(), cell.charter.reference());
+    let padded = |bytes| {
+        let manifest = Testbed::program_manifest(origin.clone(), pin, "a");
+        bed.signer.sign(Manifest { args: vec!["x".repeat(bytes)], ..manifest })
+    };
+    let too_large = Vec::from_iter(0..9000).partition_point(|&it| fits_in_a_hello(padded(it)));
+    let hello = |bytes| Initiator::new(&bed.launch_unchecked(0, padded(bytes)), pin);
+    assert!(too_large > 6000 && hello(too_large).is_err());
+    let certificate = cell.charter.certificate.unverified().clone();
+    let node = Responder::new(&cell.nodes[0], certificate, &cell.secret);
+    assert!(node.answer(hello(too_large - 1).unwrap().hello()).unwrap().1.is_ok());
 }
