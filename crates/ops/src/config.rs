@@ -1,7 +1,6 @@
 //! `tallyguard.toml`: where things are. Hosts can edit it, so nothing in it can weaken a promise.
 
-use crate::document::read_text;
-use crate::invalid;
+use crate::{invalid, toml_text};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use std::collections::{HashMap, HashSet};
@@ -169,7 +168,8 @@ checked_text!(Name, Address);
 
 impl Config {
     pub fn load(path: &Path) -> Result<Self> {
-        Self::parse(&read_text(path)?).map_err(|problem| invalid!("{path:?}: {problem}"))
+        let text = toml_text::read(path).map_err(|why| invalid!("cannot read {path:?}: {why}"))?;
+        Self::parse(&text).map_err(|problem| invalid!("{path:?}: {problem}"))
     }
 
     /// What is wrong with the addresses that machines dial each other by.
@@ -196,7 +196,9 @@ impl Config {
     }
 
     fn parse(text: &str) -> Result<Self, String> {
-        let config: Self = toml::from_str(text).map_err(|error| error.to_string())?;
+        let config: Self = toml::from_str(text).map_err(|error| {
+            error.to_string() + &toml_text::look_alike(text, &error).unwrap_or_default()
+        })?;
         distinct("cell name", config.cells.iter().map(|cell| &cell.name))?;
         let seats = config.cells.iter().flat_map(|cell| &cell.seats);
         distinct("node address", seats.flat_map(|seat| [&seat.client, &seat.peer]))?;
@@ -244,6 +246,7 @@ mod tests {
     fn it_reads_back_what_it_writes() {
         let config = Config::parse(SAMPLE).unwrap();
         assert_eq!(&*config.cells[0].seats[0].client, "n1.example:7401");
+        assert_eq!(Config::parse(&format!("\u{feff}{SAMPLE}")).as_ref(), Ok(&config));
         assert_eq!(Config::parse(&toml::to_string(&config).unwrap()), Ok(config));
     }
 
@@ -281,6 +284,7 @@ mod tests {
     fn a_mistake_is_named_with_its_line() {
         for (right, wrong, expected) in [
             ("zone =", "zoen =", ["line 9", "zoen"]),
+            ("zone = ", "zone =\u{a0}", ["line 9", "U+00A0"]),
             ("n1.example:7401", "n1.example", ["line 10", "HOST:PORT"]),
             ("n1.example:7401", "http://n1:7401", ["line 10", "HOST:PORT"]),
             ("\"main\"", "\"../main\"", ["line 4", "not a name"]),

@@ -44,6 +44,7 @@ mod seat_line;
 pub mod signing;
 pub mod status;
 pub mod supervisor;
+pub mod toml_text;
 pub mod unanswered;
 pub mod volume_list;
 pub mod volumes;

@@ -5,6 +5,7 @@ use super::limits::{self, Impossible, Place};
 use serde::Deserialize;
 use std::ops::Range;
 use std::path::Path;
+use tallyguard_ops::toml_text;
 use toml::Spanned;
 use toml::de::{DeTable, DeValue, Deserializer};
 
@@ -22,7 +23,7 @@ pub enum BadWorkload {
 
 impl Workload {
     pub fn load(path: &Path, scale: f64) -> Result<Self, BadWorkload> {
-        Self::parse(&std::fs::read_to_string(path)?, scale)
+        Self::parse(&toml_text::read(path)?, scale)
     }
 
     pub fn parse(text: &str, scale: f64) -> Result<Self, BadWorkload> {
@@ -94,7 +95,8 @@ impl Source<'_> {
 
     fn blame(&self, error: &toml::de::Error) -> BadWorkload {
         let span = error.span().unwrap_or_default();
-        let (line, problem) = (self.line(span.start), error.message().replace("field", "key"));
+        let (line, problem) = (self.line(span.start), toml_text::look_alike(self.text, error));
+        let problem = problem.unwrap_or_else(|| error.message().replace("field", "key"));
         match key_at(&self.root, &span).or_else(|| self.key_on(line)) {
             Some(key) => BadWorkload::Key { line, key: key.into(), problem },
             None => BadWorkload::Line { line, problem },
