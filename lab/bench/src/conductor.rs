@@ -40,7 +40,7 @@ impl Conductor<'_> {
         let end = zero + workload.duration_s.0;
         self.sleep_until(zero - HINT);
         let hedges = || self.mesh.map_or(0, OwnMesh::hedges);
-        let (body, earlier_hedges) = (setup.site.body(), hedges());
+        let (terms, earlier_hedges) = (setup.site.terms(), hedges());
         let mut results = thread::scope(|scope| {
             let faults = setup.plan.faults.iter().enumerate();
             let faults: Vec<_> =
@@ -52,8 +52,8 @@ impl Conductor<'_> {
             }
             anyhow::Ok(results)
         })?;
-        let body = body.into_iter().zip(setup.site.body());
-        results.elections = body.filter_map(|(then, now)| now?.checked_sub(then?)).sum();
+        let terms = terms.into_iter().zip(setup.site.terms());
+        results.elections = terms.filter_map(|(then, now)| now?.checked_sub(then?)).sum();
         results.volumes = setup.site.most_volumes();
         results.hedges = hedges() - earlier_hedges;
         setup.signals.calm.store(true, Relaxed);

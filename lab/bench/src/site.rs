@@ -94,7 +94,7 @@ impl Site {
     }
 
     /// Each cell's newest term. Every election starts one.
-    pub fn body(&self) -> Vec<Option<u64>> {
+    pub fn terms(&self) -> Vec<Option<u64>> {
         let term = |cell: &Cell| statuses(&cell.nodes).iter().flatten().map(|it| it.term).max();
         self.cells.iter().map(term).collect()
     }

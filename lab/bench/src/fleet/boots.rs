@@ -11,6 +11,7 @@ use std::io;
 use std::sync::Arc;
 use std::task::{self, Poll};
 use std::time::Duration;
+use tallyguard_protocol::record::generation_of;
 use tallyguard_sdk::{Code, Error, Options, Volume};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -19,6 +20,8 @@ pub enum Reason {
     First,
     /// On the true disk, after a fault.
     Return { outage_end: Option<Duration> },
+    /// On the true disk, after the last instance said that its cell had been recovered.
+    Recovered { outage_end: Option<Duration> },
     /// On a copy of the true disk, beside the owner.
     Clone,
     /// On a disk that must be refused.
@@ -121,6 +124,9 @@ impl Program {
             Reason::Forgery => {
                 cx.violation(self.number, "it booted on a disk that must be refused")
             }
+            Reason::Recovered { .. } if generation_of(counter) == generation_of(self.epoch) => {
+                cx.violation(self.number, "an instance stopped for a recovery, and there was none")
+            }
             Reason::Clone => self.rivals -= 1,
             _ => self.rivals = 0,
         }
@@ -171,7 +177,13 @@ impl Program {
                 self.queue(launch, cx);
             }
             Reason::First | Reason::Last => self.trouble = Some(error.to_string()),
-            Reason::Return { .. } => self.give_up("its true disk was refused", error, cx),
+            // The cell's rules demand new manifests, which this run does not sign.
+            Reason::Recovered { .. } if error.code() == Code::WrongMesh => {
+                self.trouble = Some(error.to_string())
+            }
+            Reason::Return { .. } | Reason::Recovered { .. } => {
+                self.give_up("its true disk was refused", error, cx)
+            }
         }
     }
 

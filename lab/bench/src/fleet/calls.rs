@@ -156,11 +156,12 @@ impl Program {
     fn stopped(&mut self, index: usize, error: &Error, cx: &mut Context) {
         let was_owner = self.owner_index() == Some(index);
         self.end(index, cx);
-        let outage_end = *cx.setup.signals.recovery_applied();
-        if outage_end.is_some() && error.code() == Code::Unavailable {
-            // The only fatal error with this code is a recovery, after which a supervisor restarts.
+        // The only fatal error with this code is a recovery, after which a supervisor restarts. An
+        // operator may recover a running mesh, so it need not be in the workload.
+        if error.code() == Code::Unavailable {
             if was_owner {
-                self.launch(Reason::Return { outage_end }, self.disk.clone(), cx);
+                let outage_end = *cx.setup.signals.recovery_applied();
+                self.launch(Reason::Recovered { outage_end }, self.disk.clone(), cx);
             }
             return;
         }

@@ -111,7 +111,9 @@ impl Context<'_> {
         if reason.is_measured() {
             boots.ok.record(self.now - due);
         }
-        if let Reason::Return { outage_end: Some(end) } = reason {
+        if let Reason::Return { outage_end: Some(end) }
+        | Reason::Recovered { outage_end: Some(end) } = reason
+        {
             boots.storm = boots.storm.max(self.now - end);
         }
     }

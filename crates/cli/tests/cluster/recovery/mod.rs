@@ -1,6 +1,7 @@
 //! Recovery from a lost majority, through the operator's commands.
 
 mod abandoned;
+mod benchmark;
 mod copies;
 mod cut_off;
 mod disks;
