@@ -3,7 +3,6 @@
 //! Release 0.1 kept none, so hosts may hold manifests of several programs for one such volume. Its
 //! cell would give it to the first that claims. So the cell is told before a manifest is signed.
 
-use crate::manifests::WrongProgram;
 use crate::names::Names;
 use crate::volumes::{inspect_each, reassignments};
 use crate::{MeshDir, orders};
@@ -16,6 +15,18 @@ use tallyguard_protocol::order::{Action, MovingVolume};
 use tallyguard_serve::logging::say;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The volume's cell would refuse this program.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the volume {volume:?} belongs to the program {owner:?}, not {wanted:?}; to change that, run \
+     `tallyguard order set-program`"
+)]
+pub struct WrongProgram {
+    pub(crate) volume: String,
+    pub(crate) owner: String,
+    pub(crate) wanted: String,
+}
 
 /// It gives away no volume that another program has claimed.
 pub(crate) fn assign(

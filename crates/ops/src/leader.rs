@@ -6,7 +6,7 @@ use crate::seat_line::SeatLine;
 use crate::status;
 use crate::unanswered::{self, Fate, OrderHistory};
 use crate::waiting::retry;
-use crate::{floor_records, invalid, moves, unavailable};
+use crate::{floor_records, invalid, unavailable};
 use anyhow::{Context, Result, anyhow};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -24,6 +24,7 @@ use tallyguard_succession::{Challenge, Serving};
 
 /// How long one node is given before the next is asked.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const STILL_WORKING: &str = "the cell accepted the order, and is still working on it";
 
 /// A line to whichever node leads a cell.
 pub struct Leader {
@@ -77,14 +78,10 @@ impl Leader {
         })
     }
 
-    /// Waits until an accepted order has had its effect on the seats, or its volumes have arrived.
+    /// Waits until an accepted order has had its effect on the seats.
     pub(crate) fn await_effect(&mut self, action: &Action) -> Result<()> {
-        let still_working = "the cell accepted the order, and is still working on it";
-        if let Some((volumes, _)) = action.as_move() {
-            return moves::await_arrival(self, volumes).context(still_working);
-        }
         let view =
-            self.view_when(|review| pending_effect(action, review)).context(still_working)?;
+            self.view_when(|review| pending_effect(action, review)).context(STILL_WORKING)?;
         match *action {
             // A receipt stays true for ever, but a permit does not.
             Action::Permit(seat) if view.permit != Some(seat) => Err(anyhow!(

@@ -77,17 +77,7 @@ pub struct Hints<'a> {
     pub earlier_manifests: Option<&'a Path>,
 }
 
-/// The volume's cell would refuse this program.
-#[derive(Debug, thiserror::Error)]
-#[error(
-    "the volume {volume:?} belongs to the program {owner:?}, not {wanted:?}; to change that, run \
-     `tallyguard order set-program`"
-)]
-pub struct WrongProgram {
-    pub(crate) volume: String,
-    pub(crate) owner: String,
-    pub(crate) wanted: String,
-}
+pub use crate::first_program::WrongProgram;
 
 /// The hash of an executable. Any other file is refused.
 pub fn measure(image: &Path) -> Result<Hash> {

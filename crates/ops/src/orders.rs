@@ -2,10 +2,10 @@
 
 use crate::cell::Cell;
 use crate::document::Document;
-use crate::leader::{Leader, check_running_nodes};
+use crate::leader::{Leader, STILL_WORKING, check_running_nodes};
 use crate::unanswered::{self, Fate};
 use crate::{MeshDir, invalid, keys, moves, volumes};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::order::{Action, MovingVolume, Order, OrderRefused, SignedOrder};
@@ -35,10 +35,10 @@ pub fn give(
             // One resend that is stuck must not keep the others from correcting their addresses.
             match action {
                 Action::Resend { .. } => resends.push((leader, action)),
-                _ => leader.await_effect(&action)?,
+                _ => await_effect(&mut leader, &action)?,
             }
         }
-        resends.into_iter().try_for_each(|(mut leader, action)| leader.await_effect(&action))
+        resends.into_iter().try_for_each(|(mut leader, action)| await_effect(&mut leader, &action))
     };
     let outcome = give_all();
     volumes::record(mesh, accepted.iter().map(|order| &order.action))?;
@@ -64,7 +64,14 @@ pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result
     let outcome = leader.decide(signed)?.map_err(Into::into);
     settle_after(mesh, &cell, &mut leader, outcome)?;
     volumes::record(mesh, [&order.action].into_iter())?;
-    leader.await_effect(&order.action)
+    await_effect(&mut leader, &order.action)
+}
+
+fn await_effect(leader: &mut Leader, action: &Action) -> Result<()> {
+    match action.as_move() {
+        Some((volumes, _)) => moves::await_arrival(leader, volumes).context(STILL_WORKING),
+        None => leader.await_effect(action),
+    }
 }
 
 /// Uses up the cell's next number, so that no order that has been sent can still take effect.
