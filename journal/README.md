@@ -29,6 +29,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Recovery](recovery.md) | What opens a cell whose majority has restarted? |
 | | [An interrupted recovery](interrupted-recovery.md) | What if that is itself cut off? |
 | | [Activation](activation.md) | Why is an abandoned recovery harmless, and who vouches for the list of voters? |
+| | [Succession](succession.md) | Who decides which successor serves, when any directory may be old? |
 | | [Following an activation](following.md) | How does a fleet come back from a recovery with nothing signed or shipped? |
 | | [The record of events](events.md) | How is an attacker named, in a record that it cannot flush? |
 | | [Formats that can change](format-versions.md) | How does a release change its formats and still open what was stored? |

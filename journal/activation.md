@@ -1,5 +1,7 @@
 # Activation, and plans that are checked against the owner's records
 
+*The record beside the signing key has been replaced by [the root holders' own](succession.md).*
+
 ## The problem
 
 A review by hand found four ways to roll a volume back or lose it through a recovery of release 0.1, and [a harsher simulator](harsh-owner.md) then found each of them too.

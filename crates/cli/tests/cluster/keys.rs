@@ -120,7 +120,7 @@ fn a_nodes_machine_is_revoked_with_no_failed_write_and_the_cell_gets_a_new_secre
     let (mut operator, _) = Rehearsal::set_up();
     let (load, before) = (operator.load(), operator.status());
     let spare = sections("runbooks.md").into_iter().find(|it| it.0 == "Add a spare").unwrap().1;
-    operator.shell(spare[0].strip_suffix("add_node 4 north").unwrap());
+    operator.shell(spare[0].strip_suffix("add_node 4 north\n").unwrap());
     operator.turn_to(PAGE, "If a node's secrets leak").next_block();
     let status = operator.status();
     assert_eq!(status["failures_tolerated"], 1);

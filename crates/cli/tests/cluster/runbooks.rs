@@ -6,6 +6,8 @@ use serde_json::Value;
 
 const RUNBOOKS: &str = "runbooks.md";
 const RECOVERY: &str = "recovery.md";
+const CHECKLIST: &str = "recovery-checklist.md";
+const BALANCE: &str = r#"echo '{"op": "get", "key": "balance"}' | kv host-1 account-1"#;
 
 pub fn under_load(steps: impl FnOnce(&mut Rehearsal)) {
     let (mut operator, _) = Rehearsal::set_up();
@@ -25,7 +27,7 @@ pub fn assert_says(printed: &str, words: &[&str]) {
 
 #[test]
 fn every_heading_with_commands_is_rehearsed_here() {
-    for (heading, _) in [RUNBOOKS, RECOVERY].into_iter().flat_map(sections) {
+    for (heading, _) in [RUNBOOKS, RECOVERY, CHECKLIST].into_iter().flat_map(sections) {
         assert!(include_str!("runbooks.rs").contains(&format!("{heading:?}")), "{heading}");
     }
 }
@@ -233,7 +235,7 @@ fn a_lost_majority_is_recovered() {
 
     operator.turn_to(RECOVERY, "Sign and apply the plan").rest();
     assert_ne!(operator.status()["mesh_id"], before["mesh_id"]);
-    let printed = operator.turn_to(RECOVERY, "Bring the programs back").rest();
+    let printed = operator.shell(BALANCE);
     assert_says(&printed, &[r#""value":"100""#]);
     operator.assert_kept(&load.stop());
 
@@ -241,11 +243,58 @@ fn a_lost_majority_is_recovered() {
     operator.turn_to(RUNBOOKS, "Stop a node").rest();
 }
 
+#[test]
+fn the_checklist_recovers_a_cell_and_its_command_can_be_repeated_at_every_step() {
+    let (mut operator, _) = Rehearsal::set_up();
+    let again = |operator: &mut Rehearsal| {
+        operator.shell("tallyguard recover --timeout 1 2>&1 && echo 'exit 0' || echo \"exit $?\"")
+    };
+    let load = operator.load();
+    load.progress(50);
+    assert_says(&again(&mut operator), &["needs no recovery", "exit 0"]);
+    operator.turn_to(RECOVERY, "Rehearse the loss").rest();
+    assert_says(&again(&mut operator), &["Seats [3]", "nothing was done", "exit 2"]);
+
+    let halted = operator.turn_to(CHECKLIST, "The steps").next_block();
+    assert_says(&halted, &["seat 3 says that it has halted"]);
+    for (said, code) in [
+        ("waits for nodes", 3),
+        ("proposal has 0 of the 2", 6),
+        ("proposal has 0 of the 2", 6),
+        ("confirmation has 0 of the 2", 6),
+    ] {
+        assert_says(&again(&mut operator), &[said, &format!("exit {code}")]);
+        operator.next_block();
+    }
+    operator.next_block();
+    assert_says(&again(&mut operator), &["needs no recovery", "exit 0"]);
+    assert_eq!(operator.status()["cells"][0]["view"]["generation"], 1);
+    operator.assert_kept(&load.stop());
+}
+
+#[test]
+fn the_checklist_goes_on_after_the_nodes_die_between_the_two_signatures() {
+    let (mut operator, _) = Rehearsal::set_up();
+    let written = operator.load().stop_unharmed();
+    let steps = sections(CHECKLIST).remove(0).1;
+    let printed = operator.shell(&format!(
+        "{}{}{}tallyguard recover || test $? = 6
+        tallyguard root sign mesh/cells/main/confirmation.json --key offline/root-1.key --yes
+        for machine in node-1 node-2 node-3; do stop $machine node; done
+        tallyguard recover --timeout 1 2>&1 || test $? = 3",
+        steps[1], steps[2], steps[3]
+    ));
+    assert_says(&printed, &["that is the identity to recover"]);
+    steps.iter().skip(1).for_each(|step| drop(operator.shell(step)));
+    assert_eq!(operator.status()["cells"][0]["view"]["generation"], 2);
+    operator.assert_kept(&written);
+}
+
 /// Recovers from whatever the disks hold, and returns what the last step printed.
 fn recover(operator: &mut Rehearsal) -> String {
     operator.turn_to(RECOVERY, "Read the logs").rest();
     operator.turn_to(RECOVERY, "Sign and apply the plan").rest();
-    operator.turn_to(RECOVERY, "Bring the programs back").rest()
+    operator.shell(BALANCE)
 }
 
 #[test]
@@ -271,6 +320,7 @@ fn a_cell_is_recovered_without_a_machine() {
     let (mut operator, _) = Rehearsal::set_up();
     let written = operator.load().stop_unharmed();
     operator.turn_to(RECOVERY, "Read the logs").rest();
+    operator.shell("stop node-3 node");
     let plan = operator.turn_to(RECOVERY, "If a machine is gone").rest();
     assert_says(&plan, &["LEFT OUT", "one such copy can lose acked writes"]);
     operator.sign_and_apply("mesh");
@@ -291,7 +341,7 @@ fn a_recovery_that_was_cut_off_is_recovered_in_turn() {
     let first = operator.shell("tallyguard recover apply --timeout 1 || echo \"exit $?\"");
     assert_says(&first, &["exit 3"]);
     paused.iter().for_each(|&pid| signal(pid, Signal::CONT));
-    operator.turn_to(RECOVERY, "If apply is cut off").rest();
+    operator.shell("tallyguard recover apply || test $? = 6");
     recover(&mut operator);
     assert_eq!(operator.status()["cells"][0]["view"]["generation"], 2);
     operator.assert_kept(&written);
@@ -327,8 +377,9 @@ fn a_volume_whose_writes_a_recovery_lost_is_found_and_retired() {
     let boot = "kv host-1 account-1 || echo \"exit $?\"";
     assert_says(&operator.shell(boot), &["mesh_behind", "exit 5"]);
 
-    let printed = operator.turn_to(RECOVERY, "If a program reports `mesh_behind`").rest();
-    assert_says(&printed, &["refused with exit code 5"]);
+    let verify = "tallyguard volume verify account-1 --machine host-1 --disk host-1/account-1";
+    assert_says(&operator.shell(&format!("{verify} || echo \"exit $?\"")), &["exit 5"]);
+    operator.turn_to(RECOVERY, "If a program reports `mesh_behind`").rest();
     let old = format!("rm -r host-1/account-1; mv old-volume host-1/account-1; {boot}");
     assert_says(&operator.shell(&old), &["destroyed", "exit 5"]);
 }

@@ -17,11 +17,24 @@ pub fn sections(page: &str) -> Vec<(String, VecDeque<String>)> {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/operate").join(page);
     let section = |text: &str| {
         let blocks = text.split("\n```sh\n").skip(1);
-        let blocks = blocks.map(|rest| rest.split_once("\n```").unwrap().0.to_owned());
+        let blocks = blocks.map(|rest| rest.split_once("\n```").unwrap().0);
+        let blocks = blocks.map(|block| block.lines().map(as_rehearsed).collect());
         (text.lines().next().unwrap().to_owned(), blocks.collect::<VecDeque<_>>())
     };
     let page = std::fs::read_to_string(path).unwrap();
     page.split("\n## ").map(section).filter(|(_, blocks)| !blocks.is_empty()).collect()
+}
+
+/// One holder's `root sign` stands for all of theirs, and a comment can give an exit code.
+fn as_rehearsed(line: &str) -> String {
+    let signed = line.strip_prefix("tallyguard root sign ");
+    if let Some(document) = signed.and_then(|rest| rest.strip_suffix(" --key root.key")) {
+        format!("roots_sign {document}\n")
+    } else if let Some((command, code)) = line.split_once(" # exits ") {
+        format!("code=0; {command} 2>&1 || code=$?; test $code = {code}\n")
+    } else {
+        format!("{line}\n")
+    }
 }
 
 pub struct Rehearsal {
@@ -63,7 +76,10 @@ impl Rehearsal {
             "set -eu -o pipefail; trap 'tail -n 5 */*.log >&2 || true; kill -KILL 0' EXIT",
         );
 
-        Self { shell, network, blocks: VecDeque::new(), host: "host-1", dir, _slot }
+        let mut rehearsal =
+            Self { shell, network, blocks: VecDeque::new(), host: "host-1", dir, _slot };
+        rehearsal.shell(include_str!("../../../../../deploy/rehearsal.sh"));
+        rehearsal
     }
 
     /// Turns to a heading. Every block of the one before must have been run.
