@@ -1,6 +1,6 @@
 //! What `EXPLAIN` tells of a statement, with the views, triggers and indexes that it brings in.
 
-use crate::ffi::Connection;
+use crate::api::Connection;
 use crate::sql_text::mentions;
 
 /// `BINARY`, `NOCASE`, `RTRIM`, and the name under which the connection holds its guard.

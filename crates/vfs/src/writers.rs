@@ -10,19 +10,19 @@ use std::time::{Duration, Instant};
 
 thread_local! {
     /// This thread's place in a queue, for [`sleep`].
-    static WAITING: RefCell<Option<Arc<Waiter>>> = const { RefCell::new(None) };
+    static WAITING: RefCell<Option<Arc<QueuedWriter>>> = const { RefCell::new(None) };
 }
 
 #[derive(Default)]
-pub struct WriterQueue(Mutex<Queue>);
+pub struct WriterQueue(Mutex<QueuedWriters>);
 
 #[derive(Default)]
-struct Queue {
+struct QueuedWriters {
     is_held: bool,
-    waiters: VecDeque<Arc<Waiter>>,
+    waiters: VecDeque<Arc<QueuedWriter>>,
 }
 
-struct Waiter {
+struct QueuedWriter {
     thread: Thread,
     is_granted: AtomicBool,
 }
@@ -39,7 +39,8 @@ impl WriterQueue {
         if !std::mem::replace(&mut queue.is_held, true) {
             return Some(WriteLock(self.clone()));
         }
-        let waiter = Arc::new(Waiter { thread: std::thread::current(), is_granted: false.into() });
+        let waiter =
+            Arc::new(QueuedWriter { thread: std::thread::current(), is_granted: false.into() });
         queue.waiters.push_back(waiter.clone());
         drop(queue);
 
@@ -53,7 +54,7 @@ impl WriterQueue {
     }
 }
 
-impl Waiter {
+impl QueuedWriter {
     fn is_granted(&self) -> bool {
         self.is_granted.load(Ordering::Acquire)
     }

@@ -99,13 +99,15 @@ fn mentions_of_unsafe_code(dir: &Path) -> usize {
 fn unsafe_code_is_forbidden_outside_the_modules_that_call_c() {
     for name in PRODUCT {
         let sources = root().join("crates").join(name).join("src");
-        let rule = match name {
-            "platform" => "#[allow(unsafe_code)]\nmod sys;",
-            "vfs" => "#[allow(unsafe_code)]\nmod ffi;",
-            "c" => "#![allow(unsafe_code",
-            _ => "#![forbid(unsafe_code)]",
+        let rules: &[&str] = match name {
+            "platform" => &["#[allow(unsafe_code)]\nmod sys;"],
+            "vfs" => &["#[allow(unsafe_code)]\nmod api;", "#[allow(unsafe_code)]\nmod ffi;"],
+            "c" => &["#![allow(unsafe_code"],
+            _ => &["#![forbid(unsafe_code)]"],
         };
-        assert!(read(&sources.join("lib.rs")).contains(rule), "{name} lacks {rule}");
-        assert_eq!(mentions_of_unsafe_code(&sources), 1, "{name}");
+        for rule in rules {
+            assert!(read(&sources.join("lib.rs")).contains(rule), "{name} lacks {rule}");
+        }
+        assert_eq!(mentions_of_unsafe_code(&sources), rules.len(), "{name}");
     }
 }

@@ -4,9 +4,8 @@
 //!   on the host's clock if it cannot open `/dev/urandom`.
 //! - A framework may drop the `vfs` from a URI, and hand it a sealed database's name.
 
-use super::bytes_of;
-use super::library::{Text, sqlite};
-use super::vfs::{FullPathname, RawVfs, randomness};
+use super::raw_vfs::{FullPathname, RawVfs, randomness};
+use crate::api::{Text, bytes_of, sqlite};
 use crate::failure::{SqliteFailure, code};
 use crate::namespace::lock;
 use crate::paths::is_from_uri;
@@ -21,13 +20,16 @@ static AMENDED: Mutex<Vec<(usize, FullPathname)>> = Mutex::new(Vec::new());
 pub(super) unsafe fn amend() {
     let (sqlite, mut amended) = (sqlite(), lock(&AMENDED));
     let vfs = unsafe { (sqlite.sqlite3_vfs_find)(null()) }.cast::<RawVfs>();
-    if vfs.is_null() || amended.iter().any(|(address, _)| *address == vfs.addr()) {
+    let ours: unsafe extern "C" fn(_, _, _) -> _ = randomness;
+    // That is so for a sealed VFS too.
+    let is_amended = |own| std::ptr::fn_addr_eq(own, ours);
+    if vfs.is_null() || unsafe { (*vfs).randomness }.is_some_and(is_amended) {
         return;
     }
     // A VFS is writable, as SQLite links it into a list. A thread that is inside SQLite meanwhile
     // finds the old method or the new one.
     unsafe {
-        if let Some(own) = (*vfs).full_pathname.filter(|_| !RawVfs::is_sealed(vfs)) {
+        if let Some(own) = (*vfs).full_pathname {
             amended.push((vfs.addr(), own));
             (*vfs).full_pathname = Some(full_pathname);
             (*vfs).randomness = Some(randomness);

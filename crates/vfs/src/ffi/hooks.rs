@@ -2,10 +2,9 @@
 //!
 //! A panic in one of them aborts the process, since the call that it guards would go on.
 
+use super::default_vfs;
 use super::file::RawFile;
-use super::handles::{Connection, Statement};
-use super::library::{RawConnection, RawStatement, Text, sqlite};
-use super::{bytes_of, default_vfs};
+use crate::api::{Connection, RawConnection, RawStatement, SqlStatement, Text, bytes_of, sqlite};
 use crate::failure::{SqliteFailure, code};
 use crate::guard::Guard;
 use crate::policy::{ATTACH_REFUSED, MMAP_REFUSED, may_attach};
@@ -52,7 +51,7 @@ pub(super) unsafe extern "C" fn on_open(
     if !unsafe { (*file).is_fetched_from } {
         return SqliteFailure::refusal(code::CANTOPEN, MMAP_REFUSED).0;
     }
-    guard.attach(Connection(db));
+    guard.attach(unsafe { Connection::new(db) });
 
     // `sqlite3_deserialize` can close the file under a live connection, so the connection owns the
     // guard as well. A collation is the one thing that any version frees only when it closes.
@@ -100,7 +99,7 @@ unsafe extern "C" fn on_trace(
     raw: RawStatement,
     text: Text,
 ) -> c_int {
-    let (guard, statement) = (unsafe { &*guard.cast::<Guard>() }, Statement(raw));
+    let (guard, statement) = unsafe { (&*guard.cast::<Guard>(), SqlStatement::new(raw)) };
     match event {
         TRACE_STMT => {
             // Triggers, and statements that run inside another, are traced with a comment as their text.

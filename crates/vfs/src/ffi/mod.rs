@@ -1,21 +1,18 @@
-//! The boundary with SQLite, and this crate's only unsafe code. It holds no logic of its own.
+//! SQLite's calls to us. They hold no logic of their own.
 //!
 //! Each callback relies on what SQLite documents of its VFS: pointers are valid for the call,
 //! strings end in a zero, and no two threads use one file or connection at once.
 
 mod default_vfs;
 mod file;
-mod handles;
 mod hooks;
-mod library;
+mod raw_vfs;
 mod vfs;
 
-pub(crate) use handles::{BusyHandler, Connection, Statement};
-pub use library::Library;
 pub use vfs::Vfs;
 
 use crate::failure::{SqliteFailure, code};
-use std::ffi::{CStr, c_char, c_int};
+use std::ffi::{c_char, c_int};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use tallyguard_sdk::Error;
 
@@ -28,12 +25,6 @@ fn result_of(body: impl FnOnce() -> Result<(), SqliteFailure>) -> c_int {
     catch_unwind(AssertUnwindSafe(body))
         .unwrap_or_else(panicked)
         .map_or_else(|it| it.0, |()| code::OK)
-}
-
-/// # Safety
-/// `text` is null, or a C string that outlives the result.
-unsafe fn bytes_of<'a>(text: *const c_char) -> Option<&'a [u8]> {
-    (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) }.to_bytes())
 }
 
 /// Copies `text` and a zero to `buffer`, cut short if need be.
