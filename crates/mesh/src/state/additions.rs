@@ -92,22 +92,24 @@ impl<'de> Visitor<'de> for StateVisitor {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::state::LEVEL;
-    use tallyguard_protocol::testbed::Testbed;
-    use tallyguard_protocol::wire::NODE_LOG;
-
-    fn state_at(level: u8) -> State {
-        let mut state = State::blank(&Testbed::new(1).rules(3, 0));
+impl State {
+    pub fn blank_at(level: u8) -> Self {
+        let mut state = Self::blank(&tallyguard_protocol::testbed::Testbed::new(1).rules(3, 0));
         state.raise_level(level);
         state
     }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::LEVEL;
+    use tallyguard_protocol::wire::NODE_LOG;
 
     #[test]
     fn a_state_has_additions_from_their_level_on_and_what_follows_it_still_decodes() {
         for level in 0..=LEVEL + 1 {
-            let bytes = NODE_LOG.encode(&(state_at(level), "next"));
+            let bytes = NODE_LOG.encode(&(State::blank_at(level), "next"));
             let (state, next): (State, &str) = NODE_LOG.decode(&bytes).unwrap();
             assert_eq!((state.level, state.level_3.is_some(), next), (level, level >= 3, "next"));
         }
@@ -115,7 +117,7 @@ mod tests {
 
     #[test]
     fn a_state_without_the_additions_of_its_level_is_refused() {
-        let bytes = NODE_LOG.encode(&Base(&state_at(3)));
+        let bytes = NODE_LOG.encode(&Base(&State::blank_at(3)));
         assert!(NODE_LOG.decode::<State>(&bytes).is_err());
     }
 }

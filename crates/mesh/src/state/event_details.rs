@@ -104,13 +104,6 @@ mod tests {
     use super::*;
     use tallyguard_protocol::event::EventKind;
     use tallyguard_protocol::ids::{OwnerId, ProgramId, VolumeId};
-    use tallyguard_protocol::testbed::Testbed;
-
-    fn state_at(level: u8) -> State {
-        let mut state = State::blank(&Testbed::new(1).rules(3, 0));
-        state.raise_level(level);
-        state
-    }
 
     fn machine(number: u64) -> MachineTag {
         MachineTag(number.to_le_bytes())
@@ -129,7 +122,7 @@ mod tests {
 
     #[test]
     fn nothing_that_a_host_and_its_accomplices_do_among_themselves_erases_its_takeover() {
-        let mut state = state_at(3);
+        let mut state = State::blank_at(3);
         let kinds = [EventKind::Interrupted, EventKind::Claimed];
         let takeover = kinds.map(|kind| add(&mut state, kind, 0, 1, 99));
         for round in 0..60_000 {
@@ -146,7 +139,7 @@ mod tests {
 
     #[test]
     fn pages_give_each_event_once_whichever_stores_hold_it() {
-        let mut state = state_at(3);
+        let mut state = State::blank_at(3);
         for round in 0..3_000 {
             add(&mut state, EventKind::Claimed, round, 1, round % 3);
         }
@@ -162,7 +155,7 @@ mod tests {
 
     #[test]
     fn an_event_keeps_its_time_while_the_stamps_stay_bounded() {
-        let mut state = state_at(2);
+        let mut state = State::blank_at(2);
         add(&mut state, EventKind::Fenced, 0, 7, 7);
         state.raise_level(3);
         add(&mut state, EventKind::Fenced, 1, 7, 7);
