@@ -92,7 +92,13 @@ pub fn withdraw(
 
 /// Says what became of the cell's unanswered orders, and notes in the register what they did.
 pub fn settle(mesh: &MeshDir, cell: &Cell, leader: &mut Leader) -> Result<()> {
-    for (order, fate) in unanswered::fates(cell, leader)? {
+    let orders = unanswered::of_cell(cell)?;
+    if orders.is_empty() {
+        return Ok(());
+    }
+    let history = leader.order_history()?;
+    for order in orders {
+        let fate = history.fate_of(&order);
         say(format_args!("cell {}: {}", cell.name, fate.describe(&order)));
         if fate == Fate::CarriedOut {
             volumes::record(mesh, [&order.action].into_iter())?;

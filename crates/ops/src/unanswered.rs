@@ -6,7 +6,6 @@
 
 use crate::cell::Cell;
 use crate::document::{Document, create_dir, exists, list_documents};
-use crate::leader::Leader;
 use anyhow::{Context, Result};
 use std::io::ErrorKind;
 use std::path::PathBuf;
@@ -96,20 +95,6 @@ pub fn of_cell(cell: &Cell) -> Result<Vec<Order>> {
     }
     orders.sort_by_key(|order| order.sequence);
     Ok(orders)
-}
-
-/// Each unanswered order with its fate. The cell is asked only if there are any.
-pub(crate) fn fates(cell: &Cell, leader: &mut Leader) -> Result<Vec<(Order, Fate)>> {
-    let orders = of_cell(cell)?;
-    if orders.is_empty() {
-        return Ok(Vec::new());
-    }
-    let history = leader.order_history()?;
-    let with_fate = |order| {
-        let fate = history.fate_of(&order);
-        (order, fate)
-    };
-    Ok(orders.into_iter().map(with_fate).collect())
 }
 
 fn dir(cell: &Cell) -> PathBuf {
