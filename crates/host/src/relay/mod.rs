@@ -366,14 +366,17 @@ impl Relay {
         self.counts.answered += 1;
         self.table.note_answer(slot);
         let entry = self.answer(slot, envelope.kind, envelope.body, out);
-        if entry.is_handshake() {
-            let attempt = entry.attempts().find(|attempt| attempt.link == from);
-            if let Some((cell, attempt)) = self.routes.cell_mut(entry.route).zip(attempt) {
-                cell.hellos.welcomed(now - attempt.sent, now);
+        if let Some(attempt) = entry.attempts().find(|attempt| attempt.link == from) {
+            let took = now - attempt.sent;
+            self.routes.links[from].expect_answers_in(took);
+            if entry.is_handshake()
+                && let Some(cell) = self.routes.cell_mut(entry.route)
+            {
+                cell.hellos.welcomed(took, now);
             }
-            if self.is_paced(&entry) {
-                self.release_hellos(entry.route, now, out);
-            }
+        }
+        if self.is_paced(&entry) {
+            self.release_hellos(entry.route, now, out);
         }
     }
 

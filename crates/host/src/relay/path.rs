@@ -206,7 +206,10 @@ impl Path {
     /// Whether another request has become late since the last call. A link that has answered a probe
     /// since then need not be asked again.
     pub fn is_newly_late(&mut self, now: Instant) -> bool {
-        let latest = self.late(self.timeout(now), now).next().map(|sent| sent.at);
+        // A link that has grown slow is raced early, which is no reason to think it dead.
+        let timeout =
+            self.timeout(now).max(self.latency.map_or(Duration::ZERO, |it| it.late_after()));
+        let latest = self.late(timeout, now).next().map(|sent| sent.at);
         let is_new = latest > self.probed_through;
         self.probed_through = self.probed_through.max(latest);
         is_new

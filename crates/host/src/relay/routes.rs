@@ -204,7 +204,7 @@ impl Routes {
                     probe(id, link, self.probe_route, now, out);
                     if is_in_doubt {
                         link.doubt(now);
-                        doubt |= link.role == UpstreamRole::Gateway;
+                        doubt |= link.lengthen_quiet() && link.role == UpstreamRole::Gateway;
                     }
                 }
                 Some(Due::PassOver) => self.changed = true,

@@ -9,6 +9,9 @@ use tallyguard_protocol::timing::Timing;
 
 /// A link that owes answers is probed after this much quiet.
 pub(super) const QUIET_WHILE_OWING: Duration = Duration::from_millis(30);
+/// Or after longer, up to this, while it is alive and its answers are slow. In a boot storm a whole
+/// fleet waits, and its probes would cost the gateways more than its boots do.
+const LONGEST_QUIET: Duration = Duration::from_millis(400);
 /// A link is passed over while a probe is this late. Probes do not wait for the mesh, so a slow
 /// disk or an election is no cause for alarm.
 const SILENT_AFTER: Duration = Duration::from_millis(100);
@@ -77,6 +80,7 @@ pub(super) struct Upstream {
     slowness: Option<(Duration, Instant)>,
     /// When it was probed for being quiet while it owed answers, if it has not spoken since.
     doubted_at: Option<Instant>,
+    allowed_quiet: Duration,
     astray_since: Option<Instant>,
     unserved_since: Option<Instant>,
     shunned_until: Option<Instant>,
@@ -97,6 +101,7 @@ impl Upstream {
             failures: 0,
             slowness: None,
             doubted_at: None,
+            allowed_quiet: QUIET_WHILE_OWING,
             astray_since: None,
             unserved_since: None,
             shunned_until: None,
@@ -196,6 +201,16 @@ impl Upstream {
         slowness.saturating_sub(self.distance.get().unwrap_or_default())
     }
 
+    /// It was probed for no other reason than its quiet. Returns whether that is out of the ordinary.
+    pub fn lengthen_quiet(&mut self) -> bool {
+        let longer = LONGEST_QUIET.min(2 * self.allowed_quiet);
+        std::mem::replace(&mut self.allowed_quiet, longer) == QUIET_WHILE_OWING
+    }
+
+    pub fn expect_answers_in(&mut self, took: Duration) {
+        self.allowed_quiet = took.clamp(QUIET_WHILE_OWING, LONGEST_QUIET);
+    }
+
     pub fn served(&mut self) {
         self.unserved_since = None;
         self.shunned_until = None;
@@ -255,7 +270,7 @@ impl Upstream {
             UpstreamState::Unused => return None,
             UpstreamState::BackingOff { until } => until,
             UpstreamState::Open { quiet_since } if self.owed > 0 => {
-                self.distance.next_probe()?.min(quiet_since + QUIET_WHILE_OWING)
+                self.distance.next_probe()?.min(quiet_since + self.allowed_quiet)
             }
             UpstreamState::Open { .. } => self.distance.next_probe()?,
             UpstreamState::Probed { at } => {

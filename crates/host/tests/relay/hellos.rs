@@ -51,6 +51,8 @@ fn a_welcome_is_passed_on_although_a_copy_of_its_hello_was_shed() {
 #[test]
 fn an_agent_holds_a_storm_in_order_and_sends_each_hello_once() {
     let mut rig = agent();
+    rig.wait(5000);
+    rig.world.far.iter_mut().for_each(|far| far.probes = 0);
     (0..30).for_each(|program| hello(&mut rig, program));
     for round in 0..30 {
         assert!(rig.held().iter().sum::<usize>() <= 4);
@@ -61,6 +63,8 @@ fn an_agent_holds_a_storm_in_order_and_sends_each_hello_once() {
     }
     assert_eq!(rig.delivered(), Vec::from_iter((0..30).map(|at| (at, Welcome, at as u64))));
     assert_eq!(rig.relay.counts().resent, 0);
+    let probes: u32 = rig.world.far.iter().map(|far| far.probes).sum();
+    assert!(probes < 40, "{probes}");
 }
 
 #[test]

@@ -32,6 +32,7 @@ pub struct Far {
     pub dead: bool,
     pub linked: bool,
     pub dials: u32,
+    pub probes: u32,
     /// Requests and hellos that it has not dealt with.
     pub inbox: Vec<Owned>,
     probed: bool,
@@ -60,7 +61,7 @@ impl RelayLinks for World {
         let far = &mut self.far[link];
         assert!(far.linked, "{envelope:?} was sent on closed link {link}");
         match envelope.kind {
-            Kind::Probe => far.probed = true,
+            Kind::Probe => (far.probed, far.probes) = (true, far.probes + 1),
             _ => far.inbox.push(Owned::new(envelope)),
         }
     }
