@@ -66,7 +66,7 @@ impl Inbox {
 /// Where a [`Disk`] reports on one operation. It does not keep the volume alive.
 pub struct Completion {
     pub(super) driver: Weak<Driver>,
-    pub(super) lane: Lane,
+    pub(crate) lane: Lane,
 }
 
 impl Completion {

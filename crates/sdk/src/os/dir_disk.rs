@@ -1,7 +1,8 @@
 //! A volume's files in a real directory, served by a few blocking threads.
 
 use super::Directory;
-use crate::{Completion, Disk, DiskOp};
+use super::signals::with_signals_blocked;
+use crate::{Completion, Disk, DiskOp, Lane};
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
@@ -22,26 +23,38 @@ impl DiskThreads {
         let serve = |jobs: &mut dyn Iterator<Item = DiskJob>| {
             jobs.for_each(|(files, op, done)| done.finish(files.perform(op)));
         };
-        tallyguard_io::spawn_pool("volume-disk", count, serve).map(Self)
+        with_signals_blocked(|| tallyguard_io::spawn_pool("volume-disk", count, serve)).map(Self)
     }
 
     /// A disk for the volume in `dir`, served by these threads.
     pub fn disk(&self, dir: Dir) -> DirDisk {
-        DirDisk { files: Arc::new(Directory::new(dir)), threads: self.clone() }
+        DirDisk {
+            files: Arc::new(Directory::new(dir)),
+            main: self.clone(),
+            background: self.clone(),
+        }
     }
 }
 
 /// One volume's directory. It holds that and its log open, and a checkpoint while one is written.
 pub struct DirDisk {
     files: Arc<Directory>,
-    threads: DiskThreads,
+    main: DiskThreads,
+    background: DiskThreads,
+}
+
+impl DirDisk {
+    /// With a thread for each lane. A boot builds its state on the thread that read the bytes, and
+    /// the allocator would not use memory again that another thread had freed.
+    pub(super) fn with_own_threads(dir: Dir) -> io::Result<Self> {
+        Ok(Self { background: DiskThreads::spawn(1)?, ..DiskThreads::spawn(1)?.disk(dir) })
+    }
 }
 
 impl Disk for DirDisk {
     fn submit(&self, op: DiskOp, done: Completion) {
-        if let Err(mpsc::SendError((.., done))) =
-            self.threads.0.send((self.files.clone(), op, done))
-        {
+        let threads = if done.lane == Lane::Main { &self.main } else { &self.background };
+        if let Err(mpsc::SendError((.., done))) = threads.0.send((self.files.clone(), op, done)) {
             done.finish(Err(io::Error::other("no disk thread is running")));
         }
     }

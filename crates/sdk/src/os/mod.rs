@@ -5,6 +5,7 @@ mod directory;
 mod inherited;
 mod needed;
 mod settings;
+mod signals;
 mod tcp_link;
 
 pub use dir_disk::{DirDisk, DiskThreads};
@@ -59,8 +60,7 @@ pub async fn verify_in(enclave: Enclave) -> Result<Booted, Error> {
 
 fn start(enclave: Enclave, purpose: Purpose) -> Result<Arc<Driver>, Error> {
     let (link, options) = connect(&enclave)?;
-    // One thread for the log and one for checkpoints.
-    let disk = DiskThreads::spawn(2).map_err(no_threads)?.disk(enclave.dir);
+    let disk = DirDisk::with_own_threads(enclave.dir).map_err(no_threads)?;
     Driver::start(enclave.credentials, disk, link, options, purpose)
 }
 

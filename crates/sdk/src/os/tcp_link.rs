@@ -1,5 +1,6 @@
 //! Envelopes over TCP to the host's agent. One thread reads, reconnects and ticks.
 
+use super::signals::with_signals_blocked;
 use crate::{Inbox, Link, TICK};
 use mio::net::TcpStream;
 use mio::{Events, Poll, Token, Waker};
@@ -46,7 +47,7 @@ impl TcpLink {
         let waker = Waker::new(poll.registry(), WAKE)?;
         let shared = Arc::new(Shared { wire: Mutex::default(), inbox: OnceLock::new(), waker });
         let pump = Pump { shared: shared.clone(), poll, agent, connect_at: Some(Instant::now()) };
-        tallyguard_io::spawn("volume-link", || pump.run())?;
+        with_signals_blocked(|| tallyguard_io::spawn("volume-link", || pump.run()))?;
         Ok(Self(shared))
     }
 }
