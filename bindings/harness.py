@@ -119,3 +119,14 @@ def dev_mesh(tallyguard: Path, folder: Path, nodes: int) -> Iterator[Mesh]:
         for guest in (*mesh.guests, dev):
             guest.process.terminate()
             guest.process.wait()
+
+
+def build_callers(folder: Path, examples: Path) -> dict[str, Program]:
+    """The programs of `callers/`, by language."""
+    source = CHECKOUT / "bindings/callers/many_callers"
+    warnings = ("-Wall", "-Wextra", "-Werror")
+    return {
+        "Rust": [examples / "many_callers"],
+        "C": [build_c(source.with_suffix(".c"), folder / "many_callers", *warnings)],
+        "Python": build_python(source.with_suffix(".py"), folder / "many_callers.pyz"),
+    }

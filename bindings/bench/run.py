@@ -24,6 +24,7 @@ from pathlib import Path
 from statistics import median
 from time import perf_counter
 
+from callers import time_callers
 from harness import CHECKOUT, SPEEDTEST, Guest, Mesh, Program, build_c, build_python, dev_mesh
 
 RELEASE = CHECKOUT / "target/release"
@@ -97,6 +98,9 @@ class Bench:
                         partial(times_ms, it, command) for it in (rust, c, python)
                     ]
                     print_row(f"{call}, {size:,} bytes", medians(bursts, rounds))
+
+    def callers(self) -> None:
+        time_callers(self.mesh)
 
     def rows(self) -> None:
         commits, reads = [], []
@@ -179,7 +183,7 @@ class Bench:
 
 
 def main() -> None:
-    parts = ("calls", "rows", "loads", "speedtest1")
+    parts = ("calls", "callers", "rows", "loads", "speedtest1")
     parser = argparse.ArgumentParser(description="Times each interface against a dev mesh.")
     parser.add_argument("--only", choices=parts, action="append")
     chosen = parser.parse_args().only or parts

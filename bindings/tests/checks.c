@@ -1,4 +1,7 @@
 /* Checks the C interface from inside an enclave. Its argument names the part to run. */
+#define _POSIX_C_SOURCE 200809L
+#include <poll.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <tallyguard_sqlite.h>
@@ -129,6 +132,91 @@ static void doubt(void) {
     CHECK(!error.in_doubt && value.data == NULL);
 }
 
+static tg_tx *old_tx;
+
+/* Swaps the values of "a" and "b", and keeps that if `keep` says so. */
+static bool swap(tg_tx *tx, void *keep) {
+    tg_view a, b;
+    old_tx = tx;
+    BAD(tg_tx_get(tx, "a", 1, NULL, &error));
+    OK(tg_tx_put(tx, "own", 3, "write", 5, &error));
+    OK(tg_tx_get(tx, "own", 3, &a, &error));
+    OK(tg_tx_delete(tx, "own", 3, &error));
+    OK(tg_tx_get(tx, "own", 3, &b, &error));
+    CHECK(a.length == 5 && !memcmp(a.data, "write", 5) && !b.data);
+    OK(tg_tx_get(tx, "a", 1, &a, &error));
+    OK(tg_tx_get(tx, "b", 1, &b, &error));
+    OK(tg_tx_put(tx, "a", 1, b.data, b.length, &error));
+    OK(tg_tx_put(tx, "b", 1, a.data, a.length, &error));
+    return *(bool *)keep;
+}
+
+/* The test freezes the mesh at the first wait, and wakes it at the second. */
+static void queue(void) {
+    tg_volume *volume;
+    tg_queue *queue;
+    tg_completion ended[5];
+    tg_usage usage;
+    struct pollfd ready = {.events = POLLIN};
+    bool yes = true, no = false;
+    size_t count;
+    OK(tg_open(&volume, &error));
+    OK(tg_put(volume, "a", 1, "1", 1, NULL, &error));
+    OK(tg_put(volume, "b", 1, "2", 1, NULL, &error));
+    OK(tg_transact(volume, swap, &no, NULL, &error));
+    BAD(tg_tx_delete(old_tx, "a", 1, &error));
+    BAD(tg_transact(volume, NULL, NULL, NULL, &error));
+    OK(tg_queue_new(volume, &queue, &error));
+    OK(tg_queue_descriptor(queue, &ready.fd, &error));
+    BAD(tg_start_get(queue, NULL, 1, NULL, &error));
+    BAD(tg_start_scan_page(queue, NULL, 1, NULL, &error));
+    BAD(tg_queue_take(queue, NULL, 1, &count, &error));
+    BAD(tg_queue_wait(queue, ended, &error));
+
+    wait_for_test();
+    tg_step steps[] = {{TG_DELETE, "b", 1, NULL, 0}, {TG_EXPECT_ABSENT, "a", 1, NULL, 0}};
+    OK(tg_start_transact(queue, swap, &yes, &error));
+    OK(tg_start_get(queue, "a", 1, &ended[1], &error));
+    OK(tg_start_batch(queue, steps, 2, &ended[2], &error));
+    OK(tg_start_scan_page(queue, &(tg_range){0}, 1, &ended[3], &error));
+    OK(tg_start_batch(queue, steps, 1, &ended[4], &error));
+    OK(tg_queue_take(queue, ended, 5, &count, &error));
+    CHECK(count == 0 && poll(&ready, 1, 100) == 0);
+
+    wait_for_test();
+    /* The descriptor stays readable while calls that have ended are left in the queue. */
+    for (size_t taken = 0; taken < 4; taken += count) {
+        CHECK(poll(&ready, 1, -1) == 1);
+        OK(tg_queue_take(queue, ended + taken, 1, &count, &error));
+    }
+    OK(tg_queue_wait(queue, &ended[4], &error));
+    for (int at = 0; at < 5; at++) {
+        CHECK(ended[at].context == (at ? (void *)&ended[at] : &yes));
+        CHECK(ended[at].error.code == (at == 2 ? TG_CONFLICT : TG_OK));
+    }
+    CHECK(ended[1].value.data[0] == '2' && ended[2].failed == 1);
+    CHECK(ended[3].pairs.count == 1 && !strcmp((char *)ended[3].value.data, "b"));
+    CHECK(ended[4].counter == ended[0].counter + 1);
+    OK(tg_get_usage(volume, &usage, &error));
+    CHECK(usage.keys == 1 && usage.bytes == 2 && usage.max_bytes == 256 << 20);
+    tg_queue_free(queue);
+    BAD(tg_start_get(queue, "a", 1, NULL, &error));
+}
+
+/* A thread that does not block the signal would take it, and that would end the process. */
+static void signals(void) {
+    tg_volume *volume;
+    sigset_t wanted, before;
+    int taken;
+    OK(tg_open(&volume, &error));
+    sigemptyset(&wanted);
+    sigaddset(&wanted, SIGTERM);
+    CHECK(!pthread_sigmask(SIG_BLOCK, &wanted, &before) && !sigismember(&before, SIGTERM));
+    CHECK(!kill(getpid(), SIGTERM));
+    OK(tg_put(volume, "k", 1, "v", 1, NULL, &error));
+    CHECK(!sigwait(&wanted, &taken) && taken == SIGTERM);
+}
+
 static tg_head *old_head;
 
 static int load_count(tg_head *head, void *count, tg_error *error) {
@@ -203,6 +291,8 @@ int main(int argc, char **argv) {
     if (!strcmp(part, "fencing")) fencing();
     if (!strcmp(part, "take_over")) take_over();
     if (!strcmp(part, "doubt")) doubt();
+    if (!strcmp(part, "queue")) queue();
+    if (!strcmp(part, "signals")) signals();
     if (!strcmp(part, "bare")) bare();
     printf("%s passed\n", part);
     return 0;

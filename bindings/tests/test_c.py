@@ -37,6 +37,18 @@ def test_a_write_without_a_majority_is_in_doubt(mesh: Mesh, checks: Path, volume
         assert guest.ask("") == "doubt passed"
 
 
+def test_calls_on_a_queue_do_not_wait_for_the_mesh(mesh: Mesh, checks: Path, volume: str) -> None:
+    guest = mesh.launch([checks, "--", "queue"], volume, "--timeout=60")
+    assert guest.receive() == "waiting"
+    with mesh.frozen():
+        assert guest.ask("") == "waiting"
+    assert guest.ask("") == "queue passed"
+
+
+def test_the_librarys_threads_take_no_signal(mesh: Mesh, checks: Path, volume: str) -> None:
+    assert mesh.launch([checks, "--", "signals"], volume).receive() == "signals passed"
+
+
 def test_the_bare_api_refuses_old_and_damaged_files(mesh: Mesh, checks: Path, volume: str) -> None:
     def launch(disk: str) -> tuple[str, int]:
         guest = mesh.launch([checks, "--", "bare"], volume, disk=disk)

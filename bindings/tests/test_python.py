@@ -248,3 +248,121 @@ def test_no_number_is_cut_short_on_its_way_to_or_from_the_library(launch: Launch
     # Its low 32 bits say 5 bytes, and no machine has the memory for all of it.
     python.run("from tallyguard._library import Bytes", "five = b'12345'")
     assert python.failure("Bytes(id(five), 2**62 + 5).copy()")["error"] == "MemoryError"
+
+
+ADD = ("def add(tx):", "    tx.put('n', n := str(int(tx.get('n') or 0) + 1))", "    return int(n)")
+
+
+def test_a_transaction_sees_its_own_writes_and_keeps_all_or_none(launch: Launch) -> None:
+    python = launch().run(OPEN, "v.put('old', 'x')", "kept = []")
+    python.run(
+        "def body(tx):",
+        "    kept.append(tx)",
+        "    tx.put('new', bytearray(b'\\0')); tx.put('empty', ''); tx.delete('old')",
+        "    return [tx.get(key) for key in ('new', 'empty', 'old')]",
+        "async def awaits(tx): pass",
+    )
+    for failing, error in (
+        ("lambda tx: (body(tx), 1 / 0)", "ZeroDivisionError"),
+        ("lambda tx: (body(tx), tx.put('large', bytes(2 << 20)))", "Error"),
+        ("lambda tx: (body(tx), tx.put('key', 7))", "TypeError"),
+        ("lambda tx: (body(tx), v.put('another', 'way'))", "Error"),
+        ("lambda tx: (body(tx), v.transact(body))", "Error"),
+        ("lambda tx: (body(tx), kept[0].get('old'))", "Error"),
+        ("lambda tx: (body(tx), awaits(tx))[1]", "TypeError"),
+    ):
+        assert python.failure(f"v.transact({failing})")["error"] == error
+        assert python("v.scan()") == {b"old": b"x"}
+    assert python("v.transact(body), len(kept)") == ([b"\0", b"", None], 8)
+    assert python.failure("kept[-1].put('late', '')")["code"] == "bad_request"
+    assert launch().run(OPEN)("v.scan()") == {b"empty": b"", b"new": b"\0"}
+
+
+@pytest.mark.parametrize("wait", ["v.transact({})", "asyncio.run(aio.Volume(v).transact({}))"])
+@pytest.mark.parametrize("body", ["lambda tx: tx.get('key')", "lambda tx: {}[tx.get('key')]"])
+def test_a_replaced_instance_gets_neither_a_bodys_result_nor_its_exception(
+    launch: Launch, wait: str, body: str
+) -> None:
+    first = launch().run(OPEN, "import asyncio; from tallyguard import aio", "v.put('key', 'PIN')")
+    launch().run(OPEN)
+    first.run(f"try: {wait.format(body)}", "except Exception as error: caught = error")
+    assert first("caught.code, caught.__context__, caught.__cause__") == ("fenced", None, None)
+
+
+def test_threads_and_tasks_with_slow_bodies_lose_no_update(launch: Launch) -> None:
+    python = launch().run(OPEN, *ADD, "import asyncio, time; from tallyguard import aio")
+    python.run(
+        "def slow(tx):",
+        "    n = int(tx.get('n') or 0) + 1; time.sleep(0.0005); tx.put('n', str(n)); return n",
+        "async def main(a):",
+        "    threads = [asyncio.to_thread(v.transact, slow) for _ in range(100)]",
+        "    puts = [asyncio.to_thread(v.put, 'other', '') for _ in range(100)]",
+        "    tasks = [a.transact(add) for _ in range(200)]",
+        "    return await asyncio.gather(*threads, *tasks, *puts)",
+    )
+    assert python("sorted(asyncio.run(main(aio.Volume(v)))[:300])") == list(range(1, 301))
+
+
+def test_asyncio_has_every_call_and_its_loop_runs_while_the_mesh_is_silent(
+    mesh: Mesh, launch: Launch
+) -> None:
+    python = launch().run(*ADD, "import asyncio, tallyguard", "run = asyncio.Runner().run")
+    python.run("v = run(tallyguard.aio.Volume.open())", "from tallyguard import aio")
+    calls = "{it for it in vars(%s) if it[0] != '_'}"
+    sqlite = {"connect", "uri", "delete_database"}
+    assert python(f"{calls % 'Volume'} - {calls % 'aio.Volume'}") <= sqlite
+    assert python("run(v.put('a', '1')) - v.epoch, run(v.delete('b')) - v.epoch") == (1, 2)
+    assert python("run(v.get('a')), run(v.get('b')), run(v.scan())") == (b"1", None, {b"a": b"1"})
+    conflict = python.failure("run(v.apply(Batch().put('b', '').expect('a', None)))")
+    assert (conflict["error"], conflict["index"]) == ("Conflict", 1)
+    assert python.failure("run(v.put('k' * 1025, ''))")["code"] == "too_large"
+    assert python("run(v.usage())[:2], 'nonce' not in run(v.prove('nonce'))") == ((1, 2), True)
+    python.run(
+        "async def start():",
+        "    tasks = [asyncio.create_task(v.transact(add)) for _ in range(100)]",
+        "    await asyncio.sleep(0.2)",
+        "    tasks[0].cancel()",
+        "    return tasks[1:]",
+        "async def finish(): return await asyncio.gather(*tasks)",
+    )
+    with mesh.frozen():
+        assert not python("tasks = run(start())", "any(task.done() for task in tasks)")
+    assert python("run(finish())") == list(range(2, 101))
+    assert python("asyncio.run(v.get('n'))") == b"100"
+    launch().run(OPEN)
+    assert python("run(v.wait_ended()).code") == "fenced"
+
+
+def test_scans_take_a_range_and_come_in_pages(launch: Launch) -> None:
+    python = launch().run(OPEN, "import asyncio; from tallyguard import aio", "a = aio.Volume(v)")
+    python.run(
+        "stored = {b'k%05d' % n: b'\\0' * (n % 7) for n in range(9000)}",
+        "v.transact(lambda tx: [tx.put(*item) for item in stored.items()])",
+        "v.put('', ''); v.put('z', 'z')",
+        "async def collect(items): return [item async for item in items]",
+    )
+    assert (
+        python("v.scan('k') == stored, list(v.items('k')) == list(stored.items())") == (True,) * 2
+    )
+    assert python("asyncio.run(collect(a.items())) == list(v.scan().items())")
+    page = "scan_page('k', start='k00007', end='k00010', limit=%d)"
+    first = ({b"k00007": b"", b"k00008": b"\0"}, b"k00009")
+    assert python(f"tuple(v.{page % 2}), tuple(asyncio.run(a.{page % 2}))") == (first, first)
+    assert python(f"v.{page % 3}.next, v.{page % 2**64}.next") == (None, None)
+    assert python("list(v.items(end='')), list(v.items(start='y'))") == ([], [(b"z", b"z")])
+    assert python.failure(f"v.{page % -1}")["code"] == "bad_request"
+    size = sum(6 + n % 7 for n in range(9000)) + 2
+    assert python("tuple(v.usage())") == (9002, size, 256 << 20)
+
+
+@pytest.mark.parametrize(("keys", "size"), [(1_000_000, 1), (80_000, 900), (1500, 60_000)])
+def test_a_boot_takes_under_twice_the_data(launch: Launch, keys: int, size: int) -> None:
+    peak = "int(open('/proc/self/status').read().split('VmHWM:')[1].split()[0]) * 1024"
+    first = launch().run(OPEN, "import random", f"keys = random.sample(range(1 << 40), {keys})")
+    first.run(
+        f"def fill(tx, some): [tx.put(b'%016x' % key, bytes({size})) for key in some]",
+        "for at in range(20): v.transact(lambda tx: fill(tx, keys[at::20]))",
+    )
+    assert first.guest.finish() == 0
+    before, _, after = launch()(f"{peak}, not Volume.open(), {peak}")
+    assert after - before < 1.5 * keys * (16 + size + 6) + (12 << 20)

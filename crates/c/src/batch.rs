@@ -1,11 +1,11 @@
-//! Transactions for C. The SDK runs a closure under its lock, which foreign code must not be.
+//! Atomic writes with conditions, for a caller that knows them all beforehand.
 
 use crate::error::{CallFailure, report, tg_code, tg_error};
 use crate::handles;
 use crate::memory::{bad_argument, bytes, give, slice};
 use crate::volume::tg_volume;
 use std::ffi::c_void;
-use tallyguard_sdk::{Error, Transaction};
+use tallyguard_sdk::{Committed, Error, Pending, Transaction, Volume};
 
 /// Stores `value` at `key`.
 pub const TG_PUT: u32 = 1;
@@ -73,15 +73,7 @@ pub unsafe extern "C" fn tg_batch(
 ) -> tg_code {
     unsafe {
         report(error, || {
-            let steps = slice("steps", steps, count)?.iter().map(|step| BatchStep::read(step));
-            let steps = steps.collect::<Result<Vec<_>, _>>()?;
-            let outcome = handles::get(volume)?.volume.transact(|tx| {
-                let take = |(index, step): (usize, &BatchStep)| match step.take(tx)? {
-                    true => Ok(()),
-                    false => Err(CallFailure::Conflict(index)),
-                };
-                steps.iter().enumerate().try_for_each(take)
-            });
+            let outcome = start(handles::get(volume)?.volume.pipelined(), steps, count)?.wait();
             if let Err(CallFailure::Conflict(index)) = outcome {
                 give(failed, index);
             }
@@ -89,4 +81,20 @@ pub unsafe extern "C" fn tg_batch(
             Ok(())
         })
     }
+}
+
+pub(crate) unsafe fn start(
+    volume: &Volume,
+    steps: *const tg_step,
+    count: usize,
+) -> Result<Pending<Committed<()>, CallFailure>, Error> {
+    let steps = unsafe { slice("steps", steps, count)?.iter().map(|step| BatchStep::read(step)) };
+    let steps = steps.collect::<Result<Vec<_>, _>>()?;
+    Ok(volume.transact(|tx| {
+        let take = |(index, step): (usize, &BatchStep)| match step.take(tx)? {
+            true => Ok(()),
+            false => Err(CallFailure::Conflict(index)),
+        };
+        steps.iter().enumerate().try_for_each(take)
+    }))
 }

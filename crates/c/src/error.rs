@@ -58,6 +58,18 @@ pub struct tg_error {
 // Callers allocate it, so its size is fixed for as long as the library's soname is.
 const _: () = assert!(size_of::<tg_error>() == 552);
 
+impl tg_error {
+    pub(crate) const NONE: Self = Self {
+        code: tg_code::TG_OK,
+        in_doubt: false,
+        fatal: false,
+        exit_code: 0,
+        name: [0; _],
+        message: [0; _],
+        rolled_back: false,
+    };
+}
+
 impl From<Code> for tg_code {
     fn from(code: Code) -> Self {
         match code.as_str() {

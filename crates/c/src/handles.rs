@@ -3,16 +3,12 @@
 use crate::memory::bad_argument;
 use std::any::Any;
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use tallyguard_sdk::Error;
 
-struct HandleTable {
-    issued: usize,
-    values: BTreeMap<usize, Arc<dyn Any + Send + Sync>>,
-}
-
-static TABLE: Mutex<HandleTable> = Mutex::new(HandleTable { issued: 0, values: BTreeMap::new() });
+static TABLE: Mutex<BTreeMap<usize, Arc<dyn Any + Send + Sync>>> = Mutex::new(BTreeMap::new());
+static ISSUED: AtomicUsize = AtomicUsize::new(0);
 /// The process that the handles belong to, or zero.
 static PROCESS: AtomicU32 = AtomicU32::new(0);
 
@@ -37,17 +33,19 @@ pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
+pub(crate) fn new_number() -> usize {
+    ISSUED.fetch_add(1, Ordering::Relaxed) + 1
+}
+
 pub(crate) fn issue<T: Object>(value: T) -> *mut T {
-    let mut table = lock(&TABLE);
-    table.issued += 1;
-    let number = table.issued;
-    table.values.insert(number, Arc::new(value));
+    let number = new_number();
+    lock(&TABLE).insert(number, Arc::new(value));
     std::ptr::without_provenance_mut(number)
 }
 
 pub(crate) fn get<T: Object>(handle: *const T) -> Result<Arc<T>, Error> {
     check_process()?;
-    let value = lock(&TABLE).values.get(&handle.addr()).cloned();
+    let value = lock(&TABLE).get(&handle.addr()).cloned();
     let value = value.and_then(|value| value.downcast().ok());
     value.ok_or_else(|| {
         bad_argument(format!("the handle is not of {}, or has been used up", T::WHAT))
@@ -57,7 +55,7 @@ pub(crate) fn get<T: Object>(handle: *const T) -> Result<Arc<T>, Error> {
 /// Ends the handle. Calls that are under way on other threads keep the value until they return.
 pub(crate) fn take<T: Object>(handle: *const T) -> Result<Arc<T>, Error> {
     let value = get(handle)?;
-    lock(&TABLE).values.remove(&handle.addr());
+    lock(&TABLE).remove(&handle.addr());
     Ok(value)
 }
 

@@ -10,5 +10,8 @@ mod error;
 mod handles;
 mod launch;
 mod memory;
+mod queue;
+mod scan;
 mod sqlite;
+mod transaction;
 mod volume;

@@ -23,6 +23,15 @@ impl tg_bytes {
         Self { data: Box::into_raw(ended).cast(), length: bytes.len() }
     }
 
+    /// Copies a value if there is one, and erases the original.
+    pub(crate) fn taking(value: Option<Vec<u8>>) -> Self {
+        value.map_or(Self::NONE, |mut value| {
+            let copy = Self::copy_of(&value);
+            wipe(&mut value);
+            copy
+        })
+    }
+
     pub(crate) fn json_of(value: &impl serde::Serialize) -> Self {
         Self::copy_of(&serde_json::to_vec(value).expect("it is plain data"))
     }
@@ -43,50 +52,6 @@ impl Drop for tg_bytes {
 pub unsafe extern "C" fn tg_bytes_free(bytes: *mut tg_bytes) {
     if let Some(bytes) = unsafe { bytes.as_mut() } {
         *bytes = tg_bytes::NONE;
-    }
-}
-
-/// A key and its value. They are freed with their tg_pairs.
-#[repr(C)]
-pub struct tg_pair {
-    pub key: tg_bytes,
-    pub value: tg_bytes,
-}
-
-/// An array that the library has allocated. Give it to tg_pairs_free.
-#[repr(C)]
-pub struct tg_pairs {
-    pub items: *mut tg_pair,
-    pub count: usize,
-}
-
-impl tg_pairs {
-    pub(crate) const NONE: Self = Self { items: std::ptr::null_mut(), count: 0 };
-
-    pub(crate) fn copy_of<'a>(pairs: impl Iterator<Item = (&'a [u8], &'a [u8])>) -> Self {
-        let copy =
-            |(key, value)| tg_pair { key: tg_bytes::copy_of(key), value: tg_bytes::copy_of(value) };
-        let items: Box<[_]> = pairs.map(copy).collect();
-        Self { count: items.len(), items: Box::into_raw(items).cast() }
-    }
-}
-
-impl Drop for tg_pairs {
-    fn drop(&mut self) {
-        if !self.items.is_null() {
-            // SAFETY: only `copy_of` makes one that is not null.
-            drop(unsafe {
-                Box::from_raw(std::ptr::slice_from_raw_parts_mut(self.items, self.count))
-            });
-        }
-    }
-}
-
-/// Erases and frees the pairs, and leaves them empty. It does nothing to empty ones, or to NULL.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn tg_pairs_free(pairs: *mut tg_pairs) {
-    if let Some(pairs) = unsafe { pairs.as_mut() } {
-        *pairs = tg_pairs::NONE;
     }
 }
 

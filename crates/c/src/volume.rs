@@ -3,11 +3,12 @@
 use crate::error::{report, tg_code, tg_error};
 use crate::handles::{self, Object};
 use crate::launch::take_enclave;
-use crate::memory::{bytes, give, place, tg_bytes, tg_pairs, wipe};
+use crate::memory::{bytes, give, place, tg_bytes};
 use std::ffi::c_void;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 use tallyguard_sdk::blocking::Volume;
+use tallyguard_sdk::limits::MAX_LIVE;
 use tallyguard_vfs::Vfs;
 
 /// A sorted key-value store in the enclave's memory, sealed on its host's disk.
@@ -107,31 +108,36 @@ pub unsafe extern "C" fn tg_get(
         report(error, || {
             let value = place("value", value, tg_bytes::NONE)?;
             let found = handles::get(volume)?.volume.get(bytes("key", key, key_length)?)?;
-            if let Some(mut found) = found {
-                *value = tg_bytes::copy_of(&found);
-                wipe(&mut found);
-            }
+            *value = tg_bytes::taking(found);
             Ok(())
         })
     }
 }
 
-/// Reads every key that starts with `prefix`, in byte order, as they were at one point.
+/// How full a volume is.
+#[repr(C)]
+pub struct tg_usage {
+    pub keys: u64,
+    /// The sum of the keys and values.
+    pub bytes: u64,
+    /// A write that would take `bytes` past this is TG_TOO_LARGE.
+    pub max_bytes: u64,
+}
+
+/// Tells how full the volume is, once the mesh has confirmed this instance.
 #[must_use]
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn tg_scan(
+pub unsafe extern "C" fn tg_get_usage(
     volume: *mut tg_volume,
-    prefix: *const c_void,
-    prefix_length: usize,
-    pairs: *mut tg_pairs,
+    usage: *mut tg_usage,
     error: *mut tg_error,
 ) -> tg_code {
     unsafe {
         report(error, || {
-            let pairs = place("pairs", pairs, tg_pairs::NONE)?;
-            let prefix = bytes("prefix", prefix, prefix_length)?;
-            let volume = handles::get(volume)?;
-            *pairs = volume.volume.read(|view| tg_pairs::copy_of(view.scan(prefix)))?;
+            let empty = tg_usage { keys: 0, bytes: 0, max_bytes: MAX_LIVE as u64 };
+            let usage = place("usage", usage, empty)?;
+            let found = handles::get(volume)?.volume.usage()?;
+            (usage.keys, usage.bytes) = (found.keys as u64, found.bytes as u64);
             Ok(())
         })
     }

@@ -1,6 +1,10 @@
 //! The same volume, for programs without an executor. Each call blocks its thread until it ends.
 
-use crate::{Attestation, Booted, Committed, Disk, Error, Link, Options, Pairs, Transaction, View};
+use crate::limits::Usage;
+use crate::{
+    Attestation, Booted, Committed, Disk, Error, KeyRange, Link, Options, Page, Pairs, Transaction,
+    View,
+};
 use pollster::block_on;
 use tallyguard_enclave::Enclave;
 use tallyguard_protocol::token::{Credentials, EnclaveSigned};
@@ -111,6 +115,22 @@ impl Volume {
     /// Those of [`crate::Volume::scan`].
     pub fn scan(&self, prefix: impl AsRef<[u8]>) -> Result<Pairs, Error> {
         self.0.scan(prefix).wait()
+    }
+
+    /// The first keys of `range`, at most `limit` of them.
+    ///
+    /// # Errors
+    /// Those of [`crate::Volume::scan_page`].
+    pub fn scan_page(&self, range: KeyRange, limit: usize) -> Result<Page, Error> {
+        self.0.scan_page(range, limit).wait()
+    }
+
+    /// How full the volume is.
+    ///
+    /// # Errors
+    /// Those of [`crate::Volume::usage`].
+    pub fn usage(&self) -> Result<Usage, Error> {
+        self.0.usage().wait()
     }
 
     /// Proves to a client that this program owned the volume after `challenge` reached it.

@@ -43,10 +43,12 @@ mod options;
 mod os;
 mod pending;
 mod recovery_watch;
+mod scan;
 mod store;
 #[cfg(feature = "testbed")]
 pub mod testbed;
 mod transaction;
+mod unlocked;
 mod volume;
 mod wiped;
 
@@ -62,7 +64,9 @@ pub use os::{
     setting, verify_in,
 };
 pub use pending::Pending;
+pub use scan::{KeyRange, Page};
 pub use transaction::{Committed, Transaction, View};
+pub use unlocked::UnlockedTransaction;
 pub use volume::{Pairs, Volume, verify};
 
 /// What a program gets from the machine that it runs on.

@@ -12,8 +12,19 @@ pub const MAX_LIVE: usize = 256 << 20;
 pub const MAX_TRANSACTION: usize = 64 << 20;
 /// While this many bytes wait for the disk or the mesh, new transactions are turned away.
 pub const MAX_BACKLOG: usize = 64 << 20;
+/// A page of a scan takes no more keys once it has about this many bytes.
+pub const MAX_PAGE: usize = 1 << 20;
 /// A directory with more volume files than this is not an honest one.
 pub const MAX_FILES: usize = 100_000;
+
+/// How full a volume is.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Usage {
+    /// How many keys it has.
+    pub keys: usize,
+    /// The sum of its keys and values, which may reach [`MAX_LIVE`].
+    pub bytes: usize,
+}
 
 pub(crate) fn check(what: &'static str, found: usize, limit: usize) -> Result<(), Error> {
     if found > limit { Err(Error::TooLarge { what, found, limit }) } else { Ok(()) }

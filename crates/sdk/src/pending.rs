@@ -44,6 +44,14 @@ impl<T, E: From<Error>> Pending<T, E> {
     }
 }
 
+impl<T> Pending<T> {
+    /// Converts a read's result now, outside the volume's lock.
+    pub(crate) fn map<U>(self, convert: impl FnOnce(T) -> U) -> Pending<U> {
+        let result = self.result.map(|result| result.map(convert));
+        Pending { call: self.call, result, stamp: |_, _| () }
+    }
+}
+
 impl Pending<u64> {
     /// A call that resolves to its counter.
     pub(crate) fn counter(driver: &Arc<Driver>, taken: Result<Ticket, Error>) -> Self {

@@ -1,16 +1,16 @@
 //! What the closure of a read or a transaction works on.
 
-use crate::Error;
 use crate::format::entry::{KeyChange, overlay};
 use crate::limits::{self, MAX_LIVE, MAX_TRANSACTION};
-use crate::store::Store;
+use crate::store::{Store, StorePage};
 use crate::wiped::Wiped;
+use crate::{Error, KeyRange};
 use std::collections::BTreeMap;
 use std::ops::{Bound, Deref};
 
 /// The volume at one point: after every earlier call, and before every later one.
 pub struct View<'a> {
-    store: &'a Store,
+    pub(crate) store: &'a Store,
     changes: Changes,
 }
 
@@ -42,6 +42,17 @@ impl Changes {
     pub fn entries(&self) -> impl Iterator<Item = KeyChange<'_>> + Clone {
         self.starting_at(&[])
     }
+
+    /// The write to `key`, if there is one.
+    pub fn get<'a>(&'a self, key: &'a [u8]) -> Option<KeyChange<'a>> {
+        self.0.get(key).map(|value| KeyChange { key, value: value.as_ref().map(|it| &it[..]) })
+    }
+
+    pub fn set(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), Error> {
+        limits::check_entry(key, value)?;
+        self.0.insert(key.to_vec(), value.map(|value| Wiped(value.to_vec())));
+        Ok(())
+    }
 }
 
 impl<'a> View<'a> {
@@ -62,11 +73,14 @@ impl<'a> View<'a> {
         &'v self,
         prefix: &P,
     ) -> impl Iterator<Item = (&'v [u8], &'v [u8])> {
-        let prefix = prefix.as_ref();
-        let changes = self.changes.starting_at(prefix);
-        let changes = changes.take_while(move |entry| entry.key.starts_with(prefix));
-        overlay(self.store.scan(prefix), changes)
-            .filter_map(|entry| Some((entry.key, entry.value?)))
+        self.range(KeyRange::prefix(prefix))
+    }
+
+    /// The keys in `range`, with their values, in byte order.
+    pub fn range(&self, range: KeyRange) -> impl Iterator<Item = (&[u8], &[u8])> {
+        let stored = self.store.pages_from(range.start()).iter().flat_map(StorePage::entries);
+        let changes = range.clone().select(self.changes.starting_at(range.start()));
+        overlay(range.select(stored), changes).filter_map(|entry| Some((entry.key, entry.value?)))
     }
 }
 
@@ -92,9 +106,12 @@ impl<'a> Transaction<'a> {
     }
 
     pub(crate) fn set(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), Error> {
-        limits::check_entry(key, value)?;
-        self.0.changes.0.insert(key.to_vec(), value.map(|value| Wiped(value.to_vec())));
-        Ok(())
+        self.0.changes.set(key, value)
+    }
+
+    /// Takes writes that were gathered elsewhere, in place of its own.
+    pub(crate) fn adopt(&mut self, changes: Changes) {
+        self.0.changes = changes;
     }
 
     /// Its writes, if the volume can take them.

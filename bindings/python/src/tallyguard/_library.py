@@ -3,7 +3,7 @@
 import ctypes
 import os
 from collections.abc import Callable
-from ctypes import POINTER, c_bool, c_char, c_char_p, c_int, c_size_t, c_uint32, c_uint64, c_void_p
+from ctypes import POINTER, c_bool, c_char, c_char_p, c_int, c_size_t, c_uint64, c_void_p
 from importlib import resources
 from pathlib import Path
 from typing import Any
@@ -43,7 +43,7 @@ class RawError(ctypes.Structure):
         return error
 
 
-_new_bytes: Callable[[int, int], bytes] = ctypes.PYFUNCTYPE(
+new_bytes: Callable[[int, int], bytes] = ctypes.PYFUNCTYPE(
     ctypes.py_object, c_void_p, ctypes.c_ssize_t
 )(("PyBytes_FromStringAndSize", ctypes.pythonapi))
 
@@ -53,37 +53,16 @@ class Bytes(ctypes.Structure):
 
     def copy(self) -> bytes:
         # `ctypes.string_at` takes its length as an `int`, and would cut it at 32 bits.
-        return _new_bytes(self.data, self.length)
+        return new_bytes(self.data, self.length)
 
     def take(self) -> bytes:
         try:
             return self.copy()
         finally:
-            _library.tg_bytes_free(ctypes.byref(self))
+            _free_bytes(self)
 
-
-class Pair(ctypes.Structure):
-    _fields_ = (("key", Bytes), ("value", Bytes))
-
-
-class Pairs(ctypes.Structure):
-    _fields_ = (("items", POINTER(Pair)), ("count", c_size_t))
-
-    def take(self) -> dict[bytes, bytes]:
-        try:
-            return {pair.key.copy(): pair.value.copy() for pair in self.items[: self.count]}
-        finally:
-            _library.tg_pairs_free(ctypes.byref(self))
-
-
-class Step(ctypes.Structure):
-    _fields_ = (
-        ("kind", c_uint32),
-        ("key", c_char_p),
-        ("key_length", c_size_t),
-        ("value", c_char_p),
-        ("value_length", c_size_t),
-    )
+    def take_if_any(self) -> bytes | None:
+        return self.take() if self.data else None
 
 
 Finder = ctypes.CFUNCTYPE(c_void_p, c_char_p)
@@ -102,6 +81,17 @@ def _load() -> ctypes.CDLL:
 
 
 _library = _load()
+
+
+def raw_function(name: str, *parameters: Any, blocks: bool = False) -> Callable[..., int]:
+    """The library's function as it is. Unless it `blocks`, it keeps the GIL: a busy program would
+    lose far more time in getting that back than the call takes."""
+    prototype = ctypes.CFUNCTYPE if blocks else ctypes.PYFUNCTYPE
+    raw: Callable[..., int] = prototype(c_int, *parameters)((name, _library))
+    return raw
+
+
+_free_bytes = raw_function("tg_bytes_free", POINTER(Bytes))
 
 
 def function(name: str, *parameters: Any) -> Callable[..., None]:
@@ -162,3 +152,4 @@ def as_c_string(text: str) -> bytes:
 HANDLE = c_void_p
 DATA = (c_char_p, c_size_t)
 COUNTER = POINTER(c_uint64)
+ERROR = POINTER(RawError)

@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable, Iterator
 from ctypes import POINTER, c_char_p, c_size_t, c_uint64, c_void_p
-from typing import TYPE_CHECKING, Any, Self
+from typing import TYPE_CHECKING, Any, NamedTuple, Self, TypeVar
 
 from . import _sqlite
+from ._batch import Batch, Step, steps_of
 from ._errors import Conflict, Error
 from ._library import (
     COUNTER,
@@ -13,18 +15,19 @@ from ._library import (
     HANDLE,
     Bytes,
     Data,
-    Pairs,
-    Step,
     as_c_string,
     ending,
     function,
     sized,
 )
+from ._queue import Queue
+from ._scan import PAGE_KEYS, Page, Pairs, Range, page_arguments
+from ._transaction import Transaction, outcome_of
 
 if TYPE_CHECKING:
     import sqlite3
 
-_PUT, _DELETE, _EXPECT, _EXPECT_ABSENT = 1, 2, 3, 4
+Result = TypeVar("Result")
 
 _setting = function("tg_setting", c_char_p, POINTER(Bytes))
 _open = function("tg_open", POINTER(HANDLE))
@@ -33,6 +36,8 @@ _put = function("tg_put", HANDLE, *DATA, *DATA, COUNTER)
 _delete = function("tg_delete", HANDLE, *DATA, COUNTER)
 _get = function("tg_get", HANDLE, *DATA, POINTER(Bytes))
 _scan = function("tg_scan", HANDLE, *DATA, POINTER(Pairs))
+_page = function("tg_scan_page", HANDLE, POINTER(Range), c_size_t, POINTER(Pairs), POINTER(Bytes))
+_usage = function("tg_get_usage", HANDLE, c_uint64 * 3)
 _batch = function("tg_batch", HANDLE, POINTER(Step), c_size_t, COUNTER, POINTER(c_size_t))
 _attest = function("tg_attest", HANDLE, *DATA, POINTER(Bytes))
 _prove = function("tg_prove", HANDLE, *DATA, POINTER(Bytes))
@@ -51,27 +56,14 @@ def setting(name: str) -> str | None:
     return value.take().decode() if value.data else None
 
 
-class Batch:
-    """Writes and conditions for `Volume.apply`. Each step sees the writes of those before it."""
+class Usage(NamedTuple):
+    """How full a volume is."""
 
-    def __init__(self) -> None:
-        self._steps: list[Step] = []
-
-    def put(self, key: Data, value: Data) -> Self:
-        return self._add(_PUT, key, value)
-
-    def delete(self, key: Data) -> Self:
-        return self._add(_DELETE, key, b"")
-
-    def expect(self, key: Data, value: Data | None) -> Self:
-        """Requires that `key` holds exactly `value`, or is absent if that is None."""
-        if value is None:
-            return self._add(_EXPECT_ABSENT, key, b"")
-        return self._add(_EXPECT, key, value)
-
-    def _add(self, kind: int, key: Data, value: Data) -> Self:
-        self._steps.append(Step(kind, *sized(key), *sized(value)))
-        return self
+    keys: int
+    bytes: int
+    """The sum of the keys and values."""
+    max_bytes: int
+    """A write that would take `bytes` past this fails with the code "too_large"."""
 
 
 class Volume:
@@ -81,6 +73,7 @@ class Volume:
         """Use `Volume.open`."""
         self._handle = handle
         self._is_closed = False
+        self._idle_queues: list[Queue] = []
 
     @classmethod
     def open(cls) -> Self:
@@ -116,20 +109,72 @@ class Volume:
         """Reads a value, once the mesh has confirmed that this instance owns the volume."""
         value = Bytes()
         _get(self._handle, *sized(key), value)
-        return value.take() if value.data else None
+        return value.take_if_any()
 
     def scan(self, prefix: Data = b"") -> dict[bytes, bytes]:
-        """The keys that start with `prefix`, in byte order, as they were at one point."""
+        """The keys that start with `prefix`, in byte order, as they were at one point.
+
+        If they may be many, use `items`.
+        """
         pairs = Pairs()
         _scan(self._handle, *sized(prefix), pairs)
         return pairs.take()
 
+    def scan_page(
+        self,
+        prefix: Data = b"",
+        *,
+        start: Data = b"",
+        end: Data | None = None,
+        limit: int = PAGE_KEYS,
+    ) -> Page:
+        """The first keys that start with `prefix`, from `start` on and before `end`.
+
+        A page has at most `limit` keys, and about 1 MiB.
+        """
+        pairs, following = Pairs(), Bytes()
+        _page(self._handle, *page_arguments(prefix, start, end, limit), pairs, following)
+        return Page(pairs.take(), following.take_if_any())
+
+    def items(
+        self, prefix: Data = b"", *, start: Data = b"", end: Data | None = None
+    ) -> Iterator[tuple[bytes, bytes]]:
+        """Goes through the pages of `scan_page`. Writes can come between two of them."""
+        following: Data | None = start
+        while following is not None:
+            page, following = self.scan_page(prefix, start=following, end=end)
+            yield from page.items()
+
+    def usage(self) -> Usage:
+        """How full the volume is."""
+        fields = (c_uint64 * 3)()
+        _usage(self._handle, fields)
+        return Usage(*fields)
+
+    def transact(self, body: Callable[[Transaction], Result]) -> Result:
+        """Calls `body` once, alone, and applies its writes as one. If it raises, there are none.
+
+        What it returns or raises comes out only when the mesh has confirmed this instance, and has
+        acked every write that `body` made or saw. So `body` must let nothing out by another way.
+        Other threads' writes wait while it runs, but not while it waits for the mesh.
+        """
+        try:
+            queue = self._idle_queues.pop()
+        except IndexError:
+            queue = Queue(self._handle, room=1)
+        tx = Transaction(body, queue.error)
+        queue.start_transact(tx)
+        queue.wait()
+        # A queue that an exception leaves may still hold its call, so only this one is used again.
+        self._idle_queues.append(queue)
+        result: Result = outcome_of(tx)
+        return result
+
     def apply(self, batch: Batch) -> int:
         """Applies the whole batch as one write and returns its counter, or raises `Conflict`."""
-        steps = (Step * len(batch._steps))(*batch._steps)
         counter, failed = c_uint64(), c_size_t()
         try:
-            _batch(self._handle, steps, len(steps), counter, failed)
+            _batch(self._handle, *steps_of(batch), counter, failed)
         except Conflict as conflict:
             conflict.index = failed.value
             raise

@@ -4,17 +4,13 @@ use super::checkpoint::MAX_SMALL_BYTES;
 use crate::disk::{DiskOp, FileKind, FileName};
 use crate::format::Keys;
 use crate::format::chain::Trailer;
-use crate::format::entry::Entries;
 use crate::format::file::Damage;
-use crate::limits::MAX_LIVE;
-use crate::store::Store;
-use crate::wiped::Wiped;
+use crate::store::{Store, Unmerged};
 use tallyguard_protocol::ids::{Digest, Hash};
 use tallyguard_protocol::planted::Bug;
 
-/// Records are merged into the store together, but no more than this many bytes or entries.
-const MERGE_BYTES: usize = MAX_LIVE;
-const MERGE_ENTRIES: usize = 1 << 21;
+/// Entries wait to be merged into the store together, until they take half of its memory or this.
+const LEAST_MERGE_BYTES: usize = 8 << 20;
 
 /// A state that has been verified against the head.
 #[derive(Default)]
@@ -67,14 +63,6 @@ pub(super) struct Replay {
     unmerged: Unmerged,
 }
 
-/// The entries of records that the store does not show yet.
-#[derive(Default)]
-struct Unmerged {
-    records: Vec<Wiped>,
-    bytes: usize,
-    entries: usize,
-}
-
 impl Default for Replay {
     fn default() -> Self {
         let (loaded, unmerged) = Default::default();
@@ -92,18 +80,19 @@ impl Replay {
             self.loaded.unfinished.push(log.its_checkpoint());
         }
         self.loaded.log_bytes += record.len();
-        self.unmerged.records.push(Wiped(entries.to_vec()));
-        self.unmerged.bytes += entries.len();
-        self.unmerged.entries += 1 + Entries(entries).count();
-        if self.unmerged.bytes > MERGE_BYTES || self.unmerged.entries > MERGE_ENTRIES {
-            self.merge();
+        let mut rest = entries;
+        while !rest.is_empty() {
+            let limit = LEAST_MERGE_BYTES.max(self.loaded.store.encoded_bytes() / 2);
+            rest = self.unmerged.add_within(limit, rest);
+            if self.unmerged.memory() >= limit {
+                self.merge();
+            }
         }
         Ok(())
     }
 
     fn merge(&mut self) {
-        let records = std::mem::take(&mut self.unmerged).records;
-        self.loaded.store.apply_all(records.iter().flat_map(|record| Entries(record)));
+        std::mem::take(&mut self.unmerged).merge_into(&mut self.loaded.store);
     }
 
     pub fn finish(mut self) -> Loaded {

@@ -3,18 +3,17 @@
 //! A snapshot copies only pointers, a checkpoint is the pages end to end, and a volume
 //! takes little more memory than its data.
 
+mod merge;
 mod page;
 
+pub(crate) use merge::Unmerged;
 pub(crate) use page::StorePage;
 
-use crate::format::entry::{self, Entries, KeyChange, overlay};
-use crate::wiped::Wiped;
-use page::{Lead, PAGE_BYTES, lead_of, paginate};
+use crate::format::entry::{self, Entries, KeyChange};
+use page::{PAGE_BYTES, lead_of, paginate};
 
 /// A page below this size is joined with the next, if both fit in one.
 const SPARSE_BYTES: usize = PAGE_BYTES / 4;
-/// How much of a merge is gathered before it is cut into pages.
-const RUN_BYTES: usize = 16 * PAGE_BYTES;
 
 #[derive(Default)]
 pub(crate) struct Store {
@@ -49,11 +48,9 @@ impl Store {
         self.pages.get(self.page_for(key))?.get(key)
     }
 
-    /// The entries whose keys start with `prefix`, in order.
-    pub fn scan<'a>(&'a self, prefix: &[u8]) -> impl Iterator<Item = KeyChange<'a>> {
-        let entries = self.pages[self.page_for(prefix)..].iter().flat_map(StorePage::entries);
-        let from_prefix = entries.skip_while(move |entry| entry.key < prefix);
-        from_prefix.take_while(move |entry| entry.key.starts_with(prefix))
+    /// The pages that can hold a key from `start` on.
+    pub fn pages_from(&self, start: &[u8]) -> &[StorePage] {
+        &self.pages[self.page_for(start)..]
     }
 
     pub fn apply(&mut self, entry: KeyChange<'_>) {
@@ -98,44 +95,14 @@ impl Store {
 
     /// Adds a run of a snapshot's entries, all after those already here.
     pub fn restore(&mut self, run: &[u8]) {
-        for entry in Entries(run) {
+        paginate(run, PAGE_BYTES).for_each(|page| self.append(page));
+    }
+
+    fn append(&mut self, page: StorePage) {
+        for entry in page.entries() {
             self.keys += 1;
             self.live_bytes += entry.live_len();
         }
-        self.pages.extend(paginate(run, PAGE_BYTES));
-    }
-
-    /// Applies many entries, oldest first, in one pass over the pages.
-    /// One at a time, each would wait on a dozen cache misses.
-    pub fn apply_all<'a>(&mut self, entries: impl Iterator<Item = KeyChange<'a>>) {
-        let mut changes: Vec<(Lead, KeyChange)> = entries.map(|it| (lead_of(it.key), it)).collect();
-        if changes.is_empty() {
-            return;
-        }
-        changes.reverse();
-        changes.sort_by(|a, b| (a.0, a.1.key).cmp(&(b.0, b.1.key)));
-        changes.dedup_by_key(|(lead, entry)| (*lead, entry.key));
-
-        let mut pages = std::mem::take(self).pages.into_iter().peekable();
-        let (mut rest, mut run) = (&changes[..], Wiped::default());
-        while !rest.is_empty() || pages.peek().is_some() {
-            let (page, next) = (pages.next(), pages.peek());
-            let is_later = |(lead, it): &(Lead, KeyChange)| {
-                next.is_some_and(|next| next.starts_by(*lead, it.key))
-            };
-            let own;
-            (own, rest) = rest.split_at(rest.iter().position(is_later).unwrap_or(rest.len()));
-            for entry in
-                overlay(page.iter().flat_map(StorePage::entries), own.iter().map(|it| it.1))
-            {
-                entry.append_to(&mut run);
-                if run.len() >= RUN_BYTES {
-                    self.restore(&run);
-                    run.fill(0);
-                    run.clear();
-                }
-            }
-        }
-        self.restore(&run);
+        self.pages.push(page);
     }
 }

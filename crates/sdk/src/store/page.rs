@@ -36,7 +36,7 @@ impl StorePage {
         Self { lead: lead_of(first_key(&bytes)), bytes: Arc::new(Wiped(bytes)) }
     }
 
-    pub(super) fn of(entry: KeyChange<'_>) -> Self {
+    pub fn of(entry: KeyChange<'_>) -> Self {
         let mut bytes = Vec::with_capacity(entry.encoded_len());
         entry.append_to(&mut bytes);
         Self::new(bytes)
@@ -46,8 +46,12 @@ impl StorePage {
         &self.bytes
     }
 
-    pub(super) fn entries(&self) -> Entries<'_> {
+    pub fn entries(&self) -> Entries<'_> {
         Entries(&self.bytes)
+    }
+
+    pub fn first_key(&self) -> &[u8] {
+        first_key(&self.bytes)
     }
 
     /// Whether its first key is `key` or an earlier one.
@@ -73,7 +77,7 @@ impl StorePage {
         at..at
     }
 
-    pub(super) fn get(&self, key: &[u8]) -> Option<&[u8]> {
+    pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
         Entries(&self.bytes[self.find(key)]).next()?.value
     }
 

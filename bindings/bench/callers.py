@@ -1,0 +1,83 @@
+"""Times 64 callers that each read a value and write it back changed, beside one such caller.
+
+The languages take turns in short bursts, so that they meet the same noise. Each caller waits for
+one transaction before it makes the next. After every burst the values must add up.
+"""
+
+from contextlib import ExitStack, closing
+from itertools import chain
+from statistics import median, quantiles
+
+from harness import CHECKOUT, Mesh, Program, build_callers
+
+CALLERS = 64
+BURST_MS = 1000
+STYLES = ("threads", "loop")
+LOADS = ((1, 16), (20_000, 16), (1, 1500), (20_000, 1500), (1, 50_000), (1000, 50_000))
+"""How many keys, and the bytes of each value."""
+
+
+class Worker:
+    def __init__(self, mesh: Mesh, program: Program, volume: str) -> None:
+        self.guest = mesh.launch(program, volume)
+        self.guest.receive()
+        self.transactions = 0
+
+    def burst(self, style: str, callers: int, keys: int, size: int) -> list[float]:
+        """The milliseconds of each transaction."""
+        answer = self.guest.ask(f"{style} count {callers} {BURST_MS} {keys} {size}")
+        total, *nanoseconds = map(int, answer.split())
+        self.transactions += len(nanoseconds)
+        assert total == self.transactions, "an update was lost"
+        return [time / 1e6 for time in nanoseconds]
+
+    def close(self) -> None:
+        assert self.guest.finish() == 0
+
+
+def time_load(mesh: Mesh, programs: dict[str, Program], keys: int, size: int, rounds: int) -> None:
+    bursts: dict[tuple[str, str, int], list[list[float]]] = {
+        (language, style, callers): []
+        for language in programs
+        for style in STYLES
+        for callers in (1, CALLERS)
+    }
+    with ExitStack() as stack:
+        workers = {
+            name: stack.enter_context(closing(Worker(mesh, program, f"{name}-{keys}-{size}")))
+            for name, program in programs.items()
+        }
+        for worker in workers.values():
+            worker.burst("loop", CALLERS, keys, size)
+        for _ in range(rounds):
+            for (language, style, callers), times in bursts.items():
+                times.append(workers[language].burst(style, callers, keys, size))
+
+    def rate(language: str, style: str, callers: int) -> float:
+        return median(map(len, bursts[language, style, callers])) * 1000 / BURST_MS
+
+    for language in programs:
+        for style in STYLES:
+            alone, many = ([*chain(*bursts[language, style, it])] for it in (1, CALLERS))
+            one_rate, many_rate = rate(language, style, 1), rate(language, style, CALLERS)
+            worst = min(map(len, bursts[language, style, CALLERS])) * 1000 / BURST_MS
+            cells = (
+                f"{keys:,} of {size:,} B",
+                f"{language}, {style}",
+                f"{one_rate:,.0f}",
+                f"{many_rate:,.0f} ({worst:,.0f})",
+                f"{many_rate / one_rate:.1f}",
+                f"{many_rate / rate('Rust', style, CALLERS):.2f}",
+                f"{quantiles(many, n=100)[98] / median(alone):.1f}",
+            )
+            print(f"| {' | '.join(cells)} |", flush=True)
+
+
+def time_callers(mesh: Mesh, rounds: int = 3) -> None:
+    programs = build_callers(mesh.folder, CHECKOUT / "target/release/examples")
+    print(
+        "\nTransactions a second\n\n| Values | Interface | One caller | 64 (worst burst) "
+        f"| Times one | Times Rust | p99, in one caller's medians |\n{'|---' * 7}|"
+    )
+    for keys, size in LOADS:
+        time_load(mesh, programs, keys, size, rounds)

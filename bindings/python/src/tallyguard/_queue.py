@@ -1,0 +1,96 @@
+"""Calls that start without blocking, and end later."""
+
+import ctypes
+import threading
+import weakref
+from ctypes import POINTER, c_int, c_size_t, c_uint64, c_void_p, py_object
+
+from ._batch import Step
+from ._errors import Conflict, Error
+from ._library import DATA, ERROR, HANDLE, Bytes, RawError, function, raw_function, releaser
+from ._scan import Pairs, Range
+from ._transaction import RUN_BODY, Body, Transaction
+
+
+class Completion(ctypes.Structure):
+    _fields_ = (
+        ("context", c_void_p),
+        ("counter", c_uint64),
+        ("failed", c_size_t),
+        ("value", Bytes),
+        ("pairs", Pairs),
+        ("error", RawError),
+    )
+
+    def exception(self) -> Error:
+        error: Error = self.error.exception()
+        if isinstance(error, Conflict):
+            error.index = self.failed
+        return error
+
+
+_new = function("tg_queue_new", HANDLE, POINTER(HANDLE))
+_free = releaser("tg_queue_free")
+_descriptor = function("tg_queue_descriptor", HANDLE, POINTER(c_int))
+_take = raw_function(
+    "tg_queue_take", HANDLE, POINTER(Completion), c_size_t, POINTER(c_size_t), ERROR
+)
+_wait = raw_function("tg_queue_wait", HANDLE, POINTER(Completion), ERROR, blocks=True)
+_start_transact = raw_function("tg_start_transact", HANDLE, Body, py_object, ERROR)
+_start_batch = raw_function("tg_start_batch", HANDLE, POINTER(Step), c_size_t, py_object, ERROR)
+_start_get = raw_function("tg_start_get", HANDLE, *DATA, py_object, ERROR)
+_start_page = raw_function("tg_start_scan_page", HANDLE, POINTER(Range), c_size_t, py_object, ERROR)
+
+_turn = threading.RLock()
+"""The library has a write wait for a running body, which needs the GIL. So a write that keeps the
+GIL waits here first. A write from inside a body passes, and the library refuses it."""
+
+
+class Queue:
+    """It is for one thread at a time. A completion's `context` is the `id` of the call's own."""
+
+    def __init__(self, volume: c_void_p, room: int) -> None:
+        self._handle = HANDLE()
+        _new(volume, self._handle)
+        weakref.finalize(self, _free, self._handle).atexit = False
+        self.error = RawError()
+        self._array = (Completion * room)()
+        self._completions: list[Completion] = self._array[:]
+        self._first_error: RawError = self._completions[0].error
+
+    def start_transact(self, tx: Transaction) -> None:
+        with _turn:
+            if _start_transact(self._handle, RUN_BODY, tx, self.error):
+                raise self.error.exception()
+
+    def start_batch(self, context: object, steps: "ctypes.Array[Step]", count: int) -> None:
+        with _turn:
+            self._check(_start_batch(self._handle, steps, count, context, self.error))
+
+    def start_get(self, context: object, key: bytes, length: int) -> None:
+        self._check(_start_get(self._handle, key, length, context, self.error))
+
+    def start_page(self, context: object, keys: Range, limit: int) -> None:
+        self._check(_start_page(self._handle, keys, limit, context, self.error))
+
+    def wait(self) -> None:
+        """Blocks until the oldest call has ended, and raises its error if it has one."""
+        if _wait(self._handle, self._array, self.error):
+            raise self.error.exception()
+        if self._first_error.code:
+            raise self._completions[0].exception()
+
+    def descriptor(self) -> int:
+        descriptor = c_int()
+        _descriptor(self._handle, descriptor)
+        return descriptor.value
+
+    def take(self) -> list[Completion]:
+        """The calls that have ended. The next `take` writes over them."""
+        count = c_size_t()
+        self._check(_take(self._handle, self._array, len(self._array), count, self.error))
+        return self._completions[: count.value]
+
+    def _check(self, code: int) -> None:
+        if code:
+            raise self.error.exception()

@@ -1,0 +1,76 @@
+"""Transactions that read and write."""
+
+import ctypes
+from collections.abc import Callable
+from ctypes import POINTER, c_bool, c_size_t, c_void_p, py_object
+from types import CoroutineType
+from typing import Any
+
+from ._library import DATA, ERROR, HANDLE, Data, RawError, as_bytes, new_bytes, raw_function
+
+
+class _View(ctypes.Structure):
+    _fields_ = (("data", c_void_p), ("length", c_size_t))
+
+
+_get = raw_function("tg_tx_get", HANDLE, *DATA, POINTER(_View), ERROR)
+_put = raw_function("tg_tx_put", HANDLE, *DATA, *DATA, ERROR)
+_delete = raw_function("tg_tx_delete", HANDLE, *DATA, ERROR)
+
+
+class Transaction:
+    """The volume as the body of one `transact` sees it, with its own writes."""
+
+    __slots__ = ("_body", "_error", "_handle", "_raised", "_returned")
+
+    def __init__(self, body: Callable[["Transaction"], object], error: RawError) -> None:
+        """Use `Volume.transact`."""
+        self._body = body
+        self._error = error
+        self._handle: int | None = None
+        self._raised: BaseException | type[BaseException] | None = KeyboardInterrupt
+        """Only a signal's handler can keep `_run` from setting this."""
+        self._returned: Any = None
+
+    def get(self, key: Data) -> bytes | None:
+        key, value = as_bytes(key), _View()
+        if _get(self._handle, key, len(key), value, self._error):
+            raise self._error.exception()
+        data = value.data
+        return None if data is None else new_bytes(data, value.length)
+
+    def put(self, key: Data, value: Data) -> None:
+        key, value = as_bytes(key), as_bytes(value)
+        if _put(self._handle, key, len(key), value, len(value), self._error):
+            raise self._error.exception()
+
+    def delete(self, key: Data) -> None:
+        key = as_bytes(key)
+        if _delete(self._handle, key, len(key), self._error):
+            raise self._error.exception()
+
+
+def _run(handle: int, tx: Transaction) -> bool:
+    # An exception cannot pass through C, and must not come out before the mesh has confirmed it.
+    try:
+        tx._handle = handle
+        tx._returned = returned = tx._body(tx)
+        if type(returned) is CoroutineType:
+            returned.close()
+            raise TypeError("a transaction's body must be a plain function, and await nothing")
+    except BaseException as error:
+        tx._raised = error
+        return False
+    tx._raised = None
+    return True
+
+
+def outcome_of(tx: Transaction) -> Any:
+    """Returns or raises what the body did. Call it only after the mesh has confirmed it."""
+    if tx._raised is not None:
+        raise tx._raised
+    return tx._returned
+
+
+Body = ctypes.PYFUNCTYPE(c_bool, c_void_p, py_object)
+RUN_BODY = Body(_run)

@@ -1,0 +1,195 @@
+"""The key-value volume for `asyncio`. Its calls are those of `tallyguard.Volume`, to be awaited.
+
+Calls that wait together share a sync and a round trip, and none makes the event loop wait for the
+disk or the mesh. Cancelling a call does not take back its write, which is then in doubt.
+"""
+
+import asyncio
+import threading
+from collections.abc import AsyncIterator, Callable
+from concurrent.futures import Future
+from ctypes import c_void_p
+from typing import Any, Self, TypeVar
+
+from . import _volume
+from ._batch import Batch, steps_of
+from ._errors import Error
+from ._library import Data, sized
+from ._queue import Completion, Queue
+from ._scan import PAGE_KEYS, Page, page_arguments
+from ._transaction import Transaction, outcome_of
+from ._volume import Usage
+
+__all__ = ["Volume"]
+
+Result = TypeVar("Result")
+
+
+def _counter(completion: Completion) -> object:
+    return completion.counter
+
+
+def _value(completion: Completion) -> object:
+    return completion.value.take_if_any()
+
+
+def _page(completion: Completion) -> object:
+    return Page(completion.pairs.take(), completion.value.take_if_any())
+
+
+class _Calls:
+    """The calls that one event loop has in flight."""
+
+    def __init__(self, volume: c_void_p, loop: asyncio.AbstractEventLoop) -> None:
+        self.loop = loop
+        self.queue = Queue(volume, room=64)
+        self._waiting: dict[int, tuple[object, asyncio.Future[Any], Callable[..., object]]] = {}
+        loop.add_reader(self.queue.descriptor(), self._end_calls)
+
+    def expect(self, context: object, read: Callable[[Completion], object]) -> asyncio.Future[Any]:
+        """The result of the call that is about to be started with `context`."""
+        future = self.loop.create_future()
+        self._waiting[id(context)] = context, future, read
+        return future
+
+    def _end_calls(self) -> None:
+        for completion in self.queue.take():
+            _, future, read = self._waiting.pop(completion.context)
+            # Reading frees the library's memory, so it is done even if nobody waits any more.
+            result = read(completion)
+            if future.done():
+                continue
+            if completion.error.code:
+                future.set_exception(completion.exception())
+            else:
+                future.set_result(result)
+
+
+class Volume:
+    """A sorted key-value store in the enclave's memory, sealed on its host's disk."""
+
+    def __init__(self, volume: _volume.Volume) -> None:
+        """Gives an open volume to `asyncio`. Threads may go on using it too."""
+        self.blocking = volume
+        """The same instance, for threads and for SQLite."""
+        self._thread = threading.local()
+
+    @classmethod
+    async def open(cls) -> Self:
+        """See `tallyguard.Volume.open`."""
+        # This collects the launch's credentials, which only the main thread can.
+        _volume.setting("agent")
+        return cls(await asyncio.to_thread(_volume.Volume.open))
+
+    @property
+    def epoch(self) -> int:
+        """The counter at which this instance claimed the volume."""
+        return self.blocking.epoch
+
+    async def transact(self, body: Callable[[Transaction], Result]) -> Result:
+        """See `tallyguard.Volume.transact`. `body` is a plain function, and runs on the loop."""
+        calls = self._calls()
+        tx = Transaction(body, calls.queue.error)
+        future = calls.expect(tx, _counter)
+        calls.queue.start_transact(tx)
+        await future
+        result: Result = outcome_of(tx)
+        return result
+
+    async def put(self, key: Data, value: Data) -> int:
+        """Stores a value, and returns the write's counter once it is acked."""
+        return await self.apply(Batch().put(key, value))
+
+    async def delete(self, key: Data) -> int:
+        """Removes a key if it is there, and returns the write's counter once it is acked."""
+        return await self.apply(Batch().delete(key))
+
+    async def apply(self, batch: Batch) -> int:
+        """Applies the whole batch as one write and returns its counter, or raises `Conflict`."""
+        counter: int = await self._start(Queue.start_batch, steps_of(batch), _counter)
+        return counter
+
+    async def get(self, key: Data) -> bytes | None:
+        """Reads a value, once the mesh has confirmed that this instance owns the volume."""
+        value: bytes | None = await self._start(Queue.start_get, sized(key), _value)
+        return value
+
+    async def scan(self, prefix: Data = b"") -> dict[bytes, bytes]:
+        """See `tallyguard.Volume.scan`."""
+        return await asyncio.to_thread(self.blocking.scan, prefix)
+
+    async def scan_page(
+        self,
+        prefix: Data = b"",
+        *,
+        start: Data = b"",
+        end: Data | None = None,
+        limit: int = PAGE_KEYS,
+    ) -> Page:
+        """See `tallyguard.Volume.scan_page`."""
+        arguments = page_arguments(prefix, start, end, limit)
+        page: Page = await self._start(Queue.start_page, arguments, _page)
+        return page
+
+    async def items(
+        self, prefix: Data = b"", *, start: Data = b"", end: Data | None = None
+    ) -> AsyncIterator[tuple[bytes, bytes]]:
+        """See `tallyguard.Volume.items`."""
+        following: Data | None = start
+        while following is not None:
+            page, following = await self.scan_page(prefix, start=following, end=end)
+            for item in page.items():
+                yield item
+
+    async def usage(self) -> Usage:
+        """How full the volume is."""
+        return await asyncio.to_thread(self.blocking.usage)
+
+    async def attest(self, challenge: Data) -> str:
+        """See `tallyguard.Volume.attest`."""
+        return await asyncio.to_thread(self.blocking.attest, challenge)
+
+    async def prove(self, challenge: Data) -> str:
+        """See `tallyguard.Volume.prove`."""
+        return await asyncio.to_thread(self.blocking.prove, challenge)
+
+    async def wait_ended(self) -> Error:
+        """Waits until the instance ends, and returns why: `Fenced` if a newer one took over."""
+        # The loop's own threads are joined when it stops, and this one may never return.
+        ended: Future[Error] = Future()
+        ended.set_running_or_notify_cancel()
+        wait = self.blocking.wait_ended
+        threading.Thread(target=lambda: ended.set_result(wait()), daemon=True).start()
+        return await asyncio.wrap_future(ended)
+
+    async def close(self) -> None:
+        """Waits for the calls in flight, then erases the library's keys and state."""
+        await asyncio.to_thread(self.blocking.close)
+
+    async def destroy(self) -> None:
+        """Retires the volume for ever, and removes its files. No copy will boot again."""
+        await asyncio.to_thread(self.blocking.destroy)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    def _calls(self) -> _Calls:
+        loop = asyncio.get_running_loop()
+        calls: _Calls | None = getattr(self._thread, "calls", None)
+        if calls is None or calls.loop is not loop:
+            calls = self._thread.calls = _Calls(self.blocking._handle, loop)
+        return calls
+
+    def _start(
+        self,
+        start: Callable[..., None],
+        arguments: tuple[object, int],
+        read: Callable[[Completion], object],
+    ) -> asyncio.Future[Any]:
+        calls, context = self._calls(), object()
+        future = calls.expect(context, read)
+        start(calls.queue, context, *arguments)
+        return future

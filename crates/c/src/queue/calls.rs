@@ -1,0 +1,101 @@
+//! Calls in flight, and the descriptor that says when one has ended.
+
+use crate::error::CallFailure;
+use rustix::event::{EventfdFlags, eventfd};
+use std::collections::VecDeque;
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, Wake, Waker};
+use tallyguard_sdk::Page;
+
+/// What a call that succeeds gives.
+pub(super) enum Outcome {
+    Counter(u64),
+    Value(Option<Vec<u8>>),
+    Page(Page),
+}
+
+pub(super) type CallResult = Result<Outcome, CallFailure>;
+
+pub(super) struct Call {
+    /// The address that the caller knows it by.
+    pub context: usize,
+    pub result: Pin<Box<dyn Future<Output = CallResult> + Send>>,
+}
+
+/// The SDK ends calls in the order in which they were made, so only the oldest is watched.
+#[derive(Default)]
+pub(super) struct Calls {
+    calls: VecDeque<Call>,
+    /// None until the caller asks for it. One that only ever waits needs no descriptor.
+    event: Option<Arc<Event>>,
+}
+
+struct Event(OwnedFd);
+
+impl Wake for Event {
+    fn wake(self: Arc<Self>) {
+        // It fails only if its counter is full, and is then readable already.
+        rustix::io::write(&self.0, &1_u64.to_ne_bytes()).ok();
+    }
+}
+
+impl Calls {
+    pub fn descriptor(&mut self) -> io::Result<RawFd> {
+        let event = match &self.event {
+            Some(event) => event.clone(),
+            None => Arc::new(Event(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?)),
+        };
+        let descriptor = self.event.insert(event).0.as_raw_fd();
+        self.watch_oldest();
+        Ok(descriptor)
+    }
+
+    pub fn push(&mut self, call: Call) {
+        self.calls.push_back(call);
+        if self.calls.len() == 1 {
+            self.watch_oldest();
+        }
+    }
+
+    /// The oldest call, whether or not it has ended.
+    pub fn pop(&mut self) -> Option<Call> {
+        let oldest = self.calls.pop_front();
+        self.watch_oldest();
+        oldest
+    }
+
+    /// Gives `take` each call that has ended, up to `room` of them.
+    pub fn take_ended(&mut self, room: usize, mut take: impl FnMut(usize, CallResult)) {
+        if let Some(event) = &self.event {
+            rustix::io::read(&event.0, &mut [0; 8]).ok();
+        }
+        let waker = self.waker();
+        for _ in 0..room {
+            let Some(Poll::Ready(result)) = self.poll_oldest(&waker) else { return };
+            take(self.calls.pop_front().expect("it was just polled").context, result);
+        }
+        self.watch_oldest();
+    }
+
+    /// Has the descriptor become readable once the oldest call has ended, which may be now.
+    fn watch_oldest(&mut self) {
+        let waker = self.waker();
+        if self.event.is_some()
+            && let Some(Poll::Ready(result)) = self.poll_oldest(&waker)
+        {
+            self.calls[0].result = Box::pin(std::future::ready(result));
+            waker.wake();
+        }
+    }
+
+    fn poll_oldest(&mut self, waker: &Waker) -> Option<Poll<CallResult>> {
+        Some(self.calls.front_mut()?.result.as_mut().poll(&mut Context::from_waker(waker)))
+    }
+
+    fn waker(&self) -> Waker {
+        self.event.clone().map_or_else(|| Waker::noop().clone(), Waker::from)
+    }
+}

@@ -1,0 +1,160 @@
+//! Calls that do not block: each starts on a queue, which gives its result back later.
+
+mod calls;
+mod start;
+
+use crate::error::{CallFailure, report, tg_code, tg_error};
+use crate::handles::{self, Object, lock};
+use crate::memory::{bad_argument, null, place, tg_bytes};
+use crate::scan::{next_start, tg_pairs};
+use crate::volume::tg_volume;
+use calls::{CallResult, Calls, Outcome};
+use std::ffi::{c_int, c_void};
+use std::ptr::{null_mut, with_exposed_provenance_mut};
+use std::sync::Mutex;
+use tallyguard_sdk::{Error, Volume};
+
+/// Calls that have started and whose results have not been taken. Give it to tg_queue_free.
+pub struct tg_queue {
+    volume: Volume,
+    calls: Mutex<Calls>,
+}
+
+impl Object for tg_queue {
+    const WHAT: &str = "a queue";
+}
+
+/// How a call on a queue ended. The fields that do not apply to it are zero.
+#[repr(C)]
+pub struct tg_completion {
+    /// What the call was started with.
+    pub context: *mut c_void,
+    /// Of a transaction or a batch.
+    pub counter: u64,
+    /// After TG_CONFLICT, the index of the condition that did not hold.
+    pub failed: usize,
+    /// A get's value, or a page's `next`. Give it to tg_bytes_free.
+    pub value: tg_bytes,
+    /// A page's. Give them to tg_pairs_free.
+    pub pairs: tg_pairs,
+    /// Its `code` is TG_OK if the call succeeded.
+    pub error: tg_error,
+}
+
+impl tg_completion {
+    fn new(context: usize, result: CallResult) -> Self {
+        let mut ended = Self {
+            context: with_exposed_provenance_mut(context),
+            counter: 0,
+            failed: 0,
+            value: tg_bytes::NONE,
+            pairs: tg_pairs::NONE,
+            error: tg_error::NONE,
+        };
+        match result {
+            Ok(Outcome::Counter(counter)) => ended.counter = counter,
+            Ok(Outcome::Value(value)) => ended.value = tg_bytes::taking(value),
+            Ok(Outcome::Page(page)) => {
+                (ended.pairs, ended.value) = (tg_pairs::copy_of(&page), next_start(&page));
+            }
+            Err(failure) => {
+                if let CallFailure::Conflict(index) = failure {
+                    ended.failed = index;
+                }
+                ended.error = failure.into();
+            }
+        }
+        ended
+    }
+}
+
+/// Makes a queue for the tg_start functions. A program may have any number, such as one for each
+/// event loop. Calls take effect, and end, in the order in which a thread starts them.
+#[must_use]
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tg_queue_new(
+    volume: *mut tg_volume,
+    queue: *mut *mut tg_queue,
+    error: *mut tg_error,
+) -> tg_code {
+    unsafe {
+        report(error, || {
+            let handle = place("queue", queue, null_mut())?;
+            let volume = handles::get(volume)?.volume.pipelined().clone();
+            *handle = handles::issue(tg_queue { volume, calls: Mutex::default() });
+            Ok(())
+        })
+    }
+}
+
+/// Gives a descriptor to poll, which is readable while tg_queue_take has something to give, and now
+/// and then when it has not. It belongs to the queue, so neither read it nor close it.
+#[must_use]
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tg_queue_descriptor(
+    queue: *mut tg_queue,
+    descriptor: *mut c_int,
+    error: *mut tg_error,
+) -> tg_code {
+    unsafe {
+        report(error, || {
+            let descriptor = place("descriptor", descriptor, -1)?;
+            let made = lock(&handles::get(queue)?.calls).descriptor();
+            // The volume goes on, and an I/O error would say that it has ended.
+            *descriptor = made.map_err(|why| bad_argument(format!("no descriptor: {why}")))?;
+            Ok(())
+        })
+    }
+}
+
+/// Takes as many of the calls that have ended as there is `room` for, oldest first, without blocking.
+#[must_use]
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tg_queue_take(
+    queue: *mut tg_queue,
+    completions: *mut tg_completion,
+    room: usize,
+    count: *mut usize,
+    error: *mut tg_error,
+) -> tg_code {
+    unsafe {
+        report(error, || {
+            let count = place("count", count, 0)?;
+            check_not_null(completions)?;
+            lock(&handles::get(queue)?.calls).take_ended(room, |context, result| {
+                completions.add(*count).write(tg_completion::new(context, result));
+                *count += 1;
+            });
+            Ok(())
+        })
+    }
+}
+
+/// Blocks until the oldest call has ended, and takes it. It is TG_BAD_REQUEST if there is none.
+#[must_use]
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tg_queue_wait(
+    queue: *mut tg_queue,
+    completion: *mut tg_completion,
+    error: *mut tg_error,
+) -> tg_code {
+    unsafe {
+        report(error, || {
+            check_not_null(completion)?;
+            let oldest = lock(&handles::get(queue)?.calls).pop();
+            let call = oldest.ok_or_else(|| bad_argument("the queue has no call to wait for"))?;
+            completion.write(tg_completion::new(call.context, pollster::block_on(call.result)));
+            Ok(())
+        })
+    }
+}
+
+fn check_not_null(completion: *mut tg_completion) -> Result<(), Error> {
+    if completion.is_null() { Err(null("completion")) } else { Ok(()) }
+}
+
+/// Frees the queue and its descriptor. Its writes go on, and nothing will say how they ended.
+#[unsafe(no_mangle)]
+pub extern "C" fn tg_queue_free(queue: *mut tg_queue) {
+    handles::free(queue);
+}

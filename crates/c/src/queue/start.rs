@@ -1,0 +1,107 @@
+//! Starting calls on a queue.
+
+use super::calls::{Call, CallResult, Outcome};
+use super::tg_queue;
+use crate::batch::{self, tg_step};
+use crate::error::{CallFailure, report, tg_code, tg_error};
+use crate::handles::{self, lock};
+use crate::memory::bytes;
+use crate::scan::{read_range, tg_range};
+use crate::transaction::{self, tg_body};
+use std::ffi::c_void;
+use tallyguard_sdk::{Error, Volume};
+
+fn start<F: Future<Output = CallResult> + Send + 'static>(
+    queue: *mut tg_queue,
+    context: *mut c_void,
+    call: impl FnOnce(&Volume) -> Result<F, Error>,
+) -> Result<(), CallFailure> {
+    let queue = handles::get(queue)?;
+    let result = Box::pin(call(&queue.volume)?);
+    lock(&queue.calls).push(Call { context: context.expose_provenance(), result });
+    Ok(())
+}
+
+/// Like tg_transact, but it returns as soon as `body` has run, and waits for nothing but another
+/// thread's body.
+///
+/// Here and in the other tg_start functions, TG_OK says only that the queue will give one completion
+/// with this `context`. Any other code says that an argument was bad, and that none will come. No
+/// other argument is used after the function returns.
+#[must_use]
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tg_start_transact(
+    queue: *mut tg_queue,
+    body: tg_body,
+    context: *mut c_void,
+    error: *mut tg_error,
+) -> tg_code {
+    unsafe {
+        report(error, || {
+            start(queue, context, |volume| {
+                let pending = transaction::start(volume, body, context)?;
+                Ok(async { Ok(Outcome::Counter(pending.await?.counter)) })
+            })
+        })
+    }
+}
+
+/// Starts a tg_batch. One of a single step is a put or a delete.
+#[must_use]
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tg_start_batch(
+    queue: *mut tg_queue,
+    steps: *const tg_step,
+    count: usize,
+    context: *mut c_void,
+    error: *mut tg_error,
+) -> tg_code {
+    unsafe {
+        report(error, || {
+            start(queue, context, |volume| {
+                let pending = batch::start(volume, steps, count)?;
+                Ok(async { Ok(Outcome::Counter(pending.await?.counter)) })
+            })
+        })
+    }
+}
+
+/// Starts a tg_get.
+#[must_use]
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tg_start_get(
+    queue: *mut tg_queue,
+    key: *const c_void,
+    key_length: usize,
+    context: *mut c_void,
+    error: *mut tg_error,
+) -> tg_code {
+    unsafe {
+        report(error, || {
+            start(queue, context, |volume| {
+                let pending = volume.get(bytes("key", key, key_length)?);
+                Ok(async { Ok(Outcome::Value(pending.await?)) })
+            })
+        })
+    }
+}
+
+/// Starts a tg_scan_page.
+#[must_use]
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tg_start_scan_page(
+    queue: *mut tg_queue,
+    range: *const tg_range,
+    limit: usize,
+    context: *mut c_void,
+    error: *mut tg_error,
+) -> tg_code {
+    unsafe {
+        report(error, || {
+            start(queue, context, |volume| {
+                let pending = volume.scan_page(read_range(range)?, limit);
+                Ok(async { Ok(Outcome::Page(pending.await?)) })
+            })
+        })
+    }
+}
