@@ -9,7 +9,9 @@ use ed25519_dalek::{Signer, SigningKey};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tallyguard_sdk::protocol::{PublicKey, Secret};
-use tallyguard_sdk::{Error, Proof, View, Volume};
+use tallyguard_sdk::{Error, KeyRange, Proof, View, Volume};
+
+const NAMES_IN_A_LIST: usize = 1000;
 
 #[derive(Deserialize)]
 #[serde(tag = "op", rename_all = "snake_case", deny_unknown_fields)]
@@ -18,6 +20,7 @@ pub enum Request {
     Sign { key: String, message: String },
     Delete { key: String },
     Describe { key: String },
+    List { from: Option<String> },
     ProveDeleted { key: String, nonce: String },
 }
 
@@ -64,6 +67,15 @@ pub fn answer(volume: &Volume, request: Request) -> PendingAnswer {
         Request::Describe { key } => {
             PendingAnswer::after(volume.read(|view| StoredKey::load(view, &key)), |key| {
                 Ok(key?.describe())
+            })
+        }
+        Request::List { from } => {
+            let (prefix, from) = (format!("{}/", StoredKey::KIND), from.unwrap_or_default());
+            let range = KeyRange::prefix(&prefix).starting_at(prefix.clone() + &from);
+            PendingAnswer::after(volume.scan_page(range, NAMES_IN_A_LIST), move |page| {
+                let name = |key: &[u8]| String::from_utf8_lossy(&key[prefix.len()..]).into_owned();
+                let names: Vec<_> = page.iter().map(|(key, _)| name(key)).collect();
+                Ok(json!({"keys": names, "next": page.rest().map(|rest| name(rest.start()))}))
             })
         }
         Request::ProveDeleted { key, nonce } => {

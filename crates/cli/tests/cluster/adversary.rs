@@ -63,6 +63,14 @@ fn an_interrupted_attack_leaves_no_process_and_no_file() {
 }
 
 #[test]
+fn the_vault_has_a_script_and_holds() {
+    assert_eq!(
+        tidy(&["attack", "vault", "--json", "--only", "rollback,crash"]).ok().json()["ok"],
+        true
+    );
+}
+
+#[test]
 fn a_careful_program_holds_against_every_attack() {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../lab/adversary/scripts/limiter.toml");
     let args = ["attack", BINARY, "--json", "--script", script, "--", "enclave", "limiter"];

@@ -46,6 +46,7 @@ impl Script {
             "limiter" | crate::controls::SEALED_LIMITER => {
                 include_str!("../../scripts/limiter.toml")
             }
+            "vault" => include_str!("../../scripts/vault.toml"),
             "sql" => include_str!("../../scripts/sql.toml"),
             _ => return None,
         };
