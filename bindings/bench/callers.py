@@ -11,7 +11,7 @@ from statistics import median, quantiles
 from harness import CHECKOUT, Mesh, Program, build_callers
 
 CALLERS = 64
-BURST_MS = 1000
+BURST_MS = 500
 STYLES = ("threads", "loop")
 LOADS = ((1, 16), (20_000, 16), (1, 1500), (20_000, 1500), (1, 50_000), (1000, 50_000))
 """How many keys, and the bytes of each value."""
@@ -73,7 +73,7 @@ def time_load(mesh: Mesh, programs: dict[str, Program], keys: int, size: int, ro
             print(f"| {' | '.join(cells)} |", flush=True)
 
 
-def time_callers(mesh: Mesh, rounds: int = 3) -> None:
+def time_callers(mesh: Mesh, rounds: int = 5) -> None:
     programs = build_callers(mesh.folder, CHECKOUT / "target/release/examples")
     print(
         "\nTransactions a second\n\n| Values | Interface | One caller | 64 (worst burst) "

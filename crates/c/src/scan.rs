@@ -7,7 +7,7 @@ use crate::volume::tg_volume;
 use std::ffi::c_void;
 use std::mem::ManuallyDrop;
 use std::ptr::{null_mut, slice_from_raw_parts_mut};
-use tallyguard_sdk::{Error, KeyRange, Page};
+use tallyguard_sdk::{Error, KeyRange, ScanPage};
 
 /// A key and its value. They are freed with their tg_pairs.
 #[repr(C)]
@@ -27,7 +27,7 @@ impl tg_pairs {
     pub(crate) const NONE: Self = Self { items: null_mut(), count: 0 };
 
     /// All of the keys and values share one allocation, from the first key to the last value.
-    pub(crate) fn copy_of(page: &Page) -> Self {
+    pub(crate) fn copy_of(page: &ScanPage) -> Self {
         let parts = || page.iter().flat_map(|(key, value)| [key, value]);
         let mut text = Vec::with_capacity(parts().map(|part| part.len() + 1).sum());
         for part in parts() {
@@ -91,7 +91,7 @@ pub(crate) unsafe fn read_range(range: *const tg_range) -> Result<KeyRange, Erro
 }
 
 /// The `start` of the page after this one.
-pub(crate) fn next_start(page: &Page) -> tg_bytes {
+pub(crate) fn next_start(page: &ScanPage) -> tg_bytes {
     page.rest().map_or(tg_bytes::NONE, |rest| tg_bytes::copy_of(rest.start()))
 }
 

@@ -1,9 +1,9 @@
 //! The same volume, for programs without an executor. Each call blocks its thread until it ends.
 
-use crate::limits::Usage;
+use crate::limits::VolumeUsage;
 use crate::{
-    Attestation, Booted, Committed, Disk, Error, KeyRange, Link, Options, Page, Pairs, Transaction,
-    View,
+    Attestation, Booted, Committed, Disk, Error, KeyRange, Link, Options, Pairs, ScanPage,
+    Transaction, View,
 };
 use pollster::block_on;
 use tallyguard_enclave::Enclave;
@@ -121,7 +121,7 @@ impl Volume {
     ///
     /// # Errors
     /// Those of [`crate::Volume::scan_page`].
-    pub fn scan_page(&self, range: KeyRange, limit: usize) -> Result<Page, Error> {
+    pub fn scan_page(&self, range: KeyRange, limit: usize) -> Result<ScanPage, Error> {
         self.0.scan_page(range, limit).wait()
     }
 
@@ -129,7 +129,7 @@ impl Volume {
     ///
     /// # Errors
     /// Those of [`crate::Volume::usage`].
-    pub fn usage(&self) -> Result<Usage, Error> {
+    pub fn usage(&self) -> Result<VolumeUsage, Error> {
         self.0.usage().wait()
     }
 

@@ -64,7 +64,7 @@ pub use os::{
     setting, verify_in,
 };
 pub use pending::Pending;
-pub use scan::{KeyRange, Page};
+pub use scan::{KeyRange, ScanPage};
 pub use transaction::{Committed, Transaction, View};
 pub use unlocked::UnlockedTransaction;
 pub use volume::{Pairs, Volume, verify};

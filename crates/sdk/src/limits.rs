@@ -19,7 +19,7 @@ pub const MAX_FILES: usize = 100_000;
 
 /// How full a volume is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Usage {
+pub struct VolumeUsage {
     /// How many keys it has.
     pub keys: usize,
     /// The sum of its keys and values, which may reach [`MAX_LIVE`].

@@ -68,14 +68,14 @@ impl KeyRange {
 
 /// The first keys of a range, with their values, as they were at one point.
 #[derive(Clone)]
-pub struct Page {
+pub struct ScanPage {
     pages: Vec<StorePage>,
     range: KeyRange,
     /// The first key of the range that the page does not hold.
     next: Option<Vec<u8>>,
 }
 
-impl Page {
+impl ScanPage {
     /// All of `range`.
     pub(crate) fn whole(store: &Store, range: KeyRange) -> Self {
         Self::within(store, range, usize::MAX)
@@ -119,8 +119,8 @@ impl Page {
 }
 
 /// It shows no key or value, since they are secret.
-impl std::fmt::Debug for Page {
+impl std::fmt::Debug for ScanPage {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        f.debug_struct("Page").field("is_last", &self.next.is_none()).finish_non_exhaustive()
+        f.debug_struct("ScanPage").field("is_last", &self.next.is_none()).finish_non_exhaustive()
     }
 }

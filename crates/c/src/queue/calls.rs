@@ -8,16 +8,16 @@ use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
-use tallyguard_sdk::Page;
+use tallyguard_sdk::ScanPage;
 
 /// What a call that succeeds gives.
-pub(super) enum Outcome {
+pub(super) enum CallValue {
     Counter(u64),
     Value(Option<Vec<u8>>),
-    Page(Page),
+    Page(ScanPage),
 }
 
-pub(super) type CallResult = Result<Outcome, CallFailure>;
+pub(super) type CallResult = Result<CallValue, CallFailure>;
 
 pub(super) struct Call {
     /// The address that the caller knows it by.
@@ -30,12 +30,12 @@ pub(super) struct Call {
 pub(super) struct Calls {
     calls: VecDeque<Call>,
     /// None until the caller asks for it. One that only ever waits needs no descriptor.
-    event: Option<Arc<Event>>,
+    event: Option<Arc<ReadySignal>>,
 }
 
-struct Event(OwnedFd);
+struct ReadySignal(OwnedFd);
 
-impl Wake for Event {
+impl Wake for ReadySignal {
     fn wake(self: Arc<Self>) {
         // It fails only if its counter is full, and is then readable already.
         rustix::io::write(&self.0, &1_u64.to_ne_bytes()).ok();
@@ -46,7 +46,9 @@ impl Calls {
     pub fn descriptor(&mut self) -> io::Result<RawFd> {
         let event = match &self.event {
             Some(event) => event.clone(),
-            None => Arc::new(Event(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?)),
+            None => {
+                Arc::new(ReadySignal(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?))
+            }
         };
         let descriptor = self.event.insert(event).0.as_raw_fd();
         self.watch_oldest();

@@ -8,7 +8,7 @@ use crate::handles::{self, Object, lock};
 use crate::memory::{bad_argument, null, place, tg_bytes};
 use crate::scan::{next_start, tg_pairs};
 use crate::volume::tg_volume;
-use calls::{CallResult, Calls, Outcome};
+use calls::{CallResult, CallValue, Calls};
 use std::ffi::{c_int, c_void};
 use std::ptr::{null_mut, with_exposed_provenance_mut};
 use std::sync::Mutex;
@@ -52,9 +52,9 @@ impl tg_completion {
             error: tg_error::NONE,
         };
         match result {
-            Ok(Outcome::Counter(counter)) => ended.counter = counter,
-            Ok(Outcome::Value(value)) => ended.value = tg_bytes::taking(value),
-            Ok(Outcome::Page(page)) => {
+            Ok(CallValue::Counter(counter)) => ended.counter = counter,
+            Ok(CallValue::Value(value)) => ended.value = tg_bytes::taking(value),
+            Ok(CallValue::Page(page)) => {
                 (ended.pairs, ended.value) = (tg_pairs::copy_of(&page), next_start(&page));
             }
             Err(failure) => {

@@ -1,6 +1,6 @@
 //! Starting calls on a queue.
 
-use super::calls::{Call, CallResult, Outcome};
+use super::calls::{Call, CallResult, CallValue};
 use super::tg_queue;
 use crate::batch::{self, tg_step};
 use crate::error::{CallFailure, report, tg_code, tg_error};
@@ -40,7 +40,7 @@ pub unsafe extern "C" fn tg_start_transact(
         report(error, || {
             start(queue, context, |volume| {
                 let pending = transaction::start(volume, body, context)?;
-                Ok(async { Ok(Outcome::Counter(pending.await?.counter)) })
+                Ok(async { Ok(CallValue::Counter(pending.await?.counter)) })
             })
         })
     }
@@ -60,7 +60,7 @@ pub unsafe extern "C" fn tg_start_batch(
         report(error, || {
             start(queue, context, |volume| {
                 let pending = batch::start(volume, steps, count)?;
-                Ok(async { Ok(Outcome::Counter(pending.await?.counter)) })
+                Ok(async { Ok(CallValue::Counter(pending.await?.counter)) })
             })
         })
     }
@@ -80,7 +80,7 @@ pub unsafe extern "C" fn tg_start_get(
         report(error, || {
             start(queue, context, |volume| {
                 let pending = volume.get(bytes("key", key, key_length)?);
-                Ok(async { Ok(Outcome::Value(pending.await?)) })
+                Ok(async { Ok(CallValue::Value(pending.await?)) })
             })
         })
     }
@@ -100,7 +100,7 @@ pub unsafe extern "C" fn tg_start_scan_page(
         report(error, || {
             start(queue, context, |volume| {
                 let pending = volume.scan_page(read_range(range)?, limit);
-                Ok(async { Ok(Outcome::Page(pending.await?)) })
+                Ok(async { Ok(CallValue::Page(pending.await?)) })
             })
         })
     }

@@ -22,7 +22,7 @@ pub(crate) struct Unmerged {
 
 /// Where an entry is. Many are sorted at once, so it is kept small.
 #[derive(Clone, Copy)]
-struct Place {
+struct EntryPlace {
     lead: Lead,
     record: u32,
     offset: u32,
@@ -44,28 +44,28 @@ impl Unmerged {
                 return &[];
             };
             self.entries += 1;
-            self.memory += entry.encoded_len() + size_of::<Place>();
+            self.memory += entry.encoded_len() + size_of::<EntryPlace>();
         }
         self.records.push(Wiped(record[..record.len() - entries.0.len()].to_vec()));
         entries.0
     }
 
-    fn entry(&self, place: &Place) -> KeyChange<'_> {
+    fn entry(&self, place: &EntryPlace) -> KeyChange<'_> {
         let bytes = &self.records[place.record as usize][place.offset as usize..];
         Entries(bytes).next().expect("a place is that of an entry")
     }
 
     /// The last entry for each key, in the order of the keys.
-    fn sorted(&self) -> Vec<Place> {
+    fn sorted(&self) -> Vec<EntryPlace> {
         let mut places = Vec::with_capacity(self.entries);
         for (record, bytes) in (0..).zip(&self.records) {
             let mut offset = 0;
             for entry in Entries(bytes) {
-                places.push(Place { lead: lead_of(entry.key), record, offset });
+                places.push(EntryPlace { lead: lead_of(entry.key), record, offset });
                 offset += entry.encoded_len() as u32;
             }
         }
-        let newest_first = |it: &Place| (self.entry(it).key, Reverse((it.record, it.offset)));
+        let newest_first = |it: &EntryPlace| (self.entry(it).key, Reverse((it.record, it.offset)));
         places.sort_unstable_by(|a, b| {
             a.lead.cmp(&b.lead).then_with(|| newest_first(a).cmp(&newest_first(b)))
         });
@@ -82,7 +82,7 @@ impl Unmerged {
         let (mut rest, mut run) = (&places[..], Wiped::default());
         while !rest.is_empty() || pages.peek().is_some() {
             let (mut page, next) = (pages.next(), pages.peek());
-            let is_later = |place: &Place| {
+            let is_later = |place: &EntryPlace| {
                 next.is_some_and(|next| next.starts_by(place.lead, self.entry(place).key))
             };
             let own;

@@ -3,7 +3,7 @@
 use crate::rig::Content;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tallyguard_sdk::blocking::Volume;
-use tallyguard_sdk::limits::{MAX_PAGE, MAX_VALUE, Usage};
+use tallyguard_sdk::limits::{MAX_PAGE, MAX_VALUE, VolumeUsage};
 use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
 use tallyguard_sdk::{Code, Error, KeyRange, Pairs};
 
@@ -53,7 +53,7 @@ fn the_pages_of_any_range_hold_just_its_keys_and_stay_small() {
         assert!(volume.read(|view| view.range(range).map(copy).eq(expected)).unwrap());
     }
     let bytes = content.iter().map(|(key, value)| key.len() + value.len()).sum();
-    assert_eq!(volume.usage(), Ok(Usage { keys: content.len(), bytes }));
+    assert_eq!(volume.usage(), Ok(VolumeUsage { keys: content.len(), bytes }));
     assert!(pages(&volume, KeyRange::default(), usize::MAX).len() > 2);
 }
 
