@@ -43,6 +43,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Fairness](node-fairness.md) | How are honest hosts served beside a flood? |
 | | [Probes that are safe to obey](safe-probes.md) | When may a rollout stop the next node? |
 | Relays | [Gateways](gateways.md) | Should hosts go straight to the leader? |
+| | [Boot storms](boot-storms.md) | Where do launches wait, so that a storm does not feed itself? |
 | | [Hedging](hedging.md) | How does a relay get round a failure in milliseconds, and not feed an overload? |
 | | [Transport](transport.md) | TCP or batched datagrams? |
 | Machines | [The stand-in enclave](stand-in-enclave.md) | How are keys kept from the host with no hardware? |

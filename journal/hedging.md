@@ -26,6 +26,38 @@ No write failed.
 | `two-nodes` | 11.5 | 146 | The same | 0.6% |
 | `gateways` | 58 | 224 | Mostly the same, but one waited 132 ms at its agent with two gateways frozen. We suspect a budget spent on the stalls | 3.3% |
 
+## Links that half work
+
+A gateway that was frozen for 300 ms in every 600 cost waits of 291 ms. Three rules combined. An agent went back to the gateway as soon as it spoke.
+Each new freeze then cost hedges and trials, more than a quiet agent earns. And with no budget left, the only way out was the probe's timeout, which
+the gateway's own slowness had raised to 600 ms. So the budget, which is there for overload, was also deciding how soon a plain failure was left.
+
+| Option | Result |
+|---|---|
+| A larger budget, or free hedges while an agent has under 16 requests unanswered | Not built. 2,000 agents with 16 each are 32,000 copies, just when the cell is behind. |
+| Refund a hedge that ejects a link | Built, and dropped at once. In an overload of nodes with unequal speeds such wins are common, and hedges rose to 5.6% of answers, past the test's bound. |
+| **Race a probe, which costs the cell nothing, and relieve a link that misses it for free** | Under 30 ms on the made-up clock, at 20 to 70,000 writes a second, with the budget spent beforehand |
+
+A link's patience now comes from how slow its *rivals* have been, so one that flaps earns none, and gateways that are all overloaded still get a lot.
+The first try allowed a link once its rivals' delay. Gateways that answer in bursts were then left in turn, at 13% extra requests, so it is twice that.
+A link that is ejected again soon stays out three times as long, and trials leave three quarters of the savings.
+
+With 10 ms between zones, a zone's two frozen nodes cost 103 ms. The first hedge went to the other frozen node, the second to the next zone, and only its
+answer moved the rest. A probe of a near node is overdue after 3 ms however long a write takes, so all requests now leave once, at about 22 ms.
+
+Junk is never answered, so it was always late and drew most hedges. A relay cannot tell it from a request. But each client may now have only 16 copied
+envelopes unanswered, and one more for each 20 answers. Real requests give their places back within milliseconds, and junk holds them for 5 s.
+
+On real processes (one run each, on a machine whose host took up to 2.4 cores from the first column's runs):
+
+| Longest wait | Before | After |
+|---|---|---|
+| `stutter` at 60,000 writes a second, while the gateway is frozen for 300 ms in 600 | 325 ms | 57 ms, and 44 ms before the fault |
+| `far-zone-freeze` at 40,000 | 66 ms | 51 ms, and 38 ms before the fault |
+
+What is left: a host that forges replies, or says "busy" to everything, is as quick as a sound one, and a relay holds no key to tell. The requests that it
+takes wait for the program's own resend, 100 to 400 ms later.
+
 ## Overload
 
 A budget for hedges was not enough. With five nodes and two gateways on one core, a burst from 20,000 to 370,000 writes a second for 4 s failed

@@ -40,6 +40,23 @@ Junk costs a read and a MAC, so a link that sends nothing else is left unread fo
 wrong twice. One true request would excuse a turn of junk, and a gateway whose hellos were being shed would be rested with
 the writes behind them. A link now saves up its useful parcels and pays for its turns.
 
+## Floods of valid work
+
+Lanes and rations stop what is forged or replayed. But a genuine machine may launch enclaves or raise alarms without end, and each costs a handshake or a
+Raft entry at every voter. The fixed cap that we had rejected for writes suits this work, since no real host needs much of it. It applies only while
+another machine is being served, so a single host that fills a new cell is not held back.
+
+| Where to count | Why |
+|---|---|
+| In the core, which knows who owns what | Exact, but the core would still pay for every request that it sheds. |
+| By link | A gateway's link carries hundreds of hosts. |
+| **At the I/O thread, by attested machine** | It learns from the core's answers which launches are owners, at one bit each, so a flooder's neighbours on its own host go on writing. |
+
+A hello is judged by the machine that it names, before any signature is checked, and charged only once it has proved to be a new launch of that machine.
+So nobody can spend another's allowance. Hellos stop at half of it, which leaves the rest for the boots that are under way.
+
+A link also used to be rested only after a full turn, so a flooder whose packets were read as they came was never rested. It now pays by the byte.
+
 ## What is left
 
 A flooder that reconnects gets a fresh link's share, though no fresh machine's. Many links full of bad hellos can fill the slow lane, and a host that

@@ -72,7 +72,7 @@ pub trait RelayLinks {
 pub enum Violation {
     #[error(transparent)]
     Malformed(#[from] Malformed),
-    #[error("a relay does not take a parcel of kind {0:?} from that side")]
+    #[error("a relay does not take an envelope of kind {0:?} from that side")]
     Unexpected(Kind),
 }
 

@@ -1,7 +1,7 @@
 //! The slow timer, for envelopes that nothing quicker has moved on.
 
 use super::table::PendingRequest;
-use super::{Relay, RelayLinks, UpstreamRole};
+use super::{Relay, RelayKind, RelayLinks, UpstreamRole};
 use std::time::{Duration, Instant};
 
 pub(super) const SWEEP_EVERY: Duration = Duration::from_millis(100);
@@ -36,8 +36,10 @@ impl Relay {
             self.dispatch(slot, &[], now, out);
         }
         self.resend_overdue(now, out);
-        for cell in 0..self.routes.cells.len() {
-            self.release_hellos(self.routes.cells[cell].route, now, out);
+        if self.kind == RelayKind::Agent {
+            for cell in 0..self.routes.cells.len() {
+                self.release_hellos(self.routes.cells[cell].route, now, out);
+            }
         }
         self.table.shrink();
         let next = if patient { self.patient_until } else { now + SWEEP_EVERY };

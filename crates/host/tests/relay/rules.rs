@@ -46,7 +46,7 @@ fn clients_with_the_same_tag_each_get_their_own_reply_once() {
     rig.send(2, Request, NORTH, 6);
     rig.send(3, Request, NORTH, 7);
     rig.upstream_sends(0, Envelope { kind: Reply, ..first.envelope() });
-    assert_eq!(rig.delivered(), [], "a late duplicate must not answer its slot's next parcel");
+    assert_eq!(rig.delivered(), [], "a late duplicate must not answer its slot's next envelope");
 }
 
 #[test]

@@ -67,6 +67,16 @@ fn gateways_that_freeze_or_die_are_hedged_round_and_come_back() {
 }
 
 #[test]
+fn a_gateway_that_stutters_is_hedged_round_while_programs_boot() {
+    let report = play(&[
+        r#"at_s = 0.1, kind = "gateway-pause", count = 2, for_s = 1.8, flap_s = 0.3"#,
+        r#"at_s = 0.5, kind = "program-crash", programs = 10, for_s = 0.2"#,
+    ]);
+    assert_eq!(report.boots(), [10, 0, 0]);
+    assert!(report.get("hedges.by_agents") > 0.0);
+}
+
+#[test]
 fn a_zone_takes_its_gateway_with_it() {
     let outage = r#"at_s = 0.3, kind = "zone-outage", zone = 0, for_s = 1.5, programs = 0"#;
     let report = Bench::new(&with_faults(&[outage])).passes(&["--gateways", "1"]);

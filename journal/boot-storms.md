@@ -1,0 +1,30 @@
+# Where a boot storm waits
+
+## The problem
+
+A relay moved a hello to another node after 0.5 s. If that node said "busy", the relay passed it on, and dropped the first node's welcome when it came.
+So once queues were longer than 0.5 s, most handshakes were thrown away, and the retries kept the queues long.
+
+Mending that alone is not enough. A node's queue held 512 hellos and shed the rest, and each program tried again every 100 ms. So a launch's luck, and not
+its age, decided whether it booted, and 30,000 waiting launches sent 300,000 hellos a second.
+
+## Options
+
+| Where launches wait | Why |
+|---|---|
+| In a long queue at each node | A node cannot tell that a launch has given up. Under a lasting overload it would serve only the dead. |
+| At gateways, with a window for each node | Dropped on paper. Nodes do not answer a hello that they cannot read, so a little junk would hold every window. |
+| **At agents, with a window for each cell** | An agent sees its programs leave, and junk there harms only its own host. |
+
+The window grows by one for each prompt welcome and halves for a slow one, so the cell holds about one hello for each waiting host. A node's queue has room
+for that, and sheds only after 1 s, which is before any relay sends a copy. A gateway takes 64 from a host, so agents of 0.2 still get their share.
+
+Oldest first is right while every launch can still be served. Past that it is the worst order, since each welcome comes just too late. Relays do not know
+programs' timeouts, so an agent learns one from the first launch that gives up, and then passes over those that could not finish. On a made-up clock, with
+launches at three times the cell's capacity for fifteen timeouts, at least 95% of its handshakes end in a boot.
+
+## The second loop
+
+We expected that to be all. But with the mesh on one core, writes still waited a second during a storm, and with 800 hosts they failed, as they had before.
+An agent probed a link that owed it an answer after 40 ms of quiet, and its two standbys with it. A host whose programs all boot hears nothing else, so 800
+hosts sent 60,000 probes a second. The quiet that a link is allowed now follows how long its answers take.
