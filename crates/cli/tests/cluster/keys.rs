@@ -1,6 +1,6 @@
 //! The page on protecting keys, run command for command, and what a limited key's thief can do.
 
-use crate::runbooks::{assert_says, under_load};
+use crate::runbooks::{BALANCE, BOOT, assert_says, under_load};
 use crate::support::BINARY;
 use crate::support::rehearsal::{Rehearsal, sections};
 use std::io::Write;
@@ -97,7 +97,8 @@ fn a_host_is_revoked_under_load_and_stays_so_in_a_new_cell_and_after_a_move() {
         tallyguard order revoke-machine host-9 --yes 2>&1 || true";
     assert_says(&operator.shell(unasked), &["add --yes", "exit 2", "host-9 is not known here"]);
 
-    let printed = operator.turn_to(PAGE, "If a host's secrets leak").next_block();
+    operator.turn_to(PAGE, "If a host's secrets leak").next_block();
+    let printed = operator.shell(BOOT);
     assert_says(&printed, &[r#""error":"revoked""#, "refused with exit code 5"]);
     let written = load.stop();
     let errors: Vec<_> =
@@ -105,9 +106,11 @@ fn a_host_is_revoked_under_load_and_stays_so_in_a_new_cell_and_after_a_move() {
     assert_eq!(errors, ["revoked"; 3]);
     let printed = operator.next_block();
     assert_eq!(printed.matches("revoked").count(), 4, "{printed}");
-    assert_says(&operator.rest(), &[r#""value":"100""#]);
+    operator.enrol("host-2");
+    operator.turn_to("runbooks.md", "Move a program to another host").rest();
+    assert_says(&operator.shell(&BALANCE.replace("host-1", "host-2")), &[r#""value":"100""#]);
 
-    operator.turn_to("runbooks.md", "Add a cell").rest();
+    operator.list_second_cell().turn_to("runbooks.md", "Add a cell").rest();
     operator.shell("tallyguard order move --to second --volumes volumes.txt; sign_kv 1");
     assert_says(&operator.shell("kv host-1 account-2 || true"), &[r#""error":"revoked""#]);
     operator.shell("cp -r host-1/account-* host-2");
@@ -119,18 +122,26 @@ fn a_host_is_revoked_under_load_and_stays_so_in_a_new_cell_and_after_a_move() {
 fn a_nodes_machine_is_revoked_with_no_failed_write_and_the_cell_gets_a_new_secret() {
     let (mut operator, _) = Rehearsal::set_up();
     let (load, before) = (operator.load(), operator.status());
-    let spare = sections("runbooks.md").into_iter().find(|it| it.0 == "Add a spare").unwrap().1;
-    operator.shell(spare[0].strip_suffix("add_node 4 north\n").unwrap());
-    operator.turn_to(PAGE, "If a node's secrets leak").next_block();
+    let mut leak =
+        sections(PAGE).into_iter().find(|it| it.0 == "If a node's secrets leak").unwrap().1;
+    operator.shell(&leak.pop_front().unwrap());
+    operator.add_spare(4, "east");
+    operator.turn_to("runbooks.md", "Replace a seat").rest();
     let status = operator.status();
     assert_eq!(status["failures_tolerated"], 1);
     assert_eq!(status["nodes"][0]["state"], "down");
     let written = load.stop_unharmed();
 
     // Its offer is set aside, so it cannot be the node that makes the new secret.
-    operator.shell("stop node-1 node; start node-1 node --start recover");
-    operator.next_block();
-    assert_says(&operator.rest(), &[r#""value":"100""#]);
+    operator.turn_to("recovery.md", "Halt a cell that still serves").rest();
+    let plan = operator.shell(
+        "for n in 1 2 3 4; do stop node-$n node; start node-$n node --start recover; done
+        tallyguard recover plan --without 1",
+    );
+    assert_says(&plan, &["seat 1: its machine is revoked"]);
+    operator.sign_and_apply("mesh");
+    operator.shell(&format!("publish\n{}", String::from_iter(leak)));
+    assert_says(&operator.shell(BALANCE), &[r#""value":"100""#]);
     assert_ne!(operator.status()["mesh_id"], before["mesh_id"]);
     operator.assert_kept(&written);
 }

@@ -7,7 +7,8 @@ use serde_json::Value;
 const RUNBOOKS: &str = "runbooks.md";
 const RECOVERY: &str = "recovery.md";
 const CHECKLIST: &str = "recovery-checklist.md";
-const BALANCE: &str = r#"echo '{"op": "get", "key": "balance"}' | kv host-1 account-1"#;
+pub const BALANCE: &str = r#"echo '{"op": "get", "key": "balance"}' | kv host-1 account-1"#;
+pub const BOOT: &str = r#"kv host-1 account-1 || echo "refused with exit code $?""#;
 
 pub fn under_load(steps: impl FnOnce(&mut Rehearsal)) {
     let (mut operator, _) = Rehearsal::set_up();
@@ -54,16 +55,19 @@ fn a_node_stops_with_a_permit() {
 #[test]
 fn seats_are_added_taken_over_and_removed() {
     under_load(|operator| {
-        operator.turn_to(RUNBOOKS, "Add a spare").next_block();
-        operator.next_block();
+        operator.turn_to(RUNBOOKS, "Enrol a machine").rest();
+        operator.turn_to(RUNBOOKS, "Add a spare").rest();
+        operator.shell("stop node-3 node; tallyguard status --wait; start node-3 node");
         assert_eq!(operator.status()["nodes"][3]["state"], "voter");
 
+        operator.add_spare(5, "east");
         operator.turn_to(RUNBOOKS, "Replace a seat").rest();
         assert_eq!(
             of_nodes(&operator.status(), "state"),
             ["down", "voter", "spare", "voter", "voter"]
         );
 
+        operator.add_spare(6, "west");
         operator.turn_to(RUNBOOKS, "Change the number of voters").rest();
         assert_eq!(operator.status()["failures_tolerated"], 2);
     });
@@ -73,7 +77,7 @@ fn seats_are_added_taken_over_and_removed() {
 fn nodes_are_upgraded_and_the_old_release_is_shut_out() {
     under_load(|operator| {
         operator.shell("cp node.manifest old.manifest");
-        operator.turn_to(RUNBOOKS, "Upgrade the nodes").rest();
+        operator.fetch_new_release().turn_to(RUNBOOKS, "Upgrade the nodes").rest();
         assert_eq!(of_nodes(&operator.status(), "security_version"), [2; 3]);
 
         let downgrade = "tallyguard order permit 3; stop node-3 node
@@ -88,7 +92,7 @@ fn nodes_are_upgraded_and_the_old_release_is_shut_out() {
 fn platforms_and_relays_are_upgraded_and_no_node_or_program_restarts() {
     under_load(|operator| {
         let before = of_nodes(&operator.status(), "member");
-        operator.turn_to(RUNBOOKS, "Upgrade the platforms").rest();
+        operator.fetch_new_release().turn_to(RUNBOOKS, "Upgrade the platforms").rest();
         operator.turn_to(RUNBOOKS, "Upgrade the relays").rest();
         assert_eq!(of_nodes(&operator.status(), "member"), before);
         operator.turn_to(RUNBOOKS, "Stop a node").rest();
@@ -99,13 +103,27 @@ fn platforms_and_relays_are_upgraded_and_no_node_or_program_restarts() {
 fn a_program_is_upgraded_rolled_back_and_floored() {
     let (mut operator, _) = Rehearsal::set_up();
     let load = operator.load();
-    let printed = operator.turn_to(RUNBOOKS, "Upgrade a program, and roll it back").next_block();
+    operator.fetch_new_release().turn_to(RUNBOOKS, "Upgrade a program, and roll it back");
+    assert_says(&operator.next_block(), &[r#""ok":true"#]);
+    let printed = operator.shell(
+        r#"echo '{"op": "put", "key": "release", "value": "2"}' | tallyguard run host-1/program \
+          --machine host-1 --mesh host-1/mesh --manifest manifests-2/account-1.manifest \
+          --disk host-1/account-1
+        echo '{"op": "get", "key": "release"}' | kv host-1 account-1
+        cp -r manifests manifests-1"#,
+    );
     assert_says(&printed, &[r#""value":"2""#]);
     operator.next_block();
+    operator.shell("kv host-1 account-1");
     operator.assert_kept(&load.stop_unharmed());
 
     let upgraded = operator.load();
-    assert_says(&operator.next_block(), &["version_too_low", "refused with exit code 5"]);
+    operator.next_block();
+    let printed = operator.shell(
+        "tallyguard run kv --machine host-1 --mesh host-1/mesh --disk host-1/account-2 \
+          --manifest manifests-1/account-2.manifest || echo \"exit $?\"",
+    );
+    assert_says(&printed, &["version_too_low", "exit 5"]);
     operator.assert_kept(&upgraded.stop_unharmed());
 }
 
@@ -118,12 +136,15 @@ fn the_signing_key_is_replaced() {
     operator.assert_kept(&load.stop_unharmed());
 
     let restarted = operator.load();
-    assert_says(&operator.next_block(), &["refused with exit code 1"]);
+    operator.next_block();
+    let by_old_key =
+        "tallyguard order cancel-permit --signing-key signing-1.key || echo \"exit $?\"";
+    assert_says(&operator.shell(by_old_key), &["exit 1"]);
     operator.assert_kept(&restarted.stop_unharmed());
     let boot_old = "cp old/* manifests; kv host-1 account-1 || echo \"exit $?\"";
     assert_says(&operator.shell(boot_old), &["not_attested", "exit 5"]);
 
-    operator.next_block();
+    operator.shell("stop host-1 platform; start host-1 platform --signer-floor 2");
     assert_says(&operator.shell(boot_old), &["this platform's floor is 2", "exit 5"]);
     operator.shell("sign_kv 1; kv host-1 account-1");
 }
@@ -155,15 +176,24 @@ fn an_order_signed_offline_works_once() {
 #[test]
 fn a_program_changes_hosts() {
     under_load(|operator| {
+        operator.enrol("host-2");
         let printed = operator.turn_to(RUNBOOKS, "Move a program to another host").rest();
-        assert_says(&printed, &[r#""value":"100""#]);
+        assert_says(&printed, &[r#""ok":true"#]);
+        assert_says(&operator.shell(&BALANCE.replace("host-1", "host-2")), &[r#""value":"100""#]);
     });
 }
 
 #[test]
 fn a_disk_is_verified_and_a_volume_retired() {
     under_load(|operator| {
-        let printed = operator.turn_to(RUNBOOKS, "Verify a disk").rest();
+        let mut printed = operator.shell(
+            r#"cp -r host-1/account-1 backup
+            verify() { tallyguard volume verify account-1 --machine host-1 --disk backup; }
+            verify
+            echo '{"op": "put", "key": "balance", "value": "90"}' | kv host-1 account-1
+            verify || echo "refused with exit code $?""#,
+        );
+        printed += &operator.turn_to(RUNBOOKS, "Verify a disk").rest();
         assert_eq!(printed.matches("holds the latest acked state").count(), 2, "{printed}");
         assert_says(&printed, &["refused with exit code 5"]);
 
@@ -172,11 +202,16 @@ fn a_disk_is_verified_and_a_volume_retired() {
             "tallyguard volume verify account-2 --machine host-1 --disk backup --json || true";
         assert_says(&operator.shell(of_busy), &[r#""ok":false"#]);
 
-        let printed = operator.turn_to(RUNBOOKS, "Give a volume to another program").rest();
+        let mut printed = operator.shell(
+            r#"tallyguard manifest program --name kv-next --image host-1/tallyguard --volume account-1 \
+              --security-version 1 --out early || echo "refused with exit code $?""#,
+        );
+        printed += &operator.turn_to(RUNBOOKS, "Give a volume to another program").rest();
         assert_says(&printed, &["refused with exit code 5", r#""program":"kv-next""#]);
         operator.shell("tallyguard order set-program kv --volume account-1 --yes");
 
-        let printed = operator.turn_to(RUNBOOKS, "Retire a volume whose disk is lost").rest();
+        let mut printed = operator.turn_to(RUNBOOKS, "Retire a volume whose disk is lost").rest();
+        printed += &operator.shell(BOOT);
         assert_says(&printed, &["is destroyed", r#""error":"destroyed""#, "exit code 5"]);
     });
 }
@@ -184,11 +219,22 @@ fn a_disk_is_verified_and_a_volume_retired() {
 #[test]
 fn a_backup_is_refused_and_a_synchronous_replica_is_not() {
     under_load(|operator| {
-        let printed = operator.turn_to(RUNBOOKS, "Why a backup is refused").next_block();
+        operator.shell(
+            r#"cp -r host-1/account-1 nightly
+            echo '{"op": "put", "key": "balance", "value": "80"}' | kv host-1 account-1
+            mv host-1/account-1 current; cp -r nightly host-1/account-1"#,
+        );
+        let printed = operator.shell(BOOT);
         assert_says(&printed, &[r#""error":"stale""#, "refused with exit code 5"]);
-        assert_says(&operator.next_block(), &["account-1  kv       host-1", r#""value":"80""#]);
+        operator.shell("until tallyguard events --kind refused | grep stale; do sleep 0.1; done");
+        let events = operator.turn_to(RUNBOOKS, "Why a backup is refused").rest();
+        assert_says(&events, &["account-1  kv       host-1"]);
+        operator.shell(
+            "rm -r host-1/account-1; mkdir replicated; mv current replicated/account-1
+            ln -s ../replicated/account-1 host-1/account-1",
+        );
+        assert_says(&operator.shell(BALANCE), &[r#""value":"80""#]);
 
-        operator.turn_to(RUNBOOKS, "Survive a dead disk").next_block();
         // The host dies under a running program, and a copy that lags is one write short.
         let printed = operator.shell(
             r#"cp -r replicated/account-1 lagging; mkfifo requests answers
@@ -201,15 +247,23 @@ fn a_backup_is_refused_and_a_synchronous_replica_is_not() {
         );
         assert_says(&printed, &[r#""error":"stale""#]);
         let words = ["holds the latest acked state", r#""value":"60""#, "machine           host-3"];
-        assert_says(&operator.next_block(), &words);
+        operator.enrol("host-3");
+        let mut printed = operator.shell(
+            "rm host-1/account-1; ln -s ../replicated/account-1 host-3/account-1
+            tallyguard volume verify account-1 --machine host-3 --disk host-3/account-1",
+        );
+        printed += &operator.turn_to(RUNBOOKS, "Survive a dead disk").rest();
+        printed += &operator.shell(&BALANCE.replace("host-1", "host-3"));
+        assert_says(&printed, &words);
     });
 }
 
 #[test]
 fn a_cell_is_added_and_volumes_move_to_it() {
     under_load(|operator| {
-        operator.turn_to(RUNBOOKS, "Add a cell").rest();
-        let printed = operator.turn_to(RUNBOOKS, "Move volumes between cells").rest();
+        operator.list_second_cell().turn_to(RUNBOOKS, "Add a cell").rest();
+        let mut printed = operator.turn_to(RUNBOOKS, "Move volumes between cells").rest();
+        printed += &operator.shell(BALANCE);
         assert_says(&printed, &["is live in cell second", r#""value":"100""#]);
         let busy =
             operator.shell("for it in 300 999; do tallyguard volume inspect account-$it; done");

@@ -160,7 +160,7 @@ fn a_new_cell_starts_with_the_floors_of_the_others_even_of_one_that_is_down() {
         done
         for number in 1 2 3; do stop node-$number node; done",
     );
-    operator.turn_to("runbooks.md", "Add a cell").rest();
+    operator.list_second_cell().turn_to("runbooks.md", "Add a cell").rest();
     let status = operator.shell("tallyguard status --json || true");
     let status: serde_json::Value = serde_json::from_str(&status).unwrap();
     let floors = ["node_floor", "signer_floor", "program_floors"];
@@ -171,7 +171,8 @@ fn a_new_cell_starts_with_the_floors_of_the_others_even_of_one_that_is_down() {
 #[test]
 fn nodes_below_the_other_cells_floor_cannot_found_a_cell() {
     let (mut operator, _) = Rehearsal::set_up();
-    operator.turn_to("runbooks.md", "Upgrade the nodes").rest();
+    operator.fetch_new_release().turn_to("runbooks.md", "Upgrade the nodes").rest();
+    operator.list_second_cell();
     // The page signs the new cell's nodes at version 1.
     let (_, blocks) = crate::support::rehearsal::sections("runbooks.md")
         .into_iter()

@@ -125,6 +125,50 @@ impl Rehearsal {
         }
     }
 
+    /// Runs the first block of a runbook, with other `values` for the variables on its first line.
+    #[track_caller]
+    fn runbook_with(&mut self, heading: &str, values: &str) {
+        let blocks = sections("runbooks.md").into_iter().find(|it| it.0 == heading).unwrap().1;
+        self.shell(&format!("{values}\n{}", blocks[0].split_once('\n').unwrap().1));
+    }
+
+    #[track_caller]
+    pub fn enrol(&mut self, machine: &str) {
+        self.runbook_with("Enrol a machine", &format!("machine={machine}"));
+    }
+
+    #[track_caller]
+    pub fn add_spare(&mut self, seat: u16, zone: &str) {
+        self.enrol(&format!("node-{seat}"));
+        self.runbook_with(
+            "Add a spare",
+            &format!("seat={seat} zone={zone} address=127.0.0.{seat}"),
+        );
+    }
+
+    /// Enrols and lists the machines that "Add a cell" takes as given.
+    #[track_caller]
+    pub fn list_second_cell(&mut self) -> &mut Self {
+        ["node-11", "node-12", "node-13"].into_iter().for_each(|machine| self.enrol(machine));
+        self.shell(
+            r#"printf '\n[[cell]]\nname = "second"\n' >> mesh/tallyguard.toml
+            list_seat 11 east; list_seat 12 west; list_seat 13 north"#,
+        );
+        self
+    }
+
+    /// Puts binaries with other hashes in the directory `new`.
+    #[track_caller]
+    pub fn fetch_new_release(&mut self) -> &mut Self {
+        self.shell(
+            r#"mkdir new
+            for name in tallyguard tallyguard-node; do
+              { cat "$(command -v $name)"; echo 2; } > new/$name; chmod +x new/$name
+            done"#,
+        );
+        self
+    }
+
     /// Has the roots sign the plan in this mesh directory, and sees it through.
     #[track_caller]
     pub fn sign_and_apply(&mut self, mesh: &str) {
