@@ -3,6 +3,7 @@
 //! Each has a file of its own, named after its content and never changed. So neither commands that
 //! run at once nor a copy of the directory laid over this one can take one away.
 
+use crate::Invalid;
 use crate::cell::Cell;
 use crate::document::{Document, create_dir, exists, list_documents};
 use anyhow::{Context, Result};
@@ -10,6 +11,7 @@ use std::path::Path;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::limits::OrderKind;
+use tallyguard_protocol::order::{Action, OrderRefused};
 
 const DIR: &str = "floors";
 /// Release 0.2 kept them all in this one file.
@@ -34,6 +36,21 @@ pub(crate) fn record(cell: &Cell, floors: &FloorLevels) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Passes on the `error` of an order. If that was a floor which the cell has not refused, it is kept
+/// as pending, since a recovery must have it though the closed cell never heard of it.
+pub(crate) fn keep_pending(cell: &Cell, action: &Action, error: anyhow::Error) -> anyhow::Error {
+    let is_undecided = !error.is::<OrderRefused>() && !error.is::<Invalid>();
+    let Some(floor) = FloorLevels::of(action).filter(|_| is_undecided) else { return error };
+    match record(cell, &floor) {
+        Ok(()) => error.context(format!(
+            "the order is only pending in this directory, in {:?}. It holds once this command \
+             succeeds, or a recovery that was planned here is confirmed",
+            cell.dir.join(DIR)
+        )),
+        Err(unwritten) => unwritten.context(format!("{error:#}")),
+    }
 }
 
 /// None if the directory knows nothing of the cell's floors, not even that it has none.

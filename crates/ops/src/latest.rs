@@ -1,4 +1,4 @@
-//! Finding out, before a manifest pins an identity, whether that identity has been replaced.
+//! Finding out, before a manifest or a move pins an identity, whether that identity has been replaced.
 //!
 //! A program follows a recovery, so an old pin works, and nothing else would tell the operator. But
 //! the program also goes on believing whoever has the old identity's secret.
@@ -22,7 +22,8 @@ pub fn check_identities(mesh: &MeshDir) -> Result<Vec<String>> {
     in_parallel(&cells, check).into_iter().filter_map(Result::transpose).collect()
 }
 
-fn check(cell: &Cell) -> Result<Option<String>> {
+/// Like [`check_identities`], for one cell.
+pub(crate) fn check(cell: &Cell) -> Result<Option<String>> {
     let (charter, challenge) = (cell.verified_charter()?, Challenge::new(Hash::random()));
     directory::read_identities(cell)?.check_is_latest(&charter)?;
     let mut serves = false;

@@ -4,7 +4,7 @@ use crate::cell::Cell;
 use crate::document::Document;
 use crate::leader::{Leader, STILL_WORKING, check_running_nodes};
 use crate::unanswered::{self, Fate};
-use crate::{MeshDir, invalid, keys, moves, volumes};
+use crate::{MeshDir, floor_records, invalid, keys, latest, moves, volumes};
 use anyhow::{Context, Result};
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
@@ -30,6 +30,7 @@ pub fn give(
             let mut leader = Leader::of(cell.clone(), timeout)?;
             moves::check(mesh, &mut leader, signer.delegation.unverified(), &action)?;
             let outcome = leader.order(signer, &action).map(|signed| signed.unverified().clone());
+            let outcome = outcome.map_err(|it| floor_records::keep_pending(&cell, &action, it));
             accepted.extend(outcome.as_ref().ok().cloned());
             settle_after(mesh, &cell, &mut leader, outcome)?;
             // One resend that is stuck must not keep the others from correcting their addresses.
@@ -133,6 +134,8 @@ pub fn move_volumes(
     to: &Cell,
     timeout: Duration,
 ) -> Result<Vec<Order>> {
+    // The old cell would have the volumes' programs pin this identity.
+    latest::check(to)?;
     let (lineage, drafts) = (to.rules()?.lineage(), moves::drafts(mesh, names, to)?);
     // The register notes a move once it is accepted, so these may still be on their way.
     let mut noted = volumes::registered(mesh, names)?;

@@ -4,12 +4,11 @@ use crate::cell::Cell;
 use crate::leader::Leader;
 use crate::waiting::in_parallel;
 use crate::{MeshDir, Unavailable, floor_records, keys};
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Result, anyhow};
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
-use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::MachineTag;
-use tallyguard_protocol::order::{Action, Order, OrderRefused};
+use tallyguard_protocol::order::{Action, Order};
 
 /// What revoking the machine of this name in `cells` would do, for a question.
 pub fn describe(mesh: &MeshDir, name: &str, cells: &[Cell]) -> Result<String> {
@@ -36,16 +35,8 @@ pub fn carry_out(
     let action = Action::RevokeMachine(machine);
     keys::check_may_order(signer, &action)?;
     let outcomes = in_parallel(cells, |cell| {
-        let mut outcome = Leader::of(cell.clone(), timeout)?.order(signer, &action);
-        // A recovery must leave the machine out, though the cell has never heard of the order.
-        if outcome.as_ref().is_err_and(|error| !error.is::<OrderRefused>()) {
-            let pending = FloorLevels { revoked: [machine].into(), ..<_>::default() };
-            floor_records::record(cell, &pending)?;
-            outcome = outcome.context(
-                "the revocation is only pending in this directory, and holds once this command \
-                 succeeds or a recovery that was planned here is confirmed",
-            );
-        }
+        let outcome = Leader::of(cell.clone(), timeout)?.order(signer, &action);
+        let outcome = outcome.map_err(|error| floor_records::keep_pending(cell, &action, error));
         outcome.map(|signed| signed.unverified().clone())
     });
     let (mut done, mut report, mut may_pass) = (Vec::new(), Vec::new(), true);

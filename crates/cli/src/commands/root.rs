@@ -10,11 +10,15 @@ use tallyguard_ops::signing::RootDocument;
 /// Make and use the root keys. Only `enrol` needs a network or a mesh directory.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The file of the holder's records [default: KEY.record, beside the key].
-    #[arg(long, value_name = "FILE", global = true)]
-    record: Option<PathBuf>,
     #[command(subcommand)]
     verb: Verb,
+}
+
+#[derive(clap::Args)]
+struct RecordArg {
+    /// The file of the holder's records [default: KEY.record, beside the key].
+    #[arg(long = "record", value_name = "FILE", requires = "key")]
+    path: Option<PathBuf>,
 }
 
 #[derive(clap::Subcommand)]
@@ -30,6 +34,8 @@ enum Verb {
         #[arg(long, value_name = "FILE")]
         key: PathBuf,
         #[command(flatten)]
+        record: RecordArg,
+        #[command(flatten)]
         confirm: Confirm,
     },
     /// Start or renew a holder's record of each cell that serves, so that it can sign recoveries.
@@ -37,6 +43,8 @@ enum Verb {
         /// The root key, or its public half. No secret is used.
         #[arg(long, value_name = "FILE")]
         key: PathBuf,
+        #[command(flatten)]
+        record: RecordArg,
         #[command(flatten)]
         cell: CellArg,
         #[command(flatten)]
@@ -55,6 +63,8 @@ enum Verb {
         /// The public key file of the root that will sign. A recovery needs it, for the records.
         #[arg(long, value_name = "FILE")]
         key: Option<PathBuf>,
+        #[command(flatten)]
+        record: RecordArg,
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
         #[command(flatten)]
@@ -84,18 +94,18 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             let document = RootDocument::load(&document)?;
             print_tally(&document, &(document.describe() + "\n"), output)
         }
-        Verb::Sign { document: path, key, confirm } => {
+        Verb::Sign { document: path, key, record, confirm } => {
             let mut document = RootDocument::load(&path)?;
             let secret = RootKey::load(&key)?.key();
-            let holder = RootHolder::of_secret(secret.public(), &key, args.record);
+            let holder = RootHolder::of_secret(secret.public(), &key, record.path);
             document.check_for(&holder, &path)?;
             confirm.ask(&document.describe(), "sign")?;
             document.sign(&holder, &secret)?;
             document.replace(&path)?;
             print_tally(&document, advice(&document, Some(&holder))?, output)
         }
-        Verb::Enrol { key, cell, timeout } => {
-            let (mesh, holder) = (cell.mesh.open()?, RootHolder::open(&key, args.record)?);
+        Verb::Enrol { key, record, cell, timeout } => {
+            let (mesh, holder) = (cell.mesh.open()?, RootHolder::open(&key, record.path)?);
             let (mut lines, mut enrolled) = (Vec::new(), Vec::new());
             for cell in mesh.founded_cells(cell.cell.as_deref())? {
                 let charter = holder.enrol(&cell, timeout.timeout)?;
@@ -110,9 +120,9 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             let text = format!("root key {key}\nGive {out:?} to `init`.");
             Ok(output.print(&json!({"key": key}), text)?)
         }
-        Verb::Request { document: path, key, out, confirm } => {
+        Verb::Request { document: path, key, record, out, confirm } => {
             let document = RootDocument::load(&path)?;
-            let holder = key.map(|key| RootHolder::open(&key, args.record)).transpose()?;
+            let holder = key.map(|key| RootHolder::open(&key, record.path)).transpose()?;
             match &holder {
                 Some(holder) => document.check_for(holder, &path)?,
                 None => document.check_needs_no_record()?,

@@ -3,7 +3,7 @@
 use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::cell::RecoveryRule;
 use tallyguard_protocol::floors::FloorLevels;
-use tallyguard_protocol::founding::{Charter, LastOrder, PlanDetail, Recovery};
+use tallyguard_protocol::founding::{Charter, LastOrder, LogPosition, PlanDetail, Recovery};
 use tallyguard_succession::{ConfirmationRequest, Proposal, assumptions};
 
 pub fn describe_proposal(proposal: &Proposal) -> String {
@@ -45,7 +45,11 @@ pub fn describe_proposal(proposal: &Proposal) -> String {
             node.signer_serial,
         )
     }));
-    lines.extend(body.recovery.iter().flat_map(describe_recovery));
+    if let Some(plan) = &body.recovery {
+        lines.extend(describe_recovery(plan));
+        let voters: Vec<_> = body.founders.iter().map(|founder| founder.seat).collect();
+        lines.push(format!("Its first voters are seats {voters:?}."));
+    }
     lines.extend(describe_floors(&proposal.charter.floors()));
     lines.extend(warn_of_later_identities(proposal));
     lines.extend(describe_assumptions(&proposal.charter));
@@ -69,6 +73,12 @@ fn describe_recovery(plan: &Recovery) -> Vec<String> {
     lines.extend(
         missing.map(|voter| format!("  seat {}, member {}: MISSING", voter.seat, voter.member)),
     );
+    if plan.found.iter().all(|(_, log)| *log != plan.chosen) {
+        let LogPosition { member, last_index, last_term, .. } = plan.chosen;
+        lines.push(format!(
+            "  member {member}, which is no voter: to entry {last_index} of term {last_term} (chosen)"
+        ));
+    }
     lines.extend(plan.detail.iter().flat_map(describe_records));
     lines.push(format!("The new cell starts with {} volumes.", plan.volumes));
     lines

@@ -18,6 +18,9 @@ use tallyguard_protocol::order::{Action, Order, SignedOrder};
 
 const SHOWN_NAMES: usize = 10;
 
+/// How long a cell is given to show, before the question, that a floor would strand a node.
+const EARLY_CHECK: Duration = Duration::from_secs(2);
+
 /// Give a cell a signed order, check its receipt, and wait until it has taken effect.
 ///
 /// An order that cannot be undone asks first. Scripts answer with --yes.
@@ -160,9 +163,11 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         && !matches!(floor, Action::RevokeMachine(_))
     {
         let meaning = floors::describe(&mesh, &signer, cell, floor)?;
-        if args.out.is_none() {
-            let view = Leader::of(cell.clone(), timeout)?.review()?.view;
-            check_running_nodes(floor, &view)?;
+        // This only saves a question. The order checks again, and a closed cell leaves it pending.
+        if args.out.is_none()
+            && let Ok(review) = Leader::of(cell.clone(), timeout.min(EARLY_CHECK))?.review()
+        {
+            check_running_nodes(floor, &review.view)?;
         }
         args.confirm.ask(&meaning, "raise")?;
     }

@@ -42,9 +42,9 @@ pub fn draft(
     dry_run: bool,
     timeout: Duration,
 ) -> anyhow::Result<Survey> {
-    let directory = directory::read_for_drafting(cell)?;
+    let (current, directory) = (cell.charter()?, directory::read_for_drafting(cell)?);
     let source = if args.waiver { directory.source_under_waiver() } else { directory.source() }?;
-    if source.id() != cell.charter()?.id() {
+    if source.id() != current.id() {
         let (id, generation) = (source.id(), source.generation());
         logging::say(format_args!(
             "The cell has gone on to {id:.16}, of generation {generation}, so that is the \

@@ -1,8 +1,9 @@
 //! Hosts keep every old log, and an operator has an old copy of the mesh directory.
 
+use super::abandoned::{OTHER, two_cells};
 use super::cut_off::Step;
 use super::{assert_kept, load, three_nodes};
-use crate::support::{Local, Outcome, run, tallyguard};
+use crate::support::{BINARY, Local, Outcome, run, tallyguard};
 use std::fs;
 use std::process::Command;
 use tallyguard_ops::document::Document;
@@ -222,4 +223,23 @@ fn an_identity_that_was_made_current_and_never_noted_is_not_gone_back_on() {
     assert_eq!(mesh.plan().ok().json()["plan"]["from"], unnoted.id().to_string());
     mesh.sign_and_apply();
     assert_kept(&mesh, &written);
+}
+
+#[test]
+fn an_old_copy_of_the_directory_pins_nothing_to_the_replaced_identity() {
+    let mesh = two_cells();
+    mesh.sign_volume(&["--new", "--cell", OTHER]);
+    mesh.copy_directory();
+    mesh.cut_power();
+    let sign = format!(
+        "manifest program --name kv --security-version 1 --volume v --out m --image {BINARY}"
+    );
+    assert!(mesh.in_copy(&sign).ok().stderr.contains("cell main did not answer as"));
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    mesh.healthy();
+    for command in [&sign, "order move --volume v --to main"] {
+        mesh.in_copy(command).fails(2, "this mesh directory is out of date");
+    }
+    assert_eq!(mesh.operator(&sign).ok().stderr, "");
 }

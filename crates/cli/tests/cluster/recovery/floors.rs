@@ -141,3 +141,14 @@ fn a_revocation_that_comes_between_the_two_signatures_is_not_passed_over() {
     mesh.apply().fails(2, "may have the successor's secret");
     assert_eq!(mesh.status()["cells"][0]["open"], false);
 }
+
+#[test]
+fn a_key_that_was_retired_while_the_cell_was_closed_starts_no_successor() {
+    let mesh = three_nodes();
+    mesh.cut_power();
+    mesh.operator("signer new new.key --serial 2").ok();
+    (1..=2).for_each(|root| drop(mesh.sign(root, &mesh.scratch("new.key.delegation")).ok()));
+    mesh.operator("order signer-floor 2 --yes --timeout 0.1 --signing-key new.key")
+        .fails(3, "only pending in this directory");
+    mesh.plan().fails(1, "is below the cell's floors");
+}
