@@ -13,6 +13,7 @@ use std::time::Duration;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::{Hash, MemberId, SeatId};
 use tallyguard_protocol::keys::CellSecret;
+use tallyguard_protocol::planted::Bug;
 
 /// Millions of tips take a while to send, and they are lost only with their link.
 const ASK_AGAIN: Duration = Duration::from_secs(5);
@@ -87,7 +88,9 @@ impl Bootstrapper {
         }
         // Only now, because a program that the charter shuts out keeps the writes that were acked.
         let mut state = self.inherited.into_state();
-        state.floors.raise_to(&self.floors);
+        if !Bug::FloorsFollowOpening.is_planted() {
+            state.floors.raise_to(&self.floors);
+        }
         (self.secret, state.found(self.generation, self.founders.into_iter()))
     }
 }

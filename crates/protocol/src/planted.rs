@@ -37,6 +37,9 @@ pub enum Bug {
     OnlyNewestVotersCount,
     OnlyTheLeaderHelps,
     LeaderJudgedBySilence,
+    OnlyWorkstationsKeepRecords,
+    FloorsFollowOpening,
+    LocalFileCountsAsRecorded,
 }
 
 #[cfg(feature = "planted-bugs")]

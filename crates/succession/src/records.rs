@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tallyguard_protocol::founding::{Charter, Line};
 use tallyguard_protocol::ids::{CellId, Lineage};
+use tallyguard_protocol::planted::Bug;
 
 /// The records of one root key. The default is for a key whose past is unknown.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -141,7 +142,7 @@ impl HolderRecord {
         plan: &Charter,
         source: &Charter,
     ) -> Result<(), SuccessionError> {
-        if self.last_plan == Some(plan.id()) {
+        if self.last_plan == Some(plan.id()) || Bug::OnlyWorkstationsKeepRecords.is_planted() {
             return Ok(());
         }
         if let Some(confirmed) = &self.confirmed

@@ -3,6 +3,7 @@
 use super::{Charter, DraftError, Offer};
 use crate::floors::FloorLevels;
 use crate::ids::{CellId, MachineTag};
+use crate::planted::Bug;
 use crate::signed::{Signed, Statement};
 use crate::token::EnclaveSigned;
 use serde::{Deserialize, Serialize};
@@ -58,7 +59,8 @@ impl Charter {
             if node.manifest.security_version < floors.node || node.signer_serial < floors.signer {
                 return Err(DraftError::BelowFloor(node.key.member_id()));
             }
-            if let Some(plan) = plan.filter(|_| waiver) {
+            let rests_on_disks = waiver || Bug::OnlyWorkstationsKeepRecords.is_planted();
+            if let Some(plan) = plan.filter(|_| rests_on_disks) {
                 plan.operator.check_no_successor(node.machine, offer.statement.unverified())?;
             }
         }

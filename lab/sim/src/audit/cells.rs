@@ -1,4 +1,4 @@
-//! Checks on whole cells: activations, recovery plans, dismissals, and where volumes end up.
+//! Checks on whole cells: recovery plans, dismissals, and where volumes end up.
 
 use super::records::{Rank, Shown};
 use crate::hard::Hard;
@@ -16,15 +16,6 @@ impl World {
         if let Some(identity) = self.nodes[id].identity {
             let promised = self.audit.promised.entry(identity).or_default();
             *promised = self.nodes[id].running().last_applied().max(*promised);
-        }
-    }
-
-    /// An identity that may yet be abandoned must do nothing that outlives it.
-    pub fn audit_activated(&mut self, id: NodeId, deed: &str) {
-        let node = &self.nodes[id];
-        let signed = &self.cells[node.place.cell].records.activations_signed;
-        if !node.identity.is_some_and(|identity| signed.contains(&identity)) {
-            self.violate_later(format!("node {id} {deed}, though its identity was not activated"));
         }
     }
 

@@ -1,34 +1,38 @@
-//! Which programs and machines each cell has signed for having shut out.
+//! Which programs and machines each cell must shut out: by its receipt, or by a confirmed charter.
 
 use crate::mesh::NodeId;
 use crate::world::World;
 use std::collections::{BTreeMap, BTreeSet};
+use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::frame::Caller;
 use tallyguard_protocol::ids::{Hash, MachineTag};
-use tallyguard_protocol::order::{Action, Order, Receipt};
+use tallyguard_protocol::order::{Order, Receipt};
 use tallyguard_protocol::signed::Statement;
 
-/// A release's number is both its security version and its signer's serial, so one floor will do.
 #[derive(Default)]
 pub struct Floors {
     /// By the order's hash.
-    ordered: BTreeMap<Hash, u32>,
+    ordered: BTreeMap<Hash, FloorLevels>,
+    /// The machines that the operator has set out to revoke, in any cell.
+    named: BTreeSet<MachineTag>,
     /// By cell.
-    signed_for: BTreeMap<usize, u32>,
-    /// By the order's hash.
-    revocations: BTreeMap<Hash, MachineTag>,
-    /// Each beside the cell that has signed for it.
-    revoked: BTreeSet<(usize, MachineTag)>,
+    recorded: BTreeMap<usize, FloorLevels>,
 }
 
 impl Floors {
+    /// A release's number is both its security version and its signer's serial.
     pub fn have_retired(&self, cell: usize, caller: &Caller) -> bool {
-        self.signed_for.get(&cell).is_some_and(|&floor| caller.sender.security_version < floor)
+        let floor = |it: &FloorLevels| it.programs.values().copied().fold(it.signer, u32::max);
+        self.recorded.get(&cell).is_some_and(|it| caller.sender.security_version < floor(it))
             || self.have_revoked(cell, caller.machine)
     }
 
+    pub fn revoked_by(&self, cell: usize) -> impl Iterator<Item = MachineTag> {
+        self.recorded.get(&cell).into_iter().flat_map(|floors| floors.revoked.iter().copied())
+    }
+
     fn have_revoked(&self, cell: usize, machine: MachineTag) -> bool {
-        self.revoked.contains(&(cell, machine))
+        self.revoked_by(cell).any(|revoked| revoked == machine)
     }
 }
 
@@ -38,32 +42,33 @@ impl World {
         self.audit.floors.have_revoked(node.place.cell, MachineTag::new(node.peer.machine))
     }
 
-    /// Whether the operator has given any cell the order, with or without a receipt.
     pub fn may_be_revoked(&self, machine: MachineTag) -> bool {
-        self.audit.floors.revocations.values().any(|&named| named == machine)
+        self.audit.floors.named.contains(&machine)
     }
 
     pub fn audit_order(&mut self, order: &Order) {
         self.audit.orders.give(order);
-        if let Action::SignerFloor(floor) | Action::ProgramFloor { version: floor, .. } =
-            order.action
-        {
-            self.audit.floors.ordered.insert(order.hash(), floor);
+        if let Some(floors) = FloorLevels::of(&order.action) {
+            self.audit_pending(&floors);
+            self.audit.floors.ordered.insert(order.hash(), floors);
         }
-        if let Action::RevokeMachine(machine) = order.action {
-            self.audit.floors.revocations.insert(order.hash(), machine);
-        }
+    }
+
+    /// These may take effect from now on, or never.
+    pub fn audit_pending(&mut self, floors: &FloorLevels) {
+        self.audit.floors.named.extend(&floors.revoked);
+    }
+
+    /// The operator has been told that these hold, so they must from now on.
+    pub fn audit_recorded(&mut self, cell: usize, floors: &FloorLevels) {
+        self.audit.floors.recorded.entry(cell).or_default().raise_to(floors);
     }
 
     pub fn audit_receipt(&mut self, cell: usize, receipt: &Receipt) {
         self.audit_refusals(receipt);
-        let Floors { ordered, signed_for, revocations, revoked } = &mut self.audit.floors;
-        if let (Some(&machine), Ok(())) = (revocations.get(&receipt.subject), &receipt.outcome) {
-            revoked.insert((cell, machine));
-        }
-        if let (Some(&floor), Ok(())) = (ordered.get(&receipt.subject), &receipt.outcome) {
-            let highest = signed_for.entry(cell).or_default();
-            *highest = floor.max(*highest);
+        let ordered = self.audit.floors.ordered.get(&receipt.subject).cloned();
+        if let Some(floors) = ordered.filter(|_| receipt.outcome.is_ok()) {
+            self.audit_recorded(cell, &floors);
         }
     }
 }

@@ -8,13 +8,15 @@
 //! | `floors` | A floor binds from its receipt on |
 //! | `orders` | A refusal is final |
 //! | `events` | The record of claims, fencings and refusals |
-//! | `cells` | Activations, recovery plans, dismissals, and where volumes end up |
+//! | `identities` | One line of identities serves, and none lets in a node that was shut out |
+//! | `cells` | Recovery plans, dismissals, and where volumes end up |
 
 mod answers;
 mod cells;
 mod durability;
 mod events;
 mod floors;
+mod identities;
 mod orders;
 mod records;
 
@@ -27,6 +29,7 @@ pub struct Audit {
     volumes: BTreeMap<usize, records::Shown>,
     syncs: durability::Syncs,
     floors: floors::Floors,
+    identities: identities::Identities,
     orders: orders::Orders,
     events: events::Events,
     /// The furthest term and index that an identity had applied when it told anyone anything.

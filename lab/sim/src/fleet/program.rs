@@ -69,7 +69,7 @@ impl World {
         let charter = self.cells[of.pinned].charter();
         let old_pin = self.rng.any(charter.predecessors()).filter(|_| self.rng.chance(0.6));
         let old_pin =
-            old_pin.filter(|_| self.cells[of.pinned].records.activating_key >= self.release);
+            old_pin.filter(|_| self.cells[of.pinned].office.activating_key >= self.release);
         let launch = Launch {
             volume: of.id,
             sealing_key: keys::secret(&of.id),

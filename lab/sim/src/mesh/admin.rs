@@ -37,6 +37,15 @@ impl World {
         Ok(self.admin_callers[tickets].iter_mut().map(reply).collect())
     }
 
+    pub fn ask_leader(
+        &mut self,
+        cell: usize,
+        request: &AdminRequest,
+    ) -> Checked<Option<AdminReply>> {
+        let leader = Vec::from_iter(self.leader(cell));
+        Ok(self.ask(&leader, request)?.pop().flatten())
+    }
+
     /// A host has kept a signed request, and shows it to whoever leads later.
     pub fn replay_later(&mut self, cell: usize, request: AdminRequest) {
         let time = self.spell_end();

@@ -2,12 +2,12 @@
 
 use super::{Cut, NodeId, Process};
 use crate::keys;
-use crate::operator::Records;
+use crate::operator::Office;
 use crate::plan::Plan;
 use crate::world::World;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tallyguard_protocol::cell::{GenesisRules, Origin, Seated};
+use tallyguard_protocol::cell::{Origin, Seated};
 use tallyguard_protocol::founding::{Charter, LogSummary};
 use tallyguard_protocol::ids::{MemberId, Route};
 use tallyguard_protocol::status::{CellView, SeatState, SeatView};
@@ -36,13 +36,14 @@ pub struct Machine {
 }
 
 pub struct Cell {
-    pub rules: GenesisRules,
     pub origin: Origin,
     pub route: Route,
-    /// The one that the mesh directory holds as current. None until the founding has opened.
+    /// The one that the hosts have been given. None until the founding has opened.
     pub charter: Option<Charter>,
     pub current_since: Duration,
-    pub records: Records,
+    /// When a leader was last cut off with many uncommitted entries. Hosts have kept those disks.
+    pub leader_deposed_at: Option<Duration>,
+    pub office: Office,
     pub machines: Vec<Machine>,
     /// From one machine to another.
     pub cuts: BTreeMap<(usize, usize), Cut>,
@@ -68,7 +69,8 @@ impl Cell {
             route: rules.lineage().route(),
             charter: None,
             current_since: Duration::ZERO,
-            records: Records::default(),
+            leader_deposed_at: None,
+            office: Office::new(&rules),
             machines: vec![Machine::default(); rules.seats.len()],
             cuts: BTreeMap::new(),
             in_operators_hands: true,
@@ -77,7 +79,6 @@ impl Cell {
             wounded: BTreeSet::new(),
             doomed: false,
             has_served: false,
-            rules,
         }
     }
 

@@ -189,6 +189,7 @@ impl World {
 
     fn admitted(&mut self, id: NodeId, secret: CellSecret) {
         log!(self, "node {id} has the cell's state");
+        self.audit_admission(id);
         let node = &mut self.nodes[id];
         node.sessions = Some(SessionRoot::new(&secret));
         node.secret = Some(secret);

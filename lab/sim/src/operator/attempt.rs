@@ -7,7 +7,6 @@ use crate::world::World;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallyguard_mesh::{ReplayedLog, Start};
-use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::founding::{Charter, LaterIdentity};
 use tallyguard_protocol::ids::{CellId, MemberId};
 
@@ -31,6 +30,8 @@ pub struct Attempt {
     pub is_pooled: bool,
     /// The operator has put back, whole, the logs that nodes had deleted.
     pub restores_logs: bool,
+    /// No disk shows that a later identity has had files on it.
+    pub hides_successors: bool,
     /// The operator will give it up once the roots have signed.
     pub is_abandoned: bool,
     /// The members whose logs were shown without their ends.
@@ -60,6 +61,9 @@ impl World {
     }
 
     pub(super) fn harsh_attempt(&mut self, cell: usize) -> Attempt {
+        if let Some(time) = self.cells[cell].leader_deposed_at.take() {
+            return self.all_but_spares_lie(cell, time);
+        }
         let conspiracy = self.suffers(Mishap::ShowOldDisks, 0.25).then(|| self.conspiracy(cell));
         conspiracy.flatten().unwrap_or_else(|| Attempt {
             is_abandoned: self.suffers(Mishap::Abandon, 0.6),
@@ -67,14 +71,26 @@ impl World {
         })
     }
 
-    /// The voters of an earlier day answer with their disks of that day, and nobody else does.
-    fn conspiracy(&mut self, cell: usize) -> Option<Attempt> {
-        let (time, identity) = (self.draw_past(cell), self.cells[cell].charter().id());
+    /// The machines that voted at `time`, by the furthest log of that day.
+    fn voters_at(&self, cell: usize, time: Duration) -> Option<BTreeSet<usize>> {
+        let identity = self.cells[cell].charter().id();
         let nodes = self.nodes.iter().filter(|node| node.identity == Some(identity));
         let logs = nodes.filter_map(|node| node.log.cut_to(node.log.records_at(time)));
         let furthest = logs.max_by_key(|log| log.summary().position.rank())?;
-        let voters = furthest.summary().voter_sets.iter().flatten();
-        let voters: BTreeSet<usize> = voters.map(|voter| voter.seat.into()).collect();
+        Some(furthest.summary().voter_sets.iter().flatten().map(|it| it.seat.into()).collect())
+    }
+
+    /// Every seat answers, and those that voted at `time` show their disks of that day.
+    fn all_but_spares_lie(&self, cell: usize, time: Duration) -> Attempt {
+        let liars = self.voters_at(cell, time).into_iter().flatten();
+        let lies = liars.map(|machine| (machine, Lie::AsOf(time))).collect();
+        Attempt { lies, ..self.full_attempt(cell) }
+    }
+
+    /// The voters of an earlier day answer with their disks of that day, and nobody else does.
+    fn conspiracy(&mut self, cell: usize) -> Option<Attempt> {
+        let time = self.draw_past(cell);
+        let voters = self.voters_at(cell, time)?;
         let listed: BTreeSet<usize> = self.places(cell).map(|place| place.machine).collect();
         let at_own_address = listed.intersection(&voters).map(|&seat| (seat, seat));
         let at_other_address = listed.difference(&voters).zip(voters.difference(&listed));
@@ -90,6 +106,7 @@ impl World {
         let mut attempt = self.full_attempt(cell);
         let seats: Vec<usize> = attempt.answering.keys().copied().collect();
         attempt.restores_logs = self.suffers(Mishap::RestoreLogs, 0.7);
+        attempt.hides_successors = attempt.restores_logs && self.rng.chance(0.7);
         attempt.is_pooled = self.rng.chance(0.15);
         if self.suffers(Mishap::LeaveSeatsOut, 0.5) {
             for _ in 0..self.rng.one_of(&[1, 1, 2]) {
@@ -129,7 +146,8 @@ impl World {
         for (seat, machine) in attempt.answering.clone() {
             self.reached.extend((seat != machine).then_some(Hard::RetiredMachineOffered));
             let place = Place { cell, machine };
-            let disks = if attempt.is_pooled { self.places(cell).collect() } else { vec![place] };
+            let disks =
+                if attempt.is_pooled { self.machines_where(cell, |_| true) } else { vec![place] };
             let logs = disks
                 .into_iter()
                 .flat_map(|disk| self.show_logs(disk, old.id(), attempt))
@@ -144,15 +162,17 @@ impl World {
 
     /// The identities after `old` that have left files on `disk`, unless its host hides them.
     fn show_later(&self, disk: Place, old: &Charter, attempt: &Attempt) -> Vec<LaterIdentity> {
-        let has_files = |later: &Activation| {
-            !attempt.lies.contains_key(&disk.machine)
-                && self.logs_on(disk).any(|id| self.nodes[id].identity == Some(later.cell))
+        let is_shown = |later: &&Charter| {
+            later.generation() > old.generation()
+                && !attempt.hides_successors
+                && !attempt.lies.contains_key(&disk.machine)
+                && self.logs_on(disk).any(|id| self.nodes[id].identity == Some(later.id()))
         };
-        let named = |later: Activation| LaterIdentity {
-            generation: later.generation,
-            id_prefix: u64::from_be_bytes(*later.cell.0.first_chunk().expect("an id is longer")),
+        let named = |later: &Charter| LaterIdentity {
+            generation: later.generation(),
+            id_prefix: u64::from_be_bytes(*later.id().0.first_chunk().expect("an id is longer")),
         };
-        self.cells[disk.cell].records.signed_after(old).filter(has_files).map(named).collect()
+        self.signed_charters(disk.cell).iter().filter(is_shown).map(named).collect()
     }
 
     fn show_logs(&mut self, disk: Place, old: CellId, attempt: &mut Attempt) -> Vec<ReplayedLog> {

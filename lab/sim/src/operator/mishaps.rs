@@ -7,7 +7,8 @@ use crate::mesh::{Death, Place};
 use crate::rng::ms;
 use crate::world::{Checked, World, log};
 use std::time::Duration;
-use tallyguard_protocol::ids::{MachineTag, SeatId};
+use tallyguard_protocol::admin::AdminRequest;
+use tallyguard_protocol::ids::{Hash, SeatId};
 use tallyguard_protocol::order::Action;
 use tallyguard_protocol::status::{SeatState, SeatView};
 
@@ -15,6 +16,8 @@ use tallyguard_protocol::status::{SeatState, SeatView};
 const LONG_OUTAGE: Duration = ms(3600);
 /// Slow mishaps put the calm off, but only until this.
 const LAST_SLOW_START: Duration = ms(2500);
+/// Usually more than the next leader commits before the power is cut.
+const UNCOMMITTED_ENTRIES: usize = 60;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Mishap {
@@ -38,10 +41,26 @@ pub enum Mishap {
     CutPowerAtOrder,
     /// Revokes a machine that is being replaced.
     LeakSecrets,
+    /// `cell install` or `recover apply` dies at some step.
+    CutCommandOff,
+    /// Goes on from a second laptop, whose directory is seldom brought up to date.
+    SwitchLaptops,
+    /// Copies that laptop's directory over the one in use.
+    CopyDirectoryIn,
+    /// Goes on from a backup of the directory, which was taken at any step.
+    RestoreDirectory,
+    /// A root holder loses its record.
+    LoseRecord,
+    /// Revokes a machine, or retires a release, while the cell can take no order.
+    ShutOutWhileClosed,
+    /// Tries to activate a successor that the root holders have not confirmed.
+    SkipConfirmation,
+    /// Hosts keep the disks of a day when a cut-off leader had the longest log, to show a recovery.
+    KeepDeposedLog,
 }
 
 impl Mishap {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 18] = [
         Self::Abandon,
         Self::LeaveNodesRunning,
         Self::UseOtherCharter,
@@ -52,6 +71,14 @@ impl Mishap {
         Self::LoseMachine,
         Self::CutPowerAtOrder,
         Self::LeakSecrets,
+        Self::CutCommandOff,
+        Self::SwitchLaptops,
+        Self::CopyDirectoryIn,
+        Self::RestoreDirectory,
+        Self::LoseRecord,
+        Self::ShutOutWhileClosed,
+        Self::SkipConfirmation,
+        Self::KeepDeposedLog,
     ];
 }
 
@@ -62,14 +89,20 @@ impl World {
     }
 
     pub fn have_a_mishap(&mut self, cell: usize) -> Checked {
+        self.maybe_copy_directory(cell);
+        if self.suffers(Mishap::LoseRecord, 0.4) {
+            self.enrol_holders(cell)?;
+        }
         let has_time = self.now < LAST_SLOW_START;
         if has_time && self.suffers(Mishap::ReplaceMachines, 0.5) {
             self.replace_machines(cell)?;
         } else if has_time && self.plan.spares > 0 && self.suffers(Mishap::LoseMachine, 0.5) {
             self.lose_a_machine(cell)?;
+        } else if has_time && self.plan.spares > 0 && self.suffers(Mishap::KeepDeposedLog, 0.6) {
+            return self.depose_a_busy_leader(cell);
         } else if self.suffers(Mishap::CutPowerAtOrder, 0.7) {
             return self.cut_power_at_order(cell);
-        } else if self.rng.chance(0.8) {
+        } else if !self.suffers(Mishap::SwitchLaptops, 0.5) && self.rng.chance(0.8) {
             return Ok(());
         }
         // The programs write on for a while, so that the recovery has something to lose.
@@ -130,8 +163,7 @@ impl World {
         if self.cells.len() > 1 || !self.suffers(Mishap::LeakSecrets, 0.6) {
             return Ok(true);
         }
-        let machine = MachineTag::new(TESTBED.seat(place.machine as SeatId).machine);
-        let is_revoked = self.order(place.cell, Action::RevokeMachine(machine))?;
+        let is_revoked = self.order(place.cell, Action::RevokeMachine(place.tag()))?;
         // Relays leave such a node at once, so they would seldom find out whether it still answers.
         for id in self.live_ids(place.cell) {
             if self.nodes[id].place == place {
@@ -154,6 +186,27 @@ impl World {
         self.prolong_chaos(LONG_OUTAGE);
         self.strike_node(victim, NodeFault::Kill, self.now + LONG_OUTAGE);
         self.run_for(LONG_OUTAGE - ms(300))
+    }
+
+    fn depose_a_busy_leader(&mut self, cell: usize) -> Checked {
+        let Some(leader) = self.leader(cell) else { return Ok(()) };
+        let (machine, until) = (self.nodes[leader].place.machine, self.now + ms(200));
+        self.prolong_chaos(ms(1000));
+        self.cut_where(cell, until, |from, to| from == machine || to == machine);
+        // Each of these adds an entry, and needs no key.
+        for _ in 0..UNCOMMITTED_ENTRIES {
+            self.send_and_forget(cell, AdminRequest::Review { nonce: Hash([0; 32]) }, self.now);
+        }
+        self.run_for(ms(2) + 3 * self.plan.sync)?;
+        self.end_node(leader, Death::PowerLoss);
+        self.cells[cell].leader_deposed_at = Some(self.now);
+        self.run_for(ms(500))?;
+        // A read folds the volume's last write into the log, which is all that a spare is sent.
+        if let Some(leader) = self.leader(cell) {
+            (0..self.volumes.len()).for_each(|volume| self.read_head_at(leader, volume));
+        }
+        self.run_for(8 * (self.plan.hop + self.plan.sync))?;
+        self.shut_down(cell)
     }
 
     fn cut_power_at_order(&mut self, cell: usize) -> Checked {

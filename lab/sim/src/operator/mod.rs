@@ -1,16 +1,23 @@
 //! The fleet's operator, who founds cells, gives orders and runs recoveries while the world goes
 //! on.
+//!
+//! The rules of founding and recovery are the product's own, from `tallyguard-succession`. These
+//! modules supply the laptops, the root holders and the hosts, and whatever goes wrong with them.
 
 mod attempt;
 mod floors;
 mod founding;
+mod holders;
 mod install;
 mod mishaps;
+mod office;
 mod orders;
-mod records;
+mod planning;
 mod recovery;
+mod shutting_out;
 mod signers;
+mod workstation;
 
 pub use mishaps::Mishap;
+pub use office::Office;
 pub use orders::Chore;
-pub use records::Records;

@@ -7,10 +7,12 @@ use crate::mesh::{Death, Place};
 use crate::world::{Checked, World, log};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::{MAX_SEATS, VOTER_COUNTS};
+use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::LastOrder;
-use tallyguard_protocol::ids::SeatId;
+use tallyguard_protocol::ids::{MachineTag, SeatId};
 use tallyguard_protocol::order::{Action, Destination, MovingVolume, Order};
 use tallyguard_protocol::signed::Statement;
+use tallyguard_succession::DirectoryChange;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Chore {
@@ -76,6 +78,8 @@ impl World {
         let order =
             Order { cell: self.cells[cell].charter().id(), sequence: view.next_order, action };
         self.audit_order(&order);
+        let floors = FloorLevels::of(&order.action);
+        let is_revocation = matches!(order.action, Action::RevokeMachine(_));
         let decided =
             LastOrder { sequence: order.sequence, hash: order.hash(), is_carried_out: true };
         if !self.is_calm() && self.rng.chance(0.1) {
@@ -96,7 +100,11 @@ impl World {
         log!(self, "its outcome is {outcome:?}");
         let is_obeyed = outcome == Some(Ok(()));
         if is_obeyed {
-            self.cells[cell].records.last_order = Some(decided);
+            self.directory(cell).last_order = Some(decided);
+        }
+        // A revocation that got no answer stays pending in the directory.
+        if let Some(floors) = floors.filter(|_| is_obeyed || is_revocation && outcome.is_none()) {
+            self.directory(cell).apply(DirectoryChange::Floors(&floors));
         }
         Ok(is_obeyed)
     }
@@ -171,12 +179,18 @@ impl World {
         self.achieve(cell, floor, Hard::FloorRaised)
     }
 
-    fn revoke_host(&mut self, cell: usize) -> Checked {
+    /// Moves some volume's programs to a new machine, and returns the one that they were on.
+    pub(super) fn leave_a_host(&mut self) -> MachineTag {
         let volume = self.rng.within(0..self.volumes.len());
         let Volume { machine, revoked_machines, .. } = &mut self.volumes[volume];
-        let revoked = *machine;
-        revoked_machines.push(revoked);
+        let left = *machine;
+        revoked_machines.push(left);
         machine.0[4..].copy_from_slice(&(revoked_machines.len() as u32).to_le_bytes());
+        left
+    }
+
+    fn revoke_host(&mut self, cell: usize) -> Checked {
+        let revoked = self.leave_a_host();
         let in_all = self.rng.chance(0.7);
         for cell in (0..self.cells.len()).filter(|&other| in_all || other == cell) {
             self.order(cell, Action::RevokeMachine(revoked))?;

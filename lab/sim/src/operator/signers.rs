@@ -1,22 +1,27 @@
-//! The holders of the root keys, who know the truth and sign whenever what they are told is true.
+//! What signers vouch for. They know the truth, and sign whenever what they are told is true.
 //!
 //! So no loss is ever excused. A plan that loses a write rests on more than it says.
 
 use super::attempt::Attempt;
 use crate::mesh::Process;
 use crate::world::World;
-use tallyguard_mesh::ReplayedLog;
 use tallyguard_protocol::founding::Recovery;
+use tallyguard_succession::Proposal;
 
 impl World {
     /// `all_offered` is false if a node that was started made no offer.
-    pub(super) fn would_sign(
+    pub(super) fn would_vouch(
         &self,
         cell: usize,
-        plan: &Recovery,
+        Proposal { charter, .. }: &Proposal,
         attempt: &Attempt,
         all_offered: bool,
     ) -> bool {
+        // Without a waiver it is for the holders' records, not their wits, to rule out a rival.
+        if charter.has_waiver() && self.passed_over_by(cell, charter).is_some() {
+            return false;
+        }
+        let plan = charter.body.recovery.as_ref().expect("it is a recovery");
         let is_true = match plan.is_complete() {
             true if attempt.lies.is_empty() => true,
             true => self.has_honest_holders(cell, plan, attempt),
@@ -29,18 +34,20 @@ impl World {
         is_true || lacks_only_the_liar
     }
 
-    /// Whether each write has a voter whose host kept it, whether or not the recovery reached that.
+    /// Whether each thing that the cell promised is in a log that an honest host kept: on a seat that
+    /// the operator lists, or on any voter's machine, whether or not the recovery reached that.
     fn has_honest_holders(&self, cell: usize, plan: &Recovery, attempt: &Attempt) -> bool {
         let is_kept = |node: &&Process| {
             node.identity == Some(plan.from)
                 && !node.log.is_deleted()
                 && !attempt.lies.contains_key(&node.place.machine)
         };
-        let votes = |log: &ReplayedLog| {
-            let summary = log.summary();
-            summary.voter_sets[0].iter().any(|voter| voter.member == summary.position.member)
+        let counted_log = |node: &Process| {
+            let log = node.log.on_disk()?;
+            let votes = log.summary().voter_sets[0].iter().any(|it| it.member == node.peer.member);
+            (votes || self.places(cell).any(|listed| listed == node.place)).then_some(log)
         };
-        let kept = self.nodes.iter().filter(is_kept).filter_map(|node| node.log.on_disk());
-        self.hold_every_promise(cell, plan.from, &kept.filter(votes).collect::<Vec<_>>())
+        let kept: Vec<_> = self.nodes.iter().filter(is_kept).filter_map(counted_log).collect();
+        self.hold_every_promise(cell, plan.from, &kept)
     }
 }

@@ -151,6 +151,26 @@ fn a_plan_that_hides_an_absent_spare_is_caught() {
     is_caught_by_the_harsh_owner(Bug::PlanHidesSilentSeat, "stale answer");
 }
 
+#[test]
+fn a_plan_that_ranks_only_the_voters_logs_is_caught() {
+    is_caught_by_the_harsh_owner(Bug::OnlyVotersLogsRanked, "stale answer");
+}
+
+#[test]
+fn a_second_successor_that_only_a_workstation_could_rule_out_is_caught() {
+    is_caught_by_the_harsh_owner(Bug::OnlyWorkstationsKeepRecords, "stale answer");
+}
+
+#[test]
+fn floors_that_follow_the_opening_are_caught() {
+    is_caught_by_the_harsh_owner(Bug::FloorsFollowOpening, "though it was shut out beforehand");
+}
+
+#[test]
+fn a_revocation_that_only_a_directory_holds_is_caught() {
+    is_caught_by_the_harsh_owner(Bug::LocalFileCountsAsRecorded, "came after its floor");
+}
+
 impl World {
     /// With [`Bug::VoteFromOwnDisk`], restarts the machine's last member on its log.
     pub fn resume_if_planted(&mut self, place: Place) -> bool {

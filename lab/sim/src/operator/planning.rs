@@ -1,0 +1,58 @@
+//! Collecting the recovery nodes' offers, and drafting a plan from them by the product's rules.
+
+use crate::hard::Hard;
+use crate::keys::TESTBED;
+use crate::mesh::NodeId;
+use crate::world::{Checked, World};
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::founding::{DraftError, VerifiedCharter};
+use tallyguard_protocol::ids::{Hash, SeatId};
+use tallyguard_succession::{PlanOptions, Proposal, SeatOffer};
+
+impl World {
+    /// Asks the node at each seat's address, and returns the offers that count.
+    pub(super) fn collect_offers(
+        &mut self,
+        old: &VerifiedCharter,
+        answering: &[(usize, NodeId)],
+    ) -> Checked<Vec<SeatOffer>> {
+        let (nonce, nodes) = (Hash([0; 32]), Vec::from_iter(answering.iter().map(|it| it.1)));
+        let offers = self.ask(&nodes, &AdminRequest::Offer { nonce })?;
+        let floors = self.ask(&nodes, &AdminRequest::LoggedFloors)?;
+        let verify = |(&(seat, _), replies)| match replies {
+            (Some(AdminReply::Offer(offer)), Some(AdminReply::LoggedFloors(floors))) => {
+                SeatOffer::verify(old, &TESTBED.seat(seat as SeatId), nonce, *offer, *floors).ok()
+            }
+            _ => None,
+        };
+        Ok(answering.iter().zip(offers.into_iter().zip(floors)).filter_map(verify).collect())
+    }
+
+    /// Does without every seat that the tools complain of, with no second thought.
+    pub(super) fn draft_plan(
+        &mut self,
+        cell: usize,
+        old: &VerifiedCharter,
+        offers: &[SeatOffer],
+    ) -> Result<Proposal, DraftError> {
+        let mut options = PlanOptions {
+            seats: self.places(cell).map(|place| TESTBED.seat(place.machine as SeatId)).collect(),
+            waiver: self.needs_waiver(cell, old),
+            ..PlanOptions::default()
+        };
+        loop {
+            match self.directory(cell).plan(old, &options, offers).plan {
+                Err(
+                    DraftError::NoOffer(seats)
+                    | DraftError::UnknownSeats(seats)
+                    | DraftError::UnlistedSeats(seats),
+                ) => options.without.extend(seats),
+                Err(error @ (DraftError::LacksOrder(_) | DraftError::LacksActivation)) => {
+                    self.reach(Hard::OldLogsRefused);
+                    return Err(error);
+                }
+                result => return result,
+            }
+        }
+    }
+}
