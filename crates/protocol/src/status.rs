@@ -131,7 +131,7 @@ impl std::fmt::Display for Condition {
     }
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CellView {
     /// Every voter is healthy and no change of voters is open.
     pub healthy: bool,

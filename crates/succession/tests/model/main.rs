@@ -1,0 +1,196 @@
+//! The root holders keep a cell to one line of identities, and any quorum of them can continue it.
+//!
+//! The model takes every order of signatures, lost records, enrolments and waivers, at a small
+//! size. Any step may use any old file, or never happen, so it covers every number of workstations
+//! and every cut. An identity counts as serving from the moment that it could be activated.
+//! The documents, the records and the rules between them are the product's own.
+
+mod papers;
+mod rules;
+mod world;
+
+use rules::Rules;
+use stateright::{Checker, HasDiscoveries, Model, Property};
+use std::sync::{Mutex, MutexGuard};
+use world::{Step, World};
+
+const ONE_LINE: &str = "of two confirmed identities of one cell, one descends from the other";
+const CAN_REOPEN: &str = "any quorum with records accepts a source that has every acked write";
+const GOES_ON: &str = "two successors are confirmed in turn";
+
+#[derive(Debug, Clone, Copy)]
+struct Bounds {
+    holders: usize,
+    threshold: u8,
+    /// Otherwise the keys are older than their records, and each holder must enrol.
+    keys_are_new: bool,
+    foundings: u8,
+    plans: u8,
+    waivers: usize,
+    losses: u8,
+    enrolments: u8,
+}
+
+impl Bounds {
+    fn majority(self) -> u32 {
+        self.holders as u32 / 2 + 1
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Flaw {
+    /// A holder with no record starts one by signing a founding charter.
+    FoundingStartsRecord,
+    /// A holder's record names the last founding charter that it signed as confirmed.
+    FoundingCountsAsConfirmed,
+    /// A record counts for a source from a second founding, or from after a waiver.
+    LineIsUnchecked,
+    SourceIsUnchecked,
+    ConfirmsEarlierPlan,
+    ThresholdIsQuorum,
+    RecordIsRestored,
+    EnrolsFromSavedAnswer,
+    EnrolsFromInactive,
+    /// A holder that enrols again can still confirm its last plan.
+    EnrolmentKeepsPlan,
+    /// A holder with no record starts one by signing a waived plan.
+    WaiverStartsRecord,
+    /// A waiver's signers stop vouching once a majority has enrolled again.
+    MajorityRenews,
+    /// What a waiver's signers vouch for is untrue.
+    NobodyVouches,
+}
+
+struct Succession(Mutex<Rules>);
+
+impl Succession {
+    fn new(bounds: Bounds, flaw: Option<Flaw>) -> Self {
+        Self(Mutex::new(Rules::new(bounds, flaw)))
+    }
+
+    fn rules(&self) -> MutexGuard<'_, Rules> {
+        self.0.lock().unwrap()
+    }
+}
+
+impl Model for Succession {
+    type State = World;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<World> {
+        vec![World::new(&mut self.rules())]
+    }
+
+    fn actions(&self, world: &World, steps: &mut Vec<Step>) {
+        world.steps(self.rules().bounds, steps);
+    }
+
+    fn next_state(&self, world: &World, step: Step) -> Option<World> {
+        world.after(step, &mut self.rules())
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(ONE_LINE, |_, world: &World| !world.has_forked()),
+            Property::always(CAN_REOPEN, |it: &Self, world: &World| {
+                world.can_reopen(&mut it.rules())
+            }),
+            Property::sometimes(GOES_ON, |_, world: &World| world.confirmed_successors() >= 2),
+        ]
+    }
+}
+
+/// Two of three holders must sign, and nothing goes wrong with their records.
+const PLAIN: Bounds = Bounds {
+    holders: 3,
+    threshold: 2,
+    keys_are_new: true,
+    foundings: 1,
+    plans: 2,
+    waivers: 0,
+    losses: 0,
+    enrolments: 0,
+};
+const THREE_PLANS: Bounds = Bounds { plans: 3, ..PLAIN };
+const LOST_RECORD: Bounds = Bounds { losses: 1, enrolments: 1, ..PLAIN };
+const UPGRADED: Bounds = Bounds { keys_are_new: false, enrolments: 4, ..PLAIN };
+/// One signature is all that a founding needs, so two workstations can each activate their own.
+const FOUNDED_TWICE: Bounds = Bounds { foundings: 2, ..LOST_RECORD };
+const WAIVED: Bounds = Bounds { waivers: 1, losses: 1, enrolments: 3, ..PLAIN };
+const LOW_THRESHOLD: Bounds = Bounds { threshold: 1, waivers: 1, ..LOST_RECORD };
+
+fn check_every_order(all_bounds: &[Bounds]) {
+    for &bounds in all_bounds {
+        let checker = Succession::new(bounds, None).checker();
+        let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
+        println!("{} distinct states within {bounds:?}", checker.unique_state_count());
+        checker.assert_properties();
+    }
+}
+
+fn assert_caught(flaws: &[(Flaw, Bounds, &'static str)]) {
+    for &(flaw, bounds, broken) in flaws {
+        let is_caught = HasDiscoveries::AnyOf([broken].into());
+        let checker = Succession::new(bounds, Some(flaw)).checker().finish_when(is_caught);
+        let path = checker.spawn_dfs().join().discovery(broken);
+        let path = path.unwrap_or_else(|| panic!("{flaw:?} went unnoticed"));
+        println!("{flaw:?}: {:?}", path.into_actions());
+    }
+}
+
+#[test]
+fn one_line_serves_and_any_quorum_can_continue_it() {
+    check_every_order(&[THREE_PLANS, LOST_RECORD, UPGRADED, FOUNDED_TWICE]);
+}
+
+#[test]
+fn the_same_holds_with_a_waiver() {
+    check_every_order(&[WAIVED, LOW_THRESHOLD]);
+}
+
+#[test]
+#[ignore = "takes many minutes"]
+fn the_same_holds_within_larger_bounds() {
+    check_every_order(&[
+        Bounds { plans: 4, ..PLAIN },
+        Bounds { holders: 5, ..LOST_RECORD },
+        Bounds { plans: 3, ..UPGRADED },
+        Bounds { plans: 3, losses: 2, enrolments: 2, ..PLAIN },
+        Bounds { plans: 3, ..FOUNDED_TWICE },
+        Bounds { waivers: 2, losses: 3, ..WAIVED },
+        Bounds { plans: 3, ..LOW_THRESHOLD },
+        Bounds { plans: 3, ..WAIVED },
+    ]);
+}
+
+#[test]
+fn each_flaw_in_the_choice_of_a_successor_is_caught() {
+    assert_caught(&[
+        (Flaw::SourceIsUnchecked, PLAIN, ONE_LINE),
+        (Flaw::ConfirmsEarlierPlan, PLAIN, ONE_LINE),
+        (Flaw::ThresholdIsQuorum, Bounds { threshold: 1, ..PLAIN }, ONE_LINE),
+        (Flaw::RecordIsRestored, LOST_RECORD, ONE_LINE),
+        (Flaw::EnrolsFromSavedAnswer, LOST_RECORD, ONE_LINE),
+        (Flaw::EnrolsFromInactive, Bounds { plans: 3, ..LOST_RECORD }, ONE_LINE),
+    ]);
+}
+
+#[test]
+fn each_flaw_in_founding_is_caught() {
+    assert_caught(&[
+        (Flaw::FoundingStartsRecord, LOST_RECORD, ONE_LINE),
+        (Flaw::FoundingCountsAsConfirmed, FOUNDED_TWICE, CAN_REOPEN),
+        (Flaw::LineIsUnchecked, Bounds { plans: 3, losses: 0, ..FOUNDED_TWICE }, ONE_LINE),
+    ]);
+}
+
+#[test]
+fn each_flaw_in_the_waiver_is_caught() {
+    assert_caught(&[
+        (Flaw::LineIsUnchecked, Bounds { threshold: 1, waivers: 1, ..THREE_PLANS }, ONE_LINE),
+        (Flaw::WaiverStartsRecord, Bounds { waivers: 1, losses: 1, ..THREE_PLANS }, ONE_LINE),
+        (Flaw::EnrolmentKeepsPlan, WAIVED, ONE_LINE),
+        (Flaw::MajorityRenews, WAIVED, ONE_LINE),
+        (Flaw::NobodyVouches, WAIVED, ONE_LINE),
+    ]);
+}

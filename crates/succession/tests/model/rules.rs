@@ -1,0 +1,126 @@
+//! The product's rules for a holder's records, run once for each distinct input.
+//!
+//! A flawed rule is played by editing the records, as they are stored, around the real one.
+
+use crate::papers::{PaperId, Papers};
+use crate::{Bounds, Flaw};
+use serde_json::{Value, json};
+use std::collections::HashMap;
+use tallyguard_succession::HolderRecords;
+
+pub type RecordsId = u32;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Act {
+    Sign,
+    Confirm,
+    Enrol,
+}
+
+pub struct Rules {
+    pub bounds: Bounds,
+    pub flaw: Option<Flaw>,
+    pub papers: Papers,
+    records: Vec<HolderRecords>,
+    /// By the records' stored form.
+    ids: HashMap<String, RecordsId>,
+    outcomes: HashMap<(RecordsId, Act, PaperId), Option<RecordsId>>,
+    usable: HashMap<(RecordsId, PaperId), bool>,
+}
+
+fn stored(records: &HolderRecords, field: &str) -> Value {
+    let records = json!(records);
+    let record = records["lineages"].as_object().unwrap().values().next();
+    record.map_or(Value::Null, |record| record[field].clone())
+}
+
+fn edit(records: &mut HolderRecords, field: &str, value: Value) {
+    let mut edited = json!(records);
+    for record in edited["lineages"].as_object_mut().unwrap().values_mut() {
+        record[field] = value.clone();
+    }
+    *records = serde_json::from_value(edited).unwrap();
+}
+
+impl Rules {
+    pub fn new(bounds: Bounds, flaw: Option<Flaw>) -> Self {
+        let papers = Papers::new(bounds.holders, bounds.threshold);
+        let (records, ids, outcomes, usable) = Default::default();
+        Self { bounds, flaw, papers, records, ids, outcomes, usable }
+    }
+
+    pub fn has(&self, flaw: Flaw) -> bool {
+        self.flaw == Some(flaw)
+    }
+
+    pub fn id(&mut self, records: HolderRecords) -> RecordsId {
+        *self.ids.entry(json!(records).to_string()).or_insert_with(|| {
+            self.records.push(records);
+            self.records.len() as RecordsId - 1
+        })
+    }
+
+    /// The records afterwards, unless the holder refuses.
+    pub fn after(&mut self, records: RecordsId, act: Act, paper: PaperId) -> Option<RecordsId> {
+        let input = (records, act, paper);
+        if !self.outcomes.contains_key(&input) {
+            let outcome = self.run(self.records[records as usize].clone(), act, paper);
+            let outcome = outcome.map(|records| self.id(records));
+            self.outcomes.insert(input, outcome);
+        }
+        self.outcomes[&input]
+    }
+
+    fn run(&self, mut records: HolderRecords, act: Act, paper: PaperId) -> Option<HolderRecords> {
+        let paper = &self.papers[paper];
+        let (charter, source) = (&paper.proposal.charter, paper.proposal.succeeds.as_ref());
+        let before = records.clone();
+        let lacks_record = matches!(stored(&before, "covers").as_str(), Some("nothing"))
+            || before == HolderRecords::default();
+        match (self.flaw, act, source) {
+            (Some(Flaw::FoundingStartsRecord), Act::Sign, None) if lacks_record => {
+                records = HolderRecords::for_new_key();
+            }
+            (Some(Flaw::LineIsUnchecked), Act::Sign, Some(source)) if !lacks_record => {
+                edit(&mut records, "covers", json!({"line": source.line()}));
+            }
+            (Some(Flaw::FoundingCountsAsConfirmed), Act::Sign, None)
+            | (Some(Flaw::SourceIsUnchecked), Act::Sign, _) => {
+                edit(&mut records, "confirmed", Value::Null)
+            }
+            (Some(Flaw::ConfirmsEarlierPlan), Act::Confirm, _) => {
+                edit(&mut records, "last_plan", json!(charter.id()));
+            }
+            _ => {}
+        }
+        match act {
+            Act::Sign => records.sign_proposal(&paper.proposal).ok()?,
+            Act::Confirm => records.confirm(&paper.confirmation).ok()?,
+            Act::Enrol => records.enrol(&paper.serving).ok()?,
+        }
+        match (self.flaw, act, source) {
+            (Some(Flaw::FoundingCountsAsConfirmed), Act::Sign, None) => {
+                edit(&mut records, "confirmed", json!(charter));
+            }
+            (Some(Flaw::WaiverStartsRecord), Act::Sign, Some(source)) if lacks_record => {
+                edit(&mut records, "covers", json!({"line": source.line()}));
+            }
+            (Some(Flaw::EnrolmentKeepsPlan), Act::Enrol, _) => {
+                edit(&mut records, "last_plan", stored(&before, "last_plan"));
+            }
+            _ => {}
+        }
+        Some(records)
+    }
+
+    /// Whether the holder counts towards a quorum that recovers `latest`. One that has confirmed a
+    /// waived plan must enrol again first, whatever became of that plan.
+    pub fn has_record(&mut self, records: RecordsId, latest: PaperId) -> bool {
+        *self.usable.entry((records, latest)).or_insert_with(|| {
+            let (records, latest) = (&self.records[records as usize], &self.papers[latest].serving);
+            let record = records.get(latest.certificate().lineage);
+            let confirmed = record.and_then(|it| it.confirmed.as_ref());
+            records.cover(latest) && confirmed.is_none_or(|confirmed| records.cover(confirmed))
+        })
+    }
+}
