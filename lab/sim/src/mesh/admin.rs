@@ -70,7 +70,7 @@ impl World {
 
     /// A destination's one address is its cell's number.
     pub fn send_migration(&mut self, from: NodeId, addresses: &[String], request: AdminRequest) {
-        let cell = addresses[0].parse().expect("the owner wrote the address");
+        let cell = addresses[0].parse().expect("the operator wrote the address");
         let ticket = self.admin_callers.len() as u64;
         if let AdminRequest::Import(batch) = &request {
             self.audit_export(from, batch.statement.unverified());

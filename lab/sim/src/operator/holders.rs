@@ -54,7 +54,7 @@ impl World {
         needed: usize,
         sign: impl Fn(&mut HolderRecords) -> Result<(), SuccessionError>,
     ) -> Vec<usize> {
-        let wanted = if self.suffers(Mishap::Abandon, 0.15) { needed - 1 } else { needed };
+        let wanted = if self.suffers(Mishap::EndMeetingEarly, 0.2) { needed - 1 } else { needed };
         let (count, lineage) = (TESTBED.roots.len(), self.cells[cell].origin.lineage());
         let (first, mut signers) = (self.rng.within(0..count), Vec::new());
         for holder in (first..first + count).map(|turn| turn % count) {

@@ -3,13 +3,14 @@
 use crate::faults::NodeFault;
 use crate::hard::Hard;
 use crate::keys::TESTBED;
-use crate::mesh::{Death, Place};
+use crate::mesh::{Death, NodeId, Place};
 use crate::rng::ms;
 use crate::world::{Checked, World, log};
 use std::time::Duration;
 use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_protocol::ids::{Hash, SeatId};
 use tallyguard_protocol::order::Action;
+use tallyguard_protocol::record::VolumeState;
 use tallyguard_protocol::status::{SeatState, SeatView};
 
 /// Longer than a cell waits before it gives a dead voter's vote to a spare.
@@ -51,6 +52,8 @@ pub enum Mishap {
     RestoreDirectory,
     /// A root holder loses its record.
     LoseRecord,
+    /// A plan or a confirmation stays one signature short.
+    EndMeetingEarly,
     /// Revokes a machine, or retires a release, while the cell can take no order.
     ShutOutWhileClosed,
     /// Tries to activate a successor that the root holders have not confirmed.
@@ -60,7 +63,7 @@ pub enum Mishap {
 }
 
 impl Mishap {
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 19] = [
         Self::Abandon,
         Self::LeaveNodesRunning,
         Self::UseOtherCharter,
@@ -76,6 +79,7 @@ impl Mishap {
         Self::CopyDirectoryIn,
         Self::RestoreDirectory,
         Self::LoseRecord,
+        Self::EndMeetingEarly,
         Self::ShutOutWhileClosed,
         Self::SkipConfirmation,
         Self::KeepDeposedLog,
@@ -134,7 +138,7 @@ impl World {
     fn replace_machine(&mut self, old: Place) -> Checked<bool> {
         let (cell, seat) = (old.cell, old.machine as SeatId);
         let new = self.add_machine(cell);
-        log!(self, "the owner replaces {old:?} with {new:?}");
+        log!(self, "the operator replaces {old:?} with {new:?}");
         self.prolong_chaos(ms(1000));
         let mut added = TESTBED.seat(new.machine as SeatId);
         added.zone = TESTBED.seat(seat).zone;
@@ -215,6 +219,11 @@ impl World {
         let moves = self.cells.len() > 1 && self.rng.chance(0.8);
         let victim =
             if moves && self.rng.chance(0.4) { (cell + 1) % self.cells.len() } else { cell };
+        if moves && victim == cell && self.rng.chance(0.4) {
+            self.prolong_chaos(ms(300));
+            self.cut_power_at_export(leader, self.exports_in_log(leader), self.now + ms(200));
+            return self.move_volumes(cell);
+        }
         // A move first freezes its volumes, and takes effect in a later entry.
         let (hop, sync) = (self.plan.hop, self.plan.sync);
         let freezing = if moves { 3 * hop + sync + self.rng.up_to(2 * hop) } else { ms(0) };
@@ -232,5 +241,26 @@ impl World {
             self.do_a_chore(cell)?
         }
         self.run_for(delay)
+    }
+
+    fn exports_in_log(&self, id: NodeId) -> usize {
+        let Some(log) = self.nodes[id].log.in_memory() else { return 0 };
+        let states = self.volumes.iter().map(|volume| log.logged_volume_state(volume.id));
+        states.filter(|state| matches!(state, VolumeState::Moved { .. })).count()
+    }
+
+    /// Leaves the entry that exports a volume in the leader's log alone.
+    fn cut_power_at_export(&mut self, leader: NodeId, before: usize, until: Duration) {
+        let cell = self.nodes[leader].place.cell;
+        if self.now >= until || !self.nodes[leader].is_alive() {
+            return;
+        } else if self.exports_in_log(leader) <= before {
+            let again = move |it: &mut Self| it.cut_power_at_export(leader, before, until);
+            return self.after(self.plan.hop / 2, again);
+        }
+        for follower in self.live_ids(cell).into_iter().filter(|&id| id != leader) {
+            self.end_node(follower, Death::PowerLoss);
+        }
+        self.after(3 * self.plan.sync, move |world| world.end_node(leader, Death::PowerLoss));
     }
 }

@@ -74,7 +74,7 @@ impl World {
         let (Some(leader), Some(view)) = (self.leader(cell), self.view(cell)) else {
             return Ok(false);
         };
-        log!(self, "the owner gives cell {cell} order {}: {action:?}", view.next_order);
+        log!(self, "the operator gives cell {cell} order {}: {action:?}", view.next_order);
         let order =
             Order { cell: self.cells[cell].charter().id(), sequence: view.next_order, action };
         self.audit_order(&order);

@@ -18,7 +18,7 @@ fn is_caught(bug: Bug, symptom: &str) {
 }
 
 /// The usual seeds must fail. Most fail on the cause, so more may be needed to show the `harm`.
-fn is_caught_by_the_harsh_owner(bug: Bug, harm: &str) {
+fn is_caught_by_the_harsh_operator(bug: Bug, harm: &str) {
     is_caught_among(SEEDS.filter(|&seed| is_harsh(seed)), bug, "");
     is_caught_among((0..10 * SEEDS.end).filter(|&seed| is_harsh(seed)), bug, harm);
 }
@@ -128,47 +128,50 @@ fn a_floor_that_never_closes_is_caught() {
 
 #[test]
 fn an_export_before_the_activation_is_caught() {
-    is_caught_by_the_harsh_owner(Bug::ExportBeforeActivation, "live in two cells");
+    is_caught_by_the_harsh_operator(Bug::ExportBeforeActivation, "live in two cells");
 }
 
 #[test]
 fn an_import_before_the_activation_is_caught() {
-    is_caught_by_the_harsh_owner(Bug::ImportBeforeActivation, "is in no cell");
+    is_caught_by_the_harsh_operator(Bug::ImportBeforeActivation, "is in no cell");
 }
 
 #[test]
 fn deleting_logs_before_the_activation_is_caught() {
-    is_caught_by_the_harsh_owner(Bug::ForgetBeforeActivation, "cannot recover from honest disks");
+    is_caught_by_the_harsh_operator(
+        Bug::ForgetBeforeActivation,
+        "cannot recover from honest disks",
+    );
 }
 
 #[test]
 fn a_plan_that_takes_retired_machines_at_their_word_is_caught() {
-    is_caught_by_the_harsh_owner(Bug::PlanTrustsAnyMachine, "stale answer");
+    is_caught_by_the_harsh_operator(Bug::PlanTrustsAnyMachine, "stale answer");
 }
 
 #[test]
 fn a_plan_that_hides_an_absent_spare_is_caught() {
-    is_caught_by_the_harsh_owner(Bug::PlanHidesSilentSeat, "stale answer");
+    is_caught_by_the_harsh_operator(Bug::PlanHidesSilentSeat, "stale answer");
 }
 
 #[test]
 fn a_plan_that_ranks_only_the_voters_logs_is_caught() {
-    is_caught_by_the_harsh_owner(Bug::OnlyVotersLogsRanked, "stale answer");
+    is_caught_by_the_harsh_operator(Bug::OnlyVotersLogsRanked, "stale answer");
 }
 
 #[test]
 fn a_second_successor_that_only_a_workstation_could_rule_out_is_caught() {
-    is_caught_by_the_harsh_owner(Bug::OnlyWorkstationsKeepRecords, "stale answer");
+    is_caught_by_the_harsh_operator(Bug::OnlyWorkstationsKeepRecords, "stale answer");
 }
 
 #[test]
 fn floors_that_follow_the_opening_are_caught() {
-    is_caught_by_the_harsh_owner(Bug::FloorsFollowOpening, "though it was shut out beforehand");
+    is_caught_by_the_harsh_operator(Bug::FloorsFollowOpening, "though it was shut out beforehand");
 }
 
 #[test]
 fn a_revocation_that_only_a_directory_holds_is_caught() {
-    is_caught_by_the_harsh_owner(Bug::LocalFileCountsAsRecorded, "came after its floor");
+    is_caught_by_the_harsh_operator(Bug::LocalFileCountsAsRecorded, "came after its floor");
 }
 
 impl World {
