@@ -21,6 +21,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Confirmed reads](confirmed-reads.md) | Through the log, or by quorum rounds? |
 | | [Moves](moves.md) | How does a volume change cells with never two answering? |
 | | [Keys that name their mesh](keys-name-their-mesh.md) | What keeps a staging key out of production, and what did old programs have to give up? |
+| | [Orders that a host keeps](kept-orders.md) | How does an order, or a halt, stop being valid with no clock to expire by? |
 | Mesh | [The consensus library](consensus-library.md) | Which one, and which of its faults must be avoided? |
 | | [Any voter acks](quorum-writes.md) | How was the leader taken out of a write, and at what price? |
 | | [Rejoin](rejoin.md) | How does a node come back when its disk may be old? |

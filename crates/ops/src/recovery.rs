@@ -1,32 +1,61 @@
 //! The start of a recovery: finding the identity to recover, and halting its nodes.
 
 use crate::cell::{Cell, complaint};
+use crate::config::SeatConfig;
 use crate::document::Document;
 use crate::keys::ForRoots;
 use crate::leader::Leader;
-use crate::{directory, invalid, keys};
-use anyhow::Result;
+use crate::{directory, invalid, keys, unavailable};
+use anyhow::{Result, bail};
 use std::time::Duration;
+use tallyguard_control::admin_client::AdminError;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::cell::RecoveryRule;
 use tallyguard_protocol::disk::DiskFault;
 use tallyguard_protocol::founding::{Charter, DraftError};
-use tallyguard_protocol::ids::SeatId;
-use tallyguard_protocol::order::{Halt, SurvivorHalt};
+use tallyguard_protocol::ids::{Hash, SeatId};
+use tallyguard_protocol::order::{Halt, RootHalt, SurvivorHalt};
 use tallyguard_protocol::signed::Signed;
 
-/// How long a cell is given to show that it still has a majority.
+/// How long a cell is given to show that it still has a majority. In that time its survivors also
+/// give up their links to peers that are frozen or unplugged.
 const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
 
-impl Document for ForRoots<Halt> {
+impl Document for ForRoots<RootHalt> {
     const FORMAT: &'static str = "halt order";
+    const VERSION: u32 = 2;
 }
 
-/// The order for the roots to sign, which halts even a cell that still serves.
-pub fn draft_halt(cell: &Cell) -> Result<ForRoots<Halt>> {
-    let statement = Signed::draft(Halt { cell: recoverable(cell)?.id() });
-    Ok(ForRoots { authority: cell.authority.clone(), statement })
+/// The order for the roots to sign, which halts even a cell that still serves. Beside it are the
+/// seats that it will not halt, with the reasons.
+pub fn draft_halt(cell: &Cell, timeout: Duration) -> Result<(ForRoots<RootHalt>, Vec<String>)> {
+    let id = recoverable(cell)?.id();
+    let replies = cell.ask_all(&AdminRequest::RootHaltChallenge, timeout);
+    let challenges = Vec::from_iter(replies.iter().filter_map(|(_, reply)| challenge_in(reply)));
+    // A node of 0.1 or 0.2 cannot read the request, and obeys only an order without challenges.
+    let will_obey = |reply: &Reply| match reply {
+        Ok(AdminReply::Refused(_)) | Err(AdminError::Malformed(_)) => challenges.is_empty(),
+        _ => challenge_in(reply).is_some(),
+    };
+    let left_out = replies.iter().filter(|(_, reply)| !will_obey(reply));
+    let left_out = left_out.map(|(seat, reply)| format!("seat {}: {}", seat.id, complaint(reply)));
+    let left_out = Vec::from_iter(left_out);
+    if left_out.len() == replies.len() {
+        let why = left_out.join("; ");
+        return Err(unavailable!("a halt order names running nodes, and none answered ({why})"));
+    }
+    let statement = Signed::draft(RootHalt { cell: id, challenges });
+    Ok((ForRoots { authority: cell.authority.clone(), statement }, left_out))
+}
+
+type Reply = Result<AdminReply, AdminError>;
+
+fn challenge_in(reply: &Reply) -> Option<Hash> {
+    match reply {
+        Ok(AdminReply::HaltChallenge(challenge)) => Some(*challenge),
+        _ => None,
+    }
 }
 
 /// What a seat says of a halt order. Its host can fake any of it.
@@ -38,13 +67,25 @@ pub enum Halting {
 }
 
 /// Sends a signed halt order to every seat.
-pub fn halt(cell: &Cell, order: Signed<Halt>, timeout: Duration) -> Result<Vec<(SeatId, Halting)>> {
+pub fn halt(
+    cell: &Cell,
+    order: Signed<RootHalt>,
+    timeout: Duration,
+) -> Result<Vec<(SeatId, Halting)>> {
     let verified = cell.authority.verify(&order);
     let halt = verified.map_err(|error| invalid!("{error}; run `tallyguard root sign` on it"))?;
     if halt.cell != recoverable(cell)?.id() {
         return Err(invalid!("the halt order is for another identity than cell {}'s", cell.name));
     }
-    Ok(send_halt(cell, &AdminRequest::Halt(order), timeout))
+    let request = order.as_bare().map_or(AdminRequest::RootHalt(order), AdminRequest::Halt);
+    let replies = cell.ask_all(&request, timeout);
+    let mut answers = replies.iter().filter_map(|(_, reply)| reply.as_ref().ok()).peekable();
+    if let Some(AdminReply::Refused(why)) = answers.peek().copied()
+        && answers.all(|reply| matches!(reply, AdminReply::Refused(_)))
+    {
+        bail!("no node obeyed: {why:?}");
+    }
+    Ok(outcomes(replies))
 }
 
 /// Halts the survivors of a cell that has lost its majority. This needs no root key.
@@ -63,16 +104,12 @@ pub fn halt_survivors(
         ));
     }
     let replies = cell.ask_all(&AdminRequest::HaltChallenge, timeout);
-    let challenges = replies.into_iter().filter_map(|(_, reply)| match reply {
-        Ok(AdminReply::HaltChallenge(challenge)) => Some(challenge),
-        _ => None,
-    });
-    let order = signer.sign(SurvivorHalt { halt, challenges: challenges.collect() });
-    Ok(send_halt(cell, &AdminRequest::HaltIfClosed(Box::new(order)), timeout))
+    let challenges = replies.iter().filter_map(|(_, reply)| challenge_in(reply)).collect();
+    let order = signer.sign(SurvivorHalt { halt, challenges });
+    Ok(outcomes(cell.ask_all(&AdminRequest::HaltIfClosed(Box::new(order)), timeout)))
 }
 
-fn send_halt(cell: &Cell, order: &AdminRequest, timeout: Duration) -> Vec<(SeatId, Halting)> {
-    let replies = cell.ask_all(order, timeout);
+fn outcomes(replies: Vec<(&SeatConfig, Reply)>) -> Vec<(SeatId, Halting)> {
     let outcome = |reply| match reply {
         Ok(AdminReply::Done) => Halting::Done,
         Ok(AdminReply::HaltedInMemory(fault)) => Halting::InMemory(fault),

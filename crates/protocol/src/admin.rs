@@ -6,7 +6,7 @@ use crate::disk::DiskFault;
 use crate::event::{DetailedEvent, RecordedEvent};
 use crate::founding::{Charter, LoggedFloors, Offer};
 use crate::ids::{Hash, Lineage, MachineTag, MemberId, ProgramId, VolumeId};
-use crate::order::{Halt, ListedOrder, MovingVolume, Receipt, SignedOrder, SurvivorHalt};
+use crate::order::{Halt, ListedOrder, MovingVolume, Receipt, RootHalt, SignedOrder, SurvivorHalt};
 use crate::record::VolumeState;
 use crate::signed::{Signed, Statement};
 use crate::status::{CellView, NodeStatus};
@@ -22,7 +22,7 @@ pub enum AdminRequest {
     Offer { nonce: Hash },
     /// Gives such a node the signed charter, and the offers that it was drafted from.
     Install { charter: Box<Charter>, offers: Vec<EnclaveSigned<Offer>> },
-    /// Any member answers once its memory is on its disk, and then exits.
+    /// What [`Self::RootHalt`] was in releases 0.1 and 0.2. Later nodes refuse it.
     Halt(Signed<Halt>),
     /// The leader answers with [`AdminReply::Inspection`].
     Inspect { volume: VolumeId, nonce: Hash },
@@ -39,7 +39,7 @@ pub enum AdminRequest {
     Events { nonce: Hash, after: u64 },
     /// Any member answers with [`AdminReply::Volumes`]: the first of those that follow `after`.
     Volumes { nonce: Hash, after: Option<VolumeId> },
-    /// Like [`Self::Halt`], by a signing key. A node that has a majority in reach refuses it.
+    /// Like [`Self::RootHalt`], by a signing key. A node that has a majority in reach refuses it.
     HaltIfClosed(Box<Delegated<SurvivorHalt>>),
     /// A node that has lost its majority answers with [`AdminReply::HaltChallenge`].
     HaltChallenge,
@@ -54,6 +54,10 @@ pub enum AdminRequest {
     LoggedFloors,
     /// Like [`Self::Activate`], with the root holders' confirmation.
     ActivateSuccessor(Box<SignedActivation>, Signed<RootConfirmation>),
+    /// Any node of a cell answers with [`AdminReply::HaltChallenge`].
+    RootHaltChallenge,
+    /// Any node of the cell answers once its memory is on its disk, and then exits.
+    RootHalt(Signed<RootHalt>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,7 +75,7 @@ pub enum AdminReply {
     HaltedInMemory(DiskFault),
     Events(Box<FromCell<Page<RecordedEvent>>>),
     Volumes(Box<FromCell<Page<ListedVolume>>>),
-    /// What a [`SurvivorHalt`] must list. It expires when the node's outage ends.
+    /// What a [`SurvivorHalt`] or a [`RootHalt`] must list.
     HaltChallenge(Hash),
     Orders(Box<FromCell<Page<ListedOrder>>>),
     Moves(Box<FromCell<Page<OpenMove>>>),

@@ -254,7 +254,8 @@ pub enum OrderRefused {
     ShareOfRecordsUsed,
 }
 
-/// The order that a cell's survivors write out their memory and stop, before a recovery.
+/// The order that a cell's nodes write out their memory and stop, before a recovery. Only nodes of
+/// releases 0.1 and 0.2 obey it in this bare form, which never expires.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Halt {
@@ -263,6 +264,36 @@ pub struct Halt {
 
 impl Statement for Halt {
     const KIND: &'static str = "halt order";
+}
+
+/// The roots' [`Halt`]. It holds only for the launches that issued these challenges, and only until
+/// the cell takes another order.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RootHalt {
+    pub cell: CellId,
+    /// With none, it stands for the bare form.
+    #[serde(default)]
+    pub challenges: Vec<Hash>,
+}
+
+impl Statement for RootHalt {
+    const KIND: &'static str = Halt::KIND;
+
+    fn hash(&self) -> Hash {
+        match self.challenges.is_empty() {
+            true => Halt { cell: self.cell }.hash(),
+            false => Hash::of("tallyguard halt order with challenges", self),
+        }
+    }
+}
+
+impl Signed<RootHalt> {
+    /// The bare form, if that is what it stands for.
+    pub fn as_bare(&self) -> Option<Signed<Halt>> {
+        let (body, signatures) = (Halt { cell: self.body.cell }, self.signatures.clone());
+        self.body.challenges.is_empty().then_some(Signed { body, signatures })
+    }
 }
 
 /// A signing key's [`Halt`]. It holds for a node only during the outage in which that node issued

@@ -17,7 +17,7 @@ use tallyguard_protocol::ids::{Hash, VolumeId};
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::limits::{Limits, OrderKind};
 use tallyguard_protocol::manifest::{Manifest, MeasuredFile, Role, SignedManifest};
-use tallyguard_protocol::order::{Action, Halt, Order, SurvivorHalt};
+use tallyguard_protocol::order::{Action, Halt, Order, RootHalt, SurvivorHalt};
 use tallyguard_protocol::record::Record;
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::token::Token;
@@ -169,6 +169,9 @@ fn admin_requests() -> Vec<AdminRequest> {
     let offers = cell.nodes.iter().map(|node| node.sign(offer.clone())).collect();
     let mut halt = Signed::draft(Halt { cell: cell.charter.id() });
     bed.sign_as_roots(&mut halt);
+    let challenges = vec![Hash([3; 32])];
+    let mut root_halt = Signed::draft(RootHalt { cell: cell.charter.id(), challenges });
+    bed.sign_as_roots(&mut root_halt);
     let statement = Signed::by(batch(), &cell.secret.signing());
     vec![
         AdminRequest::Inspect { volume: VOLUME, nonce: Hash([2; 32]) },
@@ -178,6 +181,7 @@ fn admin_requests() -> Vec<AdminRequest> {
             challenges: vec![Hash([3; 32])],
         }))),
         AdminRequest::Halt(halt),
+        AdminRequest::RootHalt(root_halt),
         AdminRequest::Activate(Box::new(bed.signer.sign(Activation::of(&cell.charter)))),
         AdminRequest::Order(Box::new(bed.signer.sign(order()))),
         AdminRequest::Import(Box::new(FromCell {
@@ -193,6 +197,7 @@ fn is_believed(request: &AdminRequest) -> bool {
     let is_genuine = match request {
         AdminRequest::Status
         | AdminRequest::HaltChallenge
+        | AdminRequest::RootHaltChallenge
         | AdminRequest::LoggedFloors
         | AdminRequest::Offer { .. }
         | AdminRequest::Inspect { .. }
@@ -210,6 +215,9 @@ fn is_believed(request: &AdminRequest) -> bool {
         }
         AdminRequest::HaltIfClosed(halt) => {
             halt.verify(authority).ok().map(|it| it.halt.cell == genuine.id())
+        }
+        AdminRequest::RootHalt(halt) => {
+            authority.verify(halt).ok().map(|it| it.cell == genuine.id())
         }
         AdminRequest::Halt(halt) => authority.verify(halt).ok().map(|it| it.cell == genuine.id()),
         AdminRequest::Activate(signed) => {

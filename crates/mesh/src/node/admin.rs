@@ -2,13 +2,11 @@
 
 use super::{Node, NodeStage};
 use crate::member::AdminProposal;
-use crate::output::{ExitReason, Output};
+use crate::output::Output;
 use crate::state::State;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest, PAGE_ITEMS, Page};
-use tallyguard_protocol::authority::{Authority, Delegated};
 use tallyguard_protocol::founding::LaterIdentity;
-use tallyguard_protocol::order::{Halt, OrderRefused, SurvivorHalt};
-use tallyguard_protocol::signed::{Statement, Untrusted};
+use tallyguard_protocol::signed::Statement;
 use tallyguard_protocol::status::Condition;
 use tallyguard_protocol::transfer::FromCell;
 
@@ -36,10 +34,14 @@ impl<T> Node<T> {
                 self.as_founder(|node| AdminReply::LoggedFloors(Box::new(node.logged_floors()))),
             ),
             AdminRequest::Install { charter, offers } => Some(self.install(*charter, &offers)),
-            AdminRequest::Halt(order) => {
-                let verified = self.authority().verify(&order).map_err(|why| why.to_string());
-                self.halt(verified, ticket)
-            }
+            AdminRequest::Halt(_) => Some(AdminReply::Refused(
+                "that halt order would never expire; draft another with this release".into(),
+            )),
+            AdminRequest::RootHaltChallenge => Some(match self.root_halt_challenge() {
+                Some(challenge) => AdminReply::HaltChallenge(challenge),
+                None => AdminReply::Refused(Condition::AwaitingCharter.to_string()),
+            }),
+            AdminRequest::RootHalt(order) => self.halt(self.vet_halt_by_roots(&order), ticket),
             AdminRequest::HaltIfClosed(order) => self.halt(self.vet_halt_by_signer(&order), ticket),
             AdminRequest::HaltChallenge => Some(match self.check_lost_majority() {
                 Ok(()) => AdminReply::HaltChallenge(self.halt_challenge.issue()),
@@ -108,53 +110,6 @@ impl<T> Node<T> {
             }
             _ => AdminReply::NotLeader,
         }
-    }
-
-    fn authority(&self) -> &Authority {
-        &self.credentials.identity().manifest.origin.authority
-    }
-
-    fn vet_halt_by_signer<'a>(
-        &self,
-        order: &'a Delegated<SurvivorHalt>,
-    ) -> Result<&'a Halt, String> {
-        let SurvivorHalt { halt, challenges } =
-            order.verify(self.authority()).map_err(|why| why.to_string())?;
-        if self.stage.cell().is_some_and(|(_, state)| order.signer_serial() < state.floors.signer) {
-            return Err(OrderRefused::SignerRetired.to_string());
-        }
-        self.check_lost_majority()?;
-        match self.halt_challenge.current() {
-            Some(challenge) if challenges.contains(&challenge) => Ok(halt),
-            _ => Err("the halt order is not for this node's present outage; give it again".into()),
-        }
-    }
-
-    /// Only the roots may close a cell that still serves, since only they can open it again.
-    pub(super) fn check_lost_majority(&self) -> Result<(), String> {
-        let status = self.status();
-        match status.condition {
-            Condition::NoMajority if status.leader.is_none() => Ok(()),
-            Condition::MajorityRestarted | Condition::Halted => Ok(()),
-            _ => Err("the node has not lost its majority, so only the roots can halt it".into()),
-        }
-    }
-
-    fn halt(&mut self, verified: Result<&Halt, String>, ticket: u64) -> Option<AdminReply> {
-        let ours = self.stage.cell().map(|(charter, _)| charter.id());
-        match verified {
-            Err(refusal) => return Some(AdminReply::Refused(refusal)),
-            Ok(halt) if Some(halt.cell) != ours => {
-                return Some(AdminReply::Refused(Untrusted::OtherCell("halt order").to_string()));
-            }
-            Ok(_) => {}
-        }
-        self.halt_tickets.push(ticket);
-        match &mut self.stage {
-            NodeStage::Member(me) => me.halt(self.now, &self.failure_detector, &mut self.out),
-            _ => self.exit(ExitReason::Halted),
-        }
-        None
     }
 
     fn admin_proposal(&mut self, admin_proposal: AdminProposal, ticket: u64) -> Option<AdminReply> {

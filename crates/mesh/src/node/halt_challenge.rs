@@ -1,4 +1,5 @@
-//! Ties a signing key's halt order to one outage of one node, so that a kept order is worthless.
+//! Ties a halt order to one launch of a node and to its present situation, so that a kept order is
+//! worthless.
 
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::keys::Secret;
@@ -15,7 +16,14 @@ impl HaltChallenge {
         Self { seed: entropy.derive("tallyguard halt seed", &[]), issued: 0, current: None }
     }
 
-    /// Every caller gets the same challenge until it expires, so none can void another's order.
+    /// For the roots. It changes when the cell takes an order, which is how they withdraw theirs.
+    pub fn for_roots(&self, next_order: u64) -> Hash {
+        Hash(
+            *self.seed.derive("tallyguard root halt challenge", &next_order.to_le_bytes()).expose(),
+        )
+    }
+
+    /// For a signing key. Every caller gets the same challenge until it expires, so none can void another's order.
     pub fn issue(&mut self) -> Hash {
         *self.current.get_or_insert_with(|| {
             self.issued += 1;

@@ -5,6 +5,7 @@ mod applied;
 mod disk;
 mod founding;
 mod halt_challenge;
+mod halting;
 mod level;
 mod revoked;
 mod stage;

@@ -1,14 +1,10 @@
 use crate::harness::Cell;
 use crate::programs::claim;
 use crate::quorum::{live, next_write};
-use tallyguard_protocol::admin::{AdminReply, AdminRequest};
-use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::founding::DraftError;
 use tallyguard_protocol::frame::Caller;
-use tallyguard_protocol::ids::{Hash, MemberId};
-use tallyguard_protocol::order::{Action, Halt, SurvivorHalt};
+use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::record::{Command, Record, generation_of};
-use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::status::{Condition, SeatState};
 
 fn assert_answers_nothing(cell: &mut Cell, member: MemberId, owner: Caller, record: Record) {
@@ -119,90 +115,6 @@ fn a_restarted_majority_stays_closed_until_a_recovery() {
     (2..4).for_each(|seat| _ = cell.join(seat, 1));
     cell.run(500);
     assert_eq!(cell.view().failures_tolerated, 2);
-}
-
-#[test]
-fn a_halt_needs_the_root_threshold_and_leaves_a_marked_log() {
-    let mut cell = Cell::found(3, 0);
-    cell.written_volume("a");
-    let mut halt = Signed::by(Halt { cell: cell.charter().id() }, &cell.keys.roots[0]);
-    assert!(matches!(
-        cell.admin(cell.on_seat(0), AdminRequest::Halt(halt.clone())),
-        AdminReply::Refused(_)
-    ));
-
-    cell.keys.sign_as_roots(&mut halt);
-    assert_eq!(cell.admin(cell.on_seat(0), AdminRequest::Halt(halt)), AdminReply::Done);
-    assert_eq!(cell.nodes.len(), 2);
-    cell.recover(&[0, 1, 2]).unwrap();
-    let found = &cell.charter().body.recovery.as_ref().unwrap().found;
-    assert_eq!(found.iter().map(|(_, log)| log.halted).collect::<Vec<_>>(), [true, false, false]);
-}
-
-#[test]
-fn a_current_signing_key_halts_only_a_node_that_has_lost_its_majority() {
-    let mut cell = Cell::found(3, 0);
-    let retired = cell.keys.signer.clone();
-    cell.keys.signer = cell.keys.signer(2);
-    cell.order(Action::SignerFloor(2)).unwrap();
-    let survivor = cell.on_seat(0);
-    for request in [AdminRequest::HaltChallenge, halt_by(&cell.keys.signer, &cell, Hash([0; 32]))] {
-        assert_refused(cell.admin(survivor, request), "has not lost its majority");
-    }
-
-    for seat in [1, 2] {
-        cell.kill(cell.on_seat(seat));
-    }
-    cell.run(3000);
-    let challenge = challenge_of(&mut cell, survivor);
-    let [by_retired, by_current] =
-        [&retired, &cell.keys.signer].map(|key| halt_by(key, &cell, challenge));
-    assert!(matches!(cell.admin(survivor, by_retired), AdminReply::Refused(_)));
-    assert_eq!(cell.admin(survivor, by_current), AdminReply::Done);
-}
-
-#[test]
-fn a_signing_keys_halt_order_is_void_once_the_outage_has_passed() {
-    let mut cell = Cell::found(3, 0);
-    let [first, second, third] = [0, 1, 2].map(|seat| cell.on_seat(seat));
-    let deafen = |cell: &mut Cell, deaf: bool| {
-        [first, second, third].into_iter().for_each(|member| cell.node(member).deaf = deaf);
-        cell.run(3000);
-    };
-    deafen(&mut cell, true);
-    let challenge = challenge_of(&mut cell, first);
-    let kept = halt_by(&cell.keys.signer, &cell, challenge);
-    assert_eq!(challenge_of(&mut cell, first), challenge);
-    challenge_of(&mut cell, second);
-    assert_refused(cell.admin(second, kept.clone()), "present outage");
-
-    deafen(&mut cell, false);
-    assert_refused(cell.admin(first, kept.clone()), "has not lost its majority");
-    deafen(&mut cell, true);
-    assert_refused(cell.admin(first, kept.clone()), "present outage");
-    let challenge = challenge_of(&mut cell, first);
-    assert_refused(cell.admin(first, kept), "present outage");
-    let fresh = halt_by(&cell.keys.signer, &cell, challenge);
-    assert_eq!(cell.admin(first, fresh), AdminReply::Done);
-}
-
-fn challenge_of(cell: &mut Cell, member: MemberId) -> Hash {
-    match cell.admin(member, AdminRequest::HaltChallenge) {
-        AdminReply::HaltChallenge(challenge) => challenge,
-        other => panic!("{other:?}"),
-    }
-}
-
-fn halt_by(key: &Signer, cell: &Cell, challenge: Hash) -> AdminRequest {
-    let halt = Halt { cell: cell.charter().id() };
-    AdminRequest::HaltIfClosed(Box::new(
-        key.sign(SurvivorHalt { halt, challenges: vec![challenge] }),
-    ))
-}
-
-#[track_caller]
-fn assert_refused(reply: AdminReply, words: &str) {
-    assert!(matches!(&reply, AdminReply::Refused(why) if why.contains(words)), "{reply:?}");
 }
 
 #[test]

@@ -16,13 +16,13 @@ use tallyguard_protocol::authority::{Authority, Delegation};
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::{Hash, PublicKey, Signature};
 use tallyguard_protocol::keys::SigningKey;
-use tallyguard_protocol::order::Halt;
+use tallyguard_protocol::order::RootHalt;
 use tallyguard_protocol::signed::Statement;
 use tallyguard_succession::{ConfirmationRequest, HolderRecords, Proposal, SuccessionError};
 
 pub enum RootDocument {
     Delegation(ForRoots<Delegation>),
-    Halt(ForRoots<Halt>),
+    Halt(ForRoots<RootHalt>),
     Proposal(Box<Proposal>),
     Confirmation(Box<ConfirmationRequest>),
 }
@@ -51,7 +51,7 @@ impl RootDocument {
     pub fn load(path: &Path) -> Result<Self> {
         let document = match format_of(path)?.as_str() {
             ForRoots::<Delegation>::FORMAT => Self::Delegation(Document::load(path)?),
-            ForRoots::<Halt>::FORMAT => Self::Halt(Document::load(path)?),
+            ForRoots::<RootHalt>::FORMAT => Self::Halt(Document::load(path)?),
             Proposal::FORMAT => Self::Proposal(Box::new(Document::load(path)?)),
             ConfirmationRequest::FORMAT => Self::Confirmation(Box::new(Document::load(path)?)),
             other => {
@@ -181,12 +181,7 @@ impl RootDocument {
     pub fn describe(&self) -> String {
         match self {
             Self::Delegation(document) => describe_delegation(document.statement.unverified()),
-            Self::Halt(document) => format!(
-                "An order to halt the cell {}.\n\
-                 Every node of it that still runs writes out its memory and stops. The order never \
-                 expires, and only a recovery opens the cell again.",
-                document.statement.unverified().cell
-            ),
+            Self::Halt(document) => describe_halt(document.statement.unverified()),
             Self::Proposal(proposal) => describe_proposal(proposal),
             Self::Confirmation(request) => charters::describe_confirmation(request),
         }
@@ -200,6 +195,20 @@ fn read_signature(path: &Path) -> Result<Signature> {
     bytes.try_into().map(Signature).map_err(|_| {
         invalid!("{path:?} is not a raw Ed25519 signature of 64 bytes; decode any hex or base64")
     })
+}
+
+fn describe_halt(RootHalt { cell, challenges }: &RootHalt) -> String {
+    let reach = match challenges.len() {
+        0 => "It halts only nodes of releases 0.1 and 0.2, and for those it never expires.".into(),
+        nodes => format!(
+            "It halts the {nodes} nodes that ran when it was drafted, and expires when the cell takes \
+             any other order."
+        ),
+    };
+    format!(
+        "An order to halt the cell {cell}.\n{reach}\n\
+         They write out their memory and stop, and only a recovery opens the cell again."
+    )
 }
 
 fn describe_delegation(Delegation { key, serial, limits, mesh }: &Delegation) -> String {

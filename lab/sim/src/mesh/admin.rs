@@ -5,6 +5,7 @@ use crate::rng::ms;
 use crate::world::{Checked, World};
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::ids::Hash;
 
 /// Who waits for the reply to an admin request.
 pub enum AdminCaller {
@@ -44,6 +45,15 @@ impl World {
     ) -> Checked<Option<AdminReply>> {
         let leader = Vec::from_iter(self.leader(cell));
         Ok(self.ask(&leader, request)?.pop().flatten())
+    }
+
+    /// What the cell's live nodes answer to a `request` for a halt challenge.
+    pub fn halt_challenges(&mut self, cell: usize, request: &AdminRequest) -> Checked<Vec<Hash>> {
+        let challenge = |reply| match reply {
+            Some(AdminReply::HaltChallenge(challenge)) => Some(challenge),
+            _ => None,
+        };
+        Ok(self.ask(&self.live_ids(cell), request)?.into_iter().filter_map(challenge).collect())
     }
 
     /// A host has kept a signed request, and shows it to whoever leads later.

@@ -40,6 +40,8 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Verb {
     /// Write an order for the roots to sign, which halts even a cell that still serves.
+    ///
+    /// It holds for the nodes that run now, until the cell takes any other order.
     DraftHalt { file: PathBuf },
     /// Have every running node save its memory and stop.
     ///
@@ -71,7 +73,10 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let Some(verb) = args.verb else { return guide::run(&args, &mesh, &cell, output) };
     match verb {
         Verb::DraftHalt { file } => {
-            let order = recovery::draft_halt(&cell)?;
+            let (order, left_out) = recovery::draft_halt(&cell, timeout)?;
+            for seat in left_out {
+                logging::say(format_args!("warning: the order will not halt {seat}"));
+            }
             order.create(&file)?;
             let text = format!("Next, have the roots sign {file:?}, and send it with `halt`.");
             Ok(output.print(order.statement.unverified(), text)?)

@@ -1,7 +1,9 @@
 //! Programs follow an activation with the manifests that they have, and clients keep their checks.
 
 use super::{assert_kept, load, three_nodes};
-use crate::support::{BINARY, Local, Program, Signal, descendants, freeze, run, signal};
+use crate::support::{
+    BINARY, Local, Program, Signal, descendants, eventually, freeze, run, signal,
+};
 use serde_json::{Value, json};
 use tallyguard_ops::document::Document;
 use tallyguard_ops::local::CellPlan;
@@ -212,6 +214,16 @@ fn a_clients_check_and_a_saved_proof_survive_a_recovery_a_move_and_new_manifests
     };
     let counters: Vec<u64> = answers.iter().map(verified_counter).collect();
     assert!(counters.is_sorted_by(|earlier, later| earlier < later), "{counters:?}");
+}
+
+#[test]
+fn the_signing_key_halts_the_survivor_of_frozen_nodes() {
+    let mesh = three_nodes();
+    mesh.nodes()[..2].iter().for_each(|node| signal(node.pid().unwrap(), Signal::STOP));
+    eventually("the survivor gives up its links, and halts", || {
+        let halted = mesh.operator("recover halt --json --timeout 1").ok().json();
+        (halted["seats"][2]["halted"] == true).then_some(())
+    });
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Only the roots can open a closed cell, and each of their plans works once.
 
 use super::{assert_kept, load, three_nodes};
-use crate::support::{BINARY, Local, Mesh, copy_files, eventually, run, tallyguard};
+use crate::support::{BINARY, Local, Mesh, TIMEOUT, copy_files, eventually, run, tallyguard};
 use std::fs;
 use std::time::Duration;
 use tallyguard_control::admin_client::ask;
@@ -139,6 +139,26 @@ fn a_halt_needs_the_threshold_too() {
     run(&mut mesh.command(&["recover", "draft-halt", "halt.json"])).ok();
     run(&mut mesh.command(&["recover", "halt", "halt.json"])).fails(2, "0 of the 2 root");
     run(&mut mesh.command(&["recover", "plan", "--timeout=0.2"])).fails(1, "no safe plan");
+    load.stop_unharmed();
+}
+
+#[test]
+fn a_withdrawn_halt_order_stops_no_node() {
+    let mesh = three_nodes();
+    let load = load(&mesh);
+    mesh.operator("recover draft-halt halt.json").ok();
+    mesh.local.keys().sign_file(&mesh.scratch("halt.json")).unwrap();
+    mesh.operator("order withdraw").ok();
+    let has_applied = |address: &String| {
+        let Ok(AdminReply::Status(status)) = ask(address, &AdminRequest::Status, TIMEOUT) else {
+            return false;
+        };
+        status.view.is_some_and(|view| view.next_order == 2)
+    };
+    let nodes = mesh.cell().client_addresses();
+    eventually("every node has the order", || nodes.iter().all(has_applied).then_some(()));
+    mesh.operator("recover halt halt.json").fails(1, "has expired");
+    load.progress(20);
     load.stop_unharmed();
 }
 

@@ -12,7 +12,7 @@ use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::VolumeId;
 use tallyguard_protocol::keys::Secret;
 use tallyguard_protocol::manifest::SignedManifest;
-use tallyguard_protocol::order::{Halt, SignedOrder};
+use tallyguard_protocol::order::{RootHalt, SignedOrder};
 use tallyguard_protocol::record::VolumeState;
 
 #[test]
@@ -107,7 +107,7 @@ fn the_signed_files_of_release_0_1_still_verify() {
 
     let order = SignedOrder::load(&path("unsent.order")).unwrap();
     assert_eq!(order.verify(authority).unwrap().cell, recovered);
-    let halt = ForRoots::<Halt>::load(&path("halt.json")).unwrap();
+    let halt = ForRoots::<RootHalt>::load(&path("halt.json")).unwrap();
     assert_eq!(authority.verify(&halt.statement).unwrap().cell, recovered);
     let manifest = SignedManifest::load(&path("manifests/floored.manifest")).unwrap();
     assert_eq!(manifest.verify(authority).unwrap().program().unwrap().cell.id, recovered);

@@ -8,7 +8,7 @@ use tallyguard_ops::MeshDir;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::keys::ForRoots;
 use tallyguard_protocol::manifest::SignedManifest;
-use tallyguard_protocol::order::{Halt, SignedOrder};
+use tallyguard_protocol::order::{RootHalt, SignedOrder};
 
 #[test]
 fn a_mesh_that_lost_power_under_release_0_2_is_recovered_with_everything_in_it() {
@@ -103,7 +103,7 @@ fn the_signed_files_of_release_0_2_still_verify() {
 
     let order = SignedOrder::load(&path("unsent.order")).unwrap();
     assert_eq!(order.verify(authority).unwrap().cell, identity);
-    let halt = ForRoots::<Halt>::load(&path("halt.json")).unwrap();
+    let halt = ForRoots::<RootHalt>::load(&path("halt.json")).unwrap();
     assert_eq!(authority.verify(&halt.statement).unwrap().cell, identity);
     let by_a_limited_key = SignedManifest::load(&path("manifests/trial-1.manifest")).unwrap();
     assert_eq!(by_a_limited_key.verify(authority).unwrap().program().unwrap().cell.id, identity);

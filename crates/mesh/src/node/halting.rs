@@ -1,0 +1,93 @@
+//! Who may halt a node: the roots, or a signing key once the node has lost its majority.
+
+use super::{Node, NodeStage};
+use crate::output::ExitReason;
+use tallyguard_protocol::admin::AdminReply;
+use tallyguard_protocol::authority::{Authority, Delegated};
+use tallyguard_protocol::ids::{CellId, Hash};
+use tallyguard_protocol::order::{OrderRefused, RootHalt, SurvivorHalt};
+use tallyguard_protocol::signed::{Signed, Untrusted};
+use tallyguard_protocol::status::Condition;
+
+impl<T> Node<T> {
+    fn authority(&self) -> &Authority {
+        &self.credentials.identity().manifest.origin.authority
+    }
+
+    pub(super) fn root_halt_challenge(&self) -> Option<Hash> {
+        self.stage.cell().map(|(_, state)| self.halt_challenge.for_roots(state.next_order()))
+    }
+
+    pub(super) fn vet_halt_by_roots(&self, order: &Signed<RootHalt>) -> Result<CellId, String> {
+        let RootHalt { cell, challenges } =
+            self.authority().verify(order).map_err(|why| why.to_string())?;
+        match self.root_halt_challenge() {
+            Some(challenge) if challenges.contains(&challenge) => Ok(*cell),
+            _ => {
+                Err("the halt order has expired: since it was drafted, this node has restarted or \
+                      the cell has taken an order"
+                    .into())
+            }
+        }
+    }
+
+    pub(super) fn vet_halt_by_signer(
+        &self,
+        order: &Delegated<SurvivorHalt>,
+    ) -> Result<CellId, String> {
+        let SurvivorHalt { halt, challenges } =
+            order.verify(self.authority()).map_err(|why| why.to_string())?;
+        if self.stage.cell().is_some_and(|(_, state)| order.signer_serial() < state.floors.signer) {
+            return Err(OrderRefused::SignerRetired.to_string());
+        }
+        self.check_lost_majority()?;
+        match self.halt_challenge.current() {
+            Some(challenge) if challenges.contains(&challenge) => Ok(halt.cell),
+            _ => Err("the halt order is not for this node's present outage; give it again".into()),
+        }
+    }
+
+    /// Only the roots may close a cell that still serves, since only they can open it again.
+    ///
+    /// A signing key can bring about moments without a leader, but it can break no link. So the node
+    /// must lack links to a majority, however long it has had no leader.
+    pub(super) fn check_lost_majority(&self) -> Result<(), String> {
+        let status = self.status();
+        let is_linked = |voter| self.failure_detector.is_linked(voter);
+        let has_lost_it = match (status.condition, self.stage.cell()) {
+            (Condition::Halted, _) => true,
+            // Any node that has just started has no links, and this one knows no voters.
+            (Condition::NoMajority, Some((_, state))) if state.is_blank() => {
+                return Err("the node has not joined, and has nothing to save; just stop it".into());
+            }
+            (Condition::NoMajority | Condition::MajorityRestarted, Some((_, state))) => {
+                status.leader.is_none()
+                    && (state.is_blank() || !state.membership.has_majority(is_linked))
+            }
+            _ => false,
+        };
+        let refusal = "the node has not lost its majority, so only the roots can halt it";
+        if has_lost_it { Ok(()) } else { Err(refusal.into()) }
+    }
+
+    pub(super) fn halt(
+        &mut self,
+        verified: Result<CellId, String>,
+        ticket: u64,
+    ) -> Option<AdminReply> {
+        let ours = self.stage.cell().map(|(charter, _)| charter.id());
+        match verified {
+            Err(refusal) => return Some(AdminReply::Refused(refusal)),
+            Ok(cell) if Some(cell) != ours => {
+                return Some(AdminReply::Refused(Untrusted::OtherCell("halt order").to_string()));
+            }
+            Ok(_) => {}
+        }
+        self.halt_tickets.push(ticket);
+        match &mut self.stage {
+            NodeStage::Member(me) => me.halt(self.now, &self.failure_detector, &mut self.out),
+            _ => self.exit(ExitReason::Halted),
+        }
+        None
+    }
+}
