@@ -58,3 +58,9 @@ step. With every such limit at one or two, and four more volumes:
 
 The third needs a second change of rules during a drain. An operator waits for each receipt, so the drain has to outlast
 that patience.
+
+With no bug planted, 6 of 39,700 such seeds failed, all in one way. A coordinator decided an ack, and then applied the
+start of a change of voters in the same turn, before the ack had left. So the ack left with no majority of the new
+voters. No write was lost, because the old voters had accepted it before their drains. The audit could have been taught
+that. Instead a change of members now waits for the next turn, which costs nothing and keeps the rule simple. The six
+seeds pass with that change alone.

@@ -232,13 +232,14 @@ impl Consensus {
 
     /// The next committed entry. The library would hold it back until our own disk had it, but
     /// commitment already means a majority's disks, so a slow one under the leader delays no ack.
-    pub fn next_committed(&mut self) -> Option<Entry> {
+    pub fn next_committed(&mut self, due: fn(&Entry) -> bool) -> Option<Entry> {
         if !self.has_unapplied() {
             return None;
         }
         let index = self.node.store().applied + 1;
+        let entry = self.node.store().from(index).next().filter(|entry| due(entry))?.clone();
         self.node.mut_store().applied = index;
-        self.node.store().from(index).next().cloned()
+        Some(entry)
     }
 
     /// Tells the library of a committed change, before `membership` has it.
