@@ -59,11 +59,18 @@ impl HolderRecords {
 
     /// Whether the holder can sign a plan to recover `source` that has no waiver.
     pub fn cover(&self, source: &Charter) -> bool {
-        self.get(source.body.rules.lineage()).is_some_and(|record| match record.covers {
+        let Some(record) = self.get(source.body.rules.lineage()) else { return false };
+        // No record bound the signers of an earlier release's plan, so a higher generation does not
+        // show that it follows from the confirmed identity.
+        let confirmed = record.confirmed.as_ref().map_or(0, Charter::generation);
+        if source.is_plan_without_safeguards() && source.generation() > confirmed {
+            return false;
+        }
+        match record.covers {
             Covers::EveryFounding => matches!(source.line(), Line::Founding(_)),
             Covers::Line(line) => line == source.line(),
             Covers::Nothing => false,
-        })
+        }
     }
 
     pub fn sign_proposal(&mut self, proposal: &CheckedProposal) -> Result<(), SuccessionError> {

@@ -25,6 +25,8 @@ struct Bounds {
     /// Otherwise the keys are older than their records, and each holder must enrol.
     keys_are_new: bool,
     foundings: u8,
+    /// An earlier release activated one successor, and gave up another of a higher generation.
+    has_unrecorded_plans: bool,
     plans: u8,
     waivers: usize,
     losses: u8,
@@ -32,6 +34,10 @@ struct Bounds {
 }
 
 impl Bounds {
+    fn last_generation(self) -> u8 {
+        self.plans + 2 * u8::from(self.has_unrecorded_plans)
+    }
+
     fn majority(self) -> u32 {
         self.holders as u32 / 2 + 1
     }
@@ -106,6 +112,7 @@ const PLAIN: Bounds = Bounds {
     threshold: 2,
     keys_are_new: true,
     foundings: 1,
+    has_unrecorded_plans: false,
     plans: 2,
     waivers: 0,
     losses: 0,
@@ -113,7 +120,8 @@ const PLAIN: Bounds = Bounds {
 };
 const THREE_PLANS: Bounds = Bounds { plans: 3, ..PLAIN };
 const LOST_RECORD: Bounds = Bounds { losses: 1, enrolments: 1, ..PLAIN };
-const UPGRADED: Bounds = Bounds { keys_are_new: false, enrolments: 4, ..PLAIN };
+const UPGRADED: Bounds =
+    Bounds { keys_are_new: false, has_unrecorded_plans: true, enrolments: 4, ..PLAIN };
 /// One signature is all that a founding needs, so two workstations can each activate their own.
 const FOUNDED_TWICE: Bounds = Bounds { foundings: 2, ..LOST_RECORD };
 const WAIVED: Bounds = Bounds { waivers: 1, losses: 1, enrolments: 3, ..PLAIN };

@@ -20,12 +20,20 @@ use tallyguard_succession::{
 
 pub type PaperId = u16;
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Kind {
+    Ordinary,
+    Waived,
+    /// A plan that an earlier release's tools signed, with no record.
+    Unrecorded,
+}
+
 /// Tells one identity from every other, in any state.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Draft {
     pub source: Option<PaperId>,
     pub generation: u8,
-    pub is_waived: bool,
+    pub kind: Kind,
     /// How many identities had been drafted before it.
     pub serial: u8,
 }
@@ -109,10 +117,12 @@ impl Papers {
             return Proposal { charter, offers, succeeds: None, logged_floors: Vec::new() };
         };
         let operator = OperatorRecords { seats: self.rules.seats.clone(), ..<_>::default() };
-        let charter =
-            draft_recovery(source, &operator, &offers, draft.generation.into()).and_then(|it| {
-                it.with_safeguards(<_>::default(), draft.is_waived, Some(source), &offers)
-            });
+        let mut charter = draft_recovery(source, &operator, &offers, draft.generation.into());
+        if draft.kind != Kind::Unrecorded {
+            let (floors, waiver) = (<_>::default(), draft.kind == Kind::Waived);
+            charter =
+                charter.and_then(|it| it.with_safeguards(floors, waiver, Some(source), &offers));
+        }
         let floors = nodes.iter().map(|node| node.sign(LoggedFloors(<_>::default())).statement);
         let (succeeds, logged_floors) = (Some(source.clone()), floors.collect());
         Proposal { charter: charter.unwrap(), offers, succeeds, logged_floors }

@@ -1,6 +1,6 @@
 //! The identities of one lineage, its holders' records, and the steps that lead on from them.
 
-use crate::papers::{Draft, PaperId};
+use crate::papers::{Draft, Kind, PaperId};
 use crate::rules::{Act, RecordsId, Rules};
 use crate::{Bounds, Flaw};
 use std::ops::{Index, IndexMut};
@@ -18,7 +18,7 @@ pub struct Identity {
     /// None for a founding.
     source: Option<Id>,
     generation: u8,
-    is_waived: bool,
+    kind: Kind,
     stage: Stage,
     /// Those who have signed towards the next stage.
     signers: Holders,
@@ -39,7 +39,7 @@ pub enum Step {
     Draft {
         source: Id,
         generation: u8,
-        is_waived: bool,
+        kind: Kind,
         by: Holder,
     },
     Sign(Holder, Id),
@@ -72,7 +72,7 @@ impl IndexMut<Id> for World {
 
 /// Those of a new key that has signed the first founding.
 fn first_records(rules: &mut Rules) -> RecordsId {
-    let founding = Draft { source: None, generation: 0, is_waived: false, serial: 0 };
+    let founding = Draft { source: None, generation: 0, kind: Kind::Ordinary, serial: 0 };
     let (new, founding) = (rules.id(HolderRecords::for_new_key()), rules.papers.id(founding));
     rules.after(new, Act::Sign, founding).expect("a new key signs a founding")
 }
@@ -85,26 +85,26 @@ impl World {
         };
         let records = vec![first; rules.bounds.holders];
         let mut world = Self { identities: Vec::new(), records, losses: 0, enrolments: 0 };
-        (0..rules.bounds.foundings).for_each(|_| _ = world.draft(None, 0, false, rules));
+        (0..rules.bounds.foundings).for_each(|_| _ = world.draft(None, 0, Kind::Ordinary, rules));
+        if rules.bounds.has_unrecorded_plans {
+            for (generation, stage) in [(1, Stage::Confirmed), (2, Stage::Open)] {
+                let plan = world.draft(Some(0), generation, Kind::Unrecorded, rules);
+                world[plan].stage = stage;
+            }
+        }
         world
     }
 
-    fn draft(
-        &mut self,
-        source: Option<Id>,
-        generation: u8,
-        is_waived: bool,
-        rules: &mut Rules,
-    ) -> Id {
+    fn draft(&mut self, source: Option<Id>, generation: u8, kind: Kind, rules: &mut Rules) -> Id {
         let (serial, source_paper) = (self.ids().end, source.map(|id| self[id].paper));
-        let paper = rules.papers.id(Draft { source: source_paper, generation, is_waived, serial });
+        let paper = rules.papers.id(Draft { source: source_paper, generation, kind, serial });
         let stage = if source.is_some() { Stage::Drafted } else { Stage::Confirmed };
         let (signers, unrenewed) = (0, 0);
         self.identities.push(Identity {
             paper,
             source,
             generation,
-            is_waived,
+            kind,
             stage,
             signers,
             unrenewed,
@@ -156,8 +156,10 @@ impl World {
         let with_record = self.holders(|records| rules.has_record(records, self[latest].paper));
         let sources = self.reached(Stage::Open).filter(|&id| self.descends(id, latest));
         let willing_to_sign = |source: Id| {
-            let (source, generation) = (Some(self[source].paper), rules.bounds.plans + 1);
-            let plan = rules.papers.id(Draft { source, generation, is_waived: false, serial: 0 });
+            let (source, generation) =
+                (Some(self[source].paper), rules.bounds.last_generation() + 1);
+            let plan =
+                rules.papers.id(Draft { source, generation, kind: Kind::Ordinary, serial: 0 });
             self.holders(|records| rules.after(records, Act::Sign, plan).is_some())
         };
         let willing: Vec<Holders> = sources.map(willing_to_sign).collect();
@@ -171,8 +173,9 @@ impl World {
     }
 
     pub fn steps(&self, bounds: Bounds, steps: &mut Vec<Step>) {
-        let may_draft = self.ids().end < bounds.foundings + bounds.plans;
-        let may_waive = self.ids().filter(|&id| self[id].is_waived).count() < bounds.waivers;
+        let may_draft = self.ids().end < bounds.foundings + bounds.last_generation();
+        let may_waive =
+            self.ids().filter(|&id| self[id].kind == Kind::Waived).count() < bounds.waivers;
         for by in 0..bounds.holders {
             steps.extend(self.ids().map(|id| Step::Sign(by, id)));
             for source in self.reached(Stage::Open) {
@@ -180,11 +183,12 @@ impl World {
                 if self.enrolments < bounds.enrolments {
                     steps.push(Step::Enrol(by, source));
                 }
-                for generation in (self[source].generation + 1..=bounds.plans).filter(|_| may_draft)
+                for generation in
+                    (self[source].generation + 1..=bounds.last_generation()).filter(|_| may_draft)
                 {
-                    let draft = |is_waived| Step::Draft { source, generation, is_waived, by };
-                    steps.push(draft(false));
-                    steps.extend(may_waive.then_some(draft(true)));
+                    let draft = |kind| Step::Draft { source, generation, kind, by };
+                    steps.push(draft(Kind::Ordinary));
+                    steps.extend(may_waive.then_some(draft(Kind::Waived)));
                 }
             }
             steps.extend((self.losses < bounds.losses).then_some(Step::LoseRecord(by)));
@@ -195,8 +199,8 @@ impl World {
     pub fn after(&self, step: Step, rules: &mut Rules) -> Option<Self> {
         let mut next = self.clone();
         match step {
-            Step::Draft { source, generation, is_waived, by } => {
-                let plan = next.draft(Some(source), generation, is_waived, rules);
+            Step::Draft { source, generation, kind, by } => {
+                let plan = next.draft(Some(source), generation, kind, rules);
                 next.sign(by, plan, rules)?;
             }
             Step::Sign(holder, id) => next.sign(holder, id, rules)?,
@@ -248,7 +252,7 @@ impl World {
             return Some(());
         }
         self[id].stage = Stage::Confirmed;
-        self[id].unrenewed = self.holders(|_| self[id].is_waived);
+        self[id].unrenewed = self.holders(|_| self[id].kind == Kind::Waived);
         let is_vouched = |it: Id| self[it].unrenewed != 0 && !rules.has(Flaw::NobodyVouches);
         let breaks_word = self.confirmed_rivals(id).any(|it| is_vouched(id) || is_vouched(it));
         (!breaks_word).then_some(())
