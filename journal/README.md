@@ -31,6 +31,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [An interrupted recovery](interrupted-recovery.md) | What if that is itself cut off? |
 | | [Activation](activation.md) | Why is an abandoned recovery harmless, and who vouches for the list of voters? |
 | | [Succession](succession.md) | Who decides which successor serves, when any directory may be old? |
+| | [Choosing a log](choosing-a-log.md) | Which log does a recovery start from, who votes afterwards, and how many hosts may lie? |
 | | [Following an activation](following.md) | How does a fleet come back from a recovery with nothing signed or shipped? |
 | | [The record of events](events.md) | How is an attacker named, in a record that it cannot flush? |
 | | [Formats that can change](format-versions.md) | How does a release change its formats and still open what was stored? |
@@ -56,6 +57,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | Checks | [The simulator](simulator.md) | What did a million seeds find? |
 | | [A model of quorum writes](quorum-model.md) | Does the real round logic keep its promises in every order of events? |
 | | [A harsh owner for the simulator](harsh-owner.md) | Why did a million clean seeds miss four rollbacks? |
+| | [Checking succession](checking-succession.md) | How do the model and the simulator run the operator's real rules? |
 | | [Simulating quorum writes](simulating-quorum-writes.md) | How is an answer audited when no log orders the writes? |
 | | [The adversarial host](adversarial-host.md) | How do we know that an attack bites? |
 | | [The benchmark's checks](benchmark-checks.md) | How is every answer checked at full load? |
