@@ -31,7 +31,7 @@ pub(crate) struct LinkReport {
 }
 
 #[derive(Clone, Default)]
-struct Link {
+struct LinkState {
     report: LinkReport,
     heard: Duration,
     /// Our newest time that has come back, or else when the peer became a member.
@@ -41,7 +41,7 @@ struct Link {
 
 #[derive(Clone, Default)]
 pub(crate) struct Links {
-    links: BTreeMap<MemberId, Link>,
+    links: BTreeMap<MemberId, LinkState>,
     now: Duration,
 }
 
@@ -70,7 +70,9 @@ impl Links {
         self.now = now;
         self.links.retain(|member, _| membership.members.contains_key(member));
         for &member in membership.members.keys().filter(|&&member| member != me) {
-            self.links.entry(member).or_insert_with(|| Link { echoed: now, ..Link::default() });
+            self.links
+                .entry(member)
+                .or_insert_with(|| LinkState { echoed: now, ..LinkState::default() });
         }
         let echoed = |voter| self.links.get(&voter).map_or(now, |link| link.echoed);
         let usual_age = now.saturating_sub(membership.reached_by_majority(echoed));

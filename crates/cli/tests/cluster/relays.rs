@@ -1,6 +1,8 @@
 //! Real programs behind a real agent and gateways, while parts of the way fail.
 
-use crate::support::{BINARY, Local, Process, Program, Signal, run, signal, tallyguard};
+use crate::support::{
+    BINARY, Local, Process, Program, Signal, eventually, run, signal, tallyguard,
+};
 use serde_json::json;
 use std::io::Read;
 use std::net::TcpStream;
@@ -97,7 +99,7 @@ fn a_leader_that_only_its_peers_can_reach_stops_no_program_and_makes_way() {
     let _agent = replace_agent(&mesh, &nodes, 1024);
 
     write_through(&mut mesh.kv("orders", &mesh.scratch("disk")).booted(), || {});
-    assert_ne!(mesh.leader(), leader);
+    eventually("another node leads", || (mesh.leader() != leader).then_some(()));
     let seat = mesh.status()["nodes"][leader]["seat"].to_string();
     run(&mut mesh.command(&["order", "permit", &seat])).ok();
 }
