@@ -15,6 +15,7 @@ const LOOSE_FILES: usize = 8;
 const MAX_FILES: usize = 2 * LOOSE_FILES;
 /// The least that can be written during a checkpoint before writes wait for it.
 const HEADROOM: usize = 8 << 20;
+const PACED_SHARE: f64 = 0.875;
 /// Kept free for the zeros ahead of two logs, and the batch that ends a checkpoint.
 const MARGIN: usize = 4 << 20;
 
@@ -46,13 +47,15 @@ impl DiskBudget {
     }
 
     pub fn is_nearly_full(&self, store: &Store, backlog_bytes: usize) -> bool {
-        let headroom = HEADROOM.max(store.encoded_bytes() / 4);
-        self.stored_bytes + backlog_bytes + headroom > self.limit(store)
+        self.stored_bytes + backlog_bytes + headroom(store) > self.limit(store)
     }
 
-    /// Whether `bytes` more may be logged while a checkpoint is being written.
-    pub fn has_room(&self, store: &Store, files: usize, bytes: usize) -> bool {
-        self.stored_bytes + bytes <= self.limit(store) && files <= MAX_FILES
+    /// Whether `bytes` more may be logged while `share_left` of a checkpoint is still to be written.
+    /// Most of the headroom is given out as the checkpoint goes on. Writes that outrun it then each
+    /// wait a little, where otherwise some would wait for all the rest of it.
+    pub fn has_room(&self, store: &Store, files: usize, bytes: usize, share_left: f64) -> bool {
+        let held_back = (headroom(store) as f64 * PACED_SHARE * share_left) as usize;
+        self.stored_bytes + bytes + held_back <= self.limit(store) && files <= MAX_FILES
     }
 
     fn limit(&self, store: &Store) -> usize {
@@ -60,4 +63,8 @@ impl DiskBudget {
         let least_log = self.checkpoint_after.saturating_mul(FAR_PAST).max(HEADROOM);
         live.saturating_add(live.saturating_sub(MARGIN).max(least_log.saturating_add(HEADROOM)))
     }
+}
+
+fn headroom(store: &Store) -> usize {
+    HEADROOM.max(store.encoded_bytes() / 4)
 }

@@ -29,6 +29,7 @@ pub(super) struct Checkpoint {
     /// It holds the next piece, sealed. None once the last has gone to the disk.
     writer: Option<Writer>,
     unsealed: std::vec::IntoIter<StorePage>,
+    pages: usize,
     fingerprint: Fingerprint,
     pub flushed_bytes: usize,
     /// Its first piece has been synced, so the file with its name is this instance's.
@@ -46,6 +47,7 @@ impl Checkpoint {
         let mut checkpoint = Self {
             file,
             writer: Some(Writer::create(keys, file, digest)),
+            pages: pages.len(),
             unsealed: pages.into_iter(),
             fingerprint: Fingerprint::new(digest),
             flushed_bytes: 0,
@@ -88,6 +90,10 @@ impl Checkpoint {
         self.writer.take_if(|_| self.unsealed.len() == 0);
         self.seal_piece();
         Some(append)
+    }
+
+    pub fn share_left(&self) -> f64 {
+        self.unsealed.len() as f64 / self.pages.max(1) as f64
     }
 
     pub fn piece_synced(&mut self) {

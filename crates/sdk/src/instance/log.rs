@@ -210,8 +210,9 @@ impl Log {
             self.writer = None;
         }
         let may_go = self.checkpoint.as_ref().is_none_or(|checkpoint| {
+            let (files, bytes) = (self.files.len(), batch.block.plaintext().len());
             checkpoint.awaits_record()
-                || self.budget.has_room(store, self.files.len(), batch.block.plaintext().len())
+                || self.budget.has_room(store, files, bytes, checkpoint.share_left())
         });
         self.backlog.pop_front_if(|_| may_go)
     }
