@@ -55,7 +55,7 @@ impl DiskBudget {
     /// wait a little, where otherwise some would wait for all the rest of it.
     pub fn has_room(&self, store: &Store, files: usize, bytes: usize, share_left: f64) -> bool {
         let held_back = (headroom(store) as f64 * PACED_SHARE * share_left) as usize;
-        self.stored_bytes + bytes + held_back <= self.limit(store) && files <= MAX_FILES
+        self.stored_bytes + bytes + held_back <= self.limit(store) && files < MAX_FILES
     }
 
     fn limit(&self, store: &Store) -> usize {
