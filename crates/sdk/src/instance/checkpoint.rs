@@ -21,7 +21,6 @@ use tallyguard_protocol::planted::Bug;
 
 /// Sealing a piece holds up the volume's calls, and syncing it holds up the log's syncs.
 const PIECE_BYTES: usize = 512 << 10;
-const AWAITED_PIECES: usize = 4;
 /// No file of one piece is longer than this.
 pub(super) const MAX_SMALL_BYTES: usize = PIECE_BYTES + MAX_VALUE + (8 << 10);
 
@@ -83,13 +82,8 @@ impl Checkpoint {
         }
     }
 
-    /// The next append, if any. While writes wait for the checkpoint, several pieces share a sync.
-    pub fn next_piece(&mut self, is_awaited: bool) -> Option<DiskOp> {
-        for _ in 1..if is_awaited { AWAITED_PIECES } else { 1 } {
-            if self.unsealed.len() > 0 {
-                self.seal_piece();
-            }
-        }
+    /// The next append, if any.
+    pub fn next_piece(&mut self) -> Option<DiskOp> {
         let writer = self.writer.as_mut()?;
         let append = writer.flush();
         self.flushed_bytes = writer.flushed_bytes();

@@ -247,8 +247,7 @@ impl Log {
     }
 
     fn continue_checkpoint(&mut self, acked: u64) -> Option<(Task, DiskOp)> {
-        let writes_wait = self.main.is_none() && !self.backlog.is_empty();
-        if let Some(piece) = self.checkpoint.as_mut()?.next_piece(writes_wait) {
+        if let Some(piece) = self.checkpoint.as_mut()?.next_piece() {
             return Some((Task::Piece, piece));
         }
         let done = self.checkpoint.take_if(|it| it.is_acked(acked))?;
