@@ -34,7 +34,7 @@ pub fn draft_halt(cell: &Cell, timeout: Duration) -> Result<(ForRoots<RootHalt>,
     let replies = cell.ask_all(&AdminRequest::RootHaltChallenge, timeout);
     let challenges = Vec::from_iter(replies.iter().filter_map(|(_, reply)| challenge_in(reply)));
     // A node of 0.1 or 0.2 cannot read the request, and obeys only an order without challenges.
-    let will_obey = |reply: &Reply| match reply {
+    let will_obey = |reply: &SeatReply| match reply {
         Ok(AdminReply::Refused(_)) | Err(AdminError::Malformed(_)) => challenges.is_empty(),
         _ => challenge_in(reply).is_some(),
     };
@@ -49,9 +49,9 @@ pub fn draft_halt(cell: &Cell, timeout: Duration) -> Result<(ForRoots<RootHalt>,
     Ok((ForRoots { authority: cell.authority.clone(), statement }, left_out))
 }
 
-type Reply = Result<AdminReply, AdminError>;
+type SeatReply = Result<AdminReply, AdminError>;
 
-fn challenge_in(reply: &Reply) -> Option<Hash> {
+fn challenge_in(reply: &SeatReply) -> Option<Hash> {
     match reply {
         Ok(AdminReply::HaltChallenge(challenge)) => Some(*challenge),
         _ => None,
@@ -109,7 +109,7 @@ pub fn halt_survivors(
     Ok(outcomes(cell.ask_all(&AdminRequest::HaltIfClosed(Box::new(order)), timeout)))
 }
 
-fn outcomes(replies: Vec<(&SeatConfig, Reply)>) -> Vec<(SeatId, Halting)> {
+fn outcomes(replies: Vec<(&SeatConfig, SeatReply)>) -> Vec<(SeatId, Halting)> {
     let outcome = |reply| match reply {
         Ok(AdminReply::Done) => Halting::Done,
         Ok(AdminReply::HaltedInMemory(fault)) => Halting::InMemory(fault),

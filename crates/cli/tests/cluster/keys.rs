@@ -119,6 +119,35 @@ fn a_host_is_revoked_under_load_and_stays_so_in_a_new_cell_and_after_a_move() {
 }
 
 #[test]
+fn a_leaked_signing_key_is_retired_by_a_recovery_that_leaves_the_thiefs_node_out() {
+    let (mut operator, _) = Rehearsal::set_up();
+    let written = operator.load().stop_unharmed();
+    // This spare stands for the thief's. It keeps its manifest of the old key.
+    operator.add_spare(4, "east");
+    let before = operator.status();
+    let mut leak =
+        sections(PAGE).into_iter().find(|it| it.0 == "If the signing key leaks").unwrap().1;
+    assert_says(&operator.shell(&leak.pop_front().unwrap()), &["seats", "done"]);
+    operator.turn_to("recovery.md", "Halt a cell that still serves").rest();
+    operator.shell(&leak.pop_front().unwrap());
+    let plan = operator.shell(
+        "for n in 1 2 3 4; do stop node-$n node; start node-$n node --start recover; done
+        tallyguard recover plan --timeout 1 2>&1 || echo \"exit $?\"
+        tallyguard recover plan --without 4",
+    );
+    assert_says(&plan, &["below the", "exit 1", "LEFT OUT"]);
+    operator.sign_and_apply("mesh");
+    let old = operator.shell("publish; kv host-1 account-1 < /dev/null || echo \"exit $?\"");
+    assert_says(&old, &["not_attested", "exit 5"]);
+    operator.shell(&String::from_iter(leak));
+    operator.assert_kept(&written);
+
+    let status = operator.status();
+    assert_ne!(status["mesh_id"], before["mesh_id"]);
+    assert_eq!(status["cells"][0]["view"]["signer_floor"], 2);
+}
+
+#[test]
 fn a_nodes_machine_is_revoked_with_no_failed_write_and_the_cell_gets_a_new_secret() {
     let (mut operator, _) = Rehearsal::set_up();
     let (load, before) = (operator.load(), operator.status());
