@@ -33,10 +33,13 @@ impl Names {
         Ok(())
     }
 
-    /// Whether the mesh directory has a volume with this name or id.
-    pub fn has_volume(&mut self, name_or_id: &str) -> Result<bool> {
-        Ok(self.register.get(name_or_id)?.is_some()
-            || !self.register.names_of(&name_or_id.parse().into_iter().collect())?.is_empty())
+    /// The name of the registered volume with this name or id.
+    pub fn find_volume(&mut self, text: &str) -> Result<Option<String>> {
+        if self.register.get(text)?.is_some() {
+            return Ok(Some(text.into()));
+        }
+        let Ok(id) = text.parse() else { return Ok(None) };
+        Ok(self.register.names_of(&[id].into())?.remove(&id))
     }
 
     /// The enrolled machine with this name, id or public key.

@@ -36,6 +36,9 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         manifest: node.manifest(&mesh),
     };
     let mut lines = checkup::check(&mesh, &node)?;
+    let fingerprint = mesh.authority.fingerprint();
+    lines.push(format!("the mesh's fingerprint is {fingerprint}"));
     lines.push("the config is valid".into());
-    Ok(output.print(&json!({"ok": true, "config": mesh.config}), lines.join("\n"))?)
+    let report = json!({"ok": true, "fingerprint": fingerprint, "config": mesh.config});
+    Ok(output.print(&report, lines.join("\n"))?)
 }

@@ -120,7 +120,7 @@ impl Filter {
                 ids.push(VolumeId::new(cell.rules()?.lineage(), text));
             }
             let is_recorded = events.iter().any(|it| ids.contains(&it.recorded.event.volume));
-            if !is_recorded && !names.has_volume(text)? {
+            if !is_recorded && names.find_volume(text)?.is_none() {
                 return Err(unknown("volume", text).into());
             }
             wanted.volumes = Some(ids);

@@ -99,6 +99,9 @@ fn a_takeover_names_both_machines_and_filters_take_names_and_ids_and_no_typing_e
     let dir = MeshDir::open(&mesh.dir).unwrap();
     let id = VolumeId::new(dir.cells()[0].rules().unwrap().lineage(), "ledger");
     assert_eq!(events(&mesh, &[&format!("--volume={id}")]), recorded);
+    let inspect = |text: &str| run(&mut mesh.command(&["volume", "inspect", "--json", text])).ok();
+    assert_eq!(inspect(&id.to_string()).json()["volume"], "ledger");
+    assert!(inspect("leger").stderr.contains("has no volume"));
     let key = dir.machine("main-0").unwrap();
     for machine in ["main-0".into(), key.to_string(), MachineTag::new(key).to_string()] {
         assert_eq!(events(&mesh, &["--machine", &machine]), recorded[1..]);

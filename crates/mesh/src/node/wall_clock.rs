@@ -5,7 +5,8 @@ use crate::state::Body;
 use tallyguard_protocol::event::UnixTime;
 
 impl<T> Node<T> {
-    /// Call a few times a second. Each time that it has changed, a leader stamps any new events.
+    /// Call a few times a second. Each time that it has changed, a leader stamps the events of
+    /// the second that has ended.
     pub fn set_wall_clock(&mut self, time: UnixTime) {
         if self.wall_clock.replace(time) != Some(time)
             && let NodeStage::Member(me) = &mut self.stage
@@ -13,7 +14,7 @@ impl<T> Node<T> {
             && me.consensus.can_propose()
             && me.state().has_unstamped_events()
         {
-            me.consensus.propose(&Body::StampEvents(time));
+            me.consensus.propose(&Body::StampEvents(time.saturating_sub(1)));
         }
     }
 }

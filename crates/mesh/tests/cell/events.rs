@@ -131,7 +131,7 @@ fn the_leaders_time_for_an_event_outlives_a_recovery() {
         cell.nodes.values_mut().for_each(|running| running.node.set_wall_clock(time));
         cell.run(100);
     };
-    for (volume, time) in [("a", 100), ("b", 200)] {
+    for (volume, time) in [("a", 101), ("b", 201)] {
         cell.written_volume(volume);
         set_clocks(&mut cell, time);
     }

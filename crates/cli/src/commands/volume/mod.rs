@@ -19,6 +19,7 @@ use tallyguard_ops::volumes::{self, Located};
 use tallyguard_platform::OWN_IMAGE;
 use tallyguard_protocol::manifest::SignedManifest;
 use tallyguard_protocol::record::VolumeState;
+use tallyguard_serve::logging::say;
 
 /// Look at volumes without disturbing their owners. To retire or move one, see `order`.
 #[derive(clap::Args)]
@@ -36,6 +37,7 @@ enum Verb {
     List(list::Args),
     /// Show the volume's counter, digest, owner, program and machine, with its cell's signature.
     Inspect {
+        /// Its name, or its id from a node's log.
         name: String,
     },
     /// Check that a disk holds exactly the volume's latest acked state. It exits as a boot would.
@@ -62,7 +64,13 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     match args.verb {
         Verb::List(args) => list::run(&mesh, args, timeout, output),
         Verb::Inspect { name } => {
-            inspect(&mesh, &volumes::locate(&mesh, &name, timeout)?, &name, output)
+            let registered = Names::read(&mesh)?.find_volume(&name)?;
+            let name = registered.as_ref().unwrap_or(&name);
+            let found = volumes::locate(&mesh, name, timeout)?;
+            if registered.is_none() && found.volume_state == VolumeState::Unknown {
+                say(format_args!("warning: this mesh directory has no volume {name:?} either"));
+            }
+            inspect(&mesh, &found, name, output)
         }
         Verb::Verify(args) => verify(&mesh, &args, timeout, output),
     }

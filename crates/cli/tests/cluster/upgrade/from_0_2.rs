@@ -57,11 +57,40 @@ fn a_loaded_mesh_of_release_0_2_is_upgraded_one_node_at_a_time_and_no_call_fails
     let written = load.stop_unharmed();
 
     assert_says(&operator.turn_to(PAGE, "Rebuild the programs").rest(), r#""value":"100""#, 1);
+    assert_a_staging_key_of_0_2_is_shut_out(&mut operator, release);
     operator.assert_kept(&written);
     let on_snapshot = "rm -r host-1/account-1; mv snapshot host-1/account-1
         kv host-1 account-1 || echo \"exit $?\"";
     let refusal = operator.shell(on_snapshot);
     assert!(refusal.contains(r#""error":"stale""#) && refusal.ends_with("exit 5\n"), "{refusal}");
+}
+
+/// The release's own tools ask nothing about a key's mesh, so they stand for a thief's.
+fn assert_a_staging_key_of_0_2_is_shut_out(operator: &mut Rehearsal, release: &Path) {
+    let attack =
+        |words: &str| format!("{words} --signing-key staging.key 2>&1 || echo \"exit $?\"");
+    operator.shell(&format!(
+        "old() {{ {release:?} \"$@\"; }}
+        old machine new-root staging-root.key
+        old init --mesh staging --threshold 2 --platform-root staging-root.key.pub \
+          --root offline/root-1.key.pub --root offline/root-2.key.pub --root offline/root-3.key.pub
+        old signer new staging.key --serial 7 --mesh staging
+        for n in 1 2; do old root sign staging.key.delegation --key offline/root-$n.key --yes; done"
+    ));
+    let by_todays_tools = operator.shell(&attack("tallyguard order cancel-permit"));
+    assert_says(&by_todays_tools, "is a key of the mesh with the fingerprint", 1);
+    assert_says(&operator.shell(&attack("old order cancel-permit")), "has carried out", 1);
+
+    operator.turn_to(PAGE, "Retire the keys that name no mesh").rest();
+    let retire = attack("old order retire --volume account-2 --yes");
+    assert_says(&operator.shell(&retire), "signed the order has been retired", 1);
+    let launch = operator.shell(
+        "old manifest program --name kv --image new/tallyguard --security-version 2 \
+          --volume account-2 --out stolen --signing-key staging.key -- enclave kv
+        tallyguard run kv --machine host-1 --manifest stolen/account-2.manifest \
+          --disk host-1/account-2 2> /dev/null || true",
+    );
+    assert_says(&launch, "this platform's floor is 1000", 1);
 }
 
 /// Each release must lead the other's nodes, and give its state to the other's joiners.
