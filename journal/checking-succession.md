@@ -50,8 +50,8 @@ machines while the cell is closed. Its signers still know the truth about the lo
 waiver, only their records may stop one. In the end it must get the cell back with the manual's remedies alone, and a holder's
 refusal must be enough to find the right source.
 
-Each fault of 0.2 is a planted bug. The counts are of seeds that end with that very harm. Two of the bugs are switches in the rules, and one is in the node. The last is in the simulator, since
-the library has no files to lose.
+Each of the four faults is a planted bug. Two are switches in the rules, and one is in the node. The last is in the simulator, since
+the library has no files to lose. The counts are of seeds that end with that very harm.
 
 | Planted rule | Caught as | Of the first 1,000 seeds with mishaps |
 |---|---|---:|

@@ -206,8 +206,10 @@ impl World {
         self.cells[cell].leader_deposed_at = Some(self.now);
         self.run_for(ms(500))?;
         // A read folds the volume's last write into the log, which is all that a spare is sent.
-        if let Some(leader) = self.leader(cell) {
-            (0..self.volumes.len()).for_each(|volume| self.read_head_at(leader, volume));
+        for volume in 0..self.volumes.len() {
+            if let Some(leader) = self.leader(cell).filter(|_| self.volumes[volume].home == cell) {
+                self.read_head_at(leader, volume);
+            }
         }
         self.run_for(8 * (self.plan.hop + self.plan.sync))?;
         self.shut_down(cell)
