@@ -139,7 +139,7 @@ pub struct PlanDetail {
 }
 
 impl Recovery {
-    /// Whether every seat's own disk was read. Only then is one honest host for each write enough.
+    /// Whether every seat's own disk was read. Only then is one honest host in each majority enough.
     pub fn is_complete(&self) -> bool {
         let all_offered = self.detail.as_ref().is_some_and(|it| it.operator.without.is_empty());
         all_offered && self.missing.is_empty() && self.copied.is_empty()

@@ -3,15 +3,40 @@
 use super::{assert_kept, load};
 use crate::support::rehearsal::Rehearsal;
 use crate::support::{Local, TIMEOUT, copy_files, eventually};
+use std::sync::Arc;
+use std::time::Duration;
+use tallyguard_adversary::disk::Snapshot;
+use tallyguard_adversary::net::Switchboard;
 use tallyguard_control::admin_client::ask;
+use tallyguard_ops::in_parallel;
 use tallyguard_ops::local::CellPlan;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::ids::Hash;
+
+/// Copies every disk when the leader, which is cut off, has many entries that will never commit.
+fn depose_leader(mesh: &Local, links: &Switchboard) -> Vec<Snapshot> {
+    let leader = mesh.leader();
+    let others = (0..4).filter(|&other| other != leader);
+    let _cut = links.cut(others.flat_map(|other| [(leader, other), (other, leader)]));
+    let address = mesh.nodes()[leader].addresses.client.to_string();
+    let review = AdminRequest::Review { nonce: Hash::random() };
+    in_parallel(0..60, |_| ask(&address, &review, Duration::from_millis(100)).is_ok());
+    mesh.nodes()[leader].kill();
+    mesh.copy_disks()
+}
 
 #[test]
-fn a_spares_log_is_chosen_when_every_voters_host_shows_an_old_one() {
-    let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 1)]);
+fn a_spares_log_of_a_later_term_is_chosen_over_the_long_tail_of_a_deposed_leader() {
+    let links = Arc::new(Switchboard::new(|_, _| Duration::ZERO));
+    let mesh = Local::start(|options| {
+        let links = links.clone();
+        options.cells = vec![CellPlan::new(3, 1)];
+        options.detour =
+            Some(Arc::new(move |from, to, real| links.reroute(from, to, real).unwrap()));
+    });
     mesh.status_when("the spare has joined", |status| status["nodes"][3]["state"] == "spare");
-    let old = mesh.copy_disks();
+    let old = depose_leader(&mesh, &links);
+    mesh.nodes().iter().filter(|node| node.pid().is_none()).for_each(|it| it.start().unwrap());
     let written = load(&mesh).kill();
     // A boot puts its volume's writes in the log, which is all that a spare is sent.
     assert_kept(&mesh, &written);
