@@ -91,8 +91,15 @@ pub fn withdraw(
     give(mesh, signer, vec![(cell, Action::Skip)], timeout)
 }
 
-/// Says what became of the cell's unanswered orders, and notes in the register what they did.
-pub fn settle(mesh: &MeshDir, cell: &Cell, leader: &mut Leader) -> Result<()> {
+/// Says what became of the cell's unanswered orders, and notes in the register what they did. A
+/// failure is only reported, since the notes stay for the next command.
+pub fn settle(mesh: &MeshDir, cell: &Cell, leader: &mut Leader) {
+    if let Err(error) = try_to_settle(mesh, cell, leader) {
+        say(format_args!("cell {} still has unanswered orders: {error:#}", cell.name));
+    }
+}
+
+fn try_to_settle(mesh: &MeshDir, cell: &Cell, leader: &mut Leader) -> Result<()> {
     let orders = unanswered::of_cell(cell)?;
     if orders.is_empty() {
         return Ok(());
@@ -118,10 +125,8 @@ fn settle_after<T>(
     leader: &mut Leader,
     outcome: Result<T>,
 ) -> Result<T> {
-    if outcome.as_ref().err().is_none_or(|error| error.is::<OrderRefused>())
-        && let Err(error) = settle(mesh, cell, leader)
-    {
-        say(format_args!("cell {} still has unanswered orders: {error:#}", cell.name));
+    if outcome.as_ref().err().is_none_or(|error| error.is::<OrderRefused>()) {
+        settle(mesh, cell, leader);
     }
     outcome
 }

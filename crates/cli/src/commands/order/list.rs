@@ -17,7 +17,7 @@ pub fn run(
     output: OutputMode,
 ) -> anyhow::Result<()> {
     let mut leader = Leader::of(cell.clone(), timeout)?;
-    orders::settle(mesh, cell, &mut leader)?;
+    orders::settle(mesh, cell, &mut leader);
     let history = leader.order_history()?;
     let fields = |order: &ListedOrder| {
         json!({
