@@ -4,10 +4,12 @@ The languages take turns in short bursts, so that they meet the same noise. Each
 one transaction before it makes the next. After every burst the values must add up.
 """
 
+from collections.abc import Sequence
 from contextlib import ExitStack, closing
 from itertools import chain
 from statistics import median, quantiles
 
+import connections
 from harness import CHECKOUT, Mesh, Program, build_callers
 
 CALLERS = 64
@@ -15,6 +17,8 @@ BURST_MS = 500
 STYLES = ("threads", "loop")
 LOADS = ((1, 16), (20_000, 16), (1, 1500), (20_000, 1500), (1, 50_000), (1000, 50_000))
 """How many keys, and the bytes of each value."""
+SQLITE_LOADS = ((1, 16), (20_000, 16), (1, 50_000), (100_000, 1500))
+EXAMPLES = CHECKOUT / "target/release/examples"
 
 
 class Worker:
@@ -35,20 +39,29 @@ class Worker:
         assert self.guest.finish() == 0
 
 
-def time_load(mesh: Mesh, programs: dict[str, Program], keys: int, size: int, rounds: int) -> None:
+def time_load(
+    mesh: Mesh,
+    programs: dict[str, Program],
+    styles: Sequence[str],
+    keys: int,
+    size: int,
+    rounds: int,
+) -> None:
     bursts: dict[tuple[str, str, int], list[list[float]]] = {
         (language, style, callers): []
         for language in programs
-        for style in STYLES
+        for style in styles
         for callers in (1, CALLERS)
     }
     with ExitStack() as stack:
         workers = {
-            name: stack.enter_context(closing(Worker(mesh, program, f"{name}-{keys}-{size}")))
+            name: stack.enter_context(
+                closing(Worker(mesh, program, f"{name}-{styles[0]}-{keys}-{size}"))
+            )
             for name, program in programs.items()
         }
         for worker in workers.values():
-            worker.burst("loop", CALLERS, keys, size)
+            worker.burst(styles[1], CALLERS, keys, size)
         for _ in range(rounds):
             for (language, style, callers), times in bursts.items():
                 times.append(workers[language].burst(style, callers, keys, size))
@@ -57,7 +70,7 @@ def time_load(mesh: Mesh, programs: dict[str, Program], keys: int, size: int, ro
         return median(map(len, bursts[language, style, callers])) * 1000 / BURST_MS
 
     for language in programs:
-        for style in STYLES:
+        for style in styles:
             alone, many = ([*chain(*bursts[language, style, it])] for it in (1, CALLERS))
             one_rate, many_rate = rate(language, style, 1), rate(language, style, CALLERS)
             worst = min(map(len, bursts[language, style, CALLERS])) * 1000 / BURST_MS
@@ -73,11 +86,23 @@ def time_load(mesh: Mesh, programs: dict[str, Program], keys: int, size: int, ro
             print(f"| {' | '.join(cells)} |", flush=True)
 
 
-def time_callers(mesh: Mesh, rounds: int = 5) -> None:
-    programs = build_callers(mesh.folder, CHECKOUT / "target/release/examples")
+def print_heading(title: str) -> None:
     print(
-        "\nTransactions a second\n\n| Values | Interface | One caller | 64 (worst burst) "
+        f"\n{title}\n\n| Values | Interface | One caller | 64 (worst burst) "
         f"| Times one | Times Rust | p99, in one caller's medians |\n{'|---' * 7}|"
     )
+
+
+def time_callers(mesh: Mesh, rounds: int = 5) -> None:
+    programs = build_callers(mesh.folder, EXAMPLES)
+    print_heading("Transactions a second")
     for keys, size in LOADS:
-        time_load(mesh, programs, keys, size, rounds)
+        time_load(mesh, programs, STYLES, keys, size, rounds)
+
+
+def time_connections(mesh: Mesh, rounds: int = 3) -> None:
+    built = connections.build(mesh.folder, EXAMPLES)
+    print_heading("SQLite transactions a second")
+    for keys, size in SQLITE_LOADS:
+        programs = {name: connections.set_up(it, keys, size) for name, it in built.items()}
+        time_load(mesh, programs, connections.STYLES, keys, size, rounds)

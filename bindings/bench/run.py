@@ -11,7 +11,7 @@ A worker answers each line `COMMAND COUNT REST` with the nanoseconds that each c
     sql             COUNT runs of the statement REST, each its own transaction
     load            COUNT runs of the statement REST, as one transaction and one time
 
-A statement's parameter gets a new number at each run.
+A statement's first parameter gets a new number at each run. A second gets a blob of 64 KiB.
 """
 
 import argparse
@@ -24,7 +24,7 @@ from pathlib import Path
 from statistics import median
 from time import perf_counter
 
-from callers import time_callers
+from callers import time_callers, time_connections
 from harness import CHECKOUT, SPEEDTEST, Guest, Mesh, Program, build_c, build_python, dev_mesh
 
 RELEASE = CHECKOUT / "target/release"
@@ -33,7 +33,7 @@ MIB = 1 << 20
 SCHEMA = "sql 1 CREATE TABLE t (k INTEGER PRIMARY KEY, n, v)"
 # A row's bytes differ from its neighbours', and are cheap to make.
 INSERT = "INSERT INTO t (n, v) VALUES (?1, printf('%{}d', ?1))"
-BLOBS = "INSERT INTO t (n, v) VALUES (?1, (SELECT v FROM temp.sample))"
+BLOBS = "INSERT INTO t (n, v) VALUES (?1, ?2)"
 
 Burst = Callable[[], list[float]]
 
@@ -102,6 +102,9 @@ class Bench:
     def callers(self) -> None:
         time_callers(self.mesh)
 
+    def connections(self) -> None:
+        time_connections(self.mesh)
+
     def rows(self) -> None:
         commits, reads = [], []
         for language, mode in [*((it, "sealed") for it in self.programs), ("Rust", "pipelined")]:
@@ -155,10 +158,9 @@ class Bench:
                 print_row(f"{label}, {language}", medians(bursts, rounds))
 
     def time_load(self, language: str, size: int, count: int, commits: int, db: str) -> list[float]:
-        sample = f"sql 1 CREATE TEMP TABLE sample AS SELECT randomblob({size}) AS v"
         load = f"load {count} {BLOBS if size > 1000 else INSERT.format(size)}"
         with self.worker(language) as worker:
-            times_ms(worker, db, "sql 1 PRAGMA synchronous = FULL", SCHEMA, sample)
+            times_ms(worker, db, "sql 1 PRAGMA synchronous = FULL", SCHEMA)
             total = sum(times_ms(worker, load)[0] for _ in range(commits))
         if db == self.plain():
             self.remove_plain()
@@ -183,7 +185,7 @@ class Bench:
 
 
 def main() -> None:
-    parts = ("calls", "callers", "rows", "loads", "speedtest1")
+    parts = ("calls", "callers", "connections", "rows", "loads", "speedtest1")
     parser = argparse.ArgumentParser(description="Times each interface against a dev mesh.")
     parser.add_argument("--only", choices=parts, action="append")
     chosen = parser.parse_args().only or parts

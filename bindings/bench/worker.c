@@ -24,6 +24,7 @@ static long long now_ns(void) {
 
 static void step(sqlite3_stmt *statement, long long number) {
     if (sqlite3_bind_parameter_count(statement)) sqlite3_bind_int64(statement, 1, number);
+    if (sqlite3_bind_parameter_count(statement) > 1) sqlite3_bind_blob(statement, 2, value, 1 << 16, SQLITE_TRANSIENT);
     while (sqlite3_step(statement) == SQLITE_ROW) continue;
     check(sqlite3_reset(statement) == SQLITE_OK);
 }

@@ -27,7 +27,8 @@ class Worker:
 
     def load(self, sql: str, count: int) -> None:
         self.db.execute("BEGIN")
-        self.db.executemany(sql, zip(itertools.islice(self.numbers, count)))
+        blobs = [[b"v" * (1 << 16)] * count] if "?2" in sql else []
+        self.db.executemany(sql, zip(itertools.islice(self.numbers, count), *blobs, strict=True))
         self.db.execute("COMMIT")
 
     def get(self, size: int) -> None:

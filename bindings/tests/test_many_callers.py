@@ -8,6 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from threading import Thread
 
+import connections
+import pytest
 from harness import Guest, Mesh, Program, build_callers
 
 AMPLE_BUDGET = 10**9
@@ -104,14 +106,7 @@ class Limiter:
         assert {it for launch in self.launches for it in launch.errors} == {"fenced", "unavailable"}
 
 
-def test_no_budget_is_overspent_and_transfers_keep_their_total(mesh: Mesh) -> None:
-    programs = build_callers(mesh.folder, mesh.tallyguard.parent / "examples")
-    limiters = [
-        Limiter(mesh, program, style, f"{language}-{style}")
-        for language, program in programs.items()
-        for style in ("threads", "loop")
-    ]
-
+def interrupt(mesh: Mesh, limiters: list[Limiter]) -> None:
     def each(step: Callable[[Limiter], object]) -> None:
         with ThreadPoolExecutor(len(limiters)) as pool:
             list(pool.map(step, limiters))
@@ -123,3 +118,23 @@ def test_no_budget_is_overspent_and_transfers_keep_their_total(mesh: Mesh) -> No
             each(lambda limiter: limiter.launches[-1].await_more_errors())
         each(lambda limiter: limiter.launches[-1].await_more_answers())
     each(Limiter.spend_the_rest_and_check)
+
+
+def test_no_budget_is_overspent_and_transfers_keep_their_total(mesh: Mesh) -> None:
+    programs = build_callers(mesh.folder, mesh.tallyguard.parent / "examples")
+    limiters = [
+        Limiter(mesh, program, style, f"{language}-{style}")
+        for language, program in programs.items()
+        for style in ("threads", "loop")
+    ]
+    interrupt(mesh, limiters)
+
+
+@pytest.mark.parametrize("style", connections.STYLES)
+def test_the_same_holds_for_64_sqlite_connections(mesh: Mesh, style: str) -> None:
+    programs = connections.build(mesh.folder, mesh.tallyguard.parent / "examples")
+    limiters = [
+        Limiter(mesh, connections.set_up(program), style, f"{language}-{style}")
+        for language, program in programs.items()
+    ]
+    interrupt(mesh, limiters)

@@ -1,11 +1,13 @@
 //! Times calls from Rust, for `bindings/bench/run.py`, which describes the commands.
 
-use rusqlite::{Connection, params_from_iter};
+use rusqlite::{Connection, ToSql};
 use std::time::Instant;
 use tallyguard_sdk::blocking::Volume;
 use tallyguard_sqlite::Pipelined;
 
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
+
+static BLOB: [u8; 1 << 16] = [b'v'; _];
 
 enum Database {
     Direct(Connection),
@@ -24,8 +26,9 @@ impl Database {
 fn step(db: &Connection, sql: &str, numbers: impl Iterator<Item = i64>) -> rusqlite::Result<()> {
     let mut statement = db.prepare_cached(sql)?;
     for number in numbers {
-        let params = params_from_iter((statement.parameter_count() > 0).then_some(number));
-        let mut rows = statement.query(params)?;
+        let params: [&dyn ToSql; 2] = [&number, &&BLOB[..]];
+        let count = statement.parameter_count();
+        let mut rows = statement.query(&params[..count])?;
         while rows.next()?.is_some() {}
     }
     Ok(())

@@ -1,0 +1,36 @@
+"""The programs of `callers/` that use SQLite, and the database that they work on."""
+
+from pathlib import Path
+
+from harness import CHECKOUT, Program, build_c, build_python
+
+STYLES = ("statement", "closure", "begin")
+SET_UP = """
+    BEGIN IMMEDIATE;
+    CREATE TABLE IF NOT EXISTS items (k INTEGER PRIMARY KEY, n, filling);
+    WITH RECURSIVE keys (k) AS (SELECT 0 UNION ALL SELECT k + 1 FROM keys LIMIT {keys})
+        INSERT OR IGNORE INTO items SELECT k, 0, randomblob({size}) FROM keys;
+    CREATE TABLE IF NOT EXISTS accounts AS SELECT 0 AS balance FROM (VALUES (1), (2), (3), (4));
+    CREATE TABLE IF NOT EXISTS attempts (number INTEGER PRIMARY KEY);
+    CREATE VIEW IF NOT EXISTS spent AS SELECT ifnull(max(number), 0) AS last FROM attempts;
+    CREATE TRIGGER IF NOT EXISTS transfer AFTER INSERT ON attempts BEGIN
+        UPDATE accounts SET balance = balance - 3 WHERE rowid = 1 + new.number % 4;
+        UPDATE accounts SET balance = balance + 3 WHERE rowid = 1 + new.number / 4 % 4;
+    END;
+    COMMIT
+"""
+
+
+def build(folder: Path, examples: Path) -> dict[str, Program]:
+    """By language. Each still needs its last argument, from `set_up`."""
+    source = CHECKOUT / "bindings/callers/many_connections"
+    warnings = ("-Wall", "-Wextra", "-Werror")
+    return {
+        "Rust": [examples / "many_connections", "--"],
+        "C": [build_c(source.with_suffix(".c"), folder / "many_connections", *warnings), "--"],
+        "Python": build_python(source.with_suffix(".py"), folder / "many_connections.pyz"),
+    }
+
+
+def set_up(program: Program, keys: int = 1, size: int = 0) -> Program:
+    return [*program, " ".join(SET_UP.format(keys=keys, size=size).split())]
