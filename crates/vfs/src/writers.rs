@@ -8,9 +8,15 @@ use std::sync::{Arc, Mutex};
 use std::thread::Thread;
 use std::time::{Duration, Instant};
 
+/// Waking a thread takes about as long as a small transaction. So the next writer is woken one turn
+/// early, and stays awake for up to this long.
+const STAY_AWAKE: Duration = Duration::from_micros(300);
+/// SQLite's busy handler starts with very short sleeps, which are added up to one of this length.
+const LEAST_SLEEP: Duration = Duration::from_millis(20);
+
 thread_local! {
-    /// This thread's place in a queue, for [`sleep`].
-    static WAITING: RefCell<Option<Arc<QueuedWriter>>> = const { RefCell::new(None) };
+    /// This thread's place in a queue, and the time until which [`sleep`] has been asked to wait.
+    static WAITING: RefCell<Option<(Arc<QueuedWriter>, Instant)>> = const { RefCell::new(None) };
 }
 
 #[derive(Default)]
@@ -24,6 +30,7 @@ struct QueuedWriters {
 
 struct QueuedWriter {
     thread: Thread,
+    is_next: AtomicBool,
     is_granted: AtomicBool,
 }
 
@@ -39,14 +46,14 @@ impl WriterQueue {
         if !std::mem::replace(&mut queue.is_held, true) {
             return Some(WriteLock(self.clone()));
         }
-        let waiter =
-            Arc::new(QueuedWriter { thread: std::thread::current(), is_granted: false.into() });
+        let (thread, is_next) = (std::thread::current(), queue.waiters.is_empty().into());
+        let waiter = Arc::new(QueuedWriter { thread, is_next, is_granted: false.into() });
         queue.waiters.push_back(waiter.clone());
         drop(queue);
 
-        let outer = WAITING.replace(Some(waiter.clone()));
+        let outer = WAITING.replace(Some((waiter.clone(), Instant::now())));
         while !waiter.is_granted() && busy_handler() {}
-        WAITING.set(outer);
+        WAITING.replace(outer).inspect(|(_, until)| waiter.wait_until(*until));
         if !waiter.is_granted() {
             lock(&self.0).waiters.retain(|other| !Arc::ptr_eq(other, &waiter));
         }
@@ -58,6 +65,21 @@ impl QueuedWriter {
     fn is_granted(&self) -> bool {
         self.is_granted.load(Ordering::Acquire)
     }
+
+    fn wait_until(&self, until: Instant) {
+        let mut awake_until = Instant::now();
+        while let Some(now) = Some(Instant::now()).filter(|now| *now < until && !self.is_granted())
+        {
+            if self.is_next.swap(false, Ordering::Relaxed) {
+                awake_until = now + STAY_AWAKE;
+            }
+            if now < awake_until {
+                std::thread::yield_now()
+            } else {
+                std::thread::park_timeout(until - now)
+            }
+        }
+    }
 }
 
 impl Drop for WriteLock {
@@ -68,18 +90,23 @@ impl Drop for WriteLock {
             return;
         };
         next.is_granted.store(true, Ordering::Release);
+        let after = queue.waiters.front().cloned();
         drop(queue);
         next.thread.unpark();
+        if let Some(after) = after {
+            after.is_next.store(true, Ordering::Relaxed);
+            after.thread.unpark();
+        }
     }
 }
 
 /// Sleeps for `duration`, or until this thread gets the write lock that it is waiting for.
 pub fn sleep(duration: Duration) {
-    let Some(waiter) = WAITING.with_borrow(Clone::clone) else {
-        return std::thread::sleep(duration);
-    };
-    let start = Instant::now();
-    while let Some(left) = duration.checked_sub(start.elapsed()).filter(|_| !waiter.is_granted()) {
-        std::thread::park_timeout(left);
-    }
+    WAITING.with_borrow_mut(|waiting| {
+        let Some((waiter, until)) = waiting else { return std::thread::sleep(duration) };
+        *until += duration;
+        if *until >= Instant::now() + LEAST_SLEEP {
+            waiter.wait_until(*until);
+        }
+    });
 }
