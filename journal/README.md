@@ -13,7 +13,8 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Failed syncs](failed-syncs.md) | What may a boot rest on, when Linux reports an error only once? |
 | | [The disk as a witness](disk-as-witness.md) | How does a program notice that the mesh has lost writes, with no false alarm? |
 | | [Taking over from a busy owner](busy-takeover.md) | How does a claim win against an owner that never stops writing? |
-| | [SQLite on a volume](sealed-sqlite.md) | How is every read confirmed, and what makes a bulk load fast? |
+| | [SQLite on a volume](sealed-sqlite.md) | How does a database lie in a volume, and what makes a bulk load fast? |
+| | [Refusing a SQLite call](refusing-sqlite.md) | How is every call confirmed, and what does a failure leave of a transaction? |
 | | [C, Python and measured scripts](other-languages.md) | How do other languages get the same promises from one SDK? |
 | | [The bare API](bare-api.md) | How can a program keep its own files, and not lock itself out? |
 | | [The SDK without a runtime](sdk-runtime.md) | How does one process hold 120,000 volumes? |

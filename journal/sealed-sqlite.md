@@ -29,6 +29,8 @@ We read the pager, `vdbeCommit` and the pragma code of 3.40.1, and checked the s
 
 ## When to confirm
 
+*[How a call is refused](refusing-sqlite.md) replaces the trace hook that is described here.*
+
 The first version confirmed once for each transaction, at its shared lock. That is linearizable, but two habits keep a transaction open unnoticed: a cursor that is not read to its end, and
 Python's implicit `BEGIN` before an insert that then fails. A replaced instance would answer from then on. No VFS call is made for a later query, so a trace hook now confirms each one and interrupts it if that fails.
 `speedtest1 --size 10` took 5.6 s before, and 4.9 to 7.1 s in three runs after, so the cost was within that machine's noise.
