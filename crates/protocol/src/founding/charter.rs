@@ -56,11 +56,6 @@ impl Charter {
         std::iter::once(&plan.from).chain(earlier).copied().collect()
     }
 
-    /// Such a plan was checked against nothing but the logs, and its cell needed no activation.
-    pub fn is_recovery_by_release_0_1(&self) -> bool {
-        self.body.recovery.as_ref().is_some_and(|plan| plan.detail.is_none())
-    }
-
     /// The certificate, if it describes this body. A root signs only after this has passed.
     pub fn matching_certificate(&self) -> Result<&CellCertificate, Untrusted> {
         let certificate = self.certificate.unverified();
