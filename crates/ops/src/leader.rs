@@ -9,7 +9,8 @@ use crate::waiting::retry;
 use crate::{floor_records, invalid, unavailable};
 use anyhow::{Context, Result, anyhow};
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+use tallyguard_control::admin_client::AdminError;
 use tallyguard_protocol::activation::{RootConfirmation, SignedActivation};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest, Inspection, Page, Review};
 use tallyguard_protocol::authority::Signer;
@@ -22,7 +23,7 @@ use tallyguard_protocol::status::{CellView, SeatState, SeatView};
 use tallyguard_protocol::transfer::FromCell;
 use tallyguard_succession::{Challenge, Serving};
 
-/// How long one node is given before the next is asked.
+/// How long one node is given at first, before the next is asked.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const STILL_WORKING: &str = "the cell accepted the order, and is still working on it";
 
@@ -233,18 +234,26 @@ impl Leader {
         request: &AdminRequest,
         accept: impl Fn(&Self, &AdminReply) -> Option<T>,
     ) -> Result<T> {
+        let (started, mut patience) = (Instant::now(), ANSWER_TIMEOUT.min(self.timeout));
         retry(self.timeout, || {
+            let mut was_slow = false;
             let (mut complaints, mut refused) = (Vec::new(), false);
             for _ in 0..self.cell.seats.len() {
                 let seat = &self.cell.seats[self.likely];
-                let reply = self.lines[self.likely].ask(request, ANSWER_TIMEOUT.min(self.timeout));
+                let reply = self.lines[self.likely].ask(request, patience);
                 if let Some(believed) = reply.as_ref().ok().and_then(|reply| accept(self, reply)) {
                     return Ok(believed);
                 }
                 self.silent.extend(reply.is_err().then_some(self.likely));
+                was_slow |= matches!(reply, Err(AdminError::TimedOut));
                 refused |= matches!(reply, Ok(AdminReply::Refused(_)));
                 complaints.push(format!("seat {}: {}", seat.id, complaint(&reply)));
                 self.likely = (self.likely + 1) % self.cell.seats.len();
+            }
+            // Each attempt starts afresh, so a leader that is always slower would never be heard.
+            if was_slow {
+                let left = self.timeout.saturating_sub(started.elapsed());
+                patience = (2 * patience).min(left).max(ANSWER_TIMEOUT.min(self.timeout));
             }
             let why = format!("cell {} gave no answer ({})", self.cell.name, complaints.join("; "));
             Err(if refused { anyhow!(why) } else { unavailable!("{why}") })

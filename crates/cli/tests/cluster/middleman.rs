@@ -193,6 +193,18 @@ fn an_order_whose_receipt_is_lost_behind_another_order_is_not_given_twice() {
 }
 
 #[test]
+fn a_leader_whose_every_receipt_is_slow_is_heard_in_the_end() {
+    let mesh = three_nodes();
+    let _middleman = Middleman::new(&mesh, |_, _, reply| {
+        if matches!(reply, AdminReply::Receipt(_)) {
+            std::thread::sleep(std::time::Duration::from_millis(2100));
+        }
+        reply
+    });
+    command(&mesh, "order cancel-permit --timeout 120").ok();
+}
+
+#[test]
 fn the_receipt_for_a_permit_that_has_ended_lets_no_node_stop() {
     let mesh = three_nodes();
     mesh.healthy();
