@@ -73,6 +73,13 @@ In three runs of format 2, which also hashes the checkpoint, the target is met f
 **missed with a long log**: 2.8, 3.7 and 5.3 times with small values, and 0.8 to 2.5 with 64 KiB values. Keeping the log to a quarter of the data should come near it, but each byte would be written five times instead of twice, to save 0.3 s of a boot. That was not built.
 The benchmark's keys differ in their first eight bytes, which the sort uses; keys with a long common prefix will boot more slowly.
 
+### Memory
+
+A boot of small entries took 3.6 times the live data. The sort's index had 40 bytes for each entry and a scratch copy, and a whole log waited beside the store. The index now has 16 bytes and is sorted in place, and entries are merged whenever they
+take half of the store's memory. That was expected to give 1.5 times the entries' size, and gave 2.2. The rest was the allocator: a boot ran on two disk threads in turn, and each built its pages in an arena from which the other freed. With one thread for each lane it is 1.2 to 1.4.
+
+For 240 MB in four million keys, three alternating boots took 1.55 to 1.58 s and 600 MiB before, and 1.13 to 1.44 s and 350 MiB after. With values of 1,000 bytes they took 0.66 to 0.87 s and 509 MiB, and then 0.68 to 0.91 s and 329 MiB.
+
 ## Crash loops and full disks
 
 In release 0.1 only a finished checkpoint removed anything. A 200 MiB volume whose launches each died during a checkpoint held 2,500 MiB after 50 launches, and on a full disk each launch

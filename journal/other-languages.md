@@ -10,7 +10,7 @@ Only Rust could use a volume. Other languages must get the same promises without
 |---|---|---|
 | A handle is a number in a table | A pointer | A closed, mistaken or raced handle is then an error and not a crash. It also gives C the bare API's order of steps, which Rust gets from types. A put from C took 0.95 to 1.06 times Rust's. |
 | The caller passes an error struct of fixed size | An allocated error, or a thread-local one | There is nothing to free, and it suits runtimes that move between threads. |
-| A batch with conditions | A callback inside `transact` | That closure runs under the volume's lock. |
+| A batch with conditions | A callback inside `transact` | That closure runs under the volume's lock. [Replaced](many-callers.md): C now has both. |
 | A scan returns an array | A visitor | `ctypes` drops an exception that is raised in a callback, so a scan could have come back short with no error. |
 
 A child of `fork` has the parent's session and its sequence of requests, but none of its threads. Both the handles and the VFS check the process id.
