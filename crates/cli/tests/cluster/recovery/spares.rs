@@ -13,16 +13,17 @@ use tallyguard_ops::local::CellPlan;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::Hash;
 
-/// Copies every disk when the leader, which is cut off, has many entries that will never commit.
+/// Returns copies of the disks, in which a cut-off leader has many entries that will never commit.
 fn depose_leader(mesh: &Local, links: &Switchboard) -> Vec<Snapshot> {
-    let leader = mesh.leader();
+    let (leader, mut disks) = (mesh.leader(), mesh.copy_disks());
     let others = (0..4).filter(|&other| other != leader);
     let _cut = links.cut(others.flat_map(|other| [(leader, other), (other, leader)]));
     let address = mesh.nodes()[leader].addresses.client.to_string();
     let review = AdminRequest::Review { nonce: Hash::random() };
     in_parallel(0..60, |_| ask(&address, &review, Duration::from_millis(100)).is_ok());
     mesh.nodes()[leader].kill();
-    mesh.copy_disks()
+    disks[leader] = Snapshot::of_dir(&mesh.disk(leader)).unwrap();
+    disks
 }
 
 #[test]
@@ -35,11 +36,13 @@ fn a_spares_log_of_a_later_term_is_chosen_over_the_long_tail_of_a_deposed_leader
             Some(Arc::new(move |from, to, real| links.reroute(from, to, real).unwrap()));
     });
     mesh.status_when("the spare has joined", |status| status["nodes"][3]["state"] == "spare");
+    let boot = || mesh.kv("a", &mesh.scratch("a")).booted();
+    let mut owner = boot();
     let old = depose_leader(&mesh, &links);
-    mesh.nodes().iter().filter(|node| node.pid().is_none()).for_each(|it| it.start().unwrap());
-    let written = load(&mesh).kill();
+    owner.put("key", "acked");
+    drop(owner);
     // A boot puts its volume's writes in the log, which is all that a spare is sent.
-    assert_kept(&mesh, &written);
+    drop(boot());
     let applied = |seat: usize| {
         let address = mesh.nodes()[seat].addresses.client.to_string();
         match ask(&address, &AdminRequest::Status, TIMEOUT) {
@@ -48,7 +51,7 @@ fn a_spares_log_of_a_later_term_is_chosen_over_the_long_tail_of_a_deposed_leader
         }
     };
     let booted = (0..3).filter_map(applied).max().unwrap();
-    eventually("the spare has the boots", || applied(3).filter(|&index| index >= booted));
+    eventually("the spare has the boot", || applied(3).filter(|&index| index >= booted));
     mesh.cut_power();
     mesh.restore_disks(&old, 0..3);
 
@@ -57,7 +60,7 @@ fn a_spares_log_of_a_later_term_is_chosen_over_the_long_tail_of_a_deposed_leader
     let mut chosen = logs.filter(|log| log["member"] == plan["plan"]["chosen"]["member"]);
     assert_eq!(chosen.next().unwrap()["on_seat"], 3, "{plan:#}");
     mesh.sign_and_apply();
-    assert_kept(&mesh, &written);
+    assert_eq!(boot().get("key").as_deref(), Some("acked"));
 }
 
 #[test]
