@@ -20,8 +20,8 @@ The first gave records that begin with their key, and the second gave lines. It 
 *every* holder has enrolled again, and that enrolling must forget the last plan.
 
 Then those fifty lines were deleted. [The model](../crates/succession/tests/model) now makes a real signed proposal, confirmation and
-answer for each identity, and runs the library's records on them, once for each distinct input. Where the two sets of rules are meant
-to be the same, the number of states stayed exactly the same, which is good evidence that the library is the design. A flaw is
+answer for each identity, and runs the library's records on them, once for each distinct input. In five sets of bounds the
+number of states stayed exactly the same, which was good evidence that the library was the design. A flaw is
 played by editing the stored record around the real rule, so the library has no switch for it.
 
 Reading the library then suggested a third flaw, and the model confirmed it before it was fixed. Release 0.2 may have activated one
@@ -59,6 +59,11 @@ the library has no files to lose. The counts are of seeds that end with that ver
 | Holders keep no record, and a later identity on a disk is the only guard | A stale answer | 4 |
 | Floors are ordered after the opening | A node that was shut out has the secret | 51 |
 | A revocation counts once a directory has it, in a file that a copy replaces | A revoked program is answered | 11 |
+
+One seed in 25,000 with mishaps then failed on the new rules. A founding was given up and made again. Later the operator restored an
+old directory, made the abandoned founding current, and hosts showed its logs. The holders' records covered every founding, so they
+confirmed an empty successor, whose nodes would have deleted the real cell's logs. The model had passed this, because it took two foundings for two
+cells. A record now covers only the last founding that its holder signed, which is also simpler, and the model checks that.
 
 Two wrong guesses are worth keeping.
 

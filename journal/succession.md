@@ -50,4 +50,5 @@ that returns steps would have left that order to each caller.
 ## What remains
 
 A restored record cannot be detected, and neither can an HSM that signs bytes which no `root request` wrote. A founding has one
-signature, so the same rules can be founded twice. Programs pin one of the two, and an enrolled holder refuses a second founding.
+signature, so the same rules can be founded twice. Programs pin one of the two, a record covers only the last that its holder
+signed, and an enrolled holder refuses a second founding.

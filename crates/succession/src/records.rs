@@ -24,28 +24,18 @@ pub struct HolderRecords {
 }
 
 /// A holder's record of one lineage.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct HolderRecord {
-    covers: Covers,
+    /// The line for which this is the holder's whole history: that of the last founding that it
+    /// signed, or of the identity that it enrolled from. None if the record began with a waiver.
+    covers: Option<Line>,
     /// A new plan needs a higher one.
     pub generation: u16,
     /// The one plan that the holder may confirm.
     last_plan: Option<CellId>,
     /// The last identity that the holder confirmed or enrolled from.
     pub confirmed: Option<Charter>,
-}
-
-/// The lines for which a record is the holder's whole history.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum Covers {
-    /// It began before any plan did.
-    EveryFounding,
-    /// It began from an identity of this line that was serving.
-    Line(Line),
-    /// It began with a waiver, and says nothing of earlier signatures.
-    Nothing,
 }
 
 impl HolderRecords {
@@ -66,28 +56,27 @@ impl HolderRecords {
         if source.is_plan_without_safeguards() && source.generation() > confirmed {
             return false;
         }
-        match record.covers {
-            Covers::EveryFounding => matches!(source.line(), Line::Founding(_)),
-            Covers::Line(line) => line == source.line(),
-            Covers::Nothing => false,
-        }
+        record.covers == Some(source.line())
     }
 
     pub fn sign_proposal(&mut self, proposal: &CheckedProposal) -> Result<(), SuccessionError> {
         match &proposal.succeeds {
             Some(source) => self.sign_plan(&proposal.charter, source),
-            None => self.sign_founding(proposal.charter.body.rules.lineage()),
+            None => self.sign_founding(&proposal.charter),
         }
     }
 
-    /// A founding confirms nothing: its nodes may die, and either of two may be the one installed.
+    /// A founding confirms nothing, since its nodes may die. The holder covers only the last that it
+    /// signed, or an abandoned one could be recovered in place of the cell that serves.
+    ///
     /// It starts only complete records, or signing it again would turn a lost record into an empty one.
-    fn sign_founding(&mut self, lineage: Lineage) -> Result<(), SuccessionError> {
+    fn sign_founding(&mut self, founding: &Charter) -> Result<(), SuccessionError> {
+        let lineage = founding.body.rules.lineage();
         if let Some(confirmed) = self.get(lineage).and_then(|record| record.confirmed.as_ref()) {
             return Err(SuccessionError::AlreadyFounded(confirmed.id()));
         }
         if self.are_complete {
-            self.lineages.entry(lineage).or_insert(HolderRecord::empty(Covers::EveryFounding));
+            self.lineages.entry(lineage).or_default().covers = Some(founding.line());
         }
         Ok(())
     }
@@ -100,7 +89,7 @@ impl HolderRecords {
         if !self.cover(source) && !plan.has_waiver() {
             return Err(SuccessionError::NoRecord);
         }
-        let record = self.lineages.entry(lineage).or_insert(HolderRecord::empty(Covers::Nothing));
+        let record = self.lineages.entry(lineage).or_default();
         record.check_plan(plan, source)?;
         (record.generation, record.last_plan) = (plan.generation(), Some(plan.id()));
         Ok(())
@@ -127,7 +116,7 @@ impl HolderRecords {
             return Err(SuccessionError::AnswerFromPredecessor(confirmed.id()));
         }
         let record = HolderRecord {
-            covers: Covers::Line(serving.line()),
+            covers: Some(serving.line()),
             generation: earlier.map_or(0, |record| record.generation).max(serving.generation()),
             last_plan: None,
             confirmed: Some(Charter::clone(serving)),
@@ -138,10 +127,6 @@ impl HolderRecords {
 }
 
 impl HolderRecord {
-    fn empty(covers: Covers) -> Self {
-        Self { covers, generation: 0, last_plan: None, confirmed: None }
-    }
-
     /// A later source need not descend from the confirmed identity, which may never have had a
     /// quorum. That source's own plan was signed by one.
     pub(crate) fn check_plan(

@@ -16,6 +16,8 @@ use world::{Step, World};
 
 const ONE_LINE: &str = "of two confirmed identities of one cell, one descends from the other";
 const CAN_REOPEN: &str = "any quorum with records accepts a source that has every acked write";
+const STAYS_ABANDONED: &str =
+    "an earlier founding has no successor unless a holder goes back to it";
 const GOES_ON: &str = "two successors are confirmed in turn";
 
 #[derive(Debug, Clone, Copy)]
@@ -47,11 +49,11 @@ impl Bounds {
 enum Flaw {
     /// A holder with no record starts one by signing a founding charter.
     FoundingStartsRecord,
-    /// A holder's record names the last founding charter that it signed as confirmed.
-    FoundingCountsAsConfirmed,
     /// A record counts for a source from a second founding, or from after a waiver.
     LineIsUnchecked,
     SourceIsUnchecked,
+    /// A holder takes no source but the identity that it confirmed, or one that descends from it.
+    SourceMustDescend,
     ConfirmsEarlierPlan,
     ThresholdIsQuorum,
     RecordIsRestored,
@@ -101,6 +103,7 @@ impl Model for Succession {
             Property::always(CAN_REOPEN, |it: &Self, world: &World| {
                 world.can_reopen(&mut it.rules())
             }),
+            Property::always(STAYS_ABANDONED, |_, world: &World| !world.has_revived_a_founding()),
             Property::sometimes(GOES_ON, |_, world: &World| world.confirmed_successors() >= 2),
         ]
     }
@@ -175,6 +178,7 @@ fn the_same_holds_within_larger_bounds() {
 fn each_flaw_in_the_choice_of_a_successor_is_caught() {
     assert_caught(&[
         (Flaw::SourceIsUnchecked, PLAIN, ONE_LINE),
+        (Flaw::SourceMustDescend, PLAIN, CAN_REOPEN),
         (Flaw::ConfirmsEarlierPlan, PLAIN, ONE_LINE),
         (Flaw::ThresholdIsQuorum, Bounds { threshold: 1, ..PLAIN }, ONE_LINE),
         (Flaw::RecordIsRestored, LOST_RECORD, ONE_LINE),
@@ -187,7 +191,7 @@ fn each_flaw_in_the_choice_of_a_successor_is_caught() {
 fn each_flaw_in_founding_is_caught() {
     assert_caught(&[
         (Flaw::FoundingStartsRecord, LOST_RECORD, ONE_LINE),
-        (Flaw::FoundingCountsAsConfirmed, FOUNDED_TWICE, CAN_REOPEN),
+        (Flaw::LineIsUnchecked, FOUNDED_TWICE, STAYS_ABANDONED),
         (Flaw::LineIsUnchecked, Bounds { plans: 3, losses: 0, ..FOUNDED_TWICE }, ONE_LINE),
     ]);
 }

@@ -75,18 +75,22 @@ impl Rules {
         let paper = &self.papers[paper];
         let (charter, source) = (&paper.proposal.charter, paper.proposal.succeeds.as_ref());
         let before = records.clone();
-        let lacks_record = matches!(stored(&before, "covers").as_str(), Some("nothing"))
-            || before == HolderRecords::default();
+        let lacks_record = stored(&before, "covers").is_null();
         match (self.flaw, act, source) {
             (Some(Flaw::FoundingStartsRecord), Act::Sign, None) if lacks_record => {
                 records = HolderRecords::for_new_key();
             }
             (Some(Flaw::LineIsUnchecked), Act::Sign, Some(source)) if !lacks_record => {
-                edit(&mut records, "covers", json!({"line": source.line()}));
+                edit(&mut records, "covers", json!(source.line()));
             }
-            (Some(Flaw::FoundingCountsAsConfirmed), Act::Sign, None)
-            | (Some(Flaw::SourceIsUnchecked), Act::Sign, _) => {
+            (Some(Flaw::SourceIsUnchecked), Act::Sign, _) => {
                 edit(&mut records, "confirmed", Value::Null)
+            }
+            (Some(Flaw::SourceMustDescend), Act::Sign, Some(_)) => {
+                let confirmed = before.get(charter.body.rules.lineage())?.confirmed.as_ref();
+                confirmed
+                    .is_none_or(|it| charter.predecessors().contains(&it.id()))
+                    .then_some(())?;
             }
             (Some(Flaw::ConfirmsEarlierPlan), Act::Confirm, _) => {
                 edit(&mut records, "last_plan", json!(charter.id()));
@@ -99,11 +103,8 @@ impl Rules {
             Act::Enrol => records.enrol(&paper.serving).ok()?,
         }
         match (self.flaw, act, source) {
-            (Some(Flaw::FoundingCountsAsConfirmed), Act::Sign, None) => {
-                edit(&mut records, "confirmed", json!(charter));
-            }
             (Some(Flaw::WaiverStartsRecord), Act::Sign, Some(source)) if lacks_record => {
-                edit(&mut records, "covers", json!({"line": source.line()}));
+                edit(&mut records, "covers", json!(source.line()));
             }
             (Some(Flaw::EnrolmentKeepsPlan), Act::Enrol, _) => {
                 edit(&mut records, "last_plan", stored(&before, "last_plan"));

@@ -52,6 +52,8 @@ pub enum Step {
 pub struct World {
     identities: Vec<Identity>,
     records: Vec<RecordsId>,
+    /// A holder has signed, or enrolled from, another founding than the one that all signed last.
+    has_gone_back: bool,
     losses: u8,
     enrolments: u8,
 }
@@ -70,7 +72,7 @@ impl IndexMut<Id> for World {
     }
 }
 
-/// Those of a new key that has signed the first founding.
+/// Those of a new key whose last signature was on the founding that is meant to last.
 fn first_records(rules: &mut Rules) -> RecordsId {
     let founding = Draft { source: None, generation: 0, kind: Kind::Ordinary, serial: 0 };
     let (new, founding) = (rules.id(HolderRecords::for_new_key()), rules.papers.id(founding));
@@ -84,7 +86,13 @@ impl World {
             false => rules.id(HolderRecords::default()),
         };
         let records = vec![first; rules.bounds.holders];
-        let mut world = Self { identities: Vec::new(), records, losses: 0, enrolments: 0 };
+        let mut world = Self {
+            identities: Vec::new(),
+            records,
+            has_gone_back: false,
+            losses: 0,
+            enrolments: 0,
+        };
         (0..rules.bounds.foundings).for_each(|_| _ = world.draft(None, 0, Kind::Ordinary, rules));
         if rules.bounds.has_unrecorded_plans {
             for (generation, stage) in [(1, Stage::Confirmed), (2, Stage::Open)] {
@@ -142,11 +150,16 @@ impl World {
         self.reached(Stage::Confirmed).any(|id| self.confirmed_rivals(id).next().is_some())
     }
 
+    pub fn has_revived_a_founding(&self) -> bool {
+        let is_revived = |id: Id| self[id].source.is_some() && !self.descends(id, 0);
+        !self.has_gone_back && self.reached(Stage::Confirmed).any(is_revived)
+    }
+
     pub fn confirmed_successors(&self) -> usize {
         self.reached(Stage::Confirmed).filter(|&id| self[id].source.is_some()).count()
     }
 
-    /// Only the first founding is meant to last, so this is asked while nobody has used another.
+    /// Only founding 0 is meant to last, so this is asked while nobody has used another.
     pub fn can_reopen(&self, rules: &mut Rules) -> bool {
         if self.ids().any(|id| self[id].source.is_some() && !self.descends(id, 0)) {
             return true;
@@ -219,6 +232,7 @@ impl World {
 
     fn act(&mut self, holder: Holder, act: Act, id: Id, rules: &mut Rules) -> Option<()> {
         self.records[holder] = rules.after(self.records[holder], act, self[id].paper)?;
+        self.has_gone_back |= id != 0 && self[id].source.is_none();
         Some(())
     }
 
