@@ -2,8 +2,7 @@
 //! the same process. An idle agent costs no time between its probes.
 
 use crate::Upstreams;
-use crate::error::MAX_UPSTREAMS;
-use crate::net::{Downlinks, Uplinked};
+use crate::net::{Downlinks, UPLINK_TOKENS, Uplinked};
 use crate::relay::{ClientId, Counts, RelayKind, Violation};
 use mio::Registry;
 use mio::event::Event;
@@ -80,7 +79,7 @@ impl Agents {
     pub fn add(&mut self, upstreams: &Upstreams, seed: u64) -> AgentId {
         let id = self.agents.len();
         let uplinked =
-            Uplinked::new(RelayKind::Agent, upstreams, seed, self.first_token + id * MAX_UPSTREAMS);
+            Uplinked::new(RelayKind::Agent, upstreams, seed, self.first_token + id * UPLINK_TOKENS);
         self.agents.push(Agent { uplinked, alarm: None, awake: false, touched: false });
         self.wake(id);
         id
@@ -116,7 +115,7 @@ impl Agents {
 
     /// Takes an event whose token is `first_token` or higher.
     pub fn ready(&mut self, event: &Event) {
-        let agent = (event.token().0 - self.first_token) / MAX_UPSTREAMS;
+        let agent = (event.token().0 - self.first_token) / UPLINK_TOKENS;
         self.agents[agent].uplinked.ready(event);
         self.wake(agent);
     }

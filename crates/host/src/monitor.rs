@@ -21,6 +21,7 @@ const MAX_STALL: Duration = Duration::from_secs(15);
 pub(crate) struct ClientCounts {
     pub linked: u64,
     pub muted: u64,
+    pub datagrams: u64,
     pub cut: u64,
     pub refused: u64,
 }
@@ -78,6 +79,7 @@ impl Collector for Monitor {
             ("hedged", "Requests copied to another node or gateway", counts.hedged),
             ("ejections", "Times a node or gateway was dropped for being late", counts.ejections),
             ("upstream_links_lost", "Links to nodes or gateways that ended", counts.links_lost),
+            ("datagrams", "Datagrams of requests taken from agents", clients.datagrams),
             ("clients_cut", "Clients dropped for bad bytes or for not reading", clients.cut),
             ("clients_refused", "Clients turned away at the limit on open files", clients.refused),
         ] {

@@ -1,10 +1,9 @@
 //! One relay on one thread, for clients that connect over TCP.
 
-use crate::error::MAX_UPSTREAMS;
 use crate::monitor::Monitor;
-use crate::net::{self, Broken, Clients, Uplinked};
+use crate::net::{self, Broken, Clients, DatagramBuffers, UPLINK_TOKENS, Uplinked};
 use crate::relay::ClientId;
-use crate::{RelayError, RelaySettings, Upstreams};
+use crate::{RelayError, RelayKind, RelaySettings, Upstreams};
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token, Waker};
 use std::io::{self, ErrorKind};
@@ -13,14 +12,16 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use tallyguard_io::ReadBuffer;
 
-const LISTENER: Token = Token(MAX_UPSTREAMS);
-const STOP: Token = Token(MAX_UPSTREAMS + 1);
-const FIRST_CLIENT: usize = MAX_UPSTREAMS + 2;
+const LISTENER: Token = Token(UPLINK_TOKENS);
+const STOP: Token = Token(UPLINK_TOKENS + 1);
+const DATAGRAMS: Token = Token(UPLINK_TOKENS + 2);
+const FIRST_CLIENT: usize = UPLINK_TOKENS + 3;
 
 /// More than a turn reads from hundreds of clients, so that answers keep up with new requests.
 const UPSTREAM_READ: usize = 2 << 20;
 /// Each client gets one small read in a turn, however much it has sent.
 const CLIENT_READ: usize = 4 << 10;
+const DATAGRAM_BATCHES_A_TURN: usize = 16;
 const ACCEPTS_A_TURN: usize = 16;
 const EVENTS_A_TURN: usize = 4096;
 /// Waking for each request costs more than relaying it, and gains nothing while a packet gathers.
@@ -30,8 +31,8 @@ const GATHERING_TURN: Duration = Duration::from_micros(400);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(250);
 /// Open files that clients cannot take: the process's own, and the monitoring port's connections.
 const RESERVED_FILES: usize = 64;
-/// Likewise for each node or gateway: its link, and the look-up of its name.
-const FILES_OF_AN_UPSTREAM: usize = 3;
+/// Likewise for each node or gateway: its two sockets, and the look-up of its name.
+const FILES_OF_AN_UPSTREAM: usize = 4;
 
 pub struct RelayServer {
     poll: Poll,
@@ -45,6 +46,7 @@ pub struct RelayServer {
     uplinked: Uplinked,
     upstream_buffer: ReadBuffer,
     client_buffer: ReadBuffer,
+    datagram_buffers: DatagramBuffers,
 }
 
 impl RelayServer {
@@ -61,17 +63,25 @@ impl RelayServer {
         let monitoring = settings.metrics.as_deref().map(net::listen).transpose()?;
         let poll = Poll::new()?;
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
+        let (address, mut clients) =
+            (listener.local_addr()?, Clients::new(FIRST_CLIENT, limit - reserved));
+        if settings.kind == RelayKind::Gateway
+            && let Err(error) = clients.open_port(address, poll.registry(), DATAGRAMS)
+        {
+            tracing::warn!(%address, %error, "cannot take datagrams, so agents are served over TCP alone");
+        }
         Ok(Self {
             poll,
-            address: listener.local_addr()?,
+            address,
             listener,
             metrics_address: monitoring.as_ref().map(|it| it.local_addr()).transpose()?,
             monitor: monitoring.map(Monitor::start).transpose()?,
             accept_at: None,
-            clients: Clients::new(FIRST_CLIENT, limit - reserved),
+            clients,
             uplinked: Uplinked::new(settings.kind, &upstreams, rand::random(), 0),
             upstream_buffer: net::read_buffer(UPSTREAM_READ),
             client_buffer: net::read_buffer(CLIENT_READ),
+            datagram_buffers: DatagramBuffers::default(),
         })
     }
 
@@ -104,6 +114,7 @@ impl RelayServer {
                 match event.token() {
                     STOP => return Ok(()),
                     LISTENER => self.accept_at = self.accept_at.or(Some(now)),
+                    DATAGRAMS => self.clients.port_ready(),
                     Token(FIRST_CLIENT..) => self.clients.ready(event),
                     _ => self.uplinked.ready(event),
                 }
@@ -125,8 +136,10 @@ impl RelayServer {
     fn turn(&mut self, now: Instant) {
         let registry = self.poll.registry();
         self.uplinked.turn(now, &mut self.upstream_buffer, registry, &mut self.clients);
+        self.read_datagrams(now);
         self.read_clients(now);
         self.uplinked.flush(now);
+        self.clients.flush_datagrams();
         if self.accept_at.is_some_and(|at| at <= now) {
             self.accept(now);
         }
@@ -135,6 +148,20 @@ impl RelayServer {
         }
         if let Some(monitor) = &self.monitor {
             monitor.report(&self.uplinked.relay, self.clients.counts(), now);
+        }
+    }
+
+    fn read_datagrams(&mut self, now: Instant) {
+        for _ in 0..DATAGRAM_BATCHES_A_TURN {
+            let datagrams = self.clients.read_datagrams(&mut self.datagram_buffers, now);
+            if datagrams.is_empty() {
+                return;
+            }
+            let (relay, mut wiring) = self.uplinked.wired(self.poll.registry(), &mut self.clients);
+            for (id, mut requests) in datagrams {
+                let taken = requests.try_for_each(|it| relay.client_sent(id, it, now, &mut wiring));
+                taken.expect("a relay takes any request");
+            }
         }
     }
 

@@ -94,6 +94,11 @@ impl<T> ClientTable<T> {
         self.open[slot].id
     }
 
+    /// The client that holds `slot`, if any does. Nothing that is added to its stream is flushed.
+    pub fn at(&mut self, slot: usize) -> Option<&mut Client<T>> {
+        self.open.get_mut(slot)
+    }
+
     pub fn ids(&self) -> Vec<ConnectionId> {
         self.open.iter().map(|(_, client)| client.id).collect()
     }

@@ -99,9 +99,9 @@ impl Stream {
     }
 }
 
-/// Envelopes that are known to be whole.
+/// A run of envelopes. It ends at the first that is not whole.
 #[derive(Clone)]
-pub struct Envelopes<'a>(&'a [u8]);
+pub struct Envelopes<'a>(pub &'a [u8]);
 
 impl<'a> Iterator for Envelopes<'a> {
     type Item = Envelope<'a>;

@@ -13,6 +13,9 @@ use serde::{Deserialize, Serialize};
 pub const HEADER_LEN: usize = 22;
 /// No admin request or reply is longer.
 pub const MAX_ADMIN: usize = 256 << 10;
+/// A probe with this route asks a gateway for a [`Kind::DatagramKey`]. To release 0.2 it is any probe.
+pub const DATAGRAMS_WANTED: Route = Route(*b"udp-key?");
+pub const DATAGRAM_KEY_LEN: usize = 12;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[repr(u8)]
@@ -39,10 +42,12 @@ pub enum Kind {
     AdminReply,
     /// A [`crate::timing::Timing`] for the reply that follows. Sent only to those who ask.
     Timing,
+    /// What starts each datagram between this client and its gateway. Sent only to those who ask.
+    DatagramKey,
 }
 
 impl Kind {
-    const ALL: [Self; 11] = [
+    const ALL: [Self; 12] = [
         Self::Request,
         Self::Reply,
         Self::Hello,
@@ -54,12 +59,14 @@ impl Kind {
         Self::Admin,
         Self::AdminReply,
         Self::Timing,
+        Self::DatagramKey,
     ];
 
     pub fn max_body(self) -> usize {
         match self {
             Self::Busy | Self::Redirect | Self::Probe => 0,
             Self::Request | Self::Reply | Self::RoutingHint | Self::Timing => MAX_FRAME,
+            Self::DatagramKey => DATAGRAM_KEY_LEN,
             Self::Hello | Self::Welcome => MAX_HANDSHAKE,
             Self::Admin | Self::AdminReply => MAX_ADMIN,
         }

@@ -195,7 +195,8 @@ impl Options {
             // A proxy in this process has both ends of each link that it carries.
             nodes * if workload.harms_links_to_relays() { 3 } else { 1 }
         } else {
-            site.gateways.len().min(LINKS_OF_AN_AGENT)
+            // One more is for datagrams.
+            site.gateways.len().min(LINKS_OF_AN_AGENT) + 1
         };
         let files = if self.host_disk == HostDisk::Real { 2 } else { 0 };
         let fleet = workload.fleet.hosts * links + workload.fleet.programs * files;

@@ -29,6 +29,10 @@ impl Allowance {
         self.0.charge(price(envelope), now);
     }
 
+    pub fn charge_for_a_ping(&mut self, now: Instant) {
+        self.0.charge(PRICE, now);
+    }
+
     /// A welcome is longer than its hello, and a reply weighs what a request does.
     pub fn refund(&mut self, response: Envelope) {
         if matches!(response.kind, Kind::Reply | Kind::Welcome) {

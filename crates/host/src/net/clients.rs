@@ -1,19 +1,20 @@
 //! The TCP links that clients have opened to a relay.
 
 use super::allowance::Allowance;
+use super::datagrams::{DatagramBuffers, DatagramClient, DatagramPort};
 use super::{Broken, Downlinks, check_flush, register};
 use crate::RelayError;
 use crate::monitor::ClientCounts;
 use crate::relay::ClientId;
-use mio::Registry;
 use mio::event::Event;
 use mio::net::TcpStream;
+use mio::{Registry, Token};
 use rustix::net::sockopt;
 use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 use tallyguard_io::{ClientTable, Envelopes, MAX_UNSENT, ReadBuffer};
-use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
+use tallyguard_protocol::envelope::{DATAGRAMS_WANTED, Envelope, Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::wire;
 
@@ -30,19 +31,39 @@ pub(crate) fn listen(address: &str) -> Result<std::net::TcpListener, RelayError>
 struct ClientState {
     peer: SocketAddr,
     allowance: Allowance,
+    datagrams: Option<DatagramClient>,
 }
 
 /// The relay knows each client by its slot in the table.
 pub(crate) struct Clients {
     table: ClientTable<ClientState>,
+    port: Option<DatagramPort>,
     capacity: usize,
+    datagrams: u64,
     cut: u64,
     refused: u64,
 }
 
 impl Clients {
     pub fn new(first_token: usize, capacity: usize) -> Self {
-        Self { table: ClientTable::new(first_token), capacity, cut: 0, refused: 0 }
+        Self {
+            table: ClientTable::new(first_token),
+            port: None,
+            capacity,
+            datagrams: 0,
+            cut: 0,
+            refused: 0,
+        }
+    }
+
+    pub fn open_port(
+        &mut self,
+        address: SocketAddr,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<()> {
+        self.port = Some(DatagramPort::bind(address, registry, token)?);
+        Ok(())
     }
 
     /// Returns none, and closes the socket, if there is no room for another client.
@@ -66,7 +87,8 @@ impl Clients {
         }
         sockopt::set_socket_keepalive(&socket, true)?;
         sockopt::set_tcp_keepidle(&socket, KEEPALIVE_AFTER)?;
-        let state = ClientState { peer, allowance: Allowance::new(Instant::now()) };
+        let state =
+            ClientState { peer, allowance: Allowance::new(Instant::now()), datagrams: None };
         Ok(Some(self.table.add(state, |token| register(socket, registry, token))?.slot))
     }
 
@@ -78,16 +100,27 @@ impl Clients {
 
     pub fn counts(&self) -> ClientCounts {
         let (linked, muted) = (self.table.count() as u64, self.table.paused_count() as u64);
-        ClientCounts { linked, muted, cut: self.cut, refused: self.refused }
+        ClientCounts {
+            linked,
+            muted,
+            datagrams: self.datagrams,
+            cut: self.cut,
+            refused: self.refused,
+        }
     }
 
     pub fn ready(&mut self, event: &Event) {
         self.table.note(event);
     }
 
+    pub fn port_ready(&mut self) {
+        self.port.iter_mut().for_each(DatagramPort::ready);
+    }
+
     /// When the next client is to be read, if any is waiting.
     pub fn wake_at(&self, now: Instant) -> Option<Instant> {
-        self.table.wake_at(now)
+        let port = self.port.as_ref().and_then(|port| port.wake_at(now));
+        self.table.wake_at(now).into_iter().chain(port).min()
     }
 
     /// Reads the next client of this round that has not spent its allowance.
@@ -98,16 +131,65 @@ impl Clients {
     ) -> Option<(ClientId, Result<Envelopes<'a>, Broken>)> {
         loop {
             let client = self.table.next_turn(now)?;
-            let (id, allowance) = (client.id, &mut client.state.allowance);
-            if !allowance.is_spent(now) {
-                let read = client.stream.read(buffer).map(|(_, envelopes)| {
-                    envelopes.clone().for_each(|envelope| allowance.charge(envelope, now));
-                    envelopes
-                });
+            let id = client.id;
+            if !client.state.allowance.is_spent(now) {
+                let read = client.stream.read(buffer).map(|(_, envelopes)| envelopes);
+                for envelope in read.iter().cloned().flatten() {
+                    let ClientState { peer, allowance, datagrams } = &mut client.state;
+                    allowance.charge(envelope, now);
+                    if envelope.kind == Kind::Request {
+                        datagrams.iter_mut().for_each(|client| client.forget(envelope.tag));
+                    } else if envelope.route == DATAGRAMS_WANTED && self.port.is_some() {
+                        let key = datagrams.get_or_insert(DatagramClient::new(id.slot, *peer)).key;
+                        client.stream.push(Envelope {
+                            kind: Kind::DatagramKey,
+                            body: &key,
+                            ..envelope
+                        });
+                    }
+                }
                 return Some((id.slot, read.map_err(Broken::from)));
             }
             self.table.pause(id, now + MUTE_FOR);
         }
+    }
+
+    /// Reads one batch of datagrams, and returns the requests in those that are in order.
+    pub fn read_datagrams<'a>(
+        &mut self,
+        buffers: &'a mut DatagramBuffers,
+        now: Instant,
+    ) -> Vec<(ClientId, Envelopes<'a>)> {
+        let Some(port) = &mut self.port else { return Vec::new() };
+        let datagrams = port.read(buffers, now);
+        let mut accepted = Vec::with_capacity(datagrams.len());
+        for (source, datagram) in datagrams {
+            let mut accept = || {
+                let id = DatagramClient::named_in(datagram)?;
+                let ClientState { allowance, datagrams, .. } = &mut self.table.at(id)?.state;
+                let client = datagrams.as_mut().filter(|_| !allowance.is_spent(now))?;
+                let requests = client.accept(source, datagram)?;
+                requests.clone().for_each(|request| allowance.charge(request, now));
+                if requests.clone().next().is_some() {
+                    accepted.push((id, requests));
+                } else {
+                    allowance.charge_for_a_ping(now);
+                    if port.is_serving(now) {
+                        port.echo(client);
+                    }
+                }
+                Some(())
+            };
+            if accept().is_none() {
+                port.count_junk(now);
+            }
+        }
+        self.datagrams += accepted.len() as u64;
+        accepted
+    }
+
+    pub fn flush_datagrams(&mut self) {
+        self.port.iter_mut().for_each(DatagramPort::flush);
     }
 
     /// Writes to every client that has envelopes waiting, and stops at one whose link has broken.
@@ -124,9 +206,13 @@ impl Clients {
 
 impl Downlinks for Clients {
     fn send(&mut self, id: ClientId, envelope: Envelope) {
-        let client = self.table.touch(self.table.id_at(id)).expect("the slot is held");
+        let client = self.table.at(id).expect("the slot is held");
         client.state.allowance.refund(envelope);
-        client.stream.push(envelope);
+        let datagrams = self.port.as_mut().zip(client.state.datagrams.as_mut());
+        if !datagrams.is_some_and(|(port, client)| port.push(client, envelope)) {
+            client.stream.push(envelope);
+            self.table.touch(self.table.id_at(id));
+        }
     }
 
     fn announce(&mut self, route: Route, hint: RoutingHint) {

@@ -2,10 +2,12 @@
 
 mod allowance;
 mod clients;
+mod datagrams;
 mod uplinks;
 
 pub(crate) use clients::{Clients, listen};
-pub(crate) use uplinks::{Downlinks, Uplinked};
+pub(crate) use datagrams::DatagramBuffers;
+pub(crate) use uplinks::{Downlinks, UPLINK_TOKENS, Uplinked};
 
 use crate::relay::Violation;
 use mio::net::TcpStream;

@@ -1,22 +1,28 @@
 //! A relay together with its sockets to nodes and gateways. The caller supplies the other side.
 
+use super::datagrams::{DatagramLane, MAX_DATAGRAM};
 use super::{Broken, check_flush, register};
 use crate::Upstreams;
 use crate::address::UpstreamAddress;
-use crate::relay::{ClientId, LinkId, Relay, RelayKind, RelayLinks};
+use crate::error::MAX_UPSTREAMS;
+use crate::relay::{ClientId, LinkId, Relay, RelayKind, RelayLinks, UpstreamRole};
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Registry, Token};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 use std::io;
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 use tallyguard_io::{ReadBuffer, Stream};
-use tallyguard_protocol::envelope::{Envelope, RoutingHint};
+use tallyguard_protocol::envelope::{DATAGRAMS_WANTED, Envelope, Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
 
+/// A relay takes this many: one for each stream, and then one for each lane of datagrams.
+pub(crate) const UPLINK_TOKENS: usize = 2 * MAX_UPSTREAMS;
 /// More than a cell's whole share of the table.
 const MOST_BACKLOG: usize = 32 << 20;
+const DATAGRAMS_A_TURN: usize = 32;
 
 /// The side of a relay that faces its clients.
 pub(crate) trait Downlinks {
@@ -26,7 +32,11 @@ pub(crate) trait Downlinks {
 
 struct Uplink {
     address: UpstreamAddress,
+    /// An agent asks its gateways for datagrams. A gateway has enough requests to fill packets.
+    wants_datagrams: bool,
+    dialled: Option<SocketAddr>,
     stream: Option<Box<Stream>>,
+    lane: Option<Box<DatagramLane>>,
     attempts: usize,
     /// Its last failure has been logged, and it has not spoken since.
     reported: bool,
@@ -37,18 +47,41 @@ struct Sockets {
     links: Vec<Uplink>,
     first_token: usize,
     readable: Vec<LinkId>,
+    readable_lanes: Vec<LinkId>,
     unflushed: Vec<LinkId>,
     broken: Vec<(LinkId, Broken)>,
+}
+
+impl Uplink {
+    fn close(&mut self) {
+        (self.stream, self.lane) = (None, None);
+    }
 }
 
 impl Sockets {
     fn connect(&mut self, id: LinkId, registry: &Registry) -> io::Result<()> {
         let link = &mut self.links[id];
         link.attempts = link.attempts.wrapping_add(1);
-        let socket = TcpStream::connect(link.address.resolve(link.attempts)?)?;
+        let socket =
+            TcpStream::connect(*link.dialled.insert(link.address.resolve(link.attempts)?))?;
         let socket = register(socket, registry, Token(self.first_token + id))?;
-        link.stream = Some(Box::new(Stream::new(socket)));
+        let stream = link.stream.insert(Box::new(Stream::new(socket)));
+        if link.wants_datagrams {
+            stream.push(Envelope { kind: Kind::Probe, route: DATAGRAMS_WANTED, tag: 0, body: &[] });
+            self.unflushed.push(id);
+        }
         Ok(())
+    }
+
+    fn review_lanes(&mut self, registry: &Registry, now: Instant) {
+        for (id, link) in self.links.iter_mut().enumerate() {
+            let token = Token(self.first_token + MAX_UPSTREAMS + id);
+            if let Some((lane, stream)) = link.lane.as_mut().zip(link.stream.as_mut())
+                && lane.review(stream, registry, token, now)
+            {
+                self.unflushed.push(id);
+            }
+        }
     }
 }
 
@@ -66,13 +99,19 @@ impl<D: Downlinks> RelayLinks for Wiring<'_, D> {
     }
 
     fn hang_up(&mut self, link: LinkId) {
-        self.sockets.links[link].stream = None;
+        self.sockets.links[link].close();
     }
 
     fn send_up(&mut self, link: LinkId, envelope: Envelope) {
-        let Some(stream) = &mut self.sockets.links[link].stream else { return };
-        let is_first = stream.backlog() == 0;
-        stream.push(envelope);
+        let Uplink { stream: Some(stream), lane, .. } = &mut self.sockets.links[link] else {
+            return;
+        };
+        let lane_is_waiting = lane.as_ref().is_some_and(|lane| lane.has_unsent());
+        let is_first = stream.backlog() == 0 && !lane_is_waiting;
+        // A packet that is going anyway has room for this envelope too.
+        if !(stream.backlog() == 0 && lane.as_mut().is_some_and(|lane| lane.push(envelope))) {
+            stream.push(envelope);
+        }
         if is_first || stream.backlog() > MOST_BACKLOG {
             self.sockets.unflushed.push(link);
         }
@@ -93,14 +132,23 @@ pub(crate) struct Uplinked {
 }
 
 impl Uplinked {
-    /// Its links take one token each, from `first_token` on.
+    /// It takes [`UPLINK_TOKENS`], from `first_token` on.
     pub fn new(kind: RelayKind, upstreams: &Upstreams, seed: u64, first_token: usize) -> Self {
         let (roles, addresses) = upstreams.ranked(seed);
-        let link = |address| Uplink { address, stream: None, attempts: 0, reported: false };
+        let link = |(address, role): (_, &UpstreamRole)| Uplink {
+            address,
+            wants_datagrams: (kind, *role) == (RelayKind::Agent, UpstreamRole::Gateway),
+            dialled: None,
+            stream: None,
+            lane: None,
+            attempts: 0,
+            reported: false,
+        };
         let sockets = Sockets {
-            links: addresses.into_iter().map(link).collect(),
+            links: addresses.into_iter().zip(&roles).map(link).collect(),
             first_token,
             readable: Vec::new(),
+            readable_lanes: Vec::new(),
             unflushed: Vec::new(),
             broken: Vec::new(),
         };
@@ -118,6 +166,9 @@ impl Uplinked {
 
     pub fn ready(&mut self, event: &Event) {
         let id = event.token().0 - self.sockets.first_token;
+        if let Some(id) = id.checked_sub(MAX_UPSTREAMS) {
+            return self.sockets.readable_lanes.push(id);
+        }
         let Some(stream) = &mut self.sockets.links[id].stream else { return };
         stream.socket.note(event);
         if stream.socket.is_readable() && !self.sockets.readable.contains(&id) {
@@ -130,9 +181,11 @@ impl Uplinked {
 
     /// When the next turn is due. That is now if a link has more to read than the last one took.
     pub fn wake_at(&self, now: Instant) -> Instant {
-        let Sockets { readable, unflushed, .. } = &self.sockets;
+        let Sockets { links, readable, readable_lanes, unflushed, .. } = &self.sockets;
         let held = unflushed.iter().filter_map(|&id| self.relay.held_until(id));
-        if readable.is_empty() { held.fold(self.relay.wake_at(), Instant::min) } else { now }
+        let late = links.iter().filter_map(|link| link.lane.as_ref()?.deadline());
+        let has_read_all = readable.is_empty() && readable_lanes.is_empty();
+        if has_read_all { held.chain(late).fold(self.relay.wake_at(), Instant::min) } else { now }
     }
 
     /// Whether a packet is being held back for more requests.
@@ -160,6 +213,9 @@ impl Uplinked {
         registry: &Registry,
         down: &mut impl Downlinks,
     ) {
+        let mut lanes = std::mem::take(&mut self.sockets.readable_lanes);
+        lanes.retain(|&id| self.read_lane(id, now, registry, down));
+        self.sockets.readable_lanes = lanes;
         let mut readable = std::mem::take(&mut self.sockets.readable);
         readable.retain(|&id| {
             self.read(id, now, buffer, registry, down).unwrap_or_else(|why| {
@@ -168,6 +224,7 @@ impl Uplinked {
             })
         });
         self.sockets.readable = readable;
+        self.sockets.review_lanes(registry, now);
         let (relay, mut wiring) = self.wired(registry, down);
         relay.tick(now, &mut wiring);
     }
@@ -175,8 +232,11 @@ impl Uplinked {
     pub fn flush(&mut self, now: Instant) {
         let mut unflushed = std::mem::take(&mut self.sockets.unflushed);
         unflushed.retain(|&id| {
-            let Some(stream) = &mut self.sockets.links[id].stream else { return false };
+            let Uplink { stream: Some(stream), lane, .. } = &mut self.sockets.links[id] else {
+                return false;
+            };
             let released = self.relay.release(id, now);
+            lane.iter_mut().filter(|_| released).for_each(|lane| lane.flush(now));
             if released && let Err(why) = flush(stream) {
                 self.close(id, &why, now);
             }
@@ -203,16 +263,62 @@ impl Uplinked {
         if std::mem::take(&mut link.reported) {
             tracing::info!(upstream = %link.address, "link is up");
         }
-        let (relay, mut wiring) = self.wired(registry, down);
         for envelope in envelopes {
-            relay.upstream_sent(id, envelope, now, &mut wiring)?;
+            self.take(id, envelope, now, registry, down)?;
         }
         Ok(more)
     }
 
+    /// Returns whether there may be more to read.
+    fn read_lane(
+        &mut self,
+        id: LinkId,
+        now: Instant,
+        registry: &Registry,
+        down: &mut impl Downlinks,
+    ) -> bool {
+        let mut buffer = [0; MAX_DATAGRAM];
+        for _ in 0..DATAGRAMS_A_TURN {
+            let lane = self.sockets.links[id].lane.as_mut();
+            let Some(envelopes) = lane.and_then(|lane| lane.read(&mut buffer)) else {
+                return false;
+            };
+            for envelope in
+                envelopes.filter(|it| matches!(it.kind, Kind::Reply | Kind::Busy | Kind::Timing))
+            {
+                // Nothing in a datagram is worth closing the link for.
+                self.take(id, envelope, now, registry, down).ok();
+            }
+            if !self.sockets.links[id].lane.as_ref().is_some_and(|lane| lane.expects_more()) {
+                return false;
+            }
+        }
+        true
+    }
+
+    fn take(
+        &mut self,
+        id: LinkId,
+        envelope: Envelope,
+        now: Instant,
+        registry: &Registry,
+        down: &mut impl Downlinks,
+    ) -> Result<(), Broken> {
+        let link = &mut self.sockets.links[id];
+        if let (Kind::DatagramKey, Ok(key), Some(gateway)) =
+            (envelope.kind, envelope.body.try_into(), link.dialled)
+        {
+            link.lane.get_or_insert_with(|| Box::new(DatagramLane::new(gateway, key, now)));
+            return Ok(());
+        }
+        link.lane.iter_mut().for_each(|lane| lane.note(envelope, now));
+        let (relay, mut wiring) = self.wired(registry, down);
+        Ok(relay.upstream_sent(id, envelope, now, &mut wiring)?)
+    }
+
     fn close(&mut self, id: LinkId, why: &Broken, now: Instant) {
         let link = &mut self.sockets.links[id];
-        link.stream = None;
+        link.close();
         if !std::mem::replace(&mut link.reported, true) {
             tracing::info!(upstream = %link.address, %why, "link is down");
         }

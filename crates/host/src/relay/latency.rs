@@ -11,7 +11,7 @@ const SAMPLE_GAP: Duration = Duration::from_millis(1);
 const FRESH_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Clone, Copy)]
-pub(super) struct Latency {
+pub(crate) struct Latency {
     pub mean: Duration,
     deviation: Duration,
     sampled: Instant,

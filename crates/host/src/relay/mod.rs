@@ -20,6 +20,7 @@ mod table;
 mod timings;
 mod upstream;
 
+pub(crate) use latency::Latency;
 pub use sweep::LIFETIME;
 pub(crate) use table::weight;
 pub use table::{CELL_ROOM, CLIENT_HELLOS, CLIENT_ROOM};

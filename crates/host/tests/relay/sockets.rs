@@ -8,37 +8,37 @@ use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
-use tallyguard_host::{Agents, RelayServer, RelaySettings, RunningRelay, Upstreams};
+use tallyguard_host::{Agents, RelayKind, RelayServer, RelaySettings, RunningRelay, Upstreams};
 use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::wire;
 
 /// Only a hung test waits this long.
-const TIMEOUT: Duration = Duration::from_secs(60);
+pub const TIMEOUT: Duration = Duration::from_secs(60);
 /// A body that the nodes drop without a word.
-const FORGED: &[u8] = &[0; 128];
+pub const FORGED: &[u8] = &[0; 128];
 
-struct Link {
-    socket: TcpStream,
+pub struct Link {
+    pub socket: TcpStream,
     unread: Vec<u8>,
 }
 
 impl Link {
-    fn new(socket: TcpStream) -> Self {
+    pub fn new(socket: TcpStream) -> Self {
         socket.set_read_timeout(Some(TIMEOUT)).unwrap();
         socket.set_nodelay(true).unwrap();
         Self { socket, unread: Vec::new() }
     }
 
-    fn to(relay: &RunningRelay) -> Self {
+    pub fn to(relay: &RunningRelay) -> Self {
         Self::new(TcpStream::connect(relay.local_addr()).unwrap())
     }
 
     /// A link that has closed shows at the next receive.
-    fn send(&mut self, kind: Kind, tag: u64, body: &[u8]) {
+    pub fn send(&mut self, kind: Kind, tag: u64, body: &[u8]) {
         let _ = self.socket.write_all(&packed(kind, tag, body));
     }
 
-    fn receive(&mut self) -> Option<Owned> {
+    pub fn receive(&mut self) -> Option<Owned> {
         loop {
             let mut rest = &self.unread[..];
             if let Some(envelope) = Envelope::read(&mut rest).unwrap().map(Owned::new) {
@@ -54,18 +54,18 @@ impl Link {
         }
     }
 
-    fn response(&mut self) -> Option<Owned> {
+    pub fn response(&mut self) -> Option<Owned> {
         std::iter::from_fn(|| self.receive()).find(|envelope| envelope.kind != Kind::RoutingHint)
     }
 
-    fn assert_echoes(&mut self, tag: u64) {
+    pub fn assert_echoes(&mut self, tag: u64) {
         self.send(Kind::Request, tag, b"ping");
         let reply = Owned { kind: Kind::Reply, route: NORTH, tag, body: b"ping".to_vec() };
         assert_eq!(self.response(), Some(reply));
     }
 }
 
-fn packed(kind: Kind, tag: u64, body: &[u8]) -> Vec<u8> {
+pub fn packed(kind: Kind, tag: u64, body: &[u8]) -> Vec<u8> {
     let mut bytes = Vec::new();
     Envelope { kind, route: NORTH, tag, body }.write(&mut bytes);
     bytes
@@ -84,7 +84,7 @@ fn listen(serve: impl Fn(Link) + Clone + Send + 'static) -> String {
     address
 }
 
-fn node(hint: RoutingHint) -> String {
+pub fn node(hint: RoutingHint) -> String {
     listen(move |mut link| {
         while let Some(Owned { kind, tag, body, .. }) = link.receive() {
             match kind {
@@ -98,13 +98,14 @@ fn node(hint: RoutingHint) -> String {
     })
 }
 
-fn relay(cells: Vec<Vec<String>>, gateways: Vec<String>) -> RunningRelay {
+pub fn relay(cells: Vec<Vec<String>>, gateways: Vec<String>) -> RunningRelay {
+    let kind = if gateways.is_empty() { RelayKind::Gateway } else { RelayKind::Agent };
     let settings =
-        RelaySettings { listen: "127.0.0.1:0".into(), cells, gateways, ..Default::default() };
+        RelaySettings { kind, listen: "127.0.0.1:0".into(), cells, gateways, ..Default::default() };
     RelayServer::bind(&settings).unwrap().spawn().unwrap()
 }
 
-fn gateway(nodes: &[String]) -> RunningRelay {
+pub fn gateway(nodes: &[String]) -> RunningRelay {
     relay(vec![nodes.to_vec()], Vec::new())
 }
 
