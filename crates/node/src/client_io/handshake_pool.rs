@@ -32,6 +32,8 @@ pub enum HandshakeLane {
 pub struct Hello {
     pub body: Vec<u8>,
     pub from: ReturnAddress,
+    /// Programs are writing, so handshakes get one core between them.
+    pub is_paced: bool,
     pub io_thread: Arc<Mailbox<IoMessage>>,
 }
 
@@ -54,6 +56,7 @@ pub struct HandshakePool {
 struct PoolState {
     responder: OnceLock<Responder>,
     seen_launches: Mutex<Vec<OwnerId>>,
+    one_core: Mutex<()>,
     metrics: Arc<Metrics>,
 }
 
@@ -61,7 +64,12 @@ impl HandshakePool {
     /// The threads start with the node, while a failure costs no state.
     pub fn start(fast_threads: usize, metrics: Arc<Metrics>) -> io::Result<Self> {
         let seen_launches = Mutex::new(vec![OwnerId([0; 16]); REMEMBERED]);
-        let pool_state = Arc::new(PoolState { responder: OnceLock::new(), seen_launches, metrics });
+        let pool_state = Arc::new(PoolState {
+            responder: OnceLock::new(),
+            seen_launches,
+            one_core: Mutex::default(),
+            metrics,
+        });
         let open = |lane, threads| {
             let pool_state = pool_state.clone();
             spawn_pool("handshake", threads, move |hellos| pool_state.serve(lane, hellos))
@@ -87,8 +95,10 @@ impl PoolState {
     fn serve(&self, lane: HandshakeLane, hellos: impl Iterator<Item = Hello>) {
         // On Linux this lowers only the calling thread. Failing that, it runs as it is.
         rustix::process::nice(NICENESS).ok();
-        for Hello { body, from, io_thread } in hellos {
+        for Hello { body, from, is_paced, io_thread } in hellos {
+            let core = is_paced.then(|| lock(&self.one_core));
             let answered = contain(|| self.responder.wait().answer(&body).ok());
+            drop(core);
             let (welcome, caller) = answered.flatten().unzip();
             self.metrics.count_hello(caller.as_ref().map(Result::is_ok));
             self.metrics.slow_hellos.inc_by((lane == HandshakeLane::Slow).into());

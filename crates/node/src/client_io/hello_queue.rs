@@ -87,6 +87,7 @@ impl HelloQueue {
     pub fn start_handshakes(
         &mut self,
         pool: &HandshakePool,
+        is_paced: bool,
         wanted: impl Fn(&[u8]) -> bool,
         now: Instant,
     ) -> Vec<ReturnAddress> {
@@ -102,7 +103,10 @@ impl HelloQueue {
                     if now < arrived + LONGEST_WAIT && wanted(&body) {
                         self.free_places[lane as usize] -= 1;
                         self.credit[link] -= u8::from(lane == HandshakeLane::Fast);
-                        pool.submit(lane, Hello { body, from, io_thread: self.io_thread.clone() });
+                        pool.submit(
+                            lane,
+                            Hello { body, from, is_paced, io_thread: self.io_thread.clone() },
+                        );
                     } else {
                         shed.push(from);
                     }

@@ -41,6 +41,10 @@ impl MachineRates {
         self.served[0] = Some((machine, now));
     }
 
+    pub fn serves_owners(&self, now: Instant) -> bool {
+        self.served[0].is_some_and(|(_, at)| now < at + ALONE_AFTER)
+    }
+
     pub fn allows_request(&self, machine: MachineTag, now: Instant) -> bool {
         self.debts.get(&machine).is_none_or(|debt| !debt.is_exceeded(now))
     }
