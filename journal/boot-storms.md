@@ -23,6 +23,13 @@ Oldest first is right while every launch can still be served. Past that it is th
 programs' timeouts, so an agent learns one from the first launch that gives up, and then passes over those that could not finish. On a made-up clock, with
 launches at three times the cell's capacity for fifteen timeouts, at least 95% of its handshakes end in a boot.
 
+## What a handshake costs
+
+A node spends 0.4 to 0.65 ms on one, most of it in three X25519 multiplications that the Noise pattern needs. Remembering the signatures that tokens share
+removed what else was repeated. With four threads a node, 15,000 boots at half of Keyhold's load took 1.5 to 1.9 s and six of the mesh's 16 cores, and
+running programs' p99 in that second was 150 ms, mostly spent waiting for a core at gateways and I/O threads. Low priority did not prevent that, and nor
+did yielding after each handshake. So while programs are writing, a node's handshakes share one core.
+
 ## The second loop
 
 We expected that to be all. But with the mesh on one core, writes still waited a second during a storm, and with 800 hosts they failed, as they had before.

@@ -3,7 +3,9 @@
 Nearly nine tenths of a gateway's time is in the kernel, on one small packet for each write in each
 direction (see [gateways](gateways.md)). `recvmmsg` and `sendmmsg` promised to cut that.
 
-## What was built
+The first try lost to TCP, and [the second](#the-second-try-which-stayed) is in the product.
+
+## What was built first
 
 Commit 953c637, removed by 1005480. Requests and replies travel as datagrams of at most 1,200 bytes
 beside the TCP link, which keeps handshakes and probes, so nothing is fragmented. The gateway gives
@@ -43,7 +45,7 @@ a software tunnel, which was probably the limit. Each figure is the worst of the
 
 At 100,000 a second the gateways' machine spent 36 to 38 µs a write with TCP, and 25 to 28 with datagrams.
 
-## Why TCP stays
+## Why TCP stayed then
 
 Datagrams are the faster: a quarter less CPU at the gateways, a lower median, and twice the load on
 a machine that is short of packets. They lose on what matters more here.
@@ -55,5 +57,26 @@ a machine that is short of packets. They lose on what matters more here.
 - **The slowest 1%** was no better on one machine, and it is the figure that counts.
 - A fleet that is sized for datagrams cannot survive falling back to TCP, and gateways are easy to add.
 
-Look again if gateways become the main cost. It would take exact loss detection by sequence
-numbers, congestion control, and a socket for each host.
+## The second try, which stayed
+
+Gateways became the main cost: 7 cores at Keyhold's load, against 4 for the nodes. A profile put three quarters of their time in the kernel, spread thinly
+over TCP's own work, so only fewer or cheaper packets could help. We had written that datagrams would need sequence numbers, congestion control and a socket
+for each host. They need none of these, if they are only ever a first try beside TCP.
+
+| Objection | Answer |
+|---|---|
+| Overload | An agent has at most 16 requests out as datagrams, and one that is late moves its link to TCP. So an overloaded fleet is a TCP fleet. |
+| Lateness was taken for loss, and kept the fleet on TCP for 200 ms | It still is, since both call for the same thing. But the link returns after eight replies and one echo, so a stall costs little more than its own length. |
+| Floods | A socket for each host would give up batching, which is the gain. The one socket goes deaf when it is flooded, and agents use TCP. |
+| A fleet sized for datagrams cannot fall back | True. The manual sizes gateways for TCP, and the gain is spare CPU and shorter waits. |
+| Forged sources | The key comes over TCP, and is good only from that link's IP address. So a host can point replies only at itself. |
+
+Half of Keyhold's load for 8 s with three gateways, on a 32-core machine that ran nothing else, in turn:
+
+| | p50 ms | p99 of the median second, ms | Gateways' cores | Nodes' cores |
+|---|---|---|---|---|
+| TCP | 3.3, 3.2 | 5.4, 5.6 | 2.7 | 3.4 |
+| Datagrams | 2.8, 2.5 | 4.8, 3.9 | 1.8 | 3.4 |
+
+The cores are from one second of the second run. In the first run with datagrams the fleet itself stalled for 300 ms, which we did not trace. On one
+machine a gateway's `send` also runs the receiver's half, so these figures understate what it saves on a real network, if the first try is any guide.
