@@ -2,7 +2,8 @@
 //!
 //! A [`workload`] and its seed give a `plan`. [`run`] measures the `baseline`, founds a `mesh` or
 //! finds a running one, and plays the `traffic` through a `fleet` of real SDK volumes while the
-//! `conductor` times the faults. The `witness` checks each answer. [`results`] add up to a
+//! `conductor` times the faults. A cheaper `driver` can take the fleet's place.
+//! The `witness` checks each answer. [`results`] add up to a
 //! [`report`].
 #![forbid(unsafe_code)]
 
@@ -11,6 +12,7 @@ pub mod breakdown;
 mod conductor;
 mod cores;
 mod dormant;
+mod driver;
 mod fleet;
 mod mesh;
 mod options;

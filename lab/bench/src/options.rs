@@ -146,7 +146,7 @@ impl Options {
 
     /// Those that a journal describes must outlive the run, in a place that can be found again.
     pub(crate) fn real_disks(&self, scratch: &Path) -> Result<Option<(PathBuf, DiskThreads)>> {
-        if self.host_disk == HostDisk::Modelled {
+        if self.host_disk != HostDisk::Real {
             return Ok(None);
         }
         let folder = match self.running.as_ref().filter(|running| running.journal.is_some()) {

@@ -196,7 +196,11 @@ impl fmt::Display for Report {
         writeln!(f, "{elections} elections, {crashes} crashes, slowest rejoin {rejoin_s} s")?;
         let Hedges { by_agents, by_gateways } = self.hedges;
         writeln!(f, "hedges  {by_agents} by agents, {by_gateways} by gateways")?;
-        let disks = if self.host_disk == HostDisk::Real { "real" } else { "modelled" };
+        let disks = match self.host_disk {
+            HostDisk::Modelled => "modelled",
+            HostDisk::Real => "real",
+            HostDisk::None => "left out",
+        };
         let Baseline { p50_ms, p99_ms } = self.baseline;
         writeln!(f, "floor   p50 {p50_ms} ms, p99 {p99_ms} ms; host disks were {disks}")?;
         writeln!(f, "fleet   p99 {} ms late in making its calls", self.fleet_late_p99_ms)?;

@@ -38,6 +38,8 @@ pub enum HostDisk {
     #[default]
     Modelled,
     Real,
+    /// The programs are only sessions, and store nothing.
+    None,
 }
 
 /// One machine's share of a fleet: the hosts whose number leaves `index` when divided by `of`.

@@ -3,6 +3,7 @@
 use crate::baseline::{self, Baseline, Far};
 use crate::conductor::Conductor;
 use crate::cores::Cores;
+use crate::driver::Driver;
 use crate::fleet::{Clock, Disks, Setup, Signals};
 use crate::mesh::OwnMesh;
 use crate::options::{Options, Running};
@@ -26,6 +27,9 @@ pub struct Aborted;
 pub fn run(workload: Workload, options: &Options) -> Result<Results> {
     options.check(&workload)?;
     let plan = Plan::new(workload);
+    if options.host_disk == HostDisk::None {
+        crate::driver::check(&plan, options)?;
+    }
     // On a thread of its own, which can change its cores and leave the caller's alone.
     thread::scope(|scope| scope.spawn(|| prepare_and_play(&plan, options)).join())
         .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
@@ -66,7 +70,7 @@ fn prepare_and_play(plan: &Plan, options: &Options) -> Result<Results> {
     tracing::info!("{gateways} gateways; the fleet boots on {threads} threads and {cores} cores");
     let start_at = running.and_then(|running| running.start_at);
     let conductor = Conductor { setup: &setup, mesh: mesh.as_ref(), shards: threads, start_at };
-    let (fleet, mesh) = play(&conductor, &hands)?;
+    let (fleet, mesh) = play(&conductor, &hands, options.host_disk)?;
     Ok(Results { baseline: baseline.waits, fleet, mesh, ..describe(&setup, options.host_disk) })
 }
 
@@ -103,13 +107,21 @@ fn running_baseline(site: &Site, folder: &Path, running: &Running) -> Result<Bas
     baseline::measure(folder, lanes, far).context("cannot measure the floor")
 }
 
-fn play(conductor: &Conductor, hands: &[Vec<usize>]) -> Result<(FleetResults, MeshResults)> {
+fn play(
+    conductor: &Conductor,
+    hands: &[Vec<usize>],
+    host_disk: HostDisk,
+) -> Result<(FleetResults, MeshResults)> {
     let setup = conductor.setup;
+    let run_hosts = |hosts: &[usize]| match host_disk {
+        HostDisk::None => Driver::new(setup, hosts)?.run(),
+        HostDisk::Modelled | HostDisk::Real => setup.run_shard(hosts),
+    };
     thread::scope(|scope| {
         let mut shards = Vec::new();
         for hosts in hands {
             let shard = thread::Builder::new().name("fleet".into()).stack_size(SHARD_STACK);
-            shards.push(shard.spawn_scoped(scope, || or_abort(setup, || setup.run_shard(hosts)))?);
+            shards.push(shard.spawn_scoped(scope, move || or_abort(setup, || run_hosts(hosts)))?);
         }
         let watched = or_abort(setup, || conductor.conduct());
         let mut fleet = FleetResults::default();

@@ -91,8 +91,9 @@ struct MachineArgs {
     /// Multiply every count of programs and hosts, and every rate.
     #[arg(long, value_name = "F", default_value = "1")]
     scale: f64,
-    /// Whether the hosts' disks are modelled in memory, or real.
-    #[arg(long, value_name = "modelled|real", default_value = "modelled")]
+    /// Whether the hosts' disks are modelled in memory, or real. With none, programs are only
+    /// sessions, which costs far less.
+    #[arg(long, value_name = "modelled|real|none", default_value = "modelled")]
     host_disk: HostDisk,
     /// How many syncs of real host disks may be under way at once.
     #[arg(long, value_name = "N", default_value = "64")]

@@ -18,6 +18,7 @@ mod timers;
 
 pub use clock::Clock;
 pub use disks::Disks;
+pub use score::{Fate, Intent, Score};
 
 use crate::plan::Plan;
 use crate::results::{FleetResults, Part};

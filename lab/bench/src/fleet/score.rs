@@ -71,6 +71,13 @@ impl Score {
         self.by_host[host][usize::from(intent.is_write)].record(wait);
     }
 
+    /// Samples how long after its intended time a call is made.
+    pub fn note_lateness(&mut self, at: Duration, now: Duration) {
+        if at.subsec_nanos().is_multiple_of(16) && self.measured.contains(&at) {
+            self.results.late.record(now - at);
+        }
+    }
+
     pub fn record_timing(&mut self, intent: Intent, timing: Timing, now: Duration) {
         if let Some(offset) = intent.at.checked_sub(self.measured.start) {
             self.results.breakdown.record(offset, Spent::of(now - intent.at, intent.late, timing));

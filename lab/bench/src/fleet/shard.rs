@@ -251,9 +251,7 @@ impl<'a> Shard<'a> {
         let arrivals = std::iter::from_fn(|| self.traffic.take(elapsed));
         for arrival in arrivals.take(ARRIVALS_PER_TURN) {
             let at = start + arrival.at;
-            if at.subsec_nanos().is_multiple_of(16) && self.cx.score.measured.contains(&at) {
-                self.cx.score.results.late.record(self.cx.now - at);
-            }
+            self.cx.score.note_lateness(at, self.cx.now);
             self.programs[self.slots[&arrival.program]].arrive(at, arrival.ask, &mut self.cx);
         }
     }

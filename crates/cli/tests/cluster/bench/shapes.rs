@@ -1,6 +1,6 @@
 //! Workloads without faults, and the command's outputs.
 
-use super::{ARRIVALS, Bench, Report, SMALL};
+use super::{ARRIVALS, Bench, Report, SMALL, with_faults};
 use crate::support::run;
 use std::collections::BTreeSet;
 
@@ -41,6 +41,19 @@ fn two_cells_and_a_spare_in_two_distant_zones_take_a_burst_through_gateways() {
     assert!((850..1150).contains(&(report.arrivals() - ARRIVALS)));
     // Some hosts are in another zone than most of their cell, so no machine can be quicker.
     assert!(report.get("writes.worst_host_p99_ms") >= 20.0);
+}
+
+#[test]
+fn programs_that_are_only_sessions_write_and_read_through_a_restart() {
+    let kill = "at_s = 1, kind = \"node-kill\", target = \"leader\", for_s = 0.2";
+    let bench = Bench::new(&with_faults(&[kill]));
+    let report = Report(run(&mut bench.command(&["--host-disk", "none"])).ok().json());
+    for zero in ["writes.failed", "reads.failed", "violations"] {
+        assert_eq!(report.get(zero), 0.0, "{zero}");
+    }
+    assert_eq!(report.0["host_disk"], "none");
+    assert_eq!(report.arrivals(), ARRIVALS);
+    assert!(report.get("writes.acked") > 0.0 && report.get("reads.acked") > 0.0);
 }
 
 #[test]

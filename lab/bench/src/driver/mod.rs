@@ -1,0 +1,313 @@
+//! A fleet with no volumes, so that few machines can saturate a cell.
+//!
+//! Each program is a real session that claims its volume and sends one advance for each write. One
+//! agent serves all of a thread's hosts, so a node sees packets as full as a gateway's.
+
+mod calls;
+mod program;
+
+use crate::fleet::{Fate, Intent, Score, Setup};
+use crate::options::Options;
+use crate::plan::Plan;
+use crate::results::FleetResults;
+use crate::run::Aborted;
+use crate::traffic::{Arrival, Ask, Traffic};
+use anyhow::{Result, bail, ensure};
+use calls::{Call, Calls, Purpose};
+use mio::{Events, Poll};
+use program::{Program, Sealed};
+use rustc_hash::FxHashMap;
+use std::collections::VecDeque;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+use tallyguard_host::Agents;
+use tallyguard_ops::Invalid;
+use tallyguard_protocol::envelope::{Envelope, Kind};
+use tallyguard_protocol::handshake::Initiator;
+use tallyguard_protocol::ids::{Digest, Route};
+use tallyguard_protocol::record::Command;
+use tallyguard_protocol::timing::{TIMINGS_WANTED, Timing};
+use tallyguard_protocol::token::Machine;
+use tallyguard_protocol::wire;
+use tallyguard_sdk::TICK;
+
+/// A thread takes one turn in this time, and is never woken by a packet.
+const TURN: Duration = Duration::from_micros(200);
+/// A thread that is behind still reads its sockets after this many arrivals.
+const ARRIVALS_PER_TURN: usize = 1024;
+const BOOTS_AT_ONCE: usize = 64;
+const BOOT_TIMEOUT: Duration = Duration::from_secs(30);
+/// After the run, a new launch reads the head of one volume in this many.
+const LAST_HEAD_EVERY: usize = 16;
+
+/// Refuses what only programs with volumes can do.
+pub fn check(plan: &Plan, options: &Options) -> Result<()> {
+    let harms_hosts = plan.faults.iter().any(|it| it.programs.len() + it.hosts.len() > 0);
+    let problem = "with --host-disk none there are no volumes, so there can be no --history, no \
+                   recovery, and no fault that takes programs or hosts";
+    let needs_volumes = harms_hosts || plan.has_recovery() || options.history.is_some();
+    ensure!(!needs_volumes, Invalid(problem.into()));
+    Ok(())
+}
+
+pub struct Driver<'a> {
+    setup: &'a Setup<'a>,
+    machines: Vec<Machine>,
+    programs: Vec<Program>,
+    /// From a program's number to its slot.
+    slots: FxHashMap<usize, usize>,
+    traffic: Traffic,
+    /// When the warm-up starts, once that is known.
+    start: Option<Duration>,
+    poll: Poll,
+    events: Events,
+    agents: Agents,
+    calls: Calls,
+    /// The tags of calls that were shed, each behind the time at which to send it again.
+    shed: VecDeque<(Duration, u64)>,
+    booting: usize,
+    /// Of the reply that comes next.
+    timing: Option<Timing>,
+    score: Score,
+    now: Duration,
+    /// Room for one frame, and for the envelopes of one turn.
+    frame: Vec<u8>,
+    received: Vec<u8>,
+}
+
+impl<'a> Driver<'a> {
+    pub fn new(setup: &'a Setup<'a>, hosts: &[usize]) -> Result<Self> {
+        let (workload, upstreams) = (&setup.plan.workload, &setup.site.upstreams);
+        let on_host = |(index, &host)| workload.programs_on(host).map(move |it| (it, index));
+        let programs = hosts.iter().enumerate().flat_map(on_host);
+        let programs: Vec<_> = programs.map(|(number, host)| Program::new(number, host)).collect();
+        let poll = Poll::new()?;
+        let mut agents = Agents::new(poll.registry().try_clone()?, 0);
+        agents.add(&upstreams[workload.zone_of(hosts[0]) % upstreams.len()], hosts[0] as u64);
+        Ok(Self {
+            setup,
+            machines: hosts.iter().map(|_| setup.site.enrol()).collect(),
+            slots: programs.iter().enumerate().map(|(slot, it)| (it.number, slot)).collect(),
+            programs,
+            traffic: Traffic::new(setup.plan, hosts),
+            start: None,
+            poll,
+            events: Events::with_capacity(1024),
+            agents,
+            calls: Calls::default(),
+            shed: VecDeque::new(),
+            booting: 0,
+            timing: None,
+            score: Score::new(hosts.len(), workload.fleet.timeout_s.0),
+            now: setup.now(),
+            frame: Vec::new(),
+            received: Vec::new(),
+        })
+    }
+
+    pub fn run(mut self) -> Result<FleetResults> {
+        let (workload, signals) = (&self.setup.plan.workload, &self.setup.signals);
+        self.launch_every(1)?;
+        signals.ready.fetch_add(1, Relaxed);
+        self.work_until(|_| signals.start.get().is_some())?;
+        self.start = signals.start.get().copied();
+        let zero = self.start.expect("it was waited for") + workload.warmup_s.0;
+        self.score.measured = zero..zero + workload.duration_s.0;
+        for host in (0..self.machines.len()).filter(|_| self.setup.breakdown) {
+            let probe = Envelope { kind: Kind::Probe, route: TIMINGS_WANTED, tag: 0, body: &[] };
+            self.agents.send(0, host, probe, self.setup.clock.instant(self.now))?;
+        }
+        self.work_until(|it| it.now >= zero)?;
+        let earlier_hedges = self.hedges();
+        self.work_until(|it| it.traffic.next_at().is_none() && signals.calm.load(Relaxed))?;
+        self.score.results.hedges = self.hedges() - earlier_hedges;
+        self.work_until(|it| it.calls.is_empty())?;
+        self.launch_every(LAST_HEAD_EVERY)?;
+        Ok(self.score.finish())
+    }
+
+    fn hedges(&self) -> u64 {
+        self.agents.counts().map(|counts| counts.hedged).sum()
+    }
+
+    fn launch_every(&mut self, step: usize) -> Result<()> {
+        for slot in (0..self.programs.len()).step_by(step) {
+            self.work_until(|it| it.booting < BOOTS_AT_ONCE)?;
+            self.booting += 1;
+            self.launch(slot)?;
+        }
+        self.work_until(|it| it.booting == 0)
+    }
+
+    fn launch(&mut self, slot: usize) -> Result<()> {
+        let (Setup { site, run, .. }, program) = (self.setup, &self.programs[slot]);
+        let (name, cell) = (crate::volume_name(run, program.number), self.cell_of(slot));
+        let credentials = site.credentials(&self.machines[program.host], &name, cell);
+        let initiator = Initiator::new(&credentials, site.cells[cell].reference)?;
+        self.make(slot, Purpose::Handshake(Box::new(initiator)))
+    }
+
+    fn cell_of(&self, slot: usize) -> usize {
+        self.setup.plan.workload.cell_of(self.programs[slot].number, self.setup.site.cells.len())
+    }
+
+    fn route_of(&self, slot: usize) -> Route {
+        self.setup.site.cells[self.cell_of(slot)].reference.route
+    }
+
+    fn work_until(&mut self, done: impl Fn(&Self) -> bool) -> Result<()> {
+        let signals = &self.setup.signals;
+        while !done(self) {
+            self.turn()?;
+            signals.answered.fetch_add(std::mem::take(&mut self.score.answered), Relaxed);
+            signals.failed.fetch_add(std::mem::take(&mut self.score.failed), Relaxed);
+            ensure!(!signals.abort.load(Relaxed), Aborted);
+        }
+        Ok(())
+    }
+
+    fn turn(&mut self) -> Result<()> {
+        let clock = &self.setup.clock;
+        self.agents.flush(clock.instant(self.now));
+        std::thread::sleep((self.now + TURN).saturating_sub(clock.now()));
+        self.poll.poll(&mut self.events, Some(Duration::ZERO))?;
+        self.events.iter().for_each(|event| self.agents.ready(event));
+        self.now = clock.now();
+
+        let mut received = std::mem::take(&mut self.received);
+        self.agents.turn(clock.instant(self.now), |_, _, envelope| envelope.write(&mut received));
+        let mut unread = &received[..];
+        while let Some(envelope) = Envelope::read(&mut unread)? {
+            self.hear(envelope)?;
+        }
+        received.clear();
+        self.received = received;
+
+        while let Some((_, tag)) = self.shed.pop_front_if(|(due, _)| *due <= self.now) {
+            self.send_again(tag)?;
+        }
+        self.give_up_on_old_calls()?;
+        let Some(elapsed) = self.start.and_then(|start| self.now.checked_sub(start)) else {
+            return Ok(());
+        };
+        for _ in 0..ARRIVALS_PER_TURN {
+            let Some(arrival) = self.traffic.take(elapsed) else { break };
+            self.arrive(arrival, elapsed - arrival.at)?;
+        }
+        Ok(())
+    }
+
+    fn arrive(&mut self, Arrival { program, ask, .. }: Arrival, late: Duration) -> Result<()> {
+        let (slot, is_write) = (self.slots[&program], !matches!(ask, Ask::Get { .. }));
+        let intent = Intent { at: self.now - late, late, is_write };
+        self.score.note_lateness(intent.at, self.now);
+        let program = &mut self.programs[slot];
+        let Some(command) = (if is_write { program.next_write() } else { Some(Command::Head) })
+        else {
+            self.score.record(program.host, intent, Fate::Failed, self.now);
+            return Ok(());
+        };
+        let request = self.seal(slot, command);
+        self.make(slot, Purpose::Traffic(request, intent))
+    }
+
+    fn seal(&mut self, slot: usize, command: Command) -> Sealed {
+        self.frame.clear();
+        self.programs[slot].seal_next(command, &mut self.frame)
+    }
+
+    /// Sends a hello, or the frame that was sealed last.
+    fn make(&mut self, slot: usize, purpose: Purpose) -> Result<()> {
+        let tag = self.calls.next_tag();
+        self.calls.push(Call { slot, made: self.now, purpose });
+        self.send(tag, slot)
+    }
+
+    fn send_again(&mut self, tag: u64) -> Result<()> {
+        let Some(Call { slot, purpose, .. }) = self.calls.get_mut(tag) else { return Ok(()) };
+        if let Purpose::Boot(request) | Purpose::Traffic(request, _) = purpose {
+            self.frame.clear();
+            *request = self.programs[*slot].seal_next(request.command, &mut self.frame);
+        }
+        let slot = *slot;
+        self.send(tag, slot)
+    }
+
+    fn send(&mut self, tag: u64, slot: usize) -> Result<()> {
+        let (route, host) = (self.route_of(slot), self.programs[slot].host);
+        let (kind, body) = match self.calls.get_mut(tag) {
+            Some(Call { purpose: Purpose::Handshake(it), .. }) => (Kind::Hello, it.hello()),
+            _ => (Kind::Request, &self.frame[..]),
+        };
+        let now = self.setup.clock.instant(self.now);
+        Ok(self.agents.send(0, host, Envelope { kind, route, tag, body }, now)?)
+    }
+
+    fn hear(&mut self, Envelope { kind, tag, body, .. }: Envelope) -> Result<()> {
+        match kind {
+            Kind::Timing => self.timing = wire::ENVELOPE.decode(body).ok(),
+            Kind::Reply | Kind::Welcome => {
+                let timing = self.timing.take();
+                if let Some(call) = self.calls.take(tag) {
+                    self.take_answer(call, body, timing)?;
+                }
+            }
+            _ => self.shed.push_back((self.now + TICK, tag)),
+        }
+        Ok(())
+    }
+
+    fn take_answer(&mut self, call: Call, body: &[u8], timing: Option<Timing>) -> Result<()> {
+        let (program, is_first) = (&mut self.programs[call.slot], self.start.is_none());
+        let checked = match call.purpose {
+            Purpose::Handshake(mut initiator) => {
+                program.session = Some(initiator.finish(body)?);
+                let claim = Command::Claim { epoch: 0, digest: Digest::EMPTY };
+                let request = self.seal(call.slot, if is_first { claim } else { Command::Head });
+                return self.make(call.slot, Purpose::Boot(request));
+            }
+            Purpose::Boot(request) if is_first => {
+                if let Err(why) = program.hear(request, body) {
+                    bail!("program {} did not start: {why}", program.number);
+                }
+                self.setup.signals.booted.fetch_add(1, Relaxed);
+                self.booting -= 1;
+                Ok(())
+            }
+            Purpose::Boot(request) => {
+                self.booting -= 1;
+                program.hear_last_head(request, body)
+            }
+            Purpose::Traffic(request, intent) => {
+                let checked = program.hear(request, body);
+                let fate = if checked.is_ok() { Fate::Acked } else { Fate::Failed };
+                self.score.record(program.host, intent, fate, self.now);
+                if let Some(timing) = timing.filter(|_| intent.is_write) {
+                    self.score.record_timing(intent, timing, self.now);
+                }
+                checked
+            }
+        };
+        if let Err(why) = checked {
+            self.score.results.violations.add(format!("program {}: {why}", program.number));
+        }
+        Ok(())
+    }
+
+    fn give_up_on_old_calls(&mut self) -> Result<()> {
+        let timeout = match self.booting {
+            0 => self.setup.plan.workload.fleet.timeout_s.0,
+            _ => BOOT_TIMEOUT,
+        };
+        while let Some(call) = self.calls.take_older(self.now.saturating_sub(timeout)) {
+            let Program { number, host, .. } = self.programs[call.slot];
+            match call.purpose {
+                Purpose::Traffic(_, intent) => {
+                    self.score.record(host, intent, Fate::Failed, self.now)
+                }
+                _ => bail!("the mesh did not answer a launch of program {number}"),
+            }
+        }
+        Ok(())
+    }
+}

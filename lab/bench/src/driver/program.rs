@@ -1,0 +1,171 @@
+//! A program that is only a session: what it asks, and what each answer must say.
+
+use tallyguard_protocol::frame::{Answer, Session};
+use tallyguard_protocol::ids::{Digest, Mac};
+use tallyguard_protocol::record::{Command, Record, VolumeState, WINDOW};
+
+pub struct Program {
+    /// In the whole fleet.
+    pub number: usize,
+    /// Among the thread's hosts.
+    pub host: usize,
+    pub session: Option<Session>,
+    serial: u64,
+    /// Where its claim put the counter, once it has claimed.
+    epoch: Option<u64>,
+    /// The highest counters that it has sent, and that have been acked.
+    sent: u64,
+    acked: u64,
+}
+
+/// What a reply must match.
+#[derive(Debug, Clone, Copy)]
+pub struct Sealed {
+    pub serial: u64,
+    pub mac: Mac,
+    pub command: Command,
+}
+
+impl Program {
+    pub fn new(number: usize, host: usize) -> Self {
+        Self { number, host, session: None, serial: 0, epoch: None, sent: 0, acked: 0 }
+    }
+
+    /// None while a whole window of its writes is unacked.
+    pub fn next_write(&mut self) -> Option<Command> {
+        (self.sent - self.acked < WINDOW).then(|| {
+            self.sent += 1;
+            Command::Advance { counter: self.sent, digest: self.digest_at(self.sent) }
+        })
+    }
+
+    pub fn seal_next(&mut self, command: Command, out: &mut Vec<u8>) -> Sealed {
+        self.serial += 1;
+        let serial = self.serial;
+        Sealed { serial, command, mac: self.session().seal_request(serial, command, out) }
+    }
+
+    /// The record in the reply to `request`, if that is one which a sound cell could give.
+    fn record_in(&self, request: Sealed, frame: &[u8]) -> Result<Record, String> {
+        let reply = self.session().open_reply(frame).map_err(|why| why.to_string())?;
+        if (reply.serial, reply.request) != (request.serial, request.mac) {
+            return Err("a reply was for another request".into());
+        }
+        match reply.answer {
+            Answer::VolumeState(VolumeState::Live(record)) => Ok(record),
+            other => Err(format!("{:?} was answered with {other:?}", request.command)),
+        }
+    }
+
+    /// Checks the reply to a claim, a write or a read of the volume's owner.
+    pub fn hear(&mut self, request: Sealed, frame: &[u8]) -> Result<(), String> {
+        let record = self.record_in(request, frame)?;
+        if self.epoch.is_none() {
+            (self.epoch, self.sent, self.acked) = (Some(record.epoch), record.epoch, record.epoch);
+        }
+        let least = match request.command {
+            Command::Advance { counter, .. } => counter,
+            _ => record.epoch,
+        };
+        if record.owner != Some(self.session().caller().sender.owner) {
+            return Err(format!("its volume has another owner: {record:?}"));
+        }
+        self.check(&record, least)?;
+        self.acked = self.acked.max(record.counter);
+        Ok(())
+    }
+
+    /// Checks the head that a later launch is given, which must show every acked write.
+    pub fn hear_last_head(&self, request: Sealed, frame: &[u8]) -> Result<(), String> {
+        self.check(&self.record_in(request, frame)?, self.acked)
+    }
+
+    fn check(&self, record: &Record, least: u64) -> Result<(), String> {
+        let is_ours = Some(record.epoch) == self.epoch
+            && (least..=self.sent).contains(&record.counter)
+            && record.digest == self.digest_at(record.counter);
+        is_ours.then_some(()).ok_or_else(|| {
+            format!("it has written up to {}, needed {least}, and was given {record:?}", self.sent)
+        })
+    }
+
+    /// No two writes of the fleet have the same digest, and none need be remembered.
+    fn digest_at(&self, counter: u64) -> Digest {
+        if Some(counter) == self.epoch {
+            return Digest::EMPTY;
+        }
+        let mut digest = Digest([0xa5; 32]);
+        digest.0[..8].copy_from_slice(&counter.to_le_bytes());
+        digest.0[8..16].copy_from_slice(&(self.number as u64).to_le_bytes());
+        digest
+    }
+
+    fn session(&self) -> &Session {
+        self.session.as_ref().expect("requests follow the handshake")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tallyguard_protocol::frame::{Caller, SessionRoot};
+    use tallyguard_protocol::ids::{MachineTag, OwnerId, ProgramId, VolumeId};
+    use tallyguard_protocol::keys::{CellSecret, Secret};
+    use tallyguard_protocol::record::Sender;
+
+    const OWNER: OwnerId = OwnerId([1; 16]);
+    const CLAIMED: Record =
+        Record { counter: 100, epoch: 100, owner: Some(OWNER), ..Record::UNBORN };
+
+    fn reply(
+        cell: &SessionRoot,
+        to: &mut Program,
+        command: Command,
+        with: Record,
+    ) -> (Sealed, Vec<u8>) {
+        let (mut request, mut reply) = (Vec::new(), Vec::new());
+        let sealed = to.seal_next(command, &mut request);
+        let (_, reply_to) = cell.open_request(&request).unwrap();
+        reply_to.seal(Answer::VolumeState(VolumeState::Live(with)), &mut reply);
+        (sealed, reply)
+    }
+
+    #[test]
+    fn only_the_right_record_under_the_right_mac_is_an_ack() {
+        let cell = SessionRoot::new(&CellSecret::new(Secret::random()));
+        let mut program = Program::new(3, 0);
+        program.session = Some(cell.session(Caller {
+            volume: VolumeId([2; 16]),
+            sender: Sender { owner: OWNER, security_version: 1, native: true },
+            machine: MachineTag([3; 8]),
+            program: ProgramId::new("test"),
+            signer_serial: 1,
+        }));
+        let claim = Command::Claim { epoch: 0, digest: Digest::EMPTY };
+        let (request, frame) = reply(&cell, &mut program, claim, CLAIMED);
+        program.hear(request, &frame).unwrap();
+
+        let write = program.next_write().unwrap();
+        let written = Record { counter: 101, digest: program.digest_at(101), ..CLAIMED };
+        for wrong in [
+            CLAIMED,
+            Record { digest: Digest::EMPTY, ..written },
+            Record { counter: 102, digest: program.digest_at(102), ..written },
+            Record { owner: Some(OwnerId([9; 16])), ..written },
+            Record { epoch: 99, ..written },
+        ] {
+            let (request, frame) = reply(&cell, &mut program, write, wrong);
+            assert!(program.hear(request, &frame).is_err(), "{wrong:?}");
+        }
+        let (request, mut frame) = reply(&cell, &mut program, write, written);
+        assert!(program.hear(Sealed { serial: 0, ..request }, &frame).is_err());
+        program.hear(request, &frame).unwrap();
+        *frame.last_mut().unwrap() ^= 1;
+        assert!(program.hear(request, &frame).is_err());
+
+        for (head, is_right) in [(CLAIMED, false), (written, true)] {
+            let (request, frame) = reply(&cell, &mut program, Command::Head, head);
+            assert_eq!(program.hear_last_head(request, &frame).is_ok(), is_right);
+        }
+    }
+}
