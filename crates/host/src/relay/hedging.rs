@@ -155,8 +155,8 @@ impl Relay {
         let route = entry.route;
         let Some(cell) = self.routes.cell_mut(route) else { return };
         cell.budget.earn();
-        // One that was resent is slow by nature, and its answer may be to either sending.
-        if entry.timeouts > 0 {
+        // These say nothing of how long a write takes. A resent one's answer may be to either sending.
+        if entry.timeouts > 0 || self.table.is_booting(entry.client) {
             return;
         }
         let Some(winner) = entry.attempts().find(|attempt| attempt.link == from) else { return };

@@ -336,7 +336,10 @@ impl Relay {
         self.assign(slot, Attempt { link, sent: now });
         let (tag, entry) = (self.table.tag(slot), self.table.get(slot));
         self.wake_at = self.wake_at.min(now + QUIET_WHILE_OWING);
-        let is_watched = entry.kind == Kind::Request && self.table.may_copy(slot);
+        // A boot is slow on every link, and its races would spend the hedges that writes need.
+        let is_watched = entry.kind == Kind::Request
+            && !self.table.is_booting(entry.client)
+            && self.table.may_copy(slot);
         if let Some(path) = self.routes.path(route, link).filter(|_| is_watched) {
             path.sent(SentRequest { tag, at: now });
             let late = now + path.timeout(now);
@@ -377,6 +380,7 @@ impl Relay {
             }
         }
         if self.is_paced(&entry) {
+            self.table.note_welcome(entry.client);
             self.release_hellos(entry.route, now, out);
         }
     }

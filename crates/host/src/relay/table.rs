@@ -106,6 +106,8 @@ struct ClientSlots {
     hellos: usize,
     copied: usize,
     answers: usize,
+    /// How many more answers its boot needs, if it is a program.
+    boot_steps: u8,
 }
 
 #[derive(Debug)]
@@ -203,7 +205,18 @@ impl RequestTable {
     }
 
     pub fn note_answer(&mut self, slot: usize) {
-        self.clients[self.entries[slot].client].answers += 1;
+        let client = &mut self.clients[self.entries[slot].client];
+        client.answers += 1;
+        client.boot_steps = client.boot_steps.saturating_sub(1);
+    }
+
+    /// A program has its session, and will now read the head and claim its volume.
+    pub fn note_welcome(&mut self, program: ClientId) {
+        self.clients[program].boot_steps = 2;
+    }
+
+    pub fn is_booting(&self, client: ClientId) -> bool {
+        self.clients[client].boot_steps > 0
     }
 
     /// Whether its client's share of copies has room for this envelope.

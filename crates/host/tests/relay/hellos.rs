@@ -135,3 +135,16 @@ fn a_boot_gets_round_a_node_that_acks_writes_and_finishes_nothing_else() {
         assert!(rig.delivered().contains(&(0, answer, 0)));
     }
 }
+
+#[test]
+fn an_agent_spends_no_hedge_on_a_boot_but_does_on_the_writes_after_it() {
+    let mut rig = agent();
+    hello(&mut rig, 0);
+    respond_to_one(&mut rig, Welcome);
+    for (tag, held) in [(1, 1), (2, 1), (3, 3)] {
+        rig.send(0, Request, NORTH, tag);
+        rig.wait(250);
+        assert_eq!(rig.held().iter().sum::<usize>(), held);
+        (0..3).for_each(|link| rig.respond(link, |_| Reply));
+    }
+}

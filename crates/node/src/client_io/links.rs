@@ -25,7 +25,7 @@ pub fn link_number(id: ConnectionId) -> usize {
     id.serial as usize % LINK_NUMBERS
 }
 
-pub struct LinkState {
+pub struct LinkAccount {
     pub wants_timings: bool,
     last_useful: Instant,
     savings: usize,
@@ -35,7 +35,7 @@ pub struct LinkState {
     charged: usize,
 }
 
-impl LinkState {
+impl LinkAccount {
     /// False if the link should be paused. Many short turns cost as much as a long one.
     pub fn settle_turn(&mut self, useful: u32, length: usize, now: Instant) -> bool {
         if useful > 0 {
@@ -53,7 +53,7 @@ impl LinkState {
 }
 
 pub struct ClientLinks {
-    pub table: ClientTable<LinkState>,
+    pub table: ClientTable<LinkAccount>,
     capacity: usize,
     /// Raised by the listener as it hands a link over, and lowered here when the link closes.
     load: Arc<AtomicUsize>,
@@ -76,7 +76,7 @@ impl ClientLinks {
             let idlest = self.table.iter_mut().min_by_key(|link| link.state.last_useful)?.id;
             self.close(idlest);
         }
-        let state = LinkState {
+        let state = LinkAccount {
             wants_timings: false,
             last_useful: now,
             savings: 0,
