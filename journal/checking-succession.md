@@ -31,13 +31,13 @@ as a source. So a plan of an earlier release now counts only up to the generatio
 | Holders | Threshold | Plans | Also | States |
 |---|---|---|---|---:|
 | 3 | 2 | 4 | | 971,328 |
-| 5 | 2 | 2 | A lost record, an enrolment | 765,608 |
+| 5 | 2 | 2 | A lost record, an enrolment | 616,320 |
 | 3 | 2 | 3 | Two plans of an earlier release, four enrolments | 216,192 |
-| 3 | 2 | 3 | Two lost records, two enrolments | 2,613,938 |
-| 3 | 2 | 3 | Two foundings, a lost record, an enrolment | 2,544,385 |
-| 3 | 2 | 2 | Two waivers, three lost records, three enrolments | 3,096,994 |
-| 3 | 1 | 3 | A waiver, a lost record, an enrolment | 2,115,618 |
-| 3 | 2 | 3 | A waiver, a lost record, three enrolments | 9,890,510 |
+| 3 | 2 | 3 | Two lost records, two enrolments | 1,978,355 |
+| 3 | 2 | 3 | Two foundings, a lost record, an enrolment | 7,746,335 |
+| 3 | 2 | 2 | Two waivers, three lost records, three enrolments | 2,564,782 |
+| 3 | 1 | 3 | A waiver, a lost record, an enrolment | 1,823,050 |
+| 3 | 2 | 3 | A waiver, a lost record, three enrolments | 6,493,489 |
 
 Moves and seat lists are not in it. A holder's rules read neither, and an identity takes part in no move before its activation, so
 one line of confirmed identities is all that they need. The simulator plays both.
