@@ -6,7 +6,7 @@
 
 use super::State;
 use super::events::{FairStore, MAX_EVENTS};
-use super::soundness::{Checked, ensure};
+use super::invariants::{Checked, ensure};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;

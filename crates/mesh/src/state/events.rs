@@ -3,7 +3,7 @@
 //! Room is always made at the cost of whoever holds the most, so no machine can push another's
 //! events out. Claims have room of their own, since a boot storm is nothing but claims.
 
-use super::soundness::{Checked, ensure};
+use super::invariants::{Checked, ensure};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

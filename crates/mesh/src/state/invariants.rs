@@ -1,10 +1,16 @@
 //! What the promises need of every change to the state. These are asserted in release builds too:
 //! a node that stops is replaced, but a wrong answer cannot be taken back.
 
-use super::soundness::{Checked, ensure};
 use super::{Ballot, Change, Membership};
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::record::{Record, VolumeState, WINDOW};
+
+/// The error is the rule that does not hold.
+pub(super) type Checked = Result<(), &'static str>;
+
+pub(super) fn ensure(holds: bool, rule: &'static str) -> Checked {
+    if holds { Ok(()) } else { Err(rule) }
+}
 
 pub(super) fn assert_volume_may_change(old: VolumeState, new: VolumeState) {
     match (old, new) {

@@ -3,17 +3,12 @@
 //! Whoever has a machine's secrets can seal any log, and a recovery must answer it with an error.
 //! A state that passes here, and each entry that does, can be applied with no assertion failing.
 
-use super::{Body, Entry, State, StateMachine, invariants};
+use super::invariants::{self, Checked, ensure};
+use super::{Body, Entry, State, StateMachine};
 use tallyguard_protocol::wire::Malformed;
 
 /// No count in a cell's life comes near this, and none below it can overflow.
 const MAX_COUNT: u64 = 1 << 62;
-
-pub(super) type Checked = Result<(), &'static str>;
-
-pub(super) fn ensure(holds: bool, rule: &'static str) -> Checked {
-    if holds { Ok(()) } else { Err(rule) }
-}
 
 impl StateMachine {
     pub fn from_stored(state: State) -> Result<Self, Malformed> {

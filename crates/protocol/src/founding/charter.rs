@@ -1,7 +1,8 @@
 //! A charter, which founds one identity of a cell, and the recovery plan that it may hold.
 
-use super::{LastOrder, LogPosition, OperatorRecords, Safeguards};
+use super::{LastOrder, LogPosition, OperatorRecords};
 use crate::cell::{CellCertificate, CellRef, GenesisRules, Origin, Seated};
+use crate::floors::FloorLevels;
 use crate::ids::{CellId, Hash, MemberId, SeatId};
 use crate::signed::{Signed, Untrusted};
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,26 @@ pub struct CharterBody {
     /// Absent from a founding with no floors, and from whatever releases up to 0.2 drafted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub safeguards: Option<Safeguards>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Safeguards {
+    /// The first state has them, so no node that they shut out is ever sent the cell's secret.
+    pub floors: FloorLevels,
+    /// The signers lack the records that would rule out a rival, and vouch for that themselves.
+    pub waiver: bool,
+    /// That of the identity being recovered.
+    pub source_line: Option<Line>,
+}
+
+/// A founding or a plan with a waiver, and the identities that follow from it with no waiver.
+/// The holders' records keep order within one line, and say nothing between two.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Line {
+    Founding(CellId),
+    Waiver(CellId),
 }
 
 /// The founding document of one cell identity.

@@ -13,12 +13,14 @@ mod recovery;
 mod safeguards;
 mod seating;
 
-pub use charter::{Charter, CharterBody, MAX_PREDECESSORS, PlanDetail, Recovery, VerifiedCharter};
+pub use charter::{
+    Charter, CharterBody, Line, MAX_PREDECESSORS, PlanDetail, Recovery, Safeguards, VerifiedCharter,
+};
 pub use choice::{OfferedLog, choose_log};
 pub use logs::{LastOrder, LaterIdentity, LogDetail, LogPosition, LogSummary};
 pub use operator::OperatorRecords;
 pub use recovery::draft_recovery;
-pub use safeguards::{Line, LoggedFloors, Safeguards};
+pub use safeguards::LoggedFloors;
 
 use crate::cell::{BadRules, CellCertificate, GenesisRules, Seat, Seated};
 use crate::ids::{CellId, Hash, MemberId, PublicKey, SeatId};

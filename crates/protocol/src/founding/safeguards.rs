@@ -1,32 +1,12 @@
 //! What a charter demands from its first moment: its floors, and how many root holders must agree.
 
-use super::{Charter, DraftError, Offer};
+use super::{Charter, DraftError, Line, Offer, Safeguards};
 use crate::floors::FloorLevels;
-use crate::ids::{CellId, MachineTag};
+use crate::ids::MachineTag;
 use crate::planted::Bug;
 use crate::signed::{Signed, Statement};
 use crate::token::EnclaveSigned;
 use serde::{Deserialize, Serialize};
-
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Safeguards {
-    /// The first state has them, so no node that they shut out is ever sent the cell's secret.
-    pub floors: FloorLevels,
-    /// The signers lack the records that would rule out a rival, and vouch for that themselves.
-    pub waiver: bool,
-    /// That of the identity being recovered.
-    pub source_line: Option<Line>,
-}
-
-/// A founding or a plan with a waiver, and the identities that follow from it with no waiver.
-/// The holders' records keep order within one line, and say nothing between two.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Line {
-    Founding(CellId),
-    Waiver(CellId),
-}
 
 /// The highest floors in the logs that one recovery node has read, signed with its launch key.
 ///
