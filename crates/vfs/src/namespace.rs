@@ -1,10 +1,11 @@
 //! The databases of one volume: which exist, and which are open.
 
 use crate::failure::{SqliteFailure, code};
+use crate::mutex::lock;
 use crate::shared::SharedDatabase;
 use crate::stored::{DatabaseKeys, with_uncommitted_blocks};
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::sync::{Arc, Mutex, Weak};
 use tallyguard_sdk::{Error, Volume};
 
 pub struct Namespace {
@@ -57,9 +58,4 @@ impl Namespace {
         drop(all);
         deleted.wait().map(drop).map_err(SqliteFailure::writing)
     }
-}
-
-/// No holder of these locks leaves their contents half changed.
-pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -1,5 +1,11 @@
 //! The SQL that a sealed database refuses, because it would get round the mesh.
 
+use tallyguard_sdk::Error;
+
+pub fn refused<T>(why: &str) -> Result<T, Error> {
+    Err(Error::BadRequest(why.into()))
+}
+
 /// Why a pragma is refused, if it is.
 pub fn refused_pragma(name: &[u8], value: &[u8]) -> Option<&'static str> {
     let is = |pragma: &str| name.eq_ignore_ascii_case(pragma.as_bytes());

@@ -1,6 +1,6 @@
 //! The write lock of one database, which its connections get in the order in which they ask.
 
-use crate::namespace::lock;
+use crate::mutex::lock;
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering};

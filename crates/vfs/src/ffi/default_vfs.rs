@@ -7,7 +7,7 @@
 use super::raw_vfs::{FullPathname, RawVfs, randomness};
 use crate::api::{Text, bytes_of, sqlite};
 use crate::failure::{SqliteFailure, code};
-use crate::namespace::lock;
+use crate::mutex::lock;
 use crate::paths::is_from_uri;
 use std::ffi::{c_char, c_int};
 use std::ptr::{null, null_mut};
