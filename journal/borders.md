@@ -63,4 +63,4 @@ With no bug planted, 6 of 39,700 such seeds failed, all in one way. A coordinato
 start of a change of voters in the same turn, before the ack had left. So the ack left with no majority of the new
 voters. No write was lost, because the old voters had accepted it before their drains. The audit could have been taught
 that. Instead a change of members now waits for the next turn, which costs nothing and keeps the rule simple. The six
-seeds pass with that change alone.
+seeds pass with that change alone, and so did a second sweep of 39,700.
