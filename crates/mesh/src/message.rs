@@ -7,6 +7,7 @@ use crate::state::{Entry, Row, State, Submission};
 use crate::volume_map::Shard;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::keys::CellSecret;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -45,6 +46,15 @@ pub(crate) enum Message {
     },
     /// Any member's submission that has not been applied in good time, to be passed to the leader.
     LateSubmission(Arc<Submission>),
+    /// From a follower to the leader, which replies with the same number.
+    AdminRequest {
+        number: u64,
+        request: Box<AdminRequest>,
+    },
+    AdminReply {
+        number: u64,
+        reply: Box<AdminReply>,
+    },
 }
 
 impl Message {
@@ -67,7 +77,9 @@ impl Message {
             Self::HeartbeatAndLinks(..)
             | Self::Committed(_)
             | Self::WantCommitted { .. }
-            | Self::LateSubmission(_) => 3,
+            | Self::LateSubmission(_)
+            | Self::AdminRequest { .. }
+            | Self::AdminReply { .. } => 3,
         }
     }
 }

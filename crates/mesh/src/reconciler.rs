@@ -5,6 +5,7 @@
 
 use crate::consensus::Consensus;
 use crate::failure_detector::{ClientTraffic, FailureDetector};
+use crate::links::Links;
 use crate::state::{Change, Holder, Peer, State};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -41,6 +42,7 @@ pub(crate) struct Reconciler<'a> {
     pub state: &'a State,
     pub failure_detector: &'a FailureDetector,
     pub consensus: &'a Consensus,
+    pub links: &'a Links,
     pub now: Duration,
 }
 
@@ -229,6 +231,13 @@ impl Reconciler<'_> {
         (voters != membership.voters).then_some(ReconcileStep::Change(Change::EnterJoint(voters)))
     }
 
+    /// If we cannot reach a voter, the fault may be ours, so a majority must say the same.
+    fn is_lost(&self, voter: MemberId) -> bool {
+        let agrees = |other| other == self.me || self.links.blames(other, voter);
+        self.failure_detector.unhealthy_for(voter) >= SPARE_AFTER
+            && (!self.links.is_poor(voter) || self.state.membership.has_majority(agrees))
+    }
+
     fn choice<'a>(&self, seat: &'a Seat) -> Option<Choice<'a>> {
         let membership = &self.state.membership;
         let joiner = membership
@@ -239,7 +248,7 @@ impl Reconciler<'_> {
             (None, Some(spare)) => (spare, cost::SPARE),
             (Some(_), Some(joiner)) => (joiner, cost::FOLLOWER),
             (Some(voter), None) => match self.failure_detector.unhealthy_for(voter.peer.member) {
-                unhealthy if unhealthy >= SPARE_AFTER || !self.is_admissible(voter) => {
+                _ if self.is_lost(voter.peer.member) || !self.is_admissible(voter) => {
                     (voter, cost::LOST)
                 }
                 unhealthy if !unhealthy.is_zero() => (voter, cost::UNHEALTHY),

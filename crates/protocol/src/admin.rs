@@ -177,6 +177,19 @@ impl Statement for Page<OpenMove> {
 }
 
 impl AdminRequest {
+    /// From level 3, a follower passes these to the leader and returns its reply.
+    pub fn needs_the_leader(&self) -> bool {
+        matches!(
+            self,
+            Self::Inspect { .. }
+                | Self::Order(_)
+                | Self::Import(_)
+                | Self::Review { .. }
+                | Self::Activate(_)
+                | Self::ActivateSuccessor(..)
+        )
+    }
+
     pub fn hash(&self) -> Hash {
         Hash::of("tallyguard admin request", self)
     }

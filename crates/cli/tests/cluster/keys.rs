@@ -54,7 +54,9 @@ fn a_limited_key_provisions_its_own_volumes_and_platforms_and_cells_refuse_it_th
                 .map(|node| ask(&node, &request, Duration::from_secs(60)).unwrap());
             let refusals = replies.filter(|reply| *reply != AdminReply::NotLeader);
             let why = "the order is outside the limits of the key that signed it";
-            assert_eq!(Vec::from_iter(refusals), [AdminReply::Refused(why.into())]);
+            let mut refusals = Vec::from_iter(refusals);
+            refusals.dedup();
+            assert_eq!(refusals, [AdminReply::Refused(why.into())]);
         }
     });
 }

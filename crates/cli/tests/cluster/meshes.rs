@@ -58,7 +58,9 @@ fn the_tools_platforms_and_cells_refuse_a_key_of_a_mesh_that_shares_every_other_
         let nodes = cell.client_addresses().into_iter();
         let replies = nodes.map(|node| ask(&node, &request, Duration::from_secs(60)).unwrap());
         let refusals = replies.filter(|reply| *reply != AdminReply::NotLeader);
-        assert_eq!(Vec::from_iter(refusals), [AdminReply::Refused(why.into())]);
+        let mut refusals = Vec::from_iter(refusals);
+        refusals.dedup();
+        assert_eq!(refusals, [AdminReply::Refused(why.into())]);
     }
     assert_says(&operator.shell("tallyguard volume inspect account-1"), &["is live"]);
 }

@@ -18,7 +18,7 @@ use tallyguard_protocol::planted::Bug;
 const PEER_HELP_LEVEL: u8 = 3;
 
 impl<T> Member<T> {
-    fn has_peer_help(&self) -> bool {
+    pub fn has_peer_help(&self) -> bool {
         self.state().level >= PEER_HELP_LEVEL
     }
 

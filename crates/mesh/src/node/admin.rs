@@ -21,6 +21,7 @@ impl<T> Node<T> {
 
     /// This checks signatures, so the caller must limit its rate.
     pub fn admin(&mut self, request: AdminRequest, ticket: u64) {
+        let Some(request) = self.pass_to_leader(request, ticket) else { return };
         let reply = match request {
             AdminRequest::Status => {
                 let roll_call = self.call_roll();

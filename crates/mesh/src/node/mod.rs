@@ -10,6 +10,7 @@ mod level;
 mod revoked;
 mod stage;
 mod status;
+mod via_follower;
 mod wall_clock;
 
 pub use status::RollCall;
@@ -43,6 +44,7 @@ use tallyguard_protocol::status::RestartObstacle;
 use tallyguard_protocol::timing::RoundTiming;
 use tallyguard_protocol::token::Credentials;
 use tallyguard_protocol::transfer::FromCell;
+use via_follower::ViaFollower;
 
 /// A longer gap between polls means that this node was not running, not that others weren't.
 const LONGEST_STEP: Duration = Duration::from_millis(20);
@@ -78,6 +80,7 @@ pub struct Node<T> {
     forgot_dropped_launches: bool,
     /// Who is waiting for a status, and the roll call that will confirm it.
     status_tickets: VecDeque<(u64, RollCall)>,
+    via_follower: ViaFollower,
     configured_seats: Option<usize>,
     restart_obstacle: Option<RestartObstacle>,
     has_met_unreadable: bool,
@@ -135,6 +138,7 @@ impl<T> Node<T> {
             disk_fault: None,
             forgot_dropped_launches: false,
             status_tickets: VecDeque::new(),
+            via_follower: ViaFollower::default(),
             configured_seats: None,
             restart_obstacle: None,
             has_met_unreadable: false,
@@ -241,6 +245,10 @@ impl<T> Node<T> {
                 self.out.extend(me.send_committed(from, after, self.now).map(|it| it.to(from)))
             }
             Message::LateSubmission(submission) => me.leader_watch.watch(submission, self.now),
+            Message::AdminRequest { number, request } => {
+                self.take_from_follower(from, number, *request)
+            }
+            Message::AdminReply { number, reply } => self.take_from_leader(number, *reply),
             Message::HeartbeatAndLinks(..)
             | Message::Dismiss { .. }
             | Message::Admit { .. }
@@ -291,7 +299,7 @@ impl<T> Node<T> {
         out.append(&mut self.out);
         self.answer_status_requests(out);
         match &mut self.stage {
-            _ if self.exited => return,
+            _ if self.exited => return self.return_to_followers(out),
             NodeStage::FoundingNode(_) => return,
             NodeStage::Stranger(stranger) => {
                 if let Some(bootstrap_node) = &mut stranger.bootstrap_node {
@@ -321,6 +329,7 @@ impl<T> Node<T> {
         }
         self.send_heartbeats(out);
         out.append(&mut self.out);
+        self.return_to_followers(out);
         self.cut_off_revoked(out);
     }
 

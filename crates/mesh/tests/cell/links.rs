@@ -1,0 +1,61 @@
+//! A leader whose host closes some of its links and ports.
+
+use crate::harness::Cell;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::ids::Hash;
+use tallyguard_protocol::order::{Action, Order};
+use tallyguard_protocol::status::SeatState;
+
+#[test]
+fn an_order_reaches_the_leader_through_a_follower() {
+    let mut cell = Cell::found(3, 0);
+    let (sequence, action) = (cell.view().next_order, Action::NodeFloor(1));
+    let order = cell.keys.signer.sign(Order { cell: cell.charter().id(), sequence, action });
+    let reply = cell.admin(cell.followers()[0], AdminRequest::Order(Box::new(order)));
+    let AdminReply::Receipt(receipt) = reply else { panic!("{reply:?}") };
+    assert_eq!(receipt.verify(&cell.keys.authority).unwrap().1.outcome, Ok(()));
+    assert_eq!(cell.view().node_floor, 1);
+}
+
+#[test]
+fn a_follower_answers_every_request_but_passes_only_a_few_of_a_flood_to_the_leaders_log() {
+    let mut cell = Cell::found(3, 0);
+    let (leader, follower) = (cell.leader().unwrap(), cell.followers()[0]);
+    let flood = |cell: &mut Cell| {
+        for ticket in 0..100 {
+            cell.node(follower).node.admin(AdminRequest::Review { nonce: Hash([1; 32]) }, ticket);
+        }
+        cell.run(2000);
+        let replies = std::mem::take(&mut cell.replies);
+        assert_eq!(replies.len(), 100);
+        replies.iter().filter(|&reply| *reply != AdminReply::NotLeader).count()
+    };
+    assert_eq!([flood(&mut cell), flood(&mut cell)], [5, 5]);
+    cell.node(leader).deaf_to = Some(follower);
+    assert_eq!(flood(&mut cell), 0);
+}
+
+#[test]
+fn a_leader_cannot_give_away_the_vote_of_a_voter_that_the_others_reach() {
+    let mut cell = Cell::found(5, 1);
+    let (leader, spare) = (cell.leader().unwrap(), cell.on_seat(5));
+    let victim = cell.followers().into_iter().find(|&member| member != spare).unwrap();
+    cell.node(leader).deaf_to = Some(victim);
+    cell.run(6000);
+    assert_eq!(cell.node(spare).node.status().state, SeatState::Spare);
+
+    cell.node(victim).paused = true;
+    cell.run(1000);
+    assert_eq!(cell.node(spare).node.status().state, SeatState::Voter);
+}
+
+#[test]
+fn a_cell_below_level_3_sends_nothing_new_and_still_replaces_a_leader_that_hears_nobody() {
+    let mut cell = Cell::found_at(2, 3, 0);
+    let (leader, follower) = (cell.leader().unwrap(), cell.followers()[0]);
+    let review = AdminRequest::Review { nonce: Hash([1; 32]) };
+    assert_eq!(cell.admin(follower, review), AdminReply::NotLeader);
+    cell.node(leader).deaf = true;
+    cell.run(1500);
+    assert!(cell.leader().is_some_and(|next| next != leader));
+}
