@@ -112,3 +112,47 @@ mod planted {
         is_caught(Bug::LeaderJudgedBySilence, |seed| Plot::creeping(seed).play());
     }
 }
+
+#[test]
+#[ignore = "prints a table"]
+#[cfg(debug_assertions)]
+fn compare_designs() {
+    use tallyguard_protocol::planted::Bug::*;
+    let cuts: Vec<_> =
+        Pattern::all(3).into_iter().chain(Pattern::all(5).into_iter().step_by(47)).collect();
+    let designs = [
+        OnlyTheLeaderHelps,
+        LeaderJudgedBySilence,
+        HandOn,
+        Detour,
+        NoRaces,
+        OnlyRaces,
+        NoClaimHold,
+        NoElectionGuards,
+    ];
+    let summary = |harms: Vec<Checked<Harm>>| {
+        let harms: Vec<Harm> = harms.into_iter().map(Result::unwrap).collect();
+        let worst = harms.iter().fold(Harm::default(), |worst, &harm| worst.worst(harm));
+        let broken = harms.iter().filter(|harm| !harm.is_allowed()).count();
+        format!(
+            "{broken}/{} {:.0?} {:.0?} {}",
+            harms.len(),
+            worst.longest_wait,
+            worst.longest_boot,
+            worst.well_leaders_unseated
+        )
+    };
+    let row = || {
+        [
+            summary((0..).zip(&cuts).map(|(seed, it)| it.play(seed)).collect()),
+            summary((0..100).map(|seed| Plot::creeping(seed).play()).collect()),
+            summary((0..200).map(|seed| Plot::hostile(seed).play()).collect()),
+        ]
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| println!("chosen {:?}", row()));
+        for design in designs {
+            scope.spawn(move || println!("{design:?} {:?}", design.plant(row)));
+        }
+    });
+}
