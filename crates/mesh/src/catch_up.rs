@@ -76,9 +76,7 @@ impl CatchUp {
     }
 
     pub fn is_stuck(&self, now: Duration) -> bool {
-        let hands_on = tallyguard_protocol::planted::Bug::HandOn.is_planted();
-        let limit = if hands_on { 3 * PATIENCE } else { STUCK_AFTER };
-        self.gap.as_ref().is_some_and(|gap| now - gap.last_gain >= limit)
+        self.gap.as_ref().is_some_and(|gap| now - gap.last_gain >= STUCK_AFTER)
     }
 
     /// Whether the entry after `index` is already on its way to `peer`.

@@ -8,7 +8,6 @@ use crate::volume_map::Shard;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
-use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::keys::CellSecret;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -56,11 +55,6 @@ pub(crate) enum Message {
         number: u64,
         reply: Box<AdminReply>,
     },
-    Detour {
-        from: MemberId,
-        to: MemberId,
-        message: Box<Message>,
-    },
 }
 
 impl Message {
@@ -84,7 +78,6 @@ impl Message {
             | Self::Committed(_)
             | Self::WantCommitted { .. }
             | Self::LateSubmission(_)
-            | Self::Detour { .. }
             | Self::AdminRequest { .. }
             | Self::AdminReply { .. } => 3,
         }

@@ -46,8 +46,7 @@ impl<T> Member<T> {
 
     /// Only a voter must keep up without the leader.
     fn takes_peer_help(&self) -> bool {
-        self.state().membership.votes(self.me)
-            && ![Bug::OnlyTheLeaderHelps, Bug::HandOn, Bug::Detour].iter().any(|it| it.is_planted())
+        self.state().membership.votes(self.me) && !Bug::OnlyTheLeaderHelps.is_planted()
     }
 
     /// Tells the other voters how far we have applied, and asks for what they have and we lack.
@@ -65,8 +64,7 @@ impl<T> Member<T> {
             let notice = CommittedEntries { term, after, after_term: term, entries: Vec::new() };
             out.extend(self.other_voters().map(|to| Message::Committed(notice.clone()).to(to)));
         }
-        let (after, may_ask) =
-            (self.consensus.committed(), self.takes_peer_help() || Bug::HandOn.is_planted());
+        let (after, may_ask) = (self.consensus.committed(), self.takes_peer_help());
         let applied = self.coordinator.applied_by_peers().iter().map(|(&peer, &at)| (peer, at));
         let heard =
             applied.filter(|&(peer, _)| may_ask && failure_detector.heartbeat(peer).is_some());
@@ -79,7 +77,7 @@ impl<T> Member<T> {
 
     /// The last entry that a majority is known to have applied. No minority can keep it from us.
     pub(super) fn widely_applied(&self) -> u64 {
-        if !self.has_peer_help() || Bug::NoClaimHold.is_planted() {
+        if !self.has_peer_help() {
             return u64::MAX;
         }
         self.state().membership.reached_by_majority(|voter| match voter == self.me {
@@ -152,10 +150,8 @@ impl<T> Member<T> {
         if std::mem::replace(&mut self.watched_term, term) != term {
             self.leader_watch.new_leader();
         }
-        let finds_it_slow = (self.leader_watch.doubts(now) && !Bug::NoRaces.is_planted())
-            || (self.links.is_poor(leader)
-                && !Bug::OnlyRaces.is_planted()
-                && !self.leader_watch.is_busy());
+        let finds_it_slow = self.leader_watch.doubts(now)
+            || (self.links.is_poor(leader) && !self.leader_watch.is_busy());
         let doubts = finds_it_slow || self.consensus.leader().is_none();
         self.doubted_term = doubts.then_some(term);
         let is_outvoted = self.state().membership.has_majority(|voter| match voter == self.me {
@@ -170,12 +166,6 @@ impl<T> Member<T> {
     pub(super) fn is_lagging(&self, now: Duration) -> bool {
         self.catch_up.is_stuck(now)
             || self.state().membership.has_majority(|voter| self.links.blames(voter, self.me))
-    }
-
-    /// The voter through which the log's messages to `to` go, if the link to it is poor.
-    pub fn detour_to(&self, to: MemberId) -> Option<MemberId> {
-        let is_fit = |&via: &MemberId| !self.links.is_poor(via) && !self.links.blames(via, to);
-        self.other_voters().find(is_fit).filter(|_| self.links.is_poor(to))
     }
 
     fn other_voters(&self) -> impl Iterator<Item = MemberId> {

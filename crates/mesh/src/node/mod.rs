@@ -249,12 +249,6 @@ impl<T> Node<T> {
                 self.take_from_follower(from, number, *request)
             }
             Message::AdminReply { number, reply } => self.take_from_leader(number, *reply),
-            Message::Detour { from, to, message } if to == self.me.member => match *message {
-                Message::Raft(message) => me.consensus.receive(from, message, self.now),
-                Message::Submit(submission) => me.propose_submission(submission),
-                _ => {}
-            },
-            Message::Detour { to, .. } => self.out.push(message.to(to)),
             Message::HeartbeatAndLinks(..)
             | Message::Dismiss { .. }
             | Message::Admit { .. }
@@ -336,19 +330,6 @@ impl<T> Node<T> {
         self.send_heartbeats(out);
         out.append(&mut self.out);
         self.return_to_followers(out);
-        if let NodeStage::Member(me) = &self.stage
-            && tallyguard_protocol::planted::Bug::Detour.is_planted()
-        {
-            for output in out.iter_mut() {
-                if let Output::Send { to, message: PeerMessage(message) } = output
-                    && matches!(message, Message::Raft(_) | Message::Submit(_))
-                    && let Some(via) = me.detour_to(*to)
-                {
-                    let (from, message) = (self.me.member, Box::new(message.clone()));
-                    *output = Message::Detour { from, to: *to, message }.to(via);
-                }
-            }
-        }
         self.cut_off_revoked(out);
     }
 
