@@ -22,7 +22,17 @@ const MOST_UNSEATED: usize = 1;
 
 /// One volume's program keeps running. The others' are restarted all the time.
 const VOLUMES: usize = 3;
-const CALLS_BEFORE_A_RESTART: u64 = 3;
+
+/// Which nodes the relays can reach.
+#[derive(Clone, Copy, PartialEq)]
+enum Reach {
+    /// The least that the promise allows.
+    OneWellNode,
+    TheWellNodes,
+    /// Programs then depend on hedges too. Only answers earn those, so they share a gateway, and
+    /// most of their requests are not boots.
+    EveryNode,
+}
 
 pub struct Trial {
     pub world: World,
@@ -86,16 +96,16 @@ impl Harm {
 
 impl Trial {
     /// A cell under load. The leader is the first of the well machines, or of the troubled ones.
-    /// Relays reach one well machine, or all the well ones.
     pub fn new(seed: u64, voters: u8, leader_is_well: bool) -> Checked<Self> {
         let mut rng = SeededRng::new(seed);
         let drawn = Plan::draw(&mut rng);
+        let reach = rng.one_of(&[Reach::OneWellNode, Reach::TheWellNodes, Reach::EveryNode]);
         let plan = Plan {
             cells: 1,
             voters,
             spares: 0,
             volumes: VOLUMES,
-            gateways: 0,
+            gateways: usize::from(reach == Reach::EveryNode),
             retention: Retention::default(),
             limits: Default::default(),
             options: Options::default(),
@@ -118,17 +128,22 @@ impl Trial {
         }
         let mut troubled = well.split_off(usize::from(voters / 2 + 1));
         troubled.reverse();
-        let reached =
-            if world.rng.chance(0.5) { vec![world.rng.one_of(&well)] } else { well.clone() };
+        let reached = match reach {
+            Reach::OneWellNode => vec![world.rng.one_of(&well)],
+            Reach::TheWellNodes => well.clone(),
+            Reach::EveryNode => [well.as_slice(), &troubled].concat(),
+        };
+        let calls_before_a_restart = if reach == Reach::EveryNode { 40 } else { 3 };
         for place in world.places(0).filter(|place| !reached.contains(&place.machine)) {
             world.hide_from_relays(place);
         }
         for volume in 0..VOLUMES {
             let id = world.launch_on_true_disk(volume);
             world.run_until(CALM_TIMEOUT, |world| world.programs[id].has_booted)?;
-            world.keep_calling(id, volume > 0);
+            world.keep_calling(id, (volume > 0).then_some(calls_before_a_restart));
         }
-        let warm_up = ms(50) + world.rng.up_to(ms(20));
+        let warm_up =
+            ms(if reach == Reach::EveryNode { 1000 } else { 50 }) + world.rng.up_to(ms(20));
         world.run_for(warm_up)?;
         Ok(Self { world, well, troubled })
     }
@@ -171,18 +186,20 @@ impl World {
     }
 
     /// Has the program make one call after another, from the moment that it has booted.
-    fn keep_calling(&mut self, mut id: ProgramId, restarts: bool) {
+    fn keep_calling(&mut self, mut id: ProgramId, restart_after: Option<u64>) {
         let program = &self.programs[id];
         let is_idle = program.has_booted && program.waiting.is_empty();
-        if !program.is_alive() || (restarts && is_idle && program.acks >= CALLS_BEFORE_A_RESTART) {
+        if !program.is_alive()
+            || (is_idle && restart_after.is_some_and(|calls| program.acks >= calls))
+        {
             let volume = program.volume;
             self.kill_program(id);
             id = self.launch_on_true_disk(volume);
         } else if is_idle {
             self.make_any_call(id);
         }
-        let pause = self.rng.about(ms(if restarts { 1 } else { 5 }));
-        self.after(pause, move |world| world.keep_calling(id, restarts));
+        let pause = self.rng.about(ms(if restart_after.is_some() { 1 } else { 5 }));
+        self.after(pause, move |world| world.keep_calling(id, restart_after));
     }
 
     fn floor_for_another_program(&self) -> AdminRequest {
