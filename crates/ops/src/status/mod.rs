@@ -2,6 +2,8 @@
 
 mod link_faults;
 mod node_views;
+#[cfg(test)]
+mod tests;
 
 use crate::cell::Cell;
 use crate::config::{Address, Name, SeatConfig};

@@ -1,0 +1,95 @@
+use super::*;
+use crate::config::Config;
+use tallyguard_protocol::cell::Seat;
+use tallyguard_protocol::ids::Lineage;
+use tallyguard_protocol::testbed::Testbed;
+
+const ID: Option<CellId> = Some(CellId([7; 32]));
+
+fn member(seat: SeatId) -> MemberId {
+    MemberId([seat as u8 + 1; 8])
+}
+
+/// The answer of a node of three that follows seat 0, and sees the seats in these `states`.
+fn answer(seat: SeatId, states: [SeatState; 3]) -> Option<NodeStatus> {
+    let seen = |(seat, state): (Seat, _)| SeatView {
+        member: Some(member(seat.id)),
+        seat,
+        retired: false,
+        state,
+        security_version: Some(1),
+        signer_serial: Some(1),
+    };
+    let healthy = states == [SeatState::Voter; 3];
+    let view = CellView {
+        healthy,
+        failures_tolerated: healthy.into(),
+        voters: 3,
+        seats: Testbed::new(1).rules(3, 0).seats.into_iter().zip(states).map(seen).collect(),
+        ..CellView::default()
+    };
+    Some(NodeStatus {
+        lineage: Lineage([0; 32]),
+        cell: ID,
+        member: member(seat),
+        seat: Some(seat),
+        state: states[usize::from(seat)],
+        condition: Condition::Open,
+        leader: Some(member(0)),
+        term: 2,
+        elections: 0,
+        applied: 5,
+        disk: None,
+        restart_obstacle: None,
+        view: Some(view),
+    })
+}
+
+fn summary_of(answers: [Option<NodeStatus>; 3]) -> CellStatus {
+    let seat = |id| {
+        format!(
+            "[[cell.seat]]\nid={id}\nmachine='n{id}'\nzone='z{id}'\nclient='n{id}:1'\npeer='n{id}:2'\n"
+        )
+    };
+    let config: Config =
+        toml::from_str(&format!("[[cell]]\nname='main'\n{}", [0, 1, 2].map(seat).concat()))
+            .unwrap();
+    let cell = Cell::new("".as_ref(), &Testbed::new(1).authority, &config.cells[0]);
+    summarise(&cell, ID, &answers)
+}
+
+/// After a recovery, no voter is established until the slowest has fetched the state.
+#[test]
+fn a_cell_whose_voters_are_all_still_joining_is_open() {
+    let joining = [SeatState::Joining; 3];
+    let blank = answer(2, joining).map(|node| NodeStatus { view: None, applied: 0, ..node });
+    let cell = summary_of([answer(0, joining), answer(1, joining), blank]);
+    assert!(cell.open && !cell.healthy && cell.failures_tolerated == 0, "{cell:?}");
+    assert_eq!(cell.trouble(), "seats [0, 1, 2] are joining");
+}
+
+#[test]
+fn nodes_that_only_their_peers_reach_are_neither_down_nor_counted_on() {
+    let cell = summary_of([None, None, answer(2, [SeatState::Voter; 3])]);
+    assert!(cell.open && !cell.healthy && cell.failures_tolerated == 0, "{cell:?}");
+    assert_eq!(cell.seats(|node| node.state == SeatState::Down), [0; 0]);
+    assert_eq!(cell.seats(|node| node.leader), [0]);
+}
+
+#[test]
+fn a_bad_link_between_followers_costs_the_margin_that_the_leader_still_sees() {
+    use SeatState::{Down, Voter};
+    let views = [[Voter; 3], [Voter, Voter, Down], [Voter, Down, Voter]];
+    let cell = summary_of([0, 1, 2].map(|seat| answer(seat, views[usize::from(seat)])));
+    assert_eq!((cell.healthy, cell.failures_tolerated), (false, 0));
+    assert_eq!(cell.faulty_links, [[1, 2]]);
+}
+
+#[test]
+fn a_cell_is_closed_only_on_the_word_of_a_node() {
+    assert!(summary_of([None, None, None]).is_unreached());
+    let alone = answer(0, [SeatState::Voter, SeatState::Down, SeatState::Down]);
+    let alone = alone.map(|node| NodeStatus { condition: Condition::NoMajority, ..node });
+    let cell = summary_of([alone, None, None]);
+    assert!(!cell.open && !cell.is_unreached(), "{cell:?}");
+}
