@@ -37,6 +37,7 @@ pub enum Bug {
     OnlyNewestVotersCount,
     OnlyTheLeaderHelps,
     LeaderJudgedBySilence,
+    EveryCandidateIsHeard,
     OnlyWorkstationsKeepRecords,
     FloorsFollowOpening,
     LocalFileCountsAsRecorded,

@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::planted::Bug;
 
 /// Lets the others notice a broken link too. Until they do, they ignore a campaign.
 const AFTER_RESET: Duration = Duration::from_millis(2);
@@ -84,6 +85,9 @@ impl Election {
     /// Whether to consider a request for a pre-vote. One that was granted while another candidate
     /// was winning could be kept, and used later to unseat the winner.
     pub fn hears(&self, candidate: MemberId, now: Duration) -> bool {
+        if Bug::EveryCandidateIsHeard.is_planted() {
+            return true;
+        }
         let Vacancy { since, voted_for, vote_stands_until, .. } = &self.vacancy;
         let is_early = since.is_none_or(|since| now - since < PASSED_OVER);
         now >= *vote_stands_until
@@ -93,7 +97,7 @@ impl Election {
 
     /// Gives a candidate that has our pre-vote the time to ask for our vote, but only once.
     pub fn backed(&mut self, candidate: MemberId, now: Duration) {
-        if self.vacancy.backed.insert(candidate) {
+        if self.vacancy.backed.insert(candidate) || Bug::EveryCandidateIsHeard.is_planted() {
             self.vacancy.due = self.vacancy.due.max(Some(now + 2 * TURN));
         }
     }

@@ -2,9 +2,12 @@
 
 use crate::harness::Cell;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
-use tallyguard_protocol::ids::Hash;
+use tallyguard_protocol::frame::{Answer, Request};
+use tallyguard_protocol::ids::{Digest, Hash};
 use tallyguard_protocol::order::{Action, Order};
+use tallyguard_protocol::record::{Command, Record, VolumeState};
 use tallyguard_protocol::status::SeatState;
+use tallyguard_protocol::testbed::authenticated;
 
 #[test]
 fn an_order_reaches_the_leader_through_a_follower() {
@@ -58,4 +61,36 @@ fn a_cell_below_level_3_sends_nothing_new_and_still_replaces_a_leader_that_hears
     cell.node(leader).deaf = true;
     cell.run(1500);
     assert!(cell.leader().is_some_and(|next| next != leader));
+}
+
+/// The leader takes a claim itself, and is cut off a moment later. Its new owner then writes through
+/// a voter that has missed it all, sooner than any election could end.
+#[test]
+fn once_a_claim_is_answered_its_owner_can_write_through_any_voter_without_a_leader() {
+    let mut answered = 0;
+    for moment in 0..8 {
+        let mut cell = Cell::found(5, 0);
+        let (leader, behind) = (cell.leader().unwrap(), cell.followers()[0]);
+        let caller = cell.caller("a");
+        let request = |command| authenticated(Request { caller, serial: 0, command });
+        cell.node(behind).deaf = true;
+        cell.node(leader)
+            .node
+            .request(request(Command::Claim { epoch: 0, digest: Digest::EMPTY }), ());
+        cell.run(moment);
+        cell.node(leader).mute = true;
+        cell.node(behind).deaf = false;
+        cell.run(3);
+        let Some(Answer::VolumeState(VolumeState::Live(record))) = cell.answers.pop() else {
+            continue;
+        };
+
+        let write = Command::Advance { counter: record.counter + 1, digest: Digest([7; 32]) };
+        cell.node(behind).node.request(request(write), ());
+        cell.run(45);
+        let expected = Record { counter: record.counter + 1, digest: Digest([7; 32]), ..record };
+        assert_eq!(cell.answers, [Answer::VolumeState(VolumeState::Live(expected))], "at {moment}");
+        answered += 1;
+    }
+    assert!((1..8).contains(&answered), "the cut came on both sides of the answer");
 }

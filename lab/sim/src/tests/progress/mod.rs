@@ -70,6 +70,11 @@ fn hosts_that_search_for_the_most_harmful_delays_find_none() {
 }
 
 #[test]
+fn hostile_candidates_neither_hold_up_an_election_nor_keep_winning() {
+    assert_harmless((0..24).map(Plot::against_elections), |plot| plot.play().map(|it| (plot, it)));
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn at_length_no_pattern_of_cuts_among_five_voters_is_felt() {
     assert_cuts_harmless(Pattern::all(5).into_iter());
@@ -105,6 +110,11 @@ mod planted {
         is_caught(Bug::OnlyTheLeaderHelps, |seed| {
             single_cuts[seed as usize % single_cuts.len()].play(seed)
         });
+    }
+
+    #[test]
+    fn an_election_that_hears_every_candidate_every_time_is_caught() {
+        is_caught(Bug::EveryCandidateIsHeard, |seed| Plot::against_elections(seed).play());
     }
 
     #[test]
