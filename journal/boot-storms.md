@@ -28,7 +28,16 @@ launches at three times the cell's capacity for fifteen timeouts, at least 95% o
 A node spends 0.4 to 0.65 ms on one, most of it in three X25519 multiplications that the Noise pattern needs. Remembering the signatures that tokens share
 removed what else was repeated. With four threads a node, 15,000 boots at half of Keyhold's load took 1.5 to 1.9 s and six of the mesh's 16 cores, and
 running programs' p99 in that second was 150 ms, mostly spent waiting for a core at gateways and I/O threads. Low priority did not prevent that, and nor
-did yielding after each handshake. So while programs are writing, a node's handshakes share one core.
+did yielding after each handshake. We then gave a node's handshakes one core ("Give handshakes one core while programs are writing").
+
+Separate machines showed that the handshakes' own cores were not the point. With cores to spare, a cell finished the storm in 0.76 s, and everything else
+that a boot needs came at that rate too. So a node now welcomes 1,000 launches a second while programs write, and drops the limit after 4 s, since a
+larger storm would otherwise outlast its launches' timeouts. At Keyhold's load, on a noisy set of machines whose steady p99 was 13 to 24 ms:
+
+| 15,000 boots at once | Longest boot | p99 of the storm's seconds, ms |
+|---|---|---|
+| No pace (two runs) | 0.76 s | 74, 81 |
+| Paced (one run) | 3.0 s | 24, 23, 21 |
 
 ## The second loop
 

@@ -8,7 +8,7 @@ use super::{Relay, RelayKind, RelayLinks};
 use std::time::{Duration, Instant};
 use tallyguard_protocol::ids::Route;
 
-const FIRST_WINDOW: usize = 4;
+const FIRST_WINDOW: usize = 2;
 const WIDEST_WINDOW: usize = 16;
 /// A welcome that takes longer has waited in a queue.
 const PROMPT: Duration = Duration::from_millis(100);

@@ -55,7 +55,7 @@ fn an_agent_holds_a_storm_in_order_and_sends_each_hello_once() {
     rig.world.far.iter_mut().for_each(|far| far.probes = 0);
     (0..30).for_each(|program| hello(&mut rig, program));
     for round in 0..30 {
-        assert!(rig.held().iter().sum::<usize>() <= 4);
+        assert!(rig.held().iter().sum::<usize>() <= 2);
         rig.wait(300);
         // Programs repeat their hellos while they wait, which is for longer than a relay keeps one.
         (round..30).for_each(|program| hello(&mut rig, program));
@@ -71,7 +71,7 @@ fn an_agent_holds_a_storm_in_order_and_sends_each_hello_once() {
 fn an_agent_sends_more_hellos_at_once_while_welcomes_are_prompt() {
     let mut rig = agent();
     (0..100).for_each(|program| hello(&mut rig, program));
-    for window in [4, 8, 16, 16] {
+    for window in [2, 4, 8, 16, 16] {
         assert_eq!(rig.held(), [window, 0, 0]);
         rig.wait(1);
         rig.respond(0, |_| Welcome);

@@ -5,13 +5,14 @@
 //! A flood so gets a fraction of a core, and no link is ever shut out.
 
 use super::IoMessage;
+use super::launch_pace::LaunchPace;
 use crate::input::ReturnAddress;
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
 use crate::threads::lock;
 use std::io;
 use std::sync::{Arc, Mutex, OnceLock, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tallyguard_io::spawn_pool;
 use tallyguard_protocol::handshake::Responder;
 use tallyguard_protocol::ids::{MachineTag, OwnerId};
@@ -32,7 +33,7 @@ pub enum HandshakeLane {
 pub struct Hello {
     pub body: Vec<u8>,
     pub from: ReturnAddress,
-    /// Programs are writing, so handshakes get one core between them.
+    /// Programs are writing, so a storm is spread out.
     pub is_paced: bool,
     pub io_thread: Arc<Mailbox<IoMessage>>,
 }
@@ -56,7 +57,7 @@ pub struct HandshakePool {
 struct PoolState {
     responder: OnceLock<Responder>,
     seen_launches: Mutex<Vec<OwnerId>>,
-    one_core: Mutex<()>,
+    pace: Mutex<LaunchPace>,
     metrics: Arc<Metrics>,
 }
 
@@ -67,7 +68,7 @@ impl HandshakePool {
         let pool_state = Arc::new(PoolState {
             responder: OnceLock::new(),
             seen_launches,
-            one_core: Mutex::default(),
+            pace: Mutex::new(LaunchPace::new(Instant::now())),
             metrics,
         });
         let open = |lane, threads| {
@@ -96,9 +97,7 @@ impl PoolState {
         // On Linux this lowers only the calling thread. Failing that, it runs as it is.
         rustix::process::nice(NICENESS).ok();
         for Hello { body, from, is_paced, io_thread } in hellos {
-            let core = is_paced.then(|| lock(&self.one_core));
             let answered = contain(|| self.responder.wait().answer(&body).ok());
-            drop(core);
             let (welcome, caller) = answered.flatten().unzip();
             self.metrics.count_hello(caller.as_ref().map(Result::is_ok));
             self.metrics.slow_hellos.inc_by((lane == HandshakeLane::Slow).into());
@@ -111,6 +110,9 @@ impl PoolState {
             }));
             if lane == HandshakeLane::Slow && new_launch.is_none() {
                 std::thread::sleep(PAUSE_AFTER_WASTE);
+            } else if is_paced && new_launch.is_some() {
+                let rest = lock(&self.pace).rest_after_a_launch(Instant::now());
+                std::thread::sleep(rest);
             }
             // However nice, a thread keeps its core for milliseconds while another waits for it.
             std::thread::yield_now();

@@ -7,6 +7,7 @@
 mod admission;
 mod handshake_pool;
 mod hello_queue;
+mod launch_pace;
 mod links;
 mod machine_rates;
 pub mod quotas;
