@@ -26,6 +26,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Orders that a host keeps](kept-orders.md) | How does an order, or a halt, stop being valid with no clock to expire by? |
 | Mesh | [The consensus library](consensus-library.md) | Which one, and which of its faults must be avoided? |
 | | [Any voter acks](quorum-writes.md) | How was the leader taken out of a write, and at what price? |
+| | [Poor links and slow leaders](poor-links.md) | How is a node that half works kept from doing more harm than a dead one? |
 | | [Rejoin](rejoin.md) | How does a node come back when its disk may be old? |
 | | [A cell that lives for years](large-cells.md) | What breaks at ten million records? |
 | | [One group](one-group.md) | Should a cell run several Raft groups? |

@@ -48,7 +48,7 @@ gone, so they were not affected.
 The same test failed once more, at a load of 100, when it asked which node led between two of its rounds and none did.
 That did not happen again in 28 runs, so the cause is not traced: it may be an election, or a leader that missed the
 one second that `status` gives it. Nothing promises a leader at every moment, since a write needs none. The adversary's
-`leader` was made to wait for one. A reviewer found that looser, so it was taken back, and the failure is open.
+`leader` was made to wait for one. A reviewer found that looser, so it was taken back, and the failure was [traced later](poor-links.md#elections-with-no-fault).
 
 ## CI
 

@@ -1,0 +1,90 @@
+# Poor links and slow leaders
+
+## The problem
+
+A dead node cost a write nothing, and a node that half worked cost a great deal. With one link to the leader cut, a
+follower went on acking old volumes, so relays kept it, but it could finish no boot. A leader whose links slowed little
+by little never missed 100 ms of heartbeats, so it stayed, every boot failed, and `status` showed the sound nodes as down.
+A node's host can do either on purpose. We wanted this promise: while some majority is well and connected, and the
+relays reach one of them, the rest can do no more harm than by stopping.
+
+Two things follow from the hostile host. A bad link has two ends, so it can never be a reason to replace a leader: a
+hostile follower would cut its link to each leader in turn. And no decision may rest with the troubled node, whose clock
+and links are its host's.
+
+## The designs
+
+The simulator keeps a majority well, troubles the rest, and watches programs that boot and write. A case is broken if a
+call fails or waits over 50 ms, or a boot takes over 1 s. The rivals are in the commit "Build the rival designs for poor
+links, to compare them". Hops took 0.5 ms and syncs 1 ms, and relays reached one well node or all of them.
+
+| Design | Cuts: broken of 190 | Creeping delays: of 100 | Random hostile hosts: of 200 | Longest wait | Longest boot |
+|---|---|---|---|---|---|
+| Nothing for a cut link | 20 | 4 | 5 | Never ends | Never ends |
+| A voter that is behind stops serving | 24 | 6 | 6 | Never ends | Never ends |
+| Raft's messages go round through a third voter | 10 | 0 | 2 | 147 ms | Never ends |
+| **Voters fetch committed entries from any peer, and submit through all** | 0 | 0 | 0 | 15 ms | 456 ms |
+
+Handing work on cannot keep the promise, since the one well node that the relays reach may be the one that is behind. A
+detour must first learn that the link is poor, which takes over 100 ms, and the leader chooses it, which a hostile leader
+can put off. It also helps nobody when the leader has told one voter of a commit and died. Fetching has no route to
+choose: the voter that suffers asks, by its own clock, and asks the next peer 4 ms later.
+
+| How a leader is judged, with fetching in place | Cuts | Creeping | Hostile | Longest boot |
+|---|---|---|---|---|
+| By silence, as before | 37 | 10 | 4 | Never ends |
+| By its link's round trip, beside a majority's | 13 | 1 | 1 | Over 1 s |
+| By racing its commits with empty rounds | 0 | 0 | 0 | 537 ms |
+| **By both** | 0 | 0 | 0 | 456 ms |
+
+Links alone miss a leader that answers quickly and commits nothing, because it lacks a majority or a disk. Races alone
+are enough for boots. Round trips stay because they replace a slow leader in an idle cell, and `status` needs them anyway.
+The race is PBFT's view-change timer, with the peers' own rounds in place of a timeout, so it needs no tuning for slow
+disks or far zones.
+
+raft-rs did not stand in the way. A fetched entry is taken only in the term of the sender's last applied entry, so the
+step is an append that this term's leader could have sent, and no rule of Raft changed.
+
+## What else a hostile host could do
+
+| Attack | Defence | How we know that it matters |
+|---|---|---|
+| The leader answers a claim, and its links go before anyone else hears of the commit. The first write waits for an election. | A claim is answered once a majority has applied it. That adds one or two hops to a boot. | Random cases never showed it. A scripted one fails without the defence. |
+| With a fast clock, it campaigns all the time. Voters stand aside for it again and again, or elect it again. | A candidate is stood aside for once, is passed over after a vote that came to nothing, and goes last if it was replaced for being slow. | Random cases never showed it, until the host also woke its node more often: a node takes only 20 ms at a poll. Then 2 of 24 scripted cases stopped boots for good. |
+| It keeps pre-votes for a later term, and unseats the winner with them. | No pre-vote is granted just after a vote, and a voter first takes up the candidate's term. | By reading |
+| The leader closes its client port, and so blocks the order that revokes its machine. | Followers pass orders on. | By reading |
+| The leader cuts one link, and has a spare replace the sound voter beyond it. | A majority must agree that it cannot reach the voter. | By reading |
+
+## Elections with no fault
+
+`scenarios::swaps` had once found no leader just after the cell was healthy. It passed 28 times of 28 on a busy machine.
+Six copies at once on two cores failed 8 times of 36, and a trace showed why. The test's proxies carry every link, and
+when they were off the CPU for 100 ms, every follower saw silence and the leader heard no majority, so it stepped down.
+That happened 491 times. `status` then took the election for a closed cell.
+
+A stall that all share is now no reason for an election: silence counts only while the other voters are heard, and a
+deaf leader waits a second, since its followers now see that for themselves. `status` waits out an election. The
+unchanged test then passed 36 times of 36 in the same way.
+
+FILL
+
+## What went wrong on the way
+
+- At first a voter with no leader went on ignoring one that a majority doubted. A voter that had missed a change of voters
+  counted two removed members' doubts, and stayed deaf for ever. An ordinary seed found it. It now needs grounds of its own.
+- We expected the waits of up to 300 ms, when relays also reached the troubled nodes, to be the cell's. They were a lone
+  agent's, which had spent its eight hedges on boots. With a limitless budget the longest was 41 ms.
+
+## Results
+
+RESULTS
+
+## What is not covered
+
+- A node that restarts must reach the leader itself to be admitted. While that link is cut its seat stays empty, and a
+  hostile leader can keep it so. Replacing the leader for this would let any newcomer's host unseat every leader.
+- Peers keep 24 MiB of entries and send no snapshots. A voter that is further behind, with no link to the leader, stops serving.
+- A quiet agent with no gateway has few hedges, so it can wait for a troubled node that still answers its probes.
+- The owner of a volume that is frozen for another's claim waits for an election, as it would if the leader stopped.
+- A log that grows by over 3 MB a second excuses its leader, so a flood of valid claims can shield a somewhat slow one.
+- Below level 3 none of this applies, and a leader that is heard but cannot hear is replaced after 1 s.
