@@ -24,6 +24,9 @@ const DOUBT_LASTS: Duration = Duration::from_millis(300);
 const BUSY_WEIGHT: usize = 32 << 10;
 /// Large entries come in bursts, so a burst excuses the leader for up to this many ticks.
 const BUSY_TICKS: usize = 20;
+/// A cell that is filling works its leader harder than its followers, whichever node that is. Only
+/// an operator's order brings records, so a hostile host cannot get itself this excuse.
+const FILLING_TICKS: usize = 50;
 
 struct Race {
     submission: Arc<Submission>,
@@ -39,6 +42,7 @@ pub(crate) struct LeaderWatch {
     doubt_ends: Duration,
     /// The weight of the entries that were applied lately, less what the ticks since account for.
     recent_weight: usize,
+    filling_ticks: usize,
 }
 
 impl LeaderWatch {
@@ -66,15 +70,20 @@ impl LeaderWatch {
         self.recent_weight = (self.recent_weight + weight).min(BUSY_TICKS * BUSY_WEIGHT);
     }
 
+    pub fn imported_records(&mut self) {
+        self.filling_ticks = FILLING_TICKS;
+    }
+
     /// Whether the leader is getting through so much that it may be late with the rest.
     pub fn is_busy(&self) -> bool {
-        self.recent_weight > BUSY_WEIGHT
+        self.recent_weight > BUSY_WEIGHT || self.filling_ticks > 0
     }
 
     /// Call once a tick, with whether a round has finished that counts against the leader. Returns
     /// whether another is wanted.
     pub fn tick(&mut self, won_a_round: bool, now: Duration) -> bool {
         self.recent_weight = self.recent_weight.saturating_sub(BUSY_WEIGHT);
+        self.filling_ticks = self.filling_ticks.saturating_sub(1);
         let (is_busy, mut wants_a_round) = (self.is_busy(), false);
         for race in self.races.values_mut().filter(|race| now - race.began >= HEAD_START) {
             wants_a_round = !is_busy;

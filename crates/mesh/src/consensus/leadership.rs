@@ -16,11 +16,11 @@ const LONGEST_SILENCE_TICKS: usize = 100;
 const HANDOVER_TICKS: usize = 15;
 
 impl Consensus {
-    pub(super) fn tick_leadership(&mut self, others_are_heard: bool) {
+    pub(super) fn tick_leadership(&mut self, silence_counts: bool) {
         let raft = &mut self.node.raft;
         // The library counts the ticks since the leader was heard, or since a handover began.
         let earlier_ticks = if raft.election_elapsed > 1 { self.silent_ticks } else { 0 };
-        self.silent_ticks = earlier_ticks + usize::from(others_are_heard);
+        self.silent_ticks = earlier_ticks + usize::from(silence_counts);
         if raft.state == StateRole::Leader {
             if raft.election_elapsed >= HANDOVER_TICKS {
                 raft.abort_leader_transfer();

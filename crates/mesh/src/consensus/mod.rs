@@ -54,7 +54,7 @@ pub(crate) struct Consensus {
     last_leader: Option<(MemberId, u64)>,
     /// A majority doubts that leader, so its messages are ignored.
     is_overruled: bool,
-    /// The ticks since the leader was heard in which the other voters were.
+    /// The ticks since the leader was heard in which it had no excuse.
     silent_ticks: usize,
     elections: u64,
 }
@@ -181,13 +181,13 @@ impl Consensus {
         self.forget_leader(member);
     }
 
-    /// `others_are_heard` says whether a majority without the leader has just been heard.
-    pub fn tick(&mut self, others_are_heard: bool) {
+    /// `silence_counts` says whether the leader has no excuse for being silent.
+    pub fn tick(&mut self, silence_counts: bool) {
         self.node.tick();
         self.incoming_snapshot.tick();
         let leads = self.leads();
         self.abandon_snapshots(|_, snapshot| !leads || !snapshot.tick());
-        self.tick_leadership(others_are_heard);
+        self.tick_leadership(silence_counts);
     }
 
     pub fn can_propose(&self) -> bool {

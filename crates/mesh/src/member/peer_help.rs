@@ -127,11 +127,10 @@ impl<T> Member<T> {
 
     /// Call once a tick.
     pub(super) fn review_links_and_leader(&mut self, now: Duration) {
-        if !self.has_peer_help() {
-            return;
-        }
         let membership = &self.state_machine.state().membership;
-        self.links.review(self.me, membership, now);
+        if self.has_peer_help() {
+            self.links.review(self.me, membership, now);
+        }
         let judges = membership.votes(self.me)
             && self.consensus.leader().is_some_and(|leader| leader != self.me)
             && !self.consensus.has_unapplied();

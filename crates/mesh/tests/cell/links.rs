@@ -1,10 +1,11 @@
 //! A leader whose host closes some of its links and ports.
 
 use crate::harness::Cell;
+use crate::moves::{migration, move_to, offer, two_cells};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::frame::{Answer, Request};
 use tallyguard_protocol::ids::{Digest, Hash};
-use tallyguard_protocol::order::{Action, Order};
+use tallyguard_protocol::order::{Action, MovingVolume, Order};
 use tallyguard_protocol::record::{Command, Record, VolumeState};
 use tallyguard_protocol::status::SeatState;
 use tallyguard_protocol::testbed::authenticated;
@@ -93,4 +94,23 @@ fn once_a_claim_is_answered_its_owner_can_write_through_any_voter_without_a_lead
         answered += 1;
     }
     assert!((1..8).contains(&answered), "the cut came on both sides of the answer");
+}
+
+#[test]
+fn a_leader_that_stalls_just_after_an_import_gets_longer_but_a_replay_earns_it_nothing() {
+    let (mut from, mut to) = two_cells();
+    from.written_volume("a");
+    let volume = MovingVolume { born_in: from.rules.lineage(), name: "a".into() };
+    from.order(move_to(to.charter(), vec![volume])).unwrap();
+    let (_, import) = migration(&mut from);
+    let mut outlasts_a_stall = || {
+        offer(&mut to, import.clone()).unwrap();
+        let leader = to.leader().unwrap();
+        to.node(leader).mute = true;
+        to.run(350);
+        to.node(leader).mute = false;
+        to.run(1000);
+        to.leader() == Some(leader)
+    };
+    assert_eq!([outlasts_a_stall(), outlasts_a_stall()], [true, false]);
 }
