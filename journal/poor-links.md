@@ -66,7 +66,12 @@ A stall that all share is now no reason for an election: silence counts only whi
 deaf leader waits a second, since its followers now see that for themselves. `status` waits out an election. The
 unchanged test then passed 36 times of 36 in the same way.
 
-FILL
+Elections while a cell fills had another cause. Imports load the leader most, so a machine that is short of CPU takes it
+off the core for 100 to 500 ms at a time, whichever node it is. Filling 2,000,000 records showed none on four cores. With
+two whole cells on one core, release 0.2 began 5 and 9 terms, and our first version 29 and 43, since it notices a slow
+leader sooner. A leader that has just imported records now gets half a second longer. Only an operator's order brings
+records, so a hostile host cannot earn that. In a fill of 600,000 on that core, 12 terms became 2. The elections that were
+[seen on separate machines](large-cells.md) left no trace, so that they had one of these two causes is inferred.
 
 ## What went wrong on the way
 
@@ -77,7 +82,21 @@ FILL
 
 ## Results
 
-RESULTS
+In the simulator, with relays that reach one well node, the well ones, or through a gateway every node:
+
+SIMTABLE
+
+With real processes, `workloads/peer-links.toml` ran at a quarter of Keyhold's load on an idle 32-core machine, three
+times each, before these changes and the relays' (708996c) and after (c7909d0). No write failed.
+
+| | Before | After |
+|---|---|---|
+| Boots, p99 | 1,917 to 1,921 ms | 383 to 569 ms, and 741 at most |
+| Longest wait of a write | 404 to 601 ms, spent waiting for a voter that was behind | 231 to 445 ms, spent in a late thread of the benchmark's own fleet |
+| Of that, inside the cell | | Under 4 ms |
+
+So that run cannot show the 50 ms. Each fault was also run alone at a fiftieth of the load, on a machine with a load
+average of 60. The longest waits were 32 to 54 ms, but 103 ms with two nodes delayed by 100 ms, and the longest boot took 278 ms.
 
 ## What is not covered
 
@@ -86,5 +105,6 @@ RESULTS
 - Peers keep 24 MiB of entries and send no snapshots. A voter that is further behind, with no link to the leader, stops serving.
 - A quiet agent with no gateway has few hedges, so it can wait for a troubled node that still answers its probes.
 - The owner of a volume that is frozen for another's claim waits for an election, as it would if the leader stopped.
-- A log that grows by over 3 MB a second excuses its leader, so a flood of valid claims can shield a somewhat slow one.
+- Imports excuse a leader, and so does a log that grows by over 3 MB a second. So a move into the cell, or a flood of valid
+  claims, can shield a slow one while it lasts.
 - Below level 3 none of this applies, and a leader that is heard but cannot hear is replaced after 1 s.
