@@ -68,7 +68,7 @@ unchanged test then passed 36 times of 36 in the same way.
 
 Elections while a cell fills had another cause. Imports load the leader most, so a machine that is short of CPU takes it
 off the core for 100 to 500 ms at a time, whichever node it is. Filling 2,000,000 records showed none on four cores. With
-two whole cells on one core, release 0.2 began 5 and 9 terms, and our first version 29 and 43, since it notices a slow
+two whole cells on one core, release 0.2 began 5 to 17 terms, and our first version 29 to 48, since it notices a slow
 leader sooner. A leader that has just imported records now gets half a second longer. Only an operator's order brings
 records, so a hostile host cannot earn that. In a fill of 600,000 on that core, 12 terms became 2. The elections that were
 [seen on separate machines](large-cells.md) left no trace, so that they had one of these two causes is inferred.
@@ -82,9 +82,12 @@ records, so a hostile host cannot earn that. In a fill of 600,000 on that core, 
 
 ## Results
 
-In the simulator, with relays that reach one well node, the well ones, or through a gateway every node:
+In the simulator no call failed:
 
-SIMTABLE
+| Cases | Relays reach | Longest wait | Longest boot |
+|---|---|---|---|
+| All 7,680 patterns of cuts among five voters, apart from renumberings | One well node, or all the well ones | 16 ms | 403 ms |
+| 2,000 creeping delays | The same, or through a gateway every node | 39 ms | 676 ms |
 
 With real processes, `workloads/peer-links.toml` ran at a quarter of Keyhold's load on an idle 32-core machine, three
 times each, before these changes and the relays' (708996c) and after (c7909d0). No write failed.
