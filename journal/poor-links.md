@@ -101,6 +101,11 @@ times each, before these changes and the relays' (708996c) and after (c7909d0). 
 So that run cannot show the 50 ms. Each fault was also run alone at a fiftieth of the load, on a machine with a load
 average of 60. The longest waits were 32 to 54 ms, but 103 ms with two nodes delayed by 100 ms, and the longest boot took 278 ms.
 
+On separate machines at full load, with a steady p99 of 15 to 20 ms and steady longest waits of 30 to 50, no call failed and
+the longest boot took 367 ms. Steady writes were as quick as with release 0.2. Cuts of single links and between zones,
+and throttles, kept the p99 within 1.25 times the steady one. A slow leader raised it 1.4 to 1.7 times. Two nodes that
+were cut off together, on and off, gave waits of up to 152 ms.
+
 ## What is not covered
 
 - A node that restarts must reach the leader itself to be admitted. While that link is cut its seat stays empty, and a
