@@ -238,7 +238,8 @@ impl Carrier {
 
     fn carry(&mut self, key: usize, registry: &Registry) {
         let Some(ends) = self.connections.get_mut(key) else { return };
-        let impairments = *self.control.impairments.lock().unwrap();
+        // The lock is held to the end, so nothing that is sent after a cut has begun gets through.
+        let impairments = self.control.impairments.lock().unwrap();
         let is_open = |side: usize| !impairments[side].cut;
         let callee = &mut ends[CALLEE];
         if callee.socket.is_none() && !callee.readable && is_open(CALLER) {
