@@ -32,7 +32,8 @@ did yielding after each handshake. We then gave a node's handshakes one core ("G
 
 Separate machines showed that the handshakes' own cores were not the point. With cores to spare, a cell finished the storm in 0.76 s, and everything else
 that a boot needs came at that rate too. So a node now welcomes 1,000 launches a second while programs write, and drops the limit after 4 s, since a
-larger storm would otherwise outlast its launches' timeouts. At Keyhold's load, on a noisy set of machines whose steady p99 was 13 to 24 ms:
+larger storm would otherwise outlast its launches' timeouts. A whole fleet that booted together was at first paced too, for the sake of its own first programs, so
+only programs that ran before the storm count. At Keyhold's load, on a noisy set of machines whose steady p99 was 13 to 24 ms:
 
 | 15,000 boots at once | Longest boot | p99 of the storm's seconds, ms |
 |---|---|---|

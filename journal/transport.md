@@ -78,5 +78,17 @@ Half of Keyhold's load for 8 s with three gateways, on a 32-core machine that ra
 | TCP | 3.3, 3.2 | 5.4, 5.6 | 2.7 | 3.4 |
 | Datagrams | 2.8, 2.5 | 4.8, 3.9 | 1.8 | 3.4 |
 
-The cores are from one second of the second run. In the first run with datagrams the fleet itself stalled for 300 ms, which we did not trace. On one
-machine a gateway's `send` also runs the receiver's half, so these figures understate what it saves on a real network, if the first try is any guide.
+The cores are from one second of the second run. In the first run with datagrams the fleet itself stalled for 300 ms, which we did not trace.
+
+Separate machines gave much less. These are twelve gateways on a noisy set of 8-core VMs, whose traffic goes through a software tunnel, against release 0.2:
+
+| | Release 0.2 | With datagrams |
+|---|---|---|
+| Keyhold, gateways on their hosts' machines: gateways' cores | 6.6, 6.8, 6.6, 6.8 | 5.8, 6.1 |
+| The same: p99 ms | 15, 19, 21, 16 | 19, 16 |
+| Half of that load, gateways on other machines: gateways' cores, and p99 ms | 3.3, and 35 | 3.6, 3.7, and 34, 35 |
+| All of it, on other machines, which the tunnel could not carry: p99 ms | 836 | 426 |
+
+So the targets of 0.6 times the CPU and 0.75 times the p99 are missed there. It is not the fallback, since 96% of requests came as datagrams. Half of a
+gateway's time is now in `sendmmsg`, which pays the network's whole path for each reply, and a host has no two replies to pack. What is left to try is fewer
+packets, by holding a host's requests for a while, which would spend the wait that programs care most about.

@@ -176,8 +176,9 @@ impl Admission {
             return Vec::new();
         };
         let is_within_rate = |hello: &[u8]| self.quotas.rates.allows_hello(hello, now);
-        let is_paced = self.quotas.rates.serves_owners(now);
-        let shed = self.hellos.start_handshakes(handshake_pool, is_paced, is_within_rate, now);
+        let programs_are_running = self.quotas.rates.has_running_programs(now);
+        let shed =
+            self.hellos.start_handshakes(handshake_pool, programs_are_running, is_within_rate, now);
         if !shed.is_empty() {
             self.metrics.shed_hellos.inc_by(shed.len() as u64);
         }

@@ -33,8 +33,7 @@ pub enum HandshakeLane {
 pub struct Hello {
     pub body: Vec<u8>,
     pub from: ReturnAddress,
-    /// Programs are writing, so a storm is spread out.
-    pub is_paced: bool,
+    pub programs_are_running: bool,
     pub io_thread: Arc<Mailbox<IoMessage>>,
 }
 
@@ -96,7 +95,7 @@ impl PoolState {
     fn serve(&self, lane: HandshakeLane, hellos: impl Iterator<Item = Hello>) {
         // On Linux this lowers only the calling thread. Failing that, it runs as it is.
         rustix::process::nice(NICENESS).ok();
-        for Hello { body, from, is_paced, io_thread } in hellos {
+        for Hello { body, from, programs_are_running, io_thread } in hellos {
             let answered = contain(|| self.responder.wait().answer(&body).ok());
             let (welcome, caller) = answered.flatten().unzip();
             self.metrics.count_hello(caller.as_ref().map(Result::is_ok));
@@ -110,8 +109,9 @@ impl PoolState {
             }));
             if lane == HandshakeLane::Slow && new_launch.is_none() {
                 std::thread::sleep(PAUSE_AFTER_WASTE);
-            } else if is_paced && new_launch.is_some() {
-                let rest = lock(&self.pace).rest_after_a_launch(Instant::now());
+            } else if new_launch.is_some() {
+                let rest =
+                    lock(&self.pace).rest_after_a_launch(programs_are_running, Instant::now());
                 std::thread::sleep(rest);
             }
             // However nice, a thread keeps its core for milliseconds while another waits for it.

@@ -87,7 +87,7 @@ impl HelloQueue {
     pub fn start_handshakes(
         &mut self,
         pool: &HandshakePool,
-        is_paced: bool,
+        programs_are_running: bool,
         wanted: impl Fn(&[u8]) -> bool,
         now: Instant,
     ) -> Vec<ReturnAddress> {
@@ -105,7 +105,12 @@ impl HelloQueue {
                         self.credit[link] -= u8::from(lane == HandshakeLane::Fast);
                         pool.submit(
                             lane,
-                            Hello { body, from, is_paced, io_thread: self.io_thread.clone() },
+                            Hello {
+                                body,
+                                from,
+                                programs_are_running,
+                                io_thread: self.io_thread.clone(),
+                            },
                         );
                     } else {
                         shed.push(from);

@@ -27,21 +27,31 @@ pub struct MachineRates {
     pruned: Instant,
     /// The last two machines whose owners were served, and when. The latest is first.
     served: [Option<(MachineTag, Instant)>; 2],
+    /// Since then, owners have been served without a long gap.
+    serving_since: Instant,
 }
 
 impl MachineRates {
     pub fn new(now: Instant) -> Self {
-        Self { debts: HashMap::new(), pruned: now, served: [None; 2] }
+        Self { debts: HashMap::new(), pruned: now, served: [None; 2], serving_since: now }
     }
 
     pub fn note_served(&mut self, machine: MachineTag, now: Instant) {
+        if !self.serves_owners(now) {
+            self.serving_since = now;
+        }
         if self.served[0].is_some_and(|(latest, _)| latest != machine) {
             self.served[1] = self.served[0];
         }
         self.served[0] = Some((machine, now));
     }
 
-    pub fn serves_owners(&self, now: Instant) -> bool {
+    /// Whether owners are being served, and did not only just start.
+    pub fn has_running_programs(&self, now: Instant) -> bool {
+        self.serves_owners(now) && self.serving_since + ALONE_AFTER <= now
+    }
+
+    fn serves_owners(&self, now: Instant) -> bool {
         self.served[0].is_some_and(|(_, at)| now < at + ALONE_AFTER)
     }
 

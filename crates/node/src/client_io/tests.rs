@@ -290,19 +290,24 @@ impl Storm {
 
     /// Runs until `count` hellos have been welcomed or shed. Returns the tags of the welcomed.
     fn serve(&mut self, mut count: usize) -> Vec<u64> {
-        let (mut welcomed, mut messages) = (Vec::new(), Vec::new());
+        let mut welcomed = Vec::new();
         loop {
             count -= self.admission.start_handshakes(self.now).len();
             if welcomed.len() == count {
                 return welcomed;
             }
-            self.done.wait(None, Urgency::Routine).unwrap();
-            self.done.collect(&mut messages);
-            for message in messages.drain(..) {
-                let IoMessage::HandshakeDone(done) = message else { unreachable!() };
-                self.admission.finish_handshake(&done, self.now);
-                welcomed.push(done.to.tag);
-            }
+            self.wait_for_welcomes(&mut welcomed);
+        }
+    }
+
+    fn wait_for_welcomes(&mut self, tags: &mut Vec<u64>) {
+        let mut messages = Vec::new();
+        self.done.wait(None, Urgency::Routine).unwrap();
+        self.done.collect(&mut messages);
+        for message in messages {
+            let IoMessage::HandshakeDone(done) = message else { unreachable!() };
+            self.admission.finish_handshake(&done, self.now);
+            tags.push(done.to.tag);
         }
     }
 }
@@ -311,8 +316,12 @@ impl Storm {
 fn a_storm_of_hellos_waits_and_links_take_turns_and_only_the_stale_are_shed() {
     let mut storm = Storm::new();
     assert_eq!(storm.launch(0, 0..1000) + storm.launch(1, 1000..1001), 1001);
-    let welcomed = storm.serve(1001);
-    assert!(welcomed.len() == 1001 && welcomed[..2].contains(&1000));
+    let mut first = Vec::new();
+    storm.admission.start_handshakes(storm.now);
+    while first.len() < 2 {
+        storm.wait_for_welcomes(&mut first);
+    }
+    assert_eq!((first, storm.serve(999).len()), (vec![0, 1000], 999));
 
     assert_eq!(storm.launch(0, 0..10), 10);
     storm.now += Duration::from_secs(1);
