@@ -61,7 +61,7 @@ def time_load(
             for name, program in programs.items()
         }
         for worker in workers.values():
-            worker.burst(styles[1], CALLERS, keys, size)
+            worker.burst(styles[-1], CALLERS, keys, size)
         for _ in range(rounds):
             for (language, style, callers), times in bursts.items():
                 times.append(workers[language].burst(style, callers, keys, size))
@@ -80,7 +80,7 @@ def time_load(
                 f"{one_rate:,.0f}",
                 f"{many_rate:,.0f} ({worst:,.0f})",
                 f"{many_rate / one_rate:.1f}",
-                f"{many_rate / rate('Rust', style, CALLERS):.2f}",
+                f"{many_rate / rate('Rust', style, CALLERS):.2f}" if "Rust" in programs else "",
                 f"{quantiles(many, n=100)[98] / median(alone):.1f}",
             )
             print(f"| {' | '.join(cells)} |", flush=True)
@@ -106,3 +106,4 @@ def time_connections(mesh: Mesh, rounds: int = 3) -> None:
     for keys, size in SQLITE_LOADS:
         programs = {name: connections.set_up(it, keys, size) for name, it in built.items()}
         time_load(mesh, programs, connections.STYLES, keys, size, rounds)
+        time_load(mesh, {"Python": programs["Python"]}, ["shared"], keys, size, rounds)

@@ -32,7 +32,7 @@ class Work:
                 db.executemany(MOVE, [(-7, random), (7, random // 4)])
             (total,) = db.execute("SELECT sum(balance) FROM accounts").fetchone()
             return spent.lastrowid if spent.rowcount else 0, total
-        if self.style == "closure":
+        if self.style in ("closure", "shared"):
             (seen,) = db.execute("SELECT n FROM items WHERE k = ?", [key]).fetchone()
             db.execute("UPDATE items SET n = ? WHERE k = ?", [seen + 1, key])
         else:
@@ -40,7 +40,7 @@ class Work:
         return 0, 0
 
     def call(self, db: sqlite3.Connection, random: int) -> tuple[int | None, int]:
-        if self.style == "closure":
+        if self.style in ("closure", "shared"):
             return tallyguard.transact(db, partial(self.body, random))
         if self.style == "statement":
             return self.body(random, db)
@@ -84,7 +84,8 @@ def main() -> None:
         callers, ms, keys_or_budget, _ = map(int, numbers)
         with ThreadPoolExecutor(callers) as pool:
             work = Work(style, kind, ms, keys_or_budget)
-            times = list(chain(*pool.map(work.repeat, connections, range(callers))))
+            used = connections[:1] * callers if style == "shared" else connections
+            times = list(chain(*pool.map(work.repeat, used, range(callers))))
         (total,) = connections[0].execute("SELECT sum(n) FROM items").fetchone()
         print(total, *times, flush=True)
 

@@ -137,4 +137,6 @@ def test_the_same_holds_for_64_sqlite_connections(mesh: Mesh, style: str) -> Non
         Limiter(mesh, connections.set_up(program), style, f"{language}-{style}")
         for language, program in programs.items()
     ]
+    if style == "closure":
+        limiters.append(Limiter(mesh, connections.set_up(programs["Python"]), "shared", "shared"))
     interrupt(mesh, limiters)

@@ -1,0 +1,114 @@
+"""Closures as SQL transactions.
+
+`sqlite3` gives up the interpreter's lock a dozen times in a small transaction, and every thread
+that wants that lock then delays the holder of the database's. So threads that share a connection
+do not each run their own closure: one of them runs all that are waiting, and waits once for them.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from copy import copy
+from threading import Lock, get_ident
+from typing import TYPE_CHECKING, Any, Generic, TypeVar
+
+from ._errors import Error
+from ._sqlite import cause, withhold
+
+if TYPE_CHECKING:
+    import sqlite3
+
+T = TypeVar("T")
+
+
+class _Call(Generic[T]):
+    value: T
+
+    def __init__(self, body: Callable[[sqlite3.Connection], T]) -> None:
+        self.body = body
+        self.failure: BaseException | None = None
+        self.is_taken = False
+        self.wake = Lock()
+        """Released when the call has ended, or when its thread is to run the next batch."""
+        self.wake.acquire()
+
+    def run(self, connection: sqlite3.Connection) -> None:
+        try:
+            connection.execute("BEGIN IMMEDIATE")
+            with connection:
+                self.value = self.body(connection)
+        except BaseException as failure:
+            # Only this thread can learn the cause.
+            self.failure = cause(failure) or failure
+
+
+_lock = Lock()
+_queues: dict[sqlite3.Connection, list[_Call[Any]]] = {}
+"""The calls that wait for each connection. The thread of the first one runs them."""
+_running: set[tuple[int, sqlite3.Connection]] = set()
+
+
+def _leave(connection: sqlite3.Connection, calls: list[_Call[Any]]) -> None:
+    """Takes `calls` out of the queue. If they were first, the thread that is next takes over."""
+    with _lock:
+        queue = _queues.get(connection, [])
+        rest = [call for call in queue if call not in calls]
+        if not rest:
+            _queues.pop(connection, None)
+            return
+        _queues[connection] = rest
+        if rest[0] is not queue[0]:
+            rest[0].wake.release()
+
+
+def _run_batch(connection: sqlite3.Connection) -> None:
+    with _lock:
+        batch = list(_queues[connection])
+        for call in batch:
+            call.is_taken = True
+
+    def run() -> None:
+        _running.add((get_ident(), connection))
+        try:
+            for call in batch:
+                call.run(connection)
+        finally:
+            _running.remove((get_ident(), connection))
+            _leave(connection, batch)
+
+    try:
+        withhold(run)
+    except BaseException as failure:
+        _leave(connection, batch)
+        for call in batch:
+            call.failure = copy(failure)
+    finally:
+        for call in batch[1:]:
+            call.wake.release()
+
+
+def transact(connection: sqlite3.Connection, body: Callable[[sqlite3.Connection], T]) -> T:
+    """Calls `body(connection)` as one transaction, inside `withhold`.
+
+    If `body` raises, nothing is written. Threads may share a connection that is used for nothing
+    else, which is fastest; `body` may then be called on any of those threads.
+    """
+    if (get_ident(), connection) in _running:
+        raise Error("a transaction cannot be started inside another on the same connection")
+    call = _Call(body)
+    with _lock:
+        queue = _queues.setdefault(connection, [])
+        queue.append(call)
+        is_first = len(queue) == 1
+    try:
+        if not is_first:
+            call.wake.acquire()
+    except BaseException:
+        if not call.is_taken:
+            _leave(connection, [call])
+        raise
+    if not call.is_taken:
+        _run_batch(connection)
+    if call.failure:
+        raise call.failure
+    return call.value
