@@ -31,3 +31,9 @@ The first is the commit "Time 64 SQLite connections, and interrupt them". In its
 
 Closures on a connection each stayed near five times one connection's rate. The `sqlite3` module releases the interpreter's lock around every call into SQLite, and the threads that an ack has just woken compete for it with the one that holds the database.
 So threads may share a connection, and one of them then runs every closure that is waiting. That took the program's CPU time from about 200 to 110 microseconds a transaction.
+On the quiet machine it raised the rate from about 3,000 to 4,800 a second, which is seven times one connection's, and still misses the target of ten.
+
+## What is left
+
+Rust and C stop at 5,000 to 8,000 a second, so a transaction holds the lock for 125 to 200 microseconds. It starts with cold caches on another core, and takes the volume's lock about ten times beside the threads that acks have woken.
+Running a batch of closures on one thread, as Python now does, is the next thing to try there.
