@@ -104,7 +104,9 @@ average of 60. The longest waits were 32 to 54 ms, but 103 ms with two nodes del
 On separate machines at full load, with a steady p99 of 15 to 20 ms and steady longest waits of 30 to 50, no call failed and
 the longest boot took 367 ms. Steady writes were as quick as with release 0.2. Cuts of single links and between zones,
 and throttles, kept the p99 within 1.25 times the steady one. A slow leader raised it 1.4 to 1.7 times. Two nodes that
-were cut off together, on and off, gave waits of up to 152 ms.
+were cut off together, on and off, gave waits of up to 152 ms. A hedge from one can land on the other, and both went on
+serving for 100 ms. A voter that hears only a minority now stops after 40 ms. On one busy machine that cut the longest
+failover from between 62 and 101 ms to between 36 and 55, in three runs each. It has not been measured on separate machines.
 
 ## What is not covered
 

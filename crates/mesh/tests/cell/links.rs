@@ -2,6 +2,7 @@
 
 use crate::harness::Cell;
 use crate::moves::{migration, move_to, offer, two_cells};
+use tallyguard_mesh::Output;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::frame::{Answer, Request};
 use tallyguard_protocol::ids::{Digest, Hash};
@@ -113,4 +114,23 @@ fn a_leader_that_stalls_just_after_an_import_gets_longer_but_a_replay_earns_it_n
         to.leader() == Some(leader)
     };
     assert_eq!([outlasts_a_stall(), outlasts_a_stall()], [true, false]);
+}
+
+#[test]
+fn two_voters_that_are_split_off_stop_serving_sooner_than_all_do_in_a_stall() {
+    let turns_requests_away = |silent: usize| {
+        let mut cell = Cell::found(5, 0);
+        let (owner, _) = cell.written_volume("a");
+        let members = cell.members();
+        members[..silent].iter().for_each(|&member| cell.node(member).mute = true);
+        cell.run(70);
+        let (now, voter, mut outputs) = (cell.now, &mut cell.node(members[4]).node, Vec::new());
+        voter.request(
+            authenticated(Request { caller: owner, serial: 0, command: Command::Head }),
+            (),
+        );
+        voter.poll(now, &mut outputs);
+        outputs.iter().any(|output| matches!(output, Output::Redirect(())))
+    };
+    assert_eq!([2, 3, 5].map(turns_requests_away), [false, true, false]);
 }
