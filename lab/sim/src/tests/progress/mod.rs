@@ -75,19 +75,19 @@ fn hostile_candidates_neither_hold_up_an_election_nor_keep_winning() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "takes up to an hour of processor time"]
 fn at_length_no_pattern_of_cuts_among_five_voters_is_felt() {
     assert_cuts_harmless(Pattern::all(5).into_iter());
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "takes up to an hour of processor time"]
 fn at_length_creeping_delays_are_not_felt() {
     assert_creeping_harmless(50..2050);
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "takes up to an hour of processor time"]
 fn at_length_hostile_hosts_find_no_harmful_delays() {
     assert_harmless((8..68).map(Plot::hostile), |plot| plot.sharpen(80));
 }
