@@ -7,11 +7,13 @@ use crate::Invalid;
 use crate::cell::Cell;
 use crate::document::{Document, create_dir, exists, list_documents};
 use anyhow::{Context, Result};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use tallyguard_protocol::admin::Review;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::limits::OrderKind;
 use tallyguard_protocol::order::{Action, OrderRefused};
+use tallyguard_serve::logging::say;
 
 const DIR: &str = "floors";
 /// Release 0.2 kept them all in this one file.
@@ -27,13 +29,36 @@ pub(crate) fn record(cell: &Cell, floors: &FloorLevels) -> Result<()> {
     floors.raise_to(&in_single_file(&cell.dir)?.unwrap_or_default());
     create_dir(&dir)?;
     for order in FloorLevels::default().orders_to_reach(&floors) {
-        let floor = FloorLevels::of(&order).expect("each of those orders sets a floor");
-        let kind = OrderKind::of(&order).map_or("floor", OrderKind::as_str);
-        let hash = Hash::of("tallyguard floor", &floor);
-        let path = dir.join(format!("{kind}-{hash:.32}.json"));
+        let (floor, path) = file_for(cell, &order).expect("each of those orders sets a floor");
         if !exists(&path)? {
             floor.replace(&path)?;
         }
+    }
+    Ok(())
+}
+
+/// None if `order` sets no floor.
+fn file_for(cell: &Cell, order: &Action) -> Option<(FloorLevels, PathBuf)> {
+    let (floor, kind) = (FloorLevels::of(order)?, OrderKind::of(order)?.as_str());
+    let hash = Hash::of("tallyguard floor", &floor);
+    Some((floor, cell.dir.join(DIR).join(format!("{kind}-{hash:.32}.json"))))
+}
+
+/// For an order that can no longer reach the cell. Its floor may still do so, through a recovery.
+pub(crate) fn warn_if_still_pending(
+    cell: &Cell,
+    order: &Action,
+    review: impl FnOnce() -> Result<Review>,
+) -> Result<()> {
+    if let Some((floor, path)) = file_for(cell, order)
+        && exists(&path)?
+        && !FloorLevels::from(&review()?.view).cover(&floor)
+    {
+        say(format_args!(
+            "cell {} does not enforce that order, but it is still pending in this directory, so a \
+             recovery or a new cell will. Give it again, or if it was a mistake, delete {path:?}",
+            cell.name
+        ));
     }
     Ok(())
 }

@@ -90,6 +90,18 @@ impl RootHolder {
         })
     }
 
+    /// Leaves the record of `cell` in its directory, as a refusal does. Returns what it confirmed.
+    ///
+    /// Honest hosts have deleted a replaced identity's logs, so there may be no plan to refuse.
+    pub fn report(&self, cell: &Cell) -> Result<Option<Charter>> {
+        let records = self.records()?;
+        let record = records.get(cell.rules()?.lineage()).ok_or_else(|| {
+            invalid!("{:?} has no record of cell {}; ask another holder", self.path, cell.name)
+        })?;
+        record.replace(&cell.dir.join(directory::refusal_name(self.key)))?;
+        Ok(record.confirmed.clone())
+    }
+
     /// Leaves the record that led to a refusal beside the `document`, for the next plan to use.
     pub(crate) fn report_refusal(
         &self,

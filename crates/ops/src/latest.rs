@@ -1,4 +1,4 @@
-//! Finding out, before a manifest or a move pins an identity, whether that identity has been replaced.
+//! Finding out whether an identity has been replaced, before it is pinned or its nodes are stopped.
 //!
 //! A program follows a recovery, so an old pin works, and nothing else would tell the operator. But
 //! the program also goes on believing whoever has the old identity's secret.
@@ -15,6 +15,9 @@ use tallyguard_succession::Challenge;
 /// Manifests can be signed with no network, so this is short.
 const PATIENCE: Duration = Duration::from_secs(1);
 
+pub const HOW_TO_CATCH_UP: &str = "Merge in the directory from which the cell was last recovered. \
+    If that is lost, have the holders run `tallyguard root report`, and run `tallyguard recover`";
+
 /// Refuses if the directory or a cell shows that a current charter is not the latest. Returns a
 /// line for each cell that could not show that it is.
 pub fn check_identities(mesh: &MeshDir) -> Result<Vec<String>> {
@@ -23,7 +26,7 @@ pub fn check_identities(mesh: &MeshDir) -> Result<Vec<String>> {
 }
 
 /// Like [`check_identities`], for one cell.
-pub(crate) fn check(cell: &Cell) -> Result<Option<String>> {
+pub fn check(cell: &Cell) -> Result<Option<String>> {
     let (charter, challenge) = (cell.verified_charter()?, Challenge::new(Hash::random()));
     directory::read_identities(cell)?.check_is_latest(&charter)?;
     let mut serves = false;
@@ -35,8 +38,9 @@ pub(crate) fn check(cell: &Cell) -> Result<Option<String>> {
             && signer.generation > charter.generation()
         {
             return Err(invalid!(
-                "this mesh directory is out of date: it has cell {} as {:.16}, which {:.16}, of \
-                 generation {}, has replaced. Use the directory from which the cell was recovered",
+                "this mesh directory is out of date: it has cell {} as {:.16}, which is not the \
+                 cell's latest identity. {:.16}, of generation {}, serves, so stop no node. \
+                 {HOW_TO_CATCH_UP}",
                 cell.name,
                 charter.id(),
                 signer.id(),

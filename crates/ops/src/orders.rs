@@ -112,6 +112,7 @@ fn try_to_settle(mesh: &MeshDir, cell: &Cell, leader: &mut Leader) -> Result<()>
             volumes::record(mesh, [&order.action].into_iter())?;
         }
         if fate != Fate::Open {
+            floor_records::warn_if_still_pending(cell, &order.action, || leader.review())?;
             unanswered::forget(cell, &order)?;
         }
     }

@@ -5,7 +5,7 @@ use crate::config::SeatConfig;
 use crate::document::Document;
 use crate::keys::ForRoots;
 use crate::leader::Leader;
-use crate::{directory, invalid, keys, unavailable};
+use crate::{directory, invalid, keys, latest, unavailable};
 use anyhow::{Result, bail};
 use std::time::Duration;
 use tallyguard_control::admin_client::AdminError;
@@ -31,6 +31,7 @@ impl Document for ForRoots<RootHalt> {
 /// seats that it will not halt, with the reasons.
 pub fn draft_halt(cell: &Cell, timeout: Duration) -> Result<(ForRoots<RootHalt>, Vec<String>)> {
     let id = recoverable(cell)?.id();
+    latest::check(cell)?;
     let replies = cell.ask_all(&AdminRequest::RootHaltChallenge, timeout);
     let challenges = Vec::from_iter(replies.iter().filter_map(|(_, reply)| challenge_in(reply)));
     // A node of 0.1 or 0.2 cannot read the request, and obeys only an order without challenges.
@@ -96,6 +97,7 @@ pub fn halt_survivors(
 ) -> Result<Vec<(SeatId, Halting)>> {
     keys::check_may_sign(signer, "a halt order", |_| false)?;
     let halt = Halt { cell: recoverable(cell)?.id() };
+    latest::check(cell)?;
     // A node that is merely cut off from a serving cell would obey.
     if Leader::of(cell.clone(), timeout.min(SIGN_OF_LIFE))?.review().is_ok() {
         return Err(invalid!(

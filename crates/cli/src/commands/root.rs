@@ -7,7 +7,7 @@ use tallyguard_ops::holder::RootHolder;
 use tallyguard_ops::keys::{self, RootKey};
 use tallyguard_ops::signing::RootDocument;
 
-/// Make and use the root keys. Only `enrol` needs a network or a mesh directory.
+/// Make and use the root keys. Only `enrol` needs a network.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -49,6 +49,16 @@ enum Verb {
         cell: CellArg,
         #[command(flatten)]
         timeout: TimeoutArg,
+    },
+    /// Tell an old mesh directory which identity of a cell this holder confirmed last.
+    Report {
+        /// The root key, or its public half. No secret is used.
+        #[arg(long, value_name = "FILE")]
+        key: PathBuf,
+        #[command(flatten)]
+        record: RecordArg,
+        #[command(flatten)]
+        cell: CellArg,
     },
     /// Write the public half of a root key that an outside signer holds, such as an HSM, for `init`.
     Import {
@@ -113,7 +123,21 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
                 lines.push(format!("The record of cell {} now starts from {id}.", cell.name));
                 enrolled.push(json!({"cell": cell.name, "id": id, "generation": generation}));
             }
+            lines.push("A key must have only one record. Delete any other that it has.".into());
             Ok(output.print(&json!({"key": holder.key(), "cells": enrolled}), lines.join("\n"))?)
+        }
+        Verb::Report { key, record, cell } => {
+            let confirmed = RootHolder::open(&key, record.path)?.report(&cell.open()?.1)?;
+            let text = match &confirmed {
+                Some(charter) => format!(
+                    "This holder last confirmed {}, of generation {}. Once a majority of the \
+                     holders has reported, run `tallyguard recover`.",
+                    charter.id(),
+                    charter.generation()
+                ),
+                None => "This holder has confirmed no successor.".into(),
+            };
+            Ok(output.print(&json!({"confirmed": confirmed.map(|it| it.id())}), text)?)
         }
         Verb::Import { pem, out } => {
             let key = keys::import_root(&pem, &out)?;

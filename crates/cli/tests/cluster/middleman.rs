@@ -7,6 +7,7 @@ use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 use tallyguard_control::admin_client::ask;
 use tallyguard_ops::document::Document;
+use tallyguard_ops::floor_records::highest_in_any_cell;
 use tallyguard_ops::local::CellPlan;
 use tallyguard_ops::register::Register;
 use tallyguard_ops::supervisor::FirstLaunch;
@@ -172,6 +173,17 @@ fn an_order_that_timed_out_stays_in_sight_until_it_is_withdrawn_or_has_landed() 
     let listed = command(&mesh, "order list --json").ok().json();
     let kinds = listed["orders"].as_array().unwrap().iter().map(|order| &order["kind"]);
     assert_eq!(Vec::from_iter(kinds), ["withdraw", "set-program", "permit"]);
+}
+
+#[test]
+fn a_withdrawn_revocation_is_not_called_void_while_a_recovery_would_carry_it() {
+    let mesh = three_nodes();
+    withhold(&mesh, "order revoke-machine host --yes");
+    let said = command(&mesh, "order withdraw").ok().stderr;
+    let file = said.split('"').nth(1).expect(&said);
+    assert!(said.contains("still pending in this directory"), "{said}");
+    std::fs::remove_file(file).unwrap();
+    assert!(highest_in_any_cell(&mesh.dir).unwrap().revoked.is_empty());
 }
 
 #[test]

@@ -411,6 +411,8 @@ fn a_recovery_from_another_copy_of_the_directory_is_recovered_in_turn() {
     operator.shell("tallyguard status --wait --mesh copy");
     let refusal = operator.shell("sign_kv 2 2>&1 || true");
     assert_says(&refusal, &["this mesh directory is out of date"]);
+    let refusal = operator.shell("tallyguard recover plan --timeout 1 2>&1 || true");
+    assert_says(&refusal, &["is not the cell's latest"]);
     operator.turn_to(RECOVERY, "If the mesh directory is out of date").rest();
     recover(&mut operator);
     assert_eq!(operator.status()["cells"][0]["view"]["generation"], 2);

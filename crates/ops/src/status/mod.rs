@@ -166,8 +166,14 @@ fn summarise(cell: &Cell, id: Option<CellId>, answers: &[Option<NodeStatus>]) ->
         .map(|view| alive.saturating_sub(view.voters / 2 + 1).min(views.failures_tolerated()));
     let healthy = open_view.is_some_and(|view| view.healthy && alive >= view.voters)
         && views.faults.links.is_empty();
+    let is_of_another = |node: &NodeStatus| id.is_some() && node.view.is_some() && node.cell != id;
     let reason = if answers.iter().all(Option::is_none) {
         "no node answers".to_owned()
+    } else if witness.is_none() && answers.iter().flatten().any(is_of_another) {
+        format!(
+            "{condition}. Some nodes run another identity, so a recovery is under way, or this \
+             mesh directory is out of date; see `tallyguard recover`"
+        )
     } else {
         condition.to_string()
     };

@@ -50,6 +50,11 @@ pub fn run(args: &Args, mesh: &MeshDir, cell: &Cell, output: OutputMode) -> Resu
             Err(ask_for_nodes(cell, &[]))
         }
         NextStep::Plan => {
+            // The nodes of a later identity may be running, and then the next step is another.
+            let current = cell.charter()?.id();
+            if plan::take_up_source(cell, &args.plan, false)?.1.id() != current {
+                return run(args, mesh, cell, output);
+            }
             let survey = plan::draft(mesh, cell, &args.plan, false, timeout)?;
             match &survey.plan {
                 Ok(plan) => {

@@ -8,11 +8,12 @@ use std::time::Duration;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::planning::{self, FoundLog, Survey};
-use tallyguard_ops::{MeshDir, directory, signing};
+use tallyguard_ops::{MeshDir, directory, latest, signing};
+use tallyguard_protocol::founding::VerifiedCharter;
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_sdk::Code;
 use tallyguard_serve::logging;
-use tallyguard_succession::DirectoryChange;
+use tallyguard_succession::{CellDirectory, DirectoryChange};
 
 #[derive(clap::Args)]
 pub struct PlanArgs {
@@ -34,14 +35,12 @@ impl PlanArgs {
     }
 }
 
-/// Surveys the recovery nodes, and unless this is a dry run, writes the plan if there is one.
-pub fn draft(
-    mesh: &MeshDir,
+/// Finds the identity to recover, and unless this is a dry run, makes it the current one.
+pub fn take_up_source(
     cell: &Cell,
     args: &PlanArgs,
     dry_run: bool,
-    timeout: Duration,
-) -> anyhow::Result<Survey> {
+) -> anyhow::Result<(CellDirectory, VerifiedCharter)> {
     let (current, directory) = (cell.charter()?, directory::read_for_drafting(cell)?);
     let source = if args.waiver { directory.source_under_waiver() } else { directory.source() }?;
     if source.id() != current.id() {
@@ -51,15 +50,32 @@ pub fn draft(
              identity to recover. Each recovery node must be started with its charter."
         ));
         if !dry_run {
+            directory::write(cell, DirectoryChange::Floors(&source.floors()))?;
             directory::write(cell, DirectoryChange::Current(&source))?;
             let path = cell.charter_path();
             logging::say(format_args!("It is now {path:?}. Copy that to each node's machine."));
         }
     }
+    Ok((directory, source))
+}
+
+/// Surveys the recovery nodes, and unless this is a dry run, writes the plan if there is one.
+pub fn draft(
+    mesh: &MeshDir,
+    cell: &Cell,
+    args: &PlanArgs,
+    dry_run: bool,
+    timeout: Duration,
+) -> anyhow::Result<Survey> {
+    let (directory, source) = take_up_source(cell, args, dry_run)?;
     let options = planning::options(mesh, cell, &args.without, args.waiver)?;
     let survey = planning::survey(cell, &directory, &source, &options, timeout);
-    if let (Ok(plan), false) = (&survey.plan, dry_run) {
-        plan.replace(&cell.proposal_path())?;
+    match &survey.plan {
+        _ if dry_run && source.id() != cell.charter()?.id() => {}
+        Ok(_) if dry_run => {}
+        Ok(plan) => plan.replace(&cell.proposal_path())?,
+        // The advice would be to restart the nodes, which may be those of a successor that serves.
+        Err(_) => _ = latest::check(cell)?,
     }
     Ok(survey)
 }
@@ -98,6 +114,9 @@ pub fn print(
     output.print(&report, text.join("\n"))?;
     let Err(error) = &survey.plan else { return Ok(()) };
     eprintln!("error: there is no safe plan: {error}");
+    if !survey.warnings.is_empty() {
+        eprintln!("This mesh directory may be out of date. {}.", latest::HOW_TO_CATCH_UP);
+    }
     Err(Exit(1).into())
 }
 

@@ -5,7 +5,9 @@ use crate::support::rehearsal::{Rehearsal, sections};
 use crate::support::{Local, Outcome, run, tallyguard};
 use std::fs;
 use std::path::PathBuf;
+use std::process::Command;
 use tallyguard_ops::document::Document;
+use tallyguard_ops::floor_records::highest_in_any_cell;
 use tallyguard_succession::Proposal;
 
 const NO_RECORD: &str = "has no record of the cell";
@@ -123,6 +125,50 @@ fn a_waiver_goes_on_from_a_successor_that_opened_and_died() {
     mesh.read_logs_on(0..3);
     let plan = mesh.operator("recover plan --waiver --json").ok().json();
     assert_eq!(plan["plan"]["from"], opened.id().to_string());
+    mesh.sign_and_apply();
+    assert_kept(&mesh, &written);
+}
+
+#[test]
+fn an_old_directory_stops_no_serving_node_and_is_mended_by_the_holders_alone() {
+    let mesh = three_nodes();
+    let parent = mesh.cell().charter().unwrap();
+    mesh.copy_directory();
+    mesh.operator("order node-floor 1 --yes").ok();
+    for _ in 0..2 {
+        mesh.cut_power();
+        mesh.plan().ok();
+        mesh.sign_and_apply();
+    }
+    let (load, latest) = (load(&mesh), mesh.cell().charter().unwrap());
+    let restore = || {
+        fs::remove_dir_all(mesh.cell().dir).unwrap();
+        let mut copy = Command::new("cp");
+        run(copy.arg("-r").arg(mesh.scratch("copy/cells")).arg(&mesh.dir)).ok();
+    };
+    let report = || {
+        let key = mesh.root_file("root-1.key.pub");
+        let reported = run(mesh.command(&["root", "report", "--json"]).arg("--key").arg(key));
+        assert_eq!(reported.ok().json()["confirmed"], latest.id().to_string());
+    };
+
+    restore();
+    for verb in ["--yes", "halt", "draft-halt halt.json", "plan"] {
+        mesh.operator(&format!("recover {verb} --timeout 1")).fails(2, "so stop no node");
+    }
+    assert!(mesh.operator("status").stdout.contains("this mesh directory is out of date"));
+    report();
+    assert!(mesh.operator("recover").ok().stdout.contains("needs no recovery"));
+    assert_eq!(highest_in_any_cell(&mesh.dir).unwrap().node, 1);
+
+    // The hosts have deleted the parent's logs, so there is no plan for a holder to refuse.
+    let written = mesh.cut_power_under(load);
+    restore();
+    mesh.read_logs_of(&parent);
+    mesh.plan_without(&[]).fails(1, "root report");
+    report();
+    mesh.plan_without(&[]).fails(1, "that is the identity to recover");
+    mesh.plan().ok();
     mesh.sign_and_apply();
     assert_kept(&mesh, &written);
 }
