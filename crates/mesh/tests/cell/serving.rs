@@ -130,3 +130,16 @@ fn a_member_with_a_dead_disk_stops_queueing_and_comes_back_with_it() {
     cell.run(1000);
     assert_eq!((cell.leader(), cell.view().healthy), (Some(leader), true));
 }
+
+#[test]
+fn a_leader_does_not_take_a_pause_of_the_whole_cell_for_deafness() {
+    let mut cell = Cell::found(3, 0);
+    let leader = cell.leader().unwrap();
+    for paused in [true, false] {
+        cell.nodes.values_mut().for_each(|running| running.paused = paused);
+        for _ in 0..3000 {
+            cell.run(1);
+            assert_eq!(cell.node(leader).node.status().leader, Some(leader));
+        }
+    }
+}

@@ -52,6 +52,11 @@ impl EncryptedChannel {
         self.socket.flush().map(drop)
     }
 
+    /// Does not count `time` as the peer's silence.
+    pub fn excuse(&mut self, time: Duration, now: Instant) {
+        self.last_heard = now.min(self.last_heard + time);
+    }
+
     /// Reads once, and appends what that decrypts to `plain`. Long silence is an error.
     pub fn read(&mut self, plain: &mut Vec<u8>, now: Instant) -> io::Result<()> {
         if !self.socket.is_readable() {

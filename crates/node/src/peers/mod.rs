@@ -18,7 +18,7 @@ use mio::{Registry, Token};
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use tallyguard_io::Socket;
 use tallyguard_mesh::{AttestedPeer, Node, Peer, PeerMessage};
 use tallyguard_protocol::ids::MemberId;
@@ -27,6 +27,8 @@ use tallyguard_protocol::ids::MemberId;
 /// a crowd of such strangers cannot keep it from the peers in its settings.
 const MAX_ACCEPTED: usize = 64;
 const MAX_ACCEPTED_FROM_A_MACHINE: usize = 12;
+/// A gap this long between two turns means that this node was not running.
+const OWN_PAUSE: Duration = Duration::from_millis(500);
 
 struct PeerLink {
     token: Token,
@@ -42,11 +44,13 @@ pub(crate) struct Peers {
     wake_core: Wake,
     /// A link closed since the core was last polled.
     changed: bool,
+    last_turn: Instant,
 }
 
 impl Peers {
     pub fn new(wake_core: impl Fn() + Send + Sync + 'static) -> Self {
-        Self { links: Vec::new(), next_token: 0, wake_core: Arc::new(wake_core), changed: false }
+        let (wake_core, last_turn) = (Arc::new(wake_core), Instant::now());
+        Self { links: Vec::new(), next_token: 0, wake_core, changed: false, last_turn }
     }
 
     pub fn add<T>(&mut self, new: NewLink, registry: &Registry, node: &mut Node<T>) {
@@ -92,6 +96,11 @@ impl Peers {
     }
 
     pub fn receive<T>(&mut self, now: Instant, node: &mut Node<T>) {
+        let gap = now - std::mem::replace(&mut self.last_turn, now);
+        // The peers may have been paused with us, and then have had no time to speak.
+        if gap >= OWN_PAUSE {
+            self.links.iter_mut().for_each(|it| it.link.channel.excuse(gap, now));
+        }
         self.for_each(node, |PeerLink { peer, link, .. }, node| {
             link.receive(now, |message| node.receive(peer.member, message))
         });

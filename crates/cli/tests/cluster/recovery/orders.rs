@@ -171,3 +171,24 @@ fn a_limited_key_signs_only_programs_that_will_follow_a_recovery() {
     mesh.sign_and_apply();
     assert_eq!(mesh.volume().get("key").as_deref(), Some("value"));
 }
+
+#[test]
+fn an_order_gets_its_receipt_though_the_whole_cell_is_paused_past_every_timeout() {
+    let mesh = Local::start(|options| {
+        options.cells = vec![CellPlan::new(3, 0)];
+        options.node = test_node::image(BINARY);
+    });
+    mesh.kv("v", &mesh.scratch("v")).booted();
+    mesh.nodes().iter().for_each(|node| delay_syncs(node, SYNC_MS));
+    let pids = Vec::from_iter(mesh.nodes().iter().filter_map(|node| node.pid()));
+    std::thread::scope(|scope| {
+        let order = "order set-program other --volume v --yes --timeout 120";
+        let command = scope.spawn(|| mesh.operator(order).ok());
+        while !command.is_finished() {
+            pids.iter().for_each(|&pid| signal(pid, Signal::STOP));
+            std::thread::sleep(Duration::from_millis(1300));
+            pids.iter().for_each(|&pid| signal(pid, Signal::CONT));
+            std::thread::sleep(Duration::from_millis(SYNC_MS / 2));
+        }
+    });
+}
