@@ -13,6 +13,7 @@ It found no rollback, fork or lost revocation. It found one way to be stuck, and
 | **A restored mesh directory could not recover a cell whose hosts were honest.** A directory learns of a later identity when a holder refuses its plan. But honest hosts delete the replaced identity's logs, so there was no plan to refuse. The error said only that no machine had a log. The model missed it because its hosts keep every old file. | The random operator below, in each of its three runs | `root report` leaves a holder's record in the directory, and the error names it. The directory also takes the later charter's floors. | `an_old_directory_stops_no_serving_node_and_is_mended_by_the_holders_alone` |
 | **From an old directory, `recover` told the operator to kill the nodes of the successor that was serving**, and to copy the old charter over theirs. `recover halt` said "make sure it is off", and `status` said that there was no majority. | The same | Each refuses if a later identity answers. `status` says that the nodes run another identity. A plan that can be drafted is never refused for this, so no host can block one. | The same |
 | `order withdraw` said that a revocation "never took effect, and now never can", while it was still pending for the next recovery. | Reading | The command says so, and names the file. It does not delete it, since the withdrawal may be meant for another order. | `a_withdrawn_revocation_is_not_called_void_while_a_recovery_would_carry_it` |
+| If a founding was cut off and begun again from another directory, the first directory signed manifests for its own identity with only a warning, though the other one answered. | Reading | That is refused too. | `nor_does_the_directory_of_a_founding_that_was_begun_again_elsewhere` |
 | A node counted its own pause as its peers' silence. See below. | A test that failed twice | It leaves out any gap of 500 ms in its own running. | `an_order_gets_its_receipt_though_the_whole_cell_is_paused_past_every_timeout` |
 | Nothing said that enrolling an outside signer's key on two laptops makes two records, which is as bad as a copy. No tool can detect it. | Reading | `root enrol` and the manual say so. | |
 
@@ -55,6 +56,7 @@ one trap is a routine change of signing key on an upgraded mesh, and `signer new
 ## Left as it is
 
 - `manifest program` only warns when the cell does not answer, since manifests must be signable offline. An old directory can then pin a replaced identity.
+- With one signature, nothing stops a host and a second directory from finishing an abandoned founding. No existing manifest boots there.
 - A cell below level 3 keeps no guards beside its tips and no second copy of takeovers, so those two fixes begin once every node is upgraded.
 - Any order voids the roots' halt order, even a limited key's. The roots can still have the nodes stopped.
 - A move waits one second for each answer from its new cell, so it does not end while every commit there takes longer.

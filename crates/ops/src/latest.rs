@@ -27,15 +27,18 @@ pub fn check_identities(mesh: &MeshDir) -> Result<Vec<String>> {
 
 /// Like [`check_identities`], for one cell.
 pub fn check(cell: &Cell) -> Result<Option<String>> {
-    let (charter, challenge) = (cell.verified_charter()?, Challenge::new(Hash::random()));
+    let (charter, nonce) = (cell.verified_charter()?, Hash::random());
+    let challenge = Challenge::new(nonce);
     directory::read_identities(cell)?.check_is_latest(&charter)?;
     let mut serves = false;
     for (_, reply) in cell.ask_all(&challenge.request(), PATIENCE) {
         let Ok(AdminReply::Inspection(answer)) = reply else { continue };
-        let Ok((signer, _)) = answer.verify(&cell.authority) else { continue };
-        // Only an identity that was activated signs such an answer, so it need not be fresh.
+        let Ok((signer, seen)) = answer.verify(&cell.authority) else { continue };
+        // Only an identity that was activated signs such an answer, so a later one's need not be
+        // fresh. One of the same generation comes of founding the cell twice, and may be long dead.
+        let is_twin = signer.generation == charter.generation() && signer.id() != charter.id();
         if signer.lineage == charter.certificate().lineage
-            && signer.generation > charter.generation()
+            && (signer.generation > charter.generation() || (is_twin && seen.nonce == nonce))
         {
             return Err(invalid!(
                 "this mesh directory is out of date: it has cell {} as {:.16}, which is not the \

@@ -243,3 +243,24 @@ fn an_old_copy_of_the_directory_pins_nothing_to_the_replaced_identity() {
     }
     assert_eq!(mesh.operator(&sign).ok().stderr, "");
 }
+
+#[test]
+fn nor_does_the_directory_of_a_founding_that_was_begun_again_elsewhere() {
+    let mesh = three_nodes();
+    mesh.define_anew();
+    let (dir, unfounded) = (mesh.cell().dir, mesh.scratch("unfounded"));
+    run(Command::new("cp").arg("-r").arg(&dir).arg(&unfounded)).ok();
+    mesh.install_until(Step::NotedAsChosen);
+    mesh.copy_directory();
+
+    fs::remove_dir_all(&dir).unwrap();
+    fs::rename(unfounded, &dir).unwrap();
+    mesh.cut_power();
+    mesh.propose();
+    mesh.install_until(Step::Finished);
+    mesh.healthy();
+    let sign = format!(
+        "manifest program --name kv --security-version 1 --volume v --out m --image {BINARY}"
+    );
+    mesh.in_copy(&sign).fails(2, "this mesh directory is out of date");
+}
