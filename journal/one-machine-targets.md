@@ -3,8 +3,8 @@
 ## The problem
 
 Quorum writes took the leader out of a write. Their targets were set for one 32-core machine at Keyhold's 400,000 writes a second, in turn with
-the leader's design (7d0a667). **Most of the targets for waits are missed there.** [The performance page](../docs/understand/performance.md) has every
-final run, taken on 2abea23, and the method. The trials below are single runs of 5 to 30 s, on 248d189 and 14bee2d. The same build's p99 varies by
+the leader's design (7d0a667). **Most of the targets for waits are missed there.** [The scorecards](scorecards.md#on-one-machine) have every
+final run, taken on 2abea23. The trials below are single runs of 5 to 30 s, on 248d189 and 14bee2d. The same build's p99 varies by
 a factor of two between runs, so they can show only large effects.
 
 | At full load | p99 ms | CPU-µs a write | Longest wait when a node fails, ms |
@@ -84,4 +84,4 @@ The lines leave out tests, comments and blank lines. They include everything els
 
 On one crowded machine with no faults, the leader is quicker. We keep quorum writes because nobody deploys that way. Even here they cut the p99
 through one node's faults from about 120 ms to about 22 in two runs of three, and they nearly halve the median between distant zones. With cores to spare they match the
-leader's steady p99, and [on separate machines](../docs/understand/performance-machines.md) they carry far more.
+leader's steady p99, and [on separate machines](../docs/understand/performance.md#on-separate-machines) they carry far more.

@@ -1,0 +1,93 @@
+# Targets met and missed
+
+These are the verdicts on the runs that [the performance page](../docs/understand/performance.md) reports, and the
+comparisons with [release 0.1](../peers/release-0.1/README.md), which ran in turn on the same machines.
+
+## On separate machines
+
+| Target | Result |
+|---|---|
+| 2,000,000 writes a second with the p99 under 10 ms, 20 to 30 times etcd, and at most 12 CPU-µs a write | Met with Keyhold's fleet. A fleet five times as large just misses the p99 and the CPU time. |
+| 4,000,000 a second from several cells, and 1.8 times one cell's rate at the same p99 | Met if each machine's hosts use one cell |
+| One failed node or gateway: no wait over 30 ms, and each second's p99 within twice the steady one | Met |
+| A zone loses power: other zones wait at most 50 ms, and its programs boot within 5 s | Met |
+| Overload, floods, a slowed node, and a power cut of everything | Met |
+| With 10 ms between zones, a p99 of at most half of release 0.1's | **Missed** narrowly: 0.51, 0.50, 0.52 |
+| With real host disks, a p99 of at most two thirds of release 0.1's | **Missed**: 1.02, 0.82, 0.76 |
+
+| Load | p99, ms | Release 0.1's p99, ms |
+|---|---|---|
+| 400,000 writes a second, with real host disks | 10.6, 6.5, 6.5 | 10.4, 7.9, 8.6 |
+| 400,000, with 10 ms between zones | 16.5, 16.4, 17.0 | 32.6, 32.5, 33.0 |
+| 2,000,000 | 8.6, 8.0, 8.7 | 10.4 at 700,000 a second |
+
+When release 0.1's leader froze, the longest wait was 179 ms and that second's p99 was 139 ms. With no distance between
+zones, both releases make two round trips and two syncs, and those are most of a write's wait.
+[Two million writes a second](two-million.md) has the breakdown, and what was tried.
+
+## On one machine
+
+Each workload ran three times at full load, and all three runs are given in order. During the first, the machine's own
+host took away 0.6 of a core on average. Each half-load figure is from one run. `far-zones` had six gateways.
+[The targets on one machine](one-machine-targets.md) traces the misses.
+
+### Without faults
+
+| Workload | Figure | Full load | Release 0.1 | Half load | Release 0.1 |
+|---|---|---|---|---|---|
+| `keyhold` | p50, ms | 10.1, 7.0, 4.7 | 4.0, 4.1, 3.7 | 2.9 | 2.5 |
+| | p99, ms | 31, 27, 15 | 8.6, 8.3, 7.7 | 4.3 | 4.4 |
+| | Longest wait, ms | 64, 60, 39 | 23, 17, 17 | 8 | 9 |
+| | CPU-µs a write, gateways included | 22.9, 24.7, 25.0 | 25.4, 25.3, 25.3 | 38.3 | 38.7 |
+| | Largest node, MiB | 81, 80, 79 | 74, 75, 74 | 57 | 58 |
+| `reads` | p50, ms | 3.7, 2.5, 1.7 | | 1.0 | |
+| `far-zones`, 20 ms apart | p50, ms | 35, 28, 28 | 51, 50, 51 | 24 | 47 |
+| | p99, ms | 97, 54, 52 | 79, 68, 68 | 29 | 63 |
+
+In one run each, `idle` had a p50 of 1.7 ms and used 0.27 of a core (release 0.1: 1.5 ms and 0.21), and `hot-volume`
+acked 50,000 writes a second on one volume with a p99 of 2.7 ms.
+
+### Through faults
+
+| Workload | p99, ms | Longest wait, ms | Half load: p99; longest |
+|---|---|---|---|
+| Release 0.1 loses its leader (`failover`) | 129, 117, 121 | 247, 213, 239 | 101; 203 |
+| `one-node` | 86, 23, 21 | 170, 73, 57 | 6; 38 |
+| `two-nodes` | 111, 30, 22 | 204, 211, 46 | 9; 45 |
+| `gateways` | 42, 32, 34 | 278, 134, 164 | 11; 77 (not shortened) |
+| `restart` | 40, 26, 32 | 79, 85, 65 | 15; 60 |
+| `zone-outage` | 216, 258, 195 | 698, 820, 890 | |
+| The same on release 0.1 | 313, 220, 261 | 1,065, 467, 893 | |
+| `paused-owner` | 98, 81, 93 | 338, 328, 268 | |
+| The same on release 0.1 | 138, 58, 107 | 443, 170, 281 | |
+
+### Targets at full load
+
+| Target | Result | |
+|---|---|---|
+| No write fails when nodes or gateways do | None failed | Met |
+| The longest wait is then a fifth of release 0.1's with a lost leader | 0.24 to 0.69 for one node, 0.19 to 0.99 for two, 0.63 to 1.13 for gateways | **Missed** |
+| The p99 is then within 1.25 times the steady one | 0.8 to 2.8 times for one node, 1.1 to 3.6 for two, 1.2 to 2.3 for gateways | **Missed** |
+| With 20 ms between zones, a p99 of 0.55 times release 0.1's | 1.22, 0.80, 0.77 times; 0.46 at half load | **Missed** |
+| With no fault, a p99 no worse than release 0.1's | 3.5, 3.2, 1.9 times; 1.0 at half load | **Missed** |
+| CPU time for a write within 1.15 times release 0.1's | 0.90, 0.98, 0.99 times | Met |
+| A confirmed read's p50 within 0.6 times a write's | 0.37, 0.36, 0.36 times | Met |
+| A restarted node votes within 1 s | 0.27, 0.24, 0.31 s in `restart` | Met |
+| | 1.5, 1.6, 1.3 s while 15,000 programs boot | **Missed** |
+| No write waits over 25 ms during a restart | Up to 85 ms | **Missed** |
+| 15,000 programs boot within 5 s | 4.3, 3.6, 3.8 s | Met |
+| They boot as quickly as on release 0.1 | It takes 2.6, 2.9, 2.6 s | **Missed** |
+| No other write waits over 50 ms while they boot | Up to 890 ms | **Missed** |
+| Beside 20 flooding hosts, others' p99 at most doubles | 2.8, 3.1, 3.7 times; 2.5 at half load | **Missed** |
+
+## Through each interface
+
+| Target | Result |
+|---|---|
+| A put from C within 1.05 times Rust's | Met: at most 1.04 |
+| A put from Python within 1.2 times Rust's | Met: at most 1.02 |
+| A one-row commit within 1.5 times a put | **Missed** narrowly by a statement, at 1.51 to 1.55. It is confirmed and then committed, so it takes two round trips. A closure takes one. |
+| A bulk load within 1.25 times plain SQLite | **Missed** from Rust and for small loads, at up to 1.43 |
+| 64 SQLite connections reach 10 times one connection's rate, with a p99 within 10 times its median | Met by statements from Rust and C, and by most of their closures on small data. **Missed** by other closures, and by Python, whose statements reach the rate only on small data. |
+
+The causes are traced for [the loads](sealed-sqlite.md#bulk-loads) and [the connections](sqlite-connections.md).
