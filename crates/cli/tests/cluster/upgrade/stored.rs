@@ -1,7 +1,7 @@
 //! A whole mesh that a release stored, with its programs' disks and their answers.
 
 use crate::support::{Mesh, Program, eventually, run};
-use serde_json::Value;
+use serde_json::{Value, json};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener};
 use std::process::Command;
@@ -45,6 +45,38 @@ impl Stored {
         let booted = self.launch(program, volume, "disks").booted();
         assert!(booted.boot["counter"].as_u64().unwrap() > self.last_counter(volume));
         booted
+    }
+
+    /// Each release's mesh has these volumes, with the same story.
+    pub fn assert_key_value_volumes_are_whole(&self, last_note: &str) {
+        for (volume, value, cell) in [
+            ("notes", last_note, "main"),
+            ("early", "last", "main"),
+            ("moved", "last", "second"),
+            ("returned", "last", "main"),
+        ] {
+            let mut kv = self.boot("kv", volume);
+            assert_eq!(kv.get("a").as_deref(), Some(value), "{volume}");
+            kv.put("a", "upgraded");
+            let found = run(&mut self.operator(&format!("volume inspect {volume}"))).ok().stdout;
+            assert!(found.contains(&format!("is live in cell {cell}")), "{found}");
+        }
+        self.launch("kv", "retired", "disks").refused("destroyed", 5);
+    }
+
+    pub fn assert_limiter_and_vault_are_whole(&self) {
+        let mut limiter = self.boot("limiter", "pins");
+        let mut guess =
+            |account, pin| limiter.call(json!({"op": "guess", "account": account, "pin": pin}));
+        assert_eq!(guess("a", "1234")["verdict"], "locked");
+        assert_eq!(guess("b", "0")["remaining"], 1);
+        assert_eq!(guess("b", "5678")["secret"], "t");
+
+        let mut vault = self.boot("vault", "keys");
+        assert_eq!(vault.call(json!({"op": "describe", "key": "kept"})), self.answers("keys")[1]);
+        let mut sign =
+            |key| vault.call(json!({"op": "sign", "key": key, "message": "m"}))["ok"].clone();
+        assert_eq!([sign("kept"), sign("deleted")], [true, false]);
     }
 }
 

@@ -25,32 +25,8 @@ fn a_mesh_that_lost_power_under_release_0_1_is_recovered_with_everything_in_it()
     assert_eq!(json!(kept.map(|field| &view[field])), json!([2, 8, 1, 1, [["outdated", 5]]]));
 
     assert_eq!(view["moving"], 1);
-    for (volume, value, cell) in [
-        ("notes", "after the swap", "main"),
-        ("early", "last", "main"),
-        ("moved", "last", "second"),
-        ("returned", "last", "main"),
-    ] {
-        let mut kv = stored.boot("kv", volume);
-        assert_eq!(kv.get("a").as_deref(), Some(value), "{volume}");
-        kv.put("a", "upgraded");
-        let found = run(&mut stored.operator(&format!("volume inspect {volume}"))).ok().stdout;
-        assert!(found.contains(&format!("is live in cell {cell}")), "{found}");
-    }
-    stored.launch("kv", "retired", "disks").refused("destroyed", 5);
-
-    let mut limiter = stored.boot("limiter", "pins");
-    let mut guess =
-        |account, pin| limiter.call(json!({"op": "guess", "account": account, "pin": pin}));
-    assert_eq!(guess("a", "1234")["verdict"], "locked");
-    assert_eq!(guess("b", "0")["remaining"], 1);
-    assert_eq!(guess("b", "5678")["secret"], "t");
-
-    let mut vault = stored.boot("vault", "keys");
-    assert_eq!(vault.call(json!({"op": "describe", "key": "kept"})), stored.answers("keys")[1]);
-    let mut sign =
-        |key| vault.call(json!({"op": "sign", "key": key, "message": "m"}))["ok"].clone();
-    assert_eq!([sign("kept"), sign("deleted")], [true, false]);
+    stored.assert_key_value_volumes_are_whole("after the swap");
+    stored.assert_limiter_and_vault_are_whole();
 
     let outdated = "manifest program --name outdated --security-version 4 --volume floored --out .";
     run(stored.operator(outdated).args(["--image", BINARY, "--", "enclave", "kv"])).ok();

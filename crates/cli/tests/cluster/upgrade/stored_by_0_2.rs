@@ -23,8 +23,10 @@ fn a_mesh_that_lost_power_under_release_0_2_is_recovered_with_everything_in_it()
     assert_eq!(view["moving"], 1);
 
     assert_events_are_kept(&stored);
-    assert_key_value_volumes_are_whole(&stored);
-    assert_limiter_and_vault_are_whole(&stored);
+    stored.assert_key_value_volumes_are_whole("only a tip");
+    stored.assert_limiter_and_vault_are_whole();
+    let given = run(&mut stored.operator("volume inspect given --json")).ok().json();
+    assert_eq!(given["program"], "limiter");
     assert_database_is_whole(&stored);
     assert_bare_files_are_whole(&stored);
 }
@@ -38,39 +40,6 @@ fn assert_events_are_kept(stored: &Stored) {
     let released = std::fs::read(stored.0.scratch("events.json")).unwrap();
     let today = run(&mut stored.operator("events --cell main --json")).ok().json();
     assert_eq!(shown(today), shown(serde_json::from_slice(&released).unwrap()));
-}
-
-fn assert_key_value_volumes_are_whole(stored: &Stored) {
-    for (volume, value, cell) in [
-        ("notes", "only a tip", "main"),
-        ("early", "last", "main"),
-        ("moved", "last", "second"),
-        ("returned", "last", "main"),
-    ] {
-        let mut kv = stored.boot("kv", volume);
-        assert_eq!(kv.get("a").as_deref(), Some(value), "{volume}");
-        kv.put("a", "upgraded");
-        let found = run(&mut stored.operator(&format!("volume inspect {volume}"))).ok().stdout;
-        assert!(found.contains(&format!("is live in cell {cell}")), "{found}");
-    }
-    stored.launch("kv", "retired", "disks").refused("destroyed", 5);
-    let given = run(&mut stored.operator("volume inspect given --json")).ok().json();
-    assert_eq!(given["program"], "limiter");
-}
-
-fn assert_limiter_and_vault_are_whole(stored: &Stored) {
-    let mut limiter = stored.boot("limiter", "pins");
-    let mut guess =
-        |account, pin| limiter.call(json!({"op": "guess", "account": account, "pin": pin}));
-    assert_eq!(guess("a", "1234")["verdict"], "locked");
-    assert_eq!(guess("b", "0")["remaining"], 1);
-    assert_eq!(guess("b", "5678")["secret"], "t");
-
-    let mut vault = stored.boot("vault", "keys");
-    assert_eq!(vault.call(json!({"op": "describe", "key": "kept"})), stored.answers("keys")[1]);
-    let mut sign =
-        |key| vault.call(json!({"op": "sign", "key": key, "message": "m"}))["ok"].clone();
-    assert_eq!([sign("kept"), sign("deleted")], [true, false]);
 }
 
 fn assert_database_is_whole(stored: &Stored) {
