@@ -33,12 +33,19 @@ did yielding after each handshake. We then gave a node's handshakes one core ("G
 Separate machines showed that the handshakes' own cores were not the point. With cores to spare, a cell finished the storm in 0.76 s, and everything else
 that a boot needs came at that rate too. So a node now welcomes 1,000 launches a second while programs write, and drops the limit after 4 s, since a
 larger storm would otherwise outlast its launches' timeouts. A whole fleet that booted together was at first paced too, for the sake of its own first programs, so
-only programs that ran before the storm count. At Keyhold's load, on a noisy set of machines whose steady p99 was 13 to 24 ms:
+only programs that ran before the storm count. At Keyhold's load, on a noisy set of machines whose steady p99 was 13 to 29 ms, and about 18 in the median second:
 
 | 15,000 boots at once | Longest boot | p99 of the storm's seconds, ms |
 |---|---|---|
 | No pace (two runs) | 0.76 s | 74, 81 |
-| Paced (one run) | 3.0 s | 24, 23, 21 |
+| Paced, first run | 3.0 s | 24, 23, 21 |
+| Paced, second run | 3.0 s | 30, 30, 23 |
+
+That is 1.2 to 1.6 times the median second, against a target of 1.25. The fleet's own boots share its machines with the gateways there, and we did not
+separate the two.
+
+With the mesh on two cores of a busy machine, 6,000 boots at once took 2.3, 2.8, 3.3 and 2.7 s. Offered at three times that rate they took 3.5, 2.3, 2.4
+and 2.3 s, and none failed. A storm that outlasts the timeout has been run only on the made-up clock.
 
 ## The second loop
 

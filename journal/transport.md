@@ -84,8 +84,8 @@ Separate machines gave much less. These are twelve gateways on a noisy set of 8-
 
 | | Release 0.2 | With datagrams |
 |---|---|---|
-| Keyhold, gateways on their hosts' machines: gateways' cores | 6.6, 6.8, 6.6, 6.8 | 5.8, 6.1 |
-| The same: p99 ms | 15, 19, 21, 16 | 19, 16 |
+| Keyhold, gateways on their hosts' machines: gateways' cores | 6.6, 6.8, 6.6, 6.8 | 5.8, 6.1, 5.7 |
+| The same: p99 ms | 15, 19, 21, 16 | 19, 16, 18 |
 | Half of that load, gateways on other machines: gateways' cores, and p99 ms | 3.3, and 35 | 3.6, 3.7, and 34, 35 |
 | All of it, on other machines, which the tunnel could not carry: p99 ms | 836 | 426 |
 
