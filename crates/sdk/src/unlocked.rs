@@ -3,13 +3,12 @@
 //! Such a body may wait for its interpreter's lock, or call the volume from a finaliser. So it only
 //! takes the *turn* to write. Other writers wait for it, while acks, reads and timeouts go on.
 
-use crate::driver::{Driver, DriverState};
+use crate::driver::{Driver, HeldTurn};
 use crate::instance::Ticket;
 use crate::store::StorePage;
 use crate::transaction::Changes;
 use crate::{Error, Transaction, View, limits};
-use std::sync::{Arc, MutexGuard, PoisonError};
-use std::thread;
+use std::sync::Arc;
 
 /// What the body of [`Volume::transact_unlocked`](crate::Volume::transact_unlocked) works on.
 /// It sees its own writes.
@@ -18,17 +17,13 @@ pub struct UnlockedTransaction<'a> {
     changes: Changes,
     /// These hold the values that were given out.
     read: Vec<StorePage>,
-    /// None once the turn has been given back.
-    turn: Option<MutexGuard<'a, ()>>,
+    _turn: HeldTurn<'a>,
 }
 
 impl<'a> UnlockedTransaction<'a> {
     pub(crate) fn begin(driver: &'a Arc<Driver>) -> Result<Self, Error> {
-        let turn = driver.take_turn()?;
-        let mut state = driver.lock();
-        state.instance.check_takes_writes()?;
-        state.turn_holder = Some(thread::current().id());
-        Ok(Self { driver, changes: Changes::default(), read: Vec::new(), turn: Some(turn) })
+        let _turn = driver.turn.take()?;
+        Ok(Self { driver, changes: Changes::default(), read: Vec::new(), _turn })
     }
 
     /// The value of `key`, if it has one. Its bytes stay where they are until the body returns.
@@ -77,53 +72,12 @@ impl<'a> UnlockedTransaction<'a> {
     ) -> Result<(Result<T, E>, Ticket), Error> {
         // A write would have to copy a page that is still shared.
         self.read.clear();
-        let (changes, turn) = (std::mem::take(&mut self.changes), self.turn.take());
+        let changes = std::mem::take(&mut self.changes);
         self.driver.step(|state| {
-            state.turn_holder = None;
-            drop(turn);
             state.instance.transact(|tx: &mut Transaction<'_>| {
                 tx.adopt(changes);
                 result
             })
-        })
-    }
-}
-
-/// The body has panicked.
-impl Drop for UnlockedTransaction<'_> {
-    fn drop(&mut self) {
-        if self.turn.is_some() {
-            self.driver.lock().turn_holder = None;
-        }
-    }
-}
-
-impl Driver {
-    fn take_turn(&self) -> Result<MutexGuard<'_, ()>, Error> {
-        if let Ok(turn) = self.turn.try_lock() {
-            return Ok(turn);
-        }
-        if self.lock().turn_holder == Some(thread::current().id()) {
-            let why = "a transaction's body can write only through its transaction";
-            return Err(Error::BadRequest(why.into()));
-        }
-        Ok(self.turn.lock().unwrap_or_else(PoisonError::into_inner))
-    }
-
-    /// Like [`Self::step`], but first waits for any unlocked transaction.
-    pub(crate) fn step_as_writer<T>(
-        self: &Arc<Self>,
-        input: impl FnOnce(&mut DriverState) -> Result<T, Error>,
-    ) -> Result<T, Error> {
-        let state = self.lock();
-        if state.turn_holder.is_none() {
-            return self.step_locked(state, input);
-        }
-        drop(state);
-        let turn = self.take_turn()?;
-        self.step(|state| {
-            drop(turn);
-            input(state)
         })
     }
 }

@@ -237,18 +237,15 @@ impl Instance {
         &mut self,
         body: impl FnOnce(&mut Transaction<'_>) -> Result<T, E>,
     ) -> Result<(Result<T, E>, Ticket), Error> {
-        self.check_takes_writes()?;
         let (owner, bare) = self.serving()?;
+        if owner.log.backlog_bytes() >= MAX_BACKLOG {
+            return Err(Error::Unavailable(Stall::Backlog));
+        }
         let mut transaction = Transaction::new(&owner.store);
         let result = body(&mut transaction).and_then(|value| Ok((value, transaction.finish()?)));
         let wrote = result.as_ref().is_ok_and(|(_, changes)| owner.commit(changes, bare));
         let ticket = self.take_call(if wrote { CallKind::Write } else { CallKind::Read })?;
         Ok((result.map(|(value, _)| value), ticket))
-    }
-
-    pub(crate) fn check_takes_writes(&mut self) -> Result<(), Error> {
-        let is_full = self.serving()?.0.log.backlog_bytes() >= MAX_BACKLOG;
-        if is_full { Err(Error::Unavailable(Stall::Backlog)) } else { Ok(()) }
     }
 
     /// Reads now. The result may be used only if the ticket succeeds.
