@@ -1,7 +1,6 @@
 //! Calls that do not block: each starts on a queue, which gives its result back later.
 
 mod calls;
-mod line;
 mod start;
 
 use crate::error::{CallFailure, report, tg_code, tg_error};
@@ -148,19 +147,6 @@ pub unsafe extern "C" fn tg_queue_wait(
             Ok(())
         })
     }
-}
-
-/// Like tg_queue_wait, for a runtime whose threads need one lock to run, such as Python's. Threads
-/// that make one call after another return in turn, so that they need not sleep on that lock.
-#[must_use]
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn tg_queue_wait_in_line(
-    queue: *mut tg_queue,
-    completion: *mut tg_completion,
-    error: *mut tg_error,
-) -> tg_code {
-    let wait = || unsafe { tg_queue_wait(queue, completion, error) };
-    if handles::check_process().is_ok() { line::wait_in_line(wait) } else { wait() }
 }
 
 fn check_not_null(completion: *mut tg_completion) -> Result<(), Error> {
