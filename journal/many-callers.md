@@ -24,6 +24,23 @@ borrows a queue with no descriptor and waits on it.
 **`ctypes` was expected to be the limit, and was not.** A transaction with a get and a put costs 6 µs in all, of which 3 are those two calls. What matters is the GIL: a call that gives it up
 must win it back from 63 other threads, and a body would do so while it held the turn. The short calls therefore keep the GIL, and only the wait gives it up. A compiled extension could save a few microseconds, for a second binding and a wheel for each platform's Python, and was not built.
 
+## Threads
+
+The targets were 0.8 times Rust's rate from C, 15 times one caller's from Python, and a p99 within 10 times one caller's median. [The figures](../docs/understand/performance.md#many-callers) are from a quiet machine.
+
+**C's threads first got 0.59 to 0.77 times Rust's** on small values. A transaction took the volume's lock to begin, and woke the next writer while it held that lock. With the turn's holder in an atomic, and the wake-up after the lock, 17 of 18 bursts got 0.89 to 1.05, and one got 0.74.
+
+**Python's threads miss, at 9 to 11 times one caller, with a p99 of 16 to 19.** The same bodies through the same library take 35 µs each under `asyncio`, and 120 µs on threads. The difference is the switch of threads, since each
+transaction must return to its own and so pass the GIL. How much of it is waking an idle core, and how much cold caches, was not separated.
+
+| Fix | Result |
+|---|---|
+| The shorter hand-over that mended C | None: Python already passes the turn under the GIL |
+| Let busy threads out of their wait in turn, with the next three spinning | 10.3 to 11.4 times, against 10.3 to 12.1 without. It used no more CPU, so a thread that had slept on the GIL probably never counted as busy |
+| The same for every thread | 9,100 to 10,900 a second against 10,900 to 12,700, on a busy machine. It was not tried on a quiet one |
+
+The second is the commit "Let Python's busy threads out of their wait in turn", and was removed.
+
 ## Scans
 
 A scan copied its whole result under the lock. It now takes shares in the store's pages there, and reads them afterwards. Four million keys (240 MB) from Python, on a busy machine, with another thread reading one key:
@@ -47,5 +64,5 @@ With 1,000 values of 50 kB, the log outran the checkpoint, used up the volume's 
 | That, and four pieces to a sync while writes wait | 2,233 to 2,472 | 78 to 88 |
 | Those, and batches of 3 MiB in place of 1 | 1,945 to 2,757 | 83 to 116 |
 
-The third row is the commit "Sync a checkpoint in larger pieces while writes wait for it", and was removed. Each of its steps seals four times as much under the lock, and checkpoints then ended so early that the test of launches that die during one no longer showed anything. That test
+Values of 50 kB still miss the p99, and Python's rate, as they do from Rust: one round of 64 is 3.2 MB to seal and sync. The third row is the commit "Sync a checkpoint in larger pieces while writes wait for it", and was removed. Each of its steps seals four times as much under the lock, and checkpoints then ended so early that the test of launches that die during one no longer showed anything. That test
 also found that a checkpoint which ends at the limit on files made one file too many.
