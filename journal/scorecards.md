@@ -86,6 +86,9 @@ acked 50,000 writes a second on one volume with a p99 of 2.7 ms.
 |---|---|
 | A put from C within 1.05 times Rust's | Met: at most 1.04 |
 | A put from Python within 1.2 times Rust's | Met: at most 1.02 |
+| 64 callers from C reach 0.8 times Rust's rate | Met: 0.95 to 1.25 |
+| 64 callers from Python reach 15 times one caller's rate | Met by `asyncio` for values up to 1.5 kB, at 31 to 40. [**Missed**](many-callers.md#threads) by threads, at 9 to 11, and by both for values of 50 kB. |
+| Their p99 is within 10 times one caller's median | Met by Rust, C and `asyncio` for values up to 1.5 kB. **Missed** by Python's threads, and for values of 50 kB except by a loop on one key. |
 | A one-row commit within 1.5 times a put | **Missed** narrowly by a statement, at 1.51 to 1.55. It is confirmed and then committed, so it takes two round trips. A closure takes one. |
 | A bulk load within 1.25 times plain SQLite | **Missed** from Rust and for small loads, at up to 1.43 |
 | 64 SQLite connections reach 10 times one connection's rate, with a p99 within 10 times its median | Met by statements from Rust and C, and by most of their closures on small data. **Missed** by other closures, and by Python, whose statements reach the rate only on small data. |
