@@ -16,6 +16,7 @@
 //! |---|---|
 //! | `coordinator` | Where each request goes next, and the one way out for an ack |
 //! | `rounds` | Gathering requests into rounds, and counting votes |
+//! | `near_majority` | Which voters a large round goes to first |
 //! | `acceptor`, `tips` | A voter's part in a round, and what it keeps |
 //! | `submitter` | What this voter asks the leader to put in the log |
 
@@ -24,6 +25,7 @@ mod coordinator;
 mod drain;
 mod effect;
 mod messages;
+mod near_majority;
 mod rounds;
 mod submitter;
 mod tips;
