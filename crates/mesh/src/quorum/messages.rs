@@ -42,3 +42,17 @@ pub(crate) struct Vote {
     /// How long it waited for the voter's disk. This is only reported.
     pub sync: Micros,
 }
+
+/// Both of its lists are in ascending order.
+impl Vote {
+    #[inline]
+    pub fn refuses(&self, position: u32) -> bool {
+        self.refused.binary_search(&position).is_ok()
+    }
+
+    #[inline]
+    pub fn tip_at(&self, position: u32) -> Option<Tip> {
+        let found = self.tips.binary_search_by_key(&position, |&(position, _)| position);
+        found.ok().map(|at| self.tips[at].1)
+    }
+}
