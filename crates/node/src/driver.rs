@@ -10,6 +10,7 @@ use crate::migration_sender::MigrationSender;
 use crate::monitor::{Metrics, Reporter};
 use crate::peers::attest::Attestor;
 use crate::peers::{Connector, Peers};
+use crate::threads::spawn_vital;
 use std::collections::VecDeque;
 use std::io;
 use std::net::TcpListener;
@@ -137,7 +138,10 @@ impl CoreLoop {
             Output::ReserveReached(is_reached) => self.reserve.set_reached(is_reached),
             Output::Chartered(certificate) => self.enter_cell(certificate)?,
             Output::Activated(activation) => self.io_threads.show_activation(&activation),
-            Output::Admitted(secret) => self.serve_programs(&secret),
+            Output::Admitted(secret) => {
+                self.start_tips_worker()?;
+                self.serve_programs(&secret)
+            }
             Output::Exit(reason) => return Ok(Some(reason)),
         }
         Ok(None)
@@ -156,6 +160,15 @@ impl CoreLoop {
             deliver: Box::new(move |link| mailbox.post(Input::Linked(Box::new(link)))),
         }
         .start(listener, addresses)
+    }
+
+    fn start_tips_worker(&self) -> io::Result<()> {
+        let worker = self.node.tips_worker().expect("the node has been admitted");
+        spawn_vital("tips", move || {
+            loop {
+                worker.raise_next()
+            }
+        })
     }
 
     fn serve_programs(&mut self, secret: &CellSecret) {

@@ -4,7 +4,7 @@ use super::Member;
 use crate::failure_detector::FailureDetector;
 use crate::message::Message;
 use crate::output::Output;
-use crate::quorum::{Accepted, Effect, Round, Vote, Waiter, accept};
+use crate::quorum::{Accepted, Effect, Round, TipsWorker, Vote, Waiter, accept};
 use crate::state::{Body, Row, Submission};
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +27,10 @@ impl<T> Member<T> {
         } else {
             out.push(Output::Redirect(ticket));
         }
+    }
+
+    pub fn tips_worker(&self) -> TipsWorker {
+        self.tips.worker()
     }
 
     pub fn last_round(&self) -> RoundTiming {

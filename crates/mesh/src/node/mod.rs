@@ -347,6 +347,12 @@ impl<T> Node<T> {
         matches!(&self.stage, NodeStage::Member(me) if me.is_gathering(self.now))
     }
 
+    /// There is one from [`Output::Admitted`] on. Running it is optional.
+    pub fn tips_worker(&self) -> Option<crate::TipsWorker> {
+        let NodeStage::Member(me) = &self.stage else { return None };
+        Some(me.tips_worker())
+    }
+
     /// How long the round behind the latest acks of advances took.
     pub fn last_round(&self) -> RoundTiming {
         if let NodeStage::Member(me) = &self.stage {

@@ -3,7 +3,7 @@
 //! Without guards they are a list of shards, as at level 2. That list is never empty, so an empty
 //! one announces the form of level 3: the shards, and then the guards.
 
-use super::{GuardsOf, Held, Tips};
+use super::{GuardsOf, Held, Lane, Tips};
 use crate::volume_map::{Shard, VolumeMap};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -12,10 +12,10 @@ use std::sync::Arc;
 impl Serialize for Tips {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         if !self.has_guards() {
-            return self.held.serialize(to);
+            return self.held.table().serialize(to);
         }
         let no_shards: &[Shard<Held>] = &[];
-        (no_shards, (&self.held, Vec::from_iter(self.guards.values()))).serialize(to)
+        (no_shards, (&*self.held.table(), Vec::from_iter(self.guards.values()))).serialize(to)
     }
 }
 
@@ -37,9 +37,12 @@ impl<'de> Visitor<'de> for TipsVisitor {
     fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Tips, A::Error> {
         let cut_short = || A::Error::custom("the tips are cut short");
         if let Some(held) = VolumeMap::from_shards(parts.next_element()?.ok_or_else(cut_short)?) {
-            return Ok(Tips { held, guards: Arc::default() });
+            return Ok(Tips { held: Lane::new(held), guards: Arc::default() });
         }
         let (held, guards): (_, Vec<GuardsOf>) = parts.next_element()?.ok_or_else(cut_short)?;
-        Ok(Tips { held, guards: Arc::new(guards.into_iter().map(|it| (it.volume, it)).collect()) })
+        Ok(Tips {
+            held: Lane::new(held),
+            guards: Arc::new(guards.into_iter().map(|it| (it.volume, it)).collect()),
+        })
     }
 }

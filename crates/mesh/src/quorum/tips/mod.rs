@@ -1,9 +1,13 @@
 //! The highest advance that this member has accepted for each volume, until the log covers it.
 
 mod encoding;
+mod lane;
+
+pub use lane::TipsWorker;
 
 use crate::state::{Ballot, Guards, StateMachine, Tip};
 use crate::volume_map::VolumeMap;
+use lane::Lane;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,6 +24,14 @@ struct Held {
     /// When it last rose, in milliseconds of this launch. The count may wrap.
     #[serde(skip)]
     raised_ms: u32,
+}
+
+impl Held {
+    #[inline]
+    fn raise(table: &mut VolumeMap<Self>, volume: VolumeId, tip: Tip, now: Duration) {
+        let raised = Self { tip, raised_ms: now.as_millis() as u32 };
+        table.insert_if(volume, raised, |held| tip > held.tip);
+    }
 }
 
 impl Default for Held {
@@ -39,21 +51,28 @@ pub(crate) struct GuardsOf {
 /// A clone is a snapshot, and is cheap.
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Tips {
-    held: VolumeMap<Held>,
+    held: Lane,
     /// For the tips that came before their claim. There are few, and mostly none.
     guards: Arc<BTreeMap<VolumeId, GuardsOf>>,
 }
 
 impl Tips {
     pub fn get(&self, volume: VolumeId) -> Option<Tip> {
-        self.held.get(volume).map(|held| held.tip)
+        self.held.table().get(volume).map(|held| held.tip)
     }
 
     /// Keeps whichever is higher: `tip`, or the one that is held.
-    #[inline]
     pub fn raise(&mut self, volume: VolumeId, tip: Tip, now: Duration) {
-        let raised = Held { tip, raised_ms: now.as_millis() as u32 };
-        self.held.insert_if(volume, raised, |held| tip > held.tip);
+        Held::raise(&mut self.held.table(), volume, tip, now);
+    }
+
+    /// As [`Self::raise`] for each, but the work is left for a [`TipsWorker`] or the next reader.
+    pub fn raise_all(&mut self, advances: Arc<Vec<(VolumeId, Tip)>>, now: Duration) {
+        self.held.push(advances, now);
+    }
+
+    pub fn worker(&self) -> TipsWorker {
+        self.held.worker()
     }
 
     pub fn guards(&self, volume: VolumeId) -> Option<Guards> {
@@ -84,18 +103,13 @@ impl Tips {
         self.iter().map(|(_, tip)| generation_of(tip.counter)).max().unwrap_or(0)
     }
 
-    /// See [`VolumeMap::prefetch`].
-    pub fn prefetch(&self, volumes: impl Iterator<Item = VolumeId>) {
-        self.held.prefetch(volumes);
-    }
-
     /// Copies all that it shares with its clones.
     pub fn unshare(&mut self) {
         (0..self.parts()).for_each(|part| self.unshare_part(part));
     }
 
     pub fn len(&self) -> usize {
-        self.held.len()
+        self.held.table().len()
     }
 
     pub fn weight_of(count: usize) -> usize {
@@ -103,17 +117,21 @@ impl Tips {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (VolumeId, Tip)> {
-        self.held.iter().map(|(volume, held)| (volume, held.tip))
+        (0..self.parts()).flat_map(|part| self.part(part))
+    }
+
+    fn part(&self, part: usize) -> Vec<(VolumeId, Tip)> {
+        self.held.table().shard(part).map(|(volume, held)| (volume, held.tip)).collect()
     }
 
     /// The tips are read in this many parts, each of which is quick to go through.
     pub fn parts(&self) -> usize {
-        self.held.shard_count()
+        self.held.table().shard_count()
     }
 
     /// Gives this snapshot a copy of its own of one part.
     pub fn unshare_part(&mut self, part: usize) {
-        self.held.unshare_shard(part);
+        self.held.table().unshare_shard(part);
     }
 
     /// The tips in one part that could still raise a record.
@@ -122,9 +140,9 @@ impl Tips {
         part: usize,
         state_machine: &StateMachine,
     ) -> impl Iterator<Item = (VolumeId, Tip)> {
-        state_machine.state().rows.prefetch(self.held.shard(part).map(|(volume, _)| volume));
-        let tips = self.held.shard(part).map(|(volume, held)| (volume, held.tip));
-        tips.filter(|&(volume, tip)| !state_machine.is_past(volume, tip))
+        let tips = self.part(part);
+        state_machine.state().rows.prefetch(tips.iter().map(|&(volume, _)| volume));
+        tips.into_iter().filter(|&(volume, tip)| !state_machine.is_past(volume, tip))
     }
 
     /// Drops the tips in one part that the log has left behind, and returns those of the rest that
@@ -138,8 +156,9 @@ impl Tips {
         now: Duration,
         idle: Duration,
     ) -> Vec<(VolumeId, Tip)> {
-        state_machine.state().rows.prefetch(self.held.shard(part).map(|(volume, _)| volume));
-        for (volume, _) in self.held.shard(part) {
+        let mut table = self.held.table();
+        state_machine.state().rows.prefetch(table.shard(part).map(|(volume, _)| volume));
+        for (volume, _) in table.shard(part) {
             if self
                 .guards
                 .get(&volume)
@@ -148,10 +167,10 @@ impl Tips {
                 Arc::make_mut(&mut self.guards).remove(&volume);
             }
         }
-        self.held.remove_from_shard(part, |volume, held| state_machine.is_past(volume, held.tip));
+        table.remove_from_shard(part, |volume, held| state_machine.is_past(volume, held.tip));
         let age = |held: &Held| (now.as_millis() as u32).wrapping_sub(held.raised_ms);
         let unchanged =
-            self.held.shard(part).filter(|(_, held)| u128::from(age(held)) >= idle.as_millis());
+            table.shard(part).filter(|(_, held)| u128::from(age(held)) >= idle.as_millis());
         unchanged.map(|(volume, held)| (volume, held.tip)).collect()
     }
 

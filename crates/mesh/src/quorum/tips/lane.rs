@@ -1,0 +1,104 @@
+//! The table of tips, behind a queue of accepted rounds that another thread may work off.
+//!
+//! Raising a tip is mostly waiting for memory, and no vote depends on it. The table can be reached
+//! only through [`Lane::table`], which first raises all that is queued. So no reader can tell
+//! whether a [`TipsWorker`] runs, or how far it has got.
+
+use super::Held;
+use crate::state::Tip;
+use crate::volume_map::VolumeMap;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::time::Duration;
+use tallyguard_protocol::ids::VolumeId;
+
+/// So many queued tips are worth waking the worker for.
+const WORTH_WAKING: usize = 1024;
+
+type Advances = Arc<Vec<(VolumeId, Tip)>>;
+
+#[derive(Default)]
+struct Queue {
+    /// Each with the time at which it was accepted.
+    rounds: Vec<(Advances, Duration)>,
+    tips: usize,
+}
+
+#[derive(Default)]
+struct Shared {
+    /// Where both are locked, this is locked first.
+    table: Mutex<VolumeMap<Held>>,
+    queue: Mutex<Queue>,
+    is_worth_waking: Condvar,
+}
+
+impl Shared {
+    fn table(&self) -> MutexGuard<'_, VolumeMap<Held>> {
+        let mut table = self.table.lock().expect("a panic ends the process");
+        let Queue { rounds, .. } = std::mem::take(&mut *self.queue());
+        for (advances, accepted) in rounds {
+            table.prefetch(advances.iter().map(|&(volume, _)| volume));
+            advances
+                .iter()
+                .for_each(|&(volume, tip)| Held::raise(&mut table, volume, tip, accepted));
+        }
+        table
+    }
+
+    fn queue(&self) -> MutexGuard<'_, Queue> {
+        self.queue.lock().expect("a panic ends the process")
+    }
+}
+
+/// A clone is a snapshot, with a queue of its own.
+#[derive(Default)]
+pub(super) struct Lane(Arc<Shared>);
+
+impl Lane {
+    pub fn new(table: VolumeMap<Held>) -> Self {
+        Self(Arc::new(Shared { table: Mutex::new(table), ..Shared::default() }))
+    }
+
+    pub fn table(&self) -> MutexGuard<'_, VolumeMap<Held>> {
+        self.0.table()
+    }
+
+    pub fn push(&self, advances: Advances, now: Duration) {
+        let mut queue = self.0.queue();
+        let before = queue.tips;
+        queue.tips += advances.len();
+        queue.rounds.push((advances, now));
+        let is_worth_waking = before < WORTH_WAKING && queue.tips >= WORTH_WAKING;
+        drop(queue);
+        if is_worth_waking {
+            self.0.is_worth_waking.notify_one();
+        }
+    }
+
+    pub fn worker(&self) -> TipsWorker {
+        TipsWorker(self.0.clone())
+    }
+}
+
+impl Clone for Lane {
+    fn clone(&self) -> Self {
+        Self::new(self.table().clone())
+    }
+}
+
+impl std::fmt::Debug for Lane {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.table().fmt(f)
+    }
+}
+
+/// Takes the raising of tips off the thread that runs a node. The node needs none.
+pub struct TipsWorker(Arc<Shared>);
+
+impl TipsWorker {
+    /// Sleeps until many tips are queued, and raises them.
+    pub fn raise_next(&self) {
+        let is_short = |queue: &mut Queue| queue.tips < WORTH_WAKING;
+        drop(self.0.is_worth_waking.wait_while(self.0.queue(), is_short));
+        drop(self.0.table());
+    }
+}
