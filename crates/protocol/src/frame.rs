@@ -3,7 +3,7 @@
 //! A request names its [`Caller`], and the session keys derive from that and the cell's secret.
 //! So any node can check any frame, and a failover needs no handshake.
 
-use crate::ids::{Lineage, Mac, MachineTag, ProgramId, VolumeId, prefix};
+use crate::ids::{Lineage, Mac, MachineTag, OwnerId, ProgramId, VolumeId, prefix};
 use crate::keys::{CellSecret, Secret};
 use crate::record::{Command, Sender, VolumeState};
 use crate::signed::Untrusted;
@@ -174,6 +174,13 @@ impl SessionRoot {
 /// What a frame asks for, whether or not its MAC is right.
 pub fn unverified_command(frame: &[u8]) -> Option<Command> {
     wire::FRAME.decode::<Request>(split(frame).ok()?.0).ok().map(|request| request.command)
+}
+
+/// The launch that a request says that it is from. Only the start of the frame is read.
+pub fn unverified_owner(frame: &[u8]) -> Option<OwnerId> {
+    let ((_version, _volume, owner), _): ((u8, VolumeId, _), _) =
+        postcard::take_from_bytes(frame).ok()?;
+    Some(owner)
 }
 
 impl ReplyTo {

@@ -6,11 +6,11 @@ use super::links::{LINK_NUMBERS, link_number};
 use super::machine_rates::HANDSHAKE_PRICE;
 use super::quotas::{Admitted, QuotaLimits, Quotas, Rejection};
 use super::shares::Shares;
+use super::slots::Slots;
 use super::{Authenticator, IoMessage, RequestOutcome};
 use crate::input::{AdminCall, Input, ReturnAddress, Ticket};
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
-use slab::Slab;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::activation;
@@ -42,7 +42,7 @@ pub struct Admission {
     pub activation_answer: Vec<u8>,
     /// For the core, at the end of the round.
     pub admitted: Vec<Input>,
-    pending: Slab<UnansweredRequest>,
+    pending: Slots<UnansweredRequest>,
     quotas: Quotas,
     hellos: HelloQueue,
     admin_by_link: Shares,
@@ -64,11 +64,16 @@ impl Admission {
             serving_since: None,
             activation_answer: activation::encode_answer(None),
             admitted: Vec::new(),
-            pending: Slab::new(),
+            pending: Slots::new(),
             quotas: Quotas::new(QuotaLimits::default(), Instant::now()),
             hellos: HelloQueue::new(mailbox),
             admin_by_link: Shares::new(MAX_ADMIN_REQUESTS, LINK_NUMBERS),
         }
+    }
+
+    /// Makes these envelopes quicker to take, by loading what is kept of all their launches at once.
+    pub fn prefetch<'a>(&self, envelopes: impl Iterator<Item = Envelope<'a>>) {
+        self.quotas.prefetch(envelopes.filter_map(|it| frame::unverified_owner(it.body)));
     }
 
     /// Takes in an envelope, and appends any immediate response to `out`.
@@ -206,7 +211,7 @@ impl Admission {
 
     /// Whom `ticket` is for, and when their request arrived.
     pub fn holder(&self, ticket: Ticket) -> (ReturnAddress, Instant) {
-        let pending = &self.pending[ticket.slot as usize];
+        let pending = self.pending.get(ticket.slot as usize);
         (pending.from, pending.arrived)
     }
 

@@ -13,6 +13,7 @@ mod machine_rates;
 pub mod quotas;
 mod repeats;
 mod shares;
+mod slots;
 #[cfg(test)]
 mod tests;
 mod traffic;

@@ -8,6 +8,7 @@ use super::shares::Shares;
 use super::{MACHINE_NUMBERS, machine_number};
 use std::time::{Duration, Instant};
 use tallyguard_protocol::frame::{Answer, AuthenticatedRequest, BadFrame, ReplyTo, SessionRoot};
+use tallyguard_protocol::ids::OwnerId;
 use tallyguard_protocol::record::{Command, VolumeState};
 
 /// What one I/O thread may have in hand. No limit bears on safety.
@@ -67,6 +68,10 @@ impl Quotas {
             repeats: Repeats::new(limits.launches, now),
             rates: MachineRates::new(now),
         }
+    }
+
+    pub fn prefetch(&self, launches: impl Iterator<Item = OwnerId>) {
+        self.repeats.prefetch(launches);
     }
 
     /// Checks a frame that came on the link with this number.

@@ -8,6 +8,7 @@
 use super::machine_number;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::frame::Request;
+use tallyguard_protocol::ids::OwnerId;
 
 const PERIOD: Duration = Duration::from_millis(100);
 /// In each period, this many repeats pass whoever sends them, and then a few for each machine.
@@ -54,8 +55,17 @@ impl Repeats {
         }
     }
 
+    /// In a loop this short the processor overlaps the cache misses.
+    pub fn prefetch(&self, launches: impl Iterator<Item = OwnerId>) {
+        let slots: Vec<_> = launches.map(|launch| self.locate(launch).0).collect();
+        let touch =
+            |sum, slot: usize| sum ^ self.seen[slot].once ^ u64::from(self.seen[slot].is_owner);
+        std::hint::black_box(slots.into_iter().fold(0, touch));
+    }
+
     pub fn note(&mut self, request: &Request) -> Sighting {
-        let ((slot, launch), serial) = (self.locate(request), request.serial as u32);
+        let ((slot, launch), serial) =
+            (self.locate(request.caller.sender.owner), request.serial as u32);
         let seen = &mut self.seen[slot];
         if seen.launch != launch {
             *seen = Seen { launch, serial, ..Seen::default() };
@@ -79,19 +89,19 @@ impl Repeats {
 
     /// Whether the launch that was last noted in this one's slot is known to be an owner.
     pub fn is_from_an_owner(&self, request: &Request) -> bool {
-        self.seen[self.locate(request).0].is_owner
+        self.seen[self.locate(request.caller.sender.owner).0].is_owner
     }
 
     pub fn note_ownership(&mut self, request: &Request, is_owner: bool) {
-        let (slot, launch) = self.locate(request);
+        let (slot, launch) = self.locate(request.caller.sender.owner);
         if self.seen[slot].launch == launch {
             self.seen[slot].is_owner = is_owner;
         }
     }
 
-    /// The slot of the request's launch, and what tells it from others there.
-    fn locate(&self, request: &Request) -> (usize, [u8; 3]) {
-        let owner @ [.., a, b, c] = request.caller.sender.owner.0;
+    /// The slot of a launch, and what tells it from others there.
+    fn locate(&self, owner: OwnerId) -> (usize, [u8; 3]) {
+        let owner @ [.., a, b, c] = owner.0;
         (u128::from_le_bytes(owner) as usize % self.seen.len(), [a, b, c])
     }
 

@@ -72,6 +72,7 @@ impl IoThread {
                 return Some(0);
             }
         };
+        self.admission.prefetch(envelopes.clone());
         let mut useful = 0;
         for envelope in envelopes {
             if envelope.kind == Kind::Probe {
