@@ -73,10 +73,18 @@ impl Bug {
 }
 
 #[cfg(feature = "planted-bugs")]
-thread_local!(static ARE_SIZES_SHRUNK: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
+#[derive(Clone, Copy)]
+enum Shrunk {
+    None,
+    Only(Size),
+    All,
+}
+
+#[cfg(feature = "planted-bugs")]
+thread_local!(static SHRUNK: std::cell::Cell<Shrunk> = const { std::cell::Cell::new(Shrunk::None) });
 
 /// A limit on how much is done in one step. No promise may depend on its value.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Size {
     pub usual: usize,
     pub shrunk: usize,
@@ -86,8 +94,12 @@ impl Size {
     #[inline(always)]
     pub fn get(self) -> usize {
         #[cfg(feature = "planted-bugs")]
-        if cfg!(debug_assertions) && ARE_SIZES_SHRUNK.get() {
-            return self.shrunk;
+        if cfg!(debug_assertions) {
+            match SHRUNK.get() {
+                Shrunk::All => return self.shrunk,
+                Shrunk::Only(size) if size == self => return self.shrunk,
+                Shrunk::Only(_) | Shrunk::None => {}
+            }
         }
         self.usual
     }
@@ -95,12 +107,23 @@ impl Size {
     /// Runs `test` with every size shrunk on the current thread.
     #[cfg(feature = "planted-bugs")]
     pub fn shrink_all<R>(test: impl FnOnce() -> R) -> R {
+        Self::shrink(Shrunk::All, test)
+    }
+
+    /// Runs `test` with only the sizes that equal this one shrunk.
+    #[cfg(feature = "planted-bugs")]
+    pub fn shrink_alone<R>(self, test: impl FnOnce() -> R) -> R {
+        Self::shrink(Shrunk::Only(self), test)
+    }
+
+    #[cfg(feature = "planted-bugs")]
+    fn shrink<R>(which: Shrunk, test: impl FnOnce() -> R) -> R {
         if !cfg!(debug_assertions) {
             panic!("shrunk sizes need debug assertions");
         }
-        let before = ARE_SIZES_SHRUNK.replace(true);
+        let before = SHRUNK.replace(which);
         let result = test();
-        ARE_SIZES_SHRUNK.set(before);
+        SHRUNK.set(before);
         result
     }
 }

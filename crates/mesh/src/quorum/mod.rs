@@ -34,5 +34,6 @@ pub(crate) use acceptor::{Accepted, accept};
 pub(crate) use coordinator::Coordinator;
 pub(crate) use effect::{Effect, Waiter};
 pub(crate) use messages::{Question, Round, Vote};
+pub use rounds::LARGE_ROUND;
 pub use tips::TipsWorker;
 pub(crate) use tips::{GuardsOf, Tips};

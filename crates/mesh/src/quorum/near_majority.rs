@@ -10,10 +10,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tallyguard_protocol::ids::MemberId;
 
-/// Voters that are within this of a majority's delay take turns, so that all are equally loaded.
-const TOLERANCE: Duration = Duration::from_micros(300);
-/// The others are asked once the first have taken this much longer than they usually do.
-const SLACK: Duration = Duration::from_millis(1);
+/// Voters within this fraction of a majority's delay take turns, so that all are equally loaded.
+const TOLERANCE: u32 = 4;
+/// The others are asked once the first are late by half of their usual time, within these limits.
+const LEAST_SLACK: Duration = Duration::from_millis(1);
+const MOST_SLACK: Duration = Duration::from_millis(4);
 /// Every voter gets a round this often, so that its delay is known.
 const SURVEY_PERIOD: Duration = Duration::from_millis(20);
 /// A vote that has not come by then counts as this slow.
@@ -102,12 +103,14 @@ impl NearMajority {
     fn choose(&self, membership: &Membership, now: Duration) -> (Vec<MemberId>, Duration) {
         let delay = |voter| self.delays.get(&voter).map(|it| it.at(now)).unwrap_or_default();
         let Reverse(quickest) = membership.reached_by_majority(|voter| Reverse(delay(voter)));
-        let mut near: Vec<_> =
-            membership.all_voters().filter(|&it| delay(it) <= quickest + TOLERANCE).collect();
+        let mut near: Vec<_> = membership
+            .all_voters()
+            .filter(|&it| delay(it) <= quickest + quickest / TOLERANCE)
+            .collect();
         near.sort_unstable_by_key(|&voter| (voter < self.me, voter));
         let is_enough = |&count: &usize| membership.has_majority(|it| near[..count].contains(&it));
         near.truncate((1..near.len()).find(is_enough).unwrap_or(near.len()));
         let slowest = near.iter().map(|&voter| delay(voter)).max().unwrap_or_default();
-        (near, slowest + SLACK)
+        (near, slowest + (slowest / 2).clamp(LEAST_SLACK, MOST_SLACK))
     }
 }

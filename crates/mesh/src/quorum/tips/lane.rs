@@ -102,3 +102,49 @@ impl TipsWorker {
         drop(self.0.table());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tallyguard_protocol::record::Record;
+
+    fn round(counter: u64) -> Advances {
+        let tip = Tip { counter, ..Tip::of(&Record::UNBORN) };
+        let volume = |number: u128| {
+            VolumeId(number.wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835).to_le_bytes())
+        };
+        Arc::new((0..WORTH_WAKING as u128).map(|number| (volume(number), tip)).collect())
+    }
+
+    fn counters(table: &VolumeMap<Held>) -> Vec<u64> {
+        table.iter().map(|(_, held)| held.tip.counter).collect()
+    }
+
+    #[test]
+    fn the_worker_raises_what_is_queued() {
+        let lane = Lane::default();
+        let worker = lane.worker();
+        let worker = std::thread::spawn(move || worker.raise_next());
+        lane.push(round(1), Duration::ZERO);
+        worker.join().unwrap();
+        assert_eq!(counters(&lane.0.table.lock().unwrap()), [1; WORTH_WAKING]);
+    }
+
+    #[test]
+    fn readers_and_snapshots_have_exactly_the_earlier_rounds_however_far_the_worker_is() {
+        let lane = Lane::default();
+        let worker = lane.worker();
+        std::thread::spawn(move || {
+            loop {
+                worker.raise_next()
+            }
+        });
+        for counter in (1..400).step_by(2) {
+            lane.push(round(counter), Duration::ZERO);
+            let snapshot = lane.clone();
+            lane.push(round(counter + 1), Duration::ZERO);
+            assert_eq!(counters(&snapshot.table()), [counter; WORTH_WAKING]);
+            assert_eq!(counters(&lane.table()), [counter + 1; WORTH_WAKING]);
+        }
+    }
+}

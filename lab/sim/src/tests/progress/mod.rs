@@ -92,6 +92,37 @@ fn at_length_hostile_hosts_find_no_harmful_delays() {
     assert_harmless((8..68).map(Plot::hostile), |plot| plot.sharpen(80));
 }
 
+/// In a busy cell, every round goes first to only a majority.
+#[cfg(debug_assertions)]
+mod large_rounds {
+    use super::*;
+    use tallyguard_mesh::LARGE_ROUND;
+
+    fn assert_all_harmless(one_cut_in: usize, creeping_plots: u64, hostile_plots: u64) {
+        let patterns = [Pattern::all(3), Pattern::all(5).into_iter().step_by(one_cut_in).collect()];
+        assert_harmless((0..).zip(patterns.concat()), |(seed, pattern)| {
+            LARGE_ROUND.shrink_alone(|| pattern.play(seed)).map(|harm| ((seed, pattern), harm))
+        });
+        assert_harmless((0..creeping_plots).map(Plot::creeping), |plot| {
+            LARGE_ROUND.shrink_alone(|| plot.play()).map(|harm| (plot, harm))
+        });
+        assert_harmless((0..hostile_plots).map(Plot::hostile), |plot| {
+            LARGE_ROUND.shrink_alone(|| plot.sharpen(8))
+        });
+    }
+
+    #[test]
+    fn cuts_and_delays_in_the_first_majority_are_not_felt() {
+        assert_all_harmless(199, 25, 4);
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn at_length_cuts_and_delays_in_the_first_majority_are_not_felt() {
+        assert_all_harmless(7, 500, 60);
+    }
+}
+
 #[cfg(debug_assertions)]
 mod planted {
     use super::*;

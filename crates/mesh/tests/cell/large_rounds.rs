@@ -1,0 +1,99 @@
+//! A large round goes first to only a majority. No failure or recovery may show that.
+
+use crate::harness::Cell;
+use crate::quorum::{live, next_write};
+use tallyguard_mesh::LARGE_ROUND;
+use tallyguard_protocol::frame::{Answer, Caller, Request};
+use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::record::{Command, Record};
+use tallyguard_protocol::testbed::authenticated;
+
+struct BusyCell {
+    cell: Cell,
+    coordinator: MemberId,
+    volumes: Vec<(Caller, Record)>,
+}
+
+impl BusyCell {
+    /// Its coordinator has timed every voter, and will not survey them again in the next round.
+    fn new() -> Self {
+        let mut cell = Cell::found(5, 0);
+        let volumes =
+            (0..LARGE_ROUND.usual).map(|it| cell.written_volume(&it.to_string())).collect();
+        let mut busy = Self { coordinator: cell.followers()[0], cell, volumes };
+        busy.write_all();
+        busy
+    }
+
+    /// Writes every volume in one round, and returns how many of the harness's steps that took.
+    fn write_all(&mut self) -> usize {
+        self.cell.answers.clear();
+        let mut acks = Vec::new();
+        for (caller, record) in &mut self.volumes {
+            let (command, written) = next_write(*record);
+            let request = authenticated(Request { caller: *caller, serial: 0, command });
+            self.cell.node(self.coordinator).node.request(request, ());
+            *record = written;
+            acks.extend(live(written));
+        }
+        let is_answered = |_: &usize| {
+            self.cell.run(1);
+            !self.cell.answers.is_empty()
+        };
+        let steps = (1..=20).find(is_answered).expect("it is not left to a resend");
+        assert_eq!(self.cell.answers, acks);
+        steps
+    }
+
+    /// The voters whose logs have the last round.
+    fn holders(&self) -> Vec<MemberId> {
+        let (caller, record) = self.volumes[0];
+        let holds = |&voter: &MemberId| {
+            let log = self.cell.log_of(voter).unwrap().unwrap();
+            live(record) == Some(Answer::VolumeState(log.volume_state(caller.volume)))
+        };
+        self.cell.members().into_iter().filter(holds).collect()
+    }
+}
+
+#[test]
+fn a_large_round_reaches_only_a_majority_and_a_small_one_every_voter() {
+    let mut busy = BusyCell::new();
+    busy.write_all();
+    busy.cell.run(10);
+    assert_eq!(busy.holders().len(), 3);
+    assert!(busy.holders().contains(&busy.coordinator));
+
+    busy.volumes.truncate(LARGE_ROUND.usual - 1);
+    busy.write_all();
+    busy.cell.run(10);
+    assert_eq!(busy.holders().len(), 5);
+}
+
+#[test]
+fn when_the_first_majority_fails_the_others_are_asked_and_then_come_first() {
+    let mut busy = BusyCell::new();
+    let usual = busy.write_all();
+    let coordinator = busy.coordinator;
+    for voter in busy.holders().into_iter().filter(|&voter| voter != coordinator) {
+        busy.cell.node(voter).paused = true;
+    }
+    assert!(busy.write_all() > usual);
+    for _ in 0..100 {
+        assert!(busy.write_all() <= usual + 1);
+    }
+}
+
+#[test]
+fn a_recovery_with_one_holder_among_its_logs_keeps_a_large_round() {
+    let mut busy = BusyCell::new();
+    busy.write_all();
+    let lost = busy.holders()[..2].to_vec();
+    let kept = busy.cell.nodes.iter().filter(|(member, _)| !lost.contains(member));
+    let seats: Vec<_> = kept.map(|(_, node)| node.seat).collect();
+    busy.cell.recover(&seats).unwrap();
+    for (number, (_, written)) in busy.volumes.into_iter().enumerate() {
+        let found = busy.cell.record(busy.cell.caller(&number.to_string()), Command::Head);
+        assert_eq!((found.counter, found.digest), (written.counter, written.digest));
+    }
+}
