@@ -336,7 +336,7 @@ impl<T> Node<T> {
     pub fn wake_in(&self) -> Duration {
         match &self.stage {
             NodeStage::Member(me) if !me.halted && !self.exited => {
-                me.next_wake(self.now).saturating_sub(self.now).min(LONGEST_SLEEP)
+                me.next_wake().saturating_sub(self.now).min(LONGEST_SLEEP)
             }
             _ => LONGEST_SLEEP,
         }
@@ -344,7 +344,7 @@ impl<T> Node<T> {
 
     /// Whether more requests would only join a round that is not yet due, and so need no poll.
     pub fn is_gathering(&self) -> bool {
-        matches!(&self.stage, NodeStage::Member(me) if me.is_gathering(self.now))
+        matches!(&self.stage, NodeStage::Member(me) if me.is_gathering())
     }
 
     /// There is one from [`Output::Admitted`] on. Running it is optional.
