@@ -3,7 +3,7 @@
 //! Without guards they are a list of shards, as at level 2. That list is never empty, so an empty
 //! one announces the form of level 3: the shards, and then the guards.
 
-use super::{GuardsOf, Held, Lane, Tips};
+use super::{GuardsOf, Held, Tips, TipsLane};
 use crate::volume_map::{Shard, VolumeMap};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -37,11 +37,11 @@ impl<'de> Visitor<'de> for TipsVisitor {
     fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Tips, A::Error> {
         let cut_short = || A::Error::custom("the tips are cut short");
         if let Some(held) = VolumeMap::from_shards(parts.next_element()?.ok_or_else(cut_short)?) {
-            return Ok(Tips { held: Lane::new(held), guards: Arc::default() });
+            return Ok(Tips { held: TipsLane::new(held), guards: Arc::default() });
         }
         let (held, guards): (_, Vec<GuardsOf>) = parts.next_element()?.ok_or_else(cut_short)?;
         Ok(Tips {
-            held: Lane::new(held),
+            held: TipsLane::new(held),
             guards: Arc::new(guards.into_iter().map(|it| (it.volume, it)).collect()),
         })
     }

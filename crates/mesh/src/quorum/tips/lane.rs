@@ -1,7 +1,7 @@
 //! The table of tips, behind a queue of accepted rounds that another thread may work off.
 //!
 //! Raising a tip is mostly waiting for memory, and no vote depends on it. The table can be reached
-//! only through [`Lane::table`], which first raises all that is queued. So no reader can tell
+//! only through [`TipsLane::table`], which first raises all that is queued. So no reader can tell
 //! whether a [`TipsWorker`] runs, or how far it has got.
 
 use super::Held;
@@ -17,24 +17,24 @@ const WORTH_WAKING: usize = 1024;
 type Advances = Arc<Vec<(VolumeId, Tip)>>;
 
 #[derive(Default)]
-struct Queue {
+struct QueuedRounds {
     /// Each with the time at which it was accepted.
     rounds: Vec<(Advances, Duration)>,
     tips: usize,
 }
 
 #[derive(Default)]
-struct Shared {
+struct LaneState {
     /// Where both are locked, this is locked first.
     table: Mutex<VolumeMap<Held>>,
-    queue: Mutex<Queue>,
+    queue: Mutex<QueuedRounds>,
     is_worth_waking: Condvar,
 }
 
-impl Shared {
+impl LaneState {
     fn table(&self) -> MutexGuard<'_, VolumeMap<Held>> {
         let mut table = self.table.lock().expect("a panic ends the process");
-        let Queue { rounds, .. } = std::mem::take(&mut *self.queue());
+        let QueuedRounds { rounds, .. } = std::mem::take(&mut *self.queue());
         for (advances, accepted) in rounds {
             table.prefetch(advances.iter().map(|&(volume, _)| volume));
             advances
@@ -44,18 +44,18 @@ impl Shared {
         table
     }
 
-    fn queue(&self) -> MutexGuard<'_, Queue> {
+    fn queue(&self) -> MutexGuard<'_, QueuedRounds> {
         self.queue.lock().expect("a panic ends the process")
     }
 }
 
 /// A clone is a snapshot, with a queue of its own.
 #[derive(Default)]
-pub(super) struct Lane(Arc<Shared>);
+pub(super) struct TipsLane(Arc<LaneState>);
 
-impl Lane {
+impl TipsLane {
     pub fn new(table: VolumeMap<Held>) -> Self {
-        Self(Arc::new(Shared { table: Mutex::new(table), ..Shared::default() }))
+        Self(Arc::new(LaneState { table: Mutex::new(table), ..LaneState::default() }))
     }
 
     pub fn table(&self) -> MutexGuard<'_, VolumeMap<Held>> {
@@ -79,25 +79,25 @@ impl Lane {
     }
 }
 
-impl Clone for Lane {
+impl Clone for TipsLane {
     fn clone(&self) -> Self {
         Self::new(self.table().clone())
     }
 }
 
-impl std::fmt::Debug for Lane {
+impl std::fmt::Debug for TipsLane {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         self.table().fmt(f)
     }
 }
 
 /// Takes the raising of tips off the thread that runs a node. The node needs none.
-pub struct TipsWorker(Arc<Shared>);
+pub struct TipsWorker(Arc<LaneState>);
 
 impl TipsWorker {
     /// Sleeps until many tips are queued, and raises them.
     pub fn raise_next(&self) {
-        let is_short = |queue: &mut Queue| queue.tips < WORTH_WAKING;
+        let is_short = |queue: &mut QueuedRounds| queue.tips < WORTH_WAKING;
         drop(self.0.is_worth_waking.wait_while(self.0.queue(), is_short));
         drop(self.0.table());
     }
@@ -122,7 +122,7 @@ mod tests {
 
     #[test]
     fn the_worker_raises_what_is_queued() {
-        let lane = Lane::default();
+        let lane = TipsLane::default();
         let worker = lane.worker();
         let worker = std::thread::spawn(move || worker.raise_next());
         lane.push(round(1), Duration::ZERO);
@@ -132,7 +132,7 @@ mod tests {
 
     #[test]
     fn readers_and_snapshots_have_exactly_the_earlier_rounds_however_far_the_worker_is() {
-        let lane = Lane::default();
+        let lane = TipsLane::default();
         let worker = lane.worker();
         std::thread::spawn(move || {
             loop {

@@ -7,7 +7,7 @@ pub use lane::TipsWorker;
 
 use crate::state::{Ballot, Guards, StateMachine, Tip};
 use crate::volume_map::VolumeMap;
-use lane::Lane;
+use lane::TipsLane;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -51,7 +51,7 @@ pub(crate) struct GuardsOf {
 /// A clone is a snapshot, and is cheap.
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Tips {
-    held: Lane,
+    held: TipsLane,
     /// For the tips that came before their claim. There are few, and mostly none.
     guards: Arc<BTreeMap<VolumeId, GuardsOf>>,
 }
