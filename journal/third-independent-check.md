@@ -43,7 +43,9 @@ pause undid. That is now fixed, and the test is unchanged.
   last acked write. After the fixes, 41 such recoveries ended with nothing lost, 20 of them on a mesh that 0.2 had founded and recovered. Its hosts were honest.
 - **Outside signers**, with OpenSSL: a founding by 0.2's commands, two rival plans of one generation, and the confirmation.
 - **The reproducers of the known faults** in recovery, moves, limited keys and events. Three needed more than the second signature, each because of a
-  rule that the design demands: there is no `KEY.succession`, each floor has its own file, and holders of 0.1 have no record and so need a waiver.
+  rule that the design demands: there is no `KEY.succession`, each floor has its own file, and holders of 0.1 have no record and so need a waiver. One failed
+  once because it read the `ready` line of the previous `dev`. A forced delay gave the same error, and it passed six times with that file removed.
+- **The set-up guide of 0.2** runs on today's binaries with only its ports changed.
 - **The fault tests that their authors had changed** are as strict as before, with one exception. A runbook's test no longer checked that `recover plan`
   refuses in an old directory. It does again.
 
@@ -51,7 +53,8 @@ pause undid. That is now fixed, and the test is unchanged.
 
 We weighed [this decision](keys-name-their-mesh.md) again, and kept it. An old program accepts only a delegation that names no mesh, and any such
 delegation holds in every older mesh with those roots, which is the fault itself. No deployed program stops: it runs on its own upgraded mesh and on `dev`. The
-one trap is a routine change of signing key on an upgraded mesh, and `signer new` and the changelog both say to rebuild first.
+one trap is a routine change of signing key on an upgraded mesh, and `signer new` and the changelog both say to rebuild first. On a new
+mesh a program of 0.2 exits 5 with `not_attested`, and its message does not name the cause.
 
 ## Left as it is
 
