@@ -21,6 +21,21 @@ struct RecordArg {
     path: Option<PathBuf>,
 }
 
+#[derive(clap::Args)]
+struct HolderArgs {
+    /// The root key, or its public half. No secret is used.
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    #[command(flatten)]
+    record: RecordArg,
+}
+
+impl HolderArgs {
+    fn open(self) -> anyhow::Result<RootHolder> {
+        RootHolder::open(&self.key, self.record.path)
+    }
+}
+
 #[derive(clap::Subcommand)]
 enum Verb {
     /// Write a new root key to FILE, its public half to FILE.pub, and its records to FILE.record.
@@ -40,11 +55,8 @@ enum Verb {
     },
     /// Start or renew a holder's record of each cell that serves, so that it can sign recoveries.
     Enrol {
-        /// The root key, or its public half. No secret is used.
-        #[arg(long, value_name = "FILE")]
-        key: PathBuf,
         #[command(flatten)]
-        record: RecordArg,
+        holder: HolderArgs,
         #[command(flatten)]
         cell: CellArg,
         #[command(flatten)]
@@ -52,11 +64,8 @@ enum Verb {
     },
     /// Tell an old mesh directory which identity of a cell this holder confirmed last.
     Report {
-        /// The root key, or its public half. No secret is used.
-        #[arg(long, value_name = "FILE")]
-        key: PathBuf,
         #[command(flatten)]
-        record: RecordArg,
+        holder: HolderArgs,
         #[command(flatten)]
         cell: CellArg,
     },
@@ -114,8 +123,8 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             document.replace(&path)?;
             print_tally(&document, advice(&document, Some(&holder))?, output)
         }
-        Verb::Enrol { key, record, cell, timeout } => {
-            let (mesh, holder) = (cell.mesh.open()?, RootHolder::open(&key, record.path)?);
+        Verb::Enrol { holder, cell, timeout } => {
+            let (mesh, holder) = (cell.mesh.open()?, holder.open()?);
             let (mut lines, mut enrolled) = (Vec::new(), Vec::new());
             for cell in mesh.founded_cells(cell.cell.as_deref())? {
                 let charter = holder.enrol(&cell, timeout.timeout)?;
@@ -126,8 +135,8 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             lines.push("A key must have only one record. Delete any other that it has.".into());
             Ok(output.print(&json!({"key": holder.key(), "cells": enrolled}), lines.join("\n"))?)
         }
-        Verb::Report { key, record, cell } => {
-            let confirmed = RootHolder::open(&key, record.path)?.report(&cell.open()?.1)?;
+        Verb::Report { holder, cell } => {
+            let confirmed = holder.open()?.report(&cell.open()?.1)?;
             let text = match &confirmed {
                 Some(charter) => format!(
                     "This holder last confirmed {}, of generation {}. Once a majority of the \
