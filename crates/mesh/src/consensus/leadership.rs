@@ -65,14 +65,17 @@ impl Consensus {
     }
 
     pub(super) fn consider_pre_vote(&mut self, from: MemberId, request: Message, now: Duration) {
-        if !self.election.hears(from, now) {
-            return;
-        }
-        // If its term ran ahead of ours, it could unseat the next leader at a time of its choice.
-        if self.leader().is_none() && request.term > self.term() + 1 {
+        // A candidate whose term ran ahead of ours could unseat the next leader at a time of its
+        // choice. And no entry of our term reaches it, so a leader could cut it off and keep it so.
+        let is_voter = self.node.raft.prs().conf().voters().contains(raft_id(from));
+        let is_heard = self.election.hears(from, now);
+        let must_follow = if self.leader().is_some() { is_voter } else { is_heard };
+        if must_follow && request.term > self.term() + 1 {
             self.node.raft.become_follower(request.term - 1, INVALID_ID);
         }
-        self.step(from, request);
+        if is_heard {
+            self.step(from, request);
+        }
     }
 
     /// Tells the election whom the messages that are about to leave support.

@@ -134,3 +134,33 @@ fn two_voters_that_are_split_off_stop_serving_sooner_than_all_do_in_a_stall() {
     };
     assert_eq!([2, 3, 5].map(turns_requests_away), [false, true, false]);
 }
+
+/// The leader's host resets its links, and brings back all but one just as the voter beyond that one
+/// has begun a term. The others follow the leader again, so that voter is alone in its term.
+#[test]
+fn a_voter_whose_campaign_came_too_late_boots_programs_with_no_link_to_the_leader() {
+    let mut left_ahead = 0;
+    for moment in 0..8 {
+        let mut cell = Cell::found(3, 0);
+        let (leader, followers) = (cell.leader().unwrap(), cell.followers());
+        let (candidate, other, peer) = (followers[0], followers[1], cell.node(leader).peer);
+        cell.node(leader).node.link_down(candidate);
+        followers.iter().for_each(|&member| cell.node(member).node.link_down(leader));
+        cell.run(moment);
+        cell.node(candidate).mute = true;
+        cell.node(other).node.link_up(peer);
+        cell.run(45);
+        cell.node(candidate).mute = false;
+        let [ours, theirs] = [candidate, other].map(|it| cell.node(it).node.status().term);
+        left_ahead += usize::from(ours > theirs && cell.leader() == Some(leader));
+
+        cell.run(500);
+        let claim = Command::Claim { epoch: 0, digest: Digest::EMPTY };
+        let request = Request { caller: cell.caller("a"), serial: 0, command: claim };
+        cell.node(candidate).node.request(authenticated(request), ());
+        cell.run(100);
+        let answers = &cell.answers[..];
+        assert!(matches!(answers, [Answer::VolumeState(VolumeState::Live(_))]), "at {moment}");
+    }
+    assert!(left_ahead > 0, "no moment left the candidate alone in its term");
+}
