@@ -110,6 +110,7 @@ failover from between 62 and 101 ms to between 36 and 55, in three runs each. It
 
 ## What is not covered
 
+- A host that forges answers to the relays. [The check of the cell](checking-the-cell.md) has the figures.
 - A node that restarts must reach the leader itself to be admitted. While that link is cut its seat stays empty, and a
   hostile leader can keep it so. Replacing the leader for this would let any newcomer's host unseat every leader.
 - Peers keep 24 MiB of entries and send no snapshots. A voter that is further behind, with no link to the leader, stops serving.

@@ -1,0 +1,69 @@
+# The check of the cell
+
+A model that wrote none of this code read what had changed since release 0.2 in the mesh, the node and the relays. It then
+recorded what clients sent and got back while nodes, links and gateways failed. It found no wrong answer and no lost
+write. It found two ways in which one host could stall others' programs, and one of them is fixed.
+
+## What was promised, and what was read
+
+| Promise | What could break it | Finding |
+|---|---|---|
+| An ack has a synced majority, and only the owner gets one. | Large rounds that go first to a near majority; tips raised on another thread; requests taken back from a late submission | Votes are counted as before, and every reader of the tips first works off the queue. |
+| Only committed entries are applied. | Entries from any peer | Sound. The argument is below. |
+| A node never trusts its old disk. | Records kept as a cache | Each kept bucket is covered by the leader's full hash, and hashed from memory. A stale patch or a doubled record fails that hash. |
+| A recovery misses no write. | Checkpoints that rest on files of records | One function changes rows, and it notes each change. A skipped checkpoint keeps its update, a failed log starts from a whole one, and a checkpoint that lacks a file is passed over. |
+| A hostile node cannot unseat a sound leader over and over. | Doubts, races, kept pre-votes, handovers | No way found. Each needs a majority or a real vacancy. |
+| A minority can do no more harm than by stopping. | Terms; the relays' trust in envelopes | Two faults, below. |
+| Datagrams draw nothing toward a third party. | A forged source | A reply needs the link's random key, and goes only to the machine of that TCP link. Anyone can flood the port until agents go back to TCP, as documented. |
+| A remembered signature vouches for nothing else. | The cache's key | It covers the public key, the hash and the signature, and trust is decided outside it. |
+
+The comment on peers' entries says that they are an append which that term's leader could have sent. That is so for the
+entries, but not always for the commit index, since an entry of term T may be committed only in T + 2. A voter that takes
+it while still in T will then tell a stale leader of T + 1 that it matches up to that index. This cannot commit anything.
+That voter had not voted in T + 2, and no true holder of the stale leader's entry could have. So together they miss a
+majority.
+
+## A voter alone in its term
+
+A voter wins its pre-votes and begins a term. The old leader comes back just before the requests for votes arrive, so the
+others ignore them. In plain Raft the leader's next heartbeat to that voter ends this. With that one link cut, the voter
+stayed a term ahead for ever. It refused its peers' entries, which were of an older term, and finished no boot. Among three
+voters, the leader's host needs only to reset two links and bring one back within a round trip. The simulator's hostile
+hosts had not found that moment.
+
+| Option | Why, or why not |
+|---|---|
+| Take committed entries of any term | It seems safe, but it changes a rule of Raft, and would need a model. |
+| **A voter takes up the term that another voter's pre-vote shows, even while it has a leader** | Taking a higher term is always safe. It gives a hostile voter nothing, since an answer to a heartbeat does the same. A removed member's term is still ignored. |
+
+`a_voter_whose_campaign_came_too_late_boots_programs_with_no_link_to_the_leader` failed before the change. The cure waits
+for that voter's next campaign, which is about 100 ms away, or up to 2 s if it had long been without a leader.
+
+## A host that forges answers to the relays
+
+This is not fixed, and the promise now says so. Envelopes between a relay and a node are not authenticated. A relay judges
+a node by how late it is, and "busy" is never late. With one near node that said "busy" to everything and four sound ones
+2 ms away, the relay's own test network shed 999 of 1,000 writes at 200 a second, and 350,035 of 350,196 at 70,000.
+
+A relay could leave a node that says nothing but "busy". The host would then forge replies, which only the program can
+tell from real ones. A whole fix needs programs to tell their relay that an answer was no good, and must keep a hostile
+program from ejecting sound nodes that way.
+
+## The changed fault tests
+
+Each was read beside what it replaced, and none had to be mended.
+
+| Test | Why it is as strict |
+|---|---|
+| `deaf_to` in the mesh's harness, and most `Lag` faults in the simulator, also drop peers' help. | Without that, the voter would no longer lag, and those tests would check nothing. |
+| The leader that only its peers reach is given time to hand over. | It must still hand over, and no write may fail. The old form asserted a time. |
+| Several nodes may refuse a limited or foreign key's order. | Followers now pass orders on. At least one must refuse, all for the right reason, and none may accept. |
+| The storm of hellos | It now asserts the exact order of the first two, and not only that one is among them. |
+| Progress with relays that reach every node uses a gateway. | It replaced no older test. It does leave out a quiet agent with no gateway, which [the design's page](poor-links.md#what-is-not-covered) admits. |
+| The relays' other tests | Only names and signatures changed. |
+
+## Not reached
+
+- The waits and ratios that the targets name. The machine was shared, with a load average of 30 to 60.
+- A hostile host among real processes that picks its moments. Only the simulator and the scripted test have one.
+- Rounds of 256 writes or more under recorded faults. This load is too light for them, so only the simulator's shrunk sizes and their own tests have them.
