@@ -6,6 +6,7 @@ use crate::quorum::{GuardsOf, Tips};
 use crate::state::{
     Entry, LEVEL, LogRecordV1, Membership, ReplayedV1, State, StateMachine, Tip, replay_v1,
 };
+use crate::stored_records::{RecordPiece, RecordUpdate, StoredRecords, has_record_files};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -29,6 +30,8 @@ pub(crate) enum Content {
     Tips(Arc<Vec<(VolumeId, Tip)>>),
     /// Of owners whose claims the member lacked when it accepted their advances, which come next.
     Guards(Vec<GuardsOf>),
+    /// Comes before a checkpoint, which then holds only the records that have changed since.
+    Records(RecordPiece),
 }
 
 impl LogRecord {
@@ -40,6 +43,13 @@ impl LogRecord {
     pub fn checkpoint_volumes(&self) -> Option<u64> {
         let Content::Checkpoint { state, .. } = &self.0 else { return None };
         Some(state.volumes())
+    }
+
+    /// Takes the records out of a large cell's whole checkpoint, to be written before it.
+    pub fn take_records(&mut self) -> Option<RecordUpdate> {
+        let Content::Checkpoint { state, .. } = &mut self.0 else { return None };
+        has_record_files(state)
+            .then(|| RecordUpdate { rows: std::mem::take(&mut state.rows), changed: None })
     }
 
     /// Gives a checkpoint its own copy of the tips. Every advance changes one, and that costs the
@@ -54,7 +64,7 @@ impl LogRecord {
     pub fn advances(&self) -> &[(VolumeId, Tip)] {
         match &self.0 {
             Content::Tips(accepted) => accepted,
-            Content::Checkpoint { .. } | Content::Append { .. } | Content::Guards(_) => &[],
+            _ => &[],
         }
     }
 }
@@ -74,10 +84,12 @@ impl ReplayedLog {
         member: MemberId,
         records: impl IntoIterator<Item = LogRecord>,
     ) -> Result<Option<Self>, Malformed> {
-        let mut replay = None;
+        let (mut replay, mut stored) = (None, StoredRecords::default());
         for LogRecord(content) in records {
             match (content, &mut replay) {
-                (Content::Checkpoint { state, tail, tips, halted }, _) => {
+                (Content::Records(piece), _) => stored.add(piece),
+                (Content::Checkpoint { mut state, tail, tips, halted }, _) => {
+                    state.rows = stored.beneath(state.rows);
                     let state_machine = StateMachine::from_stored(*state)?;
                     replay = Some(LogReplay { state_machine, tail: tail.into(), tips, halted });
                 }

@@ -6,9 +6,14 @@ use crate::quorum::{Question, Round, Tips, Vote};
 use crate::state::{Entry, Row, State, Submission};
 use crate::volume_map::Shard;
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 use std::sync::Arc;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::ids::{Hash, VolumeId};
 use tallyguard_protocol::keys::CellSecret;
+
+/// The most records that are encoded sooner than a thread is started.
+const SMALL_PATCH: usize = 512;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct PeerMessage(pub(crate) Message);
@@ -55,6 +60,11 @@ pub(crate) enum Message {
         number: u64,
         reply: Box<AdminReply>,
     },
+    /// A joiner has records from its old disk, and asks for no more parts of this snapshot.
+    WantOutline(SnapshotId),
+    SnapshotOutline(SnapshotOutline),
+    SnapshotHints(SnapshotHints),
+    SnapshotPatch(SnapshotPatch),
 }
 
 impl Message {
@@ -75,6 +85,10 @@ impl Message {
             | Self::WantTips
             | Self::Tips(_) => 1,
             Self::HeartbeatAndLinks(..)
+            | Self::WantOutline(_)
+            | Self::SnapshotOutline(_)
+            | Self::SnapshotHints(_)
+            | Self::SnapshotPatch(_)
             | Self::Committed(_)
             | Self::WantCommitted { .. }
             | Self::LateSubmission(_)
@@ -92,7 +106,11 @@ impl PeerMessage {
 
     /// It may hold thousands of volumes, so encoding it takes a while.
     pub fn is_bulky(&self) -> bool {
-        matches!(self.0, Message::Snapshot(_) | Message::Tips(_))
+        match &self.0 {
+            Message::Snapshot(_) | Message::SnapshotOutline(_) | Message::Tips(_) => true,
+            Message::SnapshotPatch(patch) => patch.rows.iter().flatten().count() > SMALL_PATCH,
+            _ => false,
+        }
     }
 }
 
@@ -148,4 +166,37 @@ impl SnapshotPart {
 pub(crate) struct SnapshotAck {
     pub name: SnapshotId,
     pub parts: usize,
+}
+
+/// All of a snapshot but its records.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct SnapshotOutline {
+    pub name: SnapshotId,
+    /// How many parts came before it.
+    pub parts: usize,
+    /// How many shards the snapshot has in all.
+    pub shards: usize,
+    pub rest: Box<State>,
+}
+
+/// Asks for the shards with these numbers, less the buckets that the joiner seems to have.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct SnapshotHints {
+    pub name: SnapshotId,
+    pub numbers: Range<usize>,
+    /// The start of each bucket's hash.
+    pub hints: Vec<[u8; 4]>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct SnapshotPatch {
+    pub name: SnapshotId,
+    /// The number of its first shard.
+    pub first: usize,
+    /// One bit for each bucket.
+    pub replaced: Vec<u8>,
+    /// For each shard, the records of the buckets that are replaced.
+    pub rows: Vec<Vec<(VolumeId, Row)>>,
+    /// The hash of the other buckets' hashes.
+    pub kept: Hash,
 }

@@ -1,7 +1,9 @@
 //! What a node asks of whatever runs it.
 
+use crate::consensus::Task;
 use crate::log::LogRecord;
 use crate::message::{Message, PeerMessage};
+use crate::stored_records::RecordUpdate;
 use tallyguard_protocol::activation::SignedActivation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::CellCertificate;
@@ -35,6 +37,10 @@ pub enum Output<T> {
     },
     /// A checkpoint of all writes so far, which no sequence number waits for. It may be skipped.
     Compact(LogRecord),
+    /// Each later [`Self::Compact`] rests on this, so it may be put off but not skipped.
+    StoreRecords(RecordUpdate),
+    /// Run this on another thread.
+    Task(Task),
     Answer {
         ticket: T,
         answer: Answer,

@@ -10,13 +10,13 @@ use crate::migration_sender::MigrationSender;
 use crate::monitor::{Metrics, Reporter};
 use crate::peers::attest::Attestor;
 use crate::peers::{Connector, Peers};
-use crate::threads::spawn_vital;
+use crate::threads::{spawn, spawn_vital};
 use std::collections::VecDeque;
 use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tallyguard_mesh::{ExitReason, Node, Output};
+use tallyguard_mesh::{ExitReason, Node, Output, Task};
 use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::frame::{AuthenticatedRequest, SessionRoot};
 use tallyguard_protocol::handshake::Responder;
@@ -96,6 +96,7 @@ impl CoreLoop {
             Input::Disk(event) => self.disk.hear(event, &mut self.node),
             Input::RestartObstacle(obstacle) => self.node.set_restart_obstacle(obstacle),
             Input::Linked(link) => self.peers.add(*link, self.inbox.registry(), &mut self.node),
+            Input::TaskDone(result) => self.node.finish_task(*result),
             Input::Coded => {}
             Input::Delivered(receipt) => self.node.delivered(*receipt),
         }
@@ -124,6 +125,8 @@ impl CoreLoop {
             Output::Send { to, message } => self.peers.send(to, message),
             Output::Write { sequence_number, record } => self.disk.write(sequence_number, record),
             Output::Compact(checkpoint) => self.disk.compact(checkpoint),
+            Output::StoreRecords(update) => self.disk.store_records(update),
+            Output::Task(task) => self.start_task(task),
             Output::ForgetPredecessors => self.disk.forget_predecessors(),
             Output::ForgetLaunches { except } => self.disk.forget_launches(except),
             Output::Events { events, reported_here } => {
@@ -145,6 +148,16 @@ impl CoreLoop {
             Output::Exit(reason) => return Ok(Some(reason)),
         }
         Ok(None)
+    }
+
+    /// With no thread to be had the task is lost, and its snapshot starts again.
+    fn start_task(&self, task: Task) {
+        let core = self.inbox.mailbox.clone();
+        if let Err(why) =
+            spawn("snapshot task", move || core.post(Input::TaskDone(Box::new(task.run()))))
+        {
+            tracing::warn!(%why, "cannot work on a snapshot yet");
+        }
     }
 
     /// Starts the log and the peer links, which are both bound to the cell's identity.

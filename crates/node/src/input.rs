@@ -4,6 +4,7 @@ use crate::peers::NewLink;
 use std::io;
 use tallyguard_enclave::Dir;
 use tallyguard_io::ConnectionId;
+use tallyguard_mesh::TaskResult;
 use tallyguard_protocol::frame::AuthenticatedRequest;
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::order::Receipt;
@@ -18,6 +19,7 @@ pub enum Input {
     Linked(Box<NewLink>),
     /// Another thread has finished coding a peer's message.
     Coded,
+    TaskDone(Box<TaskResult>),
     Delivered(Box<FromCell<Receipt>>),
 }
 

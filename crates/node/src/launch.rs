@@ -109,10 +109,14 @@ fn run(after_sync: AfterSync, enclave: Enclave) -> Result<ExitReason, LaunchFail
         }
         (checked, _) => checked?,
     }
-    let mut later = Vec::new();
+    let (mut later, mut cache) = (Vec::new(), None);
     let start = match start {
         StartMode::Found => Start::Found,
-        StartMode::Join(charter) => Start::Join(*charter),
+        StartMode::Join(charter) => {
+            let cell = charter.certificate.unverified();
+            cache = stored_logs::read_cache(&dir, &credentials.sealing_key, cell);
+            Start::Join(*charter)
+        }
         StartMode::Recover(old) => {
             let logs =
                 crate::read_logs(&dir, &credentials.sealing_key, old.certificate.unverified())?;
@@ -122,6 +126,7 @@ fn run(after_sync: AfterSync, enclave: Enclave) -> Result<ExitReason, LaunchFail
         }
     };
     let node = Node::new(credentials.clone(), start, Secret::random())?
+        .with_cache(cache)
         .with_later_identities(later)
         .with_configured_seats(peers.len() + 1);
     let (sizes, [client, peer, monitoring]) = (sizes()?, open_ports(listen)?);

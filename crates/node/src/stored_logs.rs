@@ -1,12 +1,14 @@
-//! The logs that earlier launches left in a node's directory, as a recovery reads them.
+//! The logs that earlier launches left in a node's directory, as a recovery reads them, and as a
+//! joiner does to spare its link.
 
-use crate::log::{self, CellLabel, LogFileName, LogKeys, SeatMarker};
+use crate::log::{self, CellLabel, LogFileKind, LogFileName, LogKeys, SeatMarker};
 use serde::de::DeserializeOwned;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::time::Instant;
 use tallyguard_enclave::Dir;
-use tallyguard_mesh::ReplayedLog;
+use tallyguard_mesh::{RecordCache, ReplayedLog};
 use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::founding::{LaterIdentity, LogSummary};
 use tallyguard_protocol::ids::MemberId;
@@ -16,6 +18,8 @@ use tallyguard_protocol::wire::{self, Format, Malformed};
 
 /// Each is a whole state in memory. It covers the old and new voters of the largest cell.
 const MAX_LOGS: usize = 16;
+/// A crash can leave one checkpoint unfinished, and so can the launch after it.
+const MAX_CACHES_TRIED: usize = 4;
 /// Keeps an offer small, whatever files a host makes.
 const MAX_LATER_IDENTITIES: usize = 64;
 
@@ -52,6 +56,23 @@ pub fn read_logs(
         logs.push(log);
     }
     Ok(logs)
+}
+
+/// The records of the checkpoint of `cell` that seems to be the latest in `dir`, of those that open.
+pub fn read_cache(dir: &Dir, sealing_key: &Secret, cell: &CellCertificate) -> Option<RecordCache> {
+    let (started, label) = (Instant::now(), CellLabel::new(cell));
+    let mut checkpoints = LogFileName::list(dir).ok()?;
+    checkpoints.retain(|name| (name.cell, name.kind) == (label, LogFileKind::Checkpoint));
+    let modified = |name: &LogFileName| dir.open(&name.to_string())?.metadata()?.modified();
+    checkpoints.sort_by_cached_key(|name| Reverse(modified(name).ok()));
+    let cache = checkpoints.iter().take(MAX_CACHES_TRIED).find_map(|name| {
+        let keys = LogKeys::new(sealing_key, cell, name.member);
+        let records = log::read(dir, &keys, &[name.number].into(), wire::NODE_LOG);
+        RecordCache::from_log(records.map_while(Result::ok))
+    })?;
+    let (records, seconds) = (cache.volumes(), started.elapsed().as_secs_f64());
+    tracing::info!(records, seconds, "read an earlier launch's records, to check with the cell");
+    Some(cache)
 }
 
 /// The log that reaches furthest, and then those of the latest voters. A voter's log may be the
@@ -127,7 +148,7 @@ impl MemberLog<'_> {
         })
     }
 
-    fn replay<R: DeserializeOwned>(
+    fn replay<R: DeserializeOwned + Send>(
         &self,
         format: Format,
         replay: impl FnOnce(&mut dyn Iterator<Item = R>) -> ReplayResult,

@@ -23,6 +23,8 @@ pub enum Bug {
     RefusalLeavesNumberFree,
     RecoveryIgnoresLaterBallot,
     RecoveryDropsGuards,
+    CacheIsTrusted,
+    ChangedRecordsForgotten,
     DrainSkipsAPart,
     DrainOutlivesItsRules,
     ReportEndsWithinAnEntry,

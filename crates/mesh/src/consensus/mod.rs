@@ -1,29 +1,34 @@
 //! The one place that touches the Raft library, and that keeps clear of its known faults.
 
+mod cached_snapshot;
 mod committed;
 mod election;
 mod leadership;
+mod patches;
 mod ready;
+mod snapshot_messages;
 mod snapshots;
 mod store;
 mod translate;
 mod unsynced;
 
+pub use patches::{Task, TaskResult};
 pub use ready::Retention;
 pub use snapshots::SNAPSHOT_WINDOW;
 
-use crate::message::{RaftMessage, SnapshotAck, SnapshotPart};
+use crate::message::RaftMessage;
 use crate::state::{Body, Change, Entry, Membership, State};
+use crate::stored_records::RecordCache;
 use election::Election;
 use raft::eraftpb::{Message, MessageType};
 use raft::{RawNode, SnapshotStatus, StateRole};
-use snapshots::{Incoming, OutgoingSnapshot, Received};
+use snapshots::{Incoming, OutgoingSnapshot};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use store::RaftStorage;
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::wire;
-use translate::{conf_change, member_id, raft_id, snapshot_message};
+use translate::{conf_change, member_id, raft_id};
 use unsynced::Unsynced;
 
 pub(crate) const TICK: Duration = Duration::from_millis(10);
@@ -44,6 +49,8 @@ pub(crate) struct Consensus {
     unsynced: Unsynced,
     outgoing_snapshots: BTreeMap<MemberId, OutgoingSnapshot>,
     incoming_snapshot: Incoming,
+    /// Until the first snapshot is whole.
+    pub cache: Option<RecordCache>,
     /// The state that belongs to the snapshot that the library has just accepted.
     restored: Option<Box<State>>,
     /// See [`unsynced::AfterWrite::settled`].
@@ -82,6 +89,7 @@ impl Consensus {
             unsynced: Unsynced::default(),
             outgoing_snapshots: BTreeMap::new(),
             incoming_snapshot: Incoming::default(),
+            cache: None,
             restored: None,
             settled: 0,
             logged: 0,
@@ -129,30 +137,6 @@ impl Consensus {
             MessageType::MsgTimeoutNow if !self.may_campaign() => {}
             MessageType::MsgRequestPreVote => self.consider_pre_vote(from, message, now),
             _ => self.step(from, message),
-        }
-    }
-
-    pub fn receive_snapshot(&mut self, from: MemberId, part: SnapshotPart) -> Option<SnapshotAck> {
-        if self.disk_is_backed_up() {
-            return None;
-        }
-        match self.incoming_snapshot.receive(part) {
-            Received::Nothing => {}
-            Received::Part(ack) => return Some(ack),
-            Received::Whole { term, state } => {
-                self.step(from, snapshot_message(term, &state));
-                let accepted = self.node.snap().map(|snapshot| snapshot.get_metadata().index);
-                if accepted == Some(state.index) {
-                    self.restored = Some(state);
-                }
-            }
-        }
-        None
-    }
-
-    pub fn receive_snapshot_ack(&mut self, from: MemberId, ack: SnapshotAck) {
-        if let Some(snapshot) = self.outgoing_snapshots.get_mut(&from) {
-            snapshot.hear(ack);
         }
     }
 

@@ -20,6 +20,7 @@ impl<T> Node<T> {
                 entries.iter().all(|entry| entry.is_readable_at(level))
             }
             Message::Snapshot(part) => part.level().is_none_or(|needed| needed <= level),
+            Message::SnapshotOutline(outline) => outline.rest.level <= level,
             _ => return true,
         };
         self.has_met_unreadable |= !is_readable;

@@ -17,7 +17,7 @@ pub use status::RollCall;
 
 use crate::AttestedPeer;
 use crate::cell::CellIdentity;
-use crate::consensus::Retention;
+use crate::consensus::{Retention, TaskResult};
 use crate::failure_detector::{FailureDetector, Heartbeat};
 use crate::founding_node::FoundingNode;
 use crate::log::ReplayedLog;
@@ -25,6 +25,7 @@ use crate::member::Member;
 use crate::message::{Message, PeerMessage};
 use crate::output::{ExitReason, Output};
 use crate::state::{FIRST_INDEX, Membership, Peer, State};
+use crate::stored_records::RecordCache;
 use halt_challenge::HaltChallenge;
 use stage::NodeStage;
 use std::collections::VecDeque;
@@ -65,6 +66,8 @@ pub struct Node<T> {
     stage: NodeStage<T>,
     failure_detector: FailureDetector,
     retention: Retention,
+    /// Until it is a member.
+    cache: Option<RecordCache>,
     /// The host's last reading, and our own time, which only creeps forward whatever that says.
     host_time: Duration,
     now: Duration,
@@ -127,6 +130,7 @@ impl<T> Node<T> {
             stage,
             failure_detector: FailureDetector::new(me.member),
             retention: Retention::default(),
+            cache: None,
             host_time: Duration::ZERO,
             now: Duration::ZERO,
             wall_clock: None,
@@ -150,6 +154,11 @@ impl<T> Node<T> {
     /// Small limits let a simulation reach snapshots and checkpoints with few writes.
     pub fn with_retention(self, retention: Retention) -> Self {
         Self { retention, ..self }
+    }
+
+    /// A joiner then fetches only the records that it lacks.
+    pub fn with_cache(self, cache: Option<RecordCache>) -> Self {
+        Self { cache, ..self }
     }
 
     /// The planted bug of a node that takes up its old identity and trusts its own disk.
@@ -228,9 +237,16 @@ impl<T> Node<T> {
             _ if !self.failure_detector.is_insider(from) => {}
             Message::Raft(message) => me.consensus.receive(from, message, self.now),
             Message::Snapshot(part) => {
-                let ack = me.consensus.receive_snapshot(from, part);
-                self.out.extend(ack.map(|ack| Message::SnapshotAck(ack).to(from)));
+                let sender = self.failure_detector.heartbeat(from).map_or(0, |it| it.level);
+                let can_patch = sender.min(self.failure_detector.level) >= 3;
+                me.consensus.receive_snapshot(from, part, can_patch, &mut self.out)
             }
+            Message::WantOutline(name) => {
+                self.out.extend(me.consensus.outline_snapshot(from, name))
+            }
+            Message::SnapshotOutline(it) => me.consensus.receive_outline(from, it, &mut self.out),
+            Message::SnapshotHints(it) => self.out.extend(me.consensus.receive_hints(from, it)),
+            Message::SnapshotPatch(patch) => self.out.extend(me.consensus.receive_patch(patch)),
             Message::SnapshotAck(ack) => me.consensus.receive_snapshot_ack(from, ack),
             Message::Dismiss { admitted } if admitted == me.admitted => {
                 self.exit(ExitReason::Replaced)
@@ -281,6 +297,15 @@ impl<T> Node<T> {
     pub fn delivered(&mut self, receipt: FromCell<Receipt>) {
         if let NodeStage::Member(me) = &mut self.stage {
             me.delivered(&receipt);
+        }
+    }
+
+    /// The result of an [`Output::Task`].
+    pub fn finish_task(&mut self, result: TaskResult) {
+        if let NodeStage::Member(me) = &mut self.stage
+            && !me.halted
+        {
+            me.consensus.finish_task(result, &mut self.out);
         }
     }
 
@@ -380,8 +405,9 @@ impl<T> Node<T> {
             && let Some(cell) = CellIdentity::new(&stranger.charter, secret)
         {
             let state = first_state.unwrap_or_else(|| stranger.state.clone());
-            let member =
+            let mut member =
                 Member::new(self.me.member, cell, admitted, state, self.now, &mut self.out);
+            member.consensus.cache = self.cache.take();
             self.stage = NodeStage::Member(Box::new(member));
             self.next_heartbeat = self.now;
         }

@@ -28,13 +28,13 @@ pub(crate) struct Shard<V> {
 }
 
 impl<V: Default> Shard<V> {
-    pub(super) fn new(rows: Vec<(VolumeId, V)>) -> Self {
+    pub fn new(rows: Vec<(VolumeId, V)>) -> Self {
         Self { len: rows.len(), base: Table::new(rows.into_iter()), layers: Vec::new() }
     }
 }
 
 impl<V> Shard<V> {
-    pub(super) fn len(&self) -> usize {
+    pub fn len(&self) -> usize {
         self.len
     }
 
@@ -58,7 +58,7 @@ impl<V> Shard<V> {
         &self.base
     }
 
-    pub(super) fn iter(&self) -> impl Iterator<Item = (VolumeId, &V)> {
+    pub fn iter(&self) -> impl Iterator<Item = (VolumeId, &V)> {
         let base = self.base.iter().filter(|&(volume, _)| !self.is_hidden(volume, 0));
         base.chain(self.layered())
     }

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 use tallyguard_enclave::{Dir, DirLock};
-use tallyguard_mesh::{LogRecord, Node, Retention};
+use tallyguard_mesh::{LogRecord, Node, RecordUpdate, Retention};
 use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::disk::DiskFault;
 use tallyguard_protocol::ids::MemberId;
@@ -139,6 +139,10 @@ impl NodeDisk {
 
     pub fn compact(&mut self, checkpoint: LogRecord) {
         self.batch.push(LogJob::Compact(checkpoint));
+    }
+
+    pub fn store_records(&mut self, update: RecordUpdate) {
+        self.batch.push(LogJob::StoreRecords(Box::new(update)));
     }
 
     pub fn flush(&mut self) {

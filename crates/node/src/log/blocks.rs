@@ -12,6 +12,7 @@ pub const BLOCK: usize = 4096;
 
 /// Between the steps of a big write, so that the log's own syncs seldom queue behind one.
 const GENTLE_PAUSE: Duration = Duration::from_micros(500);
+const GENTLE_STEP: usize = 64 << 10;
 
 /// Makes a file that `fill` writes whole blocks to, and syncs it and its name.
 /// A failure leaves nothing behind to fill the disk.
@@ -41,6 +42,14 @@ pub fn sync_names(names: &DirSync) -> io::Result<()> {
     names.sync()
 }
 
+/// Writes at full speed only if the log stands still meanwhile.
+pub fn write_large(mut file: &File, blocks: &[u8], awaited: bool) -> io::Result<()> {
+    match awaited {
+        true => file.write_all(blocks),
+        false => blocks.chunks(GENTLE_STEP).try_for_each(|step| write_gently(file, step)),
+    }
+}
+
 /// One step of a big write that nothing waits for.
 pub fn write_gently(mut file: &File, step: &[u8]) -> io::Result<()> {
     file.write_all(step)?;
@@ -49,6 +58,7 @@ pub fn write_gently(mut file: &File, step: &[u8]) -> io::Result<()> {
 }
 
 /// A file that the log rests on. Syncs go on succeeding after it is deleted, so it must be checked.
+#[derive(Clone)]
 pub struct RequiredFile {
     name: String,
     id: FileId,

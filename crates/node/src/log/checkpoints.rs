@@ -1,9 +1,10 @@
 //! Writes checkpoints in the background, and then clears away what they replace.
 
 use super::Loggable;
-use super::blocks::{RequiredFile, create_file, write_gently};
+use super::blocks::{RequiredFile, create_file, write_large};
 use super::format::{CheckpointPiece, FileCipher, Frame, FramePosition, LogKeys};
 use super::names::LogFileKind;
+use super::record_files::{PendingRecords, RecordFiles};
 use super::segments::{Recycler, Segment};
 use crate::threads::spawn;
 use bytes::BytesMut;
@@ -17,15 +18,27 @@ use tallyguard_protocol::wire;
 
 /// A checkpoint is encoded, sealed and written this much at a time, so it takes little memory.
 pub const PIECE_SIZE: usize = 4 << 20;
-const WRITE_STEP: usize = 64 << 10;
+
+pub struct Checkpoint<R> {
+    pub record: R,
+    /// They go into a file first.
+    pub records: Option<PendingRecords<R>>,
+    /// Where the log goes on.
+    pub resume: FramePosition,
+}
+
+impl<R: Loggable> Checkpoint<R> {
+    /// Of a record that rests on no earlier file.
+    pub fn whole(mut record: R, resume: FramePosition) -> Self {
+        Self { records: record.take_records().map(PendingRecords::new), record, resume }
+    }
+}
 
 pub struct CheckpointJob<R> {
     /// One more than that of the checkpoint that it replaces.
     pub number: u64,
-    pub record: R,
-    /// Where the log goes on.
-    pub resume: FramePosition,
-    /// The segments that end before that.
+    pub checkpoint: Checkpoint<R>,
+    /// The segments that end before the place where the log goes on.
     pub replaces: Vec<Segment>,
     /// The log stands still until it is written.
     pub awaited: bool,
@@ -34,9 +47,10 @@ pub struct CheckpointJob<R> {
 /// A failure comes back from the next call that asks how it is getting on.
 pub struct Checkpointer<R> {
     queue: Sender<CheckpointJob<R>>,
-    finished: Receiver<io::Result<RequiredFile>>,
+    finished: Receiver<io::Result<Vec<RequiredFile>>>,
     unfinished: usize,
-    newest: RequiredFile,
+    /// A checkpoint and its files of records.
+    newest: Vec<RequiredFile>,
     thread: JoinHandle<()>,
 }
 
@@ -46,15 +60,17 @@ impl<R: Loggable> Checkpointer<R> {
         dir: Dir,
         keys: LogKeys,
         recycler: Recycler,
-        newest: RequiredFile,
+        newest: Vec<RequiredFile>,
+        mut files: RecordFiles,
     ) -> io::Result<Self> {
         let (queue, checkpoints) = channel();
         let (finish, finished) = channel();
-        let carry_out =
-            move |CheckpointJob::<R> { number, mut record, resume, replaces, awaited }| {
-                record.prepare_checkpoint();
-                let written = write(&dir, &keys, number, (resume, record), awaited)?;
+        let mut carry_out =
+            move |CheckpointJob::<R> { number, mut checkpoint, replaces, awaited }| {
+                checkpoint.record.prepare_checkpoint();
+                let written = write(&dir, &keys, number, checkpoint, &mut files, awaited)?;
                 dir.remove(&keys.name(LogFileKind::Checkpoint, number - 1).to_string())?;
+                files.remove_replaced(&dir, &keys)?;
                 replaces.into_iter().try_for_each(|segment| recycler.recycle(segment))?;
                 Ok(written)
             };
@@ -70,8 +86,8 @@ impl<R: Loggable> Checkpointer<R> {
         Ok(Self { queue, finished, unfinished: 0, newest, thread })
     }
 
-    /// The checkpoint that the log rests on, or none while another is taking its place.
-    pub fn settled(&mut self) -> io::Result<Option<&RequiredFile>> {
+    /// The files that the log starts from, or none while others are taking their place.
+    pub fn settled(&mut self) -> io::Result<Option<&[RequiredFile]>> {
         for outcome in self.finished.try_iter() {
             self.newest = outcome?;
             self.unfinished -= 1;
@@ -101,24 +117,37 @@ impl<R: Loggable> Checkpointer<R> {
 }
 
 /// The last frame says that it is, so a reader can tell a whole file from a part without a
-/// temporary name.
-pub fn write(
+/// temporary name. Returns it and the files that it rests on.
+pub fn write<R: Serialize>(
     dir: &Dir,
     keys: &LogKeys,
     number: u64,
-    contents: impl Serialize,
+    Checkpoint { record, records, resume }: Checkpoint<R>,
+    files: &mut RecordFiles,
     awaited: bool,
-) -> io::Result<RequiredFile> {
+) -> io::Result<Vec<RequiredFile>> {
+    if let Some(records) = records {
+        files.update(dir, keys, number, records, awaited)?;
+    }
     let name = keys.name(LogFileKind::Checkpoint, number);
     let file = create_file(dir, name, |file| {
         let (cipher, (frame, pending)) = (keys.cipher(name), Default::default());
         let mut pieces =
             Pieces { file, cipher, awaited, frame, number: 0, pending, outcome: Ok(()) };
-        wire::NODE_LOG.encode_into(&contents, &mut pieces);
+        match &files.list()[..] {
+            [] => wire::NODE_LOG.encode_into(&(resume, record), &mut pieces),
+            list => {
+                wire::NODE_LOG_WITH_RECORD_FILES.encode_into(&(resume, list, record), &mut pieces)
+            }
+        }
         pieces.write_pending(true);
         pieces.outcome
-    })?;
-    RequiredFile::new(name, &file, file.metadata()?.len())
+    });
+    // The next attempt may need the room.
+    let records = keys.name(LogFileKind::Records, number);
+    let file = file.inspect_err(|_| drop(dir.remove(&records.to_string())))?;
+    let written = RequiredFile::new(name, &file, file.metadata()?.len())?;
+    Ok(files.required().chain([written]).collect())
 }
 
 /// Cuts an encoding into frames. The encoder would lose an error, so this keeps the first, and
@@ -141,10 +170,7 @@ impl Pieces<'_> {
             self.frame.fill(&CheckpointPiece { is_last, bytes });
             let blocks = self.frame.seal(&self.cipher, self.number);
             self.number += 1;
-            self.outcome = match self.awaited {
-                true => self.file.write_all(blocks),
-                false => blocks.chunks(WRITE_STEP).try_for_each(|it| write_gently(self.file, it)),
-            };
+            self.outcome = write_large(self.file, blocks, self.awaited);
         }
     }
 }

@@ -43,6 +43,13 @@ pub struct CheckpointPiece {
     pub bytes: Bytes,
 }
 
+/// A file of records, as a checkpoint names it.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct RecordFile {
+    pub number: u64,
+    pub frames: u64,
+}
+
 /// The keys to one member's log of one cell.
 #[derive(Debug, Clone)]
 pub struct LogKeys {
@@ -137,8 +144,6 @@ impl FileCipher {
     }
 
     /// The contents of frame number `frame` at `offset`, and the frame's size on disk.
-    ///
-    /// The length is sealed on its own, so no file can choose how much is allocated for it.
     pub fn read<T: DeserializeOwned>(
         &self,
         file: &File,
@@ -146,6 +151,12 @@ impl FileCipher {
         frame: u64,
         format: Format,
     ) -> Result<(T, u64), NoFrame> {
+        let found = self.find(file, offset, frame)?;
+        Ok((self.read_found(file, found, format, &mut Vec::new())?, found.size()))
+    }
+
+    /// The length is sealed on its own, so no file can choose how much is allocated for it.
+    pub fn find(&self, file: &File, offset: u64, frame: u64) -> Result<FoundFrame, NoFrame> {
         let mut header = [0; HEADER_LEN];
         read_at(file, &mut header, offset)?;
         if header[0] != LAYOUT {
@@ -153,10 +164,38 @@ impl FileCipher {
         }
         let length = self.open(BlockNumber(frame, LENGTH), &mut header[1..])?;
         let length = u64::from_le_bytes(length.try_into().expect("the header has room for a u64"));
-        let mut body = vec![0; length as usize];
-        read_at(file, &mut body, offset + HEADER_LEN as u64)?;
-        let contents = format.decode(self.open(BlockNumber(frame, BODY), &mut body)?)?;
-        Ok((contents, padded(body.len()) as u64))
+        // Whoever has a machine's secrets can seal any length.
+        if length > file.metadata()?.len() {
+            return Err(NoFrame::NotSealedHere);
+        }
+        Ok(FoundFrame { offset, frame, length: length as usize })
+    }
+
+    pub fn read_found<T: DeserializeOwned>(
+        &self,
+        file: &File,
+        FoundFrame { offset, frame, length }: FoundFrame,
+        format: Format,
+        buffer: &mut Vec<u8>,
+    ) -> Result<T, NoFrame> {
+        buffer.resize(length, 0);
+        read_at(file, buffer, offset + HEADER_LEN as u64)?;
+        Ok(format.decode(self.open(BlockNumber(frame, BODY), buffer)?)?)
+    }
+}
+
+/// A frame whose header has opened.
+#[derive(Clone, Copy)]
+pub struct FoundFrame {
+    offset: u64,
+    frame: u64,
+    length: usize,
+}
+
+impl FoundFrame {
+    /// On disk.
+    pub fn size(self) -> u64 {
+        padded(self.length) as u64
     }
 }
 

@@ -1,6 +1,7 @@
 //! The sealed log. A node only writes it; fresh enclaves read it in a recovery.
 //!
-//! One member's log is its newest checkpoint, and the segments from the place that it names.
+//! One member's log is its newest checkpoint, the files of records that it names, and the segments
+//! from the place that it names.
 //! `docs/contribute/node-formats.md` gives the layout.
 
 mod blocks;
@@ -9,6 +10,7 @@ mod format;
 mod markers;
 mod names;
 mod reader;
+mod record_files;
 mod segments;
 #[cfg(test)]
 mod tests;
@@ -19,21 +21,51 @@ pub use format::LogKeys;
 pub use markers::SeatMarker;
 pub use names::{CellLabel, LogFileKind, LogFileName};
 pub use reader::{members, read};
+pub use record_files::RecordSource;
 pub use segments::SEGMENT_SIZE;
 pub use thread::{LogEvent, LogHandle};
 pub use writer::LogJob;
 
+use tallyguard_mesh::{LogRecord, RecordUpdate};
+use tallyguard_protocol::ids::VolumeId;
+
 /// What a log holds.
-pub trait Loggable: serde::Serialize + Send + 'static {
+pub trait Loggable: serde::Serialize + Sized + Send + 'static {
     /// Called in the background, before a checkpoint's slow write.
     fn prepare_checkpoint(&mut self) {}
+
+    /// Takes from a whole checkpoint what belongs in files of records, if anything.
+    fn take_records(&mut self) -> Option<Box<dyn RecordSource<Self>>> {
+        None
+    }
 }
 
 /// For tests of the format.
 impl Loggable for u64 {}
 
-impl Loggable for tallyguard_mesh::LogRecord {
+impl Loggable for LogRecord {
     fn prepare_checkpoint(&mut self) {
         self.unshare_tips();
+    }
+
+    fn take_records(&mut self) -> Option<Box<dyn RecordSource<Self>>> {
+        Some(Box::new(self.take_records()?))
+    }
+}
+
+impl RecordSource<LogRecord> for RecordUpdate {
+    fn volumes(&self) -> usize {
+        self.volumes()
+    }
+
+    fn changed(&self) -> Option<Vec<VolumeId>> {
+        self.changed()
+    }
+
+    fn pieces<'a>(
+        &'a self,
+        only: Option<&'a [VolumeId]>,
+    ) -> Box<dyn Iterator<Item = LogRecord> + 'a> {
+        self.pieces(only)
     }
 }

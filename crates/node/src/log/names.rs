@@ -1,4 +1,5 @@
-//! The names of log files: `ROUTE-GENERATION-CELL-MEMBER-NUMBER.log`, `.checkpoint` or `.owner`.
+//! The names of log files: `ROUTE-GENERATION-CELL-MEMBER-NUMBER.log`, `.checkpoint`, `.records` or
+//! `.owner`.
 
 use serde::Serialize;
 use std::io;
@@ -22,6 +23,7 @@ pub enum LogFileKind {
     Checkpoint,
     /// An empty file, whose number shows which machine wrote the member's log.
     Owner,
+    Records,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
@@ -56,6 +58,7 @@ impl LogFileKind {
             Self::Segment => "log",
             Self::Checkpoint => "checkpoint",
             Self::Owner => "owner",
+            Self::Records => "records",
         }
     }
 }
@@ -74,7 +77,12 @@ impl LogFileName {
             generation: generation.parse().ok()?,
             id: u64::from_str_radix(id, 16).ok()?,
         };
-        let kinds = [LogFileKind::Segment, LogFileKind::Checkpoint, LogFileKind::Owner];
+        let kinds = [
+            LogFileKind::Segment,
+            LogFileKind::Checkpoint,
+            LogFileKind::Owner,
+            LogFileKind::Records,
+        ];
         let kind = kinds.into_iter().find(|kind| kind.extension() == extension)?;
         let name = Self { cell, member: member.parse().ok()?, kind, number: number.parse().ok()? };
         (name.to_string() == text).then_some(name)

@@ -1,7 +1,7 @@
 //! Reads logs for a recovery. Whatever the host has done to the files, the result is a state that
 //! the member really held at some time, or nothing.
 
-use super::format::{CheckpointPiece, FramePosition, LogKeys, NoFrame};
+use super::format::{CheckpointPiece, FramePosition, LogKeys, NoFrame, RecordFile};
 use super::names::{CellLabel, LogFileKind, LogFileName};
 use serde::de::DeserializeOwned;
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,7 +9,9 @@ use std::io;
 use tallyguard_enclave::Dir;
 use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::ids::MemberId;
-use tallyguard_protocol::wire::{Format, Malformed};
+use tallyguard_protocol::wire::{self, Format, Malformed};
+
+const MAX_READERS: usize = 8;
 
 /// The members that seem to have a log of `cell` in `dir`, each with its checkpoints' numbers.
 pub fn members(dir: &Dir, cell: &CellCertificate) -> io::Result<BTreeMap<MemberId, BTreeSet<u64>>> {
@@ -22,9 +24,10 @@ pub fn members(dir: &Dir, cell: &CellCertificate) -> io::Result<BTreeMap<MemberI
     Ok(members)
 }
 
-/// The newest of `checkpoints` that is whole, then each later record up to the first gap.
+/// The newest of `checkpoints` that is whole, after the pieces of its files of records, and then
+/// each later record up to the first gap.
 /// It ends with an error at a frame that the member did seal, but that is not in `format`.
-pub fn read<'a, R: DeserializeOwned + 'a>(
+pub fn read<'a, R: DeserializeOwned + Send + 'a>(
     dir: &'a Dir,
     keys: &'a LogKeys,
     checkpoints: &BTreeSet<u64>,
@@ -44,7 +47,11 @@ pub fn read<'a, R: DeserializeOwned + 'a>(
             Err(why) => Some(vec![Err(why)]),
         }
     });
-    checkpoint.map(|read| read.map(|(_, record)| record)).into_iter().chain(frames.flatten())
+    let start = checkpoint.map(|read| match read {
+        Ok((_, records)) => records.into_iter().map(Ok).collect(),
+        Err(why) => vec![Err(why)],
+    });
+    start.into_iter().chain(frames).flatten()
 }
 
 /// Its methods give none where the member sealed no frame.
@@ -55,10 +62,10 @@ struct FrameReader<'a> {
 }
 
 impl FrameReader<'_> {
-    fn checkpoint<R: DeserializeOwned>(
+    fn checkpoint<R: DeserializeOwned + Send>(
         &self,
         number: u64,
-    ) -> Option<Result<(FramePosition, R), Malformed>> {
+    ) -> Option<Result<(FramePosition, Vec<R>), Malformed>> {
         let name = self.keys.name(LogFileKind::Checkpoint, number);
         match self.checkpoint_contents(name) {
             Ok(contents) => Some(Ok(contents)),
@@ -70,20 +77,68 @@ impl FrameReader<'_> {
         }
     }
 
-    fn checkpoint_contents<T: DeserializeOwned>(&self, name: LogFileName) -> Result<T, NoFrame> {
+    fn checkpoint_contents<R: DeserializeOwned + Send>(
+        &self,
+        name: LogFileName,
+    ) -> Result<(FramePosition, Vec<R>), NoFrame> {
+        let alone = |(resume, record)| (resume, vec![record]);
         if self.format.version == 1 {
-            return self.frame(name, 0, 0).map(|(contents, _)| contents);
+            return Ok(alone(self.frame(name, 0, 0)?.0));
         }
+        let (encoding, format) = (self.join_pieces(name)?, wire::NODE_LOG_WITH_RECORD_FILES);
+        if encoding.first() == Some(&self.format.version) {
+            return Ok(alone(self.format.decode(&encoding)?));
+        }
+        let (resume, files, checkpoint): (_, Vec<RecordFile>, R) = format.decode(&encoding)?;
+        let mut records = Vec::new();
+        for file in files {
+            records.extend(self.record_file(file)?);
+        }
+        records.push(checkpoint);
+        Ok((resume, records))
+    }
+
+    fn join_pieces(&self, name: LogFileName) -> Result<Vec<u8>, NoFrame> {
         let (mut encoding, mut offset, mut number) = (Vec::new(), 0, 0);
         loop {
             let (CheckpointPiece { is_last, bytes }, size) = self.frame(name, offset, number)?;
             encoding.extend_from_slice(&bytes);
             if is_last {
-                return Ok(self.format.decode(&encoding)?);
+                return Ok(encoding);
             }
             offset += size;
             number += 1;
         }
+    }
+
+    /// It may be a gigabyte, and a rejoin waits for it, so each core reads a share.
+    fn record_file<R: DeserializeOwned + Send>(
+        &self,
+        RecordFile { number, frames }: RecordFile,
+    ) -> Result<Vec<R>, NoFrame> {
+        let name = self.keys.name(LogFileKind::Records, number);
+        let (file, cipher) = (self.dir.open(&name.to_string())?, self.keys.cipher(name));
+        let (mut found, mut offset) = (Vec::new(), 0);
+        for frame in 0..frames {
+            let next = cipher.find(&file, offset, frame)?;
+            offset += next.size();
+            found.push(next);
+        }
+        let read = |share: &[_]| {
+            let mut buffer = Vec::new();
+            let read = |&frame| cipher.read_found(&file, frame, self.format, &mut buffer);
+            share.iter().map(read).collect::<Result<Vec<R>, _>>()
+        };
+        let threads = std::thread::available_parallelism()?.get().min(MAX_READERS);
+        std::thread::scope(|scope| {
+            let shares = found.chunks(found.len().div_ceil(threads).max(1));
+            let readers: Vec<_> = shares.map(|share| scope.spawn(|| read(share))).collect();
+            let mut records = Vec::new();
+            for reader in readers {
+                records.extend(reader.join().expect("a panic ends the process")?);
+            }
+            Ok(records)
+        })
     }
 
     fn records<R: DeserializeOwned>(

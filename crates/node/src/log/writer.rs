@@ -5,11 +5,11 @@
 
 use super::Loggable;
 use super::blocks::{RequiredFile, sync_data};
-use super::checkpoints::{self, CheckpointJob, Checkpointer};
+use super::checkpoints::{self, Checkpoint, CheckpointJob, Checkpointer};
 use super::format::{Frame, FramePosition, LogKeys};
 use super::names::{LogFileKind, LogFileName};
+use super::record_files::{PendingRecords, RecordFiles, RecordSource};
 use super::segments::{MAX_SPENT, SEGMENT_SIZE, Segment, Stock};
-use serde::Serialize;
 use std::io;
 use std::os::unix::fs::FileExt;
 use tallyguard_enclave::Dir;
@@ -26,6 +26,8 @@ pub enum LogJob<R> {
     },
     /// Sums up the log so far. Nothing waits for it, and it is skipped if one is being written.
     Compact(R),
+    /// Goes into a file of records before the next checkpoint that is not skipped.
+    StoreRecords(Box<dyn RecordSource<R>>),
 }
 
 /// The first numbers that no run has used. A file's name gives its key, so no nonce repeats.
@@ -36,7 +38,7 @@ pub struct Unused {
 }
 
 /// A checkpoint that stands alone on the disk, from which a run can start.
-pub struct Opening(RequiredFile);
+pub struct Opening(Vec<RequiredFile>, RecordFiles);
 
 impl Opening {
     /// Makes `record` the whole log, and then deletes the files of earlier runs.
@@ -44,26 +46,29 @@ impl Opening {
         dir: &Dir,
         keys: &LogKeys,
         unused: &mut Unused,
-        record: impl Serialize,
+        record: impl Loggable,
     ) -> io::Result<Self> {
         let number = unused.checkpoint;
         unused.checkpoint += 1;
         // The gap keeps a reader from running on into this run from any earlier checkpoint.
         unused.resume.frame += 1;
-        let written = checkpoints::write(dir, keys, number, (unused.resume, record), true)?;
+        let records = keys.name(LogFileKind::Records, number);
+        let (checkpoint, mut files) =
+            (Checkpoint::whole(record, unused.resume), RecordFiles::default());
+        let written = checkpoints::write(dir, keys, number, checkpoint, &mut files, true)?;
         dir.check_in_place()?;
-        written.check(dir)?;
+        written.iter().try_for_each(|file| file.check(dir))?;
 
         let newest = keys.name(LogFileKind::Checkpoint, number);
         let is_replaced = |file: &LogFileName| {
             (file.cell, file.member) == (newest.cell, newest.member)
                 && file.kind != LogFileKind::Owner
-                && *file != newest
+                && ![newest, records].contains(file)
         };
         for file in LogFileName::list(dir)?.into_iter().filter(is_replaced) {
             dir.remove(&file.to_string())?;
         }
-        Ok(Self(written))
+        Ok(Self(written, files))
     }
 }
 
@@ -76,6 +81,8 @@ pub struct LogWriter<R> {
     next_checkpoint: u64,
     frame: Frame,
     checkpointer: Checkpointer<R>,
+    /// For the next checkpoint that is not skipped.
+    pending_records: Option<PendingRecords<R>>,
 }
 
 impl<R: Loggable> LogWriter<R> {
@@ -87,7 +94,7 @@ impl<R: Loggable> LogWriter<R> {
         unused: &mut Unused,
     ) -> io::Result<Self> {
         let (stock, recycler) = Stock::start(dir.clone(), keys.clone(), unused.resume.segment)?;
-        match Checkpointer::start(dir.clone(), keys, recycler, opening.0) {
+        match Checkpointer::start(dir.clone(), keys, recycler, opening.0, opening.1) {
             Ok(checkpointer) => Ok(Self {
                 dir,
                 stock,
@@ -96,6 +103,7 @@ impl<R: Loggable> LogWriter<R> {
                 next_checkpoint: unused.checkpoint,
                 frame: Frame::default(),
                 checkpointer,
+                pending_records: None,
             }),
             Err(error) => {
                 unused.resume.segment = stock.stop();
@@ -129,7 +137,8 @@ impl<R: Loggable> LogWriter<R> {
                     // from running on from an older checkpoint into what follows this one.
                     written = appended.len();
                     self.next.frame += 1;
-                    checkpoint = Some((record, self.next));
+                    checkpoint = Some(Checkpoint::whole(record, self.next));
+                    self.pending_records = None;
                     last_sequence_number = Some(sequence_number);
                     awaited = true;
                 }
@@ -137,16 +146,24 @@ impl<R: Loggable> LogWriter<R> {
                 LogJob::Compact(record) => {
                     self.append(&appended[written..])?;
                     written = appended.len();
-                    checkpoint = Some((record, self.next));
+                    let overtaken = checkpoint.and_then(|it: Checkpoint<R>| it.records);
+                    let records = PendingRecords::merge(overtaken, self.pending_records.take());
+                    checkpoint = Some(Checkpoint { record, records, resume: self.next });
+                }
+                LogJob::StoreRecords(source) => {
+                    let newer = Some(PendingRecords::new(source));
+                    self.pending_records =
+                        PendingRecords::merge(self.pending_records.take(), newer);
                 }
             }
         }
         self.append(&appended[written..])?;
-        if let Some((record, resume)) = checkpoint {
+        if let Some(checkpoint) = checkpoint {
+            let resume = checkpoint.resume;
             let spent = self.segments.partition_point(|old| old.name.number < resume.segment);
             let (number, replaces) = (self.next_checkpoint, self.segments.drain(..spent).collect());
             self.next_checkpoint += 1;
-            self.checkpointer.submit(CheckpointJob { number, record, resume, replaces, awaited });
+            self.checkpointer.submit(CheckpointJob { number, checkpoint, replaces, awaited });
         }
         if awaited {
             self.checkpointer.wait()?;
@@ -159,7 +176,9 @@ impl<R: Loggable> LogWriter<R> {
     pub fn check_files(&mut self, segments: usize) -> io::Result<()> {
         self.dir.check_in_place()?;
         let segments = self.segments.iter().rev().take(segments).map(|it| &it.fingerprint);
-        segments.chain(self.checkpointer.settled()?).try_for_each(|file| file.check(&self.dir))
+        segments
+            .chain(self.checkpointer.settled()?.unwrap_or_default())
+            .try_for_each(|file| file.check(&self.dir))
     }
 
     /// Goes on at the start of the next segment.

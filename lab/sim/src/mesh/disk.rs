@@ -2,19 +2,36 @@
 
 use super::{NodeId, Place};
 use crate::hard::Hard;
-use crate::rng::ms;
+use crate::rng::{SeededRng, ms};
 use crate::world::{World, log};
 use std::collections::VecDeque;
+use std::rc::Rc;
 use std::time::Duration;
-use tallyguard_mesh::{LogRecord, Node, ReplayedLog};
+use tallyguard_mesh::{LogRecord, Node, RecordCache, RecordUpdate, ReplayedLog};
 use tallyguard_protocol::disk::DiskFault::Full;
 use tallyguard_protocol::ids::MemberId;
+
+/// A record, and the files of records as they were when it was written.
+struct Written {
+    record: LogRecord,
+    record_files: Rc<Vec<LogRecord>>,
+}
+
+/// What a reader gets from a log that was `written` so: all from its last checkpoint on.
+fn read<'a>(written: impl Iterator<Item = &'a Written>) -> impl Iterator<Item = LogRecord> {
+    let written: Vec<_> = written.collect();
+    let start = written.iter().rposition(|it| it.record.is_checkpoint());
+    let pieces = start.map(|start| written[start].record_files.iter()).into_iter().flatten();
+    pieces.chain(written.into_iter().skip(start.unwrap_or(0)).map(|it| &it.record)).cloned()
+}
 
 pub struct Log {
     member: MemberId,
     /// Each with the time of its sync. What a checkpoint replaced is kept, as a backup would.
-    synced: Vec<(Duration, LogRecord)>,
-    unsynced: VecDeque<(Option<u64>, LogRecord)>,
+    synced: Vec<(Duration, Written)>,
+    unsynced: VecDeque<(Option<u64>, Written)>,
+    /// The pieces that the next checkpoint will rest on.
+    record_files: Rc<Vec<LogRecord>>,
     is_syncing: bool,
     has_lost_writes: bool,
     /// The launches whose logs were on the machine when this one started.
@@ -29,6 +46,7 @@ impl Log {
             member,
             synced,
             unsynced,
+            record_files: Rc::default(),
             is_syncing: false,
             has_lost_writes: false,
             predecessors,
@@ -58,16 +76,21 @@ impl Log {
         }
     }
 
-    /// The first `records` that were synced, from the last checkpoint among them.
-    fn file(&self, records: usize) -> impl Iterator<Item = &LogRecord> {
-        let synced = &self.synced[..records];
-        let start = synced.iter().rposition(|(_, record)| record.is_checkpoint());
-        synced[start.unwrap_or(0)..].iter().map(|(_, record)| record)
+    fn first(&self, records: usize) -> impl Iterator<Item = &Written> {
+        self.synced[..records].iter().map(|(_, written)| written)
     }
 
     /// What the first `records` that were synced hold.
     pub fn cut_to(&self, records: usize) -> Option<ReplayedLog> {
-        ReplayedLog::replay(self.member, self.file(records).cloned()).unwrap()
+        ReplayedLog::replay(self.member, read(self.first(records))).unwrap()
+    }
+
+    pub fn store_records(&mut self, update: &RecordUpdate) {
+        let (changed, files) = (update.changed(), Rc::make_mut(&mut self.record_files));
+        if changed.is_none() {
+            files.clear();
+        }
+        files.extend(update.pieces(changed.as_deref()));
     }
 
     pub fn on_disk(&self) -> Option<ReplayedLog> {
@@ -76,13 +99,12 @@ impl Log {
 
     pub fn in_memory(&self) -> Option<ReplayedLog> {
         let unsynced = self.unsynced.iter().map(|(_, record)| record);
-        ReplayedLog::replay(self.member, self.file(self.records()).chain(unsynced).cloned())
-            .unwrap()
+        ReplayedLog::replay(self.member, read(self.first(self.records()).chain(unsynced))).unwrap()
     }
 }
 
 impl World {
-    pub fn write(&mut self, id: NodeId, sequence_number: Option<u64>, record: LogRecord) {
+    pub fn write(&mut self, id: NodeId, sequence_number: Option<u64>, mut record: LogRecord) {
         let full_until = self.machine(self.nodes[id].place).full_until;
         let log = &mut self.nodes[id].log;
         if self.now < full_until {
@@ -99,7 +121,12 @@ impl World {
         if std::mem::take(&mut log.has_lost_writes) {
             self.nodes[id].core.as_mut().expect("it is alive").set_disk_fault(None);
         }
-        self.nodes[id].log.unsynced.push_back((sequence_number, record));
+        let log = &mut self.nodes[id].log;
+        if let Some(records) = sequence_number.and_then(|_| record.take_records()) {
+            log.store_records(&records);
+        }
+        let record_files = log.record_files.clone();
+        log.unsynced.push_back((sequence_number, Written { record, record_files }));
         self.start_sync(id);
     }
 
@@ -146,10 +173,10 @@ impl World {
     fn make_durable(&mut self, id: NodeId, records: usize) -> Option<u64> {
         let mut last_sequence_number = None;
         for _ in 0..records {
-            let (sequence_number, record) =
+            let (sequence_number, written) =
                 self.nodes[id].log.unsynced.pop_front().expect("it was written");
-            self.audit_sync(id, &record);
-            self.nodes[id].log.synced.push((self.now, record));
+            self.audit_sync(id, &written.record);
+            self.nodes[id].log.synced.push((self.now, written));
             last_sequence_number = sequence_number.or(last_sequence_number);
         }
         last_sequence_number
@@ -181,6 +208,25 @@ impl World {
                 log!(self, "node {id} deletes the log of node {predecessor}, which was dropped");
             }
         }
+    }
+
+    /// What a joiner's host gives it to read: its last launch's log, or nothing, or any log that
+    /// any node of any cell has ever had, which whoever has the machine's secrets could seal anew.
+    pub fn cache_for(&self, place: Place) -> Option<RecordCache> {
+        // The choice draws on no generator that the rest of the run uses.
+        let mut rng = SeededRng::new(self.now.as_nanos() as u64);
+        let (log, records) = match rng.within(0..4) {
+            0 => return None,
+            1 => {
+                let log = &self.nodes[rng.within(0..self.nodes.len())].log;
+                (log, rng.within(0..log.records() + 1))
+            }
+            _ => {
+                let log = &self.nodes[self.logs_on(place).last()?].log;
+                (log, log.records())
+            }
+        };
+        RecordCache::from_log(read(log.first(records)))
     }
 
     pub fn logs_on(&self, place: Place) -> impl Iterator<Item = NodeId> {

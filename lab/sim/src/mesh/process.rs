@@ -161,6 +161,11 @@ impl World {
             // A shell skips one while it is busy with the last.
             Output::Compact(_) if self.rng.chance(0.2) => {}
             Output::Compact(record) => self.write(id, None, record),
+            Output::StoreRecords(update) => self.nodes[id].log.store_records(&update),
+            Output::Task(task) => {
+                let delay = self.rng.up_to(ms(1));
+                self.after(delay, move |world| world.feed(id, |core| core.finish_task(task.run())));
+            }
             Output::Answer { ticket, answer } => self.answer(id, ticket, answer),
             Output::Busy(ticket) => self.turn_away(id, ticket, Kind::Busy),
             Output::Redirect(ticket) => self.turn_away(id, ticket, Kind::Redirect),

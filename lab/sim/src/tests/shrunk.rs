@@ -81,3 +81,13 @@ fn a_drain_that_is_taken_for_a_later_ones_is_caught() {
 fn a_report_that_ends_within_an_entry_is_caught() {
     is_caught(Bug::ReportEndsWithinAnEntry, "is lost");
 }
+
+#[test]
+fn a_joiner_that_trusts_its_old_records_is_caught() {
+    is_caught(Bug::CacheIsTrusted, "");
+}
+
+#[test]
+fn checkpoints_that_leave_out_changed_records_are_caught() {
+    is_caught(Bug::ChangedRecordsForgotten, "");
+}

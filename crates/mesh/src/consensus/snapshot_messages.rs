@@ -1,0 +1,115 @@
+//! What each message and task of a snapshot's transfer leads to.
+
+use super::Consensus;
+use super::patches::{Done, Task, TaskResult, Work};
+use super::snapshots::{ALL_PARTS, Received};
+use super::translate::snapshot_message;
+use crate::message::{
+    Message, SnapshotAck, SnapshotHints, SnapshotId, SnapshotOutline, SnapshotPart, SnapshotPatch,
+};
+use crate::output::Output;
+use crate::state::State;
+use tallyguard_protocol::ids::MemberId;
+
+/// The leader's side.
+impl Consensus {
+    pub fn receive_snapshot_ack(&mut self, from: MemberId, ack: SnapshotAck) {
+        if let Some(snapshot) = self.outgoing_snapshots.get_mut(&from) {
+            snapshot.hear(ack);
+        }
+    }
+
+    pub fn outline_snapshot<T>(&mut self, to: MemberId, name: SnapshotId) -> Option<Output<T>> {
+        Some(Message::SnapshotOutline(self.outgoing_snapshots.get_mut(&to)?.outline(name)?).to(to))
+    }
+
+    pub fn receive_hints<T>(&mut self, from: MemberId, hints: SnapshotHints) -> Option<Output<T>> {
+        let shards = self.outgoing_snapshots.get_mut(&from)?.shards(hints.name, &hints.numbers)?;
+        Some(Output::Task(Task(Work::Compare { to: from, hints, shards: shards.to_vec() })))
+    }
+}
+
+/// The side of the member that gets the snapshot. One term has one leader, so all that bears a
+/// snapshot's name comes from the same member.
+impl Consensus {
+    /// `can_patch` says whether the sender's release does.
+    pub fn receive_snapshot<T>(
+        &mut self,
+        from: MemberId,
+        part: SnapshotPart,
+        can_patch: bool,
+        out: &mut Vec<Output<T>>,
+    ) {
+        if self.disk_is_backed_up() {
+            return;
+        }
+        match self.incoming_snapshot.receive(part) {
+            Received::Nothing => {}
+            Received::Part(ack) => {
+                if ack.parts == 1 && can_patch && self.cache.is_some() {
+                    out.push(Message::WantOutline(ack.name).to(from));
+                }
+                out.push(Message::SnapshotAck(ack).to(from));
+            }
+            Received::Whole { term, state } => self.restore(from, term, state),
+        }
+    }
+
+    pub fn receive_outline<T>(
+        &mut self,
+        from: MemberId,
+        outline: SnapshotOutline,
+        out: &mut Vec<Output<T>>,
+    ) {
+        let name = outline.name;
+        self.incoming_snapshot.receive_outline(from, outline);
+        self.continue_patching(name, out);
+    }
+
+    pub fn receive_patch<T>(&mut self, patch: SnapshotPatch) -> Option<Output<T>> {
+        self.incoming_snapshot.cached(patch.name)?.receive(patch).map(Output::Task)
+    }
+
+    /// A result for a snapshot that has been given up is dropped.
+    pub fn finish_task<T>(&mut self, TaskResult(done): TaskResult, out: &mut Vec<Output<T>>) {
+        match done {
+            Done::Compared { to, patch } => out.push(Message::SnapshotPatch(patch).to(to)),
+            Done::Hashed { part, hints } => {
+                let Some(snapshot) = self.incoming_snapshot.cached(hints.name) else { return };
+                snapshot.await_patch(part);
+                out.push(Message::SnapshotHints(hints).to(snapshot.leader));
+            }
+            Done::Patched { name, numbers, shards } => {
+                let Some(snapshot) = self.incoming_snapshot.cached(name) else { return };
+                let Some(cache) = &mut self.cache else { return };
+                match shards {
+                    Some(shards) => snapshot.finish_part(numbers.start, shards, &mut cache.0),
+                    None => {
+                        let hints = snapshot.ask_for_whole(numbers);
+                        out.push(Message::SnapshotHints(hints).to(snapshot.leader));
+                    }
+                }
+                self.continue_patching(name, out);
+            }
+        }
+    }
+
+    fn continue_patching<T>(&mut self, name: SnapshotId, out: &mut Vec<Output<T>>) {
+        let Some(snapshot) = self.incoming_snapshot.cached(name) else { return };
+        let (Some(cache), leader) = (&self.cache, snapshot.leader) else { return };
+        out.extend(std::iter::from_fn(|| snapshot.next_task(&cache.0)).map(Output::Task));
+        if let Some(state) = self.incoming_snapshot.take_if_patched() {
+            out.push(Message::SnapshotAck(SnapshotAck { name, parts: ALL_PARTS }).to(leader));
+            self.restore(leader, name.term, state);
+        }
+    }
+
+    fn restore(&mut self, from: MemberId, term: u64, state: Box<State>) {
+        self.step(from, snapshot_message(term, &state));
+        let accepted = self.node.snap().map(|snapshot| snapshot.get_metadata().index);
+        if accepted == Some(state.index) {
+            self.restored = Some(state);
+            self.cache = None;
+        }
+    }
+}

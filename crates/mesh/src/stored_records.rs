@@ -1,0 +1,131 @@
+//! A large cell's records lie in files of their own, so that a checkpoint holds only those that
+//! have changed since the last such file.
+
+use crate::log::{Content, LogRecord};
+use crate::state::{Row, State};
+use crate::volume_map::{Shard, VolumeMap};
+use serde::{Deserialize, Serialize};
+use tallyguard_protocol::ids::VolumeId;
+use tallyguard_protocol::planted::Size;
+
+/// A checkpoint holds fewer records than this. It is twice the shards of the largest cell, so the
+/// snapshot behind an update costs the core less than the changes in it did.
+pub(crate) const CHECKPOINT_ROWS: Size = Size { usual: 1 << 16, shrunk: 2 };
+/// About 2 MB either way.
+const PIECE_SHARDS: Size = Size { usual: 32, shrunk: 1 };
+const PIECE_ROWS: Size = Size { usual: 16 << 10, shrunk: 1 };
+/// Only a forged cache has a larger shard, and each part of a snapshot might have to search it.
+const MAX_CACHED_SHARD: usize = 4096;
+
+/// Whether its checkpoints rest on files of records. Release 0.2 cannot read those.
+pub(crate) fn has_record_files(state: &State) -> bool {
+    state.level_3.is_some() && state.rows.len() >= CHECKPOINT_ROWS.get()
+}
+
+/// What the files of records must hold before any later checkpoint is written.
+#[derive(Debug)]
+pub struct RecordUpdate {
+    pub(crate) rows: VolumeMap<Row>,
+    /// Since the last update or whole checkpoint. None stands for all.
+    pub(crate) changed: Option<VolumeMap<Row>>,
+}
+
+/// One frame of a file of records. Each is decoded by itself, so a reader can use every core.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum RecordPiece {
+    /// The next of a map's `total` shards.
+    Shards { total: usize, shards: Vec<Shard<Row>> },
+    /// They replace those of earlier pieces.
+    Changed(Vec<(VolumeId, Row)>),
+}
+
+impl RecordUpdate {
+    pub fn volumes(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// None if the files must be written afresh.
+    pub fn changed(&self) -> Option<Vec<VolumeId>> {
+        Some(self.changed.as_ref()?.iter().map(|(volume, _)| volume).collect())
+    }
+
+    /// The records of `only` those volumes, or else all of them.
+    pub fn pieces<'a>(
+        &'a self,
+        only: Option<&'a [VolumeId]>,
+    ) -> Box<dyn Iterator<Item = LogRecord> + 'a> {
+        let record = |piece| LogRecord(Content::Records(piece));
+        let Some(volumes) = only else {
+            let total = self.rows.shard_count();
+            let pieces = self.rows.shards().chunks(PIECE_SHARDS.get());
+            let piece = move |shards: &[_]| RecordPiece::Shards { total, shards: shards.to_vec() };
+            return Box::new(pieces.map(piece).map(record));
+        };
+        let piece = |volumes: &[VolumeId]| {
+            self.rows.prefetch(volumes.iter().copied());
+            let row = |&volume| (volume, self.rows.get(volume).expect("no record goes").clone());
+            RecordPiece::Changed(volumes.iter().map(row).collect())
+        };
+        Box::new(volumes.chunks(PIECE_ROWS.get()).map(piece).map(record))
+    }
+}
+
+/// Puts the records together again from the pieces that come before a checkpoint.
+#[derive(Default)]
+pub(crate) struct StoredRecords {
+    shards: Vec<Shard<Row>>,
+    rows: Option<VolumeMap<Row>>,
+}
+
+impl StoredRecords {
+    pub fn add(&mut self, piece: RecordPiece) {
+        match piece {
+            RecordPiece::Shards { total, shards } => {
+                self.shards.extend(shards);
+                if self.shards.len() == total {
+                    self.rows = VolumeMap::from_shards(std::mem::take(&mut self.shards));
+                }
+            }
+            RecordPiece::Changed(changed) => {
+                let rows = self.rows.get_or_insert_default();
+                rows.prefetch(changed.iter().map(|&(volume, _)| volume));
+                changed.into_iter().for_each(|(volume, row)| rows.insert(volume, row));
+            }
+        }
+    }
+
+    /// All the records of a checkpoint that itself holds `latest`.
+    pub fn beneath(&mut self, latest: VolumeMap<Row>) -> VolumeMap<Row> {
+        let Some(mut rows) = self.rows.take() else { return latest };
+        latest.iter().for_each(|(volume, row)| rows.insert(volume, row.clone()));
+        rows
+    }
+}
+
+/// The records that an earlier launch left on this node's disk. Nothing in it is believed until
+/// the leader's hashes have confirmed it.
+#[derive(Debug)]
+pub struct RecordCache(pub(crate) VolumeMap<Row>);
+
+impl RecordCache {
+    /// Reads a log as far as its checkpoint.
+    pub fn from_log(records: impl IntoIterator<Item = LogRecord>) -> Option<Self> {
+        let mut stored = StoredRecords::default();
+        for LogRecord(content) in records {
+            match content {
+                Content::Records(piece) => stored.add(piece),
+                Content::Checkpoint { state, .. } => {
+                    let rows = stored.beneath(state.rows);
+                    let is_even = rows.shards().iter().all(|shard| shard.len() <= MAX_CACHED_SHARD);
+                    return is_even.then_some(Self(rows));
+                }
+                _ => break,
+            }
+        }
+        None
+    }
+
+    pub fn volumes(&self) -> usize {
+        self.0.len()
+    }
+}
