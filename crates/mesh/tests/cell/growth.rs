@@ -14,11 +14,11 @@ use tallyguard_protocol::record::{Command, Record, VolumeState};
 use tallyguard_protocol::status::SeatState;
 use tallyguard_protocol::testbed::authenticated;
 
-fn numbered(cell: &Cell, number: u64) -> VolumeId {
+pub fn numbered(cell: &Cell, number: u64) -> VolumeId {
     VolumeId::new(cell.rules.lineage(), &number.to_string())
 }
 
-fn grow(cell: &mut Cell, count: usize) {
+pub fn grow(cell: &mut Cell, count: usize) {
     let volumes = (cell.view().volumes..).take(count).map(|number| numbered(cell, number));
     cell.order(Action::Destroy(volumes.collect())).unwrap();
 }
@@ -33,7 +33,7 @@ fn large_cell_with_a_joiner(time_per_part: Duration) -> (Cell, MemberId) {
     (cell, joiner)
 }
 
-fn grow_until_it_votes(cell: &mut Cell, joiner: MemberId) {
+pub fn grow_until_it_votes(cell: &mut Cell, joiner: MemberId) {
     let deadline = cell.now + Duration::from_secs(30);
     while cell.node(joiner).node.status().state != SeatState::Voter {
         assert!(cell.now < deadline, "it never votes");

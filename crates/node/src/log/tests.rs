@@ -1,4 +1,5 @@
 pub mod failed_syncs;
+mod record_files;
 
 use super::blocks::BLOCK;
 use super::checkpoints::PIECE_SIZE;
@@ -20,7 +21,12 @@ use tallyguard_protocol::wire::NODE_LOG;
 /// A number, and padding. A checkpoint has the number of the last record that it sums up.
 type Loggable = (u64, String);
 
-impl super::Loggable for Loggable {}
+impl super::Loggable for Loggable {
+    fn take_records(&mut self) -> Option<Box<dyn RecordSource<Self>>> {
+        let snapshot = record_files::Snapshot { turn: self.0, is_whole: true };
+        (self.1 == record_files::WHOLE).then(|| Box::new(snapshot) as _)
+    }
+}
 
 const MEMBER: MemberId = MemberId([7; 8]);
 

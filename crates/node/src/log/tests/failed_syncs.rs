@@ -20,9 +20,12 @@ struct Durable {
     contents: BTreeMap<Inode, Vec<u8>>,
     /// A later sync of these succeeds, and writes nothing.
     failed: Vec<Inode>,
+    /// If there is a list, it gets what a power cut before each sync would leave.
+    cuts: Option<Vec<tempfile::TempDir>>,
 }
 
 static WATCHED: Mutex<Option<Durable>> = Mutex::new(None);
+static ONE_TEST_AT_A_TIME: Mutex<()> = Mutex::new(());
 
 fn inode(metadata: fs::Metadata) -> Inode {
     (metadata.ino(), metadata.created().unwrap())
@@ -35,6 +38,10 @@ pub fn intercept(file: impl AsFd) -> io::Result<()> {
     let Some(disk) = watched.as_mut().filter(|disk| path.starts_with(&disk.directory)) else {
         return Ok(());
     };
+    if disk.cuts.is_some() {
+        let left = disk.cut_power();
+        disk.cuts.get_or_insert_default().push(left);
+    }
     disk.syncs_before_failure -= 1;
     if disk.syncs_before_failure == -1 {
         disk.failed.push(synced);
@@ -55,55 +62,88 @@ impl Durable {
     }
 
     /// Every removal has reached the disk, and no name or byte that was not synced.
-    fn last_record_after_a_power_cut(&self, keys: &LogKeys) -> u64 {
+    fn cut_power(&self) -> tempfile::TempDir {
         let (left, present) = (tempfile::tempdir().unwrap(), self.list());
         for (name, file) in self.names.iter().filter(|(name, _)| present.contains_key(*name)) {
             let contents = self.contents.get(file).map_or(&[][..], Vec::as_slice);
             fs::write(left.path().join(name), contents).unwrap();
         }
+        left
+    }
+
+    fn last_record_after_a_power_cut(&self, keys: &LogKeys) -> u64 {
+        let left = self.cut_power();
         let (dir, checkpoints) = (Dir::at(left.path()).unwrap(), (0..100).collect());
         read::<Loggable>(&dir, keys, &checkpoints, NODE_LOG).last().unwrap().unwrap().0
     }
 }
 
 /// Waits until the log's last record is durable, and mends the log as a node does if it fails.
-fn await_sync(written: &Written) {
+fn await_sync(written: &Written, checkpoint: &str) {
     loop {
         match written.told.recv().unwrap() {
             Told::Synced(number) if number == written.last => return,
             Told::WantsCheckpoint => written.log.submit(vec![LogJob::Replace {
                 sequence_number: written.last,
-                record: (written.last, String::new()),
+                record: (written.last, checkpoint.into()),
             }]),
             _ => {}
         }
     }
 }
 
+fn watch(written: &Written, syncs_before_failure: isize, cuts: Option<Vec<tempfile::TempDir>>) {
+    let directory = written.scratch.path().canonicalize().unwrap();
+    let mut disk = Durable { directory, syncs_before_failure, cuts, ..Durable::default() };
+    let mut watched = WATCHED.lock().unwrap();
+    disk.names = disk.list();
+    for (name, file) in &disk.names {
+        disk.contents.insert(*file, fs::read(disk.directory.join(name)).unwrap());
+    }
+    *watched = Some(disk);
+}
+
 #[test]
 fn no_record_is_reported_as_synced_that_rests_on_a_failed_sync() {
+    let _alone = ONE_TEST_AT_A_TIME.lock();
     for syncs_before_failure in 0..12 {
         let mut written = Written::honest();
-        let directory = written.scratch.path().canonicalize().unwrap();
-        let mut disk = Durable { directory, syncs_before_failure, ..Durable::default() };
-        let mut watched = WATCHED.lock().unwrap();
-        disk.names = disk.list();
-        for (name, file) in &disk.names {
-            disk.contents.insert(*file, fs::read(disk.directory.join(name)).unwrap());
-        }
-        *watched = Some(disk);
-        drop(watched);
-
+        watch(&written, syncs_before_failure, None);
         for turn in 0..9 {
             written.last += 1;
             let record = (written.last, "x".repeat(SEGMENT_SIZE as usize / 3));
             let mut jobs = vec![LogJob::Append { sequence_number: written.last, record }];
             jobs.extend((turn % 3 == 2).then(|| LogJob::Compact((written.last, String::new()))));
             written.log.submit(jobs);
-            await_sync(&written);
+            await_sync(&written, "");
             let watched = WATCHED.lock().unwrap();
             let found = watched.as_ref().unwrap().last_record_after_a_power_cut(&written.keys);
             assert_eq!(found, written.last, "after failing sync {syncs_before_failure}");
+        }
+        assert_eq!(WATCHED.lock().unwrap().take().unwrap().failed.len(), 1);
+    }
+}
+
+#[test]
+fn files_of_records_lose_nothing_to_a_failed_sync_or_to_a_power_cut_before_any_sync() {
+    let _alone = ONE_TEST_AT_A_TIME.lock();
+    for syncs_before_failure in 0..12 {
+        // In these turns small files are merged, and then all the records are written again.
+        let mut written = Written::with_records(100);
+        watch(&written, syncs_before_failure, (syncs_before_failure % 4 == 3).then(Vec::new));
+        for turn in 101..=116 {
+            written.last = turn;
+            written.log.submit(record_files::jobs_of(turn));
+            await_sync(&written, record_files::WHOLE);
+            let mut watched = WATCHED.lock().unwrap();
+            let disk = watched.as_mut().unwrap();
+            let last_turn = |left: tempfile::TempDir| {
+                record_files::last_turn(&Dir::at(left.path()).unwrap(), &written.keys)
+            };
+            for left in disk.cuts.iter_mut().flat_map(|cuts| cuts.drain(..)) {
+                assert!(last_turn(left) >= Some(turn - 1), "with sync {syncs_before_failure}");
+            }
+            assert_eq!(last_turn(disk.cut_power()), Some(turn), "with sync {syncs_before_failure}");
         }
         assert_eq!(WATCHED.lock().unwrap().take().unwrap().failed.len(), 1);
     }

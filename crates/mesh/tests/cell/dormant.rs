@@ -1,0 +1,87 @@
+//! Records that do not change cost a checkpoint nothing, and a rejoin little.
+
+use crate::growth::{grow, grow_until_it_votes, numbered};
+use crate::harness::Cell;
+use tallyguard_mesh::{LEVEL, LogRecord, RecordCache, ReplayedLog, Retention};
+use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::order::MAX_ORDER_VOLUMES;
+use tallyguard_protocol::record::VolumeState;
+use tallyguard_protocol::wire::NODE_LOG;
+
+fn grow_by(cell: &mut Cell, orders: usize) {
+    (0..orders).for_each(|_| grow(cell, MAX_ORDER_VOLUMES));
+}
+
+fn cache_of(cell: &mut Cell, member: MemberId) -> Option<RecordCache> {
+    cell.node(member).node.rewrite_log();
+    cell.run(1);
+    let log = cell.disk_of(member);
+    let checkpoint = log.iter().rposition(LogRecord::is_checkpoint).unwrap();
+    RecordCache::from_log(log[checkpoint..].to_vec())
+}
+
+/// Restarts a follower, checks its records, and returns how many bytes it was sent.
+fn rejoin(cell: &mut Cell, cache: Option<RecordCache>) -> usize {
+    let seat = cell.kill(cell.followers()[0]);
+    grow(cell, 100);
+    cell.cache = cache;
+    let joiner = cell.join(seat, 1);
+    cell.node(joiner).bytes_sent = Some(0);
+    grow_until_it_votes(cell, joiner);
+    let log = cell.log_of(joiner).unwrap().unwrap();
+    assert_eq!(log.summary().volumes, cell.view().volumes, "it has no record besides the cell's");
+    cell.node(joiner).bytes_sent.take().unwrap()
+}
+
+#[test]
+fn a_joiner_fetches_only_what_its_disk_lacks_and_believes_nothing_else_on_it() {
+    let mut cell = Cell::found(3, 0);
+    let follower = cell.followers()[0];
+    grow_by(&mut cell, 100);
+    let old = cache_of(&mut cell, follower);
+    grow_by(&mut cell, 200);
+    let fresh = cache_of(&mut cell, follower);
+
+    // It has all of the cell's records, and more that the cell never made.
+    let mut rival = Cell::found(3, 0);
+    grow_by(&mut rival, 310);
+    let leader = rival.leader().unwrap();
+    let forged = cache_of(&mut rival, leader);
+
+    let [fresh, old, forged, empty] = [fresh, old, forged, None].map(|it| rejoin(&mut cell, it));
+    assert!(fresh < empty / 3 && forged < empty / 2, "{fresh} and {forged} of {empty}");
+    assert!(old < empty * 11 / 10, "{old} of {empty}");
+}
+
+#[test]
+fn a_leader_of_the_last_release_is_sent_no_hints() {
+    let mut cell = Cell::found_at(2, 3, 0);
+    grow_by(&mut cell, 100);
+    let follower = cell.followers()[0];
+    let cache = cache_of(&mut cell, follower);
+    cell.level = LEVEL;
+    rejoin(&mut cell, cache);
+    assert_eq!(cell.view().level, 2);
+    assert!(cell.view().healthy);
+}
+
+#[test]
+fn a_checkpoint_holds_only_the_records_that_changed_and_a_recovery_finds_them_all() {
+    let mut cell = Cell::found_with(Retention { on_disk: 0, ..Retention::default() }, 3);
+    grow_by(&mut cell, 70);
+    let leader = cell.leader().unwrap();
+    for _ in 0..2 {
+        cell.node(leader).checkpoint = None;
+        while cell.node(leader).checkpoint.is_none() {
+            grow(&mut cell, 1);
+        }
+    }
+    let checkpoint = cell.node(leader).checkpoint.take().unwrap();
+    assert!(NODE_LOG.encode(&checkpoint).len() < 200_000);
+
+    let mut log = std::mem::take(&mut cell.node(leader).record_files);
+    log.push(checkpoint);
+    let log = ReplayedLog::replay(leader, log).unwrap().unwrap();
+    let is_kept = |number| log.volume_state(numbered(&cell, number)) == VolumeState::Destroyed;
+    assert!((0..cell.view().volumes - 1).all(is_kept));
+}
