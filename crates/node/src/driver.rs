@@ -185,6 +185,7 @@ impl CoreLoop {
     }
 
     fn serve_programs(&mut self, secret: &CellSecret) {
+        tracing::info!("the node has the cell's state");
         let certificate = self.certificate.clone().expect("the charter comes before admission");
         self.io_threads.admit(
             SessionRoot::new(secret),

@@ -28,6 +28,8 @@ impl super::Loggable for Loggable {
     }
 }
 
+impl super::Loggable for Vec<String> {}
+
 const MEMBER: MemberId = MemberId([7; 8]);
 
 fn certificate(lineage: u8, generation: u16, key: u8) -> CellCertificate {
@@ -200,7 +202,7 @@ fn a_checkpoint_of_many_frames_counts_only_when_it_is_whole_and_in_order() {
     let scratch = tempfile::tempdir().unwrap();
     let (dir, keys) = (Dir::at(scratch.path()).unwrap(), keys(1, &certificate(1, 0, 1), MEMBER));
     let state = vec!["x".repeat(PIECE_SIZE); 3];
-    writer::Opening::write(&dir, &keys, &mut Default::default(), &state).unwrap();
+    writer::Opening::write(&dir, &keys, &mut Default::default(), state.clone()).unwrap();
     let path = scratch.path().join(keys.name(LogFileKind::Checkpoint, 0).to_string());
     let (whole, frame) = (fs::read(&path).unwrap(), PIECE_SIZE + BLOCK);
     let frames: Vec<_> = whole.chunks(frame).collect();

@@ -1,5 +1,6 @@
 //! The node as a process: its restarts, its peers, its limits and its monitoring.
 
+mod caches;
 mod disks;
 mod image;
 mod impostors;

@@ -14,7 +14,7 @@ fn log_files(node: &LocalNode) -> Vec<LogFileName> {
 }
 
 /// Kills a node, starts it on `disk`, and waits until it votes and has cleared the old logs away.
-fn replace(mesh: &Local, node: &LocalNode, disk: &Snapshot) {
+pub(super) fn replace(mesh: &Local, node: &LocalNode, disk: &Snapshot) {
     node.kill();
     disk.restore(&node.data_dir).unwrap();
     node.start().unwrap();
