@@ -1,4 +1,4 @@
-//! What a member writes to its disk. Only a recovery ever reads it back.
+//! What a member writes to its disk. Only a recovery ever believes it.
 //!
 //! It holds no terms or votes: no member outlives its process, so none can forget one.
 

@@ -86,4 +86,8 @@ impl AlignedBuffer {
         let start = self.0.as_ptr().align_offset(BLOCK);
         &mut self.0[start..start + length]
     }
+
+    pub fn blocks(&self) -> &[u8] {
+        &self.0[self.0.as_ptr().align_offset(BLOCK)..][..self.0.len() - BLOCK]
+    }
 }

@@ -118,7 +118,7 @@ impl<R: Loggable> Checkpointer<R> {
 
 /// The last frame says that it is, so a reader can tell a whole file from a part without a
 /// temporary name. Returns it and the files that it rests on.
-pub fn write<R: Serialize>(
+pub fn write<R: Serialize + Send>(
     dir: &Dir,
     keys: &LogKeys,
     number: u64,

@@ -126,6 +126,11 @@ impl Frame {
         cipher.seal(BlockNumber(frame, BODY), &self.contents, body);
         blocks
     }
+
+    /// What [`Self::seal`] last returned.
+    pub fn sealed(&self) -> &[u8] {
+        self.blocks.blocks()
+    }
 }
 
 fn padded(body_len: usize) -> usize {

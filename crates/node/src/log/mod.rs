@@ -1,4 +1,4 @@
-//! The sealed log. A node only writes it; fresh enclaves read it in a recovery.
+//! The sealed log. A node only writes it; later launches read it in a recovery, or as a cache.
 //!
 //! One member's log is its newest checkpoint, the files of records that it names, and the segments
 //! from the place that it names.

@@ -5,15 +5,19 @@
 //! that does not change is written again only once a quarter of all the records have.
 
 use super::blocks::{RequiredFile, create_file, write_large};
-use super::format::{Frame, LogKeys, RecordFile};
+use super::format::{FileCipher, Frame, LogKeys, RecordFile};
 use super::names::LogFileKind;
 use serde::Serialize;
+use std::collections::VecDeque;
+use std::fs::File;
 use std::io;
 use tallyguard_enclave::Dir;
 use tallyguard_protocol::ids::VolumeId;
 
 /// Each file holds over this many times as many records as the next.
 const RATIO: usize = 4;
+/// While the log waits, this many pieces are encoded and sealed ahead of the disk, each on a thread.
+const SEALERS: usize = 6;
 
 /// A snapshot of every record, which is cut into a log's records of type `R`.
 pub trait RecordSource<R>: Send {
@@ -77,7 +81,7 @@ pub struct RecordFiles {
 
 impl RecordFiles {
     /// Writes and syncs one file. No other has had this `number`.
-    pub fn update<R: Serialize>(
+    pub fn update<R: Serialize + Send>(
         &mut self,
         dir: &Dir,
         keys: &LogKeys,
@@ -88,13 +92,10 @@ impl RecordFiles {
         let (changed, source) = pending.into_changed();
         let volumes = self.take_in_smaller(changed);
         let name = keys.name(LogFileKind::Records, number);
-        let (cipher, mut frame, mut frames) = (keys.cipher(name), Frame::default(), 0);
+        let (cipher, mut frames) = (keys.cipher(name), 0);
         let file = create_file(dir, name, |file| {
-            source.pieces(volumes.as_deref()).try_for_each(|piece| {
-                frame.fill(&piece);
-                frames += 1;
-                write_large(file, frame.seal(&cipher, frames - 1), awaited)
-            })
+            frames = write_pieces(file, &cipher, source.pieces(volumes.as_deref()), awaited)?;
+            Ok(())
         })?;
         self.stored.push(Stored {
             file: RecordFile { number, frames },
@@ -135,4 +136,32 @@ impl RecordFiles {
         let name = |number| keys.name(LogFileKind::Records, number).to_string();
         self.replaced.drain(..).try_for_each(|number| dir.remove(&name(number)))
     }
+}
+
+/// Returns how many there were.
+fn write_pieces<R: Serialize + Send>(
+    file: &File,
+    cipher: &FileCipher,
+    pieces: impl Iterator<Item = R>,
+    awaited: bool,
+) -> io::Result<u64> {
+    std::thread::scope(|scope| {
+        let (mut pieces, mut sealing, mut written) = ((0..).zip(pieces), VecDeque::new(), 0);
+        let mut free: Vec<Frame> = Vec::new();
+        free.resize_with(if awaited { SEALERS } else { 1 }, Frame::default);
+        loop {
+            for (mut frame, (number, piece)) in free.drain(..).zip(&mut pieces) {
+                sealing.push_back(std::thread::Builder::new().spawn_scoped(scope, move || {
+                    frame.fill(&piece);
+                    frame.seal(cipher, number);
+                    frame
+                })?);
+            }
+            let Some(next) = sealing.pop_front() else { return Ok(written) };
+            let frame = next.join().expect("a panic ends the process");
+            write_large(file, frame.sealed(), awaited)?;
+            written += 1;
+            free.push(frame);
+        }
+    })
 }

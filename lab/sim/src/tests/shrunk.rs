@@ -84,10 +84,10 @@ fn a_report_that_ends_within_an_entry_is_caught() {
 
 #[test]
 fn a_joiner_that_trusts_its_old_records_is_caught() {
-    is_caught(Bug::CacheIsTrusted, "");
+    is_caught(Bug::CacheIsTrusted, "a stale answer");
 }
 
 #[test]
 fn checkpoints_that_leave_out_changed_records_are_caught() {
-    is_caught(Bug::ChangedRecordsForgotten, "");
+    is_caught(Bug::ChangedRecordsForgotten, "had synced it");
 }

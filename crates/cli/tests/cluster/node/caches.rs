@@ -49,7 +49,7 @@ fn node(mesh: &Local) -> &LocalNode {
 
 /// What the host of that node has, once it has broken its machine.
 fn secrets(mesh: &Local) -> (Credentials, &CellCertificate) {
-    let machine = mesh.local.dir().path().join("throwaway/main-0.machine");
+    let machine = mesh.dir.join("throwaway/main-0.machine");
     let machine = MachineSecrets::load(&machine).unwrap().into_machine();
     let manifest = SignedManifest::load(&node(mesh).job().manifest).unwrap();
     let credentials = machine.issue(manifest, Secret::random()).unwrap();
