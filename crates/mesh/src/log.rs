@@ -6,7 +6,7 @@ use crate::quorum::{GuardsOf, Tips};
 use crate::state::{
     Entry, LEVEL, LogRecordV1, Membership, ReplayedV1, State, StateMachine, Tip, replay_v1,
 };
-use crate::stored_records::{RecordPiece, RecordUpdate, StoredRecords, has_record_files};
+use crate::stored_records::{RecordCache, RecordPiece, RecordUpdate, StoredRecords};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -48,7 +48,8 @@ impl LogRecord {
     /// Takes the records out of a large cell's whole checkpoint, to be written before it.
     pub fn take_records(&mut self) -> Option<RecordUpdate> {
         let Content::Checkpoint { state, .. } = &mut self.0 else { return None };
-        has_record_files(state)
+        state
+            .has_record_files()
             .then(|| RecordUpdate { rows: std::mem::take(&mut state.rows), changed: None })
     }
 
@@ -66,6 +67,28 @@ impl LogRecord {
             Content::Tips(accepted) => accepted,
             _ => &[],
         }
+    }
+}
+
+impl RecordUpdate {
+    /// The frames of a file with the records of `only` those volumes, or else all of them.
+    pub fn pieces<'a>(&'a self, only: Option<&'a [VolumeId]>) -> impl Iterator<Item = LogRecord> {
+        self.cut(only).map(|piece| LogRecord(Content::Records(piece)))
+    }
+}
+
+impl RecordCache {
+    /// Reads a log as far as its checkpoint.
+    pub fn from_log(records: impl IntoIterator<Item = LogRecord>) -> Option<Self> {
+        let mut stored = StoredRecords::default();
+        for LogRecord(content) in records {
+            match content {
+                Content::Records(piece) => stored.add(piece),
+                Content::Checkpoint { state, .. } => return Self::new(stored.beneath(state.rows)),
+                _ => break,
+            }
+        }
+        None
     }
 }
 

@@ -11,7 +11,11 @@ use std::sync::Arc;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::{Hash, VolumeId};
 use tallyguard_protocol::keys::CellSecret;
+use tallyguard_protocol::planted::Size;
 
+/// The most parts that the leader sends past the last that was acked.
+pub const SNAPSHOT_WINDOW: usize = 8;
+pub(crate) const WINDOW: Size = Size { usual: SNAPSHOT_WINDOW, shrunk: 2 };
 /// The most records that are encoded sooner than a thread is started.
 const SMALL_PATCH: usize = 512;
 

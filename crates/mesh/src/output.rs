@@ -1,8 +1,8 @@
 //! What a node asks of whatever runs it.
 
-use crate::consensus::Task;
 use crate::log::LogRecord;
 use crate::message::{Message, PeerMessage};
+use crate::patches::SnapshotTask;
 use crate::stored_records::RecordUpdate;
 use tallyguard_protocol::activation::SignedActivation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
@@ -40,7 +40,7 @@ pub enum Output<T> {
     /// Each later [`Self::Compact`] rests on this, so it may be put off but not skipped.
     StoreRecords(RecordUpdate),
     /// Run this on another thread.
-    Task(Task),
+    Task(SnapshotTask),
     Answer {
         ticket: T,
         answer: Answer,

@@ -1,26 +1,17 @@
 //! A large cell's records lie in files of their own, so that a checkpoint holds only those that
 //! have changed since the last such file.
 
-use crate::log::{Content, LogRecord};
-use crate::state::{Row, State};
+use crate::state::Row;
 use crate::volume_map::{Shard, VolumeMap};
 use serde::{Deserialize, Serialize};
 use tallyguard_protocol::ids::VolumeId;
 use tallyguard_protocol::planted::Size;
 
-/// A checkpoint holds fewer records than this. It is twice the shards of the largest cell, so the
-/// snapshot behind an update costs the core less than the changes in it did.
-pub(crate) const CHECKPOINT_ROWS: Size = Size { usual: 1 << 16, shrunk: 2 };
 /// About 2 MB either way.
 const PIECE_SHARDS: Size = Size { usual: 32, shrunk: 1 };
 const PIECE_ROWS: Size = Size { usual: 16 << 10, shrunk: 1 };
 /// Only a forged cache has a larger shard, and each part of a snapshot might have to search it.
 const MAX_CACHED_SHARD: usize = 4096;
-
-/// Whether its checkpoints rest on files of records. Release 0.2 cannot read those.
-pub(crate) fn has_record_files(state: &State) -> bool {
-    state.level_3.is_some() && state.rows.len() >= CHECKPOINT_ROWS.get()
-}
 
 /// What the files of records must hold before any later checkpoint is written.
 #[derive(Debug)]
@@ -50,23 +41,22 @@ impl RecordUpdate {
     }
 
     /// The records of `only` those volumes, or else all of them.
-    pub fn pieces<'a>(
+    pub(crate) fn cut<'a>(
         &'a self,
         only: Option<&'a [VolumeId]>,
-    ) -> Box<dyn Iterator<Item = LogRecord> + 'a> {
-        let record = |piece| LogRecord(Content::Records(piece));
+    ) -> Box<dyn Iterator<Item = RecordPiece> + 'a> {
         let Some(volumes) = only else {
             let total = self.rows.shard_count();
             let pieces = self.rows.shards().chunks(PIECE_SHARDS.get());
             let piece = move |shards: &[_]| RecordPiece::Shards { total, shards: shards.to_vec() };
-            return Box::new(pieces.map(piece).map(record));
+            return Box::new(pieces.map(piece));
         };
         let piece = |volumes: &[VolumeId]| {
             self.rows.prefetch(volumes.iter().copied());
             let row = |&volume| (volume, self.rows.get(volume).expect("no record goes").clone());
             RecordPiece::Changed(volumes.iter().map(row).collect())
         };
-        Box::new(volumes.chunks(PIECE_ROWS.get()).map(piece).map(record))
+        Box::new(volumes.chunks(PIECE_ROWS.get()).map(piece))
     }
 }
 
@@ -108,21 +98,8 @@ impl StoredRecords {
 pub struct RecordCache(pub(crate) VolumeMap<Row>);
 
 impl RecordCache {
-    /// Reads a log as far as its checkpoint.
-    pub fn from_log(records: impl IntoIterator<Item = LogRecord>) -> Option<Self> {
-        let mut stored = StoredRecords::default();
-        for LogRecord(content) in records {
-            match content {
-                Content::Records(piece) => stored.add(piece),
-                Content::Checkpoint { state, .. } => {
-                    let rows = stored.beneath(state.rows);
-                    let is_even = rows.shards().iter().all(|shard| shard.len() <= MAX_CACHED_SHARD);
-                    return is_even.then_some(Self(rows));
-                }
-                _ => break,
-            }
-        }
-        None
+    pub(crate) fn new(rows: VolumeMap<Row>) -> Option<Self> {
+        rows.shards().iter().all(|shard| shard.len() <= MAX_CACHED_SHARD).then_some(Self(rows))
     }
 
     pub fn volumes(&self) -> usize {

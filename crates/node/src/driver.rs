@@ -16,7 +16,7 @@ use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tallyguard_mesh::{ExitReason, Node, Output, Task};
+use tallyguard_mesh::{ExitReason, Node, Output, SnapshotTask};
 use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::frame::{AuthenticatedRequest, SessionRoot};
 use tallyguard_protocol::handshake::Responder;
@@ -151,7 +151,7 @@ impl CoreLoop {
     }
 
     /// With no thread to be had the task is lost, and its snapshot starts again.
-    fn start_task(&self, task: Task) {
+    fn start_task(&self, task: SnapshotTask) {
         let core = self.inbox.mailbox.clone();
         if let Err(why) =
             spawn("snapshot task", move || core.post(Input::TaskDone(Box::new(task.run()))))

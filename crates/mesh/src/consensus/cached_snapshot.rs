@@ -1,8 +1,7 @@
 //! The joiner's side of a snapshot that it builds from the records on its old disk.
 
-use super::patches::{CachedPart, Task, Work};
-use super::snapshots::WINDOW;
-use crate::message::{SnapshotHints, SnapshotId, SnapshotOutline, SnapshotPatch};
+use crate::message::{SnapshotHints, SnapshotId, SnapshotOutline, SnapshotPatch, WINDOW};
+use crate::patches::{CachedPart, SnapshotTask, Work};
 use crate::state::{Row, State};
 use crate::volume_map::{Shard, VolumeMap};
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,7 +45,7 @@ impl CachedSnapshot {
     }
 
     /// Begins another part, if the window has room.
-    pub fn next_task(&mut self, cache: &VolumeMap<Row>) -> Option<Task> {
+    pub fn next_task(&mut self, cache: &VolumeMap<Row>) -> Option<SnapshotTask> {
         if self.next >= self.total || self.open.len() >= WINDOW.get() {
             return None;
         }
@@ -55,7 +54,7 @@ impl CachedSnapshot {
         self.open.insert(numbers.start);
         let sources = numbers.clone().map(|number| cache.ancestor_of(number).clone()).collect();
         let part = CachedPart { numbers, total: self.total, sources, hashes: Vec::new() };
-        Some(Task(Work::Hash { name: self.name, part }))
+        Some(SnapshotTask(Work::Hash { name: self.name, part }))
     }
 
     pub fn await_patch(&mut self, part: CachedPart) {
@@ -64,9 +63,9 @@ impl CachedSnapshot {
         }
     }
 
-    pub fn receive(&mut self, patch: SnapshotPatch) -> Option<Task> {
+    pub fn receive(&mut self, patch: SnapshotPatch) -> Option<SnapshotTask> {
         let part = self.asked.remove(&patch.first)?;
-        Some(Task(Work::Patch { part, patch }))
+        Some(SnapshotTask(Work::Patch { part, patch }))
     }
 
     /// For a part whose hints misled the leader. A patch that arrives twice cannot pass for the

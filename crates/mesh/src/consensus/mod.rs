@@ -4,7 +4,6 @@ mod cached_snapshot;
 mod committed;
 mod election;
 mod leadership;
-mod patches;
 mod ready;
 mod snapshot_messages;
 mod snapshots;
@@ -12,9 +11,7 @@ mod store;
 mod translate;
 mod unsynced;
 
-pub use patches::{Task, TaskResult};
 pub use ready::Retention;
-pub use snapshots::SNAPSHOT_WINDOW;
 
 use crate::message::RaftMessage;
 use crate::state::{Body, Change, Entry, Membership, State};

@@ -1,13 +1,13 @@
 //! What each message and task of a snapshot's transfer leads to.
 
 use super::Consensus;
-use super::patches::{Done, Task, TaskResult, Work};
 use super::snapshots::{ALL_PARTS, Received};
 use super::translate::snapshot_message;
 use crate::message::{
     Message, SnapshotAck, SnapshotHints, SnapshotId, SnapshotOutline, SnapshotPart, SnapshotPatch,
 };
 use crate::output::Output;
+use crate::patches::{Done, SnapshotTask, TaskResult, Work};
 use crate::state::State;
 use tallyguard_protocol::ids::MemberId;
 
@@ -25,7 +25,7 @@ impl Consensus {
 
     pub fn receive_hints<T>(&mut self, from: MemberId, hints: SnapshotHints) -> Option<Output<T>> {
         let shards = self.outgoing_snapshots.get_mut(&from)?.shards(hints.name, &hints.numbers)?;
-        Some(Output::Task(Task(Work::Compare { to: from, hints, shards: shards.to_vec() })))
+        Some(Output::Task(SnapshotTask(Work::Compare { to: from, hints, shards: shards.to_vec() })))
     }
 }
 

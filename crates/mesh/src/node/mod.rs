@@ -17,13 +17,14 @@ pub use status::RollCall;
 
 use crate::AttestedPeer;
 use crate::cell::CellIdentity;
-use crate::consensus::{Retention, TaskResult};
+use crate::consensus::Retention;
 use crate::failure_detector::{FailureDetector, Heartbeat};
 use crate::founding_node::FoundingNode;
 use crate::log::ReplayedLog;
 use crate::member::Member;
 use crate::message::{Message, PeerMessage};
 use crate::output::{ExitReason, Output};
+use crate::patches::TaskResult;
 use crate::state::{FIRST_INDEX, Membership, Peer, State};
 use crate::stored_records::RecordCache;
 use halt_challenge::HaltChallenge;

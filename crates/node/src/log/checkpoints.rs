@@ -19,7 +19,7 @@ use tallyguard_protocol::wire;
 /// A checkpoint is encoded, sealed and written this much at a time, so it takes little memory.
 pub const PIECE_SIZE: usize = 4 << 20;
 
-pub struct Checkpoint<R> {
+pub struct NextCheckpoint<R> {
     pub record: R,
     /// They go into a file first.
     pub records: Option<PendingRecords<R>>,
@@ -27,7 +27,7 @@ pub struct Checkpoint<R> {
     pub resume: FramePosition,
 }
 
-impl<R: Loggable> Checkpoint<R> {
+impl<R: Loggable> NextCheckpoint<R> {
     /// Of a record that rests on no earlier file.
     pub fn whole(mut record: R, resume: FramePosition) -> Self {
         Self { records: record.take_records().map(PendingRecords::new), record, resume }
@@ -37,7 +37,7 @@ impl<R: Loggable> Checkpoint<R> {
 pub struct CheckpointJob<R> {
     /// One more than that of the checkpoint that it replaces.
     pub number: u64,
-    pub checkpoint: Checkpoint<R>,
+    pub checkpoint: NextCheckpoint<R>,
     /// The segments that end before the place where the log goes on.
     pub replaces: Vec<Segment>,
     /// The log stands still until it is written.
@@ -122,7 +122,7 @@ pub fn write<R: Serialize + Send>(
     dir: &Dir,
     keys: &LogKeys,
     number: u64,
-    Checkpoint { record, records, resume }: Checkpoint<R>,
+    NextCheckpoint { record, records, resume }: NextCheckpoint<R>,
     files: &mut RecordFiles,
     awaited: bool,
 ) -> io::Result<Vec<RequiredFile>> {

@@ -66,6 +66,6 @@ impl RecordSource<LogRecord> for RecordUpdate {
         &'a self,
         only: Option<&'a [VolumeId]>,
     ) -> Box<dyn Iterator<Item = LogRecord> + 'a> {
-        self.pieces(only)
+        Box::new(self.pieces(only))
     }
 }

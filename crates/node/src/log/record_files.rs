@@ -63,7 +63,7 @@ fn join(some: Option<Vec<VolumeId>>, more: Option<Vec<VolumeId>>) -> Option<Vec<
     Some(all)
 }
 
-struct Stored {
+struct WrittenRecords {
     file: RecordFile,
     required: RequiredFile,
     /// Empty for the first file, which has them all.
@@ -74,7 +74,7 @@ struct Stored {
 #[derive(Default)]
 pub struct RecordFiles {
     /// The oldest first.
-    stored: Vec<Stored>,
+    stored: Vec<WrittenRecords>,
     /// The checkpoint on the disk needs these until the next is durable.
     replaced: Vec<u64>,
 }
@@ -97,7 +97,7 @@ impl RecordFiles {
             frames = write_pieces(file, &cipher, source.pieces(volumes.as_deref()), awaited)?;
             Ok(())
         })?;
-        self.stored.push(Stored {
+        self.stored.push(WrittenRecords {
             file: RecordFile { number, frames },
             required: RequiredFile::new(name, &file, file.metadata()?.len())?,
             count: volumes.as_ref().map_or(source.volumes(), Vec::len),
@@ -114,7 +114,7 @@ impl RecordFiles {
                 volumes.sort_by_key(|volume| u128::from_le_bytes(volume.0).reverse_bits());
                 volumes.dedup();
             }
-            let is_small = |it: &mut Stored| {
+            let is_small = |it: &mut WrittenRecords| {
                 volumes.as_ref().is_none_or(|volumes| it.count <= RATIO * volumes.len())
             };
             let Some(taken) = self.stored.pop_if(is_small) else { return volumes };

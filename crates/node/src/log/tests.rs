@@ -23,7 +23,7 @@ type Loggable = (u64, String);
 
 impl super::Loggable for Loggable {
     fn take_records(&mut self) -> Option<Box<dyn RecordSource<Self>>> {
-        let snapshot = record_files::Snapshot { turn: self.0, is_whole: true };
+        let snapshot = record_files::Turn { turn: self.0, is_whole: true };
         (self.1 == record_files::WHOLE).then(|| Box::new(snapshot) as _)
     }
 }

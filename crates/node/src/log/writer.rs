@@ -5,7 +5,7 @@
 
 use super::Loggable;
 use super::blocks::{RequiredFile, sync_data};
-use super::checkpoints::{self, Checkpoint, CheckpointJob, Checkpointer};
+use super::checkpoints::{self, CheckpointJob, Checkpointer, NextCheckpoint};
 use super::format::{Frame, FramePosition, LogKeys};
 use super::names::{LogFileKind, LogFileName};
 use super::record_files::{PendingRecords, RecordFiles, RecordSource};
@@ -54,7 +54,7 @@ impl Opening {
         unused.resume.frame += 1;
         let records = keys.name(LogFileKind::Records, number);
         let (checkpoint, mut files) =
-            (Checkpoint::whole(record, unused.resume), RecordFiles::default());
+            (NextCheckpoint::whole(record, unused.resume), RecordFiles::default());
         let written = checkpoints::write(dir, keys, number, checkpoint, &mut files, true)?;
         dir.check_in_place()?;
         written.iter().try_for_each(|file| file.check(dir))?;
@@ -137,7 +137,7 @@ impl<R: Loggable> LogWriter<R> {
                     // from running on from an older checkpoint into what follows this one.
                     written = appended.len();
                     self.next.frame += 1;
-                    checkpoint = Some(Checkpoint::whole(record, self.next));
+                    checkpoint = Some(NextCheckpoint::whole(record, self.next));
                     self.pending_records = None;
                     last_sequence_number = Some(sequence_number);
                     awaited = true;
@@ -146,9 +146,9 @@ impl<R: Loggable> LogWriter<R> {
                 LogJob::Compact(record) => {
                     self.append(&appended[written..])?;
                     written = appended.len();
-                    let overtaken = checkpoint.and_then(|it: Checkpoint<R>| it.records);
+                    let overtaken = checkpoint.and_then(|it: NextCheckpoint<R>| it.records);
                     let records = PendingRecords::merge(overtaken, self.pending_records.take());
-                    checkpoint = Some(Checkpoint { record, records, resume: self.next });
+                    checkpoint = Some(NextCheckpoint { record, records, resume: self.next });
                 }
                 LogJob::StoreRecords(source) => {
                     let newer = Some(PendingRecords::new(source));

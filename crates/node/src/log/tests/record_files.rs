@@ -23,12 +23,12 @@ fn records_after(turn: u64) -> BTreeMap<u8, u64> {
     (0..VOLUMES).map(|volume| (volume, 0)).chain(changes).collect()
 }
 
-pub struct Snapshot {
+pub struct Turn {
     pub turn: u64,
     pub is_whole: bool,
 }
 
-impl RecordSource<Loggable> for Snapshot {
+impl RecordSource<Loggable> for Turn {
     fn volumes(&self) -> usize {
         VOLUMES.into()
     }
@@ -55,7 +55,7 @@ impl RecordSource<Loggable> for Snapshot {
 pub fn jobs_of(turn: u64) -> Vec<LogJob<Loggable>> {
     vec![
         LogJob::Append { sequence_number: turn, record: (turn, String::new()) },
-        LogJob::StoreRecords(Box::new(Snapshot { turn, is_whole: false })),
+        LogJob::StoreRecords(Box::new(Turn { turn, is_whole: false })),
         LogJob::Compact((turn, String::new())),
     ]
 }

@@ -21,20 +21,20 @@ const HINT_MASK: Size = Size { usual: u32::MAX as usize, shrunk: 1 };
 
 /// Work that is too slow for the core's thread. Give its result to [`crate::Node::finish_task`].
 #[derive(Debug)]
-pub struct Task(pub(super) Work);
+pub struct SnapshotTask(pub(crate) Work);
 
 #[derive(Debug)]
-pub struct TaskResult(pub(super) Done);
+pub struct TaskResult(pub(crate) Done);
 
 #[derive(Debug)]
-pub(super) enum Work {
+pub(crate) enum Work {
     Hash { name: SnapshotId, part: CachedPart },
     Compare { to: MemberId, hints: SnapshotHints, shards: Vec<Shard<Row>> },
     Patch { part: CachedPart, patch: SnapshotPatch },
 }
 
 #[derive(Debug)]
-pub(super) enum Done {
+pub(crate) enum Done {
     Hashed {
         part: CachedPart,
         hints: SnapshotHints,
@@ -53,7 +53,7 @@ pub(super) enum Done {
 
 /// What the cache has for some of the snapshot's shards.
 #[derive(Debug)]
-pub(super) struct CachedPart {
+pub(crate) struct CachedPart {
     pub numbers: Range<usize>,
     /// How many shards the snapshot has.
     pub total: usize,
@@ -63,7 +63,7 @@ pub(super) struct CachedPart {
     pub hashes: Vec<Hash>,
 }
 
-impl Task {
+impl SnapshotTask {
     pub fn run(self) -> TaskResult {
         TaskResult(match self.0 {
             Work::Hash { name, mut part } => {
