@@ -104,3 +104,42 @@ Imports pass the limit, since the volume has already left its old cell, and a re
 
 Tombstones are quick to make, but a fifth of a live record's size in a snapshot. Real claims run at about 12,000 a second on one machine, with their handshakes. So the benchmark imports live records from a cell
 that exists only on paper. That showed that an idle cell took only 30,000 moved volumes a second, because admin requests had a twentieth of the core's time even when nothing else wanted it. It now takes 135,000.
+
+## Whole snapshots at full load
+
+These runs are from before a node could rejoin from its old disk.
+
+The aims are that a restarted node votes within 10 s, and that growth causes no election and no wait over 50 ms, with
+10,000,000 records, 1,000,000 of them active, and 400,000 writes a second.
+
+These are three runs of a release build, with timers added to the node's main loop. The five nodes each had an 8-core
+AMD EPYC virtual machine, and 20 machines of 4 cores each ran a gateway and a part of [the benchmark](../docs/operate/benchmark.md), with
+modelled host disks. The workload was [`long-lived.toml`](../workloads/long-lived.toml), with the length and growth
+below and 2 s of warm-up. The dormant volumes were added beforehand, and a script killed the nodes.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Length | 62 s | 62 s | 48 s |
+| Records, growing from 9,500,000 to | 10,000,000 | 10,000,000 | 11,000,000 |
+| Wait: p99, longest | 8.0 ms, 36 ms | 8.0 ms, 24 ms | 11.7 ms, 36 ms |
+| Failed writes | 0 | 0 | 0 |
+| Elections under load, beyond the killed leader's | 0 | 0 | 0 |
+
+Each run restarted the leader and a follower. The network between the machines was uneven, and the time to rejoin follows
+the speed of the link from the leader, because the snapshot is about 950 MB.
+
+| Link, measured with one TCP stream | Node | Until it votes | Until the change of voters ends |
+|---|---|---|---|
+| 310 to 390 MB/s | The follower of runs 1 and 2 | 4.1 s, 3.8 s | 7.4 s, 7.2 s |
+| 83 MB/s | The follower of run 3 | 12.8 s | 17.8 s |
+| About 50 MB/s | The leader of runs 1, 2 and 3 | 20.9 s, 18.2 s, 22.5 s | 24.2 s, 21.5 s, 27.9 s |
+
+So the aim of 10 s is met on the fast links and missed on the slow ones. By these figures it takes about 110 MB a second,
+so give a cell of this size links of 2 Gbit/s or more.
+
+Run 2 had two elections before its load began, and their cause is not known. The cell was then being filled at about
+300,000 records a second, ten times what it takes while programs are writing.
+
+One run had five nodes and the benchmark's fleet on one busy 32-core AMD EPYC virtual machine, with the nodes' logs on a
+file system in memory. It was `long-lived.toml` with 16,000,000 records, 2,000 active volumes and 2,000 writes a second.
+The slower rejoin was complete in 3.6 s, the longest wait was 21 ms, and no write failed.
