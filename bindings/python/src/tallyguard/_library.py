@@ -13,6 +13,8 @@ from ._errors import Alarm, Conflict, Error, Fenced, Unavailable
 Data = bytes | bytearray | memoryview | str
 """A key or a value. Text is stored as UTF-8."""
 
+_MFD_CLOEXEC = 1
+
 _KINDS: dict[str, type[Error]] = {
     "unavailable": Unavailable,
     "fenced": Fenced,
@@ -74,7 +76,10 @@ def _load() -> ctypes.CDLL:
         return ctypes.CDLL(str(packaged))
     # The package is in an archive. A copy in a temporary file would be the host's to replace.
     # The copy stays open, because the loader knows each library by its path.
-    copy = os.memfd_create("libtallyguard.so")
+    # Portable builds of Python, such as conda's, have no `os.memfd_create`.
+    copy = ctypes.CDLL(None, use_errno=True).memfd_create(b"libtallyguard.so", _MFD_CLOEXEC)
+    if copy < 0:
+        raise OSError(ctypes.get_errno(), "no memory file could be made for libtallyguard.so")
     with os.fdopen(copy, "wb", closefd=False) as file:
         file.write(packaged.read_bytes())
     return ctypes.CDLL(f"/proc/self/fd/{copy}")
