@@ -41,7 +41,8 @@ static inline tg_function tg_linked_sqlite(const char *name) {
     return NULL;
 }
 
-/* The work of one transaction. It returns SQLITE_OK to commit, and anything else to roll back. */
+/* The work of one transaction. It returns SQLITE_OK to commit, and anything else to roll back.
+ * If it ends the transaction in any other way, that fails and nothing is written. */
 typedef int (*tg_sqlite_work)(sqlite3 *db, void *context);
 
 struct tg_sqlite_transaction {
@@ -52,15 +53,18 @@ struct tg_sqlite_transaction {
     tg_error cause;
 };
 
+/* The VFS lets only a statement with this mark end a transaction that began with it. */
+#define TG_OWN(sql) sql " /* tallyguard's closure */"
 static inline void tg_sqlite_run_transaction(void *transaction) {
     struct tg_sqlite_transaction *it = (struct tg_sqlite_transaction *)transaction;
-    int begun = it->result = sqlite3_exec(it->db, "BEGIN IMMEDIATE", NULL, NULL, NULL);
+    int begun = it->result = sqlite3_exec(it->db, TG_OWN("BEGIN IMMEDIATE"), NULL, NULL, NULL);
     if (it->result == SQLITE_OK) it->result = it->work(it->db, it->context);
-    if (it->result == SQLITE_OK) it->result = sqlite3_exec(it->db, "COMMIT", NULL, NULL, NULL);
+    if (it->result == SQLITE_OK) it->result = sqlite3_exec(it->db, TG_OWN("COMMIT"), NULL, NULL, NULL);
     it->cause.code = tg_sqlite_cause(it->result, &it->cause);
     if (begun == SQLITE_OK && !sqlite3_get_autocommit(it->db))
-        sqlite3_exec(it->db, "ROLLBACK", NULL, NULL, NULL);
+        sqlite3_exec(it->db, TG_OWN("ROLLBACK"), NULL, NULL, NULL);
 }
+#undef TG_OWN
 
 /* Runs `work` as one transaction, inside tg_sqlite_withhold, so that many connections' calls share
  * their syncs. If it returns TG_OK, what `work` found may be used, and `result` is SQLITE_OK if the

@@ -1,13 +1,14 @@
 //! Calls whose results are held back, so that their statements need not wait for the mesh.
 
 use crate::Error;
-use rusqlite::{Connection, Transaction, TransactionBehavior};
+use rusqlite::Connection;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use tallyguard_sdk::Volume;
-use tallyguard_vfs::{Confirmation, withhold};
+use tallyguard_vfs::{CLOSURE_MARK, Confirmation, withhold};
 
-/// Runs `body` now as one transaction, which is committed if it returns `Ok`.
+/// Runs `body` now as one transaction, which is committed if it returns `Ok`. If anything ends that
+/// transaction sooner, such as a `COMMIT` in `body`, the call fails and nothing is written.
 ///
 /// Either result is released only once the mesh has confirmed that this instance owns the volume,
 /// and has acked every commit that `body` made or saw. So `body` must let nothing out by another
@@ -31,11 +32,27 @@ pub fn transact<T, E: Into<Error>>(
     body: impl FnOnce(&Connection) -> Result<T, E>,
 ) -> Withheld<T> {
     Withheld::of(|| {
-        let transaction = Transaction::new_unchecked(connection, TransactionBehavior::Immediate)?;
-        let value = body(&transaction).map_err(Into::into)?;
-        transaction.commit()?;
+        run_marked(connection, "BEGIN IMMEDIATE")?;
+        let _unless_committed = RollBack(connection);
+        let value = body(connection).map_err(Into::into)?;
+        run_marked(connection, "COMMIT")?;
         Ok(value)
     })
+}
+
+fn run_marked(connection: &Connection, sql: &str) -> rusqlite::Result<()> {
+    connection.execute_batch(&format!("{sql} {CLOSURE_MARK}"))
+}
+
+/// Ends a closure's transaction if it is still open, even after a panic.
+struct RollBack<'a>(&'a Connection);
+
+impl Drop for RollBack<'_> {
+    fn drop(&mut self) {
+        if !self.0.is_autocommit() {
+            let _ = run_marked(self.0, "ROLLBACK");
+        }
+    }
 }
 
 /// A connection that works as [`Volume::transact`] does: statements run at once, and their results

@@ -14,11 +14,14 @@ from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from ._errors import Error
 from ._sqlite import cause, withhold
+from ._transaction import refuse_coroutine
 
 if TYPE_CHECKING:
     import sqlite3
 
 T = TypeVar("T")
+_MARK = "/* tallyguard's closure */"
+"""The VFS lets only a statement with this mark end a transaction that began with it."""
 
 
 class _Call(Generic[T]):
@@ -34,9 +37,16 @@ class _Call(Generic[T]):
 
     def run(self, connection: sqlite3.Connection) -> None:
         try:
-            connection.execute("BEGIN IMMEDIATE")
-            with connection:
+            was_open = connection.in_transaction
+            try:
+                connection.execute(f"BEGIN IMMEDIATE {_MARK}")
                 self.value = self.body(connection)
+                refuse_coroutine(self.value)
+                # `connection.commit()` does nothing if it was opened with `autocommit=True`.
+                connection.execute(f"COMMIT {_MARK}")
+            finally:
+                if connection.in_transaction and not was_open:
+                    connection.execute(f"ROLLBACK {_MARK}")
         except BaseException as failure:
             # Only this thread can learn the cause.
             self.failure = cause(failure) or failure
@@ -90,8 +100,9 @@ def _run_batch(connection: sqlite3.Connection) -> None:
 def transact(connection: sqlite3.Connection, body: Callable[[sqlite3.Connection], T]) -> T:
     """Calls `body(connection)` as one transaction, inside `withhold`.
 
-    If `body` raises, nothing is written. Threads may share a connection that is used for nothing
-    else, which is fastest; `body` may then be called on any of those threads.
+    If `body` raises, nothing is written. Nor is it if `body` tries to end the transaction, as
+    `with connection` and `executescript` do, which is an error. Threads may share a connection that
+    is used for nothing else, which is fastest; `body` may then be called on any of those threads.
     """
     if (get_ident(), connection) in _running:
         raise Error("a transaction cannot be started inside another on the same connection")

@@ -50,14 +50,19 @@ class Transaction:
             raise self._error.exception()
 
 
+def refuse_coroutine(returned: object) -> None:
+    """An `async` body has not run yet, and would run outside its transaction."""
+    if type(returned) is CoroutineType:
+        returned.close()
+        raise TypeError("a transaction's body must be a plain function, and await nothing")
+
+
 def _run(handle: int, tx: Transaction) -> bool:
     # An exception cannot pass through C, and must not come out before the mesh has confirmed it.
     try:
         tx._handle = handle
         tx._returned = returned = tx._body(tx)
-        if type(returned) is CoroutineType:
-            returned.close()
-            raise TypeError("a transaction's body must be a plain function, and await nothing")
+        refuse_coroutine(returned)
     except BaseException as error:
         tx._raised = error
         return False

@@ -128,6 +128,25 @@ fn a_load_is_confirmed_at_each_row_if_a_trigger_or_a_collation_could_tell_of_the
 }
 
 #[test]
+fn a_later_insert_of_a_load_is_confirmed_before_it_calls_a_function_of_the_programs() {
+    for (name, arguments, call) in [
+        ("own", 0, "own()"),
+        ("own", 0, "abs(\"own\" /* quoted */ ())"),
+        ("regexp", 2, "'a' REGEXP 'b'"),
+        ("->>", 2, "'a' ->> 'b'"),
+        ("current_date", 0, "CURRENT_DATE"),
+    ] {
+        let launch = Launch::new();
+        let flags = rusqlite::functions::FunctionFlags::SQLITE_UTF8;
+        launch.db.create_scalar_function(name, arguments, flags, |_| Ok(7)).unwrap();
+        launch.db.execute_batch("BEGIN; INSERT INTO t VALUES (abs(2))").unwrap();
+        launch.db.execute_batch("INSERT INTO t VALUES (3)").unwrap();
+        launch.take_over();
+        assert_fenced(&launch.db, &format!("INSERT INTO t VALUES ({call})"));
+    }
+}
+
+#[test]
 fn exclusive_locking_is_refused_however_it_is_asked_for() {
     let launch = Launch::new();
     for sql in ["PRAGMA locking_mode = EXCLUSIVE", "PRAGMA main.\"Locking_Mode\"('exclusive')"] {
