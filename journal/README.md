@@ -71,6 +71,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [The second independent check](second-independent-check.md) | Do they still hold with quorum writes, activation and commands that are cut off? |
 | | [The third independent check](third-independent-check.md) | Does the new recovery hold with two laptops, restored directories and outside signers? |
 | | [The check of the cell](checking-the-cell.md) | Can poor links, datagrams, large rounds or a cached disk give a wrong answer, or one host stall the rest? |
+| | [Checking the interfaces](checking-the-interfaces.md) | Can a closure commit half of itself, or a fenced instance still read through SQLite? |
 | | [The check as a new user](new-user-check.md) | Do the upgrade and the guides work, and can SQLite or a decoder be fooled? |
 | Speed | [The baseline](baseline.md) | How fast was it before any tuning? |
 | | [The benchmark's fleet](benchmark-fleet.md) | How do 40,000 volumes on one machine stay out of the figures? |

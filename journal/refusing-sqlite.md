@@ -30,7 +30,7 @@ Each point was read in 3.40.1 and 3.55. Both versions run the step test.
 - **A backup beside an open cursor makes no call at all** if its pages are cached, and the cursor pins them. We first thought of emptying the cache, which cannot drop pinned pages. With any `mmap_size`, though, the pager calls `xFetch` before it looks in its cache, for every page but the first. Ours maps nothing, and confirms when the second page is fetched outside a step. A database of one page, which has no table, escapes that.
 - `sqlite3_serialize` in 3.40 fills a page that it cannot read with zeros and reports success.
 - Before it says "no such table", SQLite checks its schema and drops any error. The step test found that: an instance without a mesh denied a table that existed. The cause is now given for that error too. Inside a transaction that has its lock, preparing still answers from the snapshot's schema, as no callback comes first.
-- A replaced callback cannot be read back, so the guard runs `SELECT 1` and sees which of its callbacks answer. A trace callback that is replaced beside an unfinished query is noticed only once the connection next takes its lock.
+- A replaced callback cannot be read back, so the guard runs `SELECT 1` and sees which of its callbacks answer. [A later check](checking-the-interfaces.md) made it look beside an unfinished query too.
 
 ## `RETURNING` outside `BEGIN`
 

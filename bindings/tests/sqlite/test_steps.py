@@ -108,6 +108,13 @@ def test_a_replaced_instance_tells_nothing(language: Language, volume: str) -> N
     list(at_each_step(fence))
 
 
+def test_a_closure_cannot_end_its_own_transaction(language: Language, volume: str) -> None:
+    guest = language.run_until(volume, 0)
+    for ending in ("COMMIT", "ROLLBACK"):
+        assert guest.ask(f"transact {ending}") == "0 bad_request rolled_back"
+    language.check(guest, range(len(STEPS)))
+
+
 def test_a_timeout_says_what_it_left_of_the_transaction(language: Language, volume: str) -> None:
     guests = list(
         at_each_step(lambda place: language.run_until(f"{volume}-{place}", place, timeout=5))

@@ -50,6 +50,8 @@ class _Call(Generic[T]):
         except BaseException as failure:
             # Only this thread can learn the cause.
             self.failure = cause(failure) or failure
+            # The value may be the unfinished write that failed the commit, and would fail the next.
+            vars(self).pop("value", None)
 
 
 _lock = Lock()
@@ -120,6 +122,11 @@ def transact(connection: sqlite3.Connection, body: Callable[[sqlite3.Connection]
         raise
     if not call.is_taken:
         _run_batch(connection)
-    if call.failure:
-        raise call.failure
-    return call.value
+    try:
+        if call.failure:
+            raise call.failure
+        return call.value
+    finally:
+        # The failure's traceback holds the call. A cycle would keep the body's cursors open,
+        # and the connection on their old snapshot.
+        call.failure = None
