@@ -11,7 +11,7 @@ It looked for other cases of the faults that release 0.2 had.
   statements, `RETURNING`, `BEGIN` and queries. It was crashed, taken over, and paused while a clone booted. The leader was killed and paused, and the whole mesh frozen.
   Every call was recorded with its times, and each write had its own id.
 - That record was checked against the final volume: each result was stored, no write that failed without doubt had landed, no answer was older than one that had ended before it began,
-  no body ran twice, and transfers kept their total. It held for 102,816 calls through 20 faults before the fixes, and for 110,332 through 21 after the first of them.
+  no body ran twice, and transfers kept their total. It held for 102,816 calls through 20 faults before the fixes, and for 108,540 through 20 after the last.
 
 As in earlier checks, load found nothing. Every fault came from reading.
 
