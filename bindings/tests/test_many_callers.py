@@ -138,5 +138,7 @@ def test_the_same_holds_for_64_sqlite_connections(mesh: Mesh, style: str) -> Non
         for language, program in programs.items()
     ]
     if style == "closure":
-        limiters.append(Limiter(mesh, connections.set_up(programs["Python"]), "shared", "shared"))
+        limiters.append(
+            Limiter(mesh, connections.set_up(programs["Python"]), "shared", "Python-shared")
+        )
     interrupt(mesh, limiters)
