@@ -11,6 +11,7 @@ pub(crate) use page::StorePage;
 
 use crate::format::entry::{self, Entries, KeyChange};
 use page::{PAGE_BYTES, lead_of, paginate};
+use std::sync::atomic::{AtomicU32, Ordering};
 
 /// A page below this size is joined with the next, if both fit in one.
 const SPARSE_BYTES: usize = PAGE_BYTES / 4;
@@ -21,6 +22,8 @@ pub(crate) struct Store {
     pages: Vec<StorePage>,
     keys: usize,
     live_bytes: usize,
+    /// Where recent searches ended. They are only guesses, so a write need not amend them.
+    recent_pages: [AtomicU32; 16],
 }
 
 impl Store {
@@ -39,9 +42,24 @@ impl Store {
     }
 
     /// The only page that can hold `key`.
+    ///
+    /// Among keys with a long common prefix each step of a search misses the cache twice. So this
+    /// first tries the page that a similar key had, and the last page, where a load appends.
     fn page_for(&self, key: &[u8]) -> usize {
         let (lead, later) = (lead_of(key), self.pages.get(1..).unwrap_or_default());
-        later.partition_point(|page| page.starts_by(lead, key))
+        let starts_by = |page: &StorePage| page.starts_by(lead, key);
+        let is_right = |&at: &usize| {
+            let Some((before, after)) = later.split_at_checked(at) else { return false };
+            before.last().is_none_or(starts_by) && !after.first().is_some_and(starts_by)
+        };
+        let slot = key.len() + usize::from(key.last().copied().unwrap_or(0));
+        let recent = &self.recent_pages[slot % self.recent_pages.len()];
+        let guesses = [recent.load(Ordering::Relaxed) as usize, later.len()];
+        guesses.into_iter().find(is_right).unwrap_or_else(|| {
+            let at = later.partition_point(starts_by);
+            recent.store(at as u32, Ordering::Relaxed);
+            at
+        })
     }
 
     pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
