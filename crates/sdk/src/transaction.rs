@@ -97,6 +97,15 @@ impl<'a> Transaction<'a> {
         self.set(key.as_ref(), Some(value.as_ref()))
     }
 
+    /// For the SQLite adapter, which has many pages to give. `value` is erased, and is not copied.
+    #[doc(hidden)]
+    pub fn put_owned(&mut self, key: &[u8], value: Vec<u8>) -> Result<(), Error> {
+        let value = Wiped(value);
+        limits::check_entry(key, Some(&value))?;
+        self.0.changes.0.insert(key.to_vec(), Some(value));
+        Ok(())
+    }
+
     /// Deleting an absent key is a write all the same.
     ///
     /// # Errors

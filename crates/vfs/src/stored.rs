@@ -5,7 +5,7 @@
 //! "sqlite/" name 0 index: u32   that block of the file, unless it is all zeros
 //! ```
 
-use crate::block::{BLOCK, blocks_in};
+use crate::block::{BLOCK, PlainBlock, blocks_in};
 use tallyguard_sdk::{Error, Transaction, View};
 
 const PREFIX: &[u8] = b"sqlite/";
@@ -71,10 +71,10 @@ impl DatabaseKeys {
         &mut self,
         tx: &mut Transaction<'_>,
         index: u64,
-        block: Option<&[u8]>,
+        block: Option<PlainBlock>,
     ) -> Result<(), Error> {
         match block {
-            Some(block) => tx.put(self.of_block(index), block),
+            Some(block) => tx.put_owned(self.of_block(index), block.into_bytes()),
             None => tx.delete(self.of_block(index)),
         }
     }

@@ -6,7 +6,7 @@ use std::ffi::{c_char, c_int, c_void};
 
 pub(super) type FullPathname = unsafe extern "C" fn(*mut RawVfs, Text, c_int, *mut c_char) -> c_int;
 
-/// Version 1 of `sqlite3_vfs`.
+/// Version 2 of `sqlite3_vfs`. Another VFS may be of version 1, and lack the last field.
 #[repr(C)]
 pub(super) struct RawVfs {
     pub version: c_int,
@@ -30,6 +30,7 @@ pub(super) struct RawVfs {
     pub sleep: Option<extern "C" fn(*mut RawVfs, c_int) -> c_int>,
     pub current_time: Option<unsafe extern "C" fn(*mut RawVfs, *mut f64) -> c_int>,
     pub get_last_error: *const c_void,
+    pub current_time_ms: Option<unsafe extern "C" fn(*mut RawVfs, *mut i64) -> c_int>,
 }
 
 /// It is never inlined, so that it has one address.
