@@ -43,6 +43,13 @@ impl Changes {
         self.starting_at(&[])
     }
 
+    /// Each value is freed as soon as the store has it, so that the next can use its memory.
+    pub fn apply_to(self, store: &mut Store) {
+        for (key, value) in self.0 {
+            store.apply(KeyChange { key: &key, value: value.as_ref().map(|it| &it[..]) });
+        }
+    }
+
     /// The write to `key`, if there is one.
     pub fn get<'a>(&'a self, key: &'a [u8]) -> Option<KeyChange<'a>> {
         self.0.get(key).map(|value| KeyChange { key, value: value.as_ref().map(|it| &it[..]) })

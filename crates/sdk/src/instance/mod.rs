@@ -243,7 +243,8 @@ impl Instance {
         }
         let mut transaction = Transaction::new(&owner.store);
         let result = body(&mut transaction).and_then(|value| Ok((value, transaction.finish()?)));
-        let wrote = result.as_ref().is_ok_and(|(_, changes)| owner.commit(changes, bare));
+        let result = result.map(|(value, changes)| (value, owner.commit(changes, bare)));
+        let wrote = matches!(result, Ok((_, true)));
         let ticket = self.take_call(if wrote { CallKind::Write } else { CallKind::Read })?;
         Ok((result.map(|(value, _)| value), ticket))
     }

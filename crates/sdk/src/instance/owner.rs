@@ -24,7 +24,7 @@ impl ServingStore {
     }
 
     /// Applies a transaction's writes. Returns whether there were any.
-    pub fn commit(&mut self, changes: &Changes, bare: &mut BareInstance) -> bool {
+    pub fn commit(&mut self, changes: Changes, bare: &mut BareInstance) -> bool {
         let writes = changes.entries().next().is_some();
         if writes {
             self.write(changes, bare);
@@ -32,10 +32,10 @@ impl ServingStore {
         writes
     }
 
-    fn write(&mut self, changes: &Changes, bare: &mut BareInstance) {
+    fn write(&mut self, changes: Changes, bare: &mut BareInstance) {
         bare.ownership.taken += 1;
         self.log.push(bare.ownership.taken, changes.entries(), &self.store);
-        changes.entries().for_each(|entry| self.store.apply(entry));
+        changes.apply_to(&mut self.store);
     }
 
     /// Starts whatever the disk can start. Returns whether it has nothing left to do.
@@ -45,7 +45,7 @@ impl ServingStore {
         }
         self.log.drive(&bare.ownership, &self.store, &mut bare.outputs);
         if self.log.wants_a_record(&self.store) {
-            self.write(&Changes::default(), bare);
+            self.write(Changes::default(), bare);
             bare.demand_confirmation();
             self.log.drive(&bare.ownership, &self.store, &mut bare.outputs);
         }

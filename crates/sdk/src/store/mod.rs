@@ -44,7 +44,8 @@ impl Store {
     /// The only page that can hold `key`.
     ///
     /// Among keys with a long common prefix each step of a search misses the cache twice. So this
-    /// first tries the page that a similar key had, and the last page, where a load appends.
+    /// first tries the page that a similar key had, then the last page, where a load appends, and
+    /// then counts on from the former, which finds any of a database's numbered blocks.
     fn page_for(&self, key: &[u8]) -> usize {
         let (lead, later) = (lead_of(key), self.pages.get(1..).unwrap_or_default());
         let starts_by = |page: &StorePage| page.starts_by(lead, key);
@@ -54,12 +55,13 @@ impl Store {
         };
         let slot = key.len() + usize::from(key.last().copied().unwrap_or(0));
         let recent = &self.recent_pages[slot % self.recent_pages.len()];
-        let guesses = [recent.load(Ordering::Relaxed) as usize, later.len()];
-        guesses.into_iter().find(is_right).unwrap_or_else(|| {
-            let at = later.partition_point(starts_by);
-            recent.store(at as u32, Ordering::Relaxed);
-            at
-        })
+        let near = recent.load(Ordering::Relaxed) as usize;
+        let counted = || near.checked_add_signed(self.pages.get(near)?.distance_to(lead, key)?);
+        let guess = [near, later.len()].into_iter().find(is_right);
+        let at = guess.or_else(|| counted().filter(is_right));
+        let at = at.unwrap_or_else(|| later.partition_point(starts_by));
+        recent.store(at as u32, Ordering::Relaxed);
+        at
     }
 
     pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
@@ -122,5 +124,34 @@ impl Store {
             self.live_bytes += entry.live_len();
         }
         self.pages.push(page);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::BTreeMap;
+
+    #[test]
+    fn a_guessed_page_is_never_wrong_as_pages_come_and_go() {
+        let (mut store, mut model, mut random) = (Store::default(), BTreeMap::new(), 1_u64);
+        let mut below = |limit: u64| {
+            random = random * 48271 % 0x7fff_ffff;
+            random % limit
+        };
+        for step in 0..20_000_u32 {
+            let name: &[u8] = [&b""[..], b"long prefix/a", b"long prefix/b"][below(3) as usize];
+            let key = [name, &(below(64) as u32).to_be_bytes()].concat();
+            assert_eq!(store.get(&key), model.get(&key).map(Vec::as_slice));
+            let length = [None, Some(10), Some(PAGE_BYTES), Some(PAGE_BYTES)][below(4) as usize];
+            let value = length.map(|length| vec![step as u8; length]);
+            store.apply(KeyChange { key: &key, value: value.as_deref() });
+            match value {
+                Some(value) => model.insert(key, value),
+                None => model.remove(&key),
+            };
+        }
+        let stored = store.pages.iter().flat_map(StorePage::entries);
+        assert!(stored.map(|entry| entry.key).eq(model.keys().map(Vec::as_slice)));
     }
 }

@@ -59,6 +59,13 @@ impl StorePage {
         self.lead.cmp(&lead).then_with(|| first_key(&self.bytes).cmp(key)).is_le()
     }
 
+    /// How far `key` is after its first key, if the two are alike and end in big-endian numbers.
+    pub(super) fn distance_to(&self, lead: Lead, key: &[u8]) -> Option<isize> {
+        let number = |key: &[u8]| key.last_chunk().copied().map(i32::from_be_bytes);
+        let first = (self.lead == lead).then(|| self.first_key())?;
+        Some(number(key)?.wrapping_sub(number(first)?) as isize)
+    }
+
     /// Whether it has entries, and all of their keys come before `key`.
     pub(super) fn ends_before(&self, key: &[u8]) -> bool {
         self.entries().last().is_some_and(|last| last.key < key)
