@@ -7,7 +7,7 @@
 //! and synced while SQLite works. They lie past the committed length, where no reader looks, until
 //! the commit moves that length. The volume keeps its writes in order, so the commit's ack covers them.
 
-use crate::block::{BLOCK, PlainBlock, blocks_in, is_zero, pieces};
+use crate::block::{BLOCK, PlainBlock, blocks_in, pieces};
 use crate::draft::{BlockMap, UncommittedBlocks};
 use crate::shared::{Ack, SharedDatabase, Snapshot};
 use crate::stored::Header;
@@ -126,18 +126,20 @@ impl FileContents {
     fn stage_bytes(&mut self, offset: u64, bytes: &[u8]) -> Result<(), Error> {
         for piece in pieces(offset, bytes.len()) {
             let part = &bytes[piece.in_buffer];
+            let mut amended;
             let block = if part.len() == BLOCK {
-                PlainBlock::copy_of(part)
+                part
             } else {
-                let mut block = PlainBlock::zeroed();
-                self.read(piece.index * BLOCK as u64, &mut block)?;
-                block[piece.in_block].copy_from_slice(part);
-                block
+                amended = PlainBlock::zeroed();
+                self.read(piece.index * BLOCK as u64, &mut amended)?;
+                amended[piece.in_block].copy_from_slice(part);
+                &amended
             };
-            if self.with_stored(piece.index, |stored| *stored == *block)? {
+            // SQLite writes all of a large row's pages, though most have not changed.
+            if self.with_stored(piece.index, |stored| stored == block)? {
                 self.draft.remove(piece.index);
             } else {
-                self.draft.insert(piece.index, Some(block).filter(|block| !is_zero(block)));
+                self.draft.insert(piece.index, PlainBlock::unless_zero(block));
             }
         }
         Ok(())
