@@ -93,6 +93,7 @@ fn platforms_and_relays_are_upgraded_and_no_node_or_program_restarts() {
     under_load(|operator| {
         let before = of_nodes(&operator.status(), "member");
         operator.fetch_new_release().turn_to(RUNBOOKS, "Upgrade the platforms").rest();
+        operator.shell("cmp new/tallyguard-platform host-1/tallyguard-platform");
         operator.turn_to(RUNBOOKS, "Upgrade the relays").rest();
         assert_eq!(of_nodes(&operator.status(), "member"), before);
         operator.turn_to(RUNBOOKS, "Stop a node").rest();

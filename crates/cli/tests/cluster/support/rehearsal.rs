@@ -162,7 +162,7 @@ impl Rehearsal {
     pub fn fetch_new_release(&mut self) -> &mut Self {
         self.shell(
             r#"mkdir new
-            for name in tallyguard tallyguard-node; do
+            for name in tallyguard{,-node,-platform}; do
               { cat "$(command -v $name)"; echo 2; } > new/$name; chmod +x new/$name
             done"#,
         );
