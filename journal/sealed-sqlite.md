@@ -69,7 +69,7 @@ Hashing and encrypting hold the volume's lock, and so stop that thread too. Seal
 ### Since every call is guarded
 
 The guard's callbacks run for every row. At first a load of 400,000 rows took 2.2 times plain SQLite's CPU time. Remembering the last insert's text, skipping the progress handler once a statement needs nothing more,
-and not locking the volume for each row brought that to about 1.8. In wall time it is 1.23 to 1.40, where release 0.2 had 1.05, so safety has cost this target. The largest part left is SQLite reading the clock twice to trace a statement's end.
+and not locking the volume for each row brought that to about 1.8. In wall time it was 1.23 to 1.40, where release 0.2 had 1.05. [A later page](sqlite-speed.md#bulk-loads) traces the rest.
 
 For 10,000 rows from Rust, the medians of nine runs were 0.2 ms for the first row, 8.8 for the rest and 4.3 for the commit on a plain file. Sealed, they were 0.6, 14.2 and 7.0.
 Those runs sent blocks ahead every 512 KiB, to overlap the commit's copying with its sync. That was no better (1.37 to 1.71, against 1.37 to 1.43), so it is still 2 MiB.

@@ -36,4 +36,4 @@ On the quiet machine it raised the rate from about 3,000 to 4,800 a second, whic
 ## What is left
 
 Rust and C stop at 5,000 to 8,000 a second, so a transaction holds the lock for 125 to 200 microseconds. It starts with cold caches on another core, and takes the volume's lock about ten times beside the threads that acks have woken.
-Running a batch of closures on one thread, as Python now does, is the next thing to try there.
+Running a batch of closures on one thread, as Python now does, is the next thing to try there. [A later page](sqlite-speed.md#closures) shortens that time on large databases.

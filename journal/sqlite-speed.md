@@ -1,0 +1,73 @@
+# Where sealed SQLite spends its time
+
+## The problem
+
+Once every call was guarded, bulk loads took 1.23 to 1.43 times plain SQLite's time, against a target of 1.25. A one-row commit took 1.51 to 1.55 puts, against 1.5. And 64 connections'
+closures reached 6.9 to 8.5 times one connection's rate on large data, and 4.4 from Python, against 10. No fix was allowed to change what is confirmed or refused, or when.
+
+Except where it says otherwise, this page was measured from Rust on a machine with up to twice as many busy threads as cores, with the versions taking turns. Profiles are from `perf` at 10 kHz.
+
+## Bulk loads
+
+Three loads of 400,000 rows gave 10,800 samples on a plain file, and 17,200 on the sealed database's calling thread, although its disk writes are on another. The largest differences were:
+
+| Work | Samples |
+|---|---|
+| The guard's callbacks, for each row | 1,700 |
+| The clock, which SQLite reads twice for each statement whose end is traced | 1,600 |
+| Copying, allocating and erasing pages | 1,500 |
+| Searching the store for each new block's place | 1,300 |
+| Hashing and encrypting | 650 |
+
+The search was the surprise. The store compares the first eight bytes of keys without touching its pages, but all of a database's keys share those. So each step of a search missed the cache twice.
+
+| Version, each on top of the last | 10,000 rows, ms | 400,000 rows, ms | Verdict |
+|---|---|---|---|
+| Plain SQLite | 6.9 | 220 | |
+| Sealed, as it was | 13.1 | 306 | |
+| Try a recent page and the last page before searching | 13.5 | 282 | Kept |
+| Move a page into the transaction, and give SQLite the time as an integer | 12.2 | 281 | Kept |
+| Read the kernel's coarse clock | 11.6 | 271 | Dropped: `datetime('now')` would lag behind the program's own clock by a tick |
+
+These are the fastest of 15 and of 5 runs, since the medians moved by a third with the machine's load. Later a write's values were freed as the store took each one, which was not timed alone.
+
+Sealing the blocks that are sent ahead on another thread would take about a fifth of the samples off the caller. It was not built, because a full or fenced volume would then refuse a later row than it does now.
+
+## A one-row commit
+
+A commit of 2.41 ms was a confirmation of 0.51, a put of 1.62 and 0.28 of its own. That thread used 282 µs of CPU time, where a put and a get together use 103. Its profile showed SQLite's parser, though the statement was prepared once.
+The guard explains a single write only if other connections could share its sync, but it counted its own pending confirmation as such a connection.
+
+| Version, each on top of the last | Commit, ms | Times a put | CPU µs |
+|---|---|---|---|
+| As it was | 2.41 | 1.49 | 282 |
+| The fixes for loads | 2.40 | 1.47 | 266 |
+| Check the callbacks while the confirmation is in flight | 2.37 | 1.47 | 280 |
+| Explain nothing on a lone connection | 2.36 | 1.44 | 237 |
+
+All are kept. Two round trips and one sync are 1.32 puts here, and more where a sync is faster, so that ratio says as much about the disk as about the code.
+
+## Closures
+
+Closures run one at a time, so their rate is set by the time under the write lock. On 100,000 rows of 1.5 kB, the store's search was the largest part of that outside the kernel.
+
+| Search | µs of it in each closure |
+|---|---|
+| Binary | 76 |
+| A recent page first | 82, since rows are picked at random |
+| Also count on from that page, as blocks have consecutive numbers and a page each | 29 |
+
+A guess is checked against the pages on both sides, so a wrong one costs only time. Alone, a lookup among 40,000 blocks fell from 2,135 to 468 ns. Among 100 to a million small keys it went from between 290 and 1,739 ns to between 288 and 1,686, and lost at most 47.
+Keeping more of each page's first key beside its pointer was not tried: it would enlarge the list that every split shifts, and would still fail for a long name.
+
+For one row of 50 kB, copying and erasing led instead. SQLite writes all thirteen of the row's pages, and each was copied before it was found unchanged. It is now compared first, which was not timed alone.
+
+### Python
+
+Closures on a connection each used 645 µs of CPU time apiece, against 205 when one thread ran them all. The rest is spent waiting for and handing over the GIL and the write lock.
+
+| Version | A second | CPU µs | Verdict |
+|---|---|---|---|
+| As it was | 2,776 | 645 | |
+| Queue on a Python lock, and so never wait inside SQLite | 3,280 | 415 | Dropped: the busy timeout would not hold, and 18% is far from the target |
+| One thread runs the waiting closures of all connections | 4,859 | 206 | Dropped: `sqlite3` refuses a connection on another thread unless told otherwise, and sharing one connection already offers this |
