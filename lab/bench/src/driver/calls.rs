@@ -17,7 +17,9 @@ pub enum Purpose {
     Handshake(Box<Initiator>),
     /// The request that follows a handshake.
     Boot(Sealed),
-    Traffic(Sealed, Intent),
+    /// Its program keeps the intent, since a later write's ack may come first.
+    Write(Sealed),
+    Read(Sealed, Intent),
 }
 
 /// Tags count up, so the oldest call is at the front and none is searched for.

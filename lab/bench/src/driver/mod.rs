@@ -122,6 +122,12 @@ impl<'a> Driver<'a> {
         self.work_until(|it| it.traffic.next_at().is_none() && signals.calm.load(Relaxed))?;
         self.score.results.hedges = self.hedges() - earlier_hedges;
         self.work_until(|it| it.calls.is_empty())?;
+        for program in &mut self.programs {
+            let host = program.host;
+            program
+                .take_unacked_writes()
+                .for_each(|it| self.score.record(host, it, Fate::Failed, self.now));
+        }
         self.launch_every(LAST_HEAD_EVERY)?;
         Ok(self.score.finish())
     }
@@ -202,13 +208,17 @@ impl<'a> Driver<'a> {
         let intent = Intent { at: self.now - late, late, is_write };
         self.score.note_lateness(intent.at, self.now);
         let program = &mut self.programs[slot];
-        let Some(command) = (if is_write { program.next_write() } else { Some(Command::Head) })
+        let Some(command) =
+            (if is_write { program.next_write(intent) } else { Some(Command::Head) })
         else {
             self.score.record(program.host, intent, Fate::Failed, self.now);
             return Ok(());
         };
         let request = self.seal(slot, command);
-        self.make(slot, Purpose::Traffic(request, intent))
+        self.make(
+            slot,
+            if is_write { Purpose::Write(request) } else { Purpose::Read(request, intent) },
+        )
     }
 
     fn seal(&mut self, slot: usize, command: Command) -> Sealed {
@@ -225,7 +235,9 @@ impl<'a> Driver<'a> {
 
     fn send_again(&mut self, tag: u64) -> Result<()> {
         let Some(Call { slot, purpose, .. }) = self.calls.get_mut(tag) else { return Ok(()) };
-        if let Purpose::Boot(request) | Purpose::Traffic(request, _) = purpose {
+        if let Purpose::Boot(request) | Purpose::Write(request) | Purpose::Read(request, _) =
+            purpose
+        {
             self.frame.clear();
             *request = self.programs[*slot].seal_next(request.command, &mut self.frame);
         }
@@ -257,6 +269,17 @@ impl<'a> Driver<'a> {
         Ok(())
     }
 
+    /// Advances are cumulative, so as in the SDK an ack also ends the wait for earlier writes.
+    fn score_acked_writes(&mut self, slot: usize, timing: Option<Timing>) {
+        let program = &mut self.programs[slot];
+        while let Some(intent) = program.take_acked_write() {
+            self.score.record(program.host, intent, Fate::Acked, self.now);
+            if let Some(timing) = timing {
+                self.score.record_timing(intent, timing, self.now);
+            }
+        }
+    }
+
     fn take_answer(&mut self, call: Call, body: &[u8], timing: Option<Timing>) -> Result<()> {
         let (program, is_first) = (&mut self.programs[call.slot], self.start.is_none());
         let checked = match call.purpose {
@@ -278,18 +301,21 @@ impl<'a> Driver<'a> {
                 self.booting -= 1;
                 program.hear_last_head(request, body)
             }
-            Purpose::Traffic(request, intent) => {
+            Purpose::Write(request) => {
+                let checked = program.hear(request, body);
+                self.score_acked_writes(call.slot, timing);
+                checked
+            }
+            Purpose::Read(request, intent) => {
                 let checked = program.hear(request, body);
                 let fate = if checked.is_ok() { Fate::Acked } else { Fate::Failed };
                 self.score.record(program.host, intent, fate, self.now);
-                if let Some(timing) = timing.filter(|_| intent.is_write) {
-                    self.score.record_timing(intent, timing, self.now);
-                }
                 checked
             }
         };
         if let Err(why) = checked {
-            self.score.results.violations.add(format!("program {}: {why}", program.number));
+            let number = self.programs[call.slot].number;
+            self.score.results.violations.add(format!("program {number}: {why}"));
         }
         Ok(())
     }
@@ -302,9 +328,8 @@ impl<'a> Driver<'a> {
         while let Some(call) = self.calls.take_older(self.now.saturating_sub(timeout)) {
             let Program { number, host, .. } = self.programs[call.slot];
             match call.purpose {
-                Purpose::Traffic(_, intent) => {
-                    self.score.record(host, intent, Fate::Failed, self.now)
-                }
+                Purpose::Write(_) => {}
+                Purpose::Read(_, intent) => self.score.record(host, intent, Fate::Failed, self.now),
                 _ => bail!("the mesh did not answer a launch of program {number}"),
             }
         }

@@ -1,5 +1,7 @@
 //! A program that is only a session: what it asks, and what each answer must say.
 
+use crate::fleet::Intent;
+use std::collections::VecDeque;
 use tallyguard_protocol::frame::{Answer, Session};
 use tallyguard_protocol::ids::{Digest, Mac};
 use tallyguard_protocol::record::{Command, Record, VolumeState, WINDOW};
@@ -16,6 +18,8 @@ pub struct Program {
     /// The highest counters that it has sent, and that have been acked.
     sent: u64,
     acked: u64,
+    /// The writes that have not been scored. The last has the counter `sent`.
+    unscored: VecDeque<Intent>,
 }
 
 /// What a reply must match.
@@ -28,15 +32,34 @@ pub struct Sealed {
 
 impl Program {
     pub fn new(number: usize, host: usize) -> Self {
-        Self { number, host, session: None, serial: 0, epoch: None, sent: 0, acked: 0 }
+        Self {
+            number,
+            host,
+            session: None,
+            unscored: VecDeque::new(),
+            serial: 0,
+            epoch: None,
+            sent: 0,
+            acked: 0,
+        }
     }
 
     /// None while a whole window of its writes is unacked.
-    pub fn next_write(&mut self) -> Option<Command> {
+    pub fn next_write(&mut self, intent: Intent) -> Option<Command> {
         (self.sent - self.acked < WINDOW).then(|| {
             self.sent += 1;
+            self.unscored.push_back(intent);
             Command::Advance { counter: self.sent, digest: self.digest_at(self.sent) }
         })
+    }
+
+    pub fn take_acked_write(&mut self) -> Option<Intent> {
+        let is_acked = self.unscored.len() as u64 > self.sent - self.acked;
+        self.unscored.pop_front_if(|_| is_acked)
+    }
+
+    pub fn take_unacked_writes(&mut self) -> impl Iterator<Item = Intent> {
+        self.unscored.drain(..)
     }
 
     pub fn seal_next(&mut self, command: Command, out: &mut Vec<u8>) -> Sealed {
@@ -145,7 +168,8 @@ mod tests {
         let (request, frame) = reply(&cell, &mut program, claim, CLAIMED);
         program.hear(request, &frame).unwrap();
 
-        let write = program.next_write().unwrap();
+        let intent = Intent { at: Default::default(), late: Default::default(), is_write: true };
+        let write = program.next_write(intent).unwrap();
         let written = Record { counter: 101, digest: program.digest_at(101), ..CLAIMED };
         for wrong in [
             CLAIMED,
@@ -159,7 +183,9 @@ mod tests {
         }
         let (request, mut frame) = reply(&cell, &mut program, write, written);
         assert!(program.hear(Sealed { serial: 0, ..request }, &frame).is_err());
+        assert!(program.take_acked_write().is_none());
         program.hear(request, &frame).unwrap();
+        assert!(program.take_acked_write().is_some() && program.take_acked_write().is_none());
         *frame.last_mut().unwrap() ^= 1;
         assert!(program.hear(request, &frame).is_err());
 
