@@ -11,7 +11,7 @@ main doubts against the source and the journal. It built nothing and ran no comm
 
 | The page said | The source says | Mend |
 |---|---|---|
-| To upgrade a platform, copy `tallyguard` and restart the unit. | The unit runs `tallyguard-platform`, so that restarts the old one. The rehearsal runs `tallyguard platform`, so no test noticed. | The runbook names the binary in words. Its commands did not change in this reading. |
+| To upgrade a platform, copy `tallyguard` and restart the unit. | The unit runs `tallyguard-platform`, so that restarts the old one. The rehearsal runs `tallyguard platform`, so no test noticed. | The runbooks now copy that binary too. |
 | Charters and orders are at version 2, and no operator's file is past it. | Orders are at 1. Charters, delegations and manifests are at 3. | The list of formats agrees with the source. |
 | While a majority is well, the other *nodes* can do no more harm than by stopping. | A compromised node can forge any answer, as the threat model says. | The promise is about their *hosts*. |
 
