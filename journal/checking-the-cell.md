@@ -49,6 +49,33 @@ A relay could leave a node that says nothing but "busy". The host would then for
 tell from real ones. A whole fix needs programs to tell their relay that an answer was no good, and must keep a hostile
 program from ejecting sound nodes that way.
 
+## What clients saw
+
+Each workload was drawn from a seed: 2,000 programs at 20,000 calls a second for 44 s. Every 5 s it had a link fault, a
+second fault of a node (a kill onto a kept, old or empty disk, a pause, clones, or another link), a fault of a gateway or
+of hosts' networks, crashes, and clones or rollbacks of the hottest programs. Some also froze a third node. Each history
+went through `check --healed`.
+
+| Build | Runs | Calls | Faults | Violations | Failed writes | Seeds of the tests from outside |
+|---|---|---|---|---|---|---|
+| Before the fix, large rounds and the cache | 5 | 4,409,536 | 189 | 0 | 0 | 2, passed |
+| With them | 4 | 3,608,754 | 147 | 0 | 0 | 2, passed |
+| With them, and sizes shrunk by hand | 4 | 3,433,185 | 154 | 0 | 0 | 2, passed |
+
+This load is too light for a large round. So in the last row every round went first to a near majority, three changed rows
+made a file of records, and a checkpoint came every 256 KiB. That build also recovered a growing cell of 152,000 records
+under load, with no violation in 271,562 calls. 8,000 new seeds of the simulator passed after the fix.
+
+| Old fault | What was seen |
+|---|---|
+| A cut link, a slow leader, slow name lookups | Their reproducers pass. With only faults of links, nodes and gateways, the longest of 280 boots took 158 ms. |
+| A storm that feeds itself | With the mesh on one core, 6,000 boots took 6.9 s and none was refused. Release 0.2 took 26 s and refused 4,231. |
+| A gateway that stutters; floods of valid boots | The longest waits were 46 and 74 ms. A first run of each showed seconds, all in the benchmark's one fleet thread, so it was given four. |
+| No leader just after the cell was healthy | Four copies of the two swap tests at once on two cores passed 24 times of 24. |
+
+Some boots in the mixed runs took 1 to 5 s. In the one run that was traced, those were clones that lost and were refused, and
+one boot while hosts dropped their own messages. The slowest runs had a fleet that was itself seconds late.
+
 ## The changed fault tests
 
 Each was read beside what it replaced, and none had to be mended.
@@ -66,4 +93,5 @@ Each was read beside what it replaced, and none had to be mended.
 
 - The waits and ratios that the targets name. The machine was shared, with a load average of 30 to 60.
 - A hostile host among real processes that picks its moments. Only the simulator and the scripted test have one.
-- Rounds of 256 writes or more under recorded faults. This load is too light for them, so only the simulator's shrunk sizes and their own tests have them.
+- A rejoin at millions of records, and datagrams over a network that is not loopback.
+- The relays' hedging was read for wrong answers and for lying nodes, and not for its timing.
