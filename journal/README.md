@@ -31,6 +31,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Poor links and slow leaders](poor-links.md) | How is a node that half works kept from doing more harm than a dead one? |
 | | [Rejoin](rejoin.md) | How does a node come back when its disk may be old? |
 | | [A cell that lives for years](large-cells.md) | What breaks at ten million records? |
+| | [Dormant records](dormant-records.md) | How do checkpoints and rejoins avoid the records that do not change? |
 | | [One group](one-group.md) | Should a cell run several Raft groups? |
 | | [Recovery](recovery.md) | What opens a cell whose majority has restarted? |
 | | [An interrupted recovery](interrupted-recovery.md) | What if that is itself cut off? |

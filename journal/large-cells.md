@@ -88,7 +88,7 @@ A joiner votes about 1 s after its last part arrives, or 4 s if imports have bee
 | Write the checkpoint while the parts arrive | It saves about 1 s of 4 on a fast link, and 1 s of 20 on a slow one. |
 | Encode records more tightly, or compress the parts | 64 of a record's 95 bytes are random, so it saves a quarter at most. |
 | Fetch from several voters | It helps only if the limit is not the joiner's own link, which we did not measure. |
-| Start from the old launch's checkpoint, fetch what has changed, and check a hash of the whole | It would send about a tenth, and is the one to try. The state would need a hash that is kept up to date, and each record the index of its last change. |
+| Start from the old launch's checkpoint, fetch what has changed, and check a hash of the whole | It has been built since: see [dormant records](dormant-records.md#the-rejoin). |
 
 ## The limit
 
