@@ -60,11 +60,12 @@ went through `check --healed`.
 |---|---|---|---|---|---|---|
 | Before the fix, large rounds and the cache | 5 | 4,409,536 | 189 | 0 | 0 | 2, passed |
 | With them | 4 | 3,608,754 | 147 | 0 | 0 | 2, passed |
-| With them, and sizes shrunk by hand | 4 | 3,433,185 | 154 | 0 | 0 | 2, passed |
+| The frozen code (8746131) | 4 | 3,597,456 | 147 | 0 | 0 | 2, passed |
+| Just before the cache landed, merged with it, and with sizes shrunk by hand | 4 | 3,433,185 | 154 | 0 | 0 | 2, passed |
 
 This load is too light for a large round. So in the last row every round went first to a near majority, three changed rows
 made a file of records, and a checkpoint came every 256 KiB. That build also recovered a growing cell of 152,000 records
-under load, with no violation in 271,562 calls. 8,000 new seeds of the simulator passed after the fix.
+under load, with no violation in 271,562 calls. So did the frozen code, in 284,602. 8,000 new seeds of the simulator passed after the fix.
 
 | Old fault | What was seen |
 |---|---|
