@@ -89,8 +89,8 @@ acked 50,000 writes a second on one volume with a p99 of 2.7 ms.
 | 64 callers from C reach 0.8 times Rust's rate | Met: 0.95 to 1.25 |
 | 64 callers from Python reach 15 times one caller's rate | Met by `asyncio` for values up to 1.5 kB, at 31 to 40. [**Missed**](many-callers.md#threads) by threads, at 9 to 11, and by both for values of 50 kB. |
 | Their p99 is within 10 times one caller's median | Met by Rust, C and `asyncio` for values up to 1.5 kB. **Missed** by Python's threads, and for values of 50 kB except by a loop on one key. |
-| A one-row commit within 1.5 times a put | **Missed** narrowly by a statement, at 1.51 to 1.55. It is confirmed and then committed, so it takes two round trips. A closure takes one. |
-| A bulk load within 1.25 times plain SQLite | **Missed** from Rust and for small loads, at up to 1.43 |
-| 64 SQLite connections reach 10 times one connection's rate, with a p99 within 10 times its median | Met by statements from Rust and C, and by most of their closures on small data. **Missed** by other closures, and by Python, whose statements reach the rate only on small data. |
+| A one-row commit within 1.5 times a put | At the limit: a statement takes 1.47 to 1.49, but 1.51 and 1.52 from Rust and C in a database of 200 MiB, which is **missed**. It is confirmed and then committed, so it takes two round trips. A closure takes one. |
+| A bulk load within 1.25 times plain SQLite | Met for large rows, and for 400,000 small ones from C and Python. [**Missed**](sqlite-speed.md) for those from Rust, at 1.39, and for 10,000 rows, at 1.30 to 1.47. |
+| 64 SQLite connections reach 10 times one connection's rate, with a p99 within 10 times its median | Met by statements from Rust and C, and by most of their closures on small data. **Missed** by other closures, and by Python, whose statements reach the rate except on a row of 50 kB, but never the p99. |
 
 The causes are traced for [the loads](sealed-sqlite.md#bulk-loads) and [the connections](sqlite-connections.md).

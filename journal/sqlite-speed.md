@@ -71,3 +71,23 @@ Closures on a connection each used 645 µs of CPU time apiece, against 205 when 
 | As it was | 2,776 | 645 | |
 | Queue on a Python lock, and so never wait inside SQLite | 3,280 | 415 | Dropped: the busy timeout would not hold, and 18% is far from the target |
 | One thread runs the waiting closures of all connections | 4,859 | 206 | Dropped: `sqlite3` refuses a connection on another thread unless told otherwise, and sharing one connection already offers this |
+
+## What it came to
+
+[The figures](../docs/understand/performance.md#sqlite) are from a quiet machine, as were those before. The two sets were taken on different occasions, and single runs differ by a tenth, so only the larger changes mean much.
+The third of the three runs of loads and commits was disturbed by the machine's host, and is counted all the same. The connections' bursts were cut from 0.5 to 0.35 s.
+
+| | Before | After | Target |
+|---|---|---|---|
+| 750 rows of 64 KiB | 1.15 to 1.30 | 0.92 to 1.10 | Met |
+| 400,000 rows, from C and Python | 1.23 to 1.24 | 1.20 to 1.21 | Met |
+| 400,000 rows, from Rust | 1.40 | 1.39 (1.29, 1.39 and 1.54) | Missed |
+| 10,000 rows | 1.37 to 1.43 | 1.30 to 1.47 | Missed |
+| A one-row commit | 1.51 to 1.55 | 1.47 to 1.52 | Met in four cases of six |
+| Closures on 100,000 rows, from Rust and C | 7.8 and 7.2 | 9.5 and 8.3 | Missed |
+| Their p99 | 10 and 11 | 10 and 15 | Missed from C |
+| Closures on one row of 50 kB, from Rust and C | 8.5 and 6.9 | 7.9 and 7.9 | Missed |
+| Python's closures | 4.2 to 4.5 | 4.2 to 4.4 | Missed |
+
+So the fixes helped where pages are the work. The gain for small rows from Rust that the busy machine showed was not confirmed. Those rows pay for the guard's callbacks and the clock, which every row must pass.
+Why C's p99 on 100,000 rows rose was not traced.
