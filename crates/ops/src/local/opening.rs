@@ -62,6 +62,8 @@ fn plan_recovery(
     keys: &Throwaway,
     nodes: &[&LocalNode],
 ) -> Result<Proposal> {
+    // A recovery may have been cut off between a holder's record and its saved signature.
+    keys.report_records(cell)?;
     let directory = directory::read_for_drafting(cell)?;
     let source = directory.source()?;
     let waiver = !keys.records_cover(&source)?;

@@ -117,6 +117,25 @@ fn dev_can_be_killed_at_any_moment_of_its_own_recovery() {
     assert_kept(&dev, &written);
 }
 
+/// A holder's record is synced before its signature is saved, and the power can go in between.
+#[test]
+fn dev_recovers_a_successor_whose_confirmation_only_a_holder_remembers() {
+    let mesh = Local::start(|_| {});
+    let written = mesh.cut_power_under(load(&mesh));
+    mesh.plan().ok();
+    mesh.sign_plan(1).ok();
+    mesh.sign_plan(2).ok();
+    assert_eq!(run(&mut mesh.command(&["recover", "apply"])).code, Some(6));
+    let unsaved = mesh.scratch("confirmation.json");
+    std::fs::copy(mesh.cell().confirmation_path(), &unsaved).unwrap();
+    mesh.sign(1, &unsaved).ok();
+    let mesh = mesh.stop();
+
+    let recovered = LocalMesh::recover(LocalOptions::new(&mesh.dir, BINARY)).unwrap();
+    assert_eq!(recovered.charters()[0].generation(), 2);
+    assert_kept(&mesh, &written);
+}
+
 /// Applies a plan while the one node that holds its state is dead.
 fn apply_without_the_bootstrap_node(mesh: &Local) {
     mesh.plan().ok();
