@@ -41,6 +41,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Following an activation](following.md) | How does a fleet come back from a recovery with nothing signed or shipped? |
 | | [The record of events](events.md) | How is an attacker named, in a record that it cannot flush? |
 | | [Formats that can change](format-versions.md) | How does a release change its formats and still open what was stored? |
+| | [Pinning a release](pinning-a-release.md) | How does a test notice that two fields were swapped? |
 | | [Changing the state with no halt](levels.md) | How does a release add to the replicated state while older nodes still vote? |
 | | [A write that outruns its claim](guards.md) | Who may claim a write that only one honest log has kept? |
 | | [What comes from outside a cell](borders.md) | Why can no other cell, and no limited key, stop a cell or crowd out its volumes? |

@@ -55,3 +55,13 @@ Nothing else differed between builds. Cargo's `trim-paths` would do this for a p
 the simulator and the unit tests run the real checks to get them. Operators' tools still call `unverified` for display, and the state machine does so on entries that were checked before they entered the log.
 
 A wrong assertion on the replicated state would stop every node at the same entry. So each new one was first traced through every caller, and then run through 20,000 seeds of the simulator, of which none failed.
+
+## The simulator's cache, and the platform
+
+One `cargo build` turns a feature on for every binary, so the image checked signatures through a hook that only the simulator wanted. Taking the cache away
+would have made the simulator spend most of its time on the same few tokens. But a node repeats that work too: three of a token's five signatures are on an
+enrolment and a delegation that many launches share. So a small, bounded cache is now a part of the product, and the hook is gone. 600 seeds took 33 s of
+processor time before and 35 s after, on a busy machine and with other changes between. A test allows the `testbed` feature to add its own module and nothing else.
+
+The platform runs as root, and shared a binary with the benchmark and the adversarial host. Moving those out would have broken `cargo run -- demo`, which builds
+one binary. So the platform got a binary of its own, which the systemd unit runs, and `tallyguard platform` stays for `dev` and the released guides.

@@ -3,7 +3,25 @@
 These are the verdicts on the runs that [the performance page](../docs/understand/performance.md) reports, and the
 comparisons with [release 0.1](../peers/release-0.1/README.md), which ran in turn on the same machines.
 
-## On separate machines
+## Poor links, on separate machines
+
+These are at "Let dev recover when only a holder's record has the confirmation", three runs each. The targets are no failed call, a longest wait of 50 ms,
+a p99 within 1.25 times the steady one, and boots within 1 s. The machines' own noise reached 54 ms, and twice the steady p99, between faults.
+
+| Target | Result |
+|---|---|
+| No call fails, and a boot takes at most 1 s | Met: 389 ms at most, apart from the storm |
+| One cut link | Met |
+| A cut between zones; a leader that slows; a throttled node | The 50 ms is met. The p99 is **missed** in every run of the cut (1.3 to 1.6 times), in two of the leader's and in one of the throttle's. Not traced. |
+| Two nodes that flap | **Missed** in two runs: 71 and 66 ms. It was 152 ms before a voter that hears a minority stopped after 40 ms. |
+| A gateway that stutters | **Missed**: 148 to 306 ms, worst in the first pauses. A run of an earlier build had shown 67 ms. Not traced. |
+| 15,000 boots while two nodes are frozen | **Missed**. The p99 is 1.2 to 1.7 times the steady one for three seconds, and 2.6 to 4.9 times in the last two, probably because the nodes stop pacing a storm. When the two nodes woke, a write waited 109 to 189 ms, which was not traced. |
+| 10 ms between zones; floods; boots at three times capacity | Not run on this build. [The relays' page](boot-storms.md) has earlier runs. |
+| The steady write is no slower | The p99 was 17.9, 13.8 and 11.0 ms, in turn with release 0.2's 13.6, 15.2 and 11.5. The first pair is worse, and the medians are equal. |
+| 0.6 times 0.2's processor time | **Missed**: 10.6, 10.8 and 10.5 cores against 11.4, 11.5 and 11.3, which is 0.93. The nodes' share rose by 3%. |
+| 40,000 volumes serve within 10 s of `recover apply` | Met: the full rate within 3 s. That benchmark restarts a program at its next call, so the 1% that made none booted only at the end. |
+
+## On separate machines, at release 0.2
 
 | Target | Result |
 |---|---|

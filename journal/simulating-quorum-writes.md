@@ -71,9 +71,12 @@ Each was `tallyguard sim --seeds` in a release build. A seed took 22 to 28 ms of
 Those three are seeds 2059579, 2542067 and 2554615. The owner revoked a machine in every cell, one of which was not yet activated, and that identity signed a receipt which would
 have bound nobody had it been abandoned. Such an identity now obeys the order but signs nothing (248d189).
 
-Two seeds of the million are **open**. Neither lost a write or gave a wrong answer. Both stop short of progress after a machine was revoked.
+Two seeds of that million stayed open in release 0.2. Neither lost a write or gave a wrong answer. Both stop short of progress after a machine was revoked.
 
 | Seed | What happens |
 |---|---|
 | 141409 | A move never finishes, although the owner has levelled both cells' floors and revocations, and has ordered it sent again. |
 | 291763 | A cell of three cannot be recovered. One seat's machine is revoked, so its log is not used, and a second seat's log counts as missing although its disk is honest. |
+
+The first was the product's fault: a move whose receipt was lost never ended once its volume had moved back. The second was the simulator's, whose operator never copied
+logs. With both mended, and the operator's real rules in the simulator, seeds 0 to 1,000,000 passed at cf0be59.

@@ -1,0 +1,33 @@
+# Pinning what a release stores and sends
+
+## The problem
+
+The binary formats have no field names. Swapping `index` and `term` in the replicated state still decoded, lost acked writes in a mesh
+that release 0.2 had stored, and passed every test. The only fixtures were release 0.1's, which go through a frozen copy of the old types.
+
+## The options
+
+| Option | Why not, or why |
+|---|---|
+| Decode old bytes, encode them again and compare | Two swapped fields of one type pass, which is the very fault. |
+| Compare a schema that is traced from the types | It fails on any hand-written encoding, even one that keeps the bytes, and level 3 needed several. We did not build it. |
+| Only a whole stored mesh | It shows that a recovery works, but reaches few variants and no peer or admin message. |
+| **Bytes beside the same value as JSON, by name** | A swap changes the JSON. A new field or variant does not. |
+
+We kept the last two. Release 0.2's own types made the vectors, through a deserializer that gives every number and id another value. Of 20,000 values of
+each type, it keeps the few that together show every variant and both sides of every option. That came to about 240 vectors.
+
+Bytes are not all that must stay. During a rolling upgrade two releases apply the same entries, so they must make the same state of them. Three real
+logs of that mesh are therefore kept record by record, with the state that 0.2 replays from each prefix. A freeze lasts milliseconds and we could not
+cut the power inside one, but eight of those prefixes end inside one.
+
+The swap now fails three tests, each of which names the field.
+
+## What went wrong
+
+The first two stored meshes had no move under way, though the script seemed to start one. Release 0.2's tools had refused it, once because the destination
+was frozen and once for its lower floors, and the script took any failure for the timeout that it wanted. It now demands that exit code.
+
+## Not pinned
+
+A delegation's limits travel inside its list of signatures, and the made-up values never take that form. The stored mesh has such a key only as JSON.
