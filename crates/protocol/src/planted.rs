@@ -1,8 +1,9 @@
 //! Deliberate faults, so that tests can show that the checks notice them, and shrunk size limits, so
 //! that a few volumes reach the code that otherwise needs thousands.
 //!
-//! They need both the `planted-bugs` feature and debug assertions. The feature alone is not
-//! enough, because `cargo test --release` turns it on for the binaries in `target/release` too.
+//! The faults need both the `planted-bugs` feature and debug assertions. The feature alone is not
+//! enough, because `cargo test --release` turns it on for the binaries in `target/release` too. The
+//! simulator of any build can shrink the limits, and a node never does.
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Bug {
@@ -74,7 +75,6 @@ impl Bug {
     }
 }
 
-#[cfg(feature = "planted-bugs")]
 #[derive(Clone, Copy)]
 enum Shrunk {
     None,
@@ -82,7 +82,6 @@ enum Shrunk {
     All,
 }
 
-#[cfg(feature = "planted-bugs")]
 thread_local!(static SHRUNK: std::cell::Cell<Shrunk> = const { std::cell::Cell::new(Shrunk::None) });
 
 /// A limit on how much is done in one step. No promise may depend on its value.
@@ -95,34 +94,24 @@ pub struct Size {
 impl Size {
     #[inline(always)]
     pub fn get(self) -> usize {
-        #[cfg(feature = "planted-bugs")]
-        if cfg!(debug_assertions) {
-            match SHRUNK.get() {
-                Shrunk::All => return self.shrunk,
-                Shrunk::Only(size) if size == self => return self.shrunk,
-                Shrunk::Only(_) | Shrunk::None => {}
-            }
+        match SHRUNK.get() {
+            Shrunk::All => self.shrunk,
+            Shrunk::Only(size) if size == self => self.shrunk,
+            Shrunk::Only(_) | Shrunk::None => self.usual,
         }
-        self.usual
     }
 
     /// Runs `test` with every size shrunk on the current thread.
-    #[cfg(feature = "planted-bugs")]
     pub fn shrink_all<R>(test: impl FnOnce() -> R) -> R {
         Self::shrink(Shrunk::All, test)
     }
 
     /// Runs `test` with only the sizes that equal this one shrunk.
-    #[cfg(feature = "planted-bugs")]
     pub fn shrink_alone<R>(self, test: impl FnOnce() -> R) -> R {
         Self::shrink(Shrunk::Only(self), test)
     }
 
-    #[cfg(feature = "planted-bugs")]
     fn shrink<R>(which: Shrunk, test: impl FnOnce() -> R) -> R {
-        if !cfg!(debug_assertions) {
-            panic!("shrunk sizes need debug assertions");
-        }
         let before = SHRUNK.replace(which);
         let result = test();
         SHRUNK.set(before);

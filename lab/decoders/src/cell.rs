@@ -7,6 +7,7 @@ use crate::Target;
 use crate::fixture::FIXTURE;
 use crate::instant_cell::NONCE;
 use crate::recording::RECORDING;
+use crate::rejoin::REJOIN;
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 use tallyguard_mesh::{LogRecord, LogRecordV1, PeerMessage, ReplayedLog};
@@ -26,7 +27,8 @@ pub const PEER_MESSAGE: Target = Target {
     samples: || {
         assert!(RECORDING.messages.iter().any(PeerMessage::is_bulky), "no snapshot was sent");
         // One of each kind and length. The kind follows the version.
-        let encoded = RECORDING.messages.iter().map(|message| wire::PEER_LINK.encode(message));
+        let messages = RECORDING.messages.iter().chain(&REJOIN.messages);
+        let encoded = messages.map(|message| wire::PEER_LINK.encode(message));
         let by_shape: BTreeMap<_, _> = encoded.map(|it| ((it[1], it.len()), it)).collect();
         by_shape.into_values().collect()
     },
@@ -42,7 +44,10 @@ pub const PEER_MESSAGE: Target = Target {
 /// The input is a log's records, without their encryption, as a leaked machine could seal them.
 pub const LOG_RECORDS: Target = Target {
     name: "log_records",
-    samples: || RECORDING.logs.values().map(|log| wire::NODE_LOG.encode(log)).collect(),
+    samples: || {
+        let logs = RECORDING.logs.values().chain(REJOIN.checkpoints.values());
+        logs.map(|log| wire::NODE_LOG.encode(log)).collect()
+    },
     feed: |bytes| {
         let Ok(records) = wire::NODE_LOG.decode::<Vec<LogRecord>>(bytes) else { return false };
         ReplayedLog::replay(MEMBER, records).is_ok_and(|log| log.is_some())

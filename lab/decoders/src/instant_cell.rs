@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tallyguard_mesh::{AttestedPeer, LogRecord, Node, Output, PeerMessage, Retention, Start};
+use tallyguard_mesh::{
+    AttestedPeer, LogRecord, Node, Output, PeerMessage, RecordCache, Retention, Start,
+};
 use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::GenesisRules;
@@ -20,6 +22,9 @@ pub struct Recording {
     pub charter: Option<Charter>,
     pub messages: Vec<PeerMessage>,
     pub logs: BTreeMap<MemberId, Vec<LogRecord>>,
+    /// Each member's files of records and its last checkpoint, as a reader would get them.
+    pub checkpoints: BTreeMap<MemberId, Vec<LogRecord>>,
+    record_files: BTreeMap<MemberId, Vec<LogRecord>>,
     pub replies: Vec<AdminReply>,
     /// What the cell last sent to another.
     pub last_sent: Option<AdminRequest>,
@@ -29,6 +34,10 @@ pub struct InstantCell {
     pub bed: Testbed,
     pub rules: GenesisRules,
     pub nodes: Vec<(AttestedPeer, Node<()>)>,
+    /// For the nodes that are launched from now on.
+    pub retention: Retention,
+    /// What the next launch finds on its disk.
+    pub cache: Option<RecordCache>,
     now: Duration,
     /// From the last answer to a program.
     pub last_record: Record,
@@ -39,7 +48,18 @@ impl InstantCell {
     pub fn new() -> Self {
         let bed = Testbed::new(1);
         let (rules, (nodes, now, recording)) = (bed.rules(3, 0), Default::default());
-        Self { bed, rules, nodes, now, last_record: Record::UNBORN, recording }
+        // With so little in memory, a node that joins needs a snapshot.
+        let retention = Retention { in_memory: 1, ..Retention::default() };
+        Self {
+            bed,
+            rules,
+            nodes,
+            retention,
+            cache: None,
+            now,
+            last_record: Record::UNBORN,
+            recording,
+        }
     }
 
     fn launch(&mut self, seat: u64, start: Start) {
@@ -47,10 +67,8 @@ impl InstantCell {
         let launch = Arc::new(self.bed.launch(seat, Testbed::node_manifest(self.rules.origin())));
         let exchange_key = launch.identity().key.exchange;
         let peer = AttestedPeer::attest(&launch.token, &origin, Some(&exchange_key.0[..])).unwrap();
-        // With so little in memory, a node that joins needs a snapshot.
-        let retention = Retention { in_memory: 1, ..Retention::default() };
-        let node = Node::new(launch, start, self.bed.secret()).unwrap().with_retention(retention);
-        self.nodes.push((peer, node));
+        let node = Node::new(launch, start, self.bed.secret()).unwrap();
+        self.nodes.push((peer, node.with_retention(self.retention).with_cache(self.cache.take())));
     }
 
     fn link(&mut self) {
@@ -121,6 +139,20 @@ impl InstantCell {
                 self.recording.logs.entry(from).or_default().push(record);
                 self.nodes[place].1.synced(sequence_number);
             }
+            Output::StoreRecords(update) => {
+                let (changed, files) = (update.changed(), &mut self.recording.record_files);
+                let files = files.entry(from).or_default();
+                if changed.is_none() {
+                    files.clear();
+                }
+                files.extend(update.pieces(changed.as_deref()));
+            }
+            Output::Compact(checkpoint) => {
+                let mut log = self.recording.record_files.get(&from).cloned().unwrap_or_default();
+                log.push(checkpoint);
+                self.recording.checkpoints.insert(from, log);
+            }
+            Output::Task(task) => self.nodes[place].1.finish_task(task.run()),
             Output::Answer { answer: Answer::VolumeState(VolumeState::Live(record)), .. } => {
                 self.last_record = record;
             }

@@ -12,6 +12,7 @@ mod operator;
 mod papers;
 mod program;
 mod recording;
+mod rejoin;
 mod session;
 pub mod signed_contents;
 mod volume;
@@ -42,6 +43,7 @@ pub const TARGETS: &[Target] = &[
     cell::PEER_MESSAGE,
     cell::LOG_RECORDS,
     cell::LOG_RECORDS_V1,
+    rejoin::RECORD_CACHE,
     cell::SIGNED_OFFER,
     cell::ADMIN_REPLY,
     program::BARE_FILES,

@@ -2,18 +2,23 @@
 
 use crate::fixture::FIXTURE;
 use crate::{Target, archive, masked};
+use serde::Serialize;
 use std::collections::VecDeque;
 use std::io::{self, Read, Write};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, LazyLock};
 use tallyguard_adversary::disk::Snapshot;
 use tallyguard_enclave::Dir;
-use tallyguard_node::log::{self, LogEvent, LogFileName, LogHandle, LogJob, LogKeys, SeatMarker};
+use tallyguard_node::log::{
+    self, LogEvent, LogFileName, LogHandle, LogJob, LogKeys, Loggable, RecordSource, SeatMarker,
+};
 use tallyguard_node::peers::attest::Attestor;
-use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::ids::{MemberId, VolumeId};
 use tallyguard_protocol::wire;
 
-const RECORDS: u64 = 3;
+const RECORDS: u64 = 4;
+/// One member's log starts from a checkpoint alone, and the other's from a file of records too.
+const FIRST_CHECKPOINTS: [u8; 2] = [0, 2];
 /// Longer than all that one side sends in a handshake.
 const HANDSHAKE_BYTES: usize = 1024;
 
@@ -95,7 +100,7 @@ impl Write for End {
 
 pub const NODE_LOG: Target = Target {
     name: "node_log",
-    samples: || vec![archive::pack(&GENUINE_LOG)],
+    samples: || GENUINE_LOGS.iter().map(archive::pack).collect(),
     feed: |bytes| {
         let scratch = tempfile::tempdir().unwrap();
         let files = archive::unpack(bytes, |name| LogFileName::parse(name).is_some());
@@ -110,6 +115,8 @@ pub const NODE_LOG: Target = Target {
                 Vec::from_iter(0..=RECORDS).starts_with(&records),
                 "{records:?} was never held"
             );
+            let rests_on = usize::from(member.0[1]);
+            assert!(records.is_empty() || records.len() > rests_on, "records with no checkpoint");
             whole |= records.last() == Some(&RECORDS);
         }
         whole
@@ -120,20 +127,49 @@ fn log_keys(member: MemberId) -> LogKeys {
     LogKeys::new(&FIXTURE.cell.nodes[0].sealing_key, FIXTURE.certificate(), member)
 }
 
-/// Checkpoint 0, then each record in a frame of its own.
-static GENUINE_LOG: LazyLock<Snapshot> = LazyLock::new(|| {
+/// As a checkpoint, it rests on a file of all the lower numbers.
+#[derive(Clone, Copy, Serialize)]
+struct Numbered(u64);
+
+impl Loggable for Numbered {
+    fn take_records(&mut self) -> Option<Box<dyn RecordSource<Self>>> {
+        (self.0 > 0).then(|| Box::new(*self) as _)
+    }
+}
+
+impl RecordSource<Self> for Numbered {
+    fn volumes(&self) -> usize {
+        self.0 as usize
+    }
+
+    fn changed(&self) -> Option<Vec<VolumeId>> {
+        None
+    }
+
+    fn pieces<'a>(&'a self, _: Option<&'a [VolumeId]>) -> Box<dyn Iterator<Item = Self> + 'a> {
+        Box::new((0..self.0).map(Self))
+    }
+}
+
+static GENUINE_LOGS: LazyLock<[Snapshot; 2]> = LazyLock::new(|| FIRST_CHECKPOINTS.map(write_log));
+
+/// The checkpoint, whose number is in the member's id, and then each record in a frame of its own.
+fn write_log(checkpoint: u8) -> Snapshot {
+    let (member, checkpoint) = (MemberId([1, checkpoint, 0, 0, 0, 0, 0, 0]), checkpoint.into());
     let (scratch, (report, synced)) = (tempfile::tempdir().unwrap(), channel());
-    let (dir, keys) = (Dir::at(scratch.path()).unwrap(), log_keys(MemberId([1; 8])));
+    let (dir, keys) = (Dir::at(scratch.path()).unwrap(), log_keys(member));
     let node = &FIXTURE.cell.nodes[0];
     let marker = SeatMarker::new(&node.sealing_key, node.identity().machine);
-    let tell = move |event: LogEvent<u64>| {
+    let tell = move |event: LogEvent<Numbered>| {
         if let LogEvent::Synced { .. } = event {
             report.send(()).unwrap();
         }
     };
     let log = LogHandle::start(dir, keys, marker, tell).unwrap();
-    let appends = (1..=RECORDS).map(|record| LogJob::Append { sequence_number: record, record });
-    for job in [LogJob::Replace { sequence_number: 0, record: 0 }].into_iter().chain(appends) {
+    let appends = (checkpoint + 1..=RECORDS)
+        .map(|it| LogJob::Append { sequence_number: it, record: Numbered(it) });
+    let first = LogJob::Replace { sequence_number: checkpoint, record: Numbered(checkpoint) };
+    for job in [first].into_iter().chain(appends) {
         log.submit(vec![job]);
         synced.recv().unwrap();
     }
@@ -144,4 +180,4 @@ static GENUINE_LOG: LazyLock<Snapshot> = LazyLock::new(|| {
         bytes.truncate(data + 64);
     }
     files
-});
+}

@@ -6,6 +6,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `story` | One seed from start to end |
+//! | `shrunk` | Seeds with tiny size limits |
 //! | `world` | Virtual time and its events |
 //! | `mesh` | Nodes, their links and their disks |
 //! | `fleet` | Programs and their disks, agents, gateways and their connections |
@@ -25,6 +26,7 @@ mod mesh;
 mod operator;
 mod plan;
 mod rng;
+mod shrunk;
 mod story;
 mod sweep;
 #[cfg(test)]
@@ -33,4 +35,4 @@ mod world;
 
 pub use hard::Hard;
 pub use story::{Run, run};
-pub use sweep::{Failure, Summary, sweep};
+pub use sweep::{Failure, Limits, Summary, sweep};

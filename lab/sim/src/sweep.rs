@@ -15,8 +15,18 @@ pub struct Failure {
     pub violation: String,
 }
 
+/// The size limits that a seed runs with. Under each, the same number is another story.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Limits {
+    #[default]
+    Usual,
+    Shrunk,
+}
+
 #[derive(Debug, Default, Serialize)]
 pub struct Summary {
+    pub limits: Limits,
     pub seeds: u64,
     pub events: u64,
     pub virtual_ms: u64,
@@ -28,18 +38,14 @@ pub struct Summary {
 }
 
 /// Runs every seed. `progress` hears of each, with the totals so far.
-pub fn sweep(seeds: Range<u64>, progress: impl Fn(&Summary) + Sync) -> Summary {
-    sweep_with(seeds, run, progress)
-}
-
-pub(crate) fn sweep_with(
-    seeds: Range<u64>,
-    run: fn(u64) -> Run,
-    progress: impl Fn(&Summary) + Sync,
-) -> Summary {
+pub fn sweep(seeds: Range<u64>, limits: Limits, progress: impl Fn(&Summary) + Sync) -> Summary {
+    let run = match limits {
+        Limits::Usual => run,
+        Limits::Shrunk => crate::shrunk::run,
+    };
     let hard_states = Hard::ALL.iter().map(|&state| (state, 0)).collect();
     let (seeds, summary) =
-        (Mutex::new(seeds), Mutex::new(Summary { hard_states, ..Summary::default() }));
+        (Mutex::new(seeds), Mutex::new(Summary { limits, hard_states, ..Summary::default() }));
     let next_seed = || seeds.lock().unwrap().next();
     std::thread::scope(|scope| {
         for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
@@ -82,7 +88,8 @@ impl fmt::Display for Summary {
             writeln!(f, "seed {seed} failed: {violation}")?;
         }
         if let Some(Failure { seed, .. }) = self.failures.first() {
-            writeln!(f, "replay one with: tallyguard sim --seeds {seed} --log debug")?;
+            let flag = if self.limits == Limits::Shrunk { " --shrunk" } else { "" };
+            writeln!(f, "replay one with: tallyguard sim{flag} --seeds {seed} --log debug")?;
         }
         write!(
             f,

@@ -1,6 +1,7 @@
 use crate::failure::Exit;
 use crate::output::OutputMode;
 use std::ops::Range;
+use tallyguard_sim::Limits;
 
 const SEEDS_BETWEEN_REPORTS: u64 = 1000;
 
@@ -10,10 +11,14 @@ pub struct Args {
     /// From A up to but not including B, or a single seed.
     #[arg(long, value_name = "A..B", value_parser = parse_seeds, default_value = "0..1000")]
     seeds: Range<u64>,
+    /// Shrink every size limit, so that a few volumes reach the code for large and busy cells.
+    #[arg(long)]
+    shrunk: bool,
 }
 
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
-    let summary = tallyguard_sim::sweep(args.seeds, |so_far| {
+    let limits = if args.shrunk { Limits::Shrunk } else { Limits::Usual };
+    let summary = tallyguard_sim::sweep(args.seeds, limits, |so_far| {
         if so_far.seeds % SEEDS_BETWEEN_REPORTS == 0 {
             tracing::info!(seeds = so_far.seeds, failed = so_far.failures.len(), "simulating");
         }

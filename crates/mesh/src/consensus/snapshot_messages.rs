@@ -43,10 +43,14 @@ impl Consensus {
         if self.disk_is_backed_up() {
             return;
         }
+        if !can_patch {
+            // It would only double the memory that the snapshot takes.
+            self.cache = None;
+        }
         match self.incoming_snapshot.receive(part) {
             Received::Nothing => {}
             Received::Part(ack) => {
-                if ack.parts == 1 && can_patch && self.cache.is_some() {
+                if ack.parts == 1 && self.cache.is_some() {
                     out.push(Message::WantOutline(ack.name).to(from));
                 }
                 out.push(Message::SnapshotAck(ack).to(from));

@@ -90,6 +90,10 @@ impl FrameReader<'_> {
             return Ok(alone(self.format.decode(&encoding)?));
         }
         let (resume, files, checkpoint): (_, Vec<RecordFile>, R) = format.decode(&encoding)?;
+        // Whoever has a machine's secrets could name one large file again and again.
+        if !files.is_sorted_by(|older, newer| older.number < newer.number) {
+            return Err(Malformed::Unsound("a checkpoint names each file once, in order").into());
+        }
         let mut records = Vec::new();
         for file in files {
             records.extend(self.record_file(file)?);

@@ -1,9 +1,9 @@
 use super::SEEDS;
-use crate::{Hard, run, sweep};
+use crate::{Hard, Limits, run, sweep};
 
 #[test]
 fn thousands_of_seeds_keep_every_promise_and_reach_every_hard_state() {
-    let summary = sweep(SEEDS, |_| {});
+    let summary = sweep(SEEDS, Limits::Usual, |_| {});
     assert!(summary.failures.is_empty(), "{summary}");
     assert!(Hard::ALL.iter().all(|state| summary.hard_states[state] > 0), "{summary}");
 }

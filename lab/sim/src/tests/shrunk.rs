@@ -1,60 +1,16 @@
-//! Seeds in which every size limit of rounds, drains, shards and snapshots is one or two, so that a
-//! handful of volumes takes each of them through several steps.
+//! The seeds with shrunk limits, and the planted bugs that only they can reach.
 
-use crate::faults::{Fault, NodeFault};
-use crate::operator::Chore;
-use crate::plan::{FaultRates, Plan};
-use crate::rng::{SeededRng, ms};
-use crate::story::{Run, run_with};
-use crate::sweep::sweep_with;
+use crate::shrunk::run;
+use crate::{Limits, sweep};
 use std::ops::Range;
-use tallyguard_protocol::planted::{Bug, Size};
+use tallyguard_protocol::planted::Bug;
 
 const SEEDS: Range<u64> = 0..300;
 
-fn draw(rng: &mut SeededRng) -> Plan {
-    let plan = Plan::draw(rng);
-    Plan { volumes: plan.volumes + 4, ..plan }
-}
-
-/// Each change of voters and each revocation begins a drain, which slow links draw out.
-fn draw_overlapping_drains(rng: &mut SeededRng) -> Plan {
-    Plan {
-        cells: 1,
-        voters: 3,
-        volumes: 16,
-        hop: ms(10),
-        chaos: ms(3000),
-        between_calls: ms(100),
-        between_reads: None,
-        between_faults: ms(200),
-        peer_fault_rates: FaultRates::default(),
-        host_fault_rates: FaultRates::default(),
-        faults: vec![Fault::Node(NodeFault::Kill)],
-        chores: vec![Chore::RevokeHost],
-        careful: true,
-        ..draw(rng)
-    }
-}
-
-fn run(seed: u64) -> Run {
-    Size::shrink_all(|| run_with(seed, if seed % 4 == 3 { draw_overlapping_drains } else { draw }))
-}
-
-fn keep_every_promise(seeds: Range<u64>) {
-    let summary = sweep_with(seeds, run, |_| {});
-    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
-}
-
 #[test]
 fn hundreds_of_seeds_keep_every_promise() {
-    keep_every_promise(SEEDS);
-}
-
-#[test]
-#[ignore = "takes an hour of processor time"]
-fn many_more_seeds_keep_every_promise() {
-    keep_every_promise(SEEDS.end..40_000);
+    let summary = sweep(SEEDS, Limits::Shrunk, |_| {});
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
 }
 
 /// Searches the seeds that the test of the real code runs.

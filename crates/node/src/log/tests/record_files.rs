@@ -1,6 +1,7 @@
 //! A cell whose records change a few at a time, and whose checkpoints rest on files of them.
 
 use super::*;
+use crate::log::format::{CheckpointPiece, Frame, FramePosition, RecordFile};
 use std::collections::BTreeMap;
 use tallyguard_protocol::ids::VolumeId;
 
@@ -150,6 +151,25 @@ fn a_checkpoint_whose_records_are_missing_cut_or_swapped_is_not_read() {
         fs::write(path, whole).unwrap();
     }
     assert_eq!(last_turn(&dir, &keys), Some(last));
+}
+
+#[test]
+fn a_forged_checkpoint_cannot_have_one_file_read_again_and_again() {
+    let log = Written::with_records(0);
+    let number = log.files(LogFileKind::Records)[0];
+    let (scratch, dir, keys) = log.stop();
+    let name = keys.name(LogFileKind::Checkpoint, 999);
+    for times in [1, 2] {
+        let files = vec![RecordFile { number, frames: 1 }; times];
+        let checkpoint = (FramePosition { frame: 999, ..<_>::default() }, files, (0_u64, ""));
+        let bytes = tallyguard_protocol::wire::NODE_LOG_WITH_RECORD_FILES.encode(&checkpoint);
+        let mut frame = Frame::default();
+        frame.fill(&CheckpointPiece { is_last: true, bytes: bytes.into() });
+        fs::write(scratch.path().join(name.to_string()), frame.seal(&keys.cipher(name), 0))
+            .unwrap();
+        let read: Result<Vec<Loggable>, _> = read(&dir, &keys, &[999].into(), NODE_LOG).collect();
+        assert_eq!(read.map(|records| records.len()).ok(), (times == 1).then_some(2));
+    }
 }
 
 #[test]
