@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 use tallyguard_io::{ClientTable, ConnectionId, Socket};
+use tallyguard_protocol::envelope::MAX_ADMIN;
 
 pub const LINK_NUMBERS: usize = 1 << 16;
 /// For all links' buffers together. Past it, the links that hold most are closed.
@@ -29,6 +30,8 @@ pub struct LinkAccount {
     pub wants_timings: bool,
     last_useful: Instant,
     savings: usize,
+    /// What is left of its one allowance for a long envelope, such as an order for many volumes.
+    gathering: usize,
     /// What it has said beyond its savings, and since when.
     overdraft: (usize, Instant),
     /// Its part of `buffered`.
@@ -36,6 +39,24 @@ pub struct LinkAccount {
 }
 
 impl LinkAccount {
+    fn new(now: Instant) -> Self {
+        Self {
+            wants_timings: false,
+            last_useful: now,
+            savings: 0,
+            gathering: MAX_ADMIN,
+            overdraft: (0, now),
+            charged: 0,
+        }
+    }
+
+    /// What is to pay for a turn that ended within an envelope, and so cost only a copy.
+    pub fn charge_for_gathering(&mut self, length: usize) -> usize {
+        let free = length.min(self.gathering);
+        self.gathering -= free;
+        length - free
+    }
+
     /// False if the link should be paused. Many short turns cost as much as a long one.
     pub fn settle_turn(&mut self, useful: u32, length: usize, now: Instant) -> bool {
         if useful > 0 {
@@ -76,13 +97,7 @@ impl ClientLinks {
             let idlest = self.table.iter_mut().min_by_key(|link| link.state.last_useful)?.id;
             self.close(idlest);
         }
-        let state = LinkAccount {
-            wants_timings: false,
-            last_useful: now,
-            savings: 0,
-            overdraft: (0, now),
-            charged: 0,
-        };
+        let state = LinkAccount::new(now);
         let added = self.table.add(state, |token| Socket::from_std(stream, registry, token));
         if added.is_err() {
             self.load.fetch_sub(1, Ordering::Relaxed);
@@ -132,5 +147,22 @@ impl ClientLinks {
             closed += 1;
         }
         closed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_is_not_paused_within_its_first_long_envelope_but_is_within_its_second() {
+        let now = Instant::now();
+        let mut account = LinkAccount::new(now);
+        let mut gathers = || {
+            let charge = account.charge_for_gathering(FREE_BYTES);
+            account.settle_turn(0, charge, now)
+        };
+        assert!((0..MAX_ADMIN / FREE_BYTES).all(|_| gathers()));
+        assert!(!gathers());
     }
 }

@@ -73,6 +73,10 @@ impl IoThread {
             }
         };
         self.admission.prefetch(envelopes.clone());
+        let charge = match envelopes.clone().next() {
+            Some(_) => length,
+            None => link.state.charge_for_gathering(length),
+        };
         let mut useful = 0;
         for envelope in envelopes {
             if envelope.kind == Kind::Probe {
@@ -82,7 +86,7 @@ impl IoThread {
             useful +=
                 u32::from(self.admission.take(envelope, from, now, &mut link.stream.socket.unsent));
         }
-        if !link.state.settle_turn(useful, length, now) {
+        if !link.state.settle_turn(useful, charge, now) {
             self.links.table.pause(id, now + PAUSE);
         }
         Some(length)
