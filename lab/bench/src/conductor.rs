@@ -3,6 +3,7 @@
 
 use crate::fleet::Setup;
 use crate::mesh::{OwnMesh, Span};
+use crate::options::StartAt;
 use crate::plan::PlannedFault;
 use crate::results::MeshResults;
 use crate::run::Aborted;
@@ -30,7 +31,7 @@ pub struct Conductor<'a> {
     pub mesh: Option<&'a OwnMesh>,
     pub shards: usize,
     /// When the warm-up must start, if other machines take part.
-    pub start_at: Option<SystemTime>,
+    pub start_at: Option<StartAt>,
 }
 
 impl Conductor<'_> {
@@ -79,9 +80,19 @@ impl Conductor<'_> {
         if let Some(mesh) = self.mesh.filter(|_| setup.plan.faults.iter().any(restores)) {
             mesh.hostile.remember_disks()?;
         }
-        let wait = self.start_at.map(|at| at.duration_since(SystemTime::now())).transpose();
+        let start_at = self.start_at.map(|at| self.await_start(at)).transpose()?;
+        let wait = start_at.map(|at| at.duration_since(SystemTime::now())).transpose();
         let wait = wait.context("the fleet was not ready by the common start; name a later one")?;
         Ok(*signals.start.get_or_init(|| setup.now() + wait.unwrap_or(HINT)))
+    }
+
+    /// A read of standard input cannot be interrupted, so it has a thread of its own.
+    fn await_start(&self, start_at: StartAt) -> Result<SystemTime> {
+        let reading = thread::spawn(move || start_at.time());
+        while !reading.is_finished() {
+            ensure!(self.sleep_until(self.setup.now() + NAP), Aborted);
+        }
+        reading.join().expect("reading a line does not panic")
     }
 
     /// Returns false at once if the run is given up.
@@ -144,7 +155,7 @@ impl Conductor<'_> {
             (FaultKind::CellGrowth { volumes }, _) => self
                 .setup
                 .site
-                .add_dormant(volumes, || !self.setup.signals.abort.load(Relaxed))
+                .add_dormant(|_| volumes, || !self.setup.signals.abort.load(Relaxed))
                 .inspect(|()| tracing::info!("each cell has grown by {volumes} volumes"))
                 .map(|()| Duration::ZERO),
             (FaultKind::CellRecovery { .. }, Some(mesh)) => {

@@ -25,10 +25,17 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 impl Site {
-    /// Adds `volumes` records to each cell, as fast as it takes them, while `goes_on` holds.
-    pub fn add_dormant(&self, volumes: usize, goes_on: impl Fn() -> bool + Sync) -> Result<()> {
-        let lanes = self.cells.iter().flat_map(|cell| (0..SOURCES).map(move |lane| (cell, lane)));
-        let outcomes = in_parallel(lanes.collect::<Vec<_>>(), |(cell, lane)| {
+    /// Adds to each cell the records that it `lacks`, as fast as it takes them, while `goes_on` holds.
+    pub fn add_dormant(
+        &self,
+        lacks: impl Fn(&site::Cell) -> usize,
+        goes_on: impl Fn() -> bool + Sync,
+    ) -> Result<()> {
+        let lanes = self.cells.iter().flat_map(|cell| {
+            let volumes = lacks(cell);
+            (0..SOURCES).map(move |lane| (cell, volumes, lane))
+        });
+        let outcomes = in_parallel(lanes.collect::<Vec<_>>(), |(cell, volumes, lane)| {
             let mut source = Source::new(self, cell);
             let batches = (0..volumes).step_by(MAX_ORDER_VOLUMES).skip(lane).step_by(SOURCES);
             for first in batches.take_while(|_| goes_on()) {

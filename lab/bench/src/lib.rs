@@ -29,7 +29,7 @@ mod witness;
 pub mod workload;
 
 pub use mesh::{become_gateway, start_proxy};
-pub use options::{Options, Running};
+pub use options::{Options, Running, StartAt};
 pub use run::run;
 
 /// A run's name keeps its volumes apart from those of other runs on the same mesh.

@@ -8,9 +8,10 @@ use anyhow::{Context, Result, ensure};
 use std::fs::File;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use tallyguard_ops::config::Name;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::keys::RootKey;
@@ -66,10 +67,43 @@ pub struct Running {
     /// What the volumes' names start with. All parts of a run share it, and no two runs.
     pub name: Name,
     pub part: Part,
-    pub start_at: Option<SystemTime>,
+    pub start_at: Option<StartAt>,
     pub journal: Option<PathBuf>,
     /// Boot the volumes that the journal knows, from the disks that its run left.
     pub resume: bool,
+}
+
+/// When the parts of a run start their warm-up.
+#[derive(Debug, Clone, Copy)]
+pub enum StartAt {
+    Time(SystemTime),
+    /// A line of standard input gives the time, once the fleet has booted.
+    Input,
+}
+
+impl FromStr for StartAt {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        Ok(if text == "-" { Self::Input } else { Self::Time(unix_time(text)?) })
+    }
+}
+
+impl StartAt {
+    pub(crate) fn time(self) -> Result<SystemTime> {
+        let Self::Time(time) = self else {
+            tracing::info!("the fleet has booted, and reads its start from standard input");
+            let mut line = String::new();
+            std::io::stdin().read_line(&mut line)?;
+            return unix_time(line.trim());
+        };
+        Ok(time)
+    }
+}
+
+fn unix_time(text: &str) -> Result<SystemTime> {
+    let problem = |_| Invalid(format!("the start {text:?} is not a Unix time in whole seconds"));
+    Ok(UNIX_EPOCH + Duration::from_secs(text.parse::<u32>().map_err(problem)?.into()))
 }
 
 impl Workload {
@@ -104,7 +138,7 @@ impl Options {
              outages out of the workload, and do them to the running mesh yourself",
         )?;
         require(
-            running.start_at.is_none_or(|at| at > SystemTime::now()),
+            !matches!(running.start_at, Some(StartAt::Time(at)) if at <= SystemTime::now()),
             "the common start has passed",
         )?;
         require(workload.zone_rtt().is_zero(), "`zone_rtt_ms` cannot be added to a running mesh")?;

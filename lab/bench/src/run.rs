@@ -61,8 +61,9 @@ fn prepare_and_play(plan: &Plan, options: &Options) -> Result<Results> {
         signals: Signals { abort: options.stop.clone(), ..Signals::default() },
     };
     if let (volumes @ 1.., 0) = (workload.mesh.dormant_volumes, setup.part.index) {
-        tracing::info!("adding {volumes} dormant volumes to each cell");
-        site.add_dormant(volumes, || !options.stop.load(Relaxed))?;
+        tracing::info!("filling each cell to {volumes} records with dormant volumes");
+        let lacks = |cell: &site::Cell| volumes.saturating_sub(cell.volumes() as usize);
+        site.add_dormant(lacks, || !options.stop.load(Relaxed))?;
     }
     let hosts = (0..workload.fleet.hosts).filter(|&host| setup.part.has_host(host));
     let hands = plan.deal(hosts, options.threads(workload, fleet_cores.count()));

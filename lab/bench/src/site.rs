@@ -100,8 +100,14 @@ impl Site {
     }
 
     pub fn most_volumes(&self) -> u64 {
-        let nodes = self.cells.iter().flat_map(|cell| statuses(&cell.nodes)).flatten();
-        nodes.filter_map(|node| node.view).map(|view| view.volumes).max().unwrap_or(0)
+        self.cells.iter().map(Cell::volumes).max().unwrap_or(0)
+    }
+}
+
+impl Cell {
+    pub fn volumes(&self) -> u64 {
+        let views = statuses(&self.nodes).into_iter().flatten().filter_map(|node| node.view);
+        views.map(|view| view.volumes).max().unwrap_or(0)
     }
 }
 

@@ -7,12 +7,12 @@ use std::net::SocketAddr;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 use tallyguard_bench::report::Report;
 use tallyguard_bench::results::{HostDisk, Part, Results};
 use tallyguard_bench::sweep::Sweep;
 use tallyguard_bench::workload::Workload;
-use tallyguard_bench::{Options, Running, picture};
+use tallyguard_bench::{Options, Running, StartAt, picture};
 use tallyguard_ops::config::Name;
 
 /// Run a workload on real node processes, check every answer and report.
@@ -154,9 +154,10 @@ struct RunningArgs {
     /// Run only this share of the hosts. Parts count from 0.
     #[arg(long, value_name = "I/N", requires = "mesh")]
     part: Option<Part>,
-    /// Start the warm-up at this Unix time, which must leave the fleet time to boot.
+    /// Start the warm-up at this Unix time, which must leave the fleet time to boot. With `-`, boot
+    /// first, say so in the log, and then read the time from standard input.
     #[arg(long, value_name = "SECONDS", requires = "mesh")]
-    start_at: Option<u32>,
+    start_at: Option<StartAt>,
     /// Write each call ahead to this new file, which must outlive a power cut of the volumes' disk.
     #[arg(long, value_name = "FILE", requires = "mesh")]
     journal: Option<PathBuf>,
@@ -273,7 +274,7 @@ impl RunningArgs {
             root_keys: self.root_key,
             name: self.run?,
             part: self.part.unwrap_or(Part::WHOLE),
-            start_at: self.start_at.map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds.into())),
+            start_at: self.start_at,
             journal: self.journal,
             resume: self.resume,
         })

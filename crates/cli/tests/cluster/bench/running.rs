@@ -40,6 +40,36 @@ fn the_parts_of_a_fleet_merge_into_the_whole() {
 }
 
 #[test]
+fn runs_share_a_filled_cell_and_can_be_told_their_start_once_they_have_booted() {
+    let workload = SMALL.replace("zones = 3", "zones = 3\ndormant_volumes = 3000");
+    let (dev, bench) = (Dev::start(&[]), Bench::new(&workload));
+    let play = |name: &str, flags: &[&str]| {
+        let mut command = bench.command(flags);
+        command.args(["--run", name, "--host-disk", "none", "--mesh"]).arg(&dev.dir);
+        for (flag, key) in [
+            ("--platform-root", "platform-root"),
+            ("--root-key", "root-1"),
+            ("--root-key", "root-2"),
+        ] {
+            command.arg(flag).arg(dev.dir.join(format!("throwaway/{key}.key")));
+        }
+        command
+    };
+    let volumes = |name| Report(run(&mut play(name, &[])).ok().json()).get("mesh.volumes");
+    assert_eq!([volumes("first"), volumes("second")], [3000.0 + 24.0, 3000.0 + 48.0]);
+
+    fs::write(bench.path("start"), "1\n").unwrap();
+    let told = play("third", &["--start-at", "-"])
+        .stdin(fs::File::open(bench.path("start")).unwrap())
+        .output()
+        .unwrap();
+    assert!(
+        String::from_utf8_lossy(&told.stdout).contains("not ready by the common start"),
+        "{told:?}"
+    );
+}
+
+#[test]
 fn nodes_that_the_benchmark_did_not_start_are_left_alone() {
     let bench =
         Bench::new(&with_faults(&[r#"at_s = 1, kind = "node-kill", target = 0, for_s = 1"#]));
