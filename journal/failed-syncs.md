@@ -40,8 +40,16 @@ replaces a small checkpoint with its first write. That saves the volume if the o
 | Leave a marker when the sync fails | A full thin disk hangs first, so the launch is usually killed inside that sync |
 | **Make a marker before the sync, and remove it after** | Chosen. It costs a boot one empty file |
 
-The files are then copied and renamed, since a restored file is often not the enclave's to write. **The first version was wrong:** it took the marker of a boot that was merely
-running beside it for a failed one. Launches that raced in one directory then replaced each other's files, and a test of just that race failed. A marker is now locked while its sync runs.
+The files are then copied and renamed, since a restored file is often not the enclave's to write. It took three versions.
 
-Two gaps remain. A boot that is paused between its failed sync and its exit still holds its lock, so a second boot in that moment passes it over. And a launch that is fenced while it copies
-can replace a file under its successor, which then ends with `io` and boots again.
+| Version | What was wrong |
+|---|---|
+| Any marker is a failed sync | Launches that raced in one directory replaced each other's files. |
+| A marker is locked while its sync runs, and a locked one is passed over | A boot that was paused after its failed sync still held its lock, so the next boot trusted the file. A fenced launch could still replace a file under its successor. And a boot with no room for a marker synced anyway, which used up the error and left no trace. |
+| **Any marker is a doubt, and the marker is also the right to replace a file** | Chosen. It needs no lock. |
+
+The first version had the right rule, and the fault was in the replacing. Now a copy is made first, and is renamed only if a marker that was listed before the claim is still there. A claim is
+conditional on the epoch, so a successor has listed those markers too. It removes them and then every copy, and a rename of a removed copy fails. Whichever launch finishes first has done the work for both.
+Waiting for a locked marker was rejected, since a paused process would block a takeover. So was writing in place, which a read-only file forbids.
+
+`test_power_cuts.py` stops real programs after a failed sync, and at each step of the copying.

@@ -1,17 +1,28 @@
 /* Stands between a program and its syncs. It prints what each one covers, for power_cut.py, and
- * with the argument `--fail=N` it fails the one with that number. */
+ * with the argument `--fail=N` it fails the one with that number. With `--fail=N,stop=M` it also
+ * stops the process at step M, where a step is the end of a sync or of a look at a marker. */
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <signal.h>
 #include <stdio.h>
+#include <string.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
-static int syncs_before_failure = -1;
+static int syncs_before_failure = -1, steps_before_stop = -1;
 
 __attribute__((constructor)) static void read_arguments(int count, char **arguments) {
-    sscanf(arguments[count - 1], "--fail=%d", &syncs_before_failure);
+    sscanf(arguments[count - 1], "--fail=%d,stop=%d", &syncs_before_failure, &steps_before_stop);
+}
+
+static void step(void) {
+    if (steps_before_stop-- != 0) return;
+    printf("stopped %d\n", (int)getpid());
+    fflush(stdout);
+    raise(SIGSTOP);
 }
 
 static void print_names(const char *path) {
@@ -40,6 +51,7 @@ int fsync(int descriptor) {
     (S_ISDIR(facts.stx_mode) ? print_names : print_bytes)(path);
     putchar('\n');
     fflush(stdout);
+    step();
     funlockfile(stdout);
     errno = EIO;
     return fails ? -1 : 0;
@@ -47,4 +59,11 @@ int fsync(int descriptor) {
 
 int fdatasync(int descriptor) {
     return fsync(descriptor);
+}
+
+int close(int descriptor) {
+    char link[32], path[4096] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+    if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, ".syncing")) step();
+    return (int)syscall(SYS_close, descriptor);
 }

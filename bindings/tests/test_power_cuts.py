@@ -4,11 +4,12 @@ import itertools
 import json
 import os
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
 import pytest
-from harness import Mesh, build_c
+from harness import Guest, Mesh, build_c
 from power_cut import Disk
 
 HERE = Path(__file__).parent
@@ -39,6 +40,44 @@ class Site:
         assert not boot["ok"] or [answer["value"] for answer in gets] == self.acked
         self.acked += [key for key, answer in zip(keys, writes, strict=False) if answer["ok"]]
 
+    def start(self, fail: int = -1, stop: int = -1) -> Guest:
+        return self.mesh.launch([self.program, "--", f"--fail={fail},stop={stop}"], self.volume)
+
+    def hear(self, guest: Guest) -> str:
+        """Returns the next line that is not about a sync."""
+        while not (lines := self.disk.follow(guest.receive() + "\n")):
+            pass
+        return lines[0]
+
+    def put(self, guest: Guest) -> str:
+        key = f"key-{next(self.numbers)}"
+        guest.send(f'{{"op":"put","key":"{key}","value":"{key}"}}')
+        answer = self.hear(guest)
+        if answer.startswith('{"ok":true'):
+            self.acked.append(key)
+        return answer
+
+    def resume(self, guest: Guest, stopped: str) -> str:
+        """Lets a launch go on from the line that said it stopped, and returns its next answer."""
+        process = int(stopped.removeprefix("stopped "))
+        while Path(f"/proc/{process}/stat").read_text().rpartition(") ")[2][0] != "T":
+            pass
+        os.kill(process, signal.SIGCONT)
+        return self.hear(guest)
+
+    def start_from_a_copy(self) -> dict[Path, bytes]:
+        """Leaves two writes in files that nobody has synced, and returns their contents."""
+        self.launch(puts=1)
+        self.launch(puts=1)
+        self.replace_with_a_copy()
+        return {path: path.read_bytes().rstrip(b"\0") for path in self.disk.root.iterdir()}
+
+    def cut_power_and_check(self, copied: dict[Path, bytes]) -> None:
+        self.disk.cut_power()
+        assert copied == {path: path.read_bytes().rstrip(b"\0") for path in copied}
+        assert not [*self.disk.root.glob("*.syncing"), *self.disk.root.glob("*.copying")]
+        self.launch(puts=0)
+
     def replace_with_a_copy(self) -> None:
         old = self.disk.root.rename(self.disk.root.with_suffix(".old"))
         shutil.copytree(old, self.disk.root)
@@ -67,18 +106,59 @@ def test_no_failed_sync_loses_an_acked_write(mesh: Mesh, program: Path, volume: 
 def test_no_write_rests_on_a_copy_whose_sync_failed(mesh: Mesh, program: Path, volume: str) -> None:
     for first, second in [(0, -1), (1, -1), (2, -1), *((0, second) for second in range(8))]:
         site = Site(mesh, program, f"{volume}{first}{second}")
-        site.launch(puts=1)
-        site.launch(puts=1)
-        site.replace_with_a_copy()
-        copied = {path: path.read_bytes().rstrip(b"\0") for path in site.disk.root.iterdir()}
+        copied = site.start_from_a_copy()
         site.launch(puts=1, fail=first)
         assert site.disk.has_failed
         site.launch(puts=1, fail=second)
         site.launch(puts=1)
-        site.disk.cut_power()
-        assert copied == {path: path.read_bytes().rstrip(b"\0") for path in copied}
-        assert not list(site.disk.root.glob("*.syncing"))
-        site.launch(puts=0)
+        site.cut_power_and_check(copied)
+
+
+def test_a_boot_that_is_paused_after_its_failed_sync_still_casts_doubt(
+    mesh: Mesh, program: Path, volume: str
+) -> None:
+    for sync in range(3):
+        site = Site(mesh, program, f"{volume}{sync}")
+        copied = site.start_from_a_copy()
+        paused = site.start(fail=sync, stop=sync)
+        stopped = site.hear(paused)
+        assert site.disk.has_failed
+        site.launch(puts=1)
+        assert json.loads(site.resume(paused, stopped))["error"] == "io"
+        site.cut_power_and_check(copied)
+
+
+def test_a_launch_that_is_fenced_while_it_copies_replaces_nothing_under_its_successor(
+    mesh: Mesh, program: Path, volume: str
+) -> None:
+    fenced = 0
+    for step, wakes_first in itertools.product(range(4, 11), [False, True]):
+        site = Site(mesh, program, f"{volume}{step}{wakes_first}")
+        copied = site.start_from_a_copy()
+        site.launch(puts=1, fail=0)
+        old = site.start(stop=step)
+        assert json.loads(site.hear(old))["ok"]
+        stopped = site.put(old)
+        new = site.start()
+        assert json.loads(site.hear(new))["ok"]
+        assert wakes_first or json.loads(site.put(new))["ok"]
+        fenced += json.loads(site.resume(old, stopped))["error"] == "fenced"
+        assert json.loads(site.put(new))["ok"]
+        new.finish()
+        site.cut_power_and_check(copied)
+    assert fenced == 14
+
+
+def test_a_boot_that_makes_no_marker_leaves_the_error_for_a_later_sync(
+    mesh: Mesh, program: Path, volume: str
+) -> None:
+    site = Site(mesh, program, volume)
+    copied = site.start_from_a_copy()
+    for attempt in range(10):
+        site.launch(puts=0, fail=0)
+        assert site.disk.has_failed == (attempt < 8)
+    site.launch(puts=1)
+    site.cut_power_and_check(copied)
 
 
 def test_a_new_directory_and_those_above_it_survive_a_power_cut(mesh: Mesh, volume: str) -> None:

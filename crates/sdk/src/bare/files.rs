@@ -143,6 +143,10 @@ impl StateFiles {
             |(key, entry): (&FileKey, &StateFile)| (key.0 <= counter).then(|| entry.name.clone());
         let names = self.entries().iter().filter_map(earlier).collect();
         let synced = InheritedFiles::sync(&self.dir, &self.tag("")?, names).map_err(Error::disk)?;
+        // An earlier launch may have put a copy in a file's place since the program opened it.
+        synced
+            .for_each_file(|name, file| self.note_replacement(name, file))
+            .map_err(Error::disk)?;
         self.syncs().inherited = Some(synced);
         Ok(())
     }

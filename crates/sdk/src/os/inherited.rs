@@ -2,119 +2,155 @@
 //!
 //! They may be a copy that was never synced. If its writeback fails, Linux reports that once and
 //! goes on serving the pages from its cache, so the next launch's sync would succeed and prove
-//! nothing. A boot therefore makes a *marker* file before it syncs, and removes it afterwards.
-//! A launch that finds an abandoned marker writes the files afresh. The marker need not be durable,
-//! since a power cut empties the cache too.
+//! nothing. So no launch syncs them without first making a *marker* file, which it removes if it
+//! succeeds. While another launch's marker is there the files are in doubt, whether that launch is
+//! dead, paused or running, and they are written afresh. A marker need not be durable, since a power
+//! cut empties the cache too.
+//!
+//! A launch that was fenced may still be copying, and must not replace a file under its successor.
+//! So each *copy* is made first, and takes the file's name only if a marker that was listed before
+//! the claim is then still there. The successor lists those markers too. It removes them, and then
+//! every copy, so whichever step the old launch has reached, its rename cannot happen any more.
 
-use std::fs::{File, TryLockError};
-use std::io::{self, ErrorKind, Read, Seek, Write};
-use std::os::unix::fs::MetadataExt;
+use std::fs::File;
+use std::io::{self, ErrorKind, Read, Write};
 use tallyguard_enclave::Dir;
 use tallyguard_protocol::keys::Secret;
+
+const MARKER: &str = "syncing";
+const COPY: &str = "copying";
 
 /// One marker is as good as many, so launches that keep failing stop adding theirs.
 const MAX_MARKERS: usize = 8;
 
-/// The files of one boot, which have been synced.
+/// The files of one boot.
 pub(crate) struct InheritedFiles {
     dir: Dir,
     names: Vec<String>,
-    /// How the names of this volume's markers end.
-    suffix: String,
+    /// Sets this volume's markers and copies apart.
+    tag: String,
     /// Those of other launches, whose syncs failed, were cut short or were still running.
     markers: Vec<String>,
-    /// There was no room for a marker, so an earlier launch may have left none either.
-    is_unmarked: bool,
+    /// There was no room for a marker, so the sync is put off until the first write.
+    needs_sync: bool,
+    /// Another launch may yet replace a file.
+    is_contested: bool,
 }
 
 impl InheritedFiles {
-    /// Syncs those of `names` that exist, and the directory. `tag` sets a volume's markers apart.
+    /// Syncs those of `names` that exist, and the directory. Call it before the claim.
     pub fn sync(dir: &Dir, tag: &str, names: Vec<String>) -> io::Result<Self> {
-        let (dir, suffix) = (dir.clone(), format!("-{tag}.syncing"));
-        let mut files = Self { dir, names, suffix, markers: Vec::new(), is_unmarked: false };
-        if !files.names.is_empty() {
-            files.sync_under_marker()?;
+        let (dir, tag, markers) = (dir.clone(), tag.into(), Vec::new());
+        let mut files = Self { dir, names, tag, markers, needs_sync: false, is_contested: false };
+        if files.names.is_empty() {
+            return Ok(files);
         }
+        let earlier = files.list(MARKER)?.len();
+        match (earlier < MAX_MARKERS).then(|| files.create(MARKER)) {
+            Some(Ok((marker, _))) => files.sync_under(&marker)?,
+            _ => files.needs_sync = true,
+        }
+        let listed = files.dir.list()?;
+        files.markers = files.select(&listed, MARKER);
+        files.is_contested =
+            earlier > 0 || !files.markers.is_empty() || !files.select(&listed, COPY).is_empty();
         Ok(files)
     }
 
-    fn sync_under_marker(&mut self) -> io::Result<()> {
+    fn sync_under(&self, marker: &str) -> io::Result<()> {
         let directory = self.dir.prepare_sync()?;
-        let earlier = self.list_markers()?;
-        let abandoned = earlier.iter().filter(|it| matches!(self.is_abandoned(it), Ok(true)));
-        let wants_marker = abandoned.count() < MAX_MARKERS;
-        let marker = wants_marker.then(|| self.create_marker().ok()).flatten();
-        self.is_unmarked = marker.is_none();
-        for name in &self.names {
-            let file = self.dir.open_if_regular(name);
-            file.and_then(|it| it.map_or(Ok(()), |it| it.sync_data())).map_err(about(name))?;
-        }
+        self.for_each_file(|_, file| file.sync_data())?;
         directory.sync()?;
-        marker.as_ref().map_or(Ok(()), |(name, _)| self.dir.remove_if_present(name))?;
-        self.markers = self.list_markers()?;
-        Ok(())
+        self.dir.remove_if_present(marker)
     }
 
-    /// Writes the files afresh if another launch's sync of them did not succeed, and tells `replaced`
-    /// of each. Call it only after the claim, since a live owner may be appending to them.
-    pub fn settle(
+    /// Returns once the files are durable, and no earlier launch can replace one. If any may have
+    /// been replaced, `found` is told which file now has each name.
+    ///
+    /// Call it only after the claim, since a live owner may be appending to them.
+    pub fn settle(&self, found: impl FnMut(&str, &File) -> io::Result<()>) -> io::Result<()> {
+        let is_written = self.is_contested && self.resolve_doubt()?;
+        if self.needs_sync && !is_written {
+            self.sync_under(&self.create(MARKER)?.0)?;
+            // A marker that came after the claim gives no right to replace a file.
+            if !self.list(MARKER)?.is_empty() {
+                return Err(io::Error::other("another launch has not finished syncing the files"));
+            }
+        }
+        if self.is_contested { self.for_each_file(found) } else { Ok(()) }
+    }
+
+    /// Visits those of the files that exist.
+    pub fn for_each_file(
         &self,
-        mut replaced: impl FnMut(&str, &File) -> io::Result<()>,
+        mut visit: impl FnMut(&str, &File) -> io::Result<()>,
     ) -> io::Result<()> {
-        let mut abandoned = Vec::new();
-        for marker in &self.markers {
-            abandoned.extend(self.is_abandoned(marker).map_err(about(marker))?.then_some(marker));
-        }
-        if abandoned.is_empty() && !self.is_unmarked {
-            return Ok(());
-        }
+        self.names.iter().try_for_each(|name| {
+            let file = self.dir.open_if_regular(name);
+            file.and_then(|it| it.map_or(Ok(()), |it| visit(name, &it))).map_err(about(name))
+        })
+    }
+
+    /// Returns whether this launch wrote every file afresh. If not, the markers are gone all the
+    /// same: their syncs have succeeded, or another launch has written the files.
+    fn resolve_doubt(&self) -> io::Result<bool> {
+        // Those that a crash left would take the room that the new ones need.
+        self.remove_all(&self.list(COPY)?)?;
         let directory = self.dir.prepare_sync()?;
-        for name in &self.names {
-            let copy = self.write_afresh(name).map_err(about(name))?;
-            copy.map_or(Ok(()), |copy| replaced(name, &copy))?;
+        let mut written = 0;
+        while written < self.names.len() && self.is_in_doubt()? {
+            let name = &self.names[written];
+            written += usize::from(self.write_afresh(name).map_err(about(name))?);
         }
         directory.sync()?;
-        abandoned.into_iter().try_for_each(|marker| self.dir.remove_if_present(marker))
+        self.remove_all(&self.markers)?;
+        self.remove_all(&self.list(COPY)?)?;
+        Ok(written == self.names.len())
     }
 
-    /// A marker is locked from before it has a length until after it is removed, unless its sync
-    /// fails or its launch dies. Any other is that of a boot that runs beside this one.
-    fn is_abandoned(&self, marker: &str) -> io::Result<bool> {
-        let Some(file) = self.dir.open_if_regular(marker)? else { return Ok(false) };
-        let had_length = file.metadata()?.len() > 0;
-        match had_length.then(|| file.try_lock_shared()) {
-            None | Some(Err(TryLockError::WouldBlock)) => Ok(false),
-            Some(Err(TryLockError::Error(error))) => Err(error),
-            Some(Ok(())) => Ok(file.metadata()?.nlink() > 0),
-        }
+    fn is_in_doubt(&self) -> io::Result<bool> {
+        let found = self.markers.iter().map(|marker| self.dir.open_if_regular(marker));
+        Ok(found.filter_map(Result::transpose).next().transpose()?.is_some())
     }
 
-    /// A restored file may be read-only, so a copy takes its place. Until then the copy is named as
-    /// a marker, which has a later launch remove it after a crash.
-    fn write_afresh(&self, name: &str) -> io::Result<Option<File>> {
-        let Some(mut original) = self.dir.open_if_regular(name)? else { return Ok(None) };
-        let (temporary, mut copy) = self.create_marker()?;
-        let copied = copy_through_memory(&mut original, &mut copy)
-            .and_then(|()| copy.stream_position())
-            .and_then(|length| copy.set_len(length))
-            .and_then(|()| copy.sync_data())
-            .and_then(|()| self.dir.rename(&temporary, name));
-        copied.inspect_err(|_| drop(self.dir.remove(&temporary)))?;
-        Ok(Some(copy))
+    /// A restored file may be read-only, so a copy takes its place. Returns false if another launch
+    /// has removed the markers or the copy first.
+    fn write_afresh(&self, name: &str) -> io::Result<bool> {
+        let Some(mut original) = self.dir.open_if_regular(name)? else { return Ok(true) };
+        let (temporary, mut copy) = self.create(COPY)?;
+        let mut replace = || {
+            copy_through_memory(&mut original, &mut copy)?;
+            copy.sync_data()?;
+            match self.is_in_doubt()?.then(|| self.dir.rename(&temporary, name)) {
+                None => Ok(false),
+                Some(Err(error)) if error.kind() == ErrorKind::NotFound => Ok(false),
+                Some(renamed) => renamed.map(|()| true),
+            }
+        };
+        let replaced = replace();
+        let removed = self.dir.remove_if_present(&temporary);
+        replaced.and_then(|replaced| removed.map(|()| replaced))
     }
 
-    fn create_marker(&self) -> io::Result<(String, File)> {
+    fn create(&self, kind: &str) -> io::Result<(String, File)> {
         let random = Secret::random();
         let number = u64::from_le_bytes(std::array::from_fn(|at| random.expose()[at]));
-        let name = format!("{number:016x}{}", self.suffix);
-        let file = self.dir.create(&name)?;
-        let locked = file.lock().and_then(|()| file.set_len(1));
-        locked.inspect_err(|_| drop(self.dir.remove(&name)))?;
+        let name = format!("{number:016x}-{}.{kind}", self.tag);
+        let file = self.dir.create(&name).map_err(about(&name))?;
         Ok((name, file))
     }
 
-    fn list_markers(&self) -> io::Result<Vec<String>> {
-        Ok(self.dir.list()?.into_iter().filter(|name| name.ends_with(&self.suffix)).collect())
+    fn list(&self, kind: &str) -> io::Result<Vec<String>> {
+        Ok(self.select(&self.dir.list()?, kind))
+    }
+
+    fn select(&self, names: &[String], kind: &str) -> Vec<String> {
+        let suffix = format!("-{}.{kind}", self.tag);
+        names.iter().filter(|name| name.ends_with(&suffix)).cloned().collect()
+    }
+
+    fn remove_all(&self, names: &[String]) -> io::Result<()> {
+        names.iter().try_for_each(|name| self.dir.remove_if_present(name).map_err(about(name)))
     }
 }
 
