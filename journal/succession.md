@@ -32,7 +32,7 @@ that returns steps would have left that order to each caller.
 | A node signs its logs' floors apart from its offer | A field of the offer | All offers travel in one message of 256 KiB, and 4,096 revocations take 36 KiB in each. |
 | A refusal leaves the holder's record beside the plan | Ask for the right directory | The record holds the confirmed charter, so any workstation can go on, even if that directory is lost. |
 | `--without` leaves a seat out even if it answers | Relay its tips through the operator | Millions of tips do not fit admin messages, and a hostile host can withhold them there too. Its log is still read as a witness: a later term or commit there stops the plan. |
-| `manifest program` asks the cell, and only warns if it cannot | Refuse with no answer | Signing with no network is documented, and a directory alone cannot know that it is old. |
+| `manifest program` asks the cell. With no answer it needs `--identity`, unless the key has seen that identity and no security version rises | Only warn, as we first did; always refuse | Signing with no network is documented, and no file can know that it is old. But the harm is a security fix that is pinned to a leaked identity, and that now rests on no file. A key that missed a recovery can still sign its old version for the old identity. |
 
 ## What was wrong along the way
 

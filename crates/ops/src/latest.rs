@@ -4,12 +4,16 @@
 //! the program also goes on believing whoever has the old identity's secret.
 
 use crate::cell::Cell;
+use crate::key_memory::KeyMemory;
+use crate::manifests::Release;
+use crate::register::Register;
 use crate::waiting::in_parallel;
-use crate::{MeshDir, directory, invalid};
+use crate::{MeshDir, directory, invalid, unavailable};
 use anyhow::Result;
+use std::path::Path;
 use std::time::Duration;
 use tallyguard_protocol::admin::AdminReply;
-use tallyguard_protocol::ids::Hash;
+use tallyguard_protocol::ids::{CellId, Hash};
 use tallyguard_succession::Challenge;
 
 /// Manifests can be signed with no network, so this is short.
@@ -18,15 +22,68 @@ const PATIENCE: Duration = Duration::from_secs(1);
 pub const HOW_TO_CATCH_UP: &str = "Merge in the directory from which the cell was last recovered. \
     If that is lost, have the holders run `tallyguard root report`, and run `tallyguard recover`";
 
-/// Refuses if the directory or a cell shows that a current charter is not the latest. Returns a
-/// line for each cell that could not show that it is.
-pub fn check_identities(mesh: &MeshDir) -> Result<Vec<String>> {
+/// Refuses to pin `release` to any current charter that is not shown to be the latest.
+///
+/// A cell's fresh answer shows that, and so does the operator's word in `vouched`. Failing both, the
+/// key's own memory will do, and a line is returned to say so. It will not do for a security fix,
+/// which is how a leaked identity is shut out: another key may have made that recovery.
+pub fn check_before_pinning(
+    mesh: &MeshDir,
+    signing_key: &Path,
+    release: &Release,
+    vouched: &[CellId],
+) -> Result<Vec<String>> {
     let cells: Vec<Cell> = mesh.cells().into_iter().filter(Cell::is_founded).collect();
-    in_parallel(&cells, check).into_iter().filter_map(Result::transpose).collect()
+    let charters = cells.iter().map(Cell::verified_charter).collect::<Result<Vec<_>>>()?;
+    if let Some(other) = vouched.iter().find(|&&id| charters.iter().all(|it| it.id() != id)) {
+        return Err(invalid!(
+            "no cell of this mesh directory has the identity {other:.16}. If that is a cell's \
+             latest, this mesh directory is out of date. {HOW_TO_CATCH_UP}"
+        ));
+    }
+    let answers = in_parallel(&cells, check).into_iter().collect::<Result<Vec<_>>>()?;
+    let mut unconfirmed = Vec::new();
+    for ((cell, charter), serves) in cells.iter().zip(&charters).zip(answers) {
+        let (id, memory) = (charter.id(), KeyMemory::of(signing_key, charter));
+        let remembered = memory.latest()?;
+        if let Some(later) = remembered.as_ref().filter(|it| it.predecessors.contains(&id)) {
+            return Err(invalid!(
+                "this mesh directory is out of date: it has cell {} as {id:.16}, and this signing \
+                 key knows that {:.16} has replaced that. {HOW_TO_CATCH_UP}",
+                cell.name,
+                later.cell
+            ));
+        }
+        if serves || vouched.contains(&id) {
+            // A key on a read-only disk still signs, whenever its cells answer.
+            _ = memory.remember(charter);
+            continue;
+        }
+        let silence = format!("cell {} did not answer as {id:.16}", cell.name);
+        let doubt = if remembered.is_none_or(|it| it.cell != id) {
+            "this signing key has not seen that identity serve"
+        } else if raises_security_version(mesh, release)? {
+            "a higher security version must not be pinned to one that has been replaced"
+        } else {
+            unconfirmed.push(format!("{silence}, which is the last that this signing key saw"));
+            continue;
+        };
+        return Err(unavailable!(
+            "{silence}, and {doubt}. Sign where the cell can be reached, or run `tallyguard status \
+             --json` there and give the cell's id to --identity"
+        ));
+    }
+    Ok(unconfirmed)
 }
 
-/// Like [`check_identities`], for one cell.
-pub fn check(cell: &Cell) -> Result<Option<String>> {
+fn raises_security_version(mesh: &MeshDir, release: &Release) -> Result<bool> {
+    let is_lower = |(name, version)| name == release.program && version < release.security_version;
+    Ok(Register::read(&mesh.path)?.releases().any(is_lower))
+}
+
+/// Refuses if the directory or the cell shows that the current charter is not the latest. Returns
+/// whether the cell has shown that it is.
+pub fn check(cell: &Cell) -> Result<bool> {
     let (charter, nonce) = (cell.verified_charter()?, Hash::random());
     let challenge = Challenge::new(nonce);
     directory::read_identities(cell)?.check_is_latest(&charter)?;
@@ -52,12 +109,5 @@ pub fn check(cell: &Cell) -> Result<Option<String>> {
         }
         serves |= challenge.verify(&charter, &answer).is_ok();
     }
-    Ok((!serves).then(|| {
-        format!(
-            "cell {} did not answer as {:.16}. If it has been recovered from another mesh \
-             directory, sign again from that one",
-            cell.name,
-            charter.id()
-        )
-    }))
+    Ok(serves)
 }

@@ -20,6 +20,7 @@ pub mod founding;
 pub mod holder;
 pub mod image;
 pub mod install;
+mod key_memory;
 pub mod keys;
 pub mod latest;
 pub mod leader;

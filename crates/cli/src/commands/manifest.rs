@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use tallyguard_ops::image::NODE_ARGS;
 use tallyguard_ops::latest;
 use tallyguard_ops::manifests::{self, Hints, Release};
+use tallyguard_protocol::ids::CellId;
 use tallyguard_serve::logging;
 
 /// Sign what platforms may launch. This works with no network.
@@ -31,8 +32,10 @@ enum Verb {
     /// Sign a program once for each volume, pinned to the current identity of the volume's cell.
     ///
     /// New volumes go to --cell, or else to whichever cells keep the fewest. The register records
-    /// each one's birthplace and program, and refuses to sign another program for it. It also
-    /// refuses if a cell shows that it has been recovered since this mesh directory was written.
+    /// each one's birthplace and program, and refuses to sign another program for it. It asks
+    /// each cell whether it has been recovered since this mesh directory was written. If one does not
+    /// answer, it needs --identity, unless this key has seen that identity serve and the program's
+    /// security version stays as it was.
     Program {
         #[command(flatten)]
         image: Image,
@@ -50,6 +53,9 @@ enum Verb {
         /// The program only verifies disks and never claims, so the volumes may be another's.
         #[arg(long)]
         verifier: bool,
+        /// The present identity of a cell that cannot be reached from here, as `status --json` gives it.
+        #[arg(long = "identity", value_name = "ID")]
+        identities: Vec<CellId>,
         /// The directory for the VOLUME.manifest files. Earlier ones are replaced.
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
@@ -72,6 +78,7 @@ struct Image {
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let mesh = args.cell.mesh.open()?;
     let (cell, signer) = (args.cell.cell.as_deref(), args.signer.load(&mesh)?);
+    let key = args.signer.path(&mesh)?;
     let (signed, image, out) = match args.verb {
         Verb::Node { image, out } => {
             let (cell, hash) = (mesh.cell(cell)?, manifests::measure(&image.path)?);
@@ -81,14 +88,14 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             manifests::write_node(&out, &manifest)?;
             (1, hash, out)
         }
-        Verb::Program { image, files, name, volumes, new, verifier, out, args } => {
-            for unconfirmed in latest::check_identities(&mesh)? {
-                logging::say(format_args!("warning: {unconfirmed}"));
-            }
+        Verb::Program { image, files, name, volumes, new, verifier, identities, out, args } => {
             let (hash, security_version) =
                 (manifests::measure(&image.path)?, image.security_version);
             let files = manifests::measure_files(&files, &args)?;
             let release = Release { program: name, image: hash, args, files, security_version };
+            for unconfirmed in latest::check_before_pinning(&mesh, &key, &release, &identities)? {
+                logging::say(format_args!("note: {unconfirmed}"));
+            }
             let hints = Hints { new, cell, only_verifies: verifier, earlier_manifests: Some(&out) };
             let signed =
                 manifests::sign_programs(&mesh, &signer, &release, &volumes.read()?, hints)?;

@@ -245,6 +245,35 @@ fn an_old_copy_of_the_directory_pins_nothing_to_the_replaced_identity() {
 }
 
 #[test]
+fn nor_does_it_when_the_cell_cannot_be_asked() {
+    let mesh = three_nodes();
+    mesh.sign_volume(&[]);
+    mesh.copy_directory();
+    mesh.cut_power();
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    mesh.cut_power();
+    let latest = mesh.cell().charter().unwrap().id();
+    let sign = |version: u32, flags: &str| {
+        let what = format!("--name kv --volume v --out m --image {BINARY}");
+        format!("manifest program --security-version {version} {what}{flags}")
+    };
+    let recovering_key = format!(" --signing-key {}/throwaway/signing.key", mesh.dir.display());
+    let vouched = format!(" --identity {latest}");
+
+    mesh.in_copy(&sign(1, &recovering_key)).fails(2, "this signing key knows that");
+    mesh.in_copy(&sign(2, "")).fails(3, "a higher security version must not be pinned");
+    mesh.in_copy(&sign(2, &vouched)).fails(2, "this mesh directory is out of date");
+    fs::remove_dir_all(mesh.scratch("copy/throwaway/signing.key.identities")).unwrap();
+    mesh.in_copy(&sign(1, "")).fails(3, "this signing key has not seen that identity serve");
+    assert!(!mesh.scratch("m").exists());
+
+    // The directory that is up to date still signs with no network.
+    mesh.operator(&sign(1, "")).ok();
+    assert_eq!(mesh.operator(&sign(2, &vouched)).ok().stderr, "");
+}
+
+#[test]
 fn nor_does_the_directory_of_a_founding_that_was_begun_again_elsewhere() {
     let mesh = three_nodes();
     mesh.define_anew();

@@ -111,7 +111,9 @@ impl Local {
         after: impl FnMut(Step) -> Result<()>,
     ) -> Result<Installed> {
         let (cell, signer) = (&self.cell(), self.local.signer().clone());
-        install(&mut Watched { real: CellWorkstation { cell, signer, timeout: LONG }, after })
+        let signing_key = &self.dir.join("throwaway/signing.key");
+        let real = CellWorkstation { cell, signer, signing_key, timeout: LONG };
+        install(&mut Watched { real, after })
     }
 
     /// Has holders 1 and 2 sign the proposal, and installs it as far as `last`.
