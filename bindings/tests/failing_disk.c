@@ -1,12 +1,14 @@
 /* Stands between a program and its syncs. It prints what each one covers, for power_cut.py, and
  * with the argument `--fail=N` it fails the one with that number. With `--fail=N,stop=M` it also
- * stops the process at step M, where a step is the end of a sync or of a look at a marker. */
+ * stops the process at step M, where a step is the end of a sync or of a look at a marker.
+ * The variable FAILING_DISK can take the place of the argument. */
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <signal.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -15,7 +17,8 @@
 static int syncs_before_failure = -1, steps_before_stop = -1;
 
 __attribute__((constructor)) static void read_arguments(int count, char **arguments) {
-    sscanf(arguments[count - 1], "--fail=%d,stop=%d", &syncs_before_failure, &steps_before_stop);
+    const char *setting = getenv("FAILING_DISK") ?: arguments[count - 1];
+    sscanf(setting, "--fail=%d,stop=%d", &syncs_before_failure, &steps_before_stop);
 }
 
 static void step(void) {

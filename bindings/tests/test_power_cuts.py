@@ -161,10 +161,17 @@ def test_a_boot_that_makes_no_marker_leaves_the_error_for_a_later_sync(
     site.cut_power_and_check(copied)
 
 
-def test_a_new_directory_and_those_above_it_survive_a_power_cut(mesh: Mesh, volume: str) -> None:
+@pytest.fixture(scope="module")
+def tracer(mesh: Mesh) -> Path:
+    library = mesh.folder / "failing_disk.so"
+    subprocess.run(["cc", "-shared", "-fPIC", FAILING_DISK, "-o", library], check=True)
+    return library
+
+
+def test_a_new_directory_and_those_above_it_survive_a_power_cut(
+    mesh: Mesh, tracer: Path, volume: str
+) -> None:
     kv = build_c(HERE / "kv.c", mesh.folder / "traced-kv", FAILING_DISK)
-    tracer = mesh.folder / "failing_disk.so"
-    subprocess.run(["cc", "-shared", "-fPIC", FAILING_DISK, "-o", tracer], check=True)
     disk = Disk(mesh.folder / volume)
     disk.root.mkdir()
 
@@ -177,3 +184,37 @@ def test_a_new_directory_and_those_above_it_survive_a_power_cut(mesh: Mesh, volu
     assert ask('{"op":"put","key":"k","value":"kept"}')["ok"]
     disk.cut_power()
     assert ask('{"op":"get","key":"k"}')["value"] == "kept"
+
+
+SET_UP = [
+    "root new root.key",
+    "machine new-root platform.key",
+    "init --mesh mesh --threshold 1 --root root.key.pub --platform-root platform.key.pub",
+    "machine enrol host --mesh mesh --platform-root platform.key --out secrets/host",
+    "signer new signing.key --mesh mesh --serial 1",
+]
+
+
+def test_an_operator_is_left_with_no_file_that_a_power_cut_would_take(
+    mesh: Mesh, tracer: Path, tmp_path: Path
+) -> None:
+    def contents(root: Path) -> dict[Path, bytes | None]:
+        made = (path for path in root.rglob("*") if path.name != "secrets")
+        return {path: path.read_bytes() if path.is_file() else None for path in made}
+
+    for fail_in, fail in itertools.product(range(len(SET_UP)), range(14)):
+        disk = Disk(tmp_path / f"{fail_in}-{fail}")
+        (disk.root / "secrets").mkdir(parents=True)
+        for at, words in enumerate(SET_UP[: fail_in + 1]):
+            setting = f"--fail={fail if at == fail_in else -1}"
+            traced = {"LD_PRELOAD": str(tracer), "FAILING_DISK": setting}
+            command = [str(mesh.tallyguard), *words.split()]
+            done = subprocess.run(
+                command, cwd=disk.root, env=traced, capture_output=True, text=True
+            )
+            disk.follow(done.stdout)
+            assert (done.returncode != 0) == disk.has_failed, done.stderr
+        left = contents(disk.root)
+        disk.cut_power()
+        assert contents(disk.root) == left, (words, fail)
+        assert fail < 13 or not disk.has_failed, "some syncs were never failed"

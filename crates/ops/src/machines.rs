@@ -17,7 +17,8 @@ pub fn enrol(mesh: &MeshDir, root: &PlatformRoot, name: &str, secrets: &Path) ->
     ensure_absent(secrets)?;
     let enrolled = root.enrol(&mesh.authority);
     enrolled.save(secrets)?;
-    sync_parent(secrets)?;
-    enrolled.machine().create(&record)?;
+    // Secrets that may not be durable, or that no record names, must not look like an enrolment.
+    let recorded = sync_parent(secrets).and_then(|()| enrolled.machine().create(&record));
+    recorded.inspect_err(|_| drop(std::fs::remove_file(secrets)))?;
     Ok(enrolled.machine())
 }
