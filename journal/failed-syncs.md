@@ -53,3 +53,9 @@ conditional on the epoch, so a successor has listed those markers too. It remove
 Waiting for a locked marker was rejected, since a paused process would block a takeover. So was writing in place, which a read-only file forbids.
 
 `test_power_cuts.py` stops real programs after a failed sync, and at each step of the copying.
+The second version fails all three of those tests. A test that fails each sync of the set-up commands found that a machine's secrets were still left behind.
+
+## On a real disk
+
+Ext4 ran on a loop device over a sparse file in a small tmpfs. With the tmpfs full, eight volumes were copied in and booted, and each boot's sync failed. With room again, each took a write,
+and the disk was then remounted. Release 0.2 had acked all eight writes, and all eight volumes were `corrupt`. Today's code had all eight, with their writes.
