@@ -5,7 +5,6 @@
 
 use crate::cell::Cell;
 use crate::key_memory::KeyMemory;
-use crate::manifests::Release;
 use crate::register::Register;
 use crate::waiting::in_parallel;
 use crate::{MeshDir, directory, invalid, unavailable};
@@ -22,7 +21,8 @@ const PATIENCE: Duration = Duration::from_secs(1);
 pub const HOW_TO_CATCH_UP: &str = "Merge in the directory from which the cell was last recovered. \
     If that is lost, have the holders run `tallyguard root report`, and run `tallyguard recover`";
 
-/// Refuses to pin `release` to any current charter that is not shown to be the latest.
+/// Refuses to pin a `release`, which is a program and its security version, to any current charter
+/// that is not shown to be the latest.
 ///
 /// A cell's fresh answer shows that, and so does the operator's word in `vouched`. Failing both, the
 /// key's own memory will do, and a line is returned to say so. It will not do for a security fix,
@@ -30,7 +30,7 @@ pub const HOW_TO_CATCH_UP: &str = "Merge in the directory from which the cell wa
 pub fn check_before_pinning(
     mesh: &MeshDir,
     signing_key: &Path,
-    release: &Release,
+    release: (&str, u32),
     vouched: &[CellId],
 ) -> Result<Vec<String>> {
     let cells: Vec<Cell> = mesh.cells().into_iter().filter(Cell::is_founded).collect();
@@ -76,8 +76,8 @@ pub fn check_before_pinning(
     Ok(unconfirmed)
 }
 
-fn raises_security_version(mesh: &MeshDir, release: &Release) -> Result<bool> {
-    let is_lower = |(name, version)| name == release.program && version < release.security_version;
+fn raises_security_version(mesh: &MeshDir, (program, new): (&str, u32)) -> Result<bool> {
+    let is_lower = |(name, version)| name == program && version < new;
     Ok(Register::read(&mesh.path)?.releases().any(is_lower))
 }
 

@@ -93,7 +93,8 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
                 (manifests::measure(&image.path)?, image.security_version);
             let files = manifests::measure_files(&files, &args)?;
             let release = Release { program: name, image: hash, args, files, security_version };
-            for unconfirmed in latest::check_before_pinning(&mesh, &key, &release, &identities)? {
+            let signing = (release.program.as_str(), security_version);
+            for unconfirmed in latest::check_before_pinning(&mesh, &key, signing, &identities)? {
                 logging::say(format_args!("note: {unconfirmed}"));
             }
             let hints = Hints { new, cell, only_verifies: verifier, earlier_manifests: Some(&out) };

@@ -86,7 +86,7 @@ fn no_manifest_boots_on_an_abandoned_identity_and_all_pass_over_one_that_was_nev
     mesh.launch("first", "kv", "1").refused("unavailable", 3);
 
     never_activated.replace(&mesh.cell().charter_path()).unwrap();
-    mesh.sign_into("second", "kv", "");
+    mesh.sign_into("second", "kv", &format!("--identity {}", never_activated.id()));
     mesh.recover();
     assert_told_of_recovery(&mut running);
     for manifests in ["first", "second"] {
