@@ -50,6 +50,7 @@ pub struct CoreLoop {
     pub reserve: Reserve,
     pub metrics: Arc<Metrics>,
     pub reporter: Reporter,
+    pub has_served: bool,
 }
 
 impl CoreLoop {
@@ -118,7 +119,12 @@ impl CoreLoop {
             }
             Output::Busy(ticket) => self.io_threads.respond(ticket, RequestOutcome::Busy),
             Output::Redirect(ticket) => self.io_threads.respond(ticket, RequestOutcome::Redirect),
-            Output::RoutingHint(hint) => self.io_threads.announce(hint),
+            Output::RoutingHint(hint) => {
+                if hint.serves && !std::mem::replace(&mut self.has_served, true) {
+                    tracing::info!("the node votes, and takes programs' requests");
+                }
+                self.io_threads.announce(hint)
+            }
             Output::Admin { ticket, reply } => {
                 self.admin_queue.reply(ticket, reply, &mut self.io_threads)
             }

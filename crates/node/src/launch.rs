@@ -152,6 +152,7 @@ fn run(after_sync: AfterSync, enclave: Enclave) -> Result<ExitReason, LaunchFail
         migration_sender: MigrationSender::new(mailbox.clone()),
         admin_queue: AdminQueue::new(),
         certificate: None,
+        has_served: false,
         node,
         credentials,
         inbox,

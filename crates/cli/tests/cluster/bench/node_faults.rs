@@ -106,6 +106,16 @@ fn every_program_comes_back_from_a_recovery_on_its_old_manifest() {
 }
 
 #[test]
+fn a_recovery_finds_every_record_of_a_cell_whose_checkpoints_rest_on_files() {
+    // Filling it takes more log than lies between two checkpoints.
+    let workload = with_faults(&[r#"at_s = 1, kind = "cell-recovery", for_s = 0.2"#]);
+    let workload = workload.replace("zones = 3", "zones = 3\ndormant_volumes = 700000");
+    let report = Report(run(&mut Bench::new(&workload).command(&[])).ok().json());
+    assert_eq!((report.get("mesh.volumes"), report.boots()), (700_024.0, [24, 0, 0]));
+    assert_eq!([report.get("violations"), report.get("unbootable")], [0.0; 2]);
+}
+
+#[test]
 fn a_restarted_majority_fails_the_run_with_every_volume_unbootable() {
     let kill = r#"at_s = 1, kind = "node-kill", target = "any", count = 3, for_s = 0.1"#;
     let bench = Bench::new(&with_faults(&[kill]).replace("timeout_s = 60", "timeout_s = 1"));
