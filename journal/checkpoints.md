@@ -16,12 +16,12 @@ If a checkpoint is itself a record of the chain, writes wait behind 256 MiB. So 
 that held that state seals such a file. It passed every test, since no test had the key. A [reading against the design](rule-audit.md), by a model that did not write the code, found the hole: a release below the floor, or one
 signed by a retired key, still gets the sealing key from a platform. It could seal any old state under the head's digest, and the mended release would boot on it. Floors exist to end just that.
 
-In format 2 a record carries the checkpoint's *fingerprint*, a hash of D and of every block, and a boot believes a checkpoint only if it meets that record on the way to
+In format 2 a record carries the checkpoint's *hash*, a hash of D and of every block, and a boot believes a checkpoint only if it meets that record on the way to
 the head. `tests/volume/forgery.rs` forges files with the true key. Format 1 is refused, because reading it would keep the hole open.
 
-- **The snapshot is of the state before a write, not after.** The record with the fingerprint is then always in the new log, which a boot replays anyway.
-- **A small state is fingerprinted in the very record that starts its checkpoint.** So its counters have no gaps, and the head never moves unless the program writes.
-- **A large one is hashed piece by piece**, and its fingerprint rides on a later write. If none is waiting, an empty one is made: waiting for the program would let
+- **The snapshot is of the state before a write, not after.** The record with the hash is then always in the new log, which a boot replays anyway.
+- **A small state is hashed in the very record that starts its checkpoint.** So its counters have no gaps, and the head never moves unless the program writes.
+- **A large one is hashed piece by piece**, and its hash rides on a later write. If none is waiting, an empty one is made: waiting for the program would let
   each short-lived launch leave 256 MiB behind.
 - **Removal waits for that record's ack**, and for the file's sync. From then on every head descends from it, so whoever needs the older files
   can use the checkpoint instead, whenever the removal happens.
@@ -87,9 +87,9 @@ filled whatever room had been added. It also removed files by name, so a volume 
 
 | Option | Verdict |
 |---|---|
-| Remove every unfinished checkpoint at boot | Unsafe while its fingerprint may be on the chain: the paused writer can still finish it and remove the logs |
+| Remove every unfinished checkpoint at boot | Unsafe while its hash may be on the chain: the paused writer can still finish it and remove the logs |
 | Lock the directory | A successor must be able to take over from a paused instance that holds the lock |
-| **Record the fingerprint only once the file is whole** | Chosen. A checkpoint that the chain does not name can never be acked once its writer is fenced, so the successor may remove it |
+| **Record the hash only once the file is whole** | Chosen. A checkpoint that the chain does not name can never be acked once its writer is fenced, so the successor may remove it |
 
 A small checkpoint is still recorded at once, to spare an empty write. ([That lost volumes](failed-syncs.md), until its advance waited for its sync.) Logs could still grow without end if no checkpoint ever finished, so writes now
 wait for the checkpoint once the other files hold twice the live data. A file is removed only if its header opens with the volume's key.

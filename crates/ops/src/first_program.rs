@@ -19,12 +19,12 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 /// The volume's cell would refuse this program.
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "the volume {volume:?} belongs to the program {owner:?}, not {wanted:?}; to change that, run \
+    "the volume {volume:?} belongs to the program {current:?}, not {wanted:?}; to change that, run \
      `tallyguard order set-program`"
 )]
 pub struct WrongProgram {
     pub(crate) volume: String,
-    pub(crate) owner: String,
+    pub(crate) current: String,
     pub(crate) wanted: String,
 }
 
@@ -39,9 +39,9 @@ pub(crate) fn assign(
         return Ok(());
     }
     let is_free = |volume: &MovingVolume, seen: &Inspection| match seen.program {
-        Some(owner) if owner != ProgramId::new(program) => {
-            let (volume, owner) = (volume.name.clone(), Names::read(mesh)?.program(owner));
-            Err(WrongProgram { volume, owner, wanted: program.into() }.into())
+        Some(current) if current != ProgramId::new(program) => {
+            let (volume, current) = (volume.name.clone(), Names::read(mesh)?.program(current));
+            Err(WrongProgram { volume, current, wanted: program.into() }.into())
         }
         _ => Ok(()),
     };

@@ -77,7 +77,7 @@ impl RootHolder {
     }
 
     /// Starts or renews the record of `cell`, from its answer to a fresh challenge.
-    pub fn enrol(&self, cell: &Cell, timeout: Duration) -> Result<Serving> {
+    pub fn start_record(&self, cell: &Cell, timeout: Duration) -> Result<Serving> {
         if !cell.authority.roots.contains(&self.key) {
             return Err(invalid!("key {:.16} is not one of this mesh's roots", self.key));
         }
@@ -85,7 +85,7 @@ impl RootHolder {
         self.change(|records| {
             let answer = Leader::of(cell.clone(), timeout)?.challenge(&charter);
             let serving = answer.context("a record starts only from a cell that serves")?;
-            records.enrol(&serving)?;
+            records.start_record(&serving)?;
             Ok(serving)
         })
     }

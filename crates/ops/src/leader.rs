@@ -234,13 +234,13 @@ impl Leader {
         request: &AdminRequest,
         accept: impl Fn(&Self, &AdminReply) -> Option<T>,
     ) -> Result<T> {
-        let (started, mut patience) = (Instant::now(), ANSWER_TIMEOUT.min(self.timeout));
+        let (started, mut answer_timeout) = (Instant::now(), ANSWER_TIMEOUT.min(self.timeout));
         retry(self.timeout, || {
             let mut was_slow = false;
             let (mut complaints, mut refused) = (Vec::new(), false);
             for _ in 0..self.cell.seats.len() {
                 let seat = &self.cell.seats[self.likely];
-                let reply = self.lines[self.likely].ask(request, patience);
+                let reply = self.lines[self.likely].ask(request, answer_timeout);
                 if let Some(believed) = reply.as_ref().ok().and_then(|reply| accept(self, reply)) {
                     return Ok(believed);
                 }
@@ -253,7 +253,8 @@ impl Leader {
             // Each attempt starts afresh, so a leader that is always slower would never be heard.
             if was_slow {
                 let left = self.timeout.saturating_sub(started.elapsed());
-                patience = (2 * patience).min(left).max(ANSWER_TIMEOUT.min(self.timeout));
+                answer_timeout =
+                    (2 * answer_timeout).min(left).max(ANSWER_TIMEOUT.min(self.timeout));
             }
             let why = format!("cell {} gave no answer ({})", self.cell.name, complaints.join("; "));
             Err(if refused { anyhow!(why) } else { unavailable!("{why}") })

@@ -235,8 +235,8 @@ fn check_program(
     hints: Hints,
 ) -> Result<(), WrongProgram> {
     match on_record.or_else(|| earlier_program(hints.earlier_manifests?, volume)) {
-        Some(owner) if owner != release.program => {
-            Err(WrongProgram { volume: volume.into(), owner, wanted: release.program.clone() })
+        Some(current) if current != release.program => {
+            Err(WrongProgram { volume: volume.into(), current, wanted: release.program.clone() })
         }
         _ => Ok(()),
     }

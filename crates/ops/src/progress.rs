@@ -13,7 +13,7 @@ use tallyguard_protocol::status::NodeStatus;
 use tallyguard_succession::{CellDirectory, Proposal, SuccessionError};
 
 /// How long a node is given to say what it is, and a cell to show that it serves.
-const PATIENCE: Duration = Duration::from_secs(2);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub enum NextStep {
     /// This identity serves.
@@ -32,8 +32,11 @@ pub fn next_step(cell: &Cell, without: &[SeatId], waiver: bool) -> Result<NextSt
         Ok(AdminReply::Status(status)) => Some((seat.id, *status)),
         _ => None,
     };
-    let nodes: Vec<_> =
-        cell.ask_all(&AdminRequest::Status, PATIENCE).into_iter().filter_map(status).collect();
+    let nodes: Vec<_> = cell
+        .ask_all(&AdminRequest::Status, ANSWER_TIMEOUT)
+        .into_iter()
+        .filter_map(status)
+        .collect();
     let proposal = directory.proposal.as_ref();
     if let Some(proposal) = proposal.filter(|it| is_as_asked(&it.charter, without, waiver))
         && can_open(&proposal.charter, &nodes)
@@ -46,7 +49,7 @@ pub fn next_step(cell: &Cell, without: &[SeatId], waiver: bool) -> Result<NextSt
     if members.is_empty() {
         return Ok(NextStep::Plan);
     }
-    let mut leader = Leader::of(cell.clone(), PATIENCE)?;
+    let mut leader = Leader::of(cell.clone(), ANSWER_TIMEOUT)?;
     Ok(match leader.challenge(&current) {
         Ok(_) => NextStep::Nothing(current.id()),
         Err(_) if leader.review().is_ok() => NextStep::Apply,

@@ -28,13 +28,13 @@ pub struct HolderRecords {
 #[serde(deny_unknown_fields)]
 pub struct HolderRecord {
     /// The line for which this is the holder's whole history: that of the last founding that it
-    /// signed, or of the identity that it enrolled from. None if the record began with a waiver.
+    /// signed, or of the identity that it started its record from. None if the record began with a waiver.
     covers: Option<Line>,
     /// A new plan needs a higher one.
     pub generation: u16,
     /// The one plan that the holder may confirm.
     last_plan: Option<CellId>,
-    /// The last identity that the holder confirmed or enrolled from.
+    /// The last identity that the holder confirmed or started its record from.
     pub confirmed: Option<Charter>,
 }
 
@@ -107,7 +107,7 @@ impl HolderRecords {
     }
 
     /// Starts or renews a record. The holder must sign nothing between its challenge and this call.
-    pub fn enrol(&mut self, serving: &Serving) -> Result<(), SuccessionError> {
+    pub fn start_record(&mut self, serving: &Serving) -> Result<(), SuccessionError> {
         let lineage = serving.certificate().lineage;
         let earlier = self.get(lineage);
         if let Some(confirmed) = earlier.and_then(|record| record.confirmed.as_ref())

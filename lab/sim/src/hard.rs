@@ -60,7 +60,7 @@ hard_states! {
     RivalRefused: "A holder's record refused a plan that went back on a confirmed identity",
     ConfirmedByTooFew: "A successor was given up after one holder had confirmed it",
     ActivationUnconfirmed: "The signing key tried to activate a successor without the holders",
-    HolderEnrolled: "A holder started its record from a serving cell",
+    HolderStartedRecord: "A holder started its record from a serving cell",
     RecoveredWithWaiver: "Too few records were left, and a plan was signed with a waiver",
     ShutOutNodeAsked: "A node that a new charter shuts out asked to join before the activation",
     LongerLogPassedOver: "A plan chose a log of a later term over a longer one",

@@ -125,15 +125,15 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         }
         Verb::Enrol { holder, cell, timeout } => {
             let (mesh, holder) = (cell.mesh.open()?, holder.open()?);
-            let (mut lines, mut enrolled) = (Vec::new(), Vec::new());
+            let (mut lines, mut started) = (Vec::new(), Vec::new());
             for cell in mesh.founded_cells(cell.cell.as_deref())? {
-                let charter = holder.enrol(&cell, timeout.timeout)?;
+                let charter = holder.start_record(&cell, timeout.timeout)?;
                 let (id, generation) = (charter.id(), charter.generation());
                 lines.push(format!("The record of cell {} now starts from {id}.", cell.name));
-                enrolled.push(json!({"cell": cell.name, "id": id, "generation": generation}));
+                started.push(json!({"cell": cell.name, "id": id, "generation": generation}));
             }
             lines.push("A key must have only one record. Delete any other that it has.".into());
-            Ok(output.print(&json!({"key": holder.key(), "cells": enrolled}), lines.join("\n"))?)
+            Ok(output.print(&json!({"key": holder.key(), "cells": started}), lines.join("\n"))?)
         }
         Verb::Report { holder, cell } => {
             let confirmed = holder.open()?.report(&cell.open()?.1)?;

@@ -20,7 +20,7 @@ impl<T> Default for Interned<T> {
 impl<T: Debug> Interned<T> {
     /// Values are told apart by their `Debug` text, which takes in any field that the code gains.
     pub fn id(&mut self, value: T) -> Id {
-        *self.ids.entry(fingerprint(&value)).or_insert_with(|| {
+        *self.ids.entry(debug_hash(&value)).or_insert_with(|| {
             self.values.push(value);
             (self.values.len() - 1) as Id
         })
@@ -35,6 +35,6 @@ impl<T> Index<Id> for Interned<T> {
     }
 }
 
-pub fn fingerprint(value: &impl Debug) -> blake3::Hash {
+pub fn debug_hash(value: &impl Debug) -> blake3::Hash {
     blake3::hash(format!("{value:?}").as_bytes())
 }

@@ -1,6 +1,6 @@
 //! One turn of a node: the real coordinator and acceptor, joined as a member joins them.
 
-use super::interned::{Id, Interned, fingerprint};
+use super::interned::{Id, Interned, debug_hash};
 use super::logs::{Logs, member, node_of};
 use super::scenario::Node;
 use crate::quorum::{Coordinator, Effect, Question, Round, Tips, Vote, Waiter, accept};
@@ -71,7 +71,7 @@ impl Coordinating {
     fn is_open(&self, round: u64) -> bool {
         let mut probed = self.coordinator.clone();
         probed.count(member(99), Vote { round, ..Vote::default() });
-        fingerprint(&probed) != fingerprint(&self.coordinator)
+        debug_hash(&probed) != debug_hash(&self.coordinator)
     }
 }
 

@@ -104,7 +104,7 @@ impl Throwaway {
         let charter = cell.charter()?;
         for (holder, _) in self.holders() {
             if !holder.records()?.cover(&charter) {
-                holder.enrol(cell, timeout)?;
+                holder.start_record(cell, timeout)?;
             }
         }
         Ok(charter)

@@ -3,7 +3,7 @@
 //! A digest is its record's counter and then 24 bytes of hash. A claim moves the mesh's counter
 //! but not its digest, so the digest has to say by itself where on the disk to look.
 //!
-//! The chain covers checkpoints too, by their fingerprints. Sealing alone would not do: a release
+//! The chain covers checkpoints too, by their hashes. Sealing alone would not do: a release
 //! that has since been retired once held the sealing key, and could seal any state.
 
 use super::Keys;
@@ -26,25 +26,25 @@ pub(crate) fn labelled(counter: u64, hash: blake3::Hash) -> Digest {
 /// What follows a record's entries.
 pub(crate) struct Trailer {
     /// Of the checkpoint that this record's log starts from.
-    pub fingerprint: Option<Hash>,
+    pub checkpoint_hash: Option<Hash>,
     /// The last of this instance's writes that had been acked when the record was sealed.
     pub acked: Option<u64>,
     /// Of the record's last write.
     pub counter: u64,
 }
 
-const HAS_FINGERPRINT: u8 = 1;
+const HAS_CHECKPOINT_HASH: u8 = 1;
 /// Version 2 of the format never sets this.
 const HAS_ACKED: u8 = 2;
 
 impl Trailer {
-    /// Its length when there is no fingerprint.
+    /// Its length when there is no checkpoint hash.
     pub const USUAL_LEN: usize = 1 + 2 * COUNTER_LEN;
 
     pub fn append_to(&self, record: &mut Vec<u8>) {
-        record.extend(self.fingerprint.iter().flat_map(|hash| hash.0));
+        record.extend(self.checkpoint_hash.iter().flat_map(|hash| hash.0));
         record.extend(self.acked.iter().flat_map(|acked| acked.to_le_bytes()));
-        let flags = self.fingerprint.map_or(0, |_| HAS_FINGERPRINT);
+        let flags = self.checkpoint_hash.map_or(0, |_| HAS_CHECKPOINT_HASH);
         record.push(flags | self.acked.map_or(0, |_| HAS_ACKED));
         record.extend_from_slice(&self.counter.to_le_bytes());
     }
@@ -54,13 +54,13 @@ impl Trailer {
         let (rest, counter) = record.split_last_chunk()?;
         let (flags, rest) = rest.split_last()?;
         let (rest, acked) = split_last_if(flags & HAS_ACKED != 0, rest)?;
-        let (entries, fingerprint) = split_last_if(flags & HAS_FINGERPRINT != 0, rest)?;
+        let (entries, checkpoint_hash) = split_last_if(flags & HAS_CHECKPOINT_HASH != 0, rest)?;
         let trailer = Self {
-            fingerprint: fingerprint.map(Hash),
+            checkpoint_hash: checkpoint_hash.map(Hash),
             acked: acked.map(u64::from_le_bytes),
             counter: u64::from_le_bytes(*counter),
         };
-        (flags & !(HAS_ACKED | HAS_FINGERPRINT) == 0).then_some((entries, trailer))
+        (flags & !(HAS_ACKED | HAS_CHECKPOINT_HASH) == 0).then_some((entries, trailer))
     }
 }
 
@@ -72,9 +72,9 @@ fn split_last_if<const N: usize>(present: bool, bytes: &[u8]) -> Option<(&[u8], 
 }
 
 /// Hashes a checkpoint: the digest whose state it holds, and then its blocks.
-pub(crate) struct Fingerprint(blake3::Hasher);
+pub(crate) struct CheckpointHasher(blake3::Hasher);
 
-impl Fingerprint {
+impl CheckpointHasher {
     pub fn new(digest: Digest) -> Self {
         let mut hasher = blake3::Hasher::new_derive_key("tallyguard checkpoint fingerprint");
         hasher.update(&digest.0);

@@ -1,18 +1,18 @@
 //! Writes a snapshot beside the live log, a piece at a time.
 //!
-//! It becomes part of the chain when a record carries its fingerprint. What it replaces goes only
+//! It becomes part of the chain when a record carries its hash. What it replaces goes only
 //! once it is synced *and* that record is acked. From then on every head descends from the record,
 //! so no instance, even a successor in this directory, can need the older files.
 //!
 //! A checkpoint that no record names is of no use to anyone, and the next launch removes it. So the
-//! fingerprint waits until the file is whole, and crashes cannot pile up checkpoints. A small one is
+//! hash waits until the file is whole, and crashes cannot pile up checkpoints. A small one is
 //! recorded at once instead, with the write that started it, which spares an empty write. The two
 //! files are synced side by side, and the advance waits for both: a boot can read a file whose sync
 //! has failed, so only the head can tell it that a checkpoint is durable.
 
 use crate::disk::{DiskOp, FileName};
 use crate::format::Keys;
-use crate::format::chain::Fingerprint;
+use crate::format::chain::CheckpointHasher;
 use crate::format::file::{Block, Writer};
 use crate::limits::MAX_VALUE;
 use crate::store::StorePage;
@@ -30,14 +30,14 @@ pub(super) struct Checkpoint {
     writer: Option<Writer>,
     unsealed: std::vec::IntoIter<StorePage>,
     pages: usize,
-    fingerprint: Fingerprint,
+    hasher: CheckpointHasher,
     pub flushed_bytes: usize,
     /// Its first piece has been synced, so the file with its name is this instance's.
     exists: bool,
     is_small: bool,
     /// All of it has been synced.
     is_whole: bool,
-    /// The counter of the record that carries the fingerprint.
+    /// The counter of the record that carries the hash.
     recorded_at: Option<u64>,
 }
 
@@ -49,7 +49,7 @@ impl Checkpoint {
             writer: Some(Writer::create(keys, file, digest)),
             pages: pages.len(),
             unsealed: pages.into_iter(),
-            fingerprint: Fingerprint::new(digest),
+            hasher: CheckpointHasher::new(digest),
             flushed_bytes: 0,
             exists: false,
             is_small: false,
@@ -74,7 +74,7 @@ impl Checkpoint {
             for page in self.unsealed.by_ref().take(count) {
                 block.buffer().extend_from_slice(page.bytes());
             }
-            self.fingerprint.add(block.plaintext());
+            self.hasher.add(block.plaintext());
             writer.seal(block);
         }
         if self.unsealed.len() == 0 {
@@ -115,11 +115,11 @@ impl Checkpoint {
         (self.is_small || self.is_whole) && self.recorded_at.is_none()
     }
 
-    /// The fingerprint, if the record that ends at `counter` is the one to carry it.
+    /// The hash, if the record that ends at `counter` is the one to carry it.
     pub fn record_at(&mut self, counter: u64) -> Option<Hash> {
         self.awaits_record().then(|| {
             self.recorded_at = Some(counter);
-            self.fingerprint.finish()
+            self.hasher.finish()
         })
     }
 

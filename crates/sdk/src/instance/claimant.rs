@@ -1,6 +1,18 @@
 //! Winning a volume: ask for the head, let the storage be checked against it, and claim.
 //!
 //! Storage that cannot show the head never claims, so it cannot disturb the live owner.
+//!
+//! | Stage | It waits for | And then |
+//! |---|---|---|
+//! | `Asking` with `Head` | The record | `Pausing`, or `Verified` if a verification lacked only this answer |
+//! | `Pausing` | Its ticks to pass, of which there are usually none | `Checking` |
+//! | `Checking` | The check of the storage against the head | `Asking` with `Claim`, or `Verified` for a verification. A refusal starts again. |
+//! | `Asking` with `Claim` | The record | The boot ends if this launch is the owner, and otherwise starts again. |
+//! | `Asking` with `Fence` | The record | `Pausing`, or `Asking` with `Head` if a rival has claimed |
+//! | `Verified` | Nothing | The verification has ended. |
+//!
+//! To start again is to ask for the head, or to send `Fence` if a busy owner keeps outrunning the
+//! boot. A refusal is final once another attempt finds the same files or the same head.
 
 use super::channel::{Heard, MeshChannel, too_low};
 use super::takeover::Takeover;

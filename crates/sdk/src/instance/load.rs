@@ -3,7 +3,7 @@
 //! It walks back from the head, through each log's header, to a whole checkpoint or the empty
 //! volume, and then replays those logs. Each is read only as far as the next one starts, so what
 //! an instance wrote after its last ack, torn or whole, is never applied. A checkpoint is
-//! believed only if a record on the way to the head carries its fingerprint; else the walk goes on
+//! believed only if a record on the way to the head carries its hash; else the walk goes on
 //! past it.
 
 use super::cursor::Cursor;
@@ -11,7 +11,7 @@ use super::replay::{Loaded, Replay, Source};
 use super::witness::Witness;
 use crate::disk::{DiskOp, FileKind, FileName};
 use crate::format::Keys;
-use crate::format::chain::{Fingerprint, counter_of};
+use crate::format::chain::{CheckpointHasher, counter_of};
 use crate::format::file::{Damage, HEADER_LEN, Reader};
 use crate::limits::MAX_LIVE;
 use crate::{Error, Refusal};
@@ -35,7 +35,7 @@ struct Stretch {
 /// What the outstanding read is for.
 enum ReadPurpose {
     Header(FileName),
-    Checkpoint(Box<Cursor>, Box<Fingerprint>),
+    Checkpoint(Box<Cursor>, Box<CheckpointHasher>),
     Log(Box<Cursor>, Digest),
     /// The rest of the last log, past the head. Its records tell what had been acked.
     Tail(Box<Cursor>),
@@ -162,8 +162,8 @@ impl Loader {
                 self.walk_back(keys)
             }
             (FileKind::Checkpoint, Ok(Some((reader, digest)))) if digest == self.wanted() => {
-                let fingerprint = Box::new(Fingerprint::new(digest));
-                self.read(ReadPurpose::Checkpoint(Cursor::new(file, reader), fingerprint))
+                let hasher = Box::new(CheckpointHasher::new(digest));
+                self.read(ReadPurpose::Checkpoint(Cursor::new(file, reader), hasher))
             }
             (FileKind::Log, Err(damage)) => Err(corrupt(file, damage)),
             (_, Err(damage)) if self.earlier.is_empty() => Err(corrupt(file, damage)),
@@ -176,7 +176,7 @@ impl Loader {
         &mut self,
         keys: &Keys,
         mut cursor: Box<Cursor>,
-        mut fingerprint: Box<Fingerprint>,
+        mut hasher: Box<CheckpointHasher>,
         bytes: Vec<u8>,
     ) -> Result<LoadStep, Error> {
         cursor.feed(bytes);
@@ -186,17 +186,17 @@ impl Loader {
             match block {
                 Some([]) => {
                     self.replay.reached = self.wanted();
-                    self.replay.unproven = Some(fingerprint.finish());
+                    self.replay.unproven = Some(hasher.finish());
                     let (file, length) = (cursor.file, cursor.reader.position());
                     self.replay.loaded.sources.push(Source { file, length, has_tail: false });
                     return self.next_log(keys);
                 }
                 Some(run) => {
-                    fingerprint.add(run);
+                    hasher.add(run);
                     self.replay.loaded.store.restore(run);
                 }
                 None if cursor.may_have_more => {
-                    return self.read(ReadPurpose::Checkpoint(cursor, fingerprint));
+                    return self.read(ReadPurpose::Checkpoint(cursor, hasher));
                 }
                 None => break,
             }

@@ -226,9 +226,9 @@ impl Log {
             self.files.push(log);
             Writer::create(&self.keys, log, self.tip)
         });
-        let fingerprint = self.checkpoint.as_mut().and_then(|it| it.record_at(last));
+        let checkpoint_hash = self.checkpoint.as_mut().and_then(|it| it.record_at(last));
         let acked = (acked > self.epoch).then_some(acked);
-        Trailer { fingerprint, acked, counter: last }.append_to(block.buffer());
+        Trailer { checkpoint_hash, acked, counter: last }.append_to(block.buffer());
         self.tip = self.keys.extend(self.tip, last, block.plaintext());
         writer.seal(block);
         let before = writer.flushed_bytes();
@@ -237,7 +237,7 @@ impl Log {
         (task, append)
     }
 
-    /// Whether an empty write is needed, since none is queued: to carry a checkpoint's fingerprint,
+    /// Whether an empty write is needed, since none is queued: to carry a checkpoint's hash,
     /// or to start the checkpoint that gives back the room of what was deleted.
     pub fn wants_a_record(&self, store: &Store) -> bool {
         let has_shrunk = store.encoded_bytes() < self.bytes_before_last_write;

@@ -58,7 +58,7 @@ pub(super) struct Replay {
     pub loaded: Loaded,
     /// The digest of the state so far.
     pub reached: Digest,
-    /// The checkpoint's fingerprint, until a record is met that carries it.
+    /// The checkpoint's hash, until a record is met that carries it.
     pub unproven: Option<Hash>,
     unmerged: Unmerged,
 }
@@ -74,7 +74,7 @@ impl Replay {
     pub fn apply(&mut self, keys: &Keys, log: FileName, record: &[u8]) -> Result<(), Damage> {
         let (entries, trailer) = Trailer::split_off(record).ok_or(Damage::Unsealed)?;
         self.reached = keys.extend(self.reached, trailer.counter, record);
-        if let Some(recorded) = trailer.fingerprint
+        if let Some(recorded) = trailer.checkpoint_hash
             && self.unproven.take_if(|hash| *hash == recorded).is_none()
         {
             self.loaded.unfinished.push(log.its_checkpoint());

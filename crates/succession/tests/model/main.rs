@@ -1,11 +1,11 @@
 //! The root holders keep a cell to one line of identities, and any quorum of them can continue it.
 //!
-//! The model takes every order of signatures, lost records, enrolments and waivers, at a small
+//! The model takes every order of signatures, lost records, new records and waivers, at a small
 //! size. Any step may use any old file, or never happen, so it covers every number of workstations
 //! and every cut. An identity counts as serving from the moment that it could be activated.
 //! The documents, the records and the rules between them are the product's own.
 
-mod papers;
+mod documents;
 mod rules;
 mod world;
 
@@ -24,7 +24,7 @@ const GOES_ON: &str = "two successors are confirmed in turn";
 struct Bounds {
     holders: usize,
     threshold: u8,
-    /// Otherwise the keys are older than their records, and each holder must enrol.
+    /// Otherwise the keys are older than their records, and each holder must start one.
     keys_are_new: bool,
     foundings: u8,
     /// An earlier release activated one successor, and gave up another of a higher generation.
@@ -32,7 +32,7 @@ struct Bounds {
     plans: u8,
     waivers: usize,
     losses: u8,
-    enrolments: u8,
+    record_starts: u8,
 }
 
 impl Bounds {
@@ -57,13 +57,13 @@ enum Flaw {
     ConfirmsEarlierPlan,
     ThresholdIsQuorum,
     RecordIsRestored,
-    EnrolsFromSavedAnswer,
-    EnrolsFromInactive,
-    /// A holder that enrols again can still confirm its last plan.
-    EnrolmentKeepsPlan,
+    StartsRecordFromSavedAnswer,
+    StartsRecordFromInactive,
+    /// A holder that renews its record can still confirm its last plan.
+    RenewalKeepsPlan,
     /// A holder with no record starts one by signing a waived plan.
     WaiverStartsRecord,
-    /// A waiver's signers stop vouching once a majority has enrolled again.
+    /// A waiver's signers stop vouching once a majority has renewed its records.
     MajorityRenews,
     /// What a waiver's signers vouch for is untrue.
     NobodyVouches,
@@ -119,15 +119,15 @@ const PLAIN: Bounds = Bounds {
     plans: 2,
     waivers: 0,
     losses: 0,
-    enrolments: 0,
+    record_starts: 0,
 };
 const THREE_PLANS: Bounds = Bounds { plans: 3, ..PLAIN };
-const LOST_RECORD: Bounds = Bounds { losses: 1, enrolments: 1, ..PLAIN };
+const LOST_RECORD: Bounds = Bounds { losses: 1, record_starts: 1, ..PLAIN };
 const UPGRADED: Bounds =
-    Bounds { keys_are_new: false, has_unrecorded_plans: true, enrolments: 4, ..PLAIN };
+    Bounds { keys_are_new: false, has_unrecorded_plans: true, record_starts: 4, ..PLAIN };
 /// One signature is all that a founding needs, so two workstations can each activate their own.
 const FOUNDED_TWICE: Bounds = Bounds { foundings: 2, ..LOST_RECORD };
-const WAIVED: Bounds = Bounds { waivers: 1, losses: 1, enrolments: 3, ..PLAIN };
+const WAIVED: Bounds = Bounds { waivers: 1, losses: 1, record_starts: 3, ..PLAIN };
 const LOW_THRESHOLD: Bounds = Bounds { threshold: 1, waivers: 1, ..LOST_RECORD };
 
 fn check_every_order(all_bounds: &[Bounds]) {
@@ -166,7 +166,7 @@ fn the_same_holds_within_larger_bounds() {
         Bounds { plans: 4, ..PLAIN },
         Bounds { holders: 5, ..LOST_RECORD },
         Bounds { plans: 3, ..UPGRADED },
-        Bounds { plans: 3, losses: 2, enrolments: 2, ..PLAIN },
+        Bounds { plans: 3, losses: 2, record_starts: 2, ..PLAIN },
         Bounds { plans: 3, ..FOUNDED_TWICE },
         Bounds { waivers: 2, losses: 3, ..WAIVED },
         Bounds { plans: 3, ..LOW_THRESHOLD },
@@ -182,8 +182,8 @@ fn each_flaw_in_the_choice_of_a_successor_is_caught() {
         (Flaw::ConfirmsEarlierPlan, PLAIN, ONE_LINE),
         (Flaw::ThresholdIsQuorum, Bounds { threshold: 1, ..PLAIN }, ONE_LINE),
         (Flaw::RecordIsRestored, LOST_RECORD, ONE_LINE),
-        (Flaw::EnrolsFromSavedAnswer, LOST_RECORD, ONE_LINE),
-        (Flaw::EnrolsFromInactive, Bounds { plans: 3, ..LOST_RECORD }, ONE_LINE),
+        (Flaw::StartsRecordFromSavedAnswer, LOST_RECORD, ONE_LINE),
+        (Flaw::StartsRecordFromInactive, Bounds { plans: 3, ..LOST_RECORD }, ONE_LINE),
     ]);
 }
 
@@ -201,7 +201,7 @@ fn each_flaw_in_the_waiver_is_caught() {
     assert_caught(&[
         (Flaw::LineIsUnchecked, Bounds { threshold: 1, waivers: 1, ..THREE_PLANS }, ONE_LINE),
         (Flaw::WaiverStartsRecord, Bounds { waivers: 1, losses: 1, ..THREE_PLANS }, ONE_LINE),
-        (Flaw::EnrolmentKeepsPlan, WAIVED, ONE_LINE),
+        (Flaw::RenewalKeepsPlan, WAIVED, ONE_LINE),
         (Flaw::MajorityRenews, WAIVED, ONE_LINE),
         (Flaw::NobodyVouches, WAIVED, ONE_LINE),
     ]);

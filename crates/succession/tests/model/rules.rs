@@ -2,7 +2,7 @@
 //!
 //! A flawed rule is played by editing the records, as they are stored, around the real one.
 
-use crate::papers::{PaperId, Papers};
+use crate::documents::{AllDocuments, PaperId};
 use crate::{Bounds, Flaw};
 use serde_json::{Value, json};
 use std::collections::HashMap;
@@ -14,13 +14,13 @@ pub type RecordsId = u32;
 pub enum Act {
     Sign,
     Confirm,
-    Enrol,
+    StartRecord,
 }
 
 pub struct Rules {
     pub bounds: Bounds,
     pub flaw: Option<Flaw>,
-    pub papers: Papers,
+    pub documents: AllDocuments,
     records: Vec<HolderRecords>,
     /// By the records' stored form.
     ids: HashMap<String, RecordsId>,
@@ -44,9 +44,9 @@ fn edit(records: &mut HolderRecords, field: &str, value: Value) {
 
 impl Rules {
     pub fn new(bounds: Bounds, flaw: Option<Flaw>) -> Self {
-        let papers = Papers::new(bounds.holders, bounds.threshold);
+        let documents = AllDocuments::new(bounds.holders, bounds.threshold);
         let (records, ids, outcomes, usable) = Default::default();
-        Self { bounds, flaw, papers, records, ids, outcomes, usable }
+        Self { bounds, flaw, documents, records, ids, outcomes, usable }
     }
 
     pub fn has(&self, flaw: Flaw) -> bool {
@@ -61,19 +61,19 @@ impl Rules {
     }
 
     /// The records afterwards, unless the holder refuses.
-    pub fn after(&mut self, records: RecordsId, act: Act, paper: PaperId) -> Option<RecordsId> {
-        let input = (records, act, paper);
+    pub fn after(&mut self, records: RecordsId, act: Act, shown: PaperId) -> Option<RecordsId> {
+        let input = (records, act, shown);
         if !self.outcomes.contains_key(&input) {
-            let outcome = self.run(self.records[records as usize].clone(), act, paper);
+            let outcome = self.run(self.records[records as usize].clone(), act, shown);
             let outcome = outcome.map(|records| self.id(records));
             self.outcomes.insert(input, outcome);
         }
         self.outcomes[&input]
     }
 
-    fn run(&self, mut records: HolderRecords, act: Act, paper: PaperId) -> Option<HolderRecords> {
-        let paper = &self.papers[paper];
-        let (charter, source) = (&paper.proposal.charter, paper.proposal.succeeds.as_ref());
+    fn run(&self, mut records: HolderRecords, act: Act, shown: PaperId) -> Option<HolderRecords> {
+        let shown = &self.documents[shown];
+        let (charter, source) = (&shown.proposal.charter, shown.proposal.succeeds.as_ref());
         let before = records.clone();
         let lacks_record = stored(&before, "covers").is_null();
         match (self.flaw, act, source) {
@@ -98,15 +98,15 @@ impl Rules {
             _ => {}
         }
         match act {
-            Act::Sign => records.sign_proposal(&paper.proposal).ok()?,
-            Act::Confirm => records.confirm(&paper.confirmation).ok()?,
-            Act::Enrol => records.enrol(&paper.serving).ok()?,
+            Act::Sign => records.sign_proposal(&shown.proposal).ok()?,
+            Act::Confirm => records.confirm(&shown.confirmation).ok()?,
+            Act::StartRecord => records.start_record(&shown.serving).ok()?,
         }
         match (self.flaw, act, source) {
             (Some(Flaw::WaiverStartsRecord), Act::Sign, Some(source)) if lacks_record => {
                 edit(&mut records, "covers", json!(source.line()));
             }
-            (Some(Flaw::EnrolmentKeepsPlan), Act::Enrol, _) => {
+            (Some(Flaw::RenewalKeepsPlan), Act::StartRecord, _) => {
                 edit(&mut records, "last_plan", stored(&before, "last_plan"));
             }
             _ => {}
@@ -115,10 +115,11 @@ impl Rules {
     }
 
     /// Whether the holder counts towards a quorum that recovers `latest`. One that has confirmed a
-    /// waived plan must enrol again first, whatever became of that plan.
+    /// waived plan must renew its record first, whatever became of that plan.
     pub fn has_record(&mut self, records: RecordsId, latest: PaperId) -> bool {
         *self.usable.entry((records, latest)).or_insert_with(|| {
-            let (records, latest) = (&self.records[records as usize], &self.papers[latest].serving);
+            let (records, latest) =
+                (&self.records[records as usize], &self.documents[latest].serving);
             let record = records.get(latest.certificate().lineage);
             let confirmed = record.and_then(|it| it.confirmed.as_ref());
             records.cover(latest) && confirmed.is_none_or(|confirmed| records.cover(confirmed))

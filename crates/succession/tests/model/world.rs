@@ -1,6 +1,6 @@
 //! The identities of one lineage, its holders' records, and the steps that lead on from them.
 
-use crate::papers::{Draft, Kind, PaperId};
+use crate::documents::{Draft, Kind, PaperId};
 use crate::rules::{Act, RecordsId, Rules};
 use crate::{Bounds, Flaw};
 use std::ops::{Index, IndexMut};
@@ -14,7 +14,7 @@ type Holders = u8;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Identity {
-    paper: PaperId,
+    shown: PaperId,
     /// None for a founding.
     source: Option<Id>,
     generation: u8,
@@ -22,7 +22,7 @@ pub struct Identity {
     stage: Stage,
     /// Those who have signed towards the next stage.
     signers: Holders,
-    /// If it is waived and confirmed, the holders who have yet to enrol again.
+    /// If it is waived and confirmed, the holders who have yet to renew their records.
     unrenewed: Holders,
 }
 
@@ -44,7 +44,7 @@ pub enum Step {
     },
     Sign(Holder, Id),
     Confirm(Holder, Id),
-    Enrol(Holder, Id),
+    StartRecord(Holder, Id),
     LoseRecord(Holder),
 }
 
@@ -52,10 +52,10 @@ pub enum Step {
 pub struct World {
     identities: Vec<Identity>,
     records: Vec<RecordsId>,
-    /// A holder has signed, or enrolled from, another founding than the one that all signed last.
+    /// A holder has signed, or started its record from, another founding than the one that all signed last.
     has_gone_back: bool,
     losses: u8,
-    enrolments: u8,
+    record_starts: u8,
 }
 
 impl Index<Id> for World {
@@ -75,7 +75,7 @@ impl IndexMut<Id> for World {
 /// Those of a new key whose last signature was on the founding that is meant to last.
 fn first_records(rules: &mut Rules) -> RecordsId {
     let founding = Draft { source: None, generation: 0, kind: Kind::Ordinary, serial: 0 };
-    let (new, founding) = (rules.id(HolderRecords::for_new_key()), rules.papers.id(founding));
+    let (new, founding) = (rules.id(HolderRecords::for_new_key()), rules.documents.id(founding));
     rules.after(new, Act::Sign, founding).expect("a new key signs a founding")
 }
 
@@ -91,7 +91,7 @@ impl World {
             records,
             has_gone_back: false,
             losses: 0,
-            enrolments: 0,
+            record_starts: 0,
         };
         (0..rules.bounds.foundings).for_each(|_| _ = world.draft(None, 0, Kind::Ordinary, rules));
         if rules.bounds.has_unrecorded_plans {
@@ -104,12 +104,12 @@ impl World {
     }
 
     fn draft(&mut self, source: Option<Id>, generation: u8, kind: Kind, rules: &mut Rules) -> Id {
-        let (serial, source_paper) = (self.ids().end, source.map(|id| self[id].paper));
-        let paper = rules.papers.id(Draft { source: source_paper, generation, kind, serial });
+        let (serial, source_paper) = (self.ids().end, source.map(|id| self[id].shown));
+        let shown = rules.documents.id(Draft { source: source_paper, generation, kind, serial });
         let stage = if source.is_some() { Stage::Drafted } else { Stage::Confirmed };
         let (signers, unrenewed) = (0, 0);
         self.identities.push(Identity {
-            paper,
+            shown,
             source,
             generation,
             kind,
@@ -166,13 +166,13 @@ impl World {
         }
         let ours = self.reached(Stage::Confirmed).filter(|&id| self.descends(id, 0));
         let latest = ours.max_by_key(|&id| self[id].generation).unwrap_or(0);
-        let with_record = self.holders(|records| rules.has_record(records, self[latest].paper));
+        let with_record = self.holders(|records| rules.has_record(records, self[latest].shown));
         let sources = self.reached(Stage::Open).filter(|&id| self.descends(id, latest));
         let willing_to_sign = |source: Id| {
             let (source, generation) =
-                (Some(self[source].paper), rules.bounds.last_generation() + 1);
+                (Some(self[source].shown), rules.bounds.last_generation() + 1);
             let plan =
-                rules.papers.id(Draft { source, generation, kind: Kind::Ordinary, serial: 0 });
+                rules.documents.id(Draft { source, generation, kind: Kind::Ordinary, serial: 0 });
             self.holders(|records| rules.after(records, Act::Sign, plan).is_some())
         };
         let willing: Vec<Holders> = sources.map(willing_to_sign).collect();
@@ -193,8 +193,8 @@ impl World {
             steps.extend(self.ids().map(|id| Step::Sign(by, id)));
             for source in self.reached(Stage::Open) {
                 steps.push(Step::Confirm(by, source));
-                if self.enrolments < bounds.enrolments {
-                    steps.push(Step::Enrol(by, source));
+                if self.record_starts < bounds.record_starts {
+                    steps.push(Step::StartRecord(by, source));
                 }
                 for generation in
                     (self[source].generation + 1..=bounds.last_generation()).filter(|_| may_draft)
@@ -218,7 +218,7 @@ impl World {
             }
             Step::Sign(holder, id) => next.sign(holder, id, rules)?,
             Step::Confirm(holder, id) => next.confirm(holder, id, rules)?,
-            Step::Enrol(holder, id) => next.enrol(holder, id, rules)?,
+            Step::StartRecord(holder, id) => next.start_record(holder, id, rules)?,
             Step::LoseRecord(holder) => {
                 next.losses += 1;
                 next.records[holder] = match rules.has(Flaw::RecordIsRestored) {
@@ -231,7 +231,7 @@ impl World {
     }
 
     fn act(&mut self, holder: Holder, act: Act, id: Id, rules: &mut Rules) -> Option<()> {
-        self.records[holder] = rules.after(self.records[holder], act, self[id].paper)?;
+        self.records[holder] = rules.after(self.records[holder], act, self[id].shown)?;
         self.has_gone_back |= id != 0 && self[id].source.is_none();
         Some(())
     }
@@ -240,7 +240,7 @@ impl World {
     fn count(&mut self, holder: Holder, id: Id, stage: Stage, rules: &Rules) -> bool {
         let needed = match rules.has(Flaw::ThresholdIsQuorum) {
             true => rules.bounds.threshold.into(),
-            false => rules.papers[self[id].paper].serving.signatures_needed(),
+            false => rules.documents[self[id].shown].serving.signatures_needed(),
         };
         if self[id].stage == stage {
             self[id].signers |= 1 << holder;
@@ -272,12 +272,13 @@ impl World {
         (!breaks_word).then_some(())
     }
 
-    fn enrol(&mut self, holder: Holder, id: Id, rules: &mut Rules) -> Option<()> {
+    fn start_record(&mut self, holder: Holder, id: Id, rules: &mut Rules) -> Option<()> {
         let runs = self.ids().all(|other| self[other].source != Some(id));
-        (runs || rules.has(Flaw::EnrolsFromSavedAnswer)).then_some(())?;
-        (self[id].stage == Stage::Confirmed || rules.has(Flaw::EnrolsFromInactive)).then_some(())?;
-        self.act(holder, Act::Enrol, id, rules)?;
-        self.enrolments += 1;
+        (runs || rules.has(Flaw::StartsRecordFromSavedAnswer)).then_some(())?;
+        (self[id].stage == Stage::Confirmed || rules.has(Flaw::StartsRecordFromInactive))
+            .then_some(())?;
+        self.act(holder, Act::StartRecord, id, rules)?;
+        self.record_starts += 1;
         for ancestor in Vec::from_iter(self.ancestry(id)) {
             self[ancestor].unrenewed &= !(1 << holder);
             let renewed = rules.bounds.holders as u32 - self[ancestor].unrenewed.count_ones();

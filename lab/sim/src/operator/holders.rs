@@ -88,7 +88,7 @@ impl World {
     }
 
     /// Some of the holders start or renew their records, if the cell answers.
-    pub(super) fn enrol_holders(&mut self, cell: usize) -> Checked {
+    pub(super) fn start_holders_records(&mut self, cell: usize) -> Checked {
         let charter = self.directory(cell).current.clone().expect("the cell has been founded");
         for holder in self.rng.some_of(&[0, 1, 2]) {
             let challenge = Challenge::new(Hash::of("simulated challenge", &self.events()));
@@ -98,10 +98,13 @@ impl World {
                 continue;
             };
             let records = &mut self.cells[cell].office.holders[holder];
-            let enrolled = challenge.verify(&charter, &answer).and_then(|it| records.enrol(&it));
-            enrolled.map_err(|why| format!("a holder cannot enrol from a serving cell: {why}"))?;
-            log!(self, "holder {holder} enrols from cell {cell}");
-            self.reach(Hard::HolderEnrolled);
+            let started =
+                challenge.verify(&charter, &answer).and_then(|it| records.start_record(&it));
+            started.map_err(|why| {
+                format!("a holder cannot start its record from a serving cell: {why}")
+            })?;
+            log!(self, "holder {holder} starts its record from cell {cell}");
+            self.reach(Hard::HolderStartedRecord);
         }
         Ok(())
     }

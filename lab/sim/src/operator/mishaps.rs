@@ -95,7 +95,7 @@ impl World {
     pub fn have_a_mishap(&mut self, cell: usize) -> Checked {
         self.maybe_copy_directory(cell);
         if self.suffers(Mishap::LoseRecord, 0.4) {
-            self.enrol_holders(cell)?;
+            self.start_holders_records(cell)?;
         }
         let has_time = self.now < LAST_SLOW_START;
         if has_time && self.suffers(Mishap::ReplaceMachines, 0.5) {

@@ -6,7 +6,7 @@ use crate::mesh::Place;
 use crate::operator::Chore;
 use crate::plan::{FaultRates, Plan};
 use crate::rng::{SeededRng, ms};
-use crate::story::{fails_syncs, is_harsh, run_with};
+use crate::story::{Run, fails_syncs, is_harsh, run_with};
 use crate::world::World;
 use crate::{keys, run};
 use tallyguard_mesh::Node;
@@ -23,7 +23,17 @@ fn is_caught_by_the_harsh_operator(bug: Bug, harm: &str) {
     is_caught_among((0..10 * SEEDS.end).filter(|&seed| is_harsh(seed)), bug, harm);
 }
 
-fn is_caught_among(mut seeds: impl Iterator<Item = u64>, bug: Bug, symptom: &str) {
+fn is_caught_among(seeds: impl Iterator<Item = u64>, bug: Bug, symptom: &str) {
+    is_caught_when_run(run, seeds, bug, symptom);
+}
+
+/// Some seed must show `symptom` with the bug, and pass without it.
+pub(super) fn is_caught_when_run(
+    run: fn(u64) -> Run,
+    mut seeds: impl Iterator<Item = u64>,
+    bug: Bug,
+    symptom: &str,
+) {
     let catches = |&seed: &u64| {
         bug.plant(|| run(seed)).violation.is_some_and(|violation| violation.contains(symptom))
     };

@@ -1,5 +1,6 @@
 //! The seeds with shrunk limits, and the planted bugs that only they can reach.
 
+use super::planted::is_caught_when_run;
 use crate::shrunk::run;
 use crate::{Limits, sweep};
 use std::ops::Range;
@@ -15,12 +16,7 @@ fn hundreds_of_seeds_keep_every_promise() {
 
 /// Searches the seeds that the test of the real code runs.
 fn is_caught(bug: Bug, symptom: &str) {
-    let catches = |&seed: &u64| {
-        bug.plant(|| run(seed)).violation.is_some_and(|violation| violation.contains(symptom))
-    };
-    let seed = SEEDS.into_iter().find(catches).unwrap_or_else(|| panic!("no seed caught {bug:?}"));
-    assert_eq!(run(seed).violation, None, "seed {seed} fails without the bug too");
-    println!("seed {seed} catches {bug:?}");
+    is_caught_when_run(run, SEEDS, bug, symptom);
 }
 
 #[test]

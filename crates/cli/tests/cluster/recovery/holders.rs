@@ -21,7 +21,7 @@ impl Local {
         fs::remove_file(self.root_file(&format!("root-{root}.key.record"))).unwrap();
     }
 
-    fn enrol(&self, key: &str) -> Outcome {
+    fn start_record(&self, key: &str) -> Outcome {
         run(self.command(&["root", "enrol", "--timeout=1"]).arg("--key").arg(self.root_file(key)))
     }
 }
@@ -41,15 +41,15 @@ fn a_lost_record_is_started_again_only_by_a_cell_that_serves() {
     mesh.plan().ok();
     mesh.sign_plan(1).fails(2, NO_RECORD);
     mesh.sign_plan(2).fails(2, NO_RECORD);
-    mesh.enrol("root-1.key").fails(3, "only from a cell that serves");
+    mesh.start_record("root-1.key").fails(3, "only from a cell that serves");
 
     mesh.operator("recover plan --waiver").ok();
     let successor = mesh.install_until(super::cut_off::Step::NotedAsChosen);
-    mesh.enrol("root-1.key").fails(1, "until it is activated");
+    mesh.start_record("root-1.key").fails(1, "until it is activated");
     mesh.apply().ok();
     assert_eq!(mesh.healthy()["mesh_id"], successor.id().to_string());
-    mesh.enrol("root-1.key").ok();
-    mesh.enrol("root-2.key.pub").ok();
+    mesh.start_record("root-1.key").ok();
+    mesh.start_record("root-2.key.pub").ok();
     mesh.sign(1, &mesh.scratch("founding.json")).fails(2, "has been founded");
 
     // Holder 3 kept its record throughout, but that knows nothing of what the waiver chose.

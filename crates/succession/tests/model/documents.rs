@@ -39,28 +39,28 @@ pub struct Draft {
 }
 
 /// All that a holder may be shown of one identity. The model decides when each could exist.
-pub struct Paper {
+pub struct Documents {
     pub proposal: CheckedProposal<'static>,
     pub confirmation: CheckedConfirmation<'static>,
     pub serving: Serving,
 }
 
-pub struct Papers {
+pub struct AllDocuments {
     bed: Testbed,
     rules: GenesisRules,
     ids: HashMap<Draft, PaperId>,
-    papers: Vec<Paper>,
+    documents: Vec<Documents>,
 }
 
-impl std::ops::Index<PaperId> for Papers {
-    type Output = Paper;
+impl std::ops::Index<PaperId> for AllDocuments {
+    type Output = Documents;
 
-    fn index(&self, id: PaperId) -> &Paper {
-        &self.papers[usize::from(id)]
+    fn index(&self, id: PaperId) -> &Documents {
+        &self.documents[usize::from(id)]
     }
 }
 
-impl Papers {
+impl AllDocuments {
     pub fn new(holders: usize, threshold: u8) -> Self {
         let mut bed = Testbed::new(1);
         while bed.roots.len() < holders {
@@ -68,18 +68,18 @@ impl Papers {
         }
         bed.authority.roots = bed.roots.iter().map(SigningKey::public).collect();
         bed.authority.threshold = threshold;
-        Self { rules: bed.rules(3, 0), bed, ids: HashMap::new(), papers: Vec::new() }
+        Self { rules: bed.rules(3, 0), bed, ids: HashMap::new(), documents: Vec::new() }
     }
 
     pub fn id(&mut self, draft: Draft) -> PaperId {
         if !self.ids.contains_key(&draft) {
-            self.ids.insert(draft, self.papers.len() as PaperId);
-            self.papers.push(self.make(draft));
+            self.ids.insert(draft, self.documents.len() as PaperId);
+            self.documents.push(self.make(draft));
         }
         self.ids[&draft]
     }
 
-    fn make(&self, draft: Draft) -> Paper {
+    fn make(&self, draft: Draft) -> Documents {
         let key = SigningKey::new(&self.bed.secret());
         let mut proposal = self.propose(draft, &key);
         self.bed.roots.iter().for_each(|root| proposal.charter.certificate.sign(root));
@@ -92,7 +92,7 @@ impl Papers {
         let inspection = Inspection { volume, nonce, volume_state, program: None, machine: None };
         let answer = signed_by(&charter, &key, inspection);
         let charter = charter.into_verified(&self.rules.origin()).unwrap();
-        Paper {
+        Documents {
             proposal: Box::leak(Box::new(proposal)).check().unwrap(),
             confirmation: Box::leak(Box::new(request)).check().unwrap(),
             serving: Challenge::new(nonce).verify(&charter, &answer).unwrap(),
