@@ -6,6 +6,7 @@
 rehearsed_path() { # MACHINE PATH
     case $2 in
         /etc/tallyguard/node.manifest) echo "$1/node.manifest" ;;
+        /etc/default/tallyguard) echo "$1/environment" ;;
         /etc/tallyguard-platform/*) echo "$1/${2##*/}" ;;
         /etc/tallyguard*) echo "$1/mesh${2#/etc/tallyguard}" ;;
         /usr/local/bin*) echo "$1${2#/usr/local/bin}" ;;
@@ -27,14 +28,14 @@ rsync() { # [FLAGS] [MACHINE:]SOURCE... [MACHINE:]TARGET
     cp -rp --remove-destination "${paths[@]}"
 }
 
-ssh() { # MACHINE (systemctl | tallyguard) WORDS...
+ssh() { # MACHINE COMMAND WORDS...
     local machine=$1 word words=()
     if [[ $2 == systemctl ]]; then
         rehearsed_systemctl "$machine" "${@:3}"
         return
     fi
     for word in "${@:3}"; do words+=("$(rehearsed_path "$machine" "$word")"); done
-    env -u TALLYGUARD_SIGNING_KEY TALLYGUARD_MACHINE="$machine" tallyguard "${words[@]}"
+    env -u TALLYGUARD_SIGNING_KEY TALLYGUARD_MACHINE="$machine" "$2" "${words[@]}"
 }
 
 rehearsed_systemctl() { # MACHINE VERB (UNIT... | VARIABLE)
@@ -54,11 +55,14 @@ rehearsed_start() { # MACHINE UNIT
     case $2 in
         node) start "$1" node --start "$(cat "$1/start" 2> /dev/null || echo join)" ;;
         gateway@*) start "$1" gateway --listen "127.0.0.${1#node-}:${2#*@}" ;;
+        platform)
+            local floor
+            floor=$(sed -n 's/^TALLYGUARD_SIGNER_FLOOR=//p' "$1/environment" 2> /dev/null | tail -n 1) || true
+            start "$1" platform --signer-floor "${floor:-0}"
+            ;;
         # The sample has no input here, so it boots and exits.
         program@*)
-            local program=kv
-            if [[ -e $1/program ]]; then program=$1/program; fi
-            tallyguard run "$program" --machine "$1" --mesh "$1/mesh" --disk "$1/${2#*@}" \
+            tallyguard run "$1/program" --machine "$1" --mesh "$1/mesh" --disk "$1/${2#*@}" \
                 --manifest "$1/mesh/manifests/${2#*@}.manifest" < /dev/null
             ;;
         *) start "$1" "$2" ;;

@@ -28,7 +28,27 @@ main doubts against the source and the journal. It built nothing and ran no comm
 The write path, the change of owner and the steps of a recovery were explained back correctly. Repetition was cut to pay
 for the new words, so the manual is no longer than it was.
 
-## What is left
+## Two words with two meanings
 
-"Enrol" still means one thing for a machine and another for a root holder, and "fingerprint" one for a mesh and another
-for a checkpoint. The README and the performance page use "modelled" disks, which only the benchmark's page defines.
+"Enrol" meant one thing for a machine and another for a root holder. The holder now *starts its record*, in the code and the
+manual, and only the command `root enrol` keeps the word. "Fingerprint" now names only a mesh, and a checkpoint has a hash.
+
+## Its length
+
+The manual had 51,765 words, against an aim of 43,000. Reading every page for repetition gave only about 1,500 of them,
+because the pass above had taken the rest. The others were reference for someone who is changing the code: four
+specifications of formats, and the lists of what the simulator and the models check. Those moved, whole, into the rustdoc
+of the code that they describe. The specifications stay Markdown files, so that the test of links still reads them.
+
+## The runbooks on real machines
+
+The tests run the runbooks through stand-ins for `ssh`, `rsync` and `systemctl`, and no test boots systemd. Reading each
+command against the real units found what the stand-ins hid:
+
+| Hidden by | On a real machine | Mend |
+|---|---|---|
+| Running the built-in `kv` if a host had no image | A program that moved to a new host had no image there. | The runbooks copy it, and the stand-in has no fallback. |
+| Flat directories | Nothing made `/usr/local/lib/tallyguard` or `/var/lib/tallyguard/volumes`. | `rsync --mkpath`, and the unit's `StateDirectory` |
+| Running `tallyguard platform` | The unit runs `tallyguard-platform`. | The rehearsal does too. |
+| The set-up's shell functions | Neither upgrade page could be pasted. | Both use `ssh` and `rsync`, or link to a runbook. |
+| A step in prose | A platform's signer floor needed an edit of every unit file. | The unit reads `/etc/default/tallyguard`. |

@@ -35,3 +35,7 @@ pub use client_io::quotas;
 pub use disk::AfterSync;
 pub use launch::{main, main_with_hook};
 pub use stored_logs::read_logs;
+
+#[cfg(doc)]
+#[doc = include_str!("formats.md")]
+pub mod formats {}

@@ -1,4 +1,6 @@
 //! The files that operators keep and carry: JSON that names its format and version.
+//!
+#![cfg_attr(doc, doc = include_str!("files.md"))]
 
 use crate::invalid;
 use anyhow::{Context, Result};

@@ -36,3 +36,7 @@ pub mod timing;
 pub mod token;
 pub mod transfer;
 pub mod wire;
+
+#[cfg(doc)]
+#[doc = include_str!("wire-format.md")]
+pub mod wire_format {}

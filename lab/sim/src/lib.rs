@@ -14,6 +14,43 @@
 //! | `faults` | What goes wrong |
 //! | `calm` | What must work again afterwards |
 //! | `audit` | Checks on every answer, beside those that `tallyguard-check` makes on the history |
+//!
+//! # Faults
+//!
+//! | Target | Faults |
+//! |---|---|
+//! | Messages | Lost, late, repeated, corrupted, sent to the voter that lags most; old replies in answer to new requests; link resets; one-way and partial partitions |
+//! | Nodes | Kills, power cuts, blackouts, pauses, clones; a voter that hears all but the leader; clocks that jump, stand or race; stalled, full and torn disks; cut or withheld logs in a recovery |
+//! | Agents and gateways | Restarts, pauses and link resets |
+//! | Programs | The same kills, cuts, pauses, clocks and disks as nodes; syncs that fail as on Linux; clones in one directory or on a copy; old, damaged and foreign disks |
+//! | The operator's actions | Permits, seats, the number of voters, upgrades, floors, revoked machines, destruction, moves, halts and recoveries; replayed orders |
+//! | The operator's mistakes, in every fourth seed | Foundings and recoveries cut off or abandoned at any step, with their nodes left running; a second laptop, and copied or restored directories; lost holders' records; revocations while the cell is closed; restored logs and old backups; seats left out; retired machines that answer; power cuts during an order |
+//!
+//! # Checks
+//!
+//! The simulator also checks what no history shows:
+//!
+//! - No ack leaves before a majority of the voters has synced that advance or a higher one. During
+//!   joint consensus, that means a majority of both sets. A majority of the cell's latest voters
+//!   holds whatever an answer shows, and still does after each change of voters.
+//! - Every answer names the latest owner. A `head` from anyone but the owner shows every write that
+//!   was acked before it arrived.
+//! - Each claim, move and recovery starts from every write that an earlier owner has acked, even if
+//!   that ack comes later. No command that could still succeed is refused.
+//! - After a floor's receipt, a retired program gets only refusals, and what it sends never becomes
+//!   a head.
+//! - No counter labels two states, even unacked ones. At most one cell answers for a volume.
+//! - A cell whose majority is dead answers nothing until it is recovered. No current voter is told
+//!   to exit.
+//! - Confirmed identities form one line. One that is not activated answers, exports and deletes
+//!   nothing, and none gives its secret to a node that was shut out. The root holders sign any plan
+//!   whose stated assumption is true, and no write may be lost.
+//! - A program ends with an alarm only for a cause. The last owner's disk is never refused.
+//! - In the calm, a cell with a live majority regains all its voters by itself, and one without
+//!   recovers from honest disks. Every move ends, and every volume boots and takes a write. In half
+//!   of the seeds it must do that with a minority of the nodes out for good.
+//! - In half of the ordinary seeds only a minority is ever dead at once. There the cell must never
+//!   close.
 #![forbid(unsafe_code)]
 
 mod audit;

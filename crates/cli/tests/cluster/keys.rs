@@ -2,7 +2,7 @@
 
 use crate::runbooks::{BALANCE, BOOT, assert_says, under_load};
 use crate::support::BINARY;
-use crate::support::rehearsal::{Rehearsal, sections};
+use crate::support::rehearsal::{Rehearsal, assert_rehearsed, blocks, sections};
 use std::io::Write;
 use std::path::Path;
 use std::process::Command;
@@ -18,9 +18,7 @@ const PAGE: &str = "keys.md";
 
 #[test]
 fn every_heading_with_commands_is_rehearsed_here() {
-    for (heading, _) in sections(PAGE) {
-        assert!(include_str!("keys.rs").contains(&format!("{heading:?}")), "{heading}");
-    }
+    assert_rehearsed(PAGE, include_str!("keys.rs"));
 }
 
 #[test]
@@ -127,8 +125,7 @@ fn a_leaked_signing_key_is_retired_by_a_recovery_that_leaves_the_thiefs_node_out
     // This spare stands for the thief's. It keeps its manifest of the old key.
     operator.add_spare(4, "east");
     let before = operator.status();
-    let mut leak =
-        sections(PAGE).into_iter().find(|it| it.0 == "If the signing key leaks").unwrap().1;
+    let mut leak = blocks(PAGE, "If the signing key leaks");
     assert_says(&operator.shell(&leak.pop_front().unwrap()), &["seats", "done"]);
     operator.turn_to("recovery.md", "Halt a cell that still serves").rest();
     operator.shell(&leak.pop_front().unwrap());
@@ -153,8 +150,7 @@ fn a_leaked_signing_key_is_retired_by_a_recovery_that_leaves_the_thiefs_node_out
 fn a_nodes_machine_is_revoked_with_no_failed_write_and_the_cell_gets_a_new_secret() {
     let (mut operator, _) = Rehearsal::set_up();
     let (load, before) = (operator.load(), operator.status());
-    let mut leak =
-        sections(PAGE).into_iter().find(|it| it.0 == "If a node's secrets leak").unwrap().1;
+    let mut leak = blocks(PAGE, "If a node's secrets leak");
     operator.shell(&leak.pop_front().unwrap());
     operator.add_spare(4, "east");
     operator.turn_to("runbooks.md", "Replace a seat").rest();

@@ -1,10 +1,10 @@
 //! The operator's pages, run command for command. Programs write throughout, and no write may fail.
 
-use crate::support::rehearsal::{Rehearsal, sections};
+use crate::support::rehearsal::{Rehearsal, assert_rehearsed, blocks};
 use crate::support::{Signal, descendants, signal};
 use serde_json::Value;
 
-const RUNBOOKS: &str = "runbooks.md";
+pub const RUNBOOKS: &str = "runbooks.md";
 const RECOVERY: &str = "recovery.md";
 const CHECKLIST: &str = "recovery-checklist.md";
 pub const BALANCE: &str = r#"echo '{"op": "get", "key": "balance"}' | kv host-1 account-1"#;
@@ -28,8 +28,8 @@ pub fn assert_says(printed: &str, words: &[&str]) {
 
 #[test]
 fn every_heading_with_commands_is_rehearsed_here() {
-    for (heading, _) in [RUNBOOKS, RECOVERY, CHECKLIST].into_iter().flat_map(sections) {
-        assert!(include_str!("runbooks.rs").contains(&format!("{heading:?}")), "{heading}");
+    for page in [RUNBOOKS, RECOVERY, CHECKLIST] {
+        assert_rehearsed(page, include_str!("runbooks.rs"));
     }
 }
 
@@ -143,10 +143,13 @@ fn the_signing_key_is_replaced() {
     assert_says(&operator.shell(by_old_key), &["exit 1"]);
     operator.assert_kept(&restarted.stop_unharmed());
     let boot_old = "cp old/* manifests; kv host-1 account-1 || echo \"exit $?\"";
-    assert_says(&operator.shell(boot_old), &["not_attested", "exit 5"]);
-
-    operator.shell("stop host-1 platform; start host-1 platform --signer-floor 2");
     assert_says(&operator.shell(boot_old), &["this platform's floor is 2", "exit 5"]);
+
+    // The cell refuses it too, on a platform that has no floor.
+    operator.shell("stop host-1 platform; start host-1 platform");
+    let printed = operator.shell(boot_old);
+    assert_says(&printed, &["not_attested", "exit 5"]);
+    assert!(!printed.contains("this platform's floor"), "{printed}");
     operator.shell("sign_kv 1; kv host-1 account-1");
 }
 
@@ -331,7 +334,7 @@ fn the_checklist_recovers_a_cell_and_its_command_can_be_repeated_at_every_step()
 fn the_checklist_goes_on_after_the_nodes_die_between_the_two_signatures() {
     let (mut operator, _) = Rehearsal::set_up();
     let written = operator.load().stop_unharmed();
-    let steps = sections(CHECKLIST).remove(0).1;
+    let steps = blocks(CHECKLIST, "The steps");
     let printed = operator.shell(&format!(
         "{}{}{}tallyguard recover || test $? = 6
         tallyguard root sign mesh/cells/main/confirmation.json --key offline/root-1.key --yes

@@ -1,6 +1,6 @@
 //! What the signing tools refuse, and what a cell refuses when they could not know.
 
-use crate::support::rehearsal::Rehearsal;
+use crate::support::rehearsal::{Rehearsal, blocks};
 use crate::support::{BINARY, Local, Mesh, Program, run};
 use serde_json::json;
 use std::fs;
@@ -174,10 +174,7 @@ fn nodes_below_the_other_cells_floor_cannot_found_a_cell() {
     operator.fetch_new_release().turn_to("runbooks.md", "Upgrade the nodes").rest();
     operator.list_second_cell();
     // The page signs the new cell's nodes at version 1.
-    let (_, blocks) = crate::support::rehearsal::sections("runbooks.md")
-        .into_iter()
-        .find(|(heading, _)| heading == "Add a cell")
-        .unwrap();
+    let blocks = blocks("runbooks.md", "Add a cell");
     let (up_to_the_proposal, _) = blocks[0].split_once("tallyguard cell propose").unwrap();
     operator.shell(up_to_the_proposal);
     let printed = operator.shell("tallyguard cell propose --cell second 2>&1 || true");

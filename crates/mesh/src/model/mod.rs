@@ -11,6 +11,18 @@
 //! | `world` | One state of everything, and the steps that lead on from it |
 //! | `promises`, `recovery` | What must hold of each answer, entry and state |
 //! | `search` | The walk over all states |
+//!
+//! In every state, these must hold:
+//!
+//! - A recovery from any majority's logs keeps every write that was acked or shown. So does one
+//!   from cut copies of the committed log, if one holder was honest, and no other program or older
+//!   version may claim that write.
+//! - A head has every write that was acked before it was asked for, and all answers lie on one
+//!   chain.
+//! - Nothing is acked or confirmed for a request that came after its sender was fenced or shut out.
+//! - A refusal stays true, counters only rise, and one cell at most holds the volume.
+//! - With any minority dead from then on, the rest answer every request and end every freeze and
+//!   drain.
 
 mod interned;
 mod logs;

@@ -2,7 +2,7 @@
 //!
 //! One member's log is its newest checkpoint, the files of records that it names, and the segments
 //! from the place that it names.
-//! `docs/contribute/node-formats.md` gives the layout.
+//! [`crate::formats`] gives the layout.
 
 mod blocks;
 mod checkpoints;

@@ -1,4 +1,6 @@
-//! The stored format. `docs/contribute/volume-format.md` describes it byte by byte.
+//! The stored format.
+//!
+#![cfg_attr(doc, doc = include_str!("volume-format.md"))]
 
 pub(crate) mod chain;
 pub(crate) mod entry;

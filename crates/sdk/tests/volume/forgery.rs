@@ -7,7 +7,7 @@ use tallyguard_protocol::ids::Digest;
 use tallyguard_sdk::testbed::Files;
 use tallyguard_sdk::{Code, FileKind, FileName};
 
-/// Seals a file as `docs/contribute/volume-format.md` describes, with the true key.
+/// Seals a file as `src/format/volume-format.md` describes, with the true key.
 pub fn seal(rig: &Rig, file: FileName, digest: Digest, blocks: &[&[u8]]) -> Vec<u8> {
     let mut bytes = [&b"TGUARD\n\x02"[..], &[9; 32]].concat();
     let context = [&bytes, file.to_string().as_bytes()].concat();

@@ -3,6 +3,9 @@
 //! The mesh here is one register that runs the real `VolumeState::apply`; that the nodes together
 //! act as such a register is the simulator's job. Any request may be applied at any time after it
 //! was sent, any number of times or never, and its reply may be late or lost.
+//!
+//! The program's side is a model, written apart from the SDK. Beside the rules of the head, no
+//! counter may fall or label two states, and an honest disk must always show the head.
 
 mod volume;
 

@@ -25,6 +25,20 @@ pub fn sections(page: &str) -> Vec<(String, VecDeque<String>)> {
     page.split("\n## ").map(section).filter(|(_, blocks)| !blocks.is_empty()).collect()
 }
 
+/// The blocks under one heading.
+#[track_caller]
+pub fn blocks(page: &str, heading: &str) -> VecDeque<String> {
+    sections(page).into_iter().find(|(name, _)| name == heading).unwrap().1
+}
+
+/// Asserts that the source of some tests names every heading of `page` that has commands.
+#[track_caller]
+pub fn assert_rehearsed(page: &str, tests: &str) {
+    for (heading, _) in sections(page) {
+        assert!(tests.contains(&format!("{heading:?}")), "{heading}");
+    }
+}
+
 /// One holder's `root sign` stands for all of theirs, and a comment can give an exit code.
 fn as_rehearsed(line: &str) -> String {
     let signed = line.strip_prefix("tallyguard root sign ");
@@ -86,7 +100,7 @@ impl Rehearsal {
     #[track_caller]
     pub fn turn_to(&mut self, page: &str, heading: &str) -> &mut Self {
         assert_eq!(self.blocks, [""; 0], "these were not run");
-        self.blocks = sections(page).into_iter().find(|(name, _)| name == heading).unwrap().1;
+        self.blocks = blocks(page, heading);
         self
     }
 
@@ -128,7 +142,7 @@ impl Rehearsal {
     /// Runs the first block of a runbook, with other `values` for the variables on its first line.
     #[track_caller]
     fn runbook_with(&mut self, heading: &str, values: &str) {
-        let blocks = sections("runbooks.md").into_iter().find(|it| it.0 == heading).unwrap().1;
+        let blocks = blocks("runbooks.md", heading);
         self.shell(&format!("{values}\n{}", blocks[0].split_once('\n').unwrap().1));
     }
 

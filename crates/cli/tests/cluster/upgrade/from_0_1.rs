@@ -1,7 +1,8 @@
 //! The upgrade page, run command for command on a mesh of release 0.1's real binary.
 
 use super::running::{assert_says, binary_of, old_kv, rehearse};
-use crate::support::rehearsal::{LOADED, Rehearsal, sections};
+use crate::runbooks::BALANCE;
+use crate::support::rehearsal::{LOADED, Rehearsal, assert_rehearsed};
 use crate::support::{Load, Program};
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
@@ -15,11 +16,18 @@ fn set_up(release: &Path) -> Rehearsal {
     rehearse(release, include_str!("release-0.1/set-up.sh"))
 }
 
+/// The host's `tallyguard` is still the release's.
+fn assert_old_tools_run(operator: &mut Rehearsal, program: &str, manifests: &str) {
+    let printed = operator.shell(&format!(
+        r#"echo '{{"op": "get", "key": "balance"}}' | host-1/tallyguard run {program} --machine host-1 \
+          --mesh host-1/mesh --manifest {manifests}/account-1.manifest --disk host-1/account-1"#
+    ));
+    assert_says(&printed, r#""value":"100""#, 1);
+}
+
 #[test]
 fn every_heading_with_commands_is_rehearsed_here() {
-    for (heading, _) in sections(PAGE) {
-        assert!(include_str!("from_0_1.rs").contains(&format!("{heading:?}")), "{heading}");
-    }
+    assert_rehearsed(PAGE, include_str!("from_0_1.rs"));
 }
 
 #[test]
@@ -39,7 +47,8 @@ fn a_loaded_mesh_of_release_0_1_is_upgraded_with_nothing_lost() {
     assert_says(&operator.turn_to(PAGE, "Halt the cell").rest(), "says that it has halted", 3);
     let written = load.kill();
     operator.turn_to(PAGE, "Recover it with the new release").rest();
-    assert_says(&operator.turn_to(PAGE, "Pin the new identity").rest(), r#""value":"100""#, 1);
+    operator.turn_to(PAGE, "Pin the new identity").rest();
+    assert_old_tools_run(&mut operator, "kv", "manifests");
 
     // Programs, agents, gateways and the host's platform are all still release 0.1's.
     operator.shell("stop host-1 agent; start host-1 agent");
@@ -54,11 +63,12 @@ fn a_loaded_mesh_of_release_0_1_is_upgraded_with_nothing_lost() {
     let load = old_load(&operator);
     operator.turn_to(PAGE, "Shut the old nodes out").rest();
     operator.turn_to("runbooks.md", "Stop a node").rest();
-    operator.turn_to(PAGE, "Upgrade the rest").next_block();
+    operator.shell("rsync -p new/tallyguard host-1:/usr/local/bin");
+    operator.turn_to("runbooks.md", "Upgrade the relays").rest();
     let written = load.stop_unharmed();
 
     // Now only the program's image is old.
-    operator.next_block();
+    operator.shell("ssh host-1 systemctl restart tallyguard-platform");
     let old_image = r#"echo '{"op": "get", "key": "later"}' | tallyguard run ./tallyguard-0.1 \
         --machine host-1 --mesh host-1/mesh --manifest manifests/account-1.manifest \
         --disk host-1/account-1"#;
@@ -71,7 +81,7 @@ fn a_loaded_mesh_of_release_0_1_is_upgraded_with_nothing_lost() {
           --machine host-1 --mesh host-1/mesh --manifest manifests/trial-1.manifest \
           --disk host-1/trial-1"#;
     assert_says(&operator.shell(by_a_limited_key), r#""ok":true"#, 2);
-    assert_says(&operator.rest(), r#""value":"100""#, 1);
+    assert_says(&operator.shell(&format!("sign_kv 1; {BALANCE}")), r#""value":"100""#, 1);
     operator.assert_kept(&written);
 }
 
@@ -79,7 +89,8 @@ fn a_loaded_mesh_of_release_0_1_is_upgraded_with_nothing_lost() {
 fn a_program_that_was_rebuilt_first_comes_through_the_upgrade_with_no_new_manifest() {
     let Some(release) = RELEASE.as_deref() else { return };
     let mut operator = set_up(release);
-    assert_says(&operator.turn_to(PAGE, "Rebuild programs first").rest(), r#""value":"100""#, 1);
+    operator.turn_to(PAGE, "Rebuild programs first").rest();
+    assert_old_tools_run(&mut operator, "new/tallyguard", "rebuilt");
     let mut rebuilt = tied_command(release);
     rebuilt.current_dir(operator.path("")).args(["run", "new/tallyguard", "--mesh=host-1/mesh"]);
     rebuilt.args(["--machine=host-1", "--manifest=rebuilt/account-1.manifest"]);

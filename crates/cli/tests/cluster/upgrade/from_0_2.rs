@@ -1,7 +1,8 @@
 //! The upgrade page, run command for command on a mesh of release 0.2's real binaries.
 
 use super::running::{assert_says, binary_of, old_kv, rehearse};
-use crate::support::rehearsal::{LOADED, Rehearsal, sections};
+use crate::runbooks::{BALANCE, RUNBOOKS};
+use crate::support::rehearsal::{LOADED, Rehearsal, assert_rehearsed, blocks};
 use crate::support::{Load, Program, eventually};
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
@@ -31,9 +32,7 @@ fn replace_node(operator: &mut Rehearsal, seat: u8, release: &str) {
 
 #[test]
 fn every_heading_with_commands_is_rehearsed_here() {
-    for (heading, _) in sections(PAGE) {
-        assert!(include_str!("from_0_2.rs").contains(&format!("{heading:?}")), "{heading}");
-    }
+    assert_rehearsed(PAGE, include_str!("from_0_2.rs"));
 }
 
 #[test]
@@ -52,11 +51,12 @@ fn a_loaded_mesh_of_release_0_2_is_upgraded_one_node_at_a_time_and_no_call_fails
         assert_eq!(old.get("later").unwrap(), "1");
     };
     assert_old_programs_boot(&operator);
-    operator.turn_to(PAGE, "Upgrade the relays and platforms").rest();
+    operator.turn_to(RUNBOOKS, "Upgrade the platforms").rest();
+    operator.turn_to(RUNBOOKS, "Upgrade the relays").rest();
     assert_old_programs_boot(&operator);
     let written = load.stop_unharmed();
 
-    assert_says(&operator.turn_to(PAGE, "Rebuild the programs").rest(), r#""value":"100""#, 1);
+    assert_says(&operator.shell(&format!("sign_kv 2; {BALANCE}")), r#""value":"100""#, 1);
     assert_a_staging_key_of_0_2_is_shut_out(&mut operator, release);
     operator.assert_kept(&written);
     let on_snapshot = "rm -r host-1/account-1; mv snapshot host-1/account-1
@@ -81,7 +81,15 @@ fn assert_a_staging_key_of_0_2_is_shut_out(operator: &mut Rehearsal, release: &P
     assert_says(&by_todays_tools, "is a key of the mesh with the fingerprint", 1);
     assert_says(&operator.shell(&attack("old order cancel-permit")), "has carried out", 1);
 
-    operator.turn_to(PAGE, "Retire the keys that name no mesh").rest();
+    let replacement = Vec::from(blocks(RUNBOOKS, "Replace the signing key")).join("\n");
+    let above_every_serial = [
+        ("serial 2", "serial 1000"),
+        ("floor 2", "floor 1000"),
+        ("FLOOR=2", "FLOOR=1000"),
+        ("version 1", "version 2"),
+    ];
+    operator
+        .shell(&above_every_serial.iter().fold(replacement, |it, (old, new)| it.replace(old, new)));
     let retire = attack("old order retire --volume account-2 --yes");
     assert_says(&operator.shell(&retire), "signed the order has been retired", 1);
     let launch = operator.shell(
