@@ -73,13 +73,14 @@ pub(crate) struct FailureDetector {
     now: Duration,
     contacts: BTreeMap<MemberId, Contact>,
     unhealthy_since: BTreeMap<MemberId, Duration>,
+    member_since: BTreeMap<MemberId, Duration>,
     /// What healthy members must have applied, what they must have next, and from when.
     bar: (u64, u64, Duration),
 }
 
 impl FailureDetector {
     pub fn new(me: MemberId) -> Self {
-        let (contacts, unhealthy_since) = Default::default();
+        let (contacts, unhealthy_since, member_since) = Default::default();
         Self {
             me,
             level: LEVEL,
@@ -88,6 +89,7 @@ impl FailureDetector {
             now: Duration::ZERO,
             contacts,
             unhealthy_since,
+            member_since,
             bar: (0, 0, Duration::ZERO),
         }
     }
@@ -182,14 +184,17 @@ impl FailureDetector {
         if now >= self.bar.2 {
             self.bar = (self.bar.1, own.applied, now + BEHIND);
         }
+        // A learner does not vote, so it need not reach the leader.
+        let is_well = |member| match membership.votes(member) {
+            true => self.is_healthy(member),
+            false => self.keeps_up(member),
+        };
+        let since = |known: &BTreeMap<_, _>, &member| (member, *known.get(&member).unwrap_or(&now));
         // Without a leader nobody can keep up, so nobody is blamed.
-        let unhealthy = membership
-            .members
-            .keys()
-            .filter(|&&member| own.leader.is_some() && !self.is_healthy(member));
-        self.unhealthy_since = unhealthy
-            .map(|&member| (member, *self.unhealthy_since.get(&member).unwrap_or(&now)))
-            .collect();
+        let members = || membership.members.keys();
+        let unhealthy = members().filter(|&&member| own.leader.is_some() && !is_well(member));
+        self.unhealthy_since = unhealthy.map(|it| since(&self.unhealthy_since, it)).collect();
+        self.member_since = members().map(|it| since(&self.member_since, it)).collect();
     }
 
     /// The heartbeat of a node that has been heard lately.
@@ -213,19 +218,22 @@ impl FailureDetector {
     }
 
     /// The linked nodes that have been heard lately.
-    pub fn heard(&self) -> impl Iterator<Item = (&Peer, Heartbeat)> {
+    pub fn heard(&self) -> impl Iterator<Item = (&Peer, Heartbeat)> + Clone {
         self.contacts
             .values()
             .filter_map(|contact| Some((&contact.peer, self.heartbeat(contact.peer.member)?)))
     }
 
+    pub fn keeps_up(&self, member: MemberId) -> bool {
+        self.heartbeat(member).is_some_and(|it| it.syncing && it.applied >= self.bar.0.max(1))
+    }
+
     pub fn is_healthy(&self, member: MemberId) -> bool {
-        let keeps_up = |heartbeat: Heartbeat| {
-            heartbeat.syncing
-                && heartbeat.leader.is_some()
-                && heartbeat.applied >= self.bar.0.max(1)
-        };
-        self.heartbeat(member).is_some_and(keeps_up)
+        self.keeps_up(member) && self.heartbeat(member).is_some_and(|it| it.leader.is_some())
+    }
+
+    pub fn member_for(&self, member: MemberId) -> Duration {
+        self.member_since.get(&member).map_or(Duration::ZERO, |&since| self.now - since)
     }
 
     pub fn unhealthy_for(&self, member: MemberId) -> Duration {

@@ -17,15 +17,19 @@ use tallyguard_protocol::ids::MemberId;
 const HEAD_START: Duration = Duration::from_millis(10);
 /// The rounds that win a race. At most one counts in each tick.
 const ROUNDS_TO_WIN: u32 = 7;
+/// A busy leader gets longer, but not so long that a boot would miss its second. Its host can make
+/// it look busy, with a flood of valid claims.
+const ROUNDS_TO_WIN_IF_BUSY: u32 = 14;
+/// A leader mends no seat while it tries to hand over, and its host can make every try fail.
+const HANDOVER_TICKS: usize = 100;
 const RESEND: Duration = Duration::from_millis(50);
 /// Long enough for the voters' doubts to overlap.
 const DOUBT_LASTS: Duration = Duration::from_millis(300);
 /// While the log grows by this many bytes a tick, its entries queue under any leader.
 const BUSY_WEIGHT: usize = 32 << 10;
-/// Large entries come in bursts, so a burst excuses the leader for up to this many ticks.
+/// Large entries come in bursts, so a burst leaves the leader busy for up to this many ticks.
 const BUSY_TICKS: usize = 20;
-/// A cell that is filling works its leader harder than its followers, whichever node that is. Only
-/// an operator's order brings records, so a hostile host cannot get itself this excuse.
+/// A cell that is filling works its leader harder than its followers, whichever node that is.
 const FILLING_TICKS: usize = 50;
 
 struct Race {
@@ -43,6 +47,7 @@ pub(crate) struct LeaderWatch {
     /// The weight of the entries that were applied lately, less what the ticks since account for.
     recent_weight: usize,
     filling_ticks: usize,
+    handover_ticks: usize,
 }
 
 impl LeaderWatch {
@@ -74,7 +79,13 @@ impl LeaderWatch {
         self.filling_ticks = FILLING_TICKS;
     }
 
-    /// Whether the leader is getting through so much that it may be late with the rest.
+    /// Call once a tick, with whether the leader should be handing over.
+    pub fn note_handover(&mut self, is_due: bool) {
+        self.handover_ticks = if is_due { self.handover_ticks + 1 } else { 0 };
+    }
+
+    /// Whether the leader is getting through so much that its heartbeats may be late. That alone
+    /// holds up nobody, so it is then judged only by the races.
     pub fn is_busy(&self) -> bool {
         self.recent_weight > BUSY_WEIGHT || self.filling_ticks > 0
     }
@@ -84,11 +95,12 @@ impl LeaderWatch {
     pub fn tick(&mut self, won_a_round: bool, now: Duration) -> bool {
         self.recent_weight = self.recent_weight.saturating_sub(BUSY_WEIGHT);
         self.filling_ticks = self.filling_ticks.saturating_sub(1);
-        let (is_busy, mut wants_a_round) = (self.is_busy(), false);
+        let to_win = if self.is_busy() { ROUNDS_TO_WIN_IF_BUSY } else { ROUNDS_TO_WIN };
+        let mut wants_a_round = false;
         for race in self.races.values_mut().filter(|race| now - race.began >= HEAD_START) {
-            wants_a_round = !is_busy;
-            race.rounds += u32::from(won_a_round && !is_busy);
-            if race.rounds >= ROUNDS_TO_WIN {
+            wants_a_round = true;
+            race.rounds += u32::from(won_a_round);
+            if race.rounds >= to_win {
                 race.rounds = 0;
                 self.doubt_ends = now + DOUBT_LASTS;
             }
@@ -97,12 +109,13 @@ impl LeaderWatch {
     }
 
     pub fn doubts(&self, now: Duration) -> bool {
-        now < self.doubt_ends
+        now < self.doubt_ends || self.handover_ticks >= HANDOVER_TICKS
     }
 
     /// The races do not start afresh, or two hostile nodes could hand over to each other for ever.
     pub fn new_leader(&mut self) {
         self.doubt_ends = Duration::ZERO;
+        self.handover_ticks = 0;
         for race in self.races.values_mut() {
             race.rounds /= 2;
             race.resend_at = Duration::ZERO;

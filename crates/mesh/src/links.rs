@@ -4,6 +4,7 @@
 //! the other way. So the age of the newest echo grows whether a link is cut, slow or backed up, in
 //! either direction, and only this node's clock is read. Only progress depends on it.
 
+use crate::newcomers::Verdict;
 use crate::state::Membership;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -28,6 +29,8 @@ pub(crate) struct LinkReport {
     poor: Vec<MemberId>,
     /// The term whose leader it would replace.
     doubted_term: Option<u64>,
+    /// Only the leader is sent these.
+    verdicts: Vec<Verdict>,
 }
 
 #[derive(Clone, Default)]
@@ -59,10 +62,11 @@ impl Links {
         &self,
         to: MemberId,
         doubted_term: Option<u64>,
+        verdicts: Vec<Verdict>,
         now: Duration,
     ) -> Option<LinkReport> {
         let echo = self.links.get(&to)?.report.sent;
-        Some(LinkReport { sent: now, echo, poor: self.poor().collect(), doubted_term })
+        Some(LinkReport { sent: now, echo, poor: self.poor().collect(), doubted_term, verdicts })
     }
 
     /// Brings every judgement up to `now`.
@@ -109,6 +113,10 @@ impl Links {
     /// Whether `peer` would replace the leader of `term`.
     pub fn doubts(&self, peer: MemberId, term: u64) -> bool {
         self.report_of(peer).is_some_and(|report| report.doubted_term == Some(term))
+    }
+
+    pub fn verdicts_of(&self, peer: MemberId) -> &[Verdict] {
+        self.report_of(peer).map_or(&[], |report| &report.verdicts)
     }
 
     fn report_of(&self, peer: MemberId) -> Option<&LinkReport> {

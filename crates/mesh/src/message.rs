@@ -13,7 +13,7 @@ use tallyguard_protocol::ids::{Hash, VolumeId};
 use tallyguard_protocol::keys::CellSecret;
 use tallyguard_protocol::planted::Size;
 
-/// The most parts that the leader sends past the last that was acked.
+/// The most parts that a member sends past the last that was acked.
 pub const SNAPSHOT_WINDOW: usize = 8;
 pub(crate) const WINDOW: Size = Size { usual: SNAPSHOT_WINDOW, shrunk: 2 };
 /// The most records that are encoded sooner than a thread is started.
@@ -69,6 +69,10 @@ pub(crate) enum Message {
     SnapshotOutline(SnapshotOutline),
     SnapshotHints(SnapshotHints),
     SnapshotPatch(SnapshotPatch),
+    /// Asks any member for a snapshot, if it no longer has the entries after this index.
+    WantSnapshot {
+        after: u64,
+    },
 }
 
 impl Message {
@@ -93,6 +97,7 @@ impl Message {
             | Self::SnapshotOutline(_)
             | Self::SnapshotHints(_)
             | Self::SnapshotPatch(_)
+            | Self::WantSnapshot { .. }
             | Self::Committed(_)
             | Self::WantCommitted { .. }
             | Self::LateSubmission(_)
@@ -144,7 +149,7 @@ pub(crate) struct CommittedEntries {
     pub entries: Vec<Entry>,
 }
 
-/// One term has one leader, so all parts with the same name belong to the same state.
+/// The term is the sender's. Every member has the same state at one index.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SnapshotId {
     pub term: u64,

@@ -6,20 +6,15 @@
 use crate::consensus::Consensus;
 use crate::failure_detector::{ClientTraffic, FailureDetector};
 use crate::links::Links;
+use crate::newcomers::Verdict;
 use crate::state::{Change, Holder, Peer, State};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tallyguard_protocol::cell::{Seat, survives_a_zone};
 use tallyguard_protocol::ids::MemberId;
 
-/// A linked voter that is unhealthy for this long gives way to a newcomer on its machine.
-const NEWCOMER_AFTER: Duration = Duration::from_millis(500);
 /// A seat that is unhealthy for this long gives its vote to a spare. A restart takes much less.
 const SPARE_AFTER: Duration = Duration::from_secs(3);
-/// A linked learner gets this long to catch up, and longer for each volume that it must fetch and
-/// write to its disk. That allows for 4 MB a second.
-const LEARNER_TIMEOUT: Duration = Duration::from_secs(10);
-const TIMEOUT_PER_VOLUME: Duration = Duration::from_micros(30);
 /// A change of voters waits this long for other joiners, so that they go in together.
 const GATHER: Duration = Duration::from_millis(250);
 
@@ -43,6 +38,8 @@ pub(crate) struct Reconciler<'a> {
     pub failure_detector: &'a FailureDetector,
     pub consensus: &'a Consensus,
     pub links: &'a Links,
+    /// The leader's own.
+    pub verdicts: &'a [Verdict],
     pub now: Duration,
 }
 
@@ -76,9 +73,11 @@ impl Reconciler<'_> {
                 .may_leave_joint()
                 .then_some(ReconcileStep::Change(Change::LeaveJoint));
         }
-        let change = self.eviction().or_else(|| self.admission()).map(ReconcileStep::Change);
-        change
+        // One seat's host can supply nodes to admit and evict without end. Each seat has one
+        // learner, so in this order that holds up no other seat.
+        (self.admission().map(ReconcileStep::Change))
             .or_else(|| self.swap())
+            .or_else(|| self.eviction().map(ReconcileStep::Change))
             .or_else(|| self.higher_level())
             .or_else(|| self.hand_over_if_unreached())
     }
@@ -119,84 +118,59 @@ impl Reconciler<'_> {
             .map(|&transferee| ReconcileStep::HandOver(transferee))
     }
 
-    fn is_admissible(&self, holder: &Holder) -> bool {
-        self.state.seat_for(&holder.peer) == Some(holder.seat)
+    /// What `voter` has lately said of newcomers. Below level 3 only the leader has a say.
+    fn verdicts_of(&self, voter: MemberId) -> &[Verdict] {
+        if voter == self.me { self.verdicts } else { self.links.verdicts_of(voter) }
     }
 
-    /// A healthy voter keeps its seat, so that launching clones disturbs nothing.
-    fn may_be_displaced(&self, voter: &Holder) -> bool {
-        let member = voter.peer.member;
-        !self.failure_detector.is_linked(member)
-            || self.failure_detector.unhealthy_for(member) >= NEWCOMER_AFTER
-            || !self.is_admissible(voter)
-            || self.state.membership.permit == Some(member)
+    fn all_verdicts(&self) -> impl Iterator<Item = Verdict> {
+        self.state.membership.all_voters().flat_map(|voter| self.verdicts_of(voter)).copied()
     }
 
-    fn has_room(&self, seat: u16) -> bool {
-        self.state.membership.voter_of(seat).is_none_or(|voter| self.may_be_displaced(voter))
-    }
-
-    /// It must know of this admission, or a dismissal from an earlier one could still end it.
     fn is_ready(&self, learner: &Holder) -> bool {
-        let member = learner.peer.member;
-        self.failure_detector.is_healthy(member)
-            && self.consensus.matched(member) >= learner.admitted
-            && self
-                .failure_detector
-                .heartbeat(member)
-                .is_some_and(|heartbeat| heartbeat.admitted == learner.admitted)
+        self.state.is_admissible(learner)
+            && self.all_verdicts().any(|verdict| verdict == Verdict::IsReady(*learner))
     }
 
     fn eviction(&self) -> Option<Change> {
         let membership = &self.state.membership;
-        let is_useless = |learner: &&Holder| {
-            let member = learner.peer.member;
-            // An evicted learner loses all that it has fetched, so a pause alone is no reason.
-            let is_in_the_way = self.failure_detector.heartbeat(member).is_none()
-                && self.newcomers().any(|(_, seat)| seat == learner.seat);
-            let timeout = if is_in_the_way {
-                NEWCOMER_AFTER
-            } else {
-                LEARNER_TIMEOUT + TIMEOUT_PER_VOLUME * self.state.volumes() as u32
+        let must_go = |learner: &&Holder| {
+            let says_so = |voter| self.verdicts_of(voter).contains(&Verdict::IsUseless(**learner));
+            let has_a_rival = self.newcomers().any(|(_, seat)| seat == learner.seat);
+            let is_useless = match self.state.has_peer_help() {
+                true => membership.has_majority(says_so) && (says_so(self.me) || has_a_rival),
+                false => says_so(self.me),
             };
-            let voter = membership.voter_of(learner.seat);
-            !self.failure_detector.is_linked(member)
-                || self.failure_detector.unhealthy_for(member) >= timeout
-                || !self.is_admissible(learner)
-                || voter.is_some_and(|voter| {
-                    self.failure_detector.is_healthy(voter.peer.member)
-                        && !self.may_be_displaced(voter)
-                })
+            is_useless || !self.state.is_admissible(learner)
         };
-        membership.learners().find(is_useless).map(|learner| Change::Evict(learner.peer.member))
+        membership.learners().find(must_go).map(|learner| Change::Evict(learner.peer.member))
     }
 
     /// The nodes that ask to be admitted and could be, each with its seat.
     fn newcomers(&self) -> impl Iterator<Item = (Peer, u16)> {
-        self.failure_detector
-            .heard()
-            .filter(|(_, heartbeat)| {
-                heartbeat.membership_proof.is_none() && heartbeat.level >= self.state.level
-            })
-            .filter(|(peer, _)| !self.state.membership.members.contains_key(&peer.member))
-            .filter_map(|(&peer, _)| Some((peer, self.state.seat_for(&peer)?)))
+        self.all_verdicts().filter_map(|verdict| {
+            let Verdict::Asks { peer, level } = verdict else { return None };
+            Some((peer, self.state.seat_for_stranger(&peer, level)?))
+        })
     }
 
     fn admission(&self) -> Option<Change> {
-        let is_free =
-            |seat| self.state.membership.learner_of(seat).is_none() && self.has_room(seat);
+        let is_free = |seat| self.state.membership.learner_of(seat).is_none();
         let (peer, seat) = self.newcomers().find(|&(_, seat)| is_free(seat))?;
         Some(Change::Admit { peer, seat })
     }
 
+    /// Whether a joiner is about to be ready, and none that is ready has waited long.
+    fn is_gathering(&self) -> bool {
+        let membership = &self.state.membership;
+        let joiners = || membership.learners().filter(|it| membership.voter_of(it.seat).is_some());
+        let age = |joiner: &Holder| self.failure_detector.member_for(joiner.peer.member);
+        joiners().any(|joiner| !self.is_ready(joiner) && age(joiner) < GATHER)
+            && joiners().all(|joiner| !self.is_ready(joiner) || age(joiner) < 2 * GATHER)
+    }
+
     fn swap(&self) -> Option<ReconcileStep> {
         let membership = &self.state.membership;
-        let is_arriving = |learner: &Holder| {
-            let waited = self.failure_detector.unhealthy_for(learner.peer.member);
-            membership.voter_of(learner.seat).is_some()
-                && !self.failure_detector.is_healthy(learner.peer.member)
-                && waited < GATHER
-        };
         let mut choices: Vec<Choice> =
             membership.seats.values().filter_map(|seat| self.choice(seat)).collect();
         let stays = |choice: &&Choice| {
@@ -204,7 +178,7 @@ impl Reconciler<'_> {
         };
         let is_whole = membership.voters.len() == usize::from(membership.wanted_voters)
             && membership.voters.len() == choices.iter().filter(stays).count();
-        if is_whole || membership.learners().any(is_arriving) {
+        if is_whole || self.is_gathering() {
             return None;
         }
         // Zones could force the dead into a smaller set, where they might be its majority.
@@ -240,15 +214,13 @@ impl Reconciler<'_> {
 
     fn choice<'a>(&self, seat: &'a Seat) -> Option<Choice<'a>> {
         let membership = &self.state.membership;
-        let joiner = membership
-            .learner_of(seat.id)
-            .filter(|learner| self.is_ready(learner) && self.has_room(seat.id));
+        let joiner = membership.learner_of(seat.id).filter(|learner| self.is_ready(learner));
         let (holder, cost) = match (membership.voter_of(seat.id), joiner) {
             (None, None) => return None,
             (None, Some(spare)) => (spare, cost::SPARE),
             (Some(_), Some(joiner)) => (joiner, cost::FOLLOWER),
             (Some(voter), None) => match self.failure_detector.unhealthy_for(voter.peer.member) {
-                _ if self.is_lost(voter.peer.member) || !self.is_admissible(voter) => {
+                _ if self.is_lost(voter.peer.member) || !self.state.is_admissible(voter) => {
                     (voter, cost::LOST)
                 }
                 unhealthy if !unhealthy.is_zero() => (voter, cost::UNHEALTHY),

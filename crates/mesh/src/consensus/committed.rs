@@ -2,7 +2,8 @@
 //!
 //! This adds no rule to Raft. The sender has applied an entry of some term, so all that it sends is
 //! in the log of that term's leader, and is committed. The receiver takes it only in that same
-//! term. So it changes its log exactly as an append from that leader would have.
+//! term. So it changes its log exactly as an append from that leader would have. A snapshot
+//! from a peer is taken by the same rule.
 
 use super::translate::entry_into_raft;
 use super::{APPEND_SIZE, Consensus};
@@ -36,17 +37,8 @@ impl Consensus {
     pub fn receive_committed(&mut self, committed: CommittedEntries) -> bool {
         let CommittedEntries { term, after, after_term, entries } = committed;
         let (known, last) = (self.committed(), after + entries.len() as u64);
-        if last <= known
-            || term < self.term()
-            || (term == self.term() && self.leads())
-            || self.disk_is_backed_up()
-            || self.node.snap().is_some()
-        {
+        if last <= known || !self.follow_term(term) {
             return false;
-        }
-        let raft = &mut self.node.raft;
-        if term > raft.term || raft.state != StateRole::Follower {
-            raft.become_follower(term, INVALID_ID);
         }
         // What we know to be committed may have been trimmed, and is the same in every log.
         let skipped = known.saturating_sub(after) as usize;
@@ -54,6 +46,21 @@ impl Consensus {
             .last()
             .map_or((after, after_term), |entry| (entry.index, entry.term));
         let entries: Vec<_> = entries.into_iter().skip(skipped).map(entry_into_raft).collect();
-        raft.raft_log.maybe_append(after, after_term, last, &entries).is_some()
+        self.node.raft.raft_log.maybe_append(after, after_term, last, &entries).is_some()
+    }
+
+    /// Gets ready for what the leader of `term` could have sent. False if it must be ignored.
+    pub(super) fn follow_term(&mut self, term: u64) -> bool {
+        if term < self.term()
+            || (term == self.term() && self.leads())
+            || self.disk_is_backed_up()
+            || self.node.snap().is_some()
+        {
+            return false;
+        }
+        if term > self.term() || self.node.raft.state != StateRole::Follower {
+            self.node.raft.become_follower(term, INVALID_ID);
+        }
+        true
     }
 }

@@ -6,6 +6,7 @@ mod election;
 mod leadership;
 mod ready;
 mod snapshot_messages;
+mod snapshot_source;
 mod snapshots;
 mod store;
 mod translate;
@@ -19,7 +20,8 @@ use crate::stored_records::RecordCache;
 use election::Election;
 use raft::eraftpb::{Message, MessageType};
 use raft::{RawNode, SnapshotStatus, StateRole};
-use snapshots::{Incoming, OutgoingSnapshot};
+use snapshot_source::SnapshotSource;
+use snapshots::{Helped, Incoming, OutgoingSnapshot};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use store::RaftStorage;
@@ -45,7 +47,10 @@ pub(crate) struct Consensus {
     election: Election,
     unsynced: Unsynced,
     outgoing_snapshots: BTreeMap<MemberId, OutgoingSnapshot>,
+    /// The members that have asked this one for a snapshot, and been sent it.
+    helped: BTreeMap<MemberId, Helped>,
     incoming_snapshot: Incoming,
+    pub snapshot_source: SnapshotSource,
     /// Until the first snapshot is whole.
     pub cache: Option<RecordCache>,
     /// The state that belongs to the snapshot that the library has just accepted.
@@ -85,7 +90,9 @@ impl Consensus {
             election: Election::new(me),
             unsynced: Unsynced::default(),
             outgoing_snapshots: BTreeMap::new(),
+            helped: BTreeMap::new(),
             incoming_snapshot: Incoming::default(),
+            snapshot_source: SnapshotSource::default(),
             cache: None,
             restored: None,
             settled: 0,
@@ -158,6 +165,7 @@ impl Consensus {
 
     pub fn lost_link(&mut self, member: MemberId) {
         self.abandon_snapshots(|to, _| to == member);
+        self.helped.remove(&member);
         self.node.report_unreachable(raft_id(member));
         self.forget_leader(member);
     }
@@ -167,7 +175,8 @@ impl Consensus {
         self.node.tick();
         self.incoming_snapshot.tick();
         let leads = self.leads();
-        self.abandon_snapshots(|_, snapshot| !leads || !snapshot.tick());
+        self.abandon_snapshots(|_, it| !(leads || it.was_asked_for) || !it.tick());
+        self.helped.values_mut().for_each(Helped::tick);
         self.tick_leadership(silence_counts);
     }
 

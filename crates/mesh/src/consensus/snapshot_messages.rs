@@ -1,7 +1,7 @@
 //! What each message and task of a snapshot's transfer leads to.
 
 use super::Consensus;
-use super::snapshots::{ALL_PARTS, Received};
+use super::snapshots::{ALL_PARTS, Helped, OutgoingSnapshot, Received};
 use super::translate::snapshot_message;
 use crate::message::{
     Message, SnapshotAck, SnapshotHints, SnapshotId, SnapshotOutline, SnapshotPart, SnapshotPatch,
@@ -11,8 +11,20 @@ use crate::patches::{Done, SnapshotTask, TaskResult, Work};
 use crate::state::State;
 use tallyguard_protocol::ids::MemberId;
 
-/// The leader's side.
+/// The sender's side.
 impl Consensus {
+    /// Answers a member that asks for a snapshot, unless the entries `after` its last will do.
+    pub fn send_snapshot(&mut self, to: MemberId, after: u64, state: &State) {
+        if after + 1 < self.node.raft.raft_log.first_index()
+            && state.term == self.term()
+            && state.membership.members.contains_key(&to)
+            && !self.helped.get(&to).is_some_and(Helped::is_recent)
+        {
+            self.helped.insert(to, Helped::new(state.index));
+            self.outgoing_snapshots.insert(to, OutgoingSnapshot::new(state.term, state, true));
+        }
+    }
+
     pub fn receive_snapshot_ack(&mut self, from: MemberId, ack: SnapshotAck) {
         if let Some(snapshot) = self.outgoing_snapshots.get_mut(&from) {
             snapshot.hear(ack);
@@ -29,8 +41,7 @@ impl Consensus {
     }
 }
 
-/// The side of the member that gets the snapshot. One term has one leader, so all that bears a
-/// snapshot's name comes from the same member.
+/// The side of the member that gets the snapshot.
 impl Consensus {
     /// `can_patch` says whether the sender's release does.
     pub fn receive_snapshot<T>(
@@ -40,13 +51,14 @@ impl Consensus {
         can_patch: bool,
         out: &mut Vec<Output<T>>,
     ) {
-        if self.disk_is_backed_up() {
+        if self.disk_is_backed_up() || !self.snapshot_source.accepts(from) {
             return;
         }
         if !can_patch {
             // It would only double the memory that the snapshot takes.
             self.cache = None;
         }
+        self.snapshot_source.note_part(part.number == 0);
         match self.incoming_snapshot.receive(part) {
             Received::Nothing => {}
             Received::Part(ack) => {
@@ -65,12 +77,19 @@ impl Consensus {
         outline: SnapshotOutline,
         out: &mut Vec<Output<T>>,
     ) {
+        if !self.snapshot_source.accepts(from) {
+            return;
+        }
         let name = outline.name;
         self.incoming_snapshot.receive_outline(from, outline);
         self.continue_patching(name, out);
     }
 
-    pub fn receive_patch<T>(&mut self, patch: SnapshotPatch) -> Option<Output<T>> {
+    pub fn receive_patch<T>(&mut self, from: MemberId, patch: SnapshotPatch) -> Option<Output<T>> {
+        if !self.snapshot_source.accepts(from) {
+            return None;
+        }
+        self.snapshot_source.note_part(false);
         self.incoming_snapshot.cached(patch.name)?.receive(patch).map(Output::Task)
     }
 
@@ -109,7 +128,12 @@ impl Consensus {
     }
 
     fn restore(&mut self, from: MemberId, term: u64, state: Box<State>) {
-        self.step(from, snapshot_message(term, &state));
+        let mut message = snapshot_message(term, &state);
+        if self.leader() == Some(from) {
+            self.step(from, message);
+        } else if self.follow_term(term) {
+            self.node.raft.restore(message.take_snapshot());
+        }
         let accepted = self.node.snap().map(|snapshot| snapshot.get_metadata().index);
         if accepted == Some(state.index) {
             self.restored = Some(state);

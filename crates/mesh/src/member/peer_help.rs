@@ -1,14 +1,14 @@
 //! What members do for each other when the leader, or a link to it, is slow or gone.
 //!
-//! Entries come from any peer that has them, submissions go through any peer that reaches the
-//! leader, and a majority replaces a leader that is slow for them all.
+//! Entries and snapshots come from any peer that has them, submissions go through any peer that
+//! reaches the leader, and a majority replaces a leader that is slow for them all.
 
 use super::Member;
-use crate::failure_detector::FailureDetector;
+use crate::failure_detector::{FailureDetector, HEARTBEAT};
 use crate::links::LinkReport;
 use crate::message::{CommittedEntries, Message};
 use crate::output::Output;
-use crate::state::Submission;
+use crate::state::{State, Submission};
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_protocol::ids::MemberId;
@@ -17,20 +17,32 @@ use tallyguard_protocol::planted::Bug;
 /// The level from which every member reads the messages that are sent here.
 const PEER_HELP_LEVEL: u8 = 3;
 
+impl State {
+    pub fn has_peer_help(&self) -> bool {
+        self.level >= PEER_HELP_LEVEL
+    }
+}
+
 impl<T> Member<T> {
     pub fn has_peer_help(&self) -> bool {
-        self.state().level >= PEER_HELP_LEVEL
+        self.state().has_peer_help()
     }
 
     pub fn link_report(&self, to: MemberId, now: Duration) -> Option<LinkReport> {
-        self.links.report_for(to, self.doubted_term, now).filter(|_| !self.halted)
+        let is_heeded = self.consensus.leader() == Some(to) && self.takes_peer_help();
+        let verdicts = if is_heeded { self.verdicts.clone() } else { Vec::new() };
+        self.links.report_for(to, self.doubted_term, verdicts, now).filter(|_| !self.halted)
     }
 
     pub fn receive_committed(&mut self, from: MemberId, committed: CommittedEntries) {
         let has_entries = !committed.entries.is_empty();
         let applied = committed.after + committed.entries.len() as u64;
         self.coordinator.note_applied(from, applied, &self.state_machine);
-        if self.takes_peer_help() && self.consensus.receive_committed(committed) && has_entries {
+        if self.takes_peer_help()
+            && !self.state().is_blank()
+            && self.consensus.receive_committed(committed)
+            && has_entries
+        {
             self.catch_up.helped_by(from);
         }
     }
@@ -44,9 +56,36 @@ impl<T> Member<T> {
         Some(Message::Committed(committed))
     }
 
-    /// Only a voter must keep up without the leader.
+    pub fn send_snapshot(&mut self, to: MemberId, after: u64) {
+        self.consensus.send_snapshot(to, after, self.state_machine.state());
+    }
+
+    /// Call once a tick. A blank member knows its peers only by their heartbeats.
+    pub(super) fn review_snapshot_source(
+        &mut self,
+        failure_detector: &FailureDetector,
+        out: &mut Vec<Output<T>>,
+    ) {
+        let is_free = self.is_free_to_fetch() && self.takes_peer_help();
+        let peers = failure_detector.heard().filter(|(peer, it)| {
+            failure_detector.is_insider(peer.member)
+                && it.cell_level >= PEER_HELP_LEVEL
+                && it.applied >= self.admitted
+        });
+        let peers = peers.map(|(peer, heartbeat)| (peer.member, heartbeat.applied));
+        let is_prompt = |peer| is_free && failure_detector.has_heard(peer, 2 * HEARTBEAT);
+        let after = self.consensus.committed();
+        let peer = self.consensus.snapshot_source.tick(after, peers, is_prompt);
+        out.extend(peer.map(|peer| Message::WantSnapshot { after }.to(peer)));
+    }
+
     fn takes_peer_help(&self) -> bool {
-        self.state().membership.votes(self.me) && !Bug::OnlyTheLeaderHelps.is_planted()
+        !Bug::OnlyTheLeaderHelps.is_planted()
+    }
+
+    /// While we are the slow one, more would only add to our backlog.
+    fn is_free_to_fetch(&self) -> bool {
+        !self.consensus.has_unapplied() && !self.consensus.disk_is_backed_up()
     }
 
     /// Tells the other voters how far we have applied, and asks for what they have and we lack.
@@ -69,8 +108,10 @@ impl<T> Member<T> {
         let heard =
             applied.filter(|&(peer, _)| may_ask && failure_detector.heartbeat(peer).is_some());
         let peer = self.catch_up.next_ask(after, heard, now);
-        // While we are the slow one, more entries would only add to our backlog.
-        if !self.consensus.has_unapplied() && !self.consensus.disk_is_backed_up() {
+        // A learner that the leader reaches is in no such hurry, and would get everything twice.
+        let is_urgent = self.state().membership.votes(self.me)
+            || self.consensus.leader().is_none_or(|leader| self.links.is_poor(leader));
+        if is_urgent && self.is_free_to_fetch() {
             out.extend(peer.map(|peer| Message::WantCommitted { after }.to(peer)));
         }
     }
@@ -126,7 +167,11 @@ impl<T> Member<T> {
     }
 
     /// Call once a tick.
-    pub(super) fn review_links_and_leader(&mut self, now: Duration) {
+    pub(super) fn review_links_and_leader(
+        &mut self,
+        now: Duration,
+        failure_detector: &FailureDetector,
+    ) {
         let membership = &self.state_machine.state().membership;
         if self.has_peer_help() {
             self.links.review(self.me, membership, now);
@@ -134,6 +179,12 @@ impl<T> Member<T> {
         let judges = membership.votes(self.me)
             && self.consensus.leader().is_some_and(|leader| leader != self.me)
             && !self.consensus.has_unapplied();
+        let should_hand_over = self.consensus.leader().is_some_and(|leader| {
+            let is_syncing = |member| failure_detector.heartbeat(member).map(|it| it.syncing);
+            !membership.voters.contains(&leader)
+                || [leader, self.me].map(is_syncing) == [Some(false), Some(true)]
+        });
+        self.leader_watch.note_handover(should_hand_over && judges);
         let won_a_round = self.coordinator.take_finished_trial() && judges;
         if self.leader_watch.tick(won_a_round, now) && judges {
             self.coordinator.start_trial();

@@ -247,7 +247,10 @@ impl<T> Node<T> {
             }
             Message::SnapshotOutline(it) => me.consensus.receive_outline(from, it, &mut self.out),
             Message::SnapshotHints(it) => self.out.extend(me.consensus.receive_hints(from, it)),
-            Message::SnapshotPatch(patch) => self.out.extend(me.consensus.receive_patch(patch)),
+            Message::SnapshotPatch(patch) => {
+                self.out.extend(me.consensus.receive_patch(from, patch))
+            }
+            Message::WantSnapshot { after } => me.send_snapshot(from, after),
             Message::SnapshotAck(ack) => me.consensus.receive_snapshot_ack(from, ack),
             Message::Dismiss { admitted } if admitted == me.admitted => {
                 self.exit(ExitReason::Replaced)

@@ -23,10 +23,16 @@ pub fn grow(cell: &mut Cell, count: usize) {
     cell.order(Action::Destroy(volumes.collect())).unwrap();
 }
 
-/// A cell of 13 snapshot parts that keeps no entry longer than it must, and a follower's successor.
-fn large_cell_with_a_joiner(time_per_part: Duration) -> (Cell, MemberId) {
-    let mut cell = Cell::found_with(Retention { in_memory: 0, ..Retention::default() }, 3);
+/// A cell of 13 snapshot parts that keeps no entry longer than it must.
+pub fn large_cell(voters: u8) -> Cell {
+    let mut cell = Cell::found_with(Retention { in_memory: 0, ..Retention::default() }, voters);
     (0..100).for_each(|_| grow(&mut cell, MAX_ORDER_VOLUMES));
+    cell
+}
+
+/// The joiner is a follower's successor.
+fn large_cell_with_a_joiner(time_per_part: Duration) -> (Cell, MemberId) {
+    let mut cell = large_cell(3);
     let seat = cell.kill(cell.followers()[0]);
     let joiner = cell.join(seat, 1);
     cell.node(joiner).time_per_part = time_per_part;

@@ -117,6 +117,23 @@ fn a_leader_that_stalls_just_after_an_import_gets_longer_but_a_replay_earns_it_n
 }
 
 #[test]
+fn no_import_shields_a_leader_that_holds_up_a_claim() {
+    let (mut from, mut to) = two_cells();
+    from.written_volume("a");
+    let volume = MovingVolume { born_in: from.rules.lineage(), name: "a".into() };
+    from.order(move_to(to.charter(), vec![volume])).unwrap();
+    offer(&mut to, migration(&mut from).1).unwrap();
+    let (leader, follower) = (to.leader().unwrap(), to.followers()[0]);
+    to.node(leader).mute = true;
+    to.answers.clear();
+    let claim = Command::Claim { epoch: 0, digest: Digest::EMPTY };
+    let request = Request { caller: to.caller("b"), serial: 0, command: claim };
+    to.node(follower).node.request(authenticated(request), ());
+    to.run(300);
+    assert!(matches!(to.answers[..], [Answer::VolumeState(VolumeState::Live(_))]));
+}
+
+#[test]
 fn two_voters_that_are_split_off_stop_serving_sooner_than_all_do_in_a_stall() {
     let turns_requests_away = |silent: usize| {
         let mut cell = Cell::found(5, 0);

@@ -51,6 +51,27 @@ fn a_voter_with_no_link_to_the_leader_boots_programs_and_status_names_the_link()
 }
 
 #[test]
+fn a_restarted_node_with_no_link_to_the_leader_gets_its_seat_back_and_boots_programs() {
+    let scene = Scene::new();
+    let leader = scene.mesh.leader().unwrap();
+    let restarted = scene.all_but(leader)[0];
+    let before = scene.mesh.status().unwrap().nodes[restarted].member;
+    scene.under_load(|| {
+        let ways = [(leader, restarted), (restarted, leader)];
+        let _cut = scene.mesh.switchboard().unwrap().cut(ways);
+        scene.mesh.kill(restarted);
+        scene.mesh.nodes()[restarted].start().unwrap();
+        let cell = scene.cell_when("the new launch votes", |cell| {
+            cell.nodes[restarted].member != before
+                && cell.nodes.iter().all(|node| node.state == SeatState::Voter)
+        });
+        assert!(!cell.healthy, "{cell:?}");
+        scene.boot_twice_through(restarted);
+    });
+    scene.mesh.wait_healthy(TIMEOUT).unwrap();
+}
+
+#[test]
 fn a_leader_whose_links_slow_down_gradually_is_replaced_and_status_blames_it_alone() {
     let scene = Scene::new();
     let slow = scene.mesh.leader().unwrap();

@@ -3,6 +3,7 @@
 
 mod cuts;
 mod hosts;
+mod restarts;
 mod stalls;
 mod trial;
 
@@ -141,6 +142,13 @@ mod planted {
         is_caught(Bug::OnlyTheLeaderHelps, |seed| {
             single_cuts[seed as usize % single_cuts.len()].play(seed)
         });
+    }
+
+    #[test]
+    fn a_newcomer_that_needs_its_own_link_to_the_leader_is_caught() {
+        let play = || restarts::restart_beyond_a_cut(0).unwrap();
+        assert!(Bug::OnlyTheLeaderHelps.plant(play).kept_a_seat_empty());
+        assert!(play().is_allowed());
     }
 
     #[test]

@@ -12,6 +12,7 @@ use tallyguard_check::{Call, Op, Outcome};
 use tallyguard_mesh::Retention;
 use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_protocol::order::{Action, Order};
+use tallyguard_protocol::status::SeatState;
 use tallyguard_sdk::Options;
 
 /// The promise, in simulated time.
@@ -19,6 +20,9 @@ const LONGEST_WAIT: Duration = ms(50);
 const LONGEST_BOOT: Duration = ms(1000);
 /// A well leader may lose its place once, in the confusion as the trouble begins.
 const MOST_UNSEATED: usize = 1;
+
+/// From its restart until a node votes again. A leader may have to be replaced on the way.
+const LONGEST_RETURN: Duration = ms(2400);
 
 /// One volume's program keeps running. The others' are restarted all the time.
 const VOLUMES: usize = 3;
@@ -39,6 +43,8 @@ pub struct Trial {
     /// The machines that are well and connected, which are a majority, and the others.
     pub well: Vec<usize>,
     pub troubled: Vec<usize>,
+    /// A machine whose node has just been restarted, and must get its seat back.
+    pub returning: Option<usize>,
 }
 
 /// The worst that happened.
@@ -48,16 +54,18 @@ pub struct Harm {
     pub longest_wait: Duration,
     pub longest_boot: Duration,
     pub well_leaders_unseated: usize,
+    pub seat_empty: Duration,
 }
 
 impl Harm {
     /// Each kind of harm, as a share of what the promise allows.
-    fn shares(&self) -> [f64; 4] {
+    fn shares(&self) -> [f64; 5] {
         [
             2.0 * self.failed_calls as f64,
             self.longest_wait.div_duration_f64(LONGEST_WAIT),
             self.longest_boot.div_duration_f64(LONGEST_BOOT),
             self.well_leaders_unseated as f64 / MOST_UNSEATED as f64,
+            self.seat_empty.div_duration_f64(LONGEST_RETURN),
         ]
     }
 
@@ -74,12 +82,18 @@ impl Harm {
         self.longest_boot > LONGEST_BOOT
     }
 
+    #[cfg(debug_assertions)]
+    pub fn kept_a_seat_empty(&self) -> bool {
+        self.seat_empty > LONGEST_RETURN
+    }
+
     pub fn worst(self, other: Self) -> Self {
         Self {
             failed_calls: self.failed_calls.max(other.failed_calls),
             longest_wait: self.longest_wait.max(other.longest_wait),
             longest_boot: self.longest_boot.max(other.longest_boot),
             well_leaders_unseated: self.well_leaders_unseated.max(other.well_leaders_unseated),
+            seat_empty: self.seat_empty.max(other.seat_empty),
         }
     }
 
@@ -145,7 +159,7 @@ impl Trial {
         let warm_up =
             ms(if reach == Reach::EveryNode { 1000 } else { 50 }) + world.rng.up_to(ms(20));
         world.run_for(warm_up)?;
-        Ok(Self { world, well, troubled })
+        Ok(Self { world, well, troubled, returning: None })
     }
 
     /// Runs for `time` under whatever trouble has been set up. A floor is raised at some moment of
@@ -165,6 +179,8 @@ impl Trial {
             harm.well_leaders_unseated +=
                 usize::from(well_leader.is_some() && well_leader != leader);
             well_leader = leader.filter(is_well);
+            self.returning.take_if(|&mut machine| world.votes_on(machine));
+            harm.seat_empty += ms(2) * u32::from(self.returning.is_some());
             world.run_for(ms(2))?;
         }
         world.history[first_call..].iter().for_each(|call| harm.add(call, end));
@@ -175,7 +191,16 @@ impl Trial {
 
 impl World {
     pub(super) fn node_on(&self, machine: usize) -> NodeId {
-        self.live(0).find(|(_, node)| node.place.machine == machine).expect("it runs").0
+        self.running_on(machine).expect("it runs")
+    }
+
+    pub(super) fn running_on(&self, machine: usize) -> Option<NodeId> {
+        self.live(0).find(|(_, node)| node.place.machine == machine).map(|(id, _)| id)
+    }
+
+    fn votes_on(&self, machine: usize) -> bool {
+        let here = self.live(0).filter(|(_, node)| node.place.machine == machine);
+        here.filter_map(|(_, node)| node.status()).any(|it| it.state == SeatState::Voter)
     }
 
     fn hide_from_relays(&mut self, place: Place) {

@@ -1,0 +1,79 @@
+//! Whose snapshot a member takes, when it is too far behind for entries.
+//!
+//! The leader sends one unasked. But its link may be cut, and its host may slow the transfer or
+//! restart it for ever. So a sender keeps its turn only by delivering, and the member then asks the
+//! next peer. The member judges by its own clock, and only progress depends on it.
+
+use super::TICK;
+use std::time::Duration;
+use tallyguard_protocol::ids::MemberId;
+
+/// What a sender has in which to begin, and then what its first part earns it.
+const TO_BEGIN: Duration = Duration::from_millis(200);
+const HEAD_START: Duration = Duration::from_secs(1);
+/// What each megabyte earns. That is a little more than the pace below which a learner is evicted.
+const PER_MEGABYTE: Duration = Duration::from_millis(200);
+const MOST_SAVED: Duration = Duration::from_secs(3);
+/// Each sender that was too slow doubles what the next earns, since the network may be slow for all.
+const MAX_DOUBLINGS: u32 = 4;
+
+#[derive(Default)]
+pub(crate) struct SnapshotSource {
+    /// An index that a peer had applied. All else is forgotten once this member has it too.
+    target: u64,
+    /// None while any sender will do.
+    chosen: Option<MemberId>,
+    has_begun: bool,
+    has_begun_again: bool,
+    time_left: Duration,
+    slow_senders: u32,
+}
+
+impl SnapshotSource {
+    pub fn accepts(&self, sender: MemberId) -> bool {
+        self.chosen.is_none_or(|chosen| chosen == sender)
+    }
+
+    /// A part or a patch has come, which stands for about a megabyte.
+    pub fn note_part(&mut self, is_first: bool) {
+        if is_first {
+            self.has_begun_again = std::mem::replace(&mut self.has_begun, true);
+            self.time_left = self.time_left.max(HEAD_START);
+        }
+        self.note_bytes(1 << 20);
+    }
+
+    /// Entries count too, or a member that gains on its peers would ask for a snapshot.
+    pub fn note_bytes(&mut self, bytes: usize) {
+        let earned = PER_MEGABYTE * (bytes << self.slow_senders >> 10) as u32 / 1024;
+        self.time_left = (self.time_left + earned).min(MOST_SAVED);
+    }
+
+    /// Call once a tick, with how far each peer that could be asked has applied. Returns the peer
+    /// to ask for a snapshot now. While no other peer `is_prompt`, the sender is not to blame.
+    pub fn tick(
+        &mut self,
+        committed: u64,
+        peers: impl Iterator<Item = (MemberId, u64)> + Clone,
+        is_prompt: impl Fn(MemberId) -> bool,
+    ) -> Option<MemberId> {
+        if committed >= self.target {
+            let target = peers.map(|(_, applied)| applied).max().unwrap_or(0);
+            // A blank member may get its first part before it has heard its peers.
+            let kept = if committed == 0 { std::mem::take(self) } else { Self::default() };
+            *self = Self { target, time_left: kept.time_left.max(TO_BEGIN), ..kept };
+            return None;
+        }
+        let ahead = peers.filter(|&(peer, applied)| applied > committed && is_prompt(peer));
+        let mut ahead = ahead.map(|(peer, _)| peer);
+        let next = ahead.clone().find(|&peer| Some(peer) > self.chosen).or(ahead.next())?;
+        self.time_left = self.time_left.saturating_sub(TICK);
+        if !self.time_left.is_zero() && !self.has_begun_again {
+            return None;
+        }
+        let slow_senders = (self.slow_senders + u32::from(self.has_begun)).min(MAX_DOUBLINGS);
+        let (target, chosen, time_left) = (self.target, Some(next), TO_BEGIN * (1 << slow_senders));
+        *self = Self { target, chosen, time_left, slow_senders, ..Self::default() };
+        chosen
+    }
+}

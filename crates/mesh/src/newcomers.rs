@@ -1,0 +1,109 @@
+//! What one voter makes of the nodes that want a seat, by its own links and its own clock.
+//!
+//! Each voter tells the leader with its heartbeats. Any voter's word gets a node admitted and
+//! promoted, and it takes a majority's to evict it. So a newcomer needs no link to the leader, and
+//! the leader's host can stop all this only by cutting links for which it would be replaced. No
+//! newcomer is ever a reason to doubt a leader, so its host cannot unseat one.
+
+use crate::failure_detector::FailureDetector;
+use crate::state::{Holder, Peer, State};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// A linked voter that is unhealthy for this long gives way to a newcomer on its machine.
+const NEWCOMER_AFTER: Duration = Duration::from_millis(500);
+/// A linked learner gets this long to catch up, and longer for each volume that it must fetch and
+/// write to its disk. That allows for 4 MB a second.
+const LEARNER_TIMEOUT: Duration = Duration::from_secs(10);
+const TIMEOUT_PER_VOLUME: Duration = Duration::from_micros(30);
+
+/// A learner is named with its admission, so that an old verdict cannot bear on a later one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Verdict {
+    /// It asks to be admitted, reads up to this level, and its seat has no healthy voter.
+    Asks {
+        peer: Peer,
+        level: u8,
+    },
+    /// It has caught up, and its seat has no healthy voter.
+    IsReady(Holder),
+    IsUseless(Holder),
+}
+
+pub(crate) struct Newcomers<'a> {
+    pub state: &'a State,
+    pub failure_detector: &'a FailureDetector,
+}
+
+impl Newcomers<'_> {
+    pub fn verdicts(&self) -> Vec<Verdict> {
+        let strangers = self.strangers().filter(|&(_, seat)| self.has_room(seat));
+        let on_learner = |learner: &Holder| match self.is_useless(learner) {
+            true => Some(Verdict::IsUseless(*learner)),
+            false => self.is_ready(learner).then_some(Verdict::IsReady(*learner)),
+        };
+        let learners = self.state.membership.learners().filter_map(on_learner);
+        strangers.map(|(verdict, _)| verdict).chain(learners).collect()
+    }
+
+    /// The nodes that ask to be admitted and could be, each with its seat.
+    fn strangers(&self) -> impl Iterator<Item = (Verdict, u16)> {
+        let heard = self.failure_detector.heard().filter(|(_, it)| it.membership_proof.is_none());
+        heard.filter_map(|(&peer, heartbeat)| {
+            let seat = self.state.seat_for_stranger(&peer, heartbeat.level)?;
+            Some((Verdict::Asks { peer, level: heartbeat.level }, seat))
+        })
+    }
+
+    /// A healthy voter keeps its seat, so that launching clones disturbs nothing.
+    fn may_be_displaced(&self, voter: &Holder) -> bool {
+        let member = voter.peer.member;
+        !self.failure_detector.is_linked(member)
+            || self.failure_detector.unhealthy_for(member) >= NEWCOMER_AFTER
+            || !self.state.is_admissible(voter)
+            || self.state.membership.permit == Some(member)
+    }
+
+    fn has_room(&self, seat: u16) -> bool {
+        self.state.membership.voter_of(seat).is_none_or(|voter| self.may_be_displaced(voter))
+    }
+
+    /// It must know of this admission, or a dismissal from an earlier one could still end it.
+    fn is_ready(&self, learner: &Holder) -> bool {
+        let member = learner.peer.member;
+        self.has_room(learner.seat)
+            && self.failure_detector.keeps_up(member)
+            && self.failure_detector.heartbeat(member).is_some_and(|heartbeat| {
+                heartbeat.admitted == learner.admitted && heartbeat.settled >= learner.admitted
+            })
+    }
+
+    fn is_useless(&self, learner: &Holder) -> bool {
+        let member = learner.peer.member;
+        // An evicted learner loses all that it has fetched, so a pause alone is no reason.
+        let is_in_the_way = self.failure_detector.heartbeat(member).is_none()
+            && self.strangers().any(|(_, seat)| seat == learner.seat);
+        let timeout = if is_in_the_way {
+            NEWCOMER_AFTER
+        } else {
+            LEARNER_TIMEOUT + TIMEOUT_PER_VOLUME * self.state.volumes() as u32
+        };
+        !self.failure_detector.is_linked(member)
+            || self.failure_detector.unhealthy_for(member) >= timeout
+            || self.state.membership.voter_of(learner.seat).is_some_and(|voter| {
+                self.failure_detector.is_healthy(voter.peer.member) && !self.may_be_displaced(voter)
+            })
+    }
+}
+
+impl State {
+    pub fn is_admissible(&self, holder: &Holder) -> bool {
+        self.seat_for(&holder.peer) == Some(holder.seat)
+    }
+
+    /// The seat of a node that reads up to `level`, unless it is a member or could not be one.
+    pub fn seat_for_stranger(&self, peer: &Peer, level: u8) -> Option<u16> {
+        let is_stranger = !self.membership.members.contains_key(&peer.member);
+        self.seat_for(peer).filter(|_| is_stranger && level >= self.level)
+    }
+}

@@ -1,0 +1,134 @@
+//! Members that need a seat or a snapshot, and that the leader's host would keep from them.
+
+use crate::growth::{grow, grow_until_it_votes, large_cell};
+use crate::harness::Cell;
+use std::collections::VecDeque;
+use std::time::Duration;
+use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::status::SeatState;
+
+impl Cell {
+    /// Holds all that the two send each other.
+    fn cut(&mut self, one: MemberId, other: MemberId) {
+        let (one, other) = (self.node(one).seat, self.node(other).seat);
+        self.held.extend([(one, other), (other, one)].map(|way| (way, VecDeque::new())));
+    }
+
+    fn restart_a_follower(&mut self) -> MemberId {
+        let seat = self.kill(self.followers()[0]);
+        self.join(seat, 1)
+    }
+
+    fn votes(&mut self, member: MemberId) -> bool {
+        self.node(member).node.status().state == SeatState::Voter
+    }
+
+    /// Delivers what is held from one member to another, up to and with the next part of a snapshot.
+    fn release_a_part(&mut self, from: MemberId, to: MemberId) {
+        let way = (self.node(from).seat, self.node(to).seat);
+        while let Some(message) = self.held.get_mut(&way).unwrap().pop_front() {
+            let is_part = message.is_bulky();
+            self.node(to).node.receive(from, message);
+            if is_part {
+                return;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_joiner_with_no_link_to_the_leader_gets_one_snapshot_from_a_follower_as_the_log_moves_on() {
+    let mut cell = large_cell(3);
+    let (leader, joiner) = (cell.leader().unwrap(), cell.restart_a_follower());
+    let term = cell.node(leader).node.status().term;
+    cell.cut(leader, joiner);
+    cell.node(joiner).time_per_part = Duration::from_millis(100);
+    grow_until_it_votes(&mut cell, joiner);
+    assert_eq!((cell.node(joiner).parts_sent, cell.node(leader).node.status().term), (13, term));
+}
+
+#[test]
+fn a_voter_that_is_too_far_behind_for_entries_serves_again_with_no_link_to_the_leader() {
+    let mut cell = large_cell(5);
+    let (leader, behind) = (cell.leader().unwrap(), cell.followers()[0]);
+    cell.cut(leader, behind);
+    cell.node(behind).paused = true;
+    let (owner, record) = cell.written_volume("claimed meanwhile");
+    (0..10).for_each(|_| grow(&mut cell, 1));
+    cell.node(behind).paused = false;
+    cell.node(behind).parts_sent = 0;
+    cell.run(400);
+    assert_eq!(cell.node(behind).parts_sent, 13);
+    let (advance, written) = crate::quorum::next_write(record);
+    assert_eq!(cell.ask(behind, owner, advance), crate::quorum::live(written));
+}
+
+#[test]
+fn a_leader_that_sends_its_snapshot_slowly_or_keeps_starting_again_is_passed_over() {
+    for restarts in [false, true] {
+        let mut cell = large_cell(5);
+        let (leader, joiner) = (cell.leader().unwrap(), cell.restart_a_follower());
+        let (way, peer) =
+            ((cell.node(leader).seat, cell.node(joiner).seat), cell.node(joiner).peer);
+        cell.held.insert(way, VecDeque::new());
+        for step in 1..=250 {
+            cell.run(10);
+            if restarts || step < 10 || step % 90 == 0 {
+                cell.release_a_part(leader, joiner);
+            }
+            if restarts && step % 12 == 0 {
+                cell.held.insert(way, VecDeque::new());
+                cell.node(leader).node.link_down(joiner);
+                cell.node(leader).node.link_up(peer);
+            }
+        }
+        assert!(cell.votes(joiner), "restarts: {restarts}");
+    }
+}
+
+#[test]
+fn a_leader_whose_clock_runs_fast_evicts_no_learner_that_the_others_wait_for() {
+    let mut cell = large_cell(5);
+    let (leader, joiner) = (cell.leader().unwrap(), cell.restart_a_follower());
+    cell.node(joiner).time_per_part = Duration::from_millis(400);
+    cell.node(leader).clock_rate = 5;
+    grow_until_it_votes(&mut cell, joiner);
+    assert_eq!(cell.leader(), Some(leader));
+}
+
+#[test]
+fn a_leader_that_has_stalled_its_disk_and_fails_every_handover_is_replaced_in_an_idle_cell() {
+    let mut cell = Cell::found(5, 0);
+    let leader = cell.leader().unwrap();
+    cell.node(leader).node.set_disk_fault(Some(tallyguard_protocol::disk::DiskFault::Hung));
+    // It hands over to the follower with the highest id, if all are as far along.
+    let transferee = *cell.followers().last().unwrap();
+    let way = (cell.node(leader).seat, cell.node(transferee).seat);
+    cell.held.insert(way, VecDeque::new());
+    cell.run(50);
+    assert_eq!(cell.leader(), Some(leader));
+    cell.run(1500);
+    assert!(cell.leader().is_some_and(|next| next != leader));
+}
+
+#[test]
+fn a_host_that_launches_nodes_without_end_keeps_no_other_seat_empty() {
+    let mut cell = Cell::found(5, 0);
+    let hostile_seat = cell.kill(cell.followers()[0]);
+    let mut launches: VecDeque<_> = (0..3).map(|_| cell.join(hostile_seat, 1)).collect();
+    let victim = cell.followers().into_iter().find(|member| !launches.contains(member)).unwrap();
+    let seat = cell.kill(victim);
+    let joiner = cell.join(seat, 1);
+    for _ in 0..1000 {
+        launches.iter().for_each(|&launch| cell.node(launch).deaf = true);
+        cell.run(1);
+        let seen = cell.view().seats[usize::from(hostile_seat)].member;
+        if cell.now.as_millis() % 30 == 0
+            && let Some(at) = launches.iter().position(|&it| Some(it) == seen)
+        {
+            cell.kill(launches.remove(at).unwrap());
+            launches.push_back(cell.join(hostile_seat, 1));
+        }
+    }
+    assert!(cell.votes(joiner));
+}
