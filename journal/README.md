@@ -29,6 +29,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | Mesh | [The consensus library](consensus-library.md) | Which one, and which of its faults must be avoided? |
 | | [Any voter acks](quorum-writes.md) | How was the leader taken out of a write, and at what price? |
 | | [Poor links and slow leaders](poor-links.md) | How is a node that half works kept from doing more harm than a dead one? |
+| | [Newcomers](newcomers.md) | How does a node get its seat and its snapshot if the leader is cut off from it, or hostile? |
 | | [Rejoin](rejoin.md) | How does a node come back when its disk may be old? |
 | | [A cell that lives for years](large-cells.md) | What breaks at ten million records? |
 | | [Dormant records](dormant-records.md) | How do checkpoints and rejoins avoid the records that do not change? |

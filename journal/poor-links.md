@@ -110,12 +110,9 @@ failover from between 62 and 101 ms to between 36 and 55, in three runs each. It
 
 ## What is not covered
 
+[Newcomers](newcomers.md) closes three holes that this design first had: restarts, snapshots and busy leaders.
+
 - A host that forges answers to the relays. [The check of the cell](checking-the-cell.md) has the figures.
-- A node that restarts must reach the leader itself to be admitted. While that link is cut its seat stays empty, and a
-  hostile leader can keep it so. Replacing the leader for this would let any newcomer's host unseat every leader.
-- Peers keep 24 MiB of entries and send no snapshots. A voter that is further behind, with no link to the leader, stops serving.
 - A quiet agent with no gateway has few hedges, so it can wait for a troubled node that still answers its probes.
 - The owner of a volume that is frozen for another's claim waits for an election, as it would if the leader stopped.
-- Imports excuse a leader, and so does a log that grows by over 3 MB a second. So a move into the cell, or a flood of valid
-  claims, can shield a slow one while it lasts.
 - Below level 3 none of this applies, and a leader that is heard but cannot hear is replaced after 1 s.

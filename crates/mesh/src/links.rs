@@ -4,7 +4,7 @@
 //! the other way. So the age of the newest echo grows whether a link is cut, slow or backed up, in
 //! either direction, and only this node's clock is read. Only progress depends on it.
 
-use crate::newcomers::Verdict;
+use crate::newcomers::Opinion;
 use crate::state::Membership;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -30,7 +30,7 @@ pub(crate) struct LinkReport {
     /// The term whose leader it would replace.
     doubted_term: Option<u64>,
     /// Only the leader is sent these.
-    verdicts: Vec<Verdict>,
+    opinions: Vec<Opinion>,
 }
 
 #[derive(Clone, Default)]
@@ -62,11 +62,11 @@ impl Links {
         &self,
         to: MemberId,
         doubted_term: Option<u64>,
-        verdicts: Vec<Verdict>,
+        opinions: Vec<Opinion>,
         now: Duration,
     ) -> Option<LinkReport> {
         let echo = self.links.get(&to)?.report.sent;
-        Some(LinkReport { sent: now, echo, poor: self.poor().collect(), doubted_term, verdicts })
+        Some(LinkReport { sent: now, echo, poor: self.poor().collect(), doubted_term, opinions })
     }
 
     /// Brings every judgement up to `now`.
@@ -115,8 +115,8 @@ impl Links {
         self.report_of(peer).is_some_and(|report| report.doubted_term == Some(term))
     }
 
-    pub fn verdicts_of(&self, peer: MemberId) -> &[Verdict] {
-        self.report_of(peer).map_or(&[], |report| &report.verdicts)
+    pub fn opinions_of(&self, peer: MemberId) -> &[Opinion] {
+        self.report_of(peer).map_or(&[], |report| &report.opinions)
     }
 
     fn report_of(&self, peer: MemberId) -> Option<&LinkReport> {

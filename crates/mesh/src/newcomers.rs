@@ -17,9 +17,9 @@ const NEWCOMER_AFTER: Duration = Duration::from_millis(500);
 const LEARNER_TIMEOUT: Duration = Duration::from_secs(10);
 const TIMEOUT_PER_VOLUME: Duration = Duration::from_micros(30);
 
-/// A learner is named with its admission, so that an old verdict cannot bear on a later one.
+/// A learner is named with its admission, so that an old opinion cannot bear on a later one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Verdict {
+pub(crate) enum Opinion {
     /// It asks to be admitted, reads up to this level, and its seat has no healthy voter.
     Asks {
         peer: Peer,
@@ -36,22 +36,22 @@ pub(crate) struct Newcomers<'a> {
 }
 
 impl Newcomers<'_> {
-    pub fn verdicts(&self) -> Vec<Verdict> {
+    pub fn opinions(&self) -> Vec<Opinion> {
         let strangers = self.strangers().filter(|&(_, seat)| self.has_room(seat));
         let on_learner = |learner: &Holder| match self.is_useless(learner) {
-            true => Some(Verdict::IsUseless(*learner)),
-            false => self.is_ready(learner).then_some(Verdict::IsReady(*learner)),
+            true => Some(Opinion::IsUseless(*learner)),
+            false => self.is_ready(learner).then_some(Opinion::IsReady(*learner)),
         };
         let learners = self.state.membership.learners().filter_map(on_learner);
-        strangers.map(|(verdict, _)| verdict).chain(learners).collect()
+        strangers.map(|(opinion, _)| opinion).chain(learners).collect()
     }
 
     /// The nodes that ask to be admitted and could be, each with its seat.
-    fn strangers(&self) -> impl Iterator<Item = (Verdict, u16)> {
+    fn strangers(&self) -> impl Iterator<Item = (Opinion, u16)> {
         let heard = self.failure_detector.heard().filter(|(_, it)| it.membership_proof.is_none());
         heard.filter_map(|(&peer, heartbeat)| {
             let seat = self.state.seat_for_stranger(&peer, heartbeat.level)?;
-            Some((Verdict::Asks { peer, level: heartbeat.level }, seat))
+            Some((Opinion::Asks { peer, level: heartbeat.level }, seat))
         })
     }
 

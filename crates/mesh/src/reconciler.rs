@@ -6,7 +6,7 @@
 use crate::consensus::Consensus;
 use crate::failure_detector::{ClientTraffic, FailureDetector};
 use crate::links::Links;
-use crate::newcomers::Verdict;
+use crate::newcomers::Opinion;
 use crate::state::{Change, Holder, Peer, State};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -39,7 +39,7 @@ pub(crate) struct Reconciler<'a> {
     pub consensus: &'a Consensus,
     pub links: &'a Links,
     /// The leader's own.
-    pub verdicts: &'a [Verdict],
+    pub opinions: &'a [Opinion],
     pub now: Duration,
 }
 
@@ -119,23 +119,23 @@ impl Reconciler<'_> {
     }
 
     /// What `voter` has lately said of newcomers. Below level 3 only the leader has a say.
-    fn verdicts_of(&self, voter: MemberId) -> &[Verdict] {
-        if voter == self.me { self.verdicts } else { self.links.verdicts_of(voter) }
+    fn opinions_of(&self, voter: MemberId) -> &[Opinion] {
+        if voter == self.me { self.opinions } else { self.links.opinions_of(voter) }
     }
 
-    fn all_verdicts(&self) -> impl Iterator<Item = Verdict> {
-        self.state.membership.all_voters().flat_map(|voter| self.verdicts_of(voter)).copied()
+    fn all_opinions(&self) -> impl Iterator<Item = Opinion> {
+        self.state.membership.all_voters().flat_map(|voter| self.opinions_of(voter)).copied()
     }
 
     fn is_ready(&self, learner: &Holder) -> bool {
         self.state.is_admissible(learner)
-            && self.all_verdicts().any(|verdict| verdict == Verdict::IsReady(*learner))
+            && self.all_opinions().any(|opinion| opinion == Opinion::IsReady(*learner))
     }
 
     fn eviction(&self) -> Option<Change> {
         let membership = &self.state.membership;
         let must_go = |learner: &&Holder| {
-            let says_so = |voter| self.verdicts_of(voter).contains(&Verdict::IsUseless(**learner));
+            let says_so = |voter| self.opinions_of(voter).contains(&Opinion::IsUseless(**learner));
             let has_a_rival = self.newcomers().any(|(_, seat)| seat == learner.seat);
             let is_useless = match self.state.has_peer_help() {
                 true => membership.has_majority(says_so) && (says_so(self.me) || has_a_rival),
@@ -148,8 +148,8 @@ impl Reconciler<'_> {
 
     /// The nodes that ask to be admitted and could be, each with its seat.
     fn newcomers(&self) -> impl Iterator<Item = (Peer, u16)> {
-        self.all_verdicts().filter_map(|verdict| {
-            let Verdict::Asks { peer, level } = verdict else { return None };
+        self.all_opinions().filter_map(|opinion| {
+            let Opinion::Asks { peer, level } = opinion else { return None };
             Some((peer, self.state.seat_for_stranger(&peer, level)?))
         })
     }

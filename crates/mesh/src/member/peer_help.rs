@@ -30,8 +30,8 @@ impl<T> Member<T> {
 
     pub fn link_report(&self, to: MemberId, now: Duration) -> Option<LinkReport> {
         let is_heeded = self.consensus.leader() == Some(to) && self.takes_peer_help();
-        let verdicts = if is_heeded { self.verdicts.clone() } else { Vec::new() };
-        self.links.report_for(to, self.doubted_term, verdicts, now).filter(|_| !self.halted)
+        let opinions = if is_heeded { self.opinions.clone() } else { Vec::new() };
+        self.links.report_for(to, self.doubted_term, opinions, now).filter(|_| !self.halted)
     }
 
     pub fn receive_committed(&mut self, from: MemberId, committed: CommittedEntries) {

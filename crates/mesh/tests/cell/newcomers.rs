@@ -123,7 +123,7 @@ fn a_host_that_launches_nodes_without_end_keeps_no_other_seat_empty() {
         launches.iter().for_each(|&launch| cell.node(launch).deaf = true);
         cell.run(1);
         let seen = cell.view().seats[usize::from(hostile_seat)].member;
-        if cell.now.as_millis() % 30 == 0
+        if cell.now.as_millis().is_multiple_of(30)
             && let Some(at) = launches.iter().position(|&it| Some(it) == seen)
         {
             cell.kill(launches.remove(at).unwrap());

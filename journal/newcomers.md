@@ -1,0 +1,49 @@
+# Seats and snapshots without the leader's link
+
+## The problem
+
+[The design for poor links](poor-links.md) left three holes. The leader alone judged newcomers and sent snapshots, so one
+cut link kept a restarted node out for good, and a voter more than 24 MiB behind stopped serving. And a leader that looked
+busy was not raced at all, which a flood of valid claims could arrange.
+
+## Who admits a node
+
+| Option | Why, or why not |
+|---|---|
+| Replace a leader that does not admit a node which the others hear. | Any newcomer's host could cut its link to each leader in turn. |
+| Tunnel the leader's link through a third voter. | The leader still chooses and times it all, and its host can reset a link whenever a snapshot flows. |
+| Pass the newcomer's heartbeats on to the leader. | The leader would judge them by its own clock. At five times the speed, it evicts every learner of a large cell. |
+| **Each voter sends the leader its own opinions.** | They ride on heartbeats. A host that keeps them from its leader has cut the links by which that leader is judged. |
+
+One voter's word admits and promotes. Asking for a majority fails with seven voters, where a hostile leader can lead with
+two sound followers and a hostile one. The word of a hostile voter gains little, since a node displaces only the voter on
+its own machine. Eviction is the step that does harm, so it takes a majority. No opinion is a reason to doubt a leader.
+
+Reading the reconciler as its host would showed two more ways to keep a seat empty.
+
+- Evictions and admissions went before a change of voters, and that waited for any learner that was just arriving. One
+  seat's host could supply both without end. The order is now admission, change, eviction, and the wait is bounded.
+- A leader whose disk has stalled does nothing but hand over, and its host can make each try fail. In a busy cell the races
+  replace it. In an idle one, followers now doubt it after a second.
+
+## Who sends the snapshot
+
+The leader still sends one unasked, so nothing changes on a sound network or below level 3. The member gives a sender
+200 ms to begin, and then 200 ms for each megabyte, which is just above the pace at which learners are evicted. If that
+runs out, or the transfer starts again, it asks the next peer, and allows twice as long if the last was merely slow.
+
+A plain timeout was our first thought. It would throw away a transfer whenever the member's own link was the slow one, which
+an old test forbids. So time counts only while some peer's heartbeats come promptly. We also considered taking two snapshots at
+once, and dropped that because it doubles a large cell's memory.
+
+A peer's snapshot is taken by the same rule as its entries: only in the term of its last applied entry, or by a member
+whose term is older. The peer then keeps the entries after it, as a leader does.
+
+## Busy leaders
+
+The excuse was there to stop needless elections while a cell fills on a machine that is short of CPU. An election is
+needless only if nobody is waiting. So a busy leader's silence is still excused, but a late submission is always raced, and
+the leader gets fourteen rounds in place of seven. A claim behind a leader that freezes just after an import is answered
+within 300 ms, where it took over 500.
+
+## Results
