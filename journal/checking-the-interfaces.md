@@ -31,11 +31,8 @@ As in earlier checks, load found nothing. Every fault came from reading.
 
 ## Found and left
 
-The manual now states each.
+A load's conflicts, a backup of `temp`, and replaced callbacks were left at first, and [closed later](refusing-sqlite.md#bulk-loads). One point stands, and the manual states it:
 
-- A later insert of a load tells a fenced instance whether its rows met a conflict. Confirming it would cost a round trip for each row of any table with a key.
-- A backup of `temp` or of an attached `:memory:` database makes no callback at all, so a fenced instance can copy what it had put there.
-- A program that replaces the guard's callbacks is not always noticed in a statement that reads no table of the sealed database, or in a load that is under way.
 - `executemany` and scripts are many statements. An error speaks of the one that failed, so repeating the whole call repeats the earlier ones.
 
 ## The changed tests

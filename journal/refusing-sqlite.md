@@ -30,7 +30,7 @@ Each point was read in 3.40.1 and 3.55. Both versions run the step test.
 - **A backup beside an open cursor makes no call at all** if its pages are cached, and the cursor pins them. We first thought of emptying the cache, which cannot drop pinned pages. With any `mmap_size`, though, the pager calls `xFetch` before it looks in its cache, for every page but the first. Ours maps nothing, and confirms when the second page is fetched outside a step. A database of one page, which has no table, escapes that.
 - `sqlite3_serialize` in 3.40 fills a page that it cannot read with zeros and reports success.
 - Before it says "no such table", SQLite checks its schema and drops any error. The step test found that: an instance without a mesh denied a table that existed. The cause is now given for that error too. Inside a transaction that has its lock, preparing still answers from the snapshot's schema, as no callback comes first.
-- A replaced callback cannot be read back, so the guard runs `SELECT 1` and sees which of its callbacks answer. [A later check](checking-the-interfaces.md) made it look beside an unfinished query too.
+- The progress handler cannot be read back, so the guard runs `SELECT 1` and sees whether it answers. The trace can: the deprecated `sqlite3_trace` returns the former context. That replaced a probe and a comparison of running statements, which had missed a write beside an unfinished query.
 
 ## `RETURNING` outside `BEGIN`
 
@@ -39,8 +39,28 @@ Python's driver steps past a row before it returns that row, so a single row is 
 
 ## Bulk loads
 
-Confirming every write would make a load of 400,000 rows wait for 400,000 round trips. A plain `INSERT ... VALUES` that inserts all of its rows tells only that it met no conflict, in a transaction that cannot commit unconfirmed.
-So after the first into a table, such inserts are confirmed only if they do anything else. This is the one answer that a fenced instance can still give. `EXPLAIN` shows whether a trigger, a virtual table or the program's own code could see more.
+Confirming every write would make a load of 400,000 rows wait for 400,000 round trips. We first confirmed a later insert only if it did not simply succeed. That was wrong: success tells a fenced instance that a key is not in the table.
+
+| Rule for later inserts | Verdict |
+|---|---|
+| None is confirmed if the bytecode checks no key. The first has told the last rowid, and the others follow from it. | Kept |
+| None is confirmed if the table holds only the row that the first has put there | Kept. Counting several rows fails, since two that replace each other hide a stored one. |
+| None is confirmed while keys ascend past the largest stored one | Not built: success still tells of the stored keys, and a list of used nonces looks just so. |
+| `REPLACE` is never confirmed, as it always succeeds | Not built: a pre-update hook sees the replaced row. |
+
+An insert is examined when the next one starts. Before, `EXPLAIN` ran ahead of the lock, on a schema that another connection could have changed.
+
+## Temporary and attached databases
+
+A backup of one runs no statement and takes no lock. SQLite leaves its file closed until the cache spills, and so never asks it for a page. Before any write, the guard now opens that file itself, through `SQLITE_FCNTL_FILE_POINTER`, and gives it an `mmap_size`. The backup then shows as one of the sealed database does.
+A `:memory:` database must have no file, which SQLite asserts, so attaching one is refused and `temp_store` is ignored.
+
+A commit in doubt used to lose its changes to temporary tables, since SQLite rolls those back when the file fails it. Such a commit lands unless the instance ends. So the file now reports success, and the progress handler fails the call afterwards.
+
+## Both callbacks replaced
+
+A write that needs no new lock then calls nothing of ours while its pages are cached, since only cursors that read use `xFetch`. So the cache is emptied after each statement that holds the write lock or has temporary tables, other than a load's later rows.
+That cannot drop pages that an open query holds, nor those of a blob, a backup or a load. Keeping `query_only` on between statements would cover them all, but a blob is opened for writing with no callback before its lock, so that would always fail. The manual states what is left.
 
 ## Names and randomness
 

@@ -108,6 +108,41 @@ def test_a_replaced_instance_tells_nothing(language: Language, volume: str) -> N
     list(at_each_step(fence))
 
 
+@pytest.mark.parametrize("language", ["c", "python"], indirect=True)
+@pytest.mark.parametrize("callbacks", ["trace", "progress", "trace progress"])
+def test_replacing_a_callback_is_no_way_round_the_mesh(
+    language: Language, volume: str, callbacks: str
+) -> None:
+    """Rust has these cases in crates/sqlite/tests/sealed/callbacks.rs."""
+    copy = ["sql CREATE TEMP TABLE hot AS SELECT * FROM keys"]
+    load = ["sql BEGIN", *(f"sql INSERT INTO accounts VALUES ({n}, 0)" for n in range(3))]
+    cases = [
+        (copy, "sql SELECT * FROM hot"),
+        (copy, "sql DELETE FROM hot WHERE seed = 'one'"),
+        ([*copy, "open SELECT * FROM hot"], "sql SELECT * FROM hot"),
+        (load, "sql INSERT INTO accounts VALUES (3, 0)"),
+        (load, "sql UPDATE accounts SET balance = balance RETURNING name"),
+    ]
+    for number, (before, call) in enumerate(cases):
+        name = f"{volume.replace(' ', '-')}-{number}"
+        old = language.run_until(name, 0)
+        for step in (*before, f"replace {callbacks}"):
+            assert old.ask(step).startswith("0 ok"), step
+        new = language.launch(name)
+        assert old.ask(call).startswith(("0 bad_request", "0 fenced")), (before, call)
+        assert (old.finish(), new.finish()) == (0, 0)
+
+
+def test_a_serialization_that_loses_its_volume_gives_no_image(mesh: Mesh, volume: str) -> None:
+    program = [build_c(HERE / "serialize.c", mesh.folder / "serialize", "-Wall", "-Werror")]
+    old = mesh.launch(program, volume)
+    assert old.receive() == "copying"
+    new = mesh.launch(program, volume)
+    assert new.receive() == "copying"
+    assert (old.ask(""), old.finish()) == ("", 4)
+    assert (new.ask(""), new.finish()) == ("whole", 0)
+
+
 def test_a_closure_cannot_end_its_own_transaction(language: Language, volume: str) -> None:
     guest = language.run_until(volume, 0)
     for ending in ("COMMIT", "ROLLBACK"):

@@ -36,11 +36,20 @@ static int run(sqlite3 *on, void *sql) {
     return result;
 }
 
-static int copy(sqlite3 *from, sqlite3 *to) {
-    sqlite3_backup *backup = sqlite3_backup_init(to, "main", from, "main");
+static int copy(sqlite3 *from, const char *name, sqlite3 *to) {
+    sqlite3_backup *backup = sqlite3_backup_init(to, "main", from, name);
     if (!backup) return sqlite3_errcode(to);
     sqlite3_backup_step(backup, -1);
     return sqlite3_backup_finish(backup);
+}
+
+static int serialize(sqlite3 *from, const char *name) {
+    sqlite3_int64 size;
+    unsigned char *image = sqlite3_serialize(from, name, &size, 0);
+    if (!image) return sqlite3_errcode(from) ? sqlite3_errcode(from) : SQLITE_ERROR;
+    sqlite3_str_appendf(shown, " %d", memmem(image, size, "two", 3) != NULL);
+    sqlite3_free(image);
+    return SQLITE_OK;
 }
 
 static int call(const char *name, char *rest, sqlite3 *memory) {
@@ -65,15 +74,15 @@ static int call(const char *name, char *rest, sqlite3 *memory) {
         result = sqlite3_blob_read(blob, bytes, 3, 0);
         sqlite3_str_appendf(shown, " %s", bytes);
     }
-    if (IS("backup")) return (result = copy(db, memory)) ? result : run(memory, "SELECT * FROM keys");
-    if (IS("restore")) return run(memory, "CREATE TABLE restored AS SELECT 1"), copy(memory, db);
-    if (IS("serialize")) {
-        sqlite3_int64 size;
-        unsigned char *image = sqlite3_serialize(db, "main", &size, 0);
-        if (!image) return sqlite3_errcode(db);
-        sqlite3_str_appendf(shown, " %d", memmem(image, size, "two", 3) != NULL);
-        sqlite3_free(image);
+    if (IS("backup")) {
+        char query[64], *database = strtok(rest, " ");
+        snprintf(query, sizeof query, "SELECT * FROM %s", strtok(NULL, " "));
+        return (result = copy(db, database, memory)) ? result : run(memory, query);
     }
+    if (IS("restore")) return run(memory, "CREATE TABLE restored AS SELECT 1"), copy(memory, "main", db);
+    if (IS("serialize")) return serialize(db, rest);
+    if (IS("replace") && strstr(rest, "trace")) sqlite3_trace_v2(db, 0, NULL, NULL);
+    if (IS("replace") && strstr(rest, "progress")) sqlite3_progress_handler(db, 0, NULL, NULL);
     return result;
 }
 

@@ -56,10 +56,16 @@ class Worker:
             case "shut":
                 self.shut()
             case "backup":
-                self.db.backup(copy)
-                return shown(copy.execute("SELECT * FROM keys"))
+                database, table = rest.split()
+                self.db.backup(copy, name=database)
+                return shown(copy.execute(f"SELECT * FROM {table}"))
             case "serialize":
-                return b"two" in self.db.serialize()
+                return b"two" in self.db.serialize(name=rest)
+            case "replace":
+                if "trace" in rest:
+                    self.db.set_trace_callback(lambda _: None)
+                if "progress" in rest:
+                    self.db.set_progress_handler(None, 0)
             case "restore":
                 copy.execute("CREATE TABLE restored AS SELECT 1")
                 copy.backup(self.db)

@@ -14,6 +14,8 @@ static inline tg_function tg_linked_sqlite(const char *name) {
     TG_OFFER(sqlite3_column_count);
     TG_OFFER(sqlite3_column_text);
     TG_OFFER(sqlite3_create_collation_v2);
+    TG_OFFER(sqlite3_db_cacheflush);
+    TG_OFFER(sqlite3_db_release_memory);
     TG_OFFER(sqlite3_db_status);
     TG_OFFER(sqlite3_exec);
     TG_OFFER(sqlite3_file_control);
@@ -32,6 +34,7 @@ static inline tg_function tg_linked_sqlite(const char *name) {
     TG_OFFER(sqlite3_stmt_readonly);
     TG_OFFER(sqlite3_stmt_status);
     TG_OFFER(sqlite3_total_changes);
+    TG_OFFER(sqlite3_trace);
     TG_OFFER(sqlite3_trace_v2);
     TG_OFFER(sqlite3_uri_boolean);
     TG_OFFER(sqlite3_uri_parameter);

@@ -56,16 +56,17 @@ impl Worker {
             ("write", _, Some(blob)) => blob.write_at(&bytes, 0)?,
             ("shut", _, blob) => *blob = None,
             ("backup", ..) => {
-                Backup::new(db, &mut memory)?.step(-1)?;
-                return Ok(run(&memory, "SELECT * FROM keys")?);
+                let (database, table) = rest.split_once(' ').unwrap_or_default();
+                Backup::new_with_names(db, database, &mut memory, "main")?.step(-1)?;
+                return Ok(run(&memory, &format!("SELECT * FROM {table}"))?);
             }
-            // For these two, rusqlite wants a connection with nothing open.
+            // For these, rusqlite wants a connection with nothing open.
             ("restore", ..) => {
                 run(&memory, "CREATE TABLE restored AS SELECT 1")?;
                 Backup::new(&memory, &mut self.other)?.step(-1)?;
             }
             ("serialize", ..) => {
-                let image = self.other.serialize("main")?;
+                let image = self.other.serialize(rest)?;
                 return Ok(image.windows(3).any(|it| it == b"two").to_string());
             }
             _ => return Err(rusqlite::Error::InvalidQuery.into()),

@@ -11,6 +11,13 @@ const OWN_COLLATIONS: usize = 4;
 #[derive(Debug, Clone, Copy, Default)]
 pub struct SelfContained {
     pub has_triggers: bool,
+    /// It looks for a row with the same rowid as its own.
+    pub checks_rowid: bool,
+    pub checks_unique: bool,
+    /// Its table is `AUTOINCREMENT`.
+    pub has_sequence: bool,
+    /// It reads a table that it does not write, other than the sequence, as for a foreign key.
+    pub reads_other_table: bool,
 }
 
 impl SelfContained {
@@ -22,8 +29,13 @@ impl SelfContained {
         }
         let (mut found, mut functions, mut has_virtual_table) =
             (Self::default(), Vec::new(), false);
+        let mut tables_read = 0;
         connection.query(&[b"EXPLAIN ", sql].concat(), |row| match row.text(1) {
             b"Program" => found.has_triggers = true,
+            b"NotExists" => found.checks_rowid = true,
+            b"NoConflict" => found.checks_unique = true,
+            b"MemMax" => found.has_sequence = true,
+            b"OpenRead" | b"ReopenIdx" => tables_read += 1,
             b"VOpen" | b"VBegin" | b"VUpdate" => has_virtual_table = true,
             b"Function" | b"PureFunc" | b"AggStep" | b"AggStep1" => {
                 let call = row.text(5);
@@ -32,9 +44,10 @@ impl SelfContained {
             }
             _ => {}
         })?;
+        found.reads_other_table = tables_read > u32::from(found.has_sequence);
         let is_self_contained = !has_virtual_table
             && are_built_in(connection, &functions)?
-            && count_rows(connection, b"PRAGMA collation_list")? == OWN_COLLATIONS;
+            && connection.count_rows(b"PRAGMA collation_list")? == OWN_COLLATIONS;
         is_self_contained.then_some(found)
     }
 }
@@ -50,9 +63,4 @@ fn are_built_in(connection: Connection, functions: &[Vec<u8>]) -> Option<bool> {
         are_built_in &= row.text(1) == b"1" || !is_used();
     })?;
     Some(is_listed && are_built_in)
-}
-
-fn count_rows(connection: Connection, sql: &[u8]) -> Option<usize> {
-    let mut rows = 0;
-    connection.query(sql, |_| rows += 1).map(|()| rows)
 }

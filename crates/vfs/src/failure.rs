@@ -77,6 +77,13 @@ pub fn end_process(call: &str, cause: &Error) -> ! {
     std::process::exit(cause.code().exit_code().into())
 }
 
+/// Runs work of our own between a call's failure and its return, which must keep its cause.
+pub fn keeping_cause(body: impl FnOnce()) {
+    let kept = LAST.try_with(RefCell::take).ok().flatten();
+    body();
+    let _ = LAST.try_with(|last| last.replace(kept));
+}
+
 /// Why a SQLite call on this thread has just failed with `code`, if a sealed database made it fail.
 /// The code may be primary or extended. Each cause is given once.
 pub fn cause_of(code: c_int) -> Option<Error> {

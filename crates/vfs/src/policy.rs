@@ -22,13 +22,21 @@ pub fn refused_pragma(name: &[u8], value: &[u8]) -> Option<&'static str> {
     }
 }
 
-/// Whether `ATTACH` may open `file`, which is `None` if it is not a literal. `VACUUM` attaches `''`.
-pub fn may_attach(file: Option<&[u8]>) -> bool {
-    matches!(file, Some(b"" | b":memory:"))
+/// Whether setting a pragma has no effect. This one would leave `temp` with no file to guard.
+pub fn is_ignored_pragma(name: &[u8]) -> bool {
+    name.eq_ignore_ascii_case(b"temp_store")
 }
 
-pub const ATTACH_REFUSED: &str =
-    "a sealed database shares a connection with no other file; open a connection for each";
+/// Whether `ATTACH` may open `file`, which is `None` if it is not a literal. `VACUUM` attaches `''`.
+pub fn may_attach(file: Option<&[u8]>) -> bool {
+    file == Some(b"")
+}
+
+pub const ATTACH_REFUSED: &str = "a sealed database shares a connection with no other file; open a \
+    connection for each, or use ATTACH '' for a database in memory";
+
+pub const UNWATCHED_REFUSED: &str = "a sealed database shares a connection with no other file, and \
+    with no database whose backup it could not confirm; detach that, and keep temp_store = FILE";
 
 pub const RETURNING_REFUSED: &str = "RETURNING gives its rows before the write is acked; \
     put the statement between BEGIN and COMMIT, and use the rows after that";

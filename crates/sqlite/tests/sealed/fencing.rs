@@ -2,12 +2,6 @@
 
 use crate::*;
 use rusqlite::OpenFlags;
-use rusqlite::trace::{TraceEvent, TraceEventCodes};
-
-#[track_caller]
-fn assert_fenced(db: &Connection, sql: &str) {
-    assert_eq!(failure(db, sql).code(), Code::Fenced, "{sql}");
-}
 
 fn open_with(launch: &Launch, path: &str, flags: OpenFlags) -> rusqlite::Result<Connection> {
     let vfs = tallyguard_sqlite::register(&launch.volume).unwrap();
@@ -65,25 +59,6 @@ fn a_write_that_changes_nothing_is_no_way_to_read_after_a_takeover() {
 }
 
 #[test]
-fn a_connection_whose_hooks_are_replaced_is_refused() {
-    let trace = |db: &mut Connection| {
-        db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent| ())).unwrap()
-    };
-    let progress = |db: &mut Connection| db.progress_handler(1000, Some(|| false)).unwrap();
-    let both = |db: &mut Connection| [trace, progress].into_iter().for_each(|set| set(db));
-    for replace in [&trace as &dyn Fn(&mut Connection), &progress, &both] {
-        for begun in ["", "BEGIN; SELECT v FROM t", "BEGIN; UPDATE t SET v = 2"] {
-            let mut launch = Launch::new();
-            launch.db.execute_batch(begun).unwrap();
-            replace(&mut launch.db);
-            assert_refused(failure(&launch.db, "SELECT v FROM t"), "was replaced");
-            launch.db.execute_batch("UPDATE t SET v = 3; COMMIT").unwrap_err();
-            assert_eq!(one::<i64>(&launch.take_over(), "SELECT v FROM t"), 1);
-        }
-    }
-}
-
-#[test]
 fn connections_share_no_cache() {
     let launch = Launch::new();
     let shared = OpenFlags::default() | OpenFlags::SQLITE_OPEN_SHARED_CACHE;
@@ -111,49 +86,13 @@ fn a_backup_beside_an_unfinished_query_is_confirmed_whatever_the_mmap_size() {
 }
 
 #[test]
-fn a_load_is_confirmed_at_each_row_if_a_trigger_or_a_collation_could_tell_of_the_database() {
-    for schema in [
-        "CREATE TRIGGER g AFTER INSERT ON u BEGIN INSERT INTO t SELECT max(v) + 1 FROM t; END",
-        "CREATE INDEX i ON u (v COLLATE own)",
-    ] {
-        let launch = Launch::new();
-        if schema.contains("COLLATE") {
-            launch.db.create_collation("own", str::cmp).unwrap();
-        }
-        launch.db.execute_batch(&format!("CREATE TABLE u (v); {schema}; BEGIN")).unwrap();
-        launch.db.execute_batch("INSERT INTO u VALUES ('a'); INSERT INTO u VALUES ('b')").unwrap();
-        launch.take_over();
-        assert_fenced(&launch.db, "INSERT INTO u VALUES ('c')");
-    }
-}
-
-#[test]
-fn a_later_insert_of_a_load_is_confirmed_before_it_calls_a_function_of_the_programs() {
-    for (name, arguments, call) in [
-        ("own", 0, "own()"),
-        ("own", 0, "abs(\"own\" /* quoted */ ())"),
-        ("regexp", 2, "'a' REGEXP 'b'"),
-        ("->>", 2, "'a' ->> 'b'"),
-        ("current_date", 0, "CURRENT_DATE"),
-    ] {
-        let launch = Launch::new();
-        let flags = rusqlite::functions::FunctionFlags::SQLITE_UTF8;
-        launch.db.create_scalar_function(name, arguments, flags, |_| Ok(7)).unwrap();
-        launch.db.execute_batch("BEGIN; INSERT INTO t VALUES (abs(2))").unwrap();
-        launch.db.execute_batch("INSERT INTO t VALUES (3)").unwrap();
-        launch.take_over();
-        assert_fenced(&launch.db, &format!("INSERT INTO t VALUES ({call})"));
-    }
-}
-
-#[test]
 fn exclusive_locking_is_refused_however_it_is_asked_for() {
     let launch = Launch::new();
     for sql in ["PRAGMA locking_mode = EXCLUSIVE", "PRAGMA main.\"Locking_Mode\"('exclusive')"] {
         assert_refused(failure(&launch.db, sql), "exclusive locking");
     }
     // These reach another file's VFS, so they must leave the sealed one alone.
-    launch.db.execute_batch("ATTACH ':memory:' AS m; PRAGMA m.locking_mode = EXCLUSIVE").unwrap();
+    launch.db.execute_batch("ATTACH '' AS m; PRAGMA m.locking_mode = EXCLUSIVE").unwrap();
     launch.db.execute_batch("PRAGMA temp.locking_mode = EXCLUSIVE").unwrap();
     launch.db.execute_batch("UPDATE t SET v = 2; SELECT v FROM t").unwrap();
     launch.take_over();

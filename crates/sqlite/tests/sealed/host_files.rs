@@ -19,6 +19,7 @@ fn sql_cannot_copy_a_database_to_a_file_of_the_host() {
         format!("ATTACH '' || '{plain}' AS plain"),
         format!("VACUUM INTO '{plain}'"),
         "ATTACH 'other.db' AS other".into(),
+        "ATTACH ':memory:' AS unguarded".into(),
     ] {
         assert_refused(failure(&launch.db, &sql), "no other file");
     }
@@ -26,14 +27,21 @@ fn sql_cannot_copy_a_database_to_a_file_of_the_host() {
 }
 
 #[test]
-fn a_program_that_attaches_a_file_anyway_cannot_commit_to_both() {
-    let (mut launch, dir) = (Launch::new(), tempfile::tempdir().unwrap());
-    launch.db.authorizer(Some(|_: AuthContext| Authorization::Allow)).unwrap();
-    let attach = format!("ATTACH 'file:{}/plain?vfs=unix' AS plain", dir.path().display());
-    launch.db.execute_batch(&attach).unwrap();
-    launch.db.execute_batch("BEGIN; CREATE TABLE plain.p (v); DELETE FROM t").unwrap();
-    assert_refused(failure(&launch.db, "COMMIT"), "another file");
-    assert_eq!(one::<i64>(&launch.take_over(), "SELECT count(*) FROM t"), 1);
+fn a_program_that_attaches_a_file_anyway_can_write_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    let plain = format!("file:{}/plain?vfs=unix", dir.path().display());
+    for file in [&plain, ":memory:", "file:?vfs=unix", "file:/shared?vfs=memdb"] {
+        let mut launch = Launch::new();
+        launch.db.authorizer(Some(|_: AuthContext| Authorization::Allow)).unwrap();
+        assert_refused(failure(&launch.db, &format!("VACUUM INTO '{plain}'")), "no other file");
+        launch.db.execute_batch(&format!("ATTACH '{file}' AS other; BEGIN")).unwrap();
+        for sql in ["CREATE TABLE other.copy AS SELECT * FROM t", "DELETE FROM t"] {
+            assert_refused(failure(&launch.db, sql), "no other file");
+        }
+        launch.db.execute_batch("COMMIT; DETACH other; INSERT INTO t VALUES (2)").unwrap();
+        assert_eq!(one::<i64>(&launch.take_over(), "SELECT sum(v) FROM t"), 3);
+    }
+    assert_eq!(dir.path().join("plain").metadata().unwrap().len(), 0);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 mod handles;
 mod library;
 
-pub use handles::{BusyHandler, Connection, SqlStatement, StatementRun};
+pub use handles::{BusyHandler, Connection, SqlStatement};
 pub use library::{Library, RawConnection, RawStatement, Text, sqlite};
 
 use std::ffi::{CStr, c_char};

@@ -4,26 +4,29 @@
 
 use super::default_vfs;
 use super::file::RawFile;
+use super::side_file::{FCNTL_FILE_POINTER, is_unwatched, pointer_of, watch_file};
 use crate::api::{Connection, RawConnection, RawStatement, SqlStatement, Text, bytes_of, sqlite};
 use crate::failure::{SqliteFailure, code};
-use crate::guard::Guard;
-use crate::policy::{ATTACH_REFUSED, MMAP_REFUSED, may_attach};
+use crate::guard::{FfiCalls, Guard};
+use crate::policy::{ATTACH_REFUSED, MMAP_REFUSED, is_ignored_pragma, may_attach};
 use std::ffi::{CStr, c_int, c_uint, c_void};
 use std::ptr::{null, null_mut};
 use std::rc::Rc;
 
-const FCNTL_FILE_POINTER: c_int = 7;
 const TRACE_STMT: c_uint = 1;
 const TRACE_PROFILE: c_uint = 2;
 const TRACE_ROW: c_uint = 4;
+const ACTION_PRAGMA: c_int = 19;
 const ACTION_ATTACH: c_int = 24;
 const DENY: c_int = 1;
+const IGNORE: c_int = 2;
 const UTF8: c_int = 1;
 
 /// A build of SQLite may have other defaults. With `secure_delete`, what is deleted leaves the
 /// volume. With any `mmap_size`, SQLite asks the file for a page before it looks in its cache.
-const DEFAULTS: &CStr =
-    c"PRAGMA main.locking_mode = NORMAL; PRAGMA main.secure_delete = ON; PRAGMA main.mmap_size = 1";
+/// Temporary files are in memory anyway, and a temporary database with no file cannot be guarded.
+const DEFAULTS: &CStr = c"PRAGMA main.locking_mode = NORMAL; PRAGMA main.secure_delete = ON; \
+    PRAGMA main.mmap_size = 1; PRAGMA temp_store = FILE";
 
 /// SQLite calls this at the end of opening any connection, whatever its VFS.
 pub(super) unsafe extern "C" fn on_open(
@@ -32,16 +35,8 @@ pub(super) unsafe extern "C" fn on_open(
     _: *mut c_void,
 ) -> c_int {
     let sqlite = sqlite();
-    let mut file: *mut RawFile = null_mut();
-    unsafe {
-        default_vfs::amend();
-        (sqlite.sqlite3_file_control)(
-            db,
-            c"main".as_ptr(),
-            FCNTL_FILE_POINTER,
-            (&raw mut file).cast(),
-        );
-    }
+    unsafe { default_vfs::amend() };
+    let file = pointer_of(unsafe { Connection::new(db) }, c"main", FCNTL_FILE_POINTER).cast();
     let Some(guard) = (unsafe { RawFile::guard(file) }) else { return code::OK };
     let result =
         unsafe { (sqlite.sqlite3_exec)(db, DEFAULTS.as_ptr(), null_mut(), null_mut(), null_mut()) };
@@ -65,7 +60,24 @@ pub(super) unsafe extern "C" fn on_open(
         }
         (sqlite.sqlite3_set_authorizer)(db, authorize, null_mut());
         (sqlite.sqlite3_progress_handler)(db, 1, on_progress, context);
-        (sqlite.sqlite3_trace_v2)(db, TRACE_STMT | TRACE_ROW | TRACE_PROFILE, on_trace, context)
+        set_trace(db, context)
+    }
+}
+
+unsafe fn set_trace(db: RawConnection, guard: *mut c_void) -> c_int {
+    let events = TRACE_STMT | TRACE_ROW | TRACE_PROFILE;
+    unsafe { (sqlite().sqlite3_trace_v2)(db, events, on_trace, guard) }
+}
+
+pub(super) const FFI_CALLS: FfiCalls = FfiCalls { restore_trace, is_unwatched, watch_file };
+
+/// Only the older call tells whose the trace was.
+fn restore_trace(connection: Connection, guard: &Guard) -> bool {
+    let (db, guard) = (connection.raw(), std::ptr::from_ref(guard).cast_mut().cast());
+    unsafe {
+        let former = (sqlite().sqlite3_trace)(db, null(), null_mut());
+        set_trace(db, guard);
+        former == guard
     }
 }
 
@@ -77,12 +89,16 @@ unsafe extern "C" fn release(guard: *mut c_void) {
 unsafe extern "C" fn authorize(
     _: *mut c_void,
     action: c_int,
-    file: Text,
-    _: Text,
+    name: Text,
+    value: Text,
     _: Text,
     _: Text,
 ) -> c_int {
-    if action != ACTION_ATTACH || may_attach(unsafe { bytes_of(file) }) {
+    let name = || unsafe { bytes_of(name) };
+    if action == ACTION_PRAGMA && !value.is_null() && name().is_some_and(is_ignored_pragma) {
+        return IGNORE;
+    }
+    if action != ACTION_ATTACH || may_attach(name()) {
         return code::OK;
     }
     SqliteFailure::refusal(code::AUTH, ATTACH_REFUSED);

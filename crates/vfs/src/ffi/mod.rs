@@ -7,6 +7,7 @@ mod default_vfs;
 mod file;
 mod hooks;
 mod raw_vfs;
+mod side_file;
 mod vfs;
 
 pub use vfs::Vfs;

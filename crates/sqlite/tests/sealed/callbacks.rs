@@ -1,0 +1,64 @@
+//! A program that replaces the callbacks that confirm its statements.
+
+use crate::*;
+use rusqlite::trace::{TraceEvent, TraceEventCodes};
+
+const REPLACEMENTS: [fn(&mut Connection); 3] = [trace, progress, |db| (trace(db), progress(db)).0];
+
+fn trace(db: &mut Connection) {
+    db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent| ())).unwrap()
+}
+
+fn progress(db: &mut Connection) {
+    db.progress_handler(1000, Some(|| false)).unwrap()
+}
+
+#[test]
+fn a_connection_whose_hooks_are_replaced_is_refused() {
+    for replace in REPLACEMENTS {
+        for begun in ["", "BEGIN; SELECT v FROM t", "BEGIN; UPDATE t SET v = 2"] {
+            let mut launch = Launch::new();
+            launch.db.execute_batch(begun).unwrap();
+            replace(&mut launch.db);
+            assert_refused(failure(&launch.db, "SELECT v FROM t"), "was replaced");
+            launch.db.execute_batch("UPDATE t SET v = 3; COMMIT").unwrap_err();
+            assert_eq!(one::<i64>(&launch.take_over(), "SELECT v FROM t"), 1);
+        }
+    }
+}
+
+#[test]
+fn that_is_noticed_in_a_load_and_in_statements_on_temporary_tables() {
+    let copy = "CREATE TEMP TABLE copy AS SELECT v FROM t";
+    let changed = &format!("{copy}; BEGIN; UPDATE copy SET v = 2");
+    let attached = "ATTACH '' AS side; CREATE TABLE side.copy AS SELECT v FROM t";
+    let keyed = "BEGIN; INSERT INTO t VALUES (2); INSERT INTO t VALUES (3)";
+    let load = "CREATE TABLE u (v); BEGIN; INSERT INTO u VALUES (2); INSERT INTO u VALUES (3)";
+    for (before, sql) in [
+        (copy, "SELECT v FROM copy"),
+        (copy, "DELETE FROM copy WHERE v = 1"),
+        (changed, "UPDATE copy SET v = v RETURNING v"),
+        (attached, "SELECT v FROM copy"),
+        (keyed, "INSERT INTO t VALUES (4)"),
+        (keyed, "INSERT OR IGNORE INTO t VALUES (1)"),
+        (load, "SELECT v FROM u"),
+        (load, "DELETE FROM t WHERE v = 1"),
+    ] {
+        for replace in REPLACEMENTS {
+            let mut launch = Launch::new();
+            launch.db.execute_batch(before).unwrap();
+            replace(&mut launch.db);
+            assert_refused(failure(&launch.db, sql), "was replaced");
+        }
+    }
+}
+
+#[test]
+fn a_load_does_not_go_on_without_its_progress_handler() {
+    let (mut launch, insert) = (Launch::new(), "INSERT INTO u VALUES (1)");
+    launch.db.execute_batch(&format!("CREATE TABLE u (v); BEGIN; {insert}; {insert}")).unwrap();
+    progress(&mut launch.db);
+    // The first shows that the handler is gone, and tells nothing of the database.
+    launch.db.execute_batch(insert).unwrap();
+    assert_refused(failure(&launch.db, insert), "was replaced");
+}

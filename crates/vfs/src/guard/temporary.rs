@@ -1,0 +1,73 @@
+//! `temp` and the attached databases, which may hold copies of the sealed one's rows.
+//!
+//! A backup of one runs no statement and takes no lock. So before anything is written, each is
+//! given a file of ours, which SQLite then asks for every page. One that can have none is refused.
+
+use super::{Guard, RunningStatement};
+use crate::api::Connection;
+use crate::failure::SqliteFailure;
+use crate::policy::{UNWATCHED_REFUSED, refused};
+use std::ffi::{CStr, CString};
+use tallyguard_sdk::Error;
+
+impl Guard {
+    pub(super) fn watch_side_databases(&self) -> Result<(), Error> {
+        let watch_all = |connection: Connection| {
+            self.watch(connection, c"temp")?;
+            if self.has_attached.get() {
+                let mut names = Vec::new();
+                connection
+                    .query(b"PRAGMA database_list", |row| names.push(row.text(1).to_vec()))?;
+                names
+                    .into_iter()
+                    .skip(1)
+                    .try_for_each(|name| self.watch(connection, &CString::new(name).ok()?))?;
+                self.has_attached.set(false);
+            }
+            Some(())
+        };
+        self.run_own(watch_all).0.map_or_else(|| refused(UNWATCHED_REFUSED), Ok)
+    }
+
+    fn watch(&self, connection: Connection, name: &CStr) -> Option<()> {
+        let is_watched = || !(self.ffi_calls.is_unwatched)(connection, name);
+        if is_watched() {
+            return Some(());
+        }
+        let parts: Vec<_> = name.to_bytes().split(|&byte| byte == b'"').collect();
+        let pragma =
+            |rest: &[u8]| [b"PRAGMA \"", &parts.join(&b"\"\""[..])[..], b"\".", rest].concat();
+        // Only a database that SQLite keeps with no file at all starts in another mode.
+        let mut can_have_file = false;
+        connection
+            .query(&pragma(b"journal_mode"), |row| can_have_file = row.text(0) == b"delete")?;
+        (can_have_file && (self.ffi_calls.watch_file)(connection, name, self)).then_some(())?;
+        connection.query(&pragma(b"mmap_size = 1"), |_| ())?;
+        // A commit leaves its pages in the cache unless they are a quarter of it.
+        connection.query(&pragma(b"cache_size = 4"), |_| ())?;
+        self.has_side_files.set(true);
+        is_watched().then_some(())
+    }
+
+    /// Whether a commit in doubt is to fail only after SQLite has finished it. It lands unless the
+    /// instance ends, and SQLite would roll back the temporary tables of a commit that it saw fail.
+    pub(super) fn may_fail_after_commit(&self) -> bool {
+        let is_commit = |it: RunningStatement| it.writes || it.kind.controls_transaction();
+        self.has_side_files.get()
+            && self.running.get().is_none_or(is_commit)
+            && self.probe().is_some_and(|seen| seen.nested && seen.progress)
+    }
+
+    /// SQLite is about to use a page of such a database, other than the first.
+    pub fn fetch_side_page(&self, offset: u64, length: usize) -> Result<(), SqliteFailure> {
+        self.check_side_page()?;
+        if self.is_backup_starting(offset, length) {
+            self.confirm().map_err(SqliteFailure::reading)?;
+        }
+        Ok(())
+    }
+
+    pub fn check_side_page(&self) -> Result<(), SqliteFailure> {
+        self.check_trace().map_err(|error| self.fail_to_use_page(error))
+    }
+}
