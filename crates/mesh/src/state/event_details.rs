@@ -10,7 +10,7 @@ use super::invariants::{Checked, ensure};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use tallyguard_protocol::event::{DetailedEvent, Event, UnixTime};
+use tallyguard_protocol::event::{DetailedEvent, Event, EventKind, UnixTime};
 use tallyguard_protocol::ids::MachineTag;
 
 /// More than the three stores' events can need, so that pruning the stamps is rare.
@@ -42,12 +42,20 @@ impl EventDetails {
 
 impl State {
     /// `last_claimant` is where the volume was claimed before a claim or an interruption.
+    ///
+    /// None if it is on record already, as after a report that was resent, hedged or replayed.
     pub(super) fn record_event(
         &mut self,
         event: Event,
         last_claimant: Option<MachineTag>,
     ) -> Option<DetailedEvent> {
-        let recorded = self.events.record(event)?;
+        // These come only of commands that took effect, and a launch that has lost its claim to a
+        // recovery or an interruption may claim again. Release 0.2 drops the second event.
+        let took_effect = matches!(event.kind, EventKind::Claimed | EventKind::Interrupted);
+        if !(took_effect && self.level_3.is_some()) && self.events.contains(&event) {
+            return None;
+        }
+        let recorded = self.events.record(event);
         let taken_from = last_claimant.filter(|&machine| machine != event.machine);
         if let (Some(added), Some(loser)) = (&mut self.level_3, taken_from) {
             Arc::make_mut(&mut added.event_details.takeovers).push(loser, recorded);
@@ -135,6 +143,21 @@ mod tests {
             |it: &DetailedEvent| (it.recorded.number, it.recorded.event.machine, it.taken_from);
         let expected = takeover.map(|number| (number, machine(1), Some(machine(99))));
         assert_eq!(Vec::from_iter(kept.iter().map(named)), expected);
+    }
+
+    #[test]
+    fn a_launchs_second_claim_is_recorded_from_level_3_on_and_its_second_report_never() {
+        for (level, kind, is_recorded) in [
+            (3, EventKind::Claimed, true),
+            (3, EventKind::Interrupted, true),
+            (3, EventKind::Fenced, false),
+            (2, EventKind::Claimed, false),
+        ] {
+            let mut state = State::blank_at(level);
+            add(&mut state, kind, 0, 1, 1);
+            let again = state.events.after(0, 1)[0].event;
+            assert_eq!(state.record_event(again, None).is_some(), is_recorded, "{level} {kind:?}");
+        }
     }
 
     #[test]

@@ -55,17 +55,13 @@ impl Events {
         held.is_some_and(|held| held.iter().rev().any(|recorded| recorded.event == *event))
     }
 
-    /// None if it is on record already, as after a request that was resent, hedged or replayed.
-    pub(super) fn record(&mut self, event: Event) -> Option<RecordedEvent> {
-        if self.contains(&event) {
-            return None;
-        }
+    pub(super) fn record(&mut self, event: Event) -> RecordedEvent {
         self.last_number += 1;
         let recorded = RecordedEvent { number: self.last_number, event };
         let is_claim = event.kind == EventKind::Claimed;
         let store = if is_claim { &mut self.claims } else { &mut self.incidents };
         Arc::make_mut(store).push(event.machine, recorded);
-        Some(recorded)
+        recorded
     }
 
     /// The first `limit` events whose numbers are above `number`, in order.
@@ -151,7 +147,8 @@ mod tests {
             machine: MachineTag((machine as u64).to_le_bytes()),
             launch: OwnerId(u128::from(events.last_number).to_le_bytes()),
         };
-        assert!(events.record(event).is_some() && events.record(event).is_none());
+        events.record(event);
+        assert!(events.contains(&event));
         event
     }
 
