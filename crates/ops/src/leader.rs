@@ -108,10 +108,9 @@ impl Leader {
         });
         review.map_err(|error| match status::of_identity(&self.cell, self.id) {
             status if status.open => error,
-            status if status.is_unreached() => {
-                unavailable!("cell {} is out of reach: {}", status.name, status.reason)
+            status::CellStatus { name, verdict, reason, .. } => {
+                unavailable!("cell {name} is {verdict}: {reason}")
             }
-            status => unavailable!("cell {} is closed: {}", status.name, status.reason),
         })
     }
 

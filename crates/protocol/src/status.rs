@@ -124,8 +124,9 @@ impl std::fmt::Display for Condition {
             }
             Self::Halted => "the node was halted by the root keys, for a recovery",
             Self::AwaitingActivation => {
-                "the cell serves nobody until it is activated; run `tallyguard cell install` or \
-                 `tallyguard recover apply` again"
+                "the cell serves nobody until it is activated, for which most nodes must first copy \
+                 its state; restart no node, and if `tallyguard cell install` or `tallyguard \
+                 recover apply` has ended, run it again"
             }
         })
     }

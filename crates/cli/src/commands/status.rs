@@ -2,7 +2,7 @@ use crate::args::{MeshArg, TimeoutArg};
 use crate::output::OutputMode;
 use crate::table::{or_dash, table};
 use tallyguard_ops::local::{Throwaway, with_local_details};
-use tallyguard_ops::status::{self, CellStatus, NodeReport};
+use tallyguard_ops::status::{self, CellStatus, CellVerdict, NodeReport};
 use tallyguard_protocol::status::{CellView, SeatState};
 
 /// Show every cell's nodes, and how many more failures it can take.
@@ -38,11 +38,11 @@ fn describe(cell: &CellStatus) -> String {
         1 => "it can take 1 more failure".into(),
         many => format!("it can take {many} more failures"),
     };
-    let verdict = match (cell.open, cell.healthy) {
-        (false, _) if cell.is_unreached() => format!("OUT OF REACH: {}", cell.reason),
-        (false, _) => format!("CLOSED: {}", cell.reason),
-        (true, false) => format!("DEGRADED: {}; {margin}", cell.trouble()),
-        (true, true) => format!("healthy; {margin}"),
+    let word = cell.verdict.to_string().to_uppercase();
+    let verdict = match cell.verdict {
+        CellVerdict::Healthy => format!("healthy; {margin}"),
+        CellVerdict::Degraded => format!("{word}: {}; {margin}", cell.trouble()),
+        _ => format!("{word}: {}", cell.reason),
     };
     let mut lines = vec![format!("cell {} ({id}) is {verdict}", cell.name)];
     let stuck = cell.seats(|node| node.restart_obstacle.is_some());

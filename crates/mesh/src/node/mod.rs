@@ -65,6 +65,7 @@ pub struct Node<T> {
     credentials: Arc<Credentials>,
     me: Peer,
     stage: NodeStage<T>,
+    took_part_in_founding: bool,
     failure_detector: FailureDetector,
     retention: Retention,
     /// Until it is a member.
@@ -128,6 +129,7 @@ impl<T> Node<T> {
         Ok(Self {
             credentials,
             me,
+            took_part_in_founding: matches!(stage, NodeStage::FoundingNode(_)),
             stage,
             failure_detector: FailureDetector::new(me.member),
             retention: Retention::default(),

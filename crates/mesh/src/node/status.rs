@@ -7,9 +7,11 @@
 use super::{Node, NodeStage};
 use crate::failure_detector::{FailureDetector, HEARTBEAT};
 use crate::output::Output;
+use crate::state::{FIRST_INDEX, State};
 use crate::view;
 use std::time::Duration;
 use tallyguard_protocol::admin::AdminReply;
+use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::status::{Condition, NodeStatus, RestartObstacle, SeatState};
 
 /// A peer that we hear, but that has not answered in this long, counts as down.
@@ -38,6 +40,23 @@ impl<T> Node<T> {
     /// What the node last heard, which may count a peer that has just stopped.
     pub fn status(&self) -> NodeStatus {
         self.status_given(&self.failure_detector)
+    }
+
+    /// A large cell takes seconds to merge its logs, and to copy its first state and sync it. That
+    /// must not pass for a majority that has restarted, or for bad disks.
+    fn is_opening(&self, charter: &Charter, state: &State, condition: Condition) -> bool {
+        let bootstrap_node = self.failure_detector.heartbeat(charter.body.bootstrap_node);
+        let has_no_log_yet = self.took_part_in_founding
+            || bootstrap_node.is_some_and(|heartbeat| heartbeat.applied <= FIRST_INDEX);
+        match condition {
+            Condition::Open => !state.is_blank() && !state.is_active(),
+            _ if state.is_blank() => has_no_log_yet,
+            Condition::DisksStalled => !state.is_active() && self.disk_fault.is_none(),
+            _ => {
+                let is_linked = |voter| self.failure_detector.is_linked(voter);
+                state.index == FIRST_INDEX && state.membership.has_majority(is_linked)
+            }
+        }
     }
 
     pub fn call_roll(&mut self) -> RollCall {
@@ -101,7 +120,7 @@ impl<T> Node<T> {
         status.seat = state.membership.seat_on(self.me.machine);
         status.state = view::role(self.me.member, &state.membership, failure_detector);
         status.condition = view::condition(self.me, &state.membership, failure_detector, seats);
-        if status.condition == Condition::Open && !state.is_blank() && !state.is_active() {
+        if self.is_opening(charter, state, status.condition) {
             status.condition = Condition::AwaitingActivation;
         }
         if self.is_too_old() {

@@ -1,6 +1,8 @@
 //! What nodes tell an operator must be safe to act on at once.
 
+use crate::growth::large_cell;
 use crate::harness::Cell;
+use std::time::Duration;
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::record::Command;
 use tallyguard_protocol::status::{Condition, NodeStatus, SeatState};
@@ -110,4 +112,39 @@ fn restarted_nodes_know_that_the_cell_is_closed_though_the_charter_names_other_m
     cell.join(8, 1);
     cell.run(100);
     assert_eq!(confirmed(&mut cell, first).condition, Condition::MajorityRestarted);
+}
+
+/// The logs are slow to arrive, then the snapshots, and then every disk is slow to sync them.
+#[test]
+fn no_node_of_a_large_cell_that_is_being_recovered_calls_it_closed() {
+    let mut cell = large_cell(5);
+    cell.written_volume("a");
+    let ways = (0..5).flat_map(|from| (0..5).map(move |to| (from, to)));
+    cell.held.extend(ways.map(|way| (way, Default::default())));
+    cell.time_to_open = 0;
+    cell.recover_inactive(&[0, 1, 2, 3, 4]).unwrap();
+    let stays_opening = |cell: &mut Cell, millis: u64| {
+        for _ in 0..millis / 10 {
+            cell.run(10);
+            for status in statuses(cell) {
+                let is_opening = status.condition == Condition::AwaitingActivation;
+                let has_no_say = status.view.is_none() && status.condition == Condition::Open;
+                assert!(is_opening || has_no_say, "at {:?}: {status:?}", cell.now);
+                assert!(status.readiness().is_err());
+            }
+        }
+    };
+    stays_opening(&mut cell, 1000);
+    assert!(statuses(&cell).iter().all(|status| status.view.is_none()));
+
+    cell.held.clear();
+    for running in cell.nodes.values_mut() {
+        running.time_per_part = Duration::from_millis(100);
+        running.disk_stalled = true;
+    }
+    stays_opening(&mut cell, 8000);
+    cell.nodes.values_mut().for_each(|running| running.disk_stalled = false);
+    stays_opening(&mut cell, 4000);
+    cell.activate().unwrap();
+    assert!(statuses(&cell).iter().all(|status| status.condition == Condition::Open));
 }

@@ -13,9 +13,11 @@ use crate::{MeshDir, unanswered, unavailable};
 use anyhow::Result;
 use node_views::NodeViews;
 use serde::Serialize;
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
+use tallyguard_control::admin_client::AdminError;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::disk::DiskFault;
 use tallyguard_protocol::ids::{CellId, MachineTag, MemberId, SeatId};
@@ -50,6 +52,7 @@ pub struct CellStatus {
     pub healthy: bool,
     pub failures_tolerated: u8,
     pub condition: Condition,
+    pub verdict: CellVerdict,
     /// The condition, in words.
     pub reason: String,
     /// Pairs of seats whose nodes run, but cannot reach each other in good time.
@@ -60,6 +63,34 @@ pub struct CellStatus {
     pub unanswered_orders: Vec<u64>,
     #[serde(skip)]
     pub nodes: Vec<NodeReport>,
+}
+
+/// People act on this word, so only a cell that is known to be stopped is called closed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CellVerdict {
+    Healthy,
+    Degraded,
+    /// Its nodes are copying its first state, or it awaits its activation.
+    Opening,
+    /// Nodes of another identity serve, or are about to.
+    Superseded,
+    /// The nodes that do not answer here may be serving.
+    OutOfReach,
+    Closed,
+}
+
+impl std::fmt::Display for CellVerdict {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str(match self {
+            Self::Healthy => "healthy",
+            Self::Degraded => "degraded",
+            Self::Opening => "opening",
+            Self::Superseded => "superseded",
+            Self::OutOfReach => "out of reach",
+            Self::Closed => "closed",
+        })
+    }
 }
 
 #[derive(Debug, Clone, Serialize)]
@@ -125,8 +156,10 @@ fn survey(cell: &Cell, id: Option<CellId>) -> CellStatus {
     let mut lines: Vec<SeatLine> = cell.seats.iter().map(SeatLine::open).collect();
     let mut first_answered = None;
     loop {
-        let answers = in_parallel(&mut lines, probe);
-        let status = summarise(cell, id, &answers);
+        let probes = in_parallel(&mut lines, probe);
+        let silent = probes.iter().filter(|probe| matches!(probe, Err(NoAnswer::Silent))).count();
+        let answers: Vec<_> = probes.into_iter().map(Result::ok).collect();
+        let status = summarise(cell, id, &answers, silent);
         let voters = answers.iter().flatten().filter(|node| node.state == SeatState::Voter);
         let wanted = voters.clone().filter_map(|node| Some(node.view.as_ref()?.voters)).max();
         let may_elect = matches!(status.condition, Condition::Open | Condition::NoMajority)
@@ -141,14 +174,29 @@ fn survey(cell: &Cell, id: Option<CellId>) -> CellStatus {
     }
 }
 
-fn probe(line: &mut SeatLine) -> Option<NodeStatus> {
+enum NoAnswer {
+    /// Its machine says that nothing listens there.
+    Stopped,
+    Silent,
+}
+
+fn probe(line: &mut SeatLine) -> Result<NodeStatus, NoAnswer> {
     match line.ask(&AdminRequest::Status, PROBE_TIMEOUT) {
-        Ok(AdminReply::Status(status)) => Some(*status),
-        _ => None,
+        Ok(AdminReply::Status(status)) => Ok(*status),
+        Err(AdminError::Unreachable(why)) if why.kind() == ErrorKind::ConnectionRefused => {
+            Err(NoAnswer::Stopped)
+        }
+        _ => Err(NoAnswer::Silent),
     }
 }
 
-fn summarise(cell: &Cell, id: Option<CellId>, answers: &[Option<NodeStatus>]) -> CellStatus {
+/// Of the seats with no answer, `silent` may have a node that runs.
+fn summarise(
+    cell: &Cell,
+    id: Option<CellId>,
+    answers: &[Option<NodeStatus>],
+    silent: usize,
+) -> CellStatus {
     let views = NodeViews::new(cell, id, answers);
     let report = |(seat, answer): (_, &Option<_>)| report(cell, seat, id, answer.as_ref(), &views);
     let nodes: Vec<NodeReport> = cell.seats.iter().zip(answers).map(report).collect();
@@ -166,10 +214,32 @@ fn summarise(cell: &Cell, id: Option<CellId>, answers: &[Option<NodeStatus>]) ->
         .map(|view| alive.saturating_sub(view.voters / 2 + 1).min(views.failures_tolerated()));
     let healthy = open_view.is_some_and(|view| view.healthy && alive >= view.voters)
         && views.faults.links.is_empty();
-    let is_of_another = |node: &NodeStatus| id.is_some() && node.view.is_some() && node.cell != id;
+    let others = || {
+        let is_of_another =
+            |node: &&NodeStatus| id.is_some() && node.cell.is_some() && node.cell != id;
+        answers.iter().flatten().filter(is_of_another).filter(|_| witness.is_none())
+    };
+    let is_live = |node: &NodeStatus| {
+        matches!(node.condition, Condition::Open | Condition::AwaitingActivation)
+    };
+    let voters = answers.iter().flatten().filter_map(|node| node.view.as_ref());
+    let voters = voters.map(|view| view.voters.into()).max().unwrap_or(answers.len());
+    let verdict = match condition {
+        _ if healthy => CellVerdict::Healthy,
+        _ if margin.is_some() => CellVerdict::Degraded,
+        _ if others().any(is_live) => CellVerdict::Superseded,
+        Condition::AwaitingActivation => CellVerdict::Opening,
+        Condition::NoMajority if 2 * silent > voters => CellVerdict::OutOfReach,
+        _ if answers.iter().all(Option::is_none) => CellVerdict::OutOfReach,
+        _ => CellVerdict::Closed,
+    };
     let reason = if answers.iter().all(Option::is_none) {
         "no node answers".to_owned()
-    } else if witness.is_none() && answers.iter().flatten().any(is_of_another) {
+    } else if verdict == CellVerdict::Superseded {
+        "its nodes run another identity, so a recovery is under way, or this mesh directory is out \
+         of date; restart no node, and see `tallyguard recover`"
+            .to_owned()
+    } else if others().any(|node| node.view.is_some()) {
         format!(
             "{condition}. Some nodes run another identity, so a recovery is under way, or this \
              mesh directory is out of date; see `tallyguard recover`"
@@ -185,6 +255,7 @@ fn summarise(cell: &Cell, id: Option<CellId>, answers: &[Option<NodeStatus>]) ->
         failures_tolerated: margin.unwrap_or(0),
         unanswered_orders: Vec::new(),
         condition,
+        verdict,
         reason,
         faulty_links: views.faults.links.into_iter().collect(),
         view,
@@ -193,17 +264,26 @@ fn summarise(cell: &Cell, id: Option<CellId>, answers: &[Option<NodeStatus>]) ->
 }
 
 fn why_closed(id: Option<CellId>, answers: &[Option<NodeStatus>]) -> Condition {
-    let said = |condition: &Condition| {
+    let saying = |condition| {
         let ours = |node: &&NodeStatus| node.cell.is_none() || node.cell == id;
-        answers.iter().flatten().filter(ours).any(|node| node.condition == *condition)
+        answers.iter().flatten().filter(ours).filter(|node| node.condition == condition).count()
+    };
+    // Founders say so until they have the state, even if the others are gone. A node with no state
+    // says that the cell is open while it hears of a leader.
+    let is_opening = saying(Condition::AwaitingActivation) > 0
+        && 2 * (saying(Condition::AwaitingActivation) + saying(Condition::Open)) > answers.len();
+    let holds = |&condition: &Condition| match condition {
+        Condition::AwaitingActivation => is_opening,
+        _ => saying(condition) > 0,
     };
     let gravest = [
         Condition::Halted,
+        Condition::AwaitingActivation,
         Condition::MajorityRestarted,
         Condition::DisksStalled,
         Condition::AwaitingCharter,
     ];
-    gravest.into_iter().find(said).unwrap_or(Condition::NoMajority)
+    gravest.into_iter().find(holds).unwrap_or(Condition::NoMajority)
 }
 
 fn report(
@@ -315,11 +395,6 @@ impl CellStatus {
                     .into()
             }
         }
-    }
-
-    /// Whether the cell may be serving after all, out of this machine's reach.
-    pub fn is_unreached(&self) -> bool {
-        self.nodes.iter().all(|node| node.member.is_none())
     }
 
     fn has_leader(&self) -> bool {

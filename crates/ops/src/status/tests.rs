@@ -46,6 +46,10 @@ fn answer(seat: SeatId, states: [SeatState; 3]) -> Option<NodeStatus> {
 }
 
 fn summary_of(answers: [Option<NodeStatus>; 3]) -> CellStatus {
+    summary_with_silent(answers, 0)
+}
+
+fn summary_with_silent(answers: [Option<NodeStatus>; 3], silent: usize) -> CellStatus {
     let seat = |id| {
         format!(
             "[[cell.seat]]\nid={id}\nmachine='n{id}'\nzone='z{id}'\nclient='n{id}:1'\npeer='n{id}:2'\n"
@@ -55,7 +59,7 @@ fn summary_of(answers: [Option<NodeStatus>; 3]) -> CellStatus {
         toml::from_str(&format!("[[cell]]\nname='main'\n{}", [0, 1, 2].map(seat).concat()))
             .unwrap();
     let cell = Cell::new("".as_ref(), &Testbed::new(1).authority, &config.cells[0]);
-    summarise(&cell, ID, &answers)
+    summarise(&cell, ID, &answers, silent)
 }
 
 /// After a recovery, no voter is established until the slowest has fetched the state.
@@ -87,9 +91,38 @@ fn a_bad_link_between_followers_costs_the_margin_that_the_leader_still_sees() {
 
 #[test]
 fn a_cell_is_closed_only_on_the_word_of_a_node() {
-    assert!(summary_of([None, None, None]).is_unreached());
+    assert_eq!(summary_of([None, None, None]).verdict, CellVerdict::OutOfReach);
     let alone = answer(0, [SeatState::Voter, SeatState::Down, SeatState::Down]);
     let alone = alone.map(|node| NodeStatus { condition: Condition::NoMajority, ..node });
-    let cell = summary_of([alone, None, None]);
-    assert!(!cell.open && !cell.is_unreached(), "{cell:?}");
+    let cell = summary_of([alone.clone(), None, None]);
+    assert!(!cell.open && cell.verdict == CellVerdict::Closed, "{cell:?}");
+
+    // The operator may be cut off together with that node.
+    let verdict = |silent| summary_with_silent([alone.clone(), None, None], silent).verdict;
+    assert_eq!([1, 2].map(verdict), [CellVerdict::Closed, CellVerdict::OutOfReach]);
+}
+
+fn blank(seat: SeatId, condition: Condition) -> Option<NodeStatus> {
+    let node = answer(seat, [SeatState::Joining; 3])?;
+    Some(NodeStatus { view: None, applied: 0, leader: None, condition, ..node })
+}
+
+#[test]
+fn a_cell_whose_founders_wait_for_its_first_state_is_opening_unless_most_are_gone() {
+    use Condition::{AwaitingActivation, MajorityRestarted, Open};
+    let verdict =
+        |second| summary_of([None, blank(1, second), blank(2, AwaitingActivation)]).verdict;
+    assert_eq!([AwaitingActivation, Open].map(verdict), [CellVerdict::Opening; 2]);
+    assert_eq!(verdict(MajorityRestarted), CellVerdict::Closed);
+}
+
+#[test]
+fn an_old_mesh_directory_does_not_call_for_a_recovery_of_a_cell_whose_successor_serves() {
+    let successor = |seat| {
+        let node = answer(seat, [SeatState::Voter; 3])?;
+        Some(NodeStatus { cell: Some(CellId([8; 32])), ..node })
+    };
+    let cell = summary_of([0, 1, 2].map(successor));
+    assert_eq!(cell.verdict, CellVerdict::Superseded);
+    assert!(!cell.open && cell.reason.contains("restart no node"), "{cell:?}");
 }
