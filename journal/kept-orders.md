@@ -40,6 +40,16 @@ It named only the identity, and so held for years.
 |---|---|
 | The signing key countersigns a fresh challenge. | The file and that key together still halt the cell at any later time. |
 | It names the cell's next order number. | A closed cell cannot sign for that number, and a host that lies about it chooses when the order holds. |
-| It lists a challenge from each node, made from that launch's secret and the next order number. | Chosen. No host can foresee or misstate one, and the holders can still sign over days. |
+| It lists a challenge from each node, made from that launch's secret and the next order number. | Chosen. No host can foresee or misstate one. |
 
 The price is that drafting needs the nodes, and that any order in between means drafting again.
+
+That still left an order which was withheld, or sent to only a minority, valid for as long as a quiet cell gave no other.
+
+| Option | Verdict |
+|---|---|
+| Any change of members voids it. | A host could restart its own node to void every order, and a spare that takes over from the first halted node would void it for the rest. |
+| The challenge also holds the hour by the node's own clock, and is good for a day. | Chosen. We had ruled clocks out too quickly. A host that lies about the time keeps the order alive only for its own node, which it could kill anyway. |
+
+Each launch obeys once, since it then exits. The simulator now withholds and replays such orders, has a thief ask for a halt between two leaders, and sends orders from a
+mesh with the same roots. It catches each old rule as a planted bug.

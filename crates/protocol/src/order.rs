@@ -266,8 +266,8 @@ impl Statement for Halt {
     const KIND: &'static str = "halt order";
 }
 
-/// The roots' [`Halt`]. It holds only for the launches that issued these challenges, and only until
-/// the cell takes another order.
+/// The roots' [`Halt`]. It holds only for the launches that issued these challenges, and only for a
+/// day, or until the cell takes another order.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RootHalt {

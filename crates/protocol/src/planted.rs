@@ -44,6 +44,9 @@ pub enum Bug {
     OnlyWorkstationsKeepRecords,
     FloorsFollowOpening,
     LocalFileCountsAsRecorded,
+    NoLeaderCountsAsLostMajority,
+    RootHaltNeverExpires,
+    DelegationHoldsInAnyMesh,
 }
 
 #[cfg(feature = "planted-bugs")]

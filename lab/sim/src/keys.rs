@@ -13,7 +13,11 @@ use tallyguard_protocol::token::Credentials;
 /// A release's number is both its security version and the serial of the key that signs it.
 pub const RELEASES: u32 = 3;
 
-pub static TESTBED: LazyLock<Testbed> = LazyLock::new(|| Testbed::new(0));
+pub static TESTBED: LazyLock<Testbed> = LazyLock::new(|| Testbed::with_nonce(0, 1));
+
+/// The newest key of another mesh, which has the same roots.
+pub static STAGING_SIGNER: LazyLock<Signer> =
+    LazyLock::new(|| Testbed::with_nonce(0, 2).signer(RELEASES));
 
 pub fn secret(name: &impl serde::Serialize) -> Secret {
     Secret::from_bytes(Hash::of("simulated secret", name).0)

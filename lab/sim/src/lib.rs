@@ -23,7 +23,7 @@
 //! | Nodes | Kills, power cuts, blackouts, pauses, clones; a voter that hears all but the leader; clocks that jump, stand or race; stalled, full and torn disks; cut or withheld logs in a recovery |
 //! | Agents and gateways | Restarts, pauses and link resets |
 //! | Programs | The same kills, cuts, pauses, clocks and disks as nodes; syncs that fail as on Linux; clones in one directory or on a copy; old, damaged and foreign disks |
-//! | The operator's actions | Permits, seats, the number of voters, upgrades, floors, revoked machines, destruction, moves, halts and recoveries; replayed orders |
+//! | The operator's actions | Permits, seats, the number of voters, upgrades, floors, revoked machines, destruction, moves, halts and recoveries; replayed orders and halts; a stolen signing key, and one of another mesh |
 //! | The operator's mistakes, in every fourth seed | Foundings and recoveries cut off or abandoned at any step, with their nodes left running; a second laptop, and copied or restored directories; lost holders' records; revocations while the cell is closed; restored logs and old backups; seats left out; retired machines that answer; power cuts during an order |
 //!
 //! # Checks
@@ -45,6 +45,8 @@
 //! - Confirmed identities form one line. One that is not activated answers, exports and deletes
 //!   nothing, and none gives its secret to a node that was shut out. The root holders sign any plan
 //!   whose stated assumption is true, and no write may be lost.
+//! - No node with all its links obeys a signing key's halt, and none obeys a halt that the roots have
+//!   withdrawn or that is over a day old. No cell obeys a key of another mesh.
 //! - A program ends with an alarm only for a cause. The last owner's disk is never refused.
 //! - In the calm, a cell with a live majority regains all its voters by itself, and one without
 //!   recovers from honest disks. Every move ends, and every volume boots and takes a write. In half

@@ -1,8 +1,12 @@
 //! Ties a halt order to one launch of a node and to its present situation, so that a kept order is
 //! worthless.
 
+use std::time::Duration;
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::keys::Secret;
+
+const HOUR: Duration = Duration::from_secs(60 * 60);
+const HOURS_TO_SIGN: u32 = 24;
 
 /// No host can foresee a challenge, so none can get an order signed for a later outage.
 pub(super) struct HaltChallenge {
@@ -17,10 +21,22 @@ impl HaltChallenge {
     }
 
     /// For the roots. It changes when the cell takes an order, which is how they withdraw theirs.
-    pub fn for_roots(&self, next_order: u64) -> Hash {
-        Hash(
-            *self.seed.derive("tallyguard root halt challenge", &next_order.to_le_bytes()).expose(),
-        )
+    pub fn for_roots(&self, next_order: u64, host_time: Duration) -> Hash {
+        let situation = [next_order, host_time.as_secs() / HOUR.as_secs()].map(u64::to_le_bytes);
+        Hash(*self.seed.derive("tallyguard root halt challenge", situation.as_flattened()).expose())
+    }
+
+    /// Whether any of `challenges` was issued to the roots within a day, and since the last order.
+    ///
+    /// A host that stops its clock keeps an order alive only for its own node, which it could kill.
+    pub fn is_fresh_for_roots(
+        &self,
+        challenges: &[Hash],
+        next_order: u64,
+        host_time: Duration,
+    ) -> bool {
+        let mut times = (0..=HOURS_TO_SIGN).filter_map(|hours| host_time.checked_sub(hours * HOUR));
+        times.any(|then| challenges.contains(&self.for_roots(next_order, then)))
     }
 
     /// For a signing key. Every caller gets the same challenge until it expires, so none can void another's order.

@@ -6,6 +6,7 @@ use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::authority::{Authority, Delegated};
 use tallyguard_protocol::ids::{CellId, Hash};
 use tallyguard_protocol::order::{OrderRefused, RootHalt, SurvivorHalt};
+use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::signed::{Signed, Untrusted};
 use tallyguard_protocol::status::Condition;
 
@@ -15,20 +16,22 @@ impl<T> Node<T> {
     }
 
     pub(super) fn root_halt_challenge(&self) -> Option<Hash> {
-        self.stage.cell().map(|(_, state)| self.halt_challenge.for_roots(state.next_order()))
+        let (_, state) = self.stage.cell()?;
+        Some(self.halt_challenge.for_roots(state.next_order(), self.host_time))
     }
 
     pub(super) fn vet_halt_by_roots(&self, order: &Signed<RootHalt>) -> Result<CellId, String> {
         let RootHalt { cell, challenges } =
             self.authority().verify(order).map_err(|why| why.to_string())?;
-        match self.root_halt_challenge() {
-            Some(challenge) if challenges.contains(&challenge) => Ok(*cell),
-            _ => {
-                Err("the halt order has expired: since it was drafted, this node has restarted or \
-                      the cell has taken an order"
-                    .into())
-            }
+        let is_fresh = self.stage.cell().is_some_and(|(_, state)| {
+            self.halt_challenge.is_fresh_for_roots(challenges, state.next_order(), self.host_time)
+        });
+        if is_fresh || Bug::RootHaltNeverExpires.is_planted() {
+            return Ok(*cell);
         }
+        Err("the halt order has expired: since it was drafted, a day has passed, this node has \
+             restarted or the cell has taken an order"
+            .into())
     }
 
     pub(super) fn vet_halt_by_signer(
@@ -62,7 +65,9 @@ impl<T> Node<T> {
             }
             (Condition::NoMajority | Condition::MajorityRestarted, Some((_, state))) => {
                 status.leader.is_none()
-                    && (state.is_blank() || !state.membership.has_majority(is_linked))
+                    && (state.is_blank()
+                        || !state.membership.has_majority(is_linked)
+                        || Bug::NoLeaderCountsAsLostMajority.is_planted())
             }
             _ => false,
         };

@@ -7,8 +7,8 @@ pub(super) fn describe_halt(RootHalt { cell, challenges }: &RootHalt) -> String 
     let reach = match challenges.len() {
         0 => "It halts only nodes of releases 0.1 and 0.2, and for those it never expires.".into(),
         nodes => format!(
-            "It halts the {nodes} nodes that ran when it was drafted, and expires when the cell takes \
-             any other order."
+            "It halts the {nodes} nodes that ran when it was drafted, and expires a day later, \
+             or when the cell takes any other order."
         ),
     };
     format!(

@@ -6,6 +6,7 @@ mod delegation_wire;
 use crate::ids::{Hash, PublicKey};
 use crate::keys::SigningKey;
 use crate::limits::Limits;
+use crate::planted::Bug;
 use crate::signed::{Signed, Statement, Untrusted};
 use serde::{Deserialize, Serialize};
 
@@ -38,7 +39,7 @@ impl Authority {
         signed: &'a Signed<Delegation>,
     ) -> Result<&'a Delegation, Untrusted> {
         let holds_here = match signed.unverified().mesh {
-            Some(mesh) => mesh == self.fingerprint(),
+            Some(mesh) => mesh == self.fingerprint() || Bug::DelegationHoldsInAnyMesh.is_planted(),
             // A mesh with a nonce never had such a key. An older one retires them by a floor.
             None => self.nonce.is_none(),
         };

@@ -13,6 +13,15 @@ pub enum AdminCaller {
     MigrationSender(NodeId),
 }
 
+impl AdminCaller {
+    fn take_reply(&mut self) -> Option<AdminReply> {
+        match self {
+            Self::Operator(reply) => reply.take(),
+            Self::MigrationSender(_) => None,
+        }
+    }
+}
+
 impl World {
     /// Asks each of `nodes` at once, and lets the world run until they answer or seem not to.
     pub fn ask(
@@ -31,11 +40,21 @@ impl World {
         self.run_until(ms(200), |world| {
             world.admin_callers[tickets.clone()].iter().all(is_answered)
         })?;
-        let reply = |caller: &mut AdminCaller| match caller {
-            AdminCaller::Operator(reply) => reply.take(),
-            AdminCaller::MigrationSender(_) => None,
-        };
-        Ok(self.admin_callers[tickets].iter_mut().map(reply).collect())
+        Ok(self.admin_callers[tickets].iter_mut().map(AdminCaller::take_reply).collect())
+    }
+
+    /// Asks a node that is awake, before anything else can happen to it.
+    pub fn ask_at_once(
+        &mut self,
+        id: NodeId,
+        request: AdminRequest,
+    ) -> Checked<Option<AdminReply>> {
+        let ticket = self.admin_callers.len();
+        self.admin_callers.push(AdminCaller::Operator(None));
+        self.feed(id, move |core| core.admin(request, ticket as u64));
+        self.poll_within(id, Duration::ZERO);
+        self.run_for(Duration::from_nanos(1))?;
+        Ok(self.admin_callers[ticket].take_reply())
     }
 
     pub fn ask_leader(

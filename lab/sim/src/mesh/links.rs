@@ -59,7 +59,10 @@ impl World {
             let (peer, member) = (self.nodes[from].peer, self.nodes[to].peer.member);
             let time = self.now + self.hop();
             self.nodes[from].links.insert(member, (to, time));
-            self.at(time, move |world| world.feed(to, move |core| core.link_up(peer)));
+            self.at(time, move |world| {
+                world.feed(to, move |core| core.link_up(peer));
+                world.on_node(to, move |world| _ = world.nodes[to].known_links.insert(peer.member));
+            });
         }
     }
 
@@ -113,7 +116,10 @@ impl World {
         self.nodes[to].untold += 1;
         self.at(time, move |world| {
             world.feed(to, move |core| core.link_down(sender));
-            world.on_node(to, move |world| world.nodes[to].untold -= 1);
+            world.on_node(to, move |world| {
+                world.nodes[to].untold -= 1;
+                world.nodes[to].known_links.remove(&sender);
+            });
         });
         time
     }

@@ -6,7 +6,7 @@ use crate::fleet::ConnectionId;
 use crate::hard::Hard;
 use crate::rng::ms;
 use crate::world::{Event, World, log};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallyguard_mesh::{AttestedPeer, ExitReason, Node, Output};
 use tallyguard_node::quotas::Quotas;
@@ -43,6 +43,8 @@ pub struct Process {
     pub links: BTreeMap<MemberId, (NodeId, Duration)>,
     /// How many links have broken without its knowing yet.
     pub untold: usize,
+    /// The peers that it has been told it has a link to.
+    pub known_links: BTreeSet<MemberId>,
     pub clock: Clock,
     /// What has piled up since it was paused.
     pub held: Option<Vec<Event>>,
@@ -185,7 +187,7 @@ impl World {
             Output::Exit(reason) => {
                 match reason {
                     ExitReason::Replaced => self.audit_dismissal(id),
-                    ExitReason::Halted => self.reach(Hard::Halted),
+                    ExitReason::Halted => self.audit_halt(id),
                 }
                 self.end_node(id, Death::Exit);
             }

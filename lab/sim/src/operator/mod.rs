@@ -10,6 +10,7 @@ mod founding;
 mod holders;
 mod install;
 mod mishaps;
+mod misuse;
 mod office;
 mod orders;
 mod planning;

@@ -26,7 +26,7 @@ pub enum Chore {
     Destroy,
     /// Revokes the machine of a program, in one cell or in all.
     RevokeHost,
-    /// Halts a cell that may be well, and recovers it.
+    /// Halts a cell that may be well, and recovers it. Or else somebody tries to who must not.
     Drill,
 }
 
@@ -65,6 +65,7 @@ impl World {
             Some(Chore::Drill) if !self.plan.careful && self.rng.chance(0.2) => {
                 self.shut_down(cell)
             }
+            Some(Chore::Drill) => self.misuse_papers(cell),
             _ => Ok(()),
         }
     }
@@ -107,6 +108,15 @@ impl World {
             self.directory(cell).apply(DirectoryChange::Floors(&floors));
         }
         Ok(is_obeyed)
+    }
+
+    pub(super) fn order_without_waiting(&mut self, cell: usize, action: Action) {
+        let Some(view) = self.view(cell) else { return };
+        let order =
+            Order { cell: self.cells[cell].charter().id(), sequence: view.next_order, action };
+        self.audit_order(&order);
+        let request = AdminRequest::Order(Box::new(keys::signer(self.release).sign(order)));
+        self.send_and_forget(cell, request, self.now);
     }
 
     /// A second operator's order arrives just before or after `first`, and a host keeps it.

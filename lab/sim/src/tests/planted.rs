@@ -132,6 +132,21 @@ fn a_refusal_that_leaves_the_orders_number_free_is_caught() {
 }
 
 #[test]
+fn a_signing_key_that_halts_a_cell_between_two_leaders_is_caught() {
+    is_caught(Bug::NoLeaderCountsAsLostMajority, "though the roots did not want that");
+}
+
+#[test]
+fn a_halt_order_that_a_host_can_keep_is_caught() {
+    is_caught(Bug::RootHaltNeverExpires, "though the roots did not want that");
+}
+
+#[test]
+fn a_delegation_that_holds_in_any_mesh_is_caught() {
+    is_caught(Bug::DelegationHoldsInAnyMesh, "a signing key of another mesh");
+}
+
+#[test]
 fn a_floor_that_never_closes_is_caught() {
     is_caught(Bug::FloorNeverCloses, "after its sender's floor");
 }
