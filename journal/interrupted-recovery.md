@@ -33,3 +33,9 @@ cut fell between its two halves.
 We also killed a whole `dev` mesh once at Keyhold's load: 400,000 writes/s, 40,000 volumes, four gateways, on 20 cores of a shared machine. `dev --recover` was ready in 0.43 s with all 40,000
 volumes. For each of the 400 whose history was recorded (28,398 acks), the recovered counter equalled the last acked one.
 These are kills, so the page cache survived. They show the recovery, and not the syncs.
+
+## One recovery for `dev` and the operator
+
+`dev` had kept a loop of its own, which tried each saved charter in turn. It now takes the steps that `recover` names, and learns of a holder's record from that holder's refusal. Removing the twin
+showed that it could do one thing which the operator could not. If a waived successor opened, and the command died before it wrote `confirmation.json`, that successor's logs stopped every further plan.
+The library now takes it as the source when a majority of its founders show its logs. One host's word is not enough, since an identity that never opened cannot be recovered.

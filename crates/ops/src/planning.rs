@@ -1,9 +1,10 @@
-//! Asking the recovery nodes what logs they hold, for a plan.
+//! Drafting a plan: finding the identity to recover, and asking the recovery nodes for its logs.
 
 use crate::cell::{ANSWER_TIMEOUT, Cell, complaint};
+use crate::document::Document;
 use crate::founding::enrolled_seat;
 use crate::waiting::{in_parallel, retry};
-use crate::{MeshDir, unavailable};
+use crate::{MeshDir, directory, latest, unavailable};
 use anyhow::Result;
 use serde::Serialize;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::Seat;
 use tallyguard_protocol::founding::{DraftError, LogPosition, LogSummary, VerifiedCharter};
 use tallyguard_protocol::ids::{Hash, SeatId};
-use tallyguard_succession::{CellDirectory, PlanOptions, Proposal, SeatOffer};
+use tallyguard_succession::{CellDirectory, DirectoryChange, PlanOptions, Proposal, SeatOffer};
 
 /// What the recovery nodes found, and the plan that follows from it, if any does.
 pub struct Survey {
@@ -21,6 +22,8 @@ pub struct Survey {
     pub absent: Vec<String>,
     pub warnings: Vec<String>,
     pub plan: Result<Proposal, DraftError>,
+    /// The identity to recover instead, if the logs show one.
+    pub opened: Option<VerifiedCharter>,
 }
 
 #[derive(Debug, Serialize)]
@@ -30,6 +33,48 @@ pub struct FoundLog {
     #[serde(flatten)]
     pub position: LogPosition,
     pub volumes: u64,
+}
+
+/// Finds the identity to recover, and unless this is a dry run, makes it the current one.
+pub fn take_up_source(
+    cell: &Cell,
+    waiver: bool,
+    dry_run: bool,
+) -> Result<(CellDirectory, VerifiedCharter)> {
+    let directory = directory::read_for_drafting(cell)?;
+    let source = if waiver { directory.source_under_waiver() } else { directory.source() }?;
+    if !dry_run && source.id() != cell.charter()?.id() {
+        make_current(cell, &source)?;
+    }
+    Ok((directory, source))
+}
+
+fn make_current(cell: &Cell, source: &VerifiedCharter) -> Result<()> {
+    directory::write(cell, DirectoryChange::Floors(&source.floors()))?;
+    directory::write(cell, DirectoryChange::Current(source))
+}
+
+/// Surveys the recovery nodes. Unless this is a dry run, it writes the plan if there is one, or
+/// makes [`Survey::opened`] current.
+pub fn draft(
+    cell: &Cell,
+    options: &PlanOptions,
+    dry_run: bool,
+    timeout: Duration,
+) -> Result<Survey> {
+    let (directory, source) = take_up_source(cell, options.waiver, dry_run)?;
+    let survey = survey(cell, &directory, &source, options, timeout);
+    match &survey.plan {
+        _ if dry_run && source.id() != cell.charter()?.id() => {}
+        Ok(_) if dry_run => {}
+        Ok(plan) => plan.replace(&cell.proposal_path())?,
+        // The advice would be to restart the nodes, which may be those of a successor that serves.
+        Err(_) => _ = latest::check(cell)?,
+    }
+    if let Some(opened) = survey.opened.as_ref().filter(|_| !dry_run) {
+        make_current(cell, opened)?;
+    }
+    Ok(survey)
 }
 
 pub fn options(
@@ -80,7 +125,7 @@ pub fn survey(
         offer.offer().logs.iter().map(found)
     });
     let warnings = drafted.later.iter().map(warning).collect();
-    Survey { logs: logs.collect(), absent, warnings, plan: drafted.plan }
+    Survey { logs: logs.collect(), absent, warnings, plan: drafted.plan, opened: drafted.opened }
 }
 
 fn offer_of(cell: &Cell, old: &VerifiedCharter, seat: &Seat) -> Result<SeatOffer, String> {

@@ -85,6 +85,9 @@ pub struct Drafted {
     /// Later identities that have files on a seat's disk, and that may have served.
     pub later: Vec<(SeatId, LaterIdentity)>,
     pub plan: Result<Proposal, DraftError>,
+    /// A successor from this directory that a majority of its founders have logs of. It stops a
+    /// plan with a waiver, so it is the identity to recover, though no file shows that it opened.
+    pub opened: Option<VerifiedCharter>,
 }
 
 impl CellDirectory {
@@ -115,9 +118,10 @@ impl CellDirectory {
                 used.push(offer);
             }
         }
+        // One whose logs most of its founders lack never committed.
         let is_abandoned = |sent: &&VerifiedCharter| {
             sent.generation() > old.generation()
-                && (self.check_is_latest(sent).is_err() || never_opened(sent, &used))
+                && (self.check_is_latest(sent).is_err() || most_founders(sent, &used, false))
         };
         let operator = OperatorRecords {
             seats: options.seats.clone(),
@@ -128,7 +132,14 @@ impl CellDirectory {
         };
         let later = |it: &&SeatOffer| Some((it.seat, operator.unknown_successor(it.offer())?));
         let plan = self.draft(old, &operator, options.waiver, &used);
+        let has_opened = |sent: &&VerifiedCharter| {
+            matches!(plan, Err(DraftError::Superseded { .. }))
+                && sent.predecessors().contains(&old.id())
+                && self.check_is_latest(sent).is_ok()
+                && most_founders(sent, &used, true)
+        };
         Drafted {
+            opened: self.sent.iter().filter(has_opened).max_by_key(|it| it.generation()).cloned(),
             set_aside,
             later: used.iter().chain(&named).filter_map(later).collect(),
             plan: plan.and_then(|plan| check_nothing_is_left_out(&plan, &named).map(|()| plan)),
@@ -157,14 +168,14 @@ impl CellDirectory {
     }
 }
 
-/// Whether a majority of `successor`'s founders have none of its logs, so that it never committed.
-fn never_opened(successor: &Charter, offers: &[&SeatOffer]) -> bool {
+/// Whether a majority of `successor`'s founders have made offers that do, or do not, `show_its_logs`.
+fn most_founders(successor: &Charter, offers: &[&SeatOffer], show_its_logs: bool) -> bool {
     let founders = &successor.body.founders;
-    let lacks_its_logs = |it: &&&SeatOffer| {
+    let counts = |it: &&&SeatOffer| {
         founders.iter().any(|founder| founder.seat == it.seat)
-            && !it.offer().later.iter().any(|later| later.is(successor.id()))
+            && it.offer().later.iter().any(|later| later.is(successor.id())) == show_its_logs
     };
-    2 * offers.iter().filter(lacks_its_logs).count() > founders.len()
+    2 * offers.iter().filter(counts).count() > founders.len()
 }
 
 /// Refuses a plan if a log that was left out shows that the chosen one may be an old copy.

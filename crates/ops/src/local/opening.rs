@@ -6,14 +6,17 @@
 use super::{LocalNode, LocalOptions, STARTUP_TIMEOUT, Throwaway};
 use crate::cell::Cell;
 use crate::document::{Document, exists};
+use crate::progress::{self, NextStep};
 use crate::supervisor::FirstLaunch;
 use crate::waiting::in_parallel;
 use crate::{MeshDir, directory, founding, manifests, planning};
-use anyhow::{Context, Result};
-use tallyguard_protocol::founding::{Charter, DraftError, VerifiedCharter};
+use anyhow::{Context, Result, anyhow};
+use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::manifest::SignedManifest;
-use tallyguard_succession::{DirectoryChange, Proposal};
+
+/// A recovery takes three, and a few more for each one before it that was cut off.
+const MAX_STEPS: usize = 16;
 
 pub fn open_cells(
     options: &LocalOptions,
@@ -29,13 +32,11 @@ pub fn open_cells(
         }
         sign_nodes(&cell, keys, image)?;
         let nodes: Vec<&LocalNode> = nodes.iter().filter(|node| node.cell == number).collect();
-        let proposal = if cell.is_founded() {
-            plan_recovery(dir, &cell, keys, &nodes)?
-        } else {
-            start_all(&nodes, FirstLaunch::Found)?;
-            founding::propose(dir, &cell, STARTUP_TIMEOUT)?
-        };
-        proposal.replace(&cell.proposal_path())?;
+        if cell.is_founded() {
+            return recover(dir, &cell, keys, &nodes);
+        }
+        start_all(&nodes, FirstLaunch::Found)?;
+        founding::propose(dir, &cell, STARTUP_TIMEOUT)?.replace(&cell.proposal_path())?;
         keys.sign_file(&cell.proposal_path())?;
         keys.install(dir, &cell, STARTUP_TIMEOUT)
     };
@@ -54,34 +55,32 @@ fn start_all(nodes: &[&LocalNode], purpose: FirstLaunch) -> Result<()> {
     in_parallel(nodes, |node| node.start_to(purpose.clone())).into_iter().collect()
 }
 
-/// A mesh of an earlier release has no holders' records, so its plan has a waiver. That must start
-/// from the latest identity that opened, even if the recovery which made it was interrupted.
-fn plan_recovery(
-    mesh: &MeshDir,
-    cell: &Cell,
-    keys: &Throwaway,
-    nodes: &[&LocalNode],
-) -> Result<Proposal> {
-    // A recovery may have been cut off between a holder's record and its saved signature.
-    keys.report_records(cell)?;
-    let directory = directory::read_for_drafting(cell)?;
-    let source = directory.source()?;
-    let waiver = !keys.records_cover(&source)?;
-    let options = planning::options(mesh, cell, &[], waiver)?;
-    let plan = |old: &VerifiedCharter| {
-        start_all(nodes, FirstLaunch::Recover(Box::new(Charter::clone(old))))?;
-        let plan = planning::survey(cell, &directory, old, &options, STARTUP_TIMEOUT).plan;
-        if plan.is_ok() {
-            directory::write(cell, DirectoryChange::Current(old))?;
+/// Takes the steps that `recover` asks of an operator, its hosts and its root holders. A mesh of an
+/// earlier release has no holders' records, so its plan has a waiver.
+fn recover(mesh: &MeshDir, cell: &Cell, keys: &Throwaway, nodes: &[&LocalNode]) -> Result<Charter> {
+    let (mut step, mut setback) = (NextStep::Plan, anyhow!("its nodes keep stopping"));
+    for _ in 0..MAX_STEPS {
+        let waiver = !keys.records_cover(&*directory::read_for_drafting(cell)?.source()?)?;
+        match step {
+            NextStep::Plan | NextStep::Halt(_) => {
+                let (_, source) = planning::take_up_source(cell, waiver, false)?;
+                start_all(nodes, FirstLaunch::Recover(Box::new(Charter::clone(&source))))?;
+                let options = planning::options(mesh, cell, &[], waiver)?;
+                let survey = planning::draft(cell, &options, false, STARTUP_TIMEOUT)?;
+                if survey.opened.is_some() {
+                    continue;
+                }
+                survey.plan.with_context(|| format!("cell {} cannot be recovered", cell.name))?;
+            }
+            // A holder that refuses leaves its record, from which the next plan starts.
+            NextStep::SignPlan(_) => {
+                setback = keys.sign_file(&cell.proposal_path()).err().unwrap_or(setback);
+            }
+            NextStep::Apply | NextStep::Nothing(_) => {
+                return keys.install(mesh, cell, STARTUP_TIMEOUT);
+            }
         }
-        anyhow::Ok(plan)
-    };
-    let is_later = |sent: &&VerifiedCharter| waiver && sent.predecessors().contains(&source.id());
-    for interrupted in directory.sent.iter().filter(is_later) {
-        match plan(interrupted)? {
-            Err(DraftError::NoLogs | DraftError::TooFewLogs(_)) => {}
-            found => return Ok(found?),
-        }
+        step = progress::next_step(cell, &[], waiver)?;
     }
-    plan(&source)?.with_context(|| format!("cell {} cannot be recovered", cell.name))
+    Err(setback.context(format!("cell {} cannot be recovered", cell.name)))
 }

@@ -76,17 +76,6 @@ impl Throwaway {
         document.replace(path)
     }
 
-    /// Tells the cell's directory what the holders who sign remember, as `root report` does.
-    pub(super) fn report_records(&self, cell: &Cell) -> Result<()> {
-        let lineage = cell.rules()?.lineage();
-        for (holder, _) in self.holders().take(THRESHOLD.into()) {
-            if holder.records()?.get(lineage).is_some() {
-                holder.report(cell)?;
-            }
-        }
-        Ok(())
-    }
-
     /// Whether the holders who sign can recover `source` with no waiver.
     pub(super) fn records_cover(&self, source: &Charter) -> Result<bool> {
         let mut signers = self.holders().take(THRESHOLD.into());

@@ -7,7 +7,7 @@ use crate::world::{Checked, World};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::founding::{DraftError, VerifiedCharter};
 use tallyguard_protocol::ids::{Hash, SeatId};
-use tallyguard_succession::{PlanOptions, Proposal, SeatOffer};
+use tallyguard_succession::{DirectoryChange, PlanOptions, Proposal, SeatOffer};
 
 impl World {
     /// Asks the node at each seat's address, and returns the offers that count.
@@ -41,7 +41,11 @@ impl World {
             ..PlanOptions::default()
         };
         loop {
-            match self.directory(cell).plan(old, &options, offers).plan {
+            let drafted = self.directory(cell).plan(old, &options, offers);
+            if let Some(opened) = &drafted.opened {
+                self.directory(cell).apply(DirectoryChange::Current(opened));
+            }
+            match drafted.plan {
                 Err(
                     DraftError::NoOffer(seats)
                     | DraftError::UnknownSeats(seats)

@@ -51,8 +51,7 @@ pub fn run(args: &Args, mesh: &MeshDir, cell: &Cell, output: OutputMode) -> Resu
         }
         NextStep::Plan => {
             // The nodes of a later identity may be running, and then the next step is another.
-            let current = cell.charter()?.id();
-            if plan::take_up_source(cell, &args.plan, false)?.1.id() != current {
+            if plan::take_up_source(cell, &args.plan, false)? {
                 return run(args, mesh, cell, output);
             }
             let survey = plan::draft(mesh, cell, &args.plan, false, timeout)?;
@@ -61,6 +60,7 @@ pub fn run(args: &Args, mesh: &MeshDir, cell: &Cell, output: OutputMode) -> Resu
                     logging::say(format_args!("{}", signing::describe_proposal(plan)));
                     ask_for_signatures(cell, &plan.charter, output)
                 }
+                Err(_) if survey.opened.is_some() => Err(ask_for_nodes(cell, &[])),
                 Err(DraftError::NoOffer(_)) => Err(ask_for_nodes(cell, &survey.absent)),
                 Err(_) => plan::print(cell, &survey, false, output),
             }

@@ -6,14 +6,12 @@ use crate::table::table;
 use serde_json::json;
 use std::time::Duration;
 use tallyguard_ops::cell::Cell;
-use tallyguard_ops::document::Document;
 use tallyguard_ops::planning::{self, FoundLog, Survey};
-use tallyguard_ops::{MeshDir, directory, latest, signing};
+use tallyguard_ops::{MeshDir, latest, signing};
 use tallyguard_protocol::founding::VerifiedCharter;
 use tallyguard_protocol::ids::SeatId;
 use tallyguard_sdk::Code;
 use tallyguard_serve::logging;
-use tallyguard_succession::{CellDirectory, DirectoryChange};
 
 #[derive(clap::Args)]
 pub struct PlanArgs {
@@ -35,31 +33,29 @@ impl PlanArgs {
     }
 }
 
-/// Finds the identity to recover, and unless this is a dry run, makes it the current one.
-pub fn take_up_source(
-    cell: &Cell,
-    args: &PlanArgs,
-    dry_run: bool,
-) -> anyhow::Result<(CellDirectory, VerifiedCharter)> {
-    let (current, directory) = (cell.charter()?, directory::read_for_drafting(cell)?);
-    let source = if args.waiver { directory.source_under_waiver() } else { directory.source() }?;
-    if source.id() != current.id() {
-        let (id, generation) = (source.id(), source.generation());
-        logging::say(format_args!(
-            "The cell has gone on to {id:.16}, of generation {generation}, so that is the \
-             identity to recover. Each recovery node must be started with its charter."
-        ));
-        if !dry_run {
-            directory::write(cell, DirectoryChange::Floors(&source.floors()))?;
-            directory::write(cell, DirectoryChange::Current(&source))?;
-            let path = cell.charter_path();
-            logging::say(format_args!("It is now {path:?}. Copy that to each node's machine."));
-        }
+/// Returns whether the identity to recover is another than the current one, and says so.
+pub fn take_up_source(cell: &Cell, args: &PlanArgs, dry_run: bool) -> anyhow::Result<bool> {
+    let current = cell.charter()?.id();
+    let (_, source) = planning::take_up_source(cell, args.waiver, dry_run)?;
+    let has_gone_on = source.id() != current;
+    if has_gone_on {
+        announce_source(cell, &source, dry_run);
     }
-    Ok((directory, source))
+    Ok(has_gone_on)
 }
 
-/// Surveys the recovery nodes, and unless this is a dry run, writes the plan if there is one.
+fn announce_source(cell: &Cell, source: &VerifiedCharter, dry_run: bool) {
+    let (id, generation) = (source.id(), source.generation());
+    logging::say(format_args!(
+        "The cell has gone on to {id:.16}, of generation {generation}, so that is the identity to \
+         recover. Each recovery node must be started with its charter."
+    ));
+    if !dry_run {
+        let path = cell.charter_path();
+        logging::say(format_args!("It is now {path:?}. Copy that to each node's machine."));
+    }
+}
+
 pub fn draft(
     mesh: &MeshDir,
     cell: &Cell,
@@ -67,16 +63,10 @@ pub fn draft(
     dry_run: bool,
     timeout: Duration,
 ) -> anyhow::Result<Survey> {
-    let (directory, source) = take_up_source(cell, args, dry_run)?;
+    take_up_source(cell, args, dry_run)?;
     let options = planning::options(mesh, cell, &args.without, args.waiver)?;
-    let survey = planning::survey(cell, &directory, &source, &options, timeout);
-    match &survey.plan {
-        _ if dry_run && source.id() != cell.charter()?.id() => {}
-        Ok(_) if dry_run => {}
-        Ok(plan) => plan.replace(&cell.proposal_path())?,
-        // The advice would be to restart the nodes, which may be those of a successor that serves.
-        Err(_) => _ = latest::check(cell)?,
-    }
+    let survey = planning::draft(cell, &options, dry_run, timeout)?;
+    survey.opened.iter().for_each(|opened| announce_source(cell, opened, dry_run));
     Ok(survey)
 }
 
@@ -114,7 +104,7 @@ pub fn print(
     output.print(&report, text.join("\n"))?;
     let Err(error) = &survey.plan else { return Ok(()) };
     eprintln!("error: there is no safe plan: {error}");
-    if !survey.warnings.is_empty() {
+    if !survey.warnings.is_empty() && survey.opened.is_none() {
         eprintln!("This mesh directory may be out of date. {}.", latest::HOW_TO_CATCH_UP);
     }
     Err(Exit(1).into())

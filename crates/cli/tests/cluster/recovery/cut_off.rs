@@ -38,7 +38,7 @@ pub(super) enum Step {
 }
 
 use Step::*;
-const STEPS: [Step; 10] = [
+pub(super) const STEPS: [Step; 10] = [
     SavedGeneration,
     ToldOneNode,
     Opened,

@@ -1,13 +1,16 @@
 //! The root holders' records: how they start, and what happens without them.
 
+use super::cut_off::{STEPS, Step};
 use super::{assert_kept, load, three_nodes};
 use crate::support::rehearsal::{Rehearsal, sections};
-use crate::support::{Local, Outcome, run, tallyguard};
+use crate::support::{BINARY, Local, Outcome, run, tallyguard};
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::floor_records::highest_in_any_cell;
+use tallyguard_ops::local::{LocalMesh, LocalOptions};
+use tallyguard_protocol::founding::Charter;
 use tallyguard_succession::Proposal;
 
 const NO_RECORD: &str = "has no record of the cell";
@@ -19,6 +22,13 @@ impl Local {
 
     fn lose_record(&self, root: u8) {
         fs::remove_file(self.root_file(&format!("root-{root}.key.record"))).unwrap();
+    }
+
+    fn install_with_a_waiver_until(&self, step: Step) -> Charter {
+        (1..=3).for_each(|root| self.lose_record(root));
+        self.read_logs_on(0..3);
+        self.operator("recover plan --waiver").ok();
+        self.install_until(step)
     }
 
     fn start_record(&self, key: &str) -> Outcome {
@@ -113,20 +123,37 @@ fn a_threshold_below_a_majority_is_enough_only_with_a_waiver() {
 
 #[test]
 fn a_waiver_goes_on_from_a_successor_that_opened_and_died() {
-    let mesh = three_nodes();
-    let written = mesh.cut_power_under(load(&mesh));
-    (1..=3).for_each(|root| mesh.lose_record(root));
-    mesh.read_logs_on(0..3);
-    mesh.operator("recover plan --waiver").ok();
-    let opened = mesh.install_until(super::cut_off::Step::AskedForConfirmation);
-    mesh.cut_power();
+    // The first leaves no file that says so, and only the nodes' disks show it.
+    for step in [Step::Opened, Step::AskedForConfirmation] {
+        let mesh = three_nodes();
+        let written = mesh.cut_power_under(load(&mesh));
+        let opened = mesh.install_with_a_waiver_until(step);
+        mesh.cut_power();
+        if step == Step::Opened {
+            mesh.read_logs_on(0..3);
+            mesh.operator("recover plan --waiver").fails(1, "the identity to recover");
+        } else {
+            mesh.operator("recover plan --waiver --timeout 0.1")
+                .fails(1, "the identity to recover");
+        }
+        mesh.read_logs_on(0..3);
+        let plan = mesh.operator("recover plan --waiver --json").ok().json();
+        assert_eq!(plan["plan"]["from"], opened.id().to_string());
+        mesh.sign_and_apply();
+        assert_kept(&mesh, &written);
+    }
+}
 
-    mesh.operator("recover plan --waiver --timeout 0.1").fails(1, "the identity to recover");
-    mesh.read_logs_on(0..3);
-    let plan = mesh.operator("recover plan --waiver --json").ok().json();
-    assert_eq!(plan["plan"]["from"], opened.id().to_string());
-    mesh.sign_and_apply();
-    assert_kept(&mesh, &written);
+#[test]
+fn dev_recovers_with_a_waiver_whichever_step_the_last_recovery_was_cut_at() {
+    for step in STEPS {
+        let mesh = three_nodes();
+        let written = mesh.cut_power_under(load(&mesh));
+        mesh.install_with_a_waiver_until(step);
+        let mesh = mesh.stop();
+        let _recovered = LocalMesh::recover(LocalOptions::new(&mesh.dir, BINARY)).unwrap();
+        assert_kept(&mesh, &written);
+    }
 }
 
 #[test]
