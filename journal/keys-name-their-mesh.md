@@ -36,7 +36,8 @@ accepts is one that every old verifier with those roots accepts. These options w
 
 We chose one signature over the bound form. No verifier of any release accepts a new key in another mesh. The price is
 that an old program must be rebuilt before a new key signs for its nodes. A `dev` mesh keeps the old form, since its
-roots are thrown away with it.
+roots are thrown away with it. An old program's error blames the nodes, and it says nothing of itself to its platform or
+the cell. So `manifest program` and `run` recognise it by the error texts in its files, and name the cause.
 
 ## Meshes that exist
 

@@ -33,6 +33,7 @@ mod mesh_dir;
 pub mod moves;
 pub mod names;
 pub mod node;
+pub mod old_sdk;
 pub mod orders;
 pub mod planning;
 pub mod progress;

@@ -1,10 +1,11 @@
 use crate::args::{CellArg, SignerArg, VolumesArg};
+use crate::failure::Failure;
 use crate::output::OutputMode;
 use serde_json::json;
 use std::path::PathBuf;
 use tallyguard_ops::image::NODE_ARGS;
-use tallyguard_ops::latest;
 use tallyguard_ops::manifests::{self, Hints, Release};
+use tallyguard_ops::{latest, old_sdk};
 use tallyguard_protocol::ids::CellId;
 use tallyguard_serve::logging;
 
@@ -91,6 +92,10 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         Verb::Program { image, files, name, volumes, new, verifier, identities, out, args } => {
             let (hash, security_version) =
                 (manifests::measure(&image.path)?, image.security_version);
+            let paths = [&image.path].into_iter().chain(&files).map(PathBuf::as_path);
+            if let Some(old) = mesh.authority.nonce.and_then(|_| old_sdk::find_among(paths)) {
+                return Err(Failure::usage(format!("{old:?} {}", old_sdk::WHY_IT_FAILS)).into());
+            }
             let files = manifests::measure_files(&files, &args)?;
             let release = Release { program: name, image: hash, args, files, security_version };
             let signing = (release.program.as_str(), security_version);

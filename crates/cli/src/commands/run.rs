@@ -7,13 +7,15 @@ use std::io;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use tallyguard_ops::MeshDir;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::local::{Throwaway, sample_release};
 use tallyguard_ops::manifests::{self, Release};
+use tallyguard_ops::{MeshDir, old_sdk};
 use tallyguard_platform::{OWN_IMAGE, Running};
 use tallyguard_protocol::manifest::SignedManifest;
+use tallyguard_sdk::Code;
 use tallyguard_sdk::enclave::Dir;
+use tallyguard_serve::logging;
 
 /// Launch a program as an enclave, joined to this command's input and output.
 ///
@@ -62,17 +64,32 @@ enum ProgramArg {
 
 pub fn run(args: Args, _: OutputMode) -> Result<()> {
     // Whoever reads the program's lines also learns, in the same form, why there are none.
-    let enclave =
+    let (enclave, files) =
         launch(&args).map_err(|error| Exit(failure::report(&error, OutputMode::new(true))))?;
     let status = enclave.wait()?;
     match status.code() {
         Some(0) => Ok(()),
-        Some(code) => Err(Exit(code as u8).into()),
+        Some(code) => {
+            if code == i32::from(Code::NotAttested.exit_code()) {
+                explain_old_sdk(&args, &files);
+            }
+            Err(Exit(code as u8).into())
+        }
         None => Err(anyhow!("the enclave was killed ({status}); unanswered writes are in doubt")),
     }
 }
 
-fn launch(args: &Args) -> Result<Running> {
+/// Every alarm has the same exit code, and only the program's own output says which it was.
+fn explain_old_sdk(args: &Args, files: &[PathBuf]) {
+    let ProgramArg::Image(image) = &args.program else { return };
+    if let Some(old) = old_sdk::find_among([image].into_iter().chain(files).map(PathBuf::as_path)) {
+        let why = old_sdk::WHY_IT_FAILS;
+        logging::say(format_args!("If the error is not_attested: {old:?} {why}."));
+    }
+}
+
+/// Also returns the program's further files.
+fn launch(args: &Args) -> Result<(Running, Vec<PathBuf>)> {
     let mesh = args.mesh.open()?;
     let launcher = Launcher::new(&mesh, &args.machine, args.timeout)?.with(&args.settings)?;
     let manifest = match (&args.manifest, &args.volume) {
@@ -83,8 +100,9 @@ fn launch(args: &Args) -> Result<Running> {
     let (stdin, stdout, stderr) = (io::stdin(), io::stdout(), io::stderr());
     let stdio = [stdin.as_fd(), stdout.as_fd(), stderr.as_fd()];
     let signed_paths = manifest.unverified().files().iter().map(|file| PathBuf::from(&file.name));
-    let files = if args.files.is_empty() { signed_paths.collect() } else { args.files.clone() };
-    launcher.launch(&manifest, args.program.image(), &files, &args.disk, stdio)
+    let files: Vec<_> =
+        if args.files.is_empty() { signed_paths.collect() } else { args.files.clone() };
+    Ok((launcher.launch(&manifest, args.program.image(), &files, &args.disk, stdio)?, files))
 }
 
 fn setting(text: &str) -> Result<(String, String), &'static str> {

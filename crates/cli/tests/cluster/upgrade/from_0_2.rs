@@ -99,6 +99,24 @@ fn assert_a_staging_key_of_0_2_is_shut_out(operator: &mut Rehearsal, release: &P
           --disk host-1/account-2 2> /dev/null || true",
     );
     assert_says(&launch, "this platform's floor is 1000", 1);
+
+    let outdated = operator.shell(&format!(
+        "tallyguard manifest program --name kv --image {release:?} --security-version 2 \
+          --volume account-2 --out outdated -- enclave kv
+        tallyguard run {release:?} --machine host-1 --manifest outdated/account-2.manifest \
+          --disk host-1/account-2 < /dev/null 2>&1 || true"
+    ));
+    assert_says(&outdated, "was built with release 0.1 or 0.2", 1);
+}
+
+#[test]
+fn a_new_mesh_signs_no_program_that_could_not_check_its_nodes() {
+    let Some(release) = RELEASE.as_deref() else { return };
+    let refusal = Rehearsal::set_up().0.shell(&format!(
+        "tallyguard manifest program --name kv --image {release:?} --security-version 1 \
+          --volume account-1 --out manifests -- enclave kv 2>&1 || true"
+    ));
+    assert_says(&refusal, "was built with release 0.1 or 0.2", 1);
 }
 
 /// Each release must lead the other's nodes, and give its state to the other's joiners.
