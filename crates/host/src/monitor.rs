@@ -78,6 +78,11 @@ impl Collector for Monitor {
             ("resent", "Messages sent upstream again", counts.resent),
             ("hedged", "Requests copied to another node or gateway", counts.hedged),
             ("ejections", "Times a node or gateway was dropped for being late", counts.ejections),
+            (
+                "complaints",
+                "Answers that a program found to be forged or damaged",
+                counts.complaints,
+            ),
             ("upstream_links_lost", "Links to nodes or gateways that ended", counts.links_lost),
             ("datagrams", "Datagrams of requests taken from agents", clients.datagrams),
             ("clients_cut", "Clients dropped for bad bytes or for not reading", clients.cut),

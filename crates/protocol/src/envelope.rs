@@ -15,6 +15,8 @@ pub const HEADER_LEN: usize = 22;
 pub const MAX_ADMIN: usize = 256 << 10;
 /// A probe with this route asks a gateway for a [`Kind::DatagramKey`]. To release 0.2 it is any probe.
 pub const DATAGRAMS_WANTED: Route = Route(*b"udp-key?");
+/// A probe with this route says that the answer with its tag was no good. To release 0.2 it is any probe.
+pub const COMPLAINT: Route = Route(*b"no-good!");
 pub const DATAGRAM_KEY_LEN: usize = 12;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -107,6 +109,10 @@ pub struct Envelope<'a> {
 }
 
 impl<'a> Envelope<'a> {
+    pub fn complaint(tag: u64) -> Self {
+        Self { kind: Kind::Probe, route: COMPLAINT, tag, body: &[] }
+    }
+
     /// Appends the envelope to `out`.
     pub fn write(&self, out: &mut Vec<u8>) {
         Self::write_with(self.kind, self.route, self.tag, out, |out| {

@@ -71,7 +71,7 @@ fn launch(cell: &MemoryCell, number: u8) -> Instance {
 fn run(instance: &mut Instance, cell: &mut MemoryCell, files: &mut Files) {
     while let Some(output) = instance.next_output() {
         match output {
-            Output::Handshake(_) => {}
+            Output::Handshake(_) | Output::Complaint { .. } => {}
             Output::Request { frame, .. } => instance.receive(&cell.apply(&frame).unwrap()),
             Output::Disk(lane, op) => instance.disk_done(lane, files.perform(op)),
         }

@@ -7,7 +7,10 @@ use serde_json::json;
 use std::io::Read;
 use std::net::TcpStream;
 use std::process::Command;
+use tallyguard_adversary::net::Forger;
 use tallyguard_ops::local::{CellPlan, Reserved};
+use tallyguard_protocol::envelope::{HEADER_LEN, Kind};
+use tallyguard_protocol::ids::Route;
 
 fn small_mesh(gateways: usize) -> Local {
     Local::start(|options| {
@@ -54,14 +57,23 @@ fn replace_agent(mesh: &Local, nodes: &[String], open_files: u32) -> (Process, S
     let mut command = Command::new("sh");
     command.arg("-c").arg(format!(r#"ulimit -n {open_files} && exec "$0" "$@""#)).arg(BINARY);
     command.args(["agent", "--listen", "127.0.0.1:0", "--cell", &nodes.join(",")]);
-    let mut agent = Process::spawn(&mut command);
-    let address = agent.read_line().unwrap().strip_prefix("ready ").unwrap().to_owned();
+    let (agent, address) = start_relay(&mut command);
+    point_programs_at(mesh, &address);
+    (agent, address)
+}
+
+fn start_relay(command: &mut Command) -> (Process, String) {
+    let mut relay = Process::spawn(command);
+    let address = relay.read_line().unwrap().strip_prefix("ready ").unwrap().to_owned();
+    (relay, address)
+}
+
+fn point_programs_at(mesh: &Local, agent: &str) {
     let config = mesh.dir.join("tallyguard.toml");
     let text = std::fs::read_to_string(&config).unwrap();
     let quoted = |address: &str| format!("\"{address}\"");
-    let text = text.replace(&quoted(&mesh.local.agent().to_string()), &quoted(&address));
+    let text = text.replace(&quoted(&mesh.local.agent().to_string()), &quoted(agent));
     std::fs::write(&config, text).unwrap();
-    (agent, address)
 }
 
 fn client_ports(mesh: &Local) -> Vec<String> {
@@ -102,6 +114,45 @@ fn a_leader_that_only_its_peers_can_reach_stops_no_program_and_makes_way() {
     eventually("another node leads", || (mesh.leader() != leader).then_some(()));
     let seat = mesh.status()["nodes"][leader]["seat"].to_string();
     run(&mut mesh.command(&["order", "permit", &seat])).ok();
+}
+
+/// The cell that a node names when it is dialled.
+fn route_of(node: &str) -> Route {
+    let mut header = [0; HEADER_LEN];
+    TcpStream::connect(node).unwrap().read_exact(&mut header).unwrap();
+    Route(header[6..14].try_into().unwrap())
+}
+
+#[test]
+fn forgers_among_the_nodes_and_gateways_are_soon_sent_next_to_nothing() {
+    const WRITES: u64 = 600;
+    let mesh = small_mesh(0);
+    mesh.healthy();
+    let nodes = client_ports(&mesh);
+    let config = std::fs::read(mesh.dir.join("tallyguard.toml")).unwrap();
+    for response in [Kind::Reply, Kind::Busy, Kind::Redirect] {
+        let forgers = [(); 3].map(|()| Forger::open(route_of(&nodes[0]), response).unwrap());
+        let [first, second, third] = forgers.each_ref().map(|it| it.address().to_string());
+        let relay = |kind, flag, upstreams: &[String]| {
+            start_relay(tallyguard().args([
+                kind,
+                "--listen",
+                "127.0.0.1:0",
+                flag,
+                &upstreams.join(","),
+            ]))
+        };
+        let gateway = relay("gateway", "--cell", &[&[first, second], &nodes[..]].concat());
+        let agent = relay("agent", "--gateway", &[third, gateway.1.clone()]);
+        std::fs::write(mesh.dir.join("tallyguard.toml"), &config).unwrap();
+        point_programs_at(&mesh, &agent.1);
+
+        let volume = format!("volume-{}", response as u8);
+        let mut kv = mesh.kv(&volume, &mesh.scratch(&volume)).booted();
+        (0..WRITES).for_each(|n| _ = kv.put("n", &n.to_string()));
+        let forged: u64 = forgers.iter().map(Forger::forged).sum();
+        assert!((1..WRITES / 10).contains(&forged), "{forged} met with {response:?}");
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use super::LinkId;
 use super::budget::HedgeBudget;
 use super::distance::is_near;
+use super::distrust::Distrust;
 use super::hellos::HelloWindow;
 use super::pace::Load;
 use super::path::Path;
@@ -23,6 +24,8 @@ pub(super) struct CellRoute {
     pub hellos: HelloWindow,
     /// Equally near nodes take turns, a packet at a time. The first from this link on has its turn.
     turn: LinkId,
+    /// The node that was last given a new request.
+    in_turn: Option<LinkId>,
 }
 
 impl CellRoute {
@@ -34,6 +37,7 @@ impl CellRoute {
             budget: HedgeBudget::new(now),
             hellos: HelloWindow::new(now),
             turn,
+            in_turn: None,
         }
     }
 
@@ -44,26 +48,48 @@ impl CellRoute {
     /// What the relay can offer its clients, through any of `links`.
     pub fn best_offer(&self, links: &[Upstream]) -> RoutingHint {
         let offers = || self.paths.iter().map(|path| links[path.link].offer(self.route));
-        let term = offers().filter(|offer| offer.serves).map(|offer| offer.term).max();
+        let mut terms = Vec::from_iter(offers().filter(|it| it.serves).map(|offer| offer.term));
+        terms.sort_unstable();
+        // A minority could forge the highest, and have every program ask about a recovery.
+        let term = terms.get(terms.len() / 2).copied();
         let answers_hellos = offers().any(|offer| offer.answers_hellos);
         RoutingHint { answers_hellos, serves: term.is_some(), term: term.unwrap_or(0) }
     }
 
-    /// Whether `link` takes the cell's requests. In a cell of release 0.1 only the leader does, and
-    /// one that was deposed may not know it. Gateways hear of a term at different moments.
     pub fn is_served_by(&self, link: &Upstream) -> bool {
-        let offer = link.offer(self.route);
-        offer.serves && (link.role == UpstreamRole::Gateway || offer.term >= self.hint.term)
+        link.offer(self.route).serves
     }
 
-    /// The best link for a request, of those that are `eligible`.
+    /// In a cell of release 0.1 only the leader serves, and one that was deposed may not know it.
+    /// Gateways hear of a term at different moments.
+    pub fn is_outdated(&self, link: &Upstream) -> bool {
+        link.role != UpstreamRole::Gateway && link.offer(self.route).term < self.hint.term
+    }
+
+    /// The best link for a request, apart from those that have `failed` it.
     pub fn server(
         &self,
         links: &[Upstream],
+        failed: &[LinkId],
+        distrust: &Distrust,
         now: Instant,
-        eligible: impl Fn(&Path) -> bool,
     ) -> Option<LinkId> {
-        self.best(links, now, |path| eligible(path) && self.is_served_by(&links[path.link]), |_| ())
+        let is_fit =
+            |path: &Path| !failed.contains(&path.link) && self.is_served_by(&links[path.link]);
+        self.best(links, distrust, now, is_fit, |_| ())
+    }
+
+    /// Chooses that link, whose turn ends when its packet leaves.
+    pub fn take_turn(
+        &mut self,
+        links: &[Upstream],
+        failed: &[LinkId],
+        distrust: &Distrust,
+        now: Instant,
+    ) -> Option<LinkId> {
+        let link = self.server(links, failed, distrust, now)?;
+        self.in_turn = (links[link].role != UpstreamRole::Gateway).then_some(link);
+        Some(link)
     }
 
     /// The best link for a hedge, of those that are `eligible` and not late themselves.
@@ -72,12 +98,13 @@ impl CellRoute {
     pub fn challenger(
         &self,
         links: &[Upstream],
+        distrust: &Distrust,
         now: Instant,
         eligible: impl Fn(&Path) -> bool,
     ) -> Option<LinkId> {
         let is_fit = |path: &Path| !path.is_suspect(now) && self.is_served_by(&links[path.link]);
         let rank = |path: &Path| (path.hedged_at.map(Reverse), path.outrun_at);
-        self.best(links, now, |path| eligible(path) && is_fit(path), rank)
+        self.best(links, distrust, now, |path| eligible(path) && is_fit(path), rank)
     }
 
     /// When `path` counts as stalled, unless its link speaks first: frozen, cut off or far slower
@@ -96,12 +123,13 @@ impl CellRoute {
         Some(overdue + 2 * sound.map(Upstream::jitter).min()?)
     }
 
-    /// Healthy links come first, then nodes before gateways, then the nearest, then
+    /// Healthy links that the host trusts come first, then nodes before gateways, then the nearest, then
     /// those that are not late, then the lowest `rank`. Of what is left, nodes take turns and
     /// gateways keep their order.
     pub fn best<Rank: Ord>(
         &self,
         links: &[Upstream],
+        distrust: &Distrust,
         now: Instant,
         eligible: impl Fn(&Path) -> bool,
         rank: impl Fn(&Path) -> Rank,
@@ -109,7 +137,10 @@ impl CellRoute {
         let is_gateway = |path: &Path| links[path.link].role == UpstreamRole::Gateway;
         let class = |path: &Path| {
             let link = &links[path.link];
-            (link.has_stalled, path.is_ejected() || link.is_shunned(), is_gateway(path))
+            let is_ejected = path.is_ejected() || link.is_shunned();
+            // Quick forgeries win races, so an ejection counts for less than the host's own word.
+            let standing = (link.has_stalled, distrust.of(path.link, now), is_ejected);
+            (standing, is_gateway(path), self.is_outdated(link))
         };
         let distance = |path: &Path| links[path.link].distance.get();
         let paths = || self.paths.iter().filter(|path| eligible(path));
@@ -125,10 +156,8 @@ impl CellRoute {
     }
 
     /// A packet has left on `link`.
-    pub fn end_turn(&mut self, link: LinkId, links: &[Upstream], now: Instant) {
-        if links[link].role != UpstreamRole::Gateway
-            && self.server(links, now, |_| true) == Some(link)
-        {
+    pub fn end_turn(&mut self, link: LinkId) {
+        if self.in_turn.take_if(|node| *node == link).is_some() {
             self.turn = link + 1;
         }
     }

@@ -100,8 +100,8 @@ impl Relay {
         let Some(cell) = self.routes.cells.iter_mut().find(|cell| cell.route == route) else {
             return;
         };
-        let link = cell.challenger(links, now, |path| {
-            entry.attempts().all(|attempt| attempt.link != path.link)
+        let link = cell.challenger(links, self.distrust.of(entry.client), now, |path| {
+            !entry.has_tried(path.link)
         });
         let is_allowed = entry.has_room_for_an_attempt() && self.table.may_copy(slot);
         let Some(link) = link.filter(|_| is_allowed && (cost == Cost::Free || cell.budget.spend()))
@@ -130,7 +130,8 @@ impl Relay {
             path.is_due_a_trial(now)
                 && links[path.link].overdue_at().is_none()
                 && cell.is_served_by(&links[path.link])
-                && entry.attempts().all(|attempt| attempt.link != path.link)
+                && !entry.has_tried(path.link)
+                && self.distrust.of(entry.client).of(path.link, now).is_none()
         });
         let Some(at) = due.filter(|_| self.table.may_copy(slot) && cell.budget.spend_on_a_trial())
         else {

@@ -7,13 +7,16 @@
 
 mod budget;
 mod cell;
+mod complaints;
 mod distance;
+mod distrust;
 mod hedging;
 mod hellos;
 mod holding;
 mod latency;
 mod pace;
 mod path;
+mod refusals;
 mod routes;
 mod sweep;
 mod table;
@@ -26,13 +29,15 @@ pub(crate) use table::weight;
 pub use table::{CELL_ROOM, CLIENT_HELLOS, CLIENT_ROOM};
 pub use upstream::UpstreamRole;
 
+use complaints::GivenAnswer;
+use distrust::DistrustByHost;
 use foldhash::HashSet;
 use path::SentRequest;
 use routes::{NO_CELL, Routes};
 use std::time::{Duration, Instant};
 use sweep::SWEEP_EVERY;
 use table::{Attempt, InsertError, PendingRequest, RequestTable};
-use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
+use tallyguard_protocol::envelope::{COMPLAINT, Envelope, Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::timing::TIMINGS_WANTED;
 use tallyguard_protocol::wire::{self, Malformed};
@@ -45,8 +50,6 @@ pub type LinkId = usize;
 
 /// How long a hint that is about to change, or that others will soon confirm, is given.
 const GRACE: Duration = Duration::from_millis(10);
-/// An envelope that is redirected more often than this waits between tries, so that it cannot spin.
-const PROMPT_REDIRECTS: u8 = 2;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum RelayKind {
@@ -89,6 +92,8 @@ pub struct Counts {
     pub hedged: u64,
     /// How often a link was taken out of use for answering later than others.
     pub ejections: u64,
+    /// Answers that clients have called no good.
+    pub complaints: u64,
     /// Links that had been working, and closed.
     pub links_lost: u64,
 }
@@ -98,6 +103,7 @@ pub struct Relay {
     kind: RelayKind,
     routes: Routes,
     table: RequestTable,
+    distrust: DistrustByHost,
     counts: Counts,
     wake_at: Instant,
     /// When a request may be late. It is apart from `wake_at`, since most are answered in time.
@@ -120,6 +126,7 @@ impl Relay {
             kind,
             routes: Routes::new(upstreams, seed, now),
             table: RequestTable::new(seed),
+            distrust: DistrustByHost::new(kind),
             counts: Counts::default(),
             wake_at: now,
             hedge_at: None,
@@ -182,6 +189,9 @@ impl Relay {
     ) -> Result<(), Violation> {
         match envelope.kind {
             Kind::Request | Kind::Hello => self.admit(client, envelope, now, out),
+            Kind::Probe if envelope.route == COMPLAINT => {
+                self.take_complaint(client, envelope.tag, now, out)
+            }
             Kind::Probe => {
                 self.notify(client, envelope.tag, out);
                 if self.set_timed(client, envelope.route == TIMINGS_WANTED) {
@@ -203,6 +213,7 @@ impl Relay {
             }
         }
         self.table.forget(client);
+        self.distrust.forget(client);
     }
 
     pub fn upstream_sent(
@@ -313,8 +324,9 @@ impl Relay {
         now: Instant,
         out: &mut impl RelayLinks,
     ) {
-        let PendingRequest { kind, route, .. } = *self.table.get(slot);
-        let Some((link, route)) = self.routes.choose(kind, route, failed, now) else { return };
+        let PendingRequest { kind, route, client, .. } = *self.table.get(slot);
+        let chosen = self.routes.choose(kind, route, failed, self.distrust.of(client), now);
+        let Some((link, route)) = chosen else { return };
         let overdue = self.recall(slot).filter(|_| !failed.is_empty());
         let entry = self.table.entry(slot);
         entry.earlier.extend(overdue);
@@ -362,15 +374,28 @@ impl Relay {
             path.hedged_at = None;
             path.end_trial(envelope.tag, now);
         }
-        let Some(slot) = slot else { return };
+        let Some(slot) = slot.filter(|&slot| self.accepts(slot, from, envelope.kind, now)) else {
+            return;
+        };
         if envelope.kind == Kind::Reply {
             self.judge(slot, from, now, out);
             self.send_timing(slot, from, now, out);
         }
         self.counts.answered += 1;
-        self.table.note_answer(slot);
         let entry = self.answer(slot, envelope.kind, envelope.body, out);
-        if let Some(attempt) = entry.attempts().find(|attempt| attempt.link == from) {
+        let attempt = entry.attempts().find(|attempt| attempt.link == from);
+        // A welcome from another cell is meant to be refused, so it is nobody's fault.
+        let given = self.routes.knows(entry.route).then(|| GivenAnswer {
+            client_tag: entry.client_tag,
+            upstream_tag: envelope.tag,
+            source: attempt.unwrap_or(Attempt { link: from, sent: now }),
+            at: now,
+        });
+        self.table.note_answer(entry.client, given);
+        if entry.kind == Kind::Request {
+            self.blame_refusers(&entry, now);
+        }
+        if let Some(attempt) = attempt {
             let took = now - attempt.sent;
             self.routes.links[from].expect_answers_in(took);
             if entry.is_handshake()
@@ -385,51 +410,12 @@ impl Relay {
         }
     }
 
-    /// Takes a "busy" or a redirect.
-    fn take_refusal(
-        &mut self,
-        slot: usize,
-        from: LinkId,
-        refusal: Kind,
-        now: Instant,
-        out: &mut impl RelayLinks,
-    ) {
-        if !self.withdraw(slot, from) {
-            return;
-        }
-        if refusal == Kind::Busy {
-            return self.take_busy(slot, now, out);
-        }
-        let entry = self.table.entry(slot);
-        let PendingRequest { kind, route, .. } = *entry;
-        entry.redirects = entry.redirects.saturating_add(1);
-        let is_prompt = entry.redirects <= PROMPT_REDIRECTS;
-        if is_prompt && self.routes.has_other_than(from, kind, route) {
-            self.dispatch(slot, &[from], now, out);
-        } else {
-            // Some hint is out of date, and an echo would only spin.
-            self.sweep_by(now + GRACE);
-        }
-        if let Some(path) = self.routes.path(route, from) {
-            path.suspect(now);
-        }
-    }
-
-    fn take_busy(&mut self, slot: usize, now: Instant, out: &mut impl RelayLinks) {
-        // A copy that is shed must not fail an envelope that its first link may yet answer.
-        if let Some(attempt) = self.table.entry(slot).earlier.pop() {
-            return self.assign(slot, attempt);
-        }
-        // A hello keeps its place in the agent's queue.
+    /// Tags can be guessed, so a link that the client avoids may answer only what it was asked.
+    fn accepts(&self, slot: usize, from: LinkId, answer: Kind, now: Instant) -> bool {
         let entry = self.table.get(slot);
-        let is_paced = self.is_paced(entry);
-        match self.routes.cell_mut(entry.route).filter(|_| is_paced) {
-            Some(cell) => {
-                let again_at = cell.hellos.refused(now);
-                self.sweep_by(again_at);
-            }
-            None => self.shed(slot, out),
-        }
+        let was_asked = entry.attempts().any(|attempt| attempt.link == from);
+        (answer == Kind::Reply) == (entry.kind == Kind::Request)
+            && (was_asked || self.distrust.of(entry.client).of(from, now).is_none())
     }
 
     /// `link` will not answer the envelope. Returns whether it was the one that owed the answer.

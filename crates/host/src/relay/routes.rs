@@ -1,6 +1,7 @@
 //! A relay's upstream links and the cells behind them: dialling, probing and what clients are told.
 
 use super::cell::CellRoute;
+use super::distrust::Distrust;
 use super::holding::Holding;
 use super::pace::Load;
 use super::path::Path;
@@ -13,6 +14,8 @@ use tallyguard_protocol::ids::Route;
 /// Stands in a probe or hint that concerns no cell in particular.
 pub(super) const NO_CELL: Route = Route([0; 8]);
 const MAX_CELLS: usize = 256;
+/// A gateway that says "busy" has asked a majority of the nodes, unless it lies.
+const BUSY_GATEWAYS_BELIEVED: usize = 2;
 
 #[derive(Debug)]
 pub(super) struct Routes {
@@ -73,12 +76,13 @@ impl Routes {
         kind: Kind,
         route: Route,
         failed: &[LinkId],
+        distrust: &Distrust,
         now: Instant,
     ) -> Option<(LinkId, Route)> {
-        let link = match (kind, self.cell(route)) {
+        let link = match (kind, self.cells.iter_mut().find(|cell| cell.route == route)) {
             (Kind::Hello, None) => return self.witness(route),
-            (Kind::Hello, Some(_)) => self.responder(route, failed, now),
-            (_, cell) => cell?.server(&self.links, now, |path| !failed.contains(&path.link)),
+            (Kind::Hello, Some(_)) => self.responder(route, failed, distrust, now),
+            (_, cell) => cell?.take_turn(&self.links, failed, distrust, now),
         };
         let again = || failed.iter().copied().find(|&link| self.suits(link, kind, route));
         Some((link.or_else(again)?, route))
@@ -90,13 +94,23 @@ impl Routes {
         match (kind, self.cell(route)) {
             (Kind::Hello, None) => upstream.is_responsive(),
             (Kind::Hello, Some(_)) => upstream.offer(route).answers_hellos,
-            (_, cell) => cell.is_some_and(|cell| cell.is_served_by(upstream)),
+            _ => upstream.offer(route).serves,
         }
     }
 
-    pub fn has_other_than(&self, link: LinkId, kind: Kind, route: Route) -> bool {
+    pub fn has_other_than(&self, links: &[LinkId], kind: Kind, route: Route) -> bool {
         let mut paths = self.cell(route).into_iter().flat_map(|cell| &cell.paths);
-        paths.any(|path| path.link != link && self.suits(path.link, kind, route))
+        paths.any(|path| !links.contains(&path.link) && self.suits(path.link, kind, route))
+    }
+
+    /// How many links like this one must say "busy" before one of them is surely honest.
+    pub fn refusals_to_believe(&self, route: Route, link: LinkId) -> usize {
+        match self.links[link].role {
+            UpstreamRole::Gateway => BUSY_GATEWAYS_BELIEVED,
+            UpstreamRole::Node { .. } => {
+                self.cell(route).map_or(0, |cell| cell.paths.len() / 2 + 1)
+            }
+        }
     }
 
     /// Whether `link` should send what it has gathered. If so, the next node has its turn.
@@ -105,14 +119,20 @@ impl Routes {
         let load: Load = loads.max_by_key(|load| load.queueing).unwrap_or_default();
         let released = self.links[link].pace.release(load, now);
         if released {
-            self.cells.iter_mut().for_each(|cell| cell.end_turn(link, &self.links, now));
+            self.cells.iter_mut().for_each(|cell| cell.end_turn(link));
         }
         released
     }
 
     /// Handshakes are costly, so all the nodes share them, near or far. The one that owes fewest gets
     /// the next, and equals take turns.
-    fn responder(&mut self, route: Route, failed: &[LinkId], now: Instant) -> Option<LinkId> {
+    fn responder(
+        &mut self,
+        route: Route,
+        failed: &[LinkId],
+        distrust: &Distrust,
+        now: Instant,
+    ) -> Option<LinkId> {
         self.next_responder = self.next_responder.wrapping_add(1);
         let answers_hellos = |id: LinkId| self.links[id].offer(route).answers_hellos;
         let is_candidate = |path: &Path| !failed.contains(&path.link) && answers_hellos(path.link);
@@ -120,13 +140,15 @@ impl Routes {
         let nodes = cell.paths.iter().filter(|path| {
             self.links[path.link].role != UpstreamRole::Gateway
                 && !path.is_ejected()
+                && distrust.of(path.link, now).is_none()
                 && is_candidate(path)
         });
         let count = nodes.clone().count();
         let in_turn = nodes.cycle().skip(self.next_responder % count.max(1)).take(count);
         let idlest =
             in_turn.min_by_key(|path| (path.is_suspect(now), self.links[path.link].hellos_owed));
-        (idlest.map(|path| path.link)).or_else(|| cell.best(&self.links, now, is_candidate, |_| ()))
+        (idlest.map(|path| path.link))
+            .or_else(|| cell.best(&self.links, distrust, now, is_candidate, |_| ()))
     }
 
     /// Takes a hello for a cell that this relay surely does not serve to some other cell, whose

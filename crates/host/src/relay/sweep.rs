@@ -1,8 +1,9 @@
 //! The slow timer, for envelopes that nothing quicker has moved on.
 
 use super::table::PendingRequest;
-use super::{Relay, RelayKind, RelayLinks, UpstreamRole};
+use super::{LinkId, Relay, RelayKind, RelayLinks, UpstreamRole};
 use std::time::{Duration, Instant};
+use tallyguard_protocol::envelope::Kind;
 
 pub(super) const SWEEP_EVERY: Duration = Duration::from_millis(100);
 /// An envelope that its client has not sent again for this long is answered with "busy". Its sender
@@ -32,7 +33,7 @@ impl Relay {
             self.shed(slot, out);
         }
         let patient = now < self.patient_until;
-        for slot in self.table.select(|entry| self.is_stranded(entry, patient)) {
+        for slot in self.table.select(|entry| self.is_stranded(entry, patient, now)) {
             self.dispatch(slot, &[], now, out);
         }
         self.resend_overdue(now, out);
@@ -46,11 +47,22 @@ impl Relay {
         self.sweep_at = (self.table.len() > 0).then_some(next);
     }
 
-    fn is_stranded(&self, entry: &PendingRequest, patient: bool) -> bool {
+    fn is_stranded(&self, entry: &PendingRequest, patient: bool, now: Instant) -> bool {
         let Some(link) = entry.link() else { return !self.is_paced(entry) };
         let upstream = &self.routes.links[link];
         let excused = patient && upstream.role == UpstreamRole::Gateway && upstream.is_responsive();
         !excused && !self.routes.suits(link, entry.kind, entry.route)
+            || self.has_a_newer_leader(entry, link, now)
+    }
+
+    fn has_a_newer_leader(&self, entry: &PendingRequest, link: LinkId, now: Instant) -> bool {
+        let (links, distrust) = (&self.routes.links, self.distrust.of(entry.client));
+        self.routes.cell(entry.route).is_some_and(|cell| {
+            let is_outdated = |link: LinkId| cell.is_outdated(&links[link]);
+            entry.kind == Kind::Request
+                && is_outdated(link)
+                && cell.server(links, &[], distrust, now).is_some_and(|best| !is_outdated(best))
+        })
     }
 
     fn resend_overdue(&mut self, now: Instant, out: &mut impl RelayLinks) {
@@ -74,7 +86,7 @@ impl Relay {
             return false;
         };
         let has_a_rival_node = self.routes.links[attempt.link].role != UpstreamRole::Gateway
-            && self.routes.has_other_than(attempt.link, entry.kind, entry.route);
+            && self.routes.has_other_than(&[attempt.link], entry.kind, entry.route);
         let timeout = match (entry.is_handshake(), has_a_rival_node) {
             (false, false) => FIRST_TIMEOUT,
             (false, true) => NODES_TIMEOUT,

@@ -1,5 +1,6 @@
 //! The envelopes that have not been answered yet, and each client's share of the room for them.
 
+use super::complaints::{GivenAnswer, RecentAnswers};
 use super::{ClientId, LinkId};
 use foldhash::{HashMap, quality::FixedState};
 use slab::Slab;
@@ -50,7 +51,8 @@ pub(super) struct PendingRequest {
     pub earlier: Vec<Attempt>,
     pub was_sent: bool,
     pub timeouts: u8,
-    pub redirects: u8,
+    /// The attempts that were turned away since it last had to wait.
+    pub refusals: Vec<Attempt>,
     was_copied: bool,
     /// Tells this entry from earlier ones in its slot.
     serial: u32,
@@ -66,6 +68,10 @@ impl PendingRequest {
     /// Oldest first.
     pub fn attempts(&self) -> impl Iterator<Item = Attempt> {
         self.earlier.iter().copied().chain(self.latest)
+    }
+
+    pub fn has_tried(&self, link: LinkId) -> bool {
+        self.attempts().chain(self.refusals.iter().copied()).any(|attempt| attempt.link == link)
     }
 
     pub fn has_room_for_an_attempt(&self) -> bool {
@@ -106,6 +112,7 @@ struct ClientSlots {
     hellos: usize,
     copied: usize,
     answers: usize,
+    recent: RecentAnswers,
     /// How many more answers its boot needs, if it is a program.
     boot_steps: u8,
 }
@@ -183,7 +190,7 @@ impl RequestTable {
             earlier: Vec::new(),
             was_sent: false,
             timeouts: 0,
-            redirects: 0,
+            refusals: Vec::new(),
             was_copied: false,
             serial: self.serial,
             fingerprint,
@@ -204,8 +211,13 @@ impl RequestTable {
         entry
     }
 
-    pub fn note_answer(&mut self, slot: usize) {
-        let client = &mut self.clients[self.entries[slot].client];
+    pub fn take_recent_answer(&mut self, client: ClientId, tag: u64) -> Option<GivenAnswer> {
+        self.clients.get_mut(client)?.recent.take(tag)
+    }
+
+    pub fn note_answer(&mut self, client: ClientId, given: Option<GivenAnswer>) {
+        let client = &mut self.clients[client];
+        given.into_iter().for_each(|answer| client.recent.push(answer));
         client.answers += 1;
         client.boot_steps = client.boot_steps.saturating_sub(1);
     }

@@ -82,7 +82,7 @@ fn an_agent_sends_more_hellos_at_once_while_welcomes_are_prompt() {
 fn a_hello_that_is_shed_keeps_its_place() {
     let mut rig = agent();
     (0..10).for_each(|program| hello(&mut rig, program));
-    rig.respond(0, |_| Busy);
+    (0..2).for_each(|gateway| rig.respond(gateway, |_| Busy));
     rig.wait(10);
     assert_eq!((rig.held(), rig.delivered()), (vec![0; 3], vec![]));
     rig.wait(50);

@@ -2,6 +2,7 @@
 
 mod chaos;
 mod datagrams;
+mod forgeries;
 mod half_working;
 mod hedging;
 mod hellos;

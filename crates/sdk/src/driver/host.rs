@@ -11,8 +11,8 @@ pub trait Link: Send + Sync + 'static {
     /// Called once, before anything else.
     fn attach(&mut self, inbox: Inbox);
 
-    /// Sends an envelope, or loses it. The volume ignores the tags of what comes back,
-    /// so a link that many volumes share may put its own tag on it.
+    /// Sends an envelope, or loses it. What comes back should have the envelope's tag. Otherwise
+    /// the volume cannot tell its relay of a forged answer, and gets round one only slowly.
     fn send(&self, envelope: Envelope<'_>);
 
     /// Asks for one call of [`Inbox::tick`], a [`TICK`](crate::TICK) from now.
@@ -40,9 +40,13 @@ impl Inbox {
             Kind::Reply => {
                 state.recovery.iter_mut().for_each(RecoveryWatch::heard_reply);
                 state.instance.receive(envelope.body);
+                state.instance.close_exchange(envelope.tag);
             }
             Kind::RoutingHint => state.take_hint(envelope),
-            Kind::Welcome => state.welcome(envelope.body),
+            Kind::Welcome => {
+                state.welcome(envelope.body);
+                state.instance.close_exchange(envelope.tag);
+            }
             Kind::Busy | Kind::Redirect => state.instance.shed(),
             _ => {}
         });

@@ -16,6 +16,10 @@ const MAX_UNANSWERED: u64 = 16;
 /// Ticks of silence before a resend. The agent resends sooner; this is for hosts that do not.
 const FIRST_TIMEOUT: u32 = 4;
 const LONGEST_TIMEOUT: u32 = 16;
+/// This many bad answers between two ticks are each followed by a resend at once.
+const PROMPT_RESENDS: u8 = 8;
+/// Any node's host can forge a welcome that would end a boot, so this many are passed over first.
+const DOUBTED_WELCOMES: u8 = 6;
 
 /// What the volume's cell said.
 pub(super) struct Heard {
@@ -39,6 +43,10 @@ pub(super) struct MeshChannel {
     resend_due: bool,
     /// A request has come to nothing, and none has been sent since.
     turned_away: bool,
+    /// The last welcome was no good, and the relay has yet to be told.
+    has_bad_welcome: bool,
+    doubted_welcomes: u8,
+    prompt_resends: u8,
 }
 
 impl MeshChannel {
@@ -55,6 +63,9 @@ impl MeshChannel {
             timeout: FIRST_TIMEOUT,
             resend_due: true,
             turned_away: false,
+            has_bad_welcome: false,
+            doubted_welcomes: 0,
+            prompt_resends: 0,
         }
     }
 
@@ -127,7 +138,20 @@ impl MeshChannel {
                 self.start_over();
                 Ok(())
             }
-            Err(HandshakeError::Unreadable | HandshakeError::OtherActivated) => Ok(()),
+            Err(HandshakeError::OtherActivated) => Ok(()),
+            Err(HandshakeError::Unreadable) => {
+                self.has_bad_welcome = true;
+                Ok(())
+            }
+            Err(
+                HandshakeError::Malformed(_)
+                | HandshakeError::NodeNotAttested(_)
+                | HandshakeError::WrongCell { .. },
+            ) if self.doubted_welcomes < DOUBTED_WELCOMES => {
+                self.doubted_welcomes += 1;
+                self.has_bad_welcome = true;
+                Ok(())
+            }
             Err(
                 HandshakeError::WrongCell { pinned, found }
                 | HandshakeError::NotFollowed { pinned, found, .. },
@@ -190,11 +214,34 @@ impl MeshChannel {
             )),
         };
         self.first_unanswered = serial + 1;
+        self.prompt_resends = 0;
         self.silent_ticks = 0;
         self.timeout = FIRST_TIMEOUT;
         // The timer has just been reset, but no answer will come for what was turned away.
         self.resend_due |= self.turned_away && serial < latest;
         Some(Heard { serial, record })
+    }
+
+    /// The relay has given its one answer to the envelope with this tag, and will not send it again.
+    /// If that answer was no good, the relay is told, so that it takes the resend another way.
+    pub fn close_exchange(&mut self, tag: u64, out: &mut Outputs) {
+        let is_bad_welcome = std::mem::take(&mut self.has_bad_welcome);
+        let is_bad_reply =
+            !self.turned_away && (self.first_unanswered..self.next_serial).contains(&tag);
+        if !(is_bad_welcome || is_bad_reply) {
+            return;
+        }
+        out.push_back(Output::Complaint { tag });
+        // A later request says all that this one did.
+        if is_bad_reply && tag + 1 < self.next_serial {
+            return;
+        }
+        if self.prompt_resends < PROMPT_RESENDS {
+            self.prompt_resends += 1;
+            self.resend_due = true;
+        } else {
+            self.resend_soon();
+        }
     }
 
     /// Forgets what is unanswered, and sends at the next chance.
@@ -213,6 +260,7 @@ impl MeshChannel {
     }
 
     pub fn tick(&mut self) {
+        self.prompt_resends = 0;
         if self.session.is_some() && self.first_unanswered == self.next_serial {
             return;
         }

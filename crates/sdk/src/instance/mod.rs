@@ -97,6 +97,11 @@ pub enum Output {
         /// The request, with its MAC.
         frame: Vec<u8>,
     },
+    /// Tell the relay that its answer was no good, with [`Envelope::complaint`](tallyguard_protocol::envelope::Envelope::complaint).
+    Complaint {
+        /// The answer's tag.
+        tag: u64,
+    },
     /// Report to [`Instance::disk_done`].
     Disk(Lane, DiskOp),
 }
@@ -179,6 +184,12 @@ impl Instance {
     /// Takes any bytes that claim to be a reply frame.
     pub fn receive(&mut self, frame: &[u8]) {
         self.with_bare(|bare| bare.receive(frame));
+    }
+
+    /// Call this with the tag of each reply or welcome, after giving the instance its body.
+    /// A request's tag is its serial. If the answer was no good, the instance complains and resends.
+    pub fn close_exchange(&mut self, tag: u64) {
+        self.with_bare(|bare| bare.close_exchange(tag));
     }
 
     /// The operator has activated a successor of the cell that this instance talks to.

@@ -1,18 +1,18 @@
 //! A host can answer a hello itself, with a welcome that decrypts and holds anything.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU32, Ordering};
 use tallyguard_protocol::envelope::{Envelope, Kind};
 use tallyguard_protocol::record::VolumeState;
 use tallyguard_sdk::blocking::Volume;
 use tallyguard_sdk::testbed::{MemoryDisk, MemoryLink, MemoryMesh};
 use tallyguard_sdk::{Code, Error, Inbox, Link, Options};
 
-/// Answers one hello with noise each time that `armed` is set.
+/// Answers as many hellos with noise as `armed` says.
 struct Meddler {
     link: MemoryLink,
     inbox: Option<Inbox>,
-    armed: Arc<AtomicBool>,
+    armed: Arc<AtomicU32>,
 }
 
 impl Link for Meddler {
@@ -22,7 +22,9 @@ impl Link for Meddler {
     }
 
     fn send(&self, envelope: Envelope<'_>) {
-        if envelope.kind != Kind::Hello || !self.armed.swap(false, Ordering::SeqCst) {
+        let disarm =
+            || self.armed.fetch_update(Ordering::SeqCst, Ordering::SeqCst, |n| n.checked_sub(1));
+        if envelope.kind != Kind::Hello || disarm().is_err() {
             return self.link.send(envelope);
         }
         let noise = snow::Builder::new("Noise_IX_25519_AESGCM_SHA256".parse().unwrap());
@@ -40,14 +42,15 @@ impl Link for Meddler {
     }
 }
 
-fn open(mesh: &MemoryMesh, armed: &Arc<AtomicBool>) -> Result<Volume, Error> {
+fn open(mesh: &MemoryMesh, armed: &Arc<AtomicU32>) -> Result<Volume, Error> {
     let link = Meddler { link: mesh.link(), inbox: None, armed: armed.clone() };
     Volume::open(mesh.launch("v"), MemoryDisk::default(), link, Options::default())
 }
 
 #[test]
-fn a_welcome_that_does_not_decode_refuses_a_boot() {
-    let refused = open(&MemoryMesh::new(0), &Arc::new(true.into())).unwrap_err();
+fn welcomes_that_do_not_decode_refuse_a_boot_only_if_they_keep_coming() {
+    open(&MemoryMesh::new(0), &Arc::new(6.into())).unwrap();
+    let refused = open(&MemoryMesh::new(0), &Arc::new(7.into())).unwrap_err();
     assert_eq!(refused.code(), Code::NotAttested);
     assert!(refused.to_string().contains("does not decode"), "{refused}");
 }
@@ -56,7 +59,7 @@ fn a_welcome_that_does_not_decode_refuses_a_boot() {
 fn an_owner_that_follows_a_move_greets_again_after_a_welcome_that_does_not_decode() {
     let (mesh, armed) = (MemoryMesh::new(0), Arc::default());
     let volume = open(&mesh, &armed).unwrap();
-    armed.store(true, Ordering::SeqCst);
+    armed.store(7, Ordering::SeqCst);
     let mut cell = mesh.cell();
     let (live, to) = (cell.volumes.clone(), cell.charter.reference());
     cell.volumes
@@ -65,7 +68,7 @@ fn an_owner_that_follows_a_move_greets_again_after_a_welcome_that_does_not_decod
     drop(cell);
 
     let write = volume.pipelined().put("a", "1");
-    while armed.load(Ordering::SeqCst) {
+    while armed.load(Ordering::SeqCst) > 0 {
         std::thread::yield_now();
     }
     mesh.cell().volumes = live;

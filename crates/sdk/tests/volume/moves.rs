@@ -79,7 +79,8 @@ fn another_identity_at_the_new_cell_refuses_a_boot_but_does_not_end_an_owner() {
     let (write, booting) = (rig.start_put(owner, "a", "1"), rig.launch(0, Purpose::Serve));
     let [from, to] = rig.cells.each_ref().map(|cell| cell.charter.reference());
     while rig.step_where(|it| !matches!(it, Event::Handshake(cell) if *cell == to)) {}
-    for program in [owner, booting] {
+    // A host may have forged the first few.
+    for program in [owner, booting].repeat(7) {
         rig.programs[program].events.clear();
         let wrong = HandshakeError::WrongCell { pinned: to.id, found: from.id };
         rig.instance(program).handshake_done(to, Err(wrong));

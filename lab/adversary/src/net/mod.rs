@@ -2,6 +2,7 @@
 
 mod acceptor;
 mod flood;
+mod forger;
 mod meddler;
 mod proxy;
 mod switchboard;
@@ -9,6 +10,7 @@ mod tap;
 mod valid_flood;
 
 pub use flood::Flood;
+pub use forger::Forger;
 pub use meddler::{Captured, Meddler, Mischief, flip_a_bit};
 pub use proxy::{Impairment, Proxy};
 pub use switchboard::{LinkFault, Switchboard};

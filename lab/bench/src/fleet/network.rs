@@ -129,7 +129,7 @@ impl Network {
 
     fn give_to_agent(&mut self, client: Client, envelope: Envelope, now: Instant) {
         let taken = self.agents.send(client.host, client.number, envelope, now);
-        taken.expect("the SDK sends only hellos and requests");
+        taken.expect("the SDK sends only hellos, requests and probes");
     }
 
     /// Posts whatever has come for the programs.

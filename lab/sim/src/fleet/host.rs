@@ -10,6 +10,7 @@ use tallyguard_adversary::net::flip_a_bit;
 use tallyguard_protocol::activation::{Activation, Pin};
 use tallyguard_protocol::cell::CellRef;
 use tallyguard_protocol::envelope::{Envelope, Kind};
+use tallyguard_protocol::frame::Session;
 use tallyguard_protocol::handshake::HandshakeError;
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::wire;
@@ -19,6 +20,7 @@ use tallyguard_sdk::instance::Instance;
 /// shows them all while no node serves.
 const MISROUTED: f64 = 0.1;
 const CORRUPTED: f64 = 0.01;
+const HELLO_TAG: u64 = 0;
 
 impl World {
     pub fn cell_at(&self, route: Route) -> usize {
@@ -28,7 +30,10 @@ impl World {
     /// A handshake travels like a real one, without its cost: a hello is just the pinned cell.
     pub fn shake_hands(&mut self, id: ProgramId, pinned: CellRef) {
         let body = &wire::ENVELOPE.encode(&pinned);
-        self.pass_to_agent(id, Envelope { kind: Kind::Hello, route: pinned.route, tag: 0, body });
+        self.pass_to_agent(
+            id,
+            Envelope { kind: Kind::Hello, route: pinned.route, tag: HELLO_TAG, body },
+        );
     }
 
     pub fn send_request(&mut self, id: ProgramId, route: Route, tag: u64, mut frame: Vec<u8>) {
@@ -60,7 +65,7 @@ impl World {
     pub(super) fn pass_to_program(&mut self, id: ProgramId, packet: Packet) {
         for envelope in packet.envelopes() {
             match envelope.kind {
-                Kind::Reply => self.pass_reply(id, envelope.body.to_vec()),
+                Kind::Reply => self.pass_reply(id, Some(envelope.tag), envelope.body.to_vec()),
                 Kind::Welcome => self.pass_welcome(id, envelope.body),
                 Kind::Busy => self.deliver(id, Instance::shed),
                 kind => self.violate(format!("an agent sent its program a {kind:?}")),
@@ -68,11 +73,15 @@ impl World {
         }
     }
 
-    pub fn pass_reply(&mut self, id: ProgramId, mut frame: Vec<u8>) {
+    /// A reply that has gone round the agent has no tag.
+    pub fn pass_reply(&mut self, id: ProgramId, tag: Option<u64>, mut frame: Vec<u8>) {
         self.programs[id].replies.push(frame.clone());
         self.maybe_corrupt(&mut frame);
         if self.now >= self.programs[id].stonewalled_until {
-            self.deliver(id, move |core| core.receive(&frame));
+            self.deliver(id, move |core| {
+                core.receive(&frame);
+                tag.into_iter().for_each(|tag| core.close_exchange(tag));
+            });
         }
     }
 
@@ -85,13 +94,17 @@ impl World {
         }
     }
 
-    fn pass_to_agent(&mut self, id: ProgramId, envelope: Envelope) {
+    pub(super) fn pass_to_agent(&mut self, id: ProgramId, envelope: Envelope) {
         self.agent_hears(self.volumes[self.programs[id].volume].agent, id, Packet::of(envelope));
     }
 
     fn pass_welcome(&mut self, id: ProgramId, welcome: &[u8]) {
-        let (pinned, node): (CellRef, NodeId) =
+        let (pinned, node): (CellRef, Option<NodeId>) =
             wire::ENVELOPE.decode(welcome).expect("it is whole");
+        let Some(node) = node else {
+            let forged = Err(HandshakeError::Malformed("a node's host wrote it".into()));
+            return self.finish_handshake(id, pinned, forged);
+        };
         let node = &self.nodes[node];
         let (found, sessions) =
             node.identity.zip(node.sessions.as_ref()).expect("it has shaken hands");
@@ -115,8 +128,19 @@ impl World {
                 return self.deliver(id, Instance::cell_recovered);
             }
         }
-        let result = accepted.map(|()| session);
-        self.deliver(id, move |core| core.handshake_done(pinned, result));
+        self.finish_handshake(id, pinned, accepted.map(|()| session));
+    }
+
+    fn finish_handshake(
+        &mut self,
+        id: ProgramId,
+        pinned: CellRef,
+        result: Result<Session, HandshakeError>,
+    ) {
+        self.deliver(id, move |core| {
+            core.handshake_done(pinned, result);
+            core.close_exchange(HELLO_TAG);
+        });
     }
 
     /// Programs of the identities that this replaces hear of it, if their hosts pass it on.

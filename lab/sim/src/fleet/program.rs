@@ -8,6 +8,7 @@ use std::io;
 use std::time::Duration;
 use tallyguard_adversary::disk::{FailedSync, ModelDisk};
 use tallyguard_protocol::cell::CellRef;
+use tallyguard_protocol::envelope::Envelope;
 use tallyguard_protocol::frame::Caller;
 use tallyguard_protocol::ids::{self, CellId, MachineTag, OwnerId};
 use tallyguard_protocol::record::Sender;
@@ -153,6 +154,7 @@ impl World {
                     Output::Request { route, serial, frame } => {
                         world.send_request(id, route, serial, frame)
                     }
+                    Output::Complaint { tag } => world.pass_to_agent(id, Envelope::complaint(tag)),
                     Output::Disk(lane, op) => world.submit(id, lane, op),
                 }
             }

@@ -19,8 +19,8 @@ pub struct Ticket {
 /// Where an envelope came from, and so where its response goes.
 #[derive(Clone, Copy)]
 pub struct Source {
-    connection: ConnectionId,
-    tag: u64,
+    pub connection: ConnectionId,
+    pub tag: u64,
 }
 
 pub enum Recipient {
@@ -42,7 +42,10 @@ impl World {
     pub fn node_hears(&mut self, id: NodeId, connection: ConnectionId, packet: Packet) {
         self.on_node(id, move |world| {
             for Envelope { kind, tag, body, .. } in packet.envelopes() {
-                world.take_envelope(id, Source { connection, tag }, kind, body);
+                let source = Source { connection, tag };
+                if !world.forge(id, source, kind, body) {
+                    world.take_envelope(id, source, kind, body);
+                }
             }
         });
     }
@@ -94,7 +97,7 @@ impl World {
             }
             Recipient::Program(program, reply_to) => {
                 reply_to.seal(answer, &mut frame);
-                self.pass_reply(program, frame);
+                self.pass_reply(program, None, frame);
             }
             Recipient::Nobody => {}
         }
@@ -115,7 +118,12 @@ impl World {
             Kind::Probe => self.send_hint(id, source),
             Kind::Hello if node.sessions.is_some() => {
                 let pinned: CellRef = wire::ENVELOPE.decode(body).expect("it is whole");
-                self.respond(id, source, Kind::Welcome, &wire::ENVELOPE.encode(&(pinned, id)));
+                self.respond(
+                    id,
+                    source,
+                    Kind::Welcome,
+                    &wire::ENVELOPE.encode(&(pinned, Some(id))),
+                );
             }
             Kind::Request if node.hint.serves => self.take_request(id, source, body),
             Kind::Hello | Kind::Request => self.respond(id, source, Kind::Redirect, &[]),
@@ -147,10 +155,20 @@ impl World {
     }
 
     fn send_hint(&mut self, id: NodeId, to: Source) {
-        self.respond(id, to, Kind::RoutingHint, &wire::ENVELOPE.encode(&self.nodes[id].hint));
+        let mut hint = self.nodes[id].hint;
+        if self.forgery_of(id).is_some_and(|forgery| forgery.raises_term) {
+            hint.term = u64::MAX;
+        }
+        self.respond(id, to, Kind::RoutingHint, &wire::ENVELOPE.encode(&hint));
     }
 
-    fn respond(&mut self, id: NodeId, Source { connection, tag }: Source, kind: Kind, body: &[u8]) {
+    pub(super) fn respond(
+        &mut self,
+        id: NodeId,
+        Source { connection, tag }: Source,
+        kind: Kind,
+        body: &[u8],
+    ) {
         let route = self.cells[self.nodes[id].place.cell].route;
         self.send_down(connection, Packet::of(Envelope { kind, route, tag, body }));
     }

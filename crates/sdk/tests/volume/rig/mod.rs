@@ -313,6 +313,7 @@ impl Program {
     fn collect_outputs(&mut self) {
         while let Some(output) = self.instance.next_output() {
             self.events.push(match output {
+                Output::Complaint { .. } => unreachable!("the rig gives no tags"),
                 Output::Handshake(cell) => Event::Handshake(cell),
                 Output::Request { route, frame, .. } => Event::Request(route, frame),
                 Output::Disk(lane, op) => Event::Write(lane, op),

@@ -1,6 +1,6 @@
 //! Every pattern of cut and one-way links that leaves a majority connected.
 
-use super::trial::{Harm, Trial};
+use super::trial::{Harm, Reach, Trial};
 use crate::mesh::Cut;
 use crate::rng::ms;
 use crate::world::Checked;
@@ -51,7 +51,11 @@ impl Pattern {
     }
 
     pub fn play(&self, seed: u64) -> Checked<Harm> {
-        let mut trial = Trial::new(seed, self.voters, self.leader_is_well)?;
+        self.play_reaching(None, seed)
+    }
+
+    pub fn play_reaching(&self, reach: Option<Reach>, seed: u64) -> Checked<Harm> {
+        let mut trial = Trial::reaching(reach, seed, self.voters, self.leader_is_well)?;
         let machines = [trial.well.as_slice(), &trial.troubled].concat();
         let world = &mut trial.world;
         for &(from, to) in &self.cuts {

@@ -2,6 +2,7 @@
 //! than by stopping.
 
 mod cuts;
+mod forgers;
 mod hosts;
 mod restarts;
 mod stalls;
@@ -91,6 +92,34 @@ fn at_length_creeping_delays_are_not_felt() {
 #[ignore = "takes up to an hour of processor time"]
 fn at_length_hostile_hosts_find_no_harmful_delays() {
     assert_harmless((8..68).map(Plot::hostile), |plot| plot.sharpen(80));
+}
+
+/// Agents that have no gateway, and reach the troubled nodes too.
+mod lone_agents {
+    use super::*;
+    use trial::Reach::EveryNodeWithNoGateway as LONE;
+
+    fn assert_all_harmless(one_cut_in: usize, creeping_plots: u64, hostile_plots: u64) {
+        let patterns = [Pattern::all(5).into_iter().step_by(one_cut_in).collect(), Pattern::all(3)];
+        assert_harmless((0..).zip(patterns.concat()), |(seed, pattern)| {
+            pattern.play_reaching(Some(LONE), seed).map(|harm| ((seed, pattern), harm))
+        });
+        let creeping = (0..creeping_plots).map(|seed| Plot::creeping(seed).reaching(LONE));
+        assert_harmless(creeping, |plot| plot.play().map(|harm| (plot, harm)));
+        let hostile = (0..hostile_plots).map(|seed| Plot::hostile(seed).reaching(LONE));
+        assert_harmless(hostile, |plot| plot.sharpen(8));
+    }
+
+    #[test]
+    fn cuts_and_delays_are_not_felt() {
+        assert_all_harmless(47, 25, 4);
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn at_length_cuts_and_delays_are_not_felt() {
+        assert_all_harmless(7, 500, 60);
+    }
 }
 
 /// In a busy cell, every round goes first to only a majority.

@@ -28,14 +28,15 @@ const LONGEST_RETURN: Duration = ms(2400);
 const VOLUMES: usize = 3;
 
 /// Which nodes the relays can reach.
-#[derive(Clone, Copy, PartialEq)]
-enum Reach {
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Reach {
     /// The least that the promise allows.
     OneWellNode,
     TheWellNodes,
-    /// Programs then depend on hedges too. Only answers earn those, so they share a gateway, and
-    /// most of their requests are not boots.
+    /// Through a gateway that all share. Programs then depend on hedges too.
     EveryNode,
+    /// Each agent is alone and quiet, and many of its requests are boots, so it earns few hedges.
+    EveryNodeWithNoGateway,
 }
 
 pub struct Trial {
@@ -111,9 +112,23 @@ impl Harm {
 impl Trial {
     /// A cell under load. The leader is the first of the well machines, or of the troubled ones.
     pub fn new(seed: u64, voters: u8, leader_is_well: bool) -> Checked<Self> {
+        Self::reaching(None, seed, voters, leader_is_well)
+    }
+
+    /// With no `reach`, the seed picks one.
+    pub fn reaching(
+        reach: Option<Reach>,
+        seed: u64,
+        voters: u8,
+        leader_is_well: bool,
+    ) -> Checked<Self> {
         let mut rng = SeededRng::new(seed);
         let drawn = Plan::draw(&mut rng);
-        let reach = rng.one_of(&[Reach::OneWellNode, Reach::TheWellNodes, Reach::EveryNode]);
+        let reach = reach.unwrap_or(rng.one_of(&[
+            Reach::OneWellNode,
+            Reach::TheWellNodes,
+            Reach::EveryNode,
+        ]));
         let plan = Plan {
             cells: 1,
             voters,
@@ -145,7 +160,9 @@ impl Trial {
         let reached = match reach {
             Reach::OneWellNode => vec![world.rng.one_of(&well)],
             Reach::TheWellNodes => well.clone(),
-            Reach::EveryNode => [well.as_slice(), &troubled].concat(),
+            Reach::EveryNode | Reach::EveryNodeWithNoGateway => {
+                [well.as_slice(), &troubled].concat()
+            }
         };
         let calls_before_a_restart = if reach == Reach::EveryNode { 40 } else { 3 };
         for place in world.places(0).filter(|place| !reached.contains(&place.machine)) {

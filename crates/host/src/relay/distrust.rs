@@ -1,0 +1,129 @@
+//! The links that each host would rather not use, since their answers were of no use to it.
+//!
+//! A relay holds no key, so only a program can tell a forged answer from a real one, and a hostile
+//! host can complain of real ones. So a complaint changes only where its own host's envelopes go.
+//! An agent serves one host, and a gateway one for each client.
+
+use super::{ClientId, LinkId, RelayKind};
+use foldhash::HashMap;
+use std::time::{Duration, Instant};
+use tallyguard_protocol::envelope::Kind;
+
+/// How long a link is avoided at first. A sound node is sometimes busy, but forges nothing.
+const AFTER_A_REFUSAL: Duration = Duration::from_millis(50);
+const AFTER_A_FORGERY: Duration = Duration::from_secs(4);
+/// That grows if the link offends again within [`PROBATION`] of its return.
+const GROWTH: u32 = 4;
+const LONGEST: Duration = Duration::from_secs(64);
+const PROBATION: Duration = Duration::from_secs(4);
+/// A gateway may only have passed a forgery on. It gets this many chances to find an honest node,
+/// which is as many as five voters can have hostile.
+const GATEWAYS_CHANCES: u8 = 2;
+const CHANCES_RENEWED_AFTER: Duration = Duration::from_secs(1);
+/// Once a majority has said "busy", a host's envelopes are not taken round the cell for this long.
+const BUSY_BELIEVED_FOR: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Offence {
+    /// It turned away a request that another link then answered.
+    Refusal,
+    Forgery,
+    /// A gateway gave the answer, which may be its own or a node's.
+    RelayedForgery,
+}
+
+#[derive(Debug)]
+struct Record {
+    link: LinkId,
+    last_offence: Instant,
+    chances: u8,
+    avoided_until: Option<Instant>,
+    avoided_for: Duration,
+}
+
+/// What one host has against the links.
+#[derive(Debug, Default)]
+pub(super) struct Distrust {
+    records: Vec<Record>,
+    /// For requests, and for hellos.
+    busy_until: [Option<Instant>; 2],
+}
+
+impl Distrust {
+    /// When a link that is now avoided last offended. If all are avoided, they are tried in that order.
+    pub fn of(&self, link: LinkId, now: Instant) -> Option<Instant> {
+        let record = self.records.iter().find(|record| record.link == link)?;
+        record.avoided_until.filter(|&until| now < until).map(|_| record.last_offence)
+    }
+
+    /// The link's response to an envelope that it was `sent` has turned out to be bad.
+    pub fn blame(&mut self, link: LinkId, offence: Offence, sent: Instant, now: Instant) {
+        let known = self.records.iter().position(|record| record.link == link);
+        // Envelopes that were under way together show one offence.
+        if known.is_some_and(|at| sent < self.records[at].last_offence) {
+            return;
+        }
+        let at = known.unwrap_or_else(|| {
+            self.records.push(Record {
+                link,
+                last_offence: now,
+                chances: GATEWAYS_CHANCES,
+                avoided_until: None,
+                avoided_for: Duration::ZERO,
+            });
+            self.records.len() - 1
+        });
+        let record = &mut self.records[at];
+        if std::mem::replace(&mut record.last_offence, now) + CHANCES_RENEWED_AFTER <= now {
+            record.chances = GATEWAYS_CHANCES;
+        }
+        let first = match offence {
+            Offence::RelayedForgery if record.chances > 0 => return record.chances -= 1,
+            Offence::RelayedForgery | Offence::Forgery => AFTER_A_FORGERY,
+            Offence::Refusal => AFTER_A_REFUSAL,
+        };
+        let has_relapsed = record.avoided_until.is_some_and(|until| now < until + PROBATION);
+        let grown = record.avoided_for * GROWTH * u32::from(has_relapsed);
+        record.avoided_for = grown.clamp(first, LONGEST);
+        record.avoided_until = Some(now + record.avoided_for);
+    }
+
+    pub fn believes_busy(&self, kind: Kind, now: Instant) -> bool {
+        self.busy_until[usize::from(kind == Kind::Hello)].is_some_and(|until| now < until)
+    }
+
+    pub fn believe_busy(&mut self, kind: Kind, now: Instant) {
+        self.busy_until[usize::from(kind == Kind::Hello)] = Some(now + BUSY_BELIEVED_FOR);
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct DistrustByHost {
+    kind: RelayKind,
+    /// Most hosts have no entry.
+    hosts: HashMap<Option<ClientId>, Distrust>,
+    none: Distrust,
+}
+
+impl DistrustByHost {
+    pub fn new(kind: RelayKind) -> Self {
+        Self { kind, hosts: HashMap::default(), none: Distrust::default() }
+    }
+
+    pub fn of(&self, client: ClientId) -> &Distrust {
+        self.hosts.get(&self.host(client)).unwrap_or(&self.none)
+    }
+
+    pub fn of_mut(&mut self, client: ClientId) -> &mut Distrust {
+        self.hosts.entry(self.host(client)).or_default()
+    }
+
+    /// An agent's host keeps what it has learned when a program leaves.
+    pub fn forget(&mut self, client: ClientId) {
+        self.hosts.remove(&Some(client));
+    }
+
+    fn host(&self, client: ClientId) -> Option<ClientId> {
+        (self.kind == RelayKind::Gateway).then_some(client)
+    }
+}

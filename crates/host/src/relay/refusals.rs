@@ -1,0 +1,75 @@
+//! Envelopes that come back with a "busy" or a redirect.
+//!
+//! Any node's host can forge those, so one link's word is not enough: the envelope is offered to others.
+
+use super::distrust::Offence;
+use super::table::PendingRequest;
+use super::{GRACE, LinkId, Relay, RelayLinks};
+use std::time::Instant;
+use tallyguard_protocol::envelope::Kind;
+
+impl Relay {
+    pub(super) fn take_refusal(
+        &mut self,
+        slot: usize,
+        from: LinkId,
+        refusal: Kind,
+        now: Instant,
+        out: &mut impl RelayLinks,
+    ) {
+        let latest = self.table.get(slot).latest;
+        if !self.withdraw(slot, from) {
+            return;
+        }
+        let entry = self.table.entry(slot);
+        entry.refusals.extend(latest);
+        let PendingRequest { kind, route, client, .. } = *entry;
+        // A copy that is shed must not fail an envelope that its first link may yet answer.
+        if refusal == Kind::Busy
+            && let Some(attempt) = entry.earlier.pop()
+        {
+            return self.assign(slot, attempt);
+        }
+        let refusers = Vec::from_iter(entry.refusals.iter().map(|attempt| attempt.link));
+        let has_another = self.routes.has_other_than(&refusers, kind, route);
+        if refusal == Kind::Redirect {
+            if has_another {
+                self.dispatch(slot, &refusers, now, out);
+            } else {
+                // Some hint is out of date, and an echo would only spin.
+                self.table.entry(slot).refusals.clear();
+                self.sweep_by(now + GRACE);
+            }
+            self.routes.path(route, from).into_iter().for_each(|path| path.suspect(now));
+        } else if self.distrust.of(client).believes_busy(kind, now) {
+            self.back_off(slot, now, out);
+        } else if has_another && refusers.len() < self.routes.refusals_to_believe(route, from) {
+            self.dispatch(slot, &refusers, now, out);
+        } else {
+            self.distrust.of_mut(client).believe_busy(kind, now);
+            self.back_off(slot, now, out);
+        }
+    }
+
+    /// A request has its reply, so the links that turned it away need not have.
+    pub(super) fn blame_refusers(&mut self, answered: &PendingRequest, now: Instant) {
+        for refusal in &answered.refusals {
+            let distrust = self.distrust.of_mut(answered.client);
+            distrust.blame(refusal.link, Offence::Refusal, refusal.sent, now);
+        }
+    }
+
+    /// A request goes back to its client, and a hello keeps its place in the agent's queue.
+    fn back_off(&mut self, slot: usize, now: Instant, out: &mut impl RelayLinks) {
+        self.table.entry(slot).refusals.clear();
+        let entry = self.table.get(slot);
+        let is_paced = self.is_paced(entry);
+        match self.routes.cell_mut(entry.route).filter(|_| is_paced) {
+            Some(cell) => {
+                let again_at = cell.hellos.refused(now);
+                self.sweep_by(again_at);
+            }
+            None => self.shed(slot, out),
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! Upstreams that forge their responses, and clients that complain of sound ones.
+
+use crate::hedging::NODE;
+use crate::rig::Rig;
+use crate::{NORTH, leads};
+use tallyguard_host::relay::{ClientId, LinkId, UpstreamRole};
+use tallyguard_protocol::envelope::Kind::{Busy, Probe, Redirect, Reply, Request, Welcome};
+use tallyguard_protocol::envelope::{COMPLAINT, Envelope};
+
+fn relay(role: UpstreamRole, upstreams: usize) -> Rig {
+    Rig::new(&vec![(role, &[(NORTH, leads(0))][..]); upstreams])
+}
+
+fn holder(rig: &Rig) -> LinkId {
+    rig.held().iter().position(|&held| held > 0).expect("some upstream holds one")
+}
+
+/// Has a request answered, and returns the link that did so.
+fn exchange(rig: &mut Rig, client: ClientId, tag: u64) -> LinkId {
+    rig.wait(1);
+    rig.send(client, Request, NORTH, tag);
+    let link = holder(rig);
+    rig.relay.release(link, rig.now);
+    rig.respond(link, |_| Reply);
+    assert_eq!(rig.delivered(), [(client, Reply, tag)]);
+    link
+}
+
+/// The links that take a client's next ten requests.
+fn links_used(rig: &mut Rig, client: ClientId) -> Vec<LinkId> {
+    let mut links = Vec::from_iter((100..110).map(|tag| exchange(rig, client, tag)));
+    links.sort_unstable();
+    links.dedup();
+    links
+}
+
+fn complain(rig: &mut Rig, client: ClientId, tag: u64) {
+    rig.send(client, Probe, COMPLAINT, tag);
+}
+
+#[test]
+fn a_complaint_turns_a_gateway_from_a_node_for_that_host_alone_and_for_a_while() {
+    let mut rig = relay(NODE, 3);
+    let forger = exchange(&mut rig, 0, 1);
+    exchange(&mut rig, 0, 2);
+    complain(&mut rig, 0, 1);
+    assert_eq!(links_used(&mut rig, 0), Vec::from_iter((0..3).filter(|&link| link != forger)));
+    assert_eq!(links_used(&mut rig, 1), [0, 1, 2]);
+    rig.wait(5000);
+    assert_eq!(links_used(&mut rig, 0), [0, 1, 2]);
+}
+
+#[test]
+fn a_host_that_complains_of_everything_is_still_served_and_moves_nobody_else() {
+    let mut rig = relay(NODE, 5);
+    for tag in 0..100 {
+        exchange(&mut rig, 0, tag);
+        complain(&mut rig, 0, tag);
+        complain(&mut rig, 0, tag);
+        exchange(&mut rig, 1, 1000 + tag);
+        complain(&mut rig, 0, 1000 + tag);
+    }
+    assert_eq!(links_used(&mut rig, 1), [0, 1, 2, 3, 4]);
+    let counts = rig.relay.counts();
+    assert_eq!((counts.complaints, counts.ejections, counts.hedged, counts.resent), (100, 0, 0, 0));
+    rig.leave(0);
+    assert_eq!(links_used(&mut rig, 0), [0, 1, 2, 3, 4], "its number's next holder starts afresh");
+}
+
+#[test]
+fn an_agent_passes_complaints_on_and_leaves_a_gateway_that_does_not_mend() {
+    let mut rig = relay(UpstreamRole::Gateway, 3);
+    for tag in 0..3 {
+        assert_eq!(exchange(&mut rig, 0, tag), 0);
+        let probes = rig.far(0).probes;
+        complain(&mut rig, 0, tag);
+        assert_eq!(rig.far(0).probes, probes + 1);
+    }
+    assert_eq!(links_used(&mut rig, 1), [1]);
+}
+
+#[test]
+fn a_node_that_is_avoided_cannot_answer_in_the_place_of_another() {
+    let mut rig = relay(NODE, 3);
+    let forger = exchange(&mut rig, 0, 1);
+    complain(&mut rig, 0, 1);
+    rig.send(0, Request, NORTH, 2);
+    let link = holder(&rig);
+    let request = rig.far(link).inbox[0].clone();
+    rig.upstream_sends(forger, Envelope { kind: Reply, ..request.envelope() });
+    rig.upstream_sends(link, Envelope { kind: Welcome, ..request.envelope() });
+    assert_eq!(rig.delivered(), []);
+    rig.respond(link, |_| Reply);
+    assert_eq!(rig.delivered(), [(0, Reply, 2)]);
+}
+
+#[test]
+fn a_minority_that_turns_requests_away_is_gone_round_and_then_avoided() {
+    for refusal in [Busy, Redirect] {
+        let mut rig = relay(NODE, 5);
+        rig.send(0, Request, NORTH, 1);
+        let refusers = [(); 2].map(|()| {
+            let link = holder(&rig);
+            rig.respond(link, |_| refusal);
+            link
+        });
+        rig.respond(holder(&rig), |_| Reply);
+        assert_eq!(rig.delivered(), [(0, Reply, 1)]);
+        assert!(links_used(&mut rig, 0).iter().all(|link| !refusers.contains(link)));
+        rig.wait(30);
+        assert_eq!(links_used(&mut rig, 1), [0, 1, 2, 3, 4]);
+    }
+}
+
+#[test]
+fn a_majority_that_is_busy_is_believed_and_not_asked_thrice_for_each_request() {
+    let mut rig = relay(NODE, 5);
+    for tag in 0..50 {
+        rig.send(0, Request, NORTH, tag);
+        while rig.held() != [0; 5] {
+            rig.respond(holder(&rig), |_| Busy);
+        }
+        assert_eq!(rig.delivered(), [(0, Busy, tag)]);
+    }
+    assert_eq!(rig.relay.counts().resent, 2);
+    assert_eq!(links_used(&mut rig, 0), [0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn a_minority_that_names_a_later_term_is_not_believed() {
+    let mut rig = relay(NODE, 5);
+    rig.world.announced.clear();
+    (0..2).for_each(|link| rig.turn_into(link, NORTH, leads(u64::MAX)));
+    assert_eq!(links_used(&mut rig, 0), [0, 1, 2, 3, 4]);
+    assert_eq!(rig.world.announced, []);
+}
