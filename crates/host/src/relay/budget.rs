@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 const EARNED_BY_AN_ANSWER: f64 = 1.0 / 20.0;
 /// So a relay has saved about a fifth of a second of its traffic.
 const FADES_OVER: Duration = Duration::from_secs(4);
+/// So a relay can move 80 ms of its traffic, which is several failovers.
+const MOVES_EARNED_BY_AN_ANSWER: f64 = 1.0 / 50.0;
 /// What an idle relay's savings settle at.
 const IDLE_SAVINGS: f64 = 8.0;
 const KEPT_FROM_TRIALS: f64 = 0.75;
@@ -19,17 +21,20 @@ pub(super) struct HedgeBudget {
     savings: f64,
     /// What the savings would be, had none been spent.
     earnings: f64,
+    /// Like the savings, for the requests that leave a stalled link. Those go even if it is in debt.
+    moves: f64,
     updated: Instant,
 }
 
 impl HedgeBudget {
     pub fn new(now: Instant) -> Self {
-        Self { savings: IDLE_SAVINGS, earnings: IDLE_SAVINGS, updated: now }
+        Self { savings: IDLE_SAVINGS, earnings: IDLE_SAVINGS, moves: IDLE_SAVINGS, updated: now }
     }
 
     pub fn earn(&mut self) {
         self.savings += EARNED_BY_AN_ANSWER;
         self.earnings += EARNED_BY_AN_ANSWER;
+        self.moves += MOVES_EARNED_BY_AN_ANSWER;
     }
 
     /// Call this at each tick.
@@ -37,8 +42,9 @@ impl HedgeBudget {
         let elapsed = now - std::mem::replace(&mut self.updated, now);
         // Unlike an exponential, this gives the same bits on every machine.
         let kept = FADES_OVER.div_duration_f64(FADES_OVER + elapsed);
-        self.savings = IDLE_SAVINGS + (self.savings - IDLE_SAVINGS) * kept;
-        self.earnings = IDLE_SAVINGS + (self.earnings - IDLE_SAVINGS) * kept;
+        for amount in [&mut self.savings, &mut self.earnings, &mut self.moves] {
+            *amount = IDLE_SAVINGS + (*amount - IDLE_SAVINGS) * kept;
+        }
     }
 
     /// How much later than usual to hedge. On a jittery network this keeps some savings for the
@@ -51,6 +57,14 @@ impl HedgeBudget {
     /// Trials can wait, so they leave most of the savings for requests that cannot.
     pub fn spend_on_a_trial(&mut self) -> bool {
         self.savings > KEPT_FROM_TRIALS * self.earnings && self.spend()
+    }
+
+    pub fn note_move(&mut self) {
+        self.moves -= 1.0;
+    }
+
+    pub fn has_moved_too_much(&self) -> bool {
+        self.moves < 0.0
     }
 
     /// Returns whether there was enough for one hedge.

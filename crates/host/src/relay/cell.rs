@@ -92,7 +92,7 @@ impl CellRoute {
         Some(link)
     }
 
-    /// The best link for a hedge, of those that are `eligible` and not late themselves.
+    /// The best link for a hedge, of those that are `eligible`.
     ///
     /// Hedges that start together go to different links, since a standby may have failed too.
     pub fn challenger(
@@ -102,25 +102,44 @@ impl CellRoute {
         now: Instant,
         eligible: impl Fn(&Path) -> bool,
     ) -> Option<LinkId> {
-        let is_fit = |path: &Path| !path.is_suspect(now) && self.is_served_by(&links[path.link]);
+        let is_fit = |path: &Path| self.is_served_by(&links[path.link]);
         let rank = |path: &Path| (path.hedged_at.map(Reverse), path.outrun_at);
         self.best(links, distrust, now, |path| eligible(path) && is_fit(path), rank)
     }
 
+    /// When `path` is to be probed, for owing an answer and saying nothing.
+    pub fn doubts_at(path: &Path, links: &[Upstream]) -> Option<Instant> {
+        Some(links[path.link].quiet_at()?.max(path.unexplained_at()?))
+    }
+
     /// When `path` counts as stalled, unless its link speaks first: frozen, cut off or far slower
-    /// than it was. Its probe is then overdue by twice what another link's have lately been. So links
-    /// that are all overloaded are not abandoned in turn, and one that flaps earns no patience.
+    /// than it was. Its probe is then overdue by twice what another link's usually are, so one that
+    /// flaps earns no patience. A relay that keeps moving its requests goes by the other's slowest
+    /// probe instead, so links that are all overloaded are not abandoned in turn.
     pub fn stalls_at(&self, path: &Path, links: &[Upstream], now: Instant) -> Option<Instant> {
         let link = &links[path.link];
         let overdue = link.overdue_at().filter(|_| !link.has_stalled)?;
         if now < overdue {
             return Some(overdue);
         }
-        let others = self.paths.iter().filter(|other| !other.is_suspect(now));
-        let sound = others
-            .map(|other| &links[other.link])
-            .filter(|link| self.is_served_by(link) && link.overdue_at().is_none_or(|at| now < at));
-        Some(overdue + 2 * sound.map(Upstream::jitter).min()?)
+        let doubted_at = link.doubted_at()?;
+        let rivals = self.paths.iter().filter(|other| {
+            let link = &links[other.link];
+            // One that has been as silent, and owes answers too, may share the trouble.
+            let seems_well =
+                link.has_spoken_since(doubted_at) || !other.has_waited_since(doubted_at);
+            seems_well && self.is_served_by(link) && !link.is_overdue(now)
+        });
+        let jitter = |rival: &Path| {
+            let Upstream { probe_times, distance, .. } = &links[rival.link];
+            let took = if self.budget.has_moved_too_much() {
+                probe_times.longest()
+            } else {
+                probe_times.median()
+            };
+            took.saturating_sub(distance.get().unwrap_or_default())
+        };
+        Some(overdue + 2 * rivals.map(jitter).min()?)
     }
 
     /// Healthy links that the host trusts come first, then nodes before gateways, then the nearest, then

@@ -3,6 +3,7 @@
 //! [`super::path`] says when to. Copies are paid for from the cell's budget, unless their link has
 //! stalled. A real failure then costs little time, whatever jitter has done to the budget.
 
+use super::cell::CellRoute;
 use super::path::SentRequest;
 use super::table::{Attempt, PendingRequest, RequestTable};
 use super::{LinkId, Relay, RelayLinks};
@@ -41,7 +42,9 @@ impl Relay {
         self.race_late(now, out);
         self.eject_stalled(now, out);
         let paths = self.routes.cells.iter().flat_map(|cell| &cell.paths);
-        let races = paths.filter_map(|path| path.deadline(now));
+        let races = paths
+            .flat_map(|path| [path.deadline(now), CellRoute::doubts_at(path, &self.routes.links)])
+            .flatten();
         let stalls = self.routes.stalls(now).map(|(at, _)| at);
         races.chain(stalls).min().map(|at| at.max(now + SOON))
     }
@@ -64,9 +67,10 @@ impl Relay {
                     late.extend(
                         path.start_races(reluctance, now, |sent| waits_on(link, table, sent)),
                     );
-                    if self.routes.links[link].is_quiet(now) && path.is_newly_late(now) {
-                        doubted.push(link);
-                    }
+                }
+                if CellRoute::doubts_at(path, &self.routes.links).is_some_and(|at| at <= now) {
+                    path.probed(now);
+                    doubted.push(link);
                 }
             }
         }
@@ -95,13 +99,23 @@ impl Relay {
 
     /// Sends an envelope to one more link, if it can be paid for and some link is not late itself.
     fn copy(&mut self, slot: usize, cost: Cost, now: Instant, out: &mut impl RelayLinks) {
+        let links = &self.routes.links;
+        let is_full = !self.table.get(slot).has_room_for_an_attempt();
+        if is_full && cost == Cost::Free {
+            self.table.entry(slot).earlier.remove(0);
+        }
         let entry = self.table.get(slot);
-        let (route, links) = (entry.route, &self.routes.links);
+        let route = entry.route;
         let Some(cell) = self.routes.cells.iter_mut().find(|cell| cell.route == route) else {
             return;
         };
         let link = cell.challenger(links, self.distrust.of(entry.client), now, |path| {
-            !entry.has_tried(path.link)
+            let is_fit = match cost {
+                Cost::Budgeted => !path.is_suspect(now),
+                // A link that is late is still better than one that has stalled.
+                Cost::Free => !links[path.link].is_overdue(now),
+            };
+            is_fit && !entry.has_tried(path.link)
         });
         let is_allowed = entry.has_room_for_an_attempt() && self.table.may_copy(slot);
         let Some(link) = link.filter(|_| is_allowed && (cost == Cost::Free || cell.budget.spend()))
@@ -109,6 +123,9 @@ impl Relay {
             return;
         };
         cell.path(link).into_iter().for_each(|path| _ = path.hedged_at.get_or_insert(now));
+        if cost == Cost::Free {
+            cell.budget.note_move();
+        }
         self.counts.hedged += 1;
         self.table.note_copy(slot);
         // What stalled one link may have stalled the next.

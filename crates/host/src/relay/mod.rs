@@ -16,6 +16,7 @@ mod holding;
 mod latency;
 mod pace;
 mod path;
+mod probe_times;
 mod refusals;
 mod routes;
 mod sweep;
@@ -354,7 +355,7 @@ impl Relay {
             && self.table.may_copy(slot);
         if let Some(path) = self.routes.path(route, link).filter(|_| is_watched) {
             path.sent(SentRequest { tag, at: now });
-            let late = now + path.timeout(now);
+            let late = now + path.timeout(now).min(path.probe_after());
             self.hedge_at = Some(self.hedge_at.map_or(late, |at| at.min(late)));
         }
         out.send_up(link, Envelope { kind: entry.kind, route, tag, body: &entry.body });

@@ -13,6 +13,10 @@ use std::time::{Duration, Instant};
 const FIRST_TIMEOUT: Duration = Duration::from_millis(100);
 /// A gateway hedges too. This lets it get round a late node before its agents blame the gateway.
 const GATEWAYS_HEAD_START: Duration = Duration::from_millis(2);
+/// A quiet link is probed once an answer is this much later than usual. Agents are many, and each
+/// has few requests to break a silence, so they wait longer.
+const NODES_PROBE_MARGIN: Duration = Duration::from_millis(2);
+const GATEWAYS_PROBE_MARGIN: Duration = Duration::from_millis(7);
 /// A gateway uses several nodes, so it answers requests that came this close together in any order.
 const REORDERING: Duration = Duration::from_millis(5);
 /// Latencies that differ by less are not worth a race.
@@ -53,6 +57,7 @@ pub(super) struct Path {
     pub rival: Option<Duration>,
     /// Added to the time after which a request is late, if the far end does its own hedging.
     head_start: Duration,
+    probe_margin: Duration,
     latency: Option<Latency>,
     /// The lowest mean since the link last won several races in a row.
     usual: Duration,
@@ -85,6 +90,10 @@ impl Path {
             link,
             rival: None,
             head_start: GATEWAYS_HEAD_START * u32::from(role == UpstreamRole::Gateway),
+            probe_margin: match role {
+                UpstreamRole::Gateway => GATEWAYS_PROBE_MARGIN,
+                UpstreamRole::Node { .. } => NODES_PROBE_MARGIN,
+            },
             latency: None,
             usual: Duration::MAX,
             best: Duration::MAX,
@@ -203,16 +212,27 @@ impl Path {
         self.next_races = Some(now + by.min(self.timeout(now)));
     }
 
-    /// Whether another request has become late since the last call. A link that has answered a probe
-    /// since then need not be asked again.
-    pub fn is_newly_late(&mut self, now: Instant) -> bool {
-        // A link that has grown slow is raced early, which is no reason to think it dead.
-        let timeout =
-            self.timeout(now).max(self.latency.map_or(Duration::ZERO, |it| it.late_after()));
-        let latest = self.late(timeout, now).next().map(|sent| sent.at);
-        let is_new = latest > self.probed_through;
+    /// How long a request waits before it is a reason to probe a quiet link. A probe costs the cell
+    /// nothing, so it does not wait for the jitter and the budget that a hedge does.
+    pub fn probe_after(&self) -> Duration {
+        let own = self.latency.map(|latency| latency.mean);
+        let expected = own.into_iter().chain(self.rival.map(|rival| 2 * rival)).min();
+        expected.map_or(FIRST_TIMEOUT, |expected| expected + self.probe_margin)
+    }
+
+    /// When the oldest request that no probe has followed will have waited that long.
+    pub fn unexplained_at(&self) -> Option<Instant> {
+        let explained = self.waiting.partition_point(|sent| Some(sent.at) <= self.probed_through);
+        Some(self.waiting.get(explained)?.at + self.probe_after())
+    }
+
+    pub fn has_waited_since(&self, time: Instant) -> bool {
+        self.waiting.front().is_some_and(|oldest| oldest.at < time)
+    }
+
+    pub fn probed(&mut self, now: Instant) {
+        let latest = self.late(self.probe_after(), now).next().map(|sent| sent.at);
         self.probed_through = self.probed_through.max(latest);
-        is_new
     }
 
     /// The requests that have waited for `timeout`, the youngest first.

@@ -2,6 +2,7 @@
 
 use super::distance::Distance;
 use super::pace::PacketPacer;
+use super::probe_times::ProbeTimes;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::envelope::RoutingHint;
 use tallyguard_protocol::ids::Route;
@@ -18,7 +19,6 @@ const SILENT_AFTER: Duration = Duration::from_millis(100);
 /// A link that has lately been slow to speak gets twice that long, up to this. Otherwise overloaded
 /// links would be passed over in turn, and each move would double their work.
 const LONGEST_SILENCE: Duration = Duration::from_secs(1);
-const SLOWNESS_KEPT_FOR: Duration = Duration::from_secs(5);
 /// A link with a late request is probed if it has also been quiet for this long.
 const QUIET_WHILE_LATE: Duration = Duration::from_millis(5);
 /// That probe is overdue after two round trips and this much.
@@ -69,6 +69,7 @@ pub(super) struct Upstream {
     /// Its envelopes have been moved for want of a sign of life, and it has not spoken since.
     pub has_stalled: bool,
     pub distance: Distance,
+    pub probe_times: ProbeTimes,
     pub pace: PacketPacer,
     /// The last that it sent, with the tag of the reply that it is for.
     pub timing: Option<(u64, Timing)>,
@@ -76,8 +77,7 @@ pub(super) struct Upstream {
     hints: Vec<(Route, RoutingHint)>,
     /// Dials that have failed since it last spoke.
     failures: u32,
-    /// The longest that it has lately taken to speak after a probe, and when that was.
-    slowness: Option<(Duration, Instant)>,
+    heard_at: Option<Instant>,
     /// When it was probed for being quiet while it owed answers, if it has not spoken since.
     doubted_at: Option<Instant>,
     allowed_quiet: Duration,
@@ -99,7 +99,8 @@ impl Upstream {
             state: UpstreamState::Unused,
             hints: Vec::new(),
             failures: 0,
-            slowness: None,
+            probe_times: ProbeTimes::default(),
+            heard_at: None,
             doubted_at: None,
             allowed_quiet: QUIET_WHILE_OWING,
             astray_since: None,
@@ -153,12 +154,10 @@ impl Upstream {
     pub fn heard(&mut self, now: Instant) -> bool {
         let revived = !self.is_responsive();
         if let UpstreamState::Probed { at } | UpstreamState::Silent { probed_at: at } = self.state {
-            let took = now.saturating_duration_since(at);
-            self.slowness
-                .take_if(|&mut (most, since)| took >= most || since + SLOWNESS_KEPT_FOR <= now);
-            self.slowness.get_or_insert((took, now));
+            self.probe_times.add(now.saturating_duration_since(at), now);
         }
         self.state = UpstreamState::Open { quiet_since: now };
+        self.heard_at = Some(now);
         self.failures = 0;
         self.doubted_at = None;
         self.has_stalled = false;
@@ -180,6 +179,16 @@ impl Upstream {
         }
     }
 
+    /// When it may next be doubted, unless it speaks first. None if it is in doubt already.
+    pub fn quiet_at(&self) -> Option<Instant> {
+        match self.state {
+            _ if self.doubted_at.is_some() => None,
+            UpstreamState::Open { quiet_since } => Some(quiet_since + QUIET_WHILE_LATE),
+            UpstreamState::Probed { at } => Some(at),
+            _ => None,
+        }
+    }
+
     /// It has a probe to answer, and should have spoken by now.
     pub fn doubt(&mut self, now: Instant) {
         self.doubted_at.get_or_insert(now);
@@ -195,10 +204,16 @@ impl Upstream {
         Some(self.doubted_at? + 2 * self.distance.get()? + PROBE_MARGIN)
     }
 
-    /// How much longer than its distance it has lately taken to speak after a probe.
-    pub fn jitter(&self) -> Duration {
-        let slowness = self.slowness.map_or(Duration::ZERO, |(took, _)| took);
-        slowness.saturating_sub(self.distance.get().unwrap_or_default())
+    pub fn is_overdue(&self, now: Instant) -> bool {
+        self.overdue_at().is_some_and(|at| at <= now)
+    }
+
+    pub fn doubted_at(&self) -> Option<Instant> {
+        self.doubted_at
+    }
+
+    pub fn has_spoken_since(&self, time: Instant) -> bool {
+        self.heard_at >= Some(time)
     }
 
     /// It was probed for no other reason than its quiet. Returns whether that is out of the ordinary.
@@ -274,8 +289,7 @@ impl Upstream {
             }
             UpstreamState::Open { .. } => self.distance.next_probe()?,
             UpstreamState::Probed { at } => {
-                let slowness = self.slowness.map_or(Duration::ZERO, |(took, _)| took);
-                at + (2 * slowness).clamp(SILENT_AFTER, LONGEST_SILENCE)
+                at + (2 * self.probe_times.longest()).clamp(SILENT_AFTER, LONGEST_SILENCE)
             }
             UpstreamState::Silent { probed_at } => probed_at + HANG_UP_AFTER,
         })

@@ -41,6 +41,22 @@ fn an_upstream_that_stutters_costs_no_long_wait_and_is_soon_left_alone() {
 }
 
 #[test]
+fn a_hiccup_of_every_link_does_not_make_a_relay_slow_to_leave_one_that_then_freezes() {
+    for mut network in relays() {
+        let all = 0..network.ends.upstreams.len();
+        for (frozen, lasts) in [(true, 150), (false, 500)] {
+            network.freeze(all.clone(), frozen);
+            network.run(ms(lasts));
+        }
+        use_up_the_budget(&mut network);
+        network.freeze([0], true);
+        network.run(ms(300));
+        let (rate, wait) = (network.writes_per_s, network.wait_at(1.0));
+        assert!(wait <= ms(30), "at {rate}/s: {wait:?}");
+    }
+}
+
+#[test]
 fn nodes_that_answer_probes_but_only_now_and_then_a_request_do_not_drain_a_quiet_relay() {
     let mut network = Network::new(NODE, &[NEAR; 5], ms(2), 200);
     for turn in 0..60 {
