@@ -13,6 +13,7 @@ const MOVES_EARNED_BY_AN_ANSWER: f64 = 1.0 / 50.0;
 /// What an idle relay's savings settle at.
 const IDLE_SAVINGS: f64 = 8.0;
 const KEPT_FROM_TRIALS: f64 = 0.75;
+const KEPT_FROM_THE_OVERTAKEN: f64 = 0.5;
 /// How much longer a relay with no savings left waits before it hedges.
 const MOST_RELUCTANCE: Duration = Duration::from_millis(25);
 
@@ -59,8 +60,14 @@ impl HedgeBudget {
         self.savings > KEPT_FROM_TRIALS * self.earnings && self.spend()
     }
 
-    pub fn note_move(&mut self) {
+    /// Most overtaken requests are boots or junk, and those must not take what a failure needs.
+    pub fn spend_on_the_overtaken(&mut self) -> bool {
+        self.savings > KEPT_FROM_THE_OVERTAKEN * self.earnings && self.spend()
+    }
+
+    pub fn spend_on_a_move(&mut self) -> bool {
         self.moves -= 1.0;
+        true
     }
 
     pub fn has_moved_too_much(&self) -> bool {

@@ -9,13 +9,12 @@ use foldhash::HashMap;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::envelope::Kind;
 
-/// How long a link is avoided at first. A sound node is sometimes busy, but forges nothing.
-const AFTER_A_REFUSAL: Duration = Duration::from_millis(50);
-const AFTER_A_FORGERY: Duration = Duration::from_secs(4);
-/// That grows if the link offends again within [`PROBATION`] of its return.
+/// How long a link is avoided, at first and at most. A sound node is sometimes busy or slow, but
+/// forges nothing.
+const AFTER_A_REFUSAL: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(2));
+const AFTER_A_FORGERY: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(64));
+/// That grows this much if the link offends again before it has been back for this many such spells.
 const GROWTH: u32 = 4;
-const LONGEST: Duration = Duration::from_secs(64);
-const PROBATION: Duration = Duration::from_secs(4);
 /// A gateway may only have passed a forgery on. It gets this many chances to find an honest node,
 /// which is as many as five voters can have hostile.
 const GATEWAYS_CHANCES: u8 = 2;
@@ -25,7 +24,7 @@ const BUSY_BELIEVED_FOR: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Clone, Copy)]
 pub(super) enum Offence {
-    /// It turned away a request that another link then answered.
+    /// It turned away or dropped a request that another link then answered.
     Refusal,
     Forgery,
     /// A gateway gave the answer, which may be its own or a node's.
@@ -77,15 +76,16 @@ impl Distrust {
         if std::mem::replace(&mut record.last_offence, now) + CHANCES_RENEWED_AFTER <= now {
             record.chances = GATEWAYS_CHANCES;
         }
-        let first = match offence {
+        let (first, longest) = match offence {
             Offence::RelayedForgery if record.chances > 0 => return record.chances -= 1,
             Offence::RelayedForgery | Offence::Forgery => AFTER_A_FORGERY,
             Offence::Refusal => AFTER_A_REFUSAL,
         };
-        let has_relapsed = record.avoided_until.is_some_and(|until| now < until + PROBATION);
+        let has_relapsed =
+            record.avoided_until.is_some_and(|until| now < until + GROWTH * record.avoided_for);
         let grown = record.avoided_for * GROWTH * u32::from(has_relapsed);
-        record.avoided_for = grown.clamp(first, LONGEST);
-        record.avoided_until = Some(now + record.avoided_for);
+        record.avoided_for = grown.clamp(first, longest);
+        record.avoided_until = record.avoided_until.max(Some(now + record.avoided_for));
     }
 
     pub fn believes_busy(&self, kind: Kind, now: Instant) -> bool {

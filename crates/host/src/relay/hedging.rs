@@ -4,9 +4,10 @@
 //! stalled. A real failure then costs little time, whatever jitter has done to the budget.
 
 use super::cell::CellRoute;
+use super::distrust::Offence;
 use super::path::SentRequest;
 use super::table::{Attempt, PendingRequest, RequestTable};
-use super::{LinkId, Relay, RelayLinks};
+use super::{LinkId, Relay, RelayLinks, UpstreamRole};
 use std::time::{Duration, Instant};
 use tallyguard_protocol::envelope::{Envelope, Kind};
 use tallyguard_protocol::ids::Route;
@@ -17,8 +18,10 @@ const PAUSE: Duration = Duration::from_millis(5);
 const SOON: Duration = Duration::from_micros(100);
 
 #[derive(Clone, Copy, PartialEq)]
-enum Cost {
+pub(super) enum Cost {
     Budgeted,
+    /// From the upper part of the budget alone.
+    Spare,
     Free,
 }
 
@@ -43,7 +46,13 @@ impl Relay {
         self.eject_stalled(now, out);
         let paths = self.routes.cells.iter().flat_map(|cell| &cell.paths);
         let races = paths
-            .flat_map(|path| [path.deadline(now), CellRoute::doubts_at(path, &self.routes.links)])
+            .flat_map(|path| {
+                [
+                    path.deadline(now),
+                    path.overtaken_deadline(),
+                    CellRoute::doubts_at(path, &self.routes.links),
+                ]
+            })
             .flatten();
         let stalls = self.routes.stalls(now).map(|(at, _)| at);
         races.chain(stalls).min().map(|at| at.max(now + SOON))
@@ -55,7 +64,7 @@ impl Relay {
             let attempt = table.find(sent.tag).and_then(|slot| table.get(slot).latest);
             attempt == Some(Attempt { link, sent: sent.at })
         };
-        let (mut late, mut doubted) = (Vec::new(), Vec::new());
+        let (mut late, mut overtaken, mut doubted) = (Vec::new(), Vec::new(), Vec::new());
         for cell in &mut self.routes.cells {
             cell.budget.fade(now);
             cell.compare_paths(&self.routes.links, now);
@@ -68,6 +77,8 @@ impl Relay {
                         path.start_races(reluctance, now, |sent| waits_on(link, table, sent)),
                     );
                 }
+                let due = std::iter::from_fn(|| path.take_overtaken(now));
+                overtaken.extend(due.filter(|&sent| waits_on(link, table, sent)));
                 if CellRoute::doubts_at(path, &self.routes.links).is_some_and(|at| at <= now) {
                     path.probed(now);
                     doubted.push(link);
@@ -75,8 +86,10 @@ impl Relay {
             }
         }
         doubted.into_iter().for_each(|link| self.routes.doubt(link, now, out));
-        for sent in late {
-            self.copy(self.table.find(sent.tag).expect("it is waiting"), Cost::Budgeted, now, out);
+        for (requests, cost) in [(late, Cost::Budgeted), (overtaken, Cost::Spare)] {
+            for sent in requests {
+                self.copy(self.table.find(sent.tag).expect("it is waiting"), cost, now, out);
+            }
         }
     }
 
@@ -98,7 +111,13 @@ impl Relay {
     }
 
     /// Sends an envelope to one more link, if it can be paid for and some link is not late itself.
-    fn copy(&mut self, slot: usize, cost: Cost, now: Instant, out: &mut impl RelayLinks) {
+    pub(super) fn copy(
+        &mut self,
+        slot: usize,
+        cost: Cost,
+        now: Instant,
+        out: &mut impl RelayLinks,
+    ) {
         let links = &self.routes.links;
         let is_full = !self.table.get(slot).has_room_for_an_attempt();
         if is_full && cost == Cost::Free {
@@ -111,21 +130,20 @@ impl Relay {
         };
         let link = cell.challenger(links, self.distrust.of(entry.client), now, |path| {
             let is_fit = match cost {
-                Cost::Budgeted => !path.is_suspect(now),
+                Cost::Budgeted | Cost::Spare => !path.is_suspect(now),
                 // A link that is late is still better than one that has stalled.
                 Cost::Free => !links[path.link].is_overdue(now),
             };
             is_fit && !entry.has_tried(path.link)
         });
         let is_allowed = entry.has_room_for_an_attempt() && self.table.may_copy(slot);
-        let Some(link) = link.filter(|_| is_allowed && (cost == Cost::Free || cell.budget.spend()))
-        else {
-            return;
+        let mut pay = || match cost {
+            Cost::Budgeted => cell.budget.spend(),
+            Cost::Spare => cell.budget.spend_on_the_overtaken(),
+            Cost::Free => cell.budget.spend_on_a_move(),
         };
+        let Some(link) = link.filter(|_| is_allowed && pay()) else { return };
         cell.path(link).into_iter().for_each(|path| _ = path.hedged_at.get_or_insert(now));
-        if cost == Cost::Free {
-            cell.budget.note_move();
-        }
         self.counts.hedged += 1;
         self.table.note_copy(slot);
         // What stalled one link may have stalled the next.
@@ -195,8 +213,13 @@ impl Relay {
         for Attempt { link, sent } in losers {
             // If it has gone silent, all that it holds can soon be moved at no cost to the budget.
             self.routes.probe(link, now, out);
-            let path = self.routes.path(route, link);
-            if path.is_some_and(|path| path.lost(sent, now - winner.sent, now)) {
+            let is_node = self.routes.links[link].role != UpstreamRole::Gateway;
+            let Some(path) = self.routes.path(route, link) else { continue };
+            // A gateway is often held up by one of its nodes, and deals with that itself.
+            if is_node && path.has_dropped(sent, now - winner.sent, now) {
+                self.distrust.of_mut(entry.client).blame(link, Offence::Refusal, sent, now);
+            }
+            if path.lost(sent, now - winner.sent, now) {
                 self.counts.ejections += 1;
                 self.ejected.push((route, link));
                 self.wake_at = now;

@@ -63,9 +63,11 @@ pub(super) struct Path {
     usual: Duration,
     /// The lowest mean ever.
     best: Duration,
-    /// Oldest first. A request is dropped once a much later one is answered: a link that answers
-    /// others is not the reason that this one is slow.
+    /// Oldest first. A request is overtaken once a much later one is answered.
     waiting: VecDeque<SentRequest>,
+    /// A link that answers others is seldom the reason that these are slow, so they say nothing
+    /// against it. But its host may have dropped them, so each gets one hedge.
+    overtaken: VecDeque<SentRequest>,
     /// When the latest of the answered requests was sent.
     answered_through: Option<Instant>,
     /// When the latest of the late requests was sent, the last time that the link was probed for them.
@@ -98,6 +100,7 @@ impl Path {
             usual: Duration::MAX,
             best: Duration::MAX,
             waiting: VecDeque::new(),
+            overtaken: VecDeque::new(),
             answered_through: None,
             probed_through: None,
             next_races: None,
@@ -185,7 +188,9 @@ impl Path {
         }
         self.answered_through = Some(sent);
         self.suspect_until = None;
-        while self.waiting.pop_front_if(|earlier| earlier.at + REORDERING < sent).is_some() {}
+        while let Some(earlier) = self.waiting.pop_front_if(|it| it.at + REORDERING < sent) {
+            self.overtaken.push_back(earlier);
+        }
         let is_stale = |latency: &mut Latency| self.rival.is_some() && !latency.is_fresh(now);
         self.latency.take_if(is_stale);
         let latency = self.latency.get_or_insert(Latency::new(now - sent, now));
@@ -196,10 +201,28 @@ impl Path {
 
     /// Drops the oldest requests that no longer wait here.
     pub fn prune(&mut self, waits: impl Fn(SentRequest) -> bool) {
-        while self.waiting.pop_front_if(|sent| !waits(*sent)).is_some() {}
-        if self.waiting.capacity() > QUEUE_KEPT.max(8 * self.waiting.len()) {
-            self.waiting.shrink_to(QUEUE_KEPT.max(2 * self.waiting.len()));
+        for queue in [&mut self.waiting, &mut self.overtaken] {
+            while queue.pop_front_if(|sent| !waits(*sent)).is_some() {}
+            if queue.capacity() > QUEUE_KEPT.max(8 * queue.len()) {
+                queue.shrink_to(QUEUE_KEPT.max(2 * queue.len()));
+            }
         }
+    }
+
+    /// When the oldest overtaken request will be late.
+    pub fn overtaken_deadline(&self) -> Option<Instant> {
+        Some(self.overtaken.front()?.at + self.latency?.late_after() + self.head_start)
+    }
+
+    pub fn take_overtaken(&mut self, now: Instant) -> Option<SentRequest> {
+        self.overtaken_deadline().filter(|&deadline| deadline <= now)?;
+        self.overtaken.pop_front()
+    }
+
+    /// Whether it has answered later requests, but not one that another link then answered in far less time.
+    pub fn has_dropped(&self, sent: Instant, rival_took: Duration, now: Instant) -> bool {
+        self.answered_through.is_some_and(|through| sent < through)
+            && now - sent >= DECISIVE_RATIO * rival_took
     }
 
     /// When the oldest request will be late.

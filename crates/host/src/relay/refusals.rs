@@ -3,6 +3,7 @@
 //! Any node's host can forge those, so one link's word is not enough: the envelope is offered to others.
 
 use super::distrust::Offence;
+use super::hedging::Cost;
 use super::table::PendingRequest;
 use super::{GRACE, LinkId, Relay, RelayLinks};
 use std::time::Instant;
@@ -28,7 +29,11 @@ impl Relay {
         if refusal == Kind::Busy
             && let Some(attempt) = entry.earlier.pop()
         {
-            return self.assign(slot, attempt);
+            self.assign(slot, attempt);
+            if kind == Kind::Request {
+                self.copy(slot, Cost::Budgeted, now, out);
+            }
+            return;
         }
         let refusers = Vec::from_iter(entry.refusals.iter().map(|attempt| attempt.link));
         let has_another = self.routes.has_other_than(&refusers, kind, route);

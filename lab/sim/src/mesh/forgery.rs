@@ -11,6 +11,7 @@ use tallyguard_protocol::wire;
 #[derive(Debug, Clone, Copy)]
 pub struct Forgery {
     /// Its response to a request. To a hello, a reply and a welcome change places.
+    /// A relay ignores the wrong one of those two, so that is the same as dropping the envelope.
     pub response: Kind,
     /// The share of envelopes that it answers so. The rest reach its node.
     pub share: f64,

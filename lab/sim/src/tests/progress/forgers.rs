@@ -41,11 +41,11 @@ fn play(seed: u64) -> Checked<((u64, Vec<Forgery>), Harm)> {
 
 #[test]
 fn forged_answers_are_not_felt() {
-    assert_harmless(0..60, play);
+    assert_harmless(0..130, play);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn at_length_forged_answers_are_not_felt() {
-    assert_harmless(60..2060, play);
+    assert_harmless(130..2000, play);
 }
