@@ -54,6 +54,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Probes that are safe to obey](safe-probes.md) | When may a rollout stop the next node? |
 | Relays | [Gateways](gateways.md) | Should hosts go straight to the leader? |
 | | [Boot storms](boot-storms.md) | Where do launches wait, so that a storm does not feed itself? |
+| | [Forged answers](forged-answers.md) | How does a relay with no key get round a host that lies to it? |
 | | [Hedging](hedging.md) | How does a relay get round a failure in milliseconds, and not feed an overload? |
 | | [Transport](transport.md) | TCP or batched datagrams? |
 | Machines | [The stand-in enclave](stand-in-enclave.md) | How are keys kept from the host with no hardware? |

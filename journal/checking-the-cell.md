@@ -41,7 +41,7 @@ for that voter's next campaign, which is about 100 ms away, or up to 2 s if it h
 
 ## A host that forges answers to the relays
 
-This is not fixed, and the promise now says so. Envelopes between a relay and a node are not authenticated. A relay judges
+This was [fixed later](forged-answers.md). Envelopes between a relay and a node are not authenticated. A relay judges
 a node by how late it is, and "busy" is never late. With one near node that said "busy" to everything and four sound ones
 2 ms away, the relay's own test network shed 999 of 1,000 writes at 200 a second, and 350,035 of 350,196 at 70,000.
 

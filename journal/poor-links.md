@@ -78,7 +78,10 @@ records, so a hostile host cannot earn that. In a fill of 600,000 on that core, 
 - At first a voter with no leader went on ignoring one that a majority doubted. A voter that had missed a change of voters
   counted two removed members' doubts, and stayed deaf for ever. An ordinary seed found it. It now needs grounds of its own.
 - We expected the waits of up to 300 ms, when relays also reached the troubled nodes, to be the cell's. They were a lone
-  agent's, which had spent its eight hedges on boots. With a limitless budget the longest was 41 ms.
+  agent's, which had spent its eight hedges on boots. With a limitless budget the longest was 41 ms. So the case
+  was first checked only through a gateway. When the lone agent was put back, the relays' later changes had cured that, but one
+  pattern still cost 93 ms. A leader that lost its majority answered the claims that it was holding, and the new owner's
+  first read waited for the election. It now redirects them. The longest wait of 1,624 such cases was then 32 ms.
 
 ## Results
 
@@ -111,8 +114,7 @@ failover from between 62 and 101 ms to between 36 and 55, in three runs each. It
 ## What is not covered
 
 [Newcomers](newcomers.md) closes three holes that this design first had: restarts, snapshots and busy leaders.
+[Forged answers](forged-answers.md) closes a fourth.
 
-- A host that forges answers to the relays. [The check of the cell](checking-the-cell.md) has the figures.
-- A quiet agent with no gateway has few hedges, so it can wait for a troubled node that still answers its probes.
 - The owner of a volume that is frozen for another's claim waits for an election, as it would if the leader stopped.
 - Below level 3 none of this applies, and a leader that is heard but cannot hear is replaced after 1 s.

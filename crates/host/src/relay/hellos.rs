@@ -14,7 +14,7 @@ const WIDEST_WINDOW: usize = 16;
 const PROMPT: Duration = Duration::from_millis(100);
 const PAUSE_AFTER_BUSY: Duration = Duration::from_millis(50);
 /// A program that leaves sooner has not run out of time.
-const LEAST_PATIENCE: Duration = Duration::from_millis(500);
+const SHORTEST_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long what was learned in one storm is kept.
 const REMEMBERED_FOR: Duration = Duration::from_secs(5);
 
@@ -26,14 +26,14 @@ pub(super) struct HelloWindow {
     /// How long the last welcome took.
     took: Duration,
     /// How long the last program that gave up had waited.
-    patience: Duration,
+    timeout: Duration,
     updated: Instant,
 }
 
 impl HelloWindow {
     pub fn new(now: Instant) -> Self {
-        let (took, patience) = (Duration::ZERO, Duration::MAX);
-        Self { size: FIRST_WINDOW, paused_until: now, took, patience, updated: now }
+        let (took, timeout) = (Duration::ZERO, Duration::MAX);
+        Self { size: FIRST_WINDOW, paused_until: now, took, timeout, updated: now }
     }
 
     pub fn took(&self) -> Duration {
@@ -54,8 +54,8 @@ impl HelloWindow {
     }
 
     pub fn abandoned(&mut self, waited: Duration, now: Instant) {
-        if waited >= LEAST_PATIENCE {
-            (self.patience, self.updated) = (waited, now);
+        if waited >= SHORTEST_TIMEOUT {
+            (self.timeout, self.updated) = (waited, now);
         }
     }
 
@@ -68,7 +68,7 @@ impl HelloWindow {
 
     /// Whether a launch that has waited this long would give up before it had booted.
     fn is_too_late(&self, waited: Duration) -> bool {
-        waited + 2 * self.took > self.patience - self.patience / 8
+        waited + 2 * self.took > self.timeout - self.timeout / 8
     }
 }
 

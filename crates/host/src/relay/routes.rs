@@ -14,6 +14,8 @@ use tallyguard_protocol::ids::Route;
 /// Stands in a probe or hint that concerns no cell in particular.
 pub(super) const NO_CELL: Route = Route([0; 8]);
 const MAX_CELLS: usize = 256;
+/// A node has one cell, though its address may pass to another. Its host could invent any number.
+const CELLS_OF_A_NODE: usize = 8;
 /// A gateway that says "busy" has asked a majority of the nodes, unless it lies.
 const BUSY_GATEWAYS_BELIEVED: usize = 2;
 
@@ -182,13 +184,15 @@ impl Routes {
     }
 
     pub fn note(&mut self, link: LinkId, route: Route, hint: RoutingHint, now: Instant) {
+        let role = self.links[link].role;
         if !self.knows(route) {
-            if route == NO_CELL || self.cells.len() == MAX_CELLS {
+            let named = self.cells.iter().flat_map(|cell| &cell.paths).filter(|it| it.link == link);
+            let most = if role == UpstreamRole::Gateway { MAX_CELLS } else { CELLS_OF_A_NODE };
+            if route == NO_CELL || self.cells.len() == MAX_CELLS || named.count() >= most {
                 return;
             }
             self.cells.push(CellRoute::new(route, self.next_responder % self.links.len(), now));
         }
-        let role = self.links[link].role;
         if let Some(cell) = self.cell_mut(route)
             && cell.path(link).is_none()
         {

@@ -56,7 +56,7 @@ pub(super) struct PendingRequest {
     was_copied: bool,
     /// Tells this entry from earlier ones in its slot.
     serial: u32,
-    fingerprint: u64,
+    hash: u64,
     account: Route,
 }
 
@@ -159,8 +159,8 @@ impl RequestTable {
         }
         let client = &mut self.clients[id];
         let Envelope { kind, route, tag, body } = envelope;
-        let fingerprint = self.hasher.hash_one((kind as u8, route, tag, body));
-        if let Some(&slot) = client.slots.get(&fingerprint) {
+        let hash = self.hasher.hash_one((kind as u8, route, tag, body));
+        if let Some(&slot) = client.slots.get(&hash) {
             self.entries[slot].repeated = now;
             return Err(InsertError::Duplicate);
         }
@@ -193,17 +193,17 @@ impl RequestTable {
             refusals: Vec::new(),
             was_copied: false,
             serial: self.serial,
-            fingerprint,
+            hash,
             account,
         });
-        client.slots.insert(fingerprint, slot);
+        client.slots.insert(hash, slot);
         Ok(slot)
     }
 
     pub fn remove(&mut self, slot: usize) -> PendingRequest {
         let entry = self.entries.remove(slot);
         let client = &mut self.clients[entry.client];
-        client.slots.remove(&entry.fingerprint);
+        client.slots.remove(&entry.hash);
         client.hellos -= usize::from(entry.kind == Kind::Hello);
         client.copied -= usize::from(entry.was_copied);
         *client.usage.of(entry.account) -= weight(&entry.body);

@@ -6,6 +6,7 @@ use crate::{NORTH, leads};
 use tallyguard_host::relay::{ClientId, LinkId, UpstreamRole};
 use tallyguard_protocol::envelope::Kind::{Busy, Probe, Redirect, Reply, Request, Welcome};
 use tallyguard_protocol::envelope::{COMPLAINT, Envelope};
+use tallyguard_protocol::ids::Route;
 
 fn relay(role: UpstreamRole, upstreams: usize) -> Rig {
     Rig::new(&vec![(role, &[(NORTH, leads(0))][..]); upstreams])
@@ -133,4 +134,11 @@ fn a_minority_that_names_a_later_term_is_not_believed() {
     (0..2).for_each(|link| rig.turn_into(link, NORTH, leads(u64::MAX)));
     assert_eq!(links_used(&mut rig, 0), [0, 1, 2, 3, 4]);
     assert_eq!(rig.world.announced, []);
+}
+
+#[test]
+fn a_node_cannot_invent_many_cells() {
+    let mut rig = relay(NODE, 3);
+    (10..=255).for_each(|byte| rig.turn_into(0, Route([byte; 8]), leads(0)));
+    assert_eq!(rig.relay.hints().count(), 8);
 }
