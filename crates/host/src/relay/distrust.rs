@@ -32,7 +32,7 @@ pub(super) enum Offence {
 }
 
 #[derive(Debug)]
-struct Record {
+struct LinkRecord {
     link: LinkId,
     last_offence: Instant,
     chances: u8,
@@ -43,7 +43,7 @@ struct Record {
 /// What one host has against the links.
 #[derive(Debug, Default)]
 pub(super) struct Distrust {
-    records: Vec<Record>,
+    records: Vec<LinkRecord>,
     /// For requests, and for hellos.
     busy_until: [Option<Instant>; 2],
 }
@@ -63,7 +63,7 @@ impl Distrust {
             return;
         }
         let at = known.unwrap_or_else(|| {
-            self.records.push(Record {
+            self.records.push(LinkRecord {
                 link,
                 last_offence: now,
                 chances: GATEWAYS_CHANCES,

@@ -17,6 +17,7 @@ mod latency;
 mod pace;
 mod path;
 mod probe_times;
+mod recent_answers;
 mod refusals;
 mod routes;
 mod sweep;
@@ -30,10 +31,10 @@ pub(crate) use table::weight;
 pub use table::{CELL_ROOM, CLIENT_HELLOS, CLIENT_ROOM};
 pub use upstream::UpstreamRole;
 
-use complaints::GivenAnswer;
 use distrust::DistrustByHost;
 use foldhash::HashSet;
 use path::SentRequest;
+use recent_answers::GivenAnswer;
 use routes::{NO_CELL, Routes};
 use std::time::{Duration, Instant};
 use sweep::SWEEP_EVERY;
@@ -389,7 +390,8 @@ impl Relay {
         let given = self.routes.knows(entry.route).then(|| GivenAnswer {
             client_tag: entry.client_tag,
             upstream_tag: envelope.tag,
-            source: attempt.unwrap_or(Attempt { link: from, sent: now }),
+            link: from,
+            sent: attempt.map_or(now, |attempt| attempt.sent),
             at: now,
         });
         self.table.note_answer(entry.client, given);

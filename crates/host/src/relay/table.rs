@@ -1,6 +1,6 @@
 //! The envelopes that have not been answered yet, and each client's share of the room for them.
 
-use super::complaints::{GivenAnswer, RecentAnswers};
+use super::recent_answers::{GivenAnswer, RecentAnswers};
 use super::{ClientId, LinkId};
 use foldhash::{HashMap, quality::FixedState};
 use slab::Slab;
