@@ -46,10 +46,12 @@ pub enum Kind {
     Timing,
     /// What starts each datagram between this client and its gateway. Sent only to those who ask.
     DatagramKey,
+    /// A [`crate::short_reply::ShortReply`]. Sent only to those who ask.
+    ShortReply,
 }
 
 impl Kind {
-    const ALL: [Self; 12] = [
+    const ALL: [Self; 13] = [
         Self::Request,
         Self::Reply,
         Self::Hello,
@@ -62,12 +64,14 @@ impl Kind {
         Self::AdminReply,
         Self::Timing,
         Self::DatagramKey,
+        Self::ShortReply,
     ];
 
     pub fn max_body(self) -> usize {
         match self {
             Self::Busy | Self::Redirect | Self::Probe => 0,
-            Self::Request | Self::Reply | Self::RoutingHint | Self::Timing => MAX_FRAME,
+            Self::Request | Self::Reply | Self::ShortReply => MAX_FRAME,
+            Self::RoutingHint | Self::Timing => MAX_FRAME,
             Self::DatagramKey => DATAGRAM_KEY_LEN,
             Self::Hello | Self::Welcome => MAX_HANDSHAKE,
             Self::Admin | Self::AdminReply => MAX_ADMIN,

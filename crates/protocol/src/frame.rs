@@ -184,9 +184,9 @@ pub fn unverified_owner(frame: &[u8]) -> Option<OwnerId> {
 }
 
 impl ReplyTo {
-    /// Appends the reply frame to `out`.
-    pub fn seal(&self, answer: Answer, out: &mut Vec<u8>) {
-        seal(&self.key, &Reply { serial: self.serial, request: self.request, answer }, out);
+    /// Appends the reply frame to `out`, and returns its MAC.
+    pub fn seal(&self, answer: Answer, out: &mut Vec<u8>) -> Mac {
+        seal(&self.key, &Reply { serial: self.serial, request: self.request, answer }, out)
     }
 }
 
@@ -198,7 +198,7 @@ fn seal(key: &Secret, message: &impl Serialize, out: &mut Vec<u8>) -> Mac {
     mac
 }
 
-fn split(frame: &[u8]) -> Result<(&[u8], Mac), Malformed> {
+pub(crate) fn split(frame: &[u8]) -> Result<(&[u8], Mac), Malformed> {
     if frame.len() > MAX_FRAME {
         return Err(Malformed::TooLarge { found: frame.len(), limit: MAX_FRAME });
     }

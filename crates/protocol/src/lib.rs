@@ -27,6 +27,7 @@ pub mod manifest;
 pub mod order;
 pub mod planted;
 pub mod record;
+pub mod short_reply;
 mod signature_cache;
 pub mod signed;
 pub mod status;

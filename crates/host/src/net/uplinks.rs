@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 use tallyguard_io::{ReadBuffer, Stream};
 use tallyguard_protocol::envelope::{DATAGRAMS_WANTED, Envelope, Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
+use tallyguard_protocol::short_reply::{SHORT_REPLIES_WANTED, ShortReply};
 
 /// A relay takes this many: one for each stream, and then one for each lane of datagrams.
 pub(crate) const UPLINK_TOKENS: usize = 2 * MAX_UPSTREAMS;
@@ -32,8 +33,8 @@ pub(crate) trait Downlinks {
 
 struct Uplink {
     address: UpstreamAddress,
-    /// An agent asks its gateways for datagrams. A gateway has enough requests to fill packets.
-    wants_datagrams: bool,
+    /// The route of a probe that asks for what makes this kind of link cheaper.
+    wanted: Option<Route>,
     dialled: Option<SocketAddr>,
     stream: Option<Box<Stream>>,
     lane: Option<Box<DatagramLane>>,
@@ -66,8 +67,8 @@ impl Sockets {
             TcpStream::connect(*link.dialled.insert(link.address.resolve(link.attempts)?))?;
         let socket = register(socket, registry, Token(self.first_token + id))?;
         let stream = link.stream.insert(Box::new(Stream::new(socket)));
-        if link.wants_datagrams {
-            stream.push(Envelope { kind: Kind::Probe, route: DATAGRAMS_WANTED, tag: 0, body: &[] });
+        if let Some(route) = link.wanted {
+            stream.push(Envelope { kind: Kind::Probe, route, tag: 0, body: &[] });
             self.unflushed.push(id);
         }
         Ok(())
@@ -129,6 +130,8 @@ impl<D: Downlinks> RelayLinks for Wiring<'_, D> {
 pub(crate) struct Uplinked {
     pub relay: Relay,
     sockets: Sockets,
+    /// The last reply that came short.
+    restored: Vec<u8>,
 }
 
 impl Uplinked {
@@ -137,7 +140,12 @@ impl Uplinked {
         let (roles, addresses) = upstreams.ranked(seed);
         let link = |(address, role): (_, &UpstreamRole)| Uplink {
             address,
-            wants_datagrams: (kind, *role) == (RelayKind::Agent, UpstreamRole::Gateway),
+            wanted: match (kind, role) {
+                (_, UpstreamRole::Node { .. }) => Some(SHORT_REPLIES_WANTED),
+                (RelayKind::Agent, UpstreamRole::Gateway) => Some(DATAGRAMS_WANTED),
+                // A gateway has enough requests to fill packets.
+                (RelayKind::Gateway, UpstreamRole::Gateway) => None,
+            },
             dialled: None,
             stream: None,
             lane: None,
@@ -152,7 +160,11 @@ impl Uplinked {
             unflushed: Vec::new(),
             broken: Vec::new(),
         };
-        Self { relay: Relay::new(kind, &roles, seed, Instant::now()), sockets }
+        Self {
+            relay: Relay::new(kind, &roles, seed, Instant::now()),
+            sockets,
+            restored: Vec::new(),
+        }
     }
 
     /// The relay, and the links to call it with.
@@ -312,8 +324,9 @@ impl Uplinked {
             return Ok(());
         }
         link.lane.iter_mut().for_each(|lane| lane.note(envelope, now));
-        let (relay, mut wiring) = self.wired(registry, down);
-        Ok(relay.upstream_sent(id, envelope, now, &mut wiring)?)
+        let envelope = restore(envelope, &self.relay, &mut self.restored);
+        let mut wiring = Wiring { sockets: &mut self.sockets, registry, down };
+        Ok(self.relay.upstream_sent(id, envelope, now, &mut wiring)?)
     }
 
     fn close(&mut self, id: LinkId, why: &Broken, now: Instant) {
@@ -324,6 +337,18 @@ impl Uplinked {
         }
         self.relay.upstream_lost(id, now);
     }
+}
+
+/// Turns a short reply into a whole one. If it fits no request, that has been answered already, or the
+/// program will take it for the forgery that it is.
+fn restore<'a>(envelope: Envelope<'a>, relay: &Relay, frame: &'a mut Vec<u8>) -> Envelope<'a> {
+    if envelope.kind != Kind::ShortReply {
+        return envelope;
+    }
+    frame.clear();
+    let request = relay.unanswered_body(envelope.tag).unwrap_or_default();
+    let restored = ShortReply::restore(envelope.body, request, frame);
+    Envelope { kind: Kind::Reply, body: restored.map_or(envelope.body, |()| frame), ..envelope }
 }
 
 fn flush(stream: &mut Stream) -> Result<(), Broken> {

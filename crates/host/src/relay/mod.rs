@@ -159,6 +159,11 @@ impl Relay {
         self.table.len()
     }
 
+    /// The body of the envelope that went upstream under `tag`, until it is answered.
+    pub fn unanswered_body(&self, tag: u64) -> Option<&[u8]> {
+        Some(&self.table.get(self.table.find(tag)?).body)
+    }
+
     /// What the relay can do for each cell that it has heard of.
     pub fn hints(&self) -> impl Iterator<Item = (Route, RoutingHint)> {
         self.routes.hints()

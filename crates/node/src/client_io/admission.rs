@@ -18,6 +18,7 @@ use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::frame::{self, BadFrame};
 use tallyguard_protocol::ids::Route;
 use tallyguard_protocol::record::{Command, generation_of};
+use tallyguard_protocol::short_reply::ShortReply;
 use tallyguard_protocol::wire;
 
 const MAX_ADMIN_REQUESTS: usize = 16;
@@ -221,6 +222,7 @@ impl Admission {
         ticket: Ticket,
         outcome: RequestOutcome,
         now: Instant,
+        may_shorten: bool,
         out: Option<&mut Vec<u8>>,
     ) {
         let UnansweredRequest { from, admitted, .. } = self.pending.remove(ticket.slot as usize);
@@ -233,8 +235,11 @@ impl Admission {
         match outcome {
             RequestOutcome::Answer(answer) => {
                 self.metrics.count_answer(&request, &answer);
-                Envelope::write_with(Kind::Reply, from.route, from.tag, out, |out| {
-                    reply_to.seal(answer, out)
+                let short = ShortReply::new(&request, answer).filter(|_| may_shorten);
+                let kind = if short.is_some() { Kind::ShortReply } else { Kind::Reply };
+                Envelope::write_with(kind, from.route, from.tag, out, |out| match short {
+                    Some(short) => short.seal(&reply_to, answer, out),
+                    None => _ = reply_to.seal(answer, out),
                 });
             }
             RequestOutcome::Busy => from.shed(&self.metrics.shed_requests, out),

@@ -28,6 +28,7 @@ pub fn link_number(id: ConnectionId) -> usize {
 
 pub struct LinkAccount {
     pub wants_timings: bool,
+    pub wants_short_replies: bool,
     last_useful: Instant,
     savings: usize,
     /// What is left of its one allowance for a long envelope, such as an order for many volumes.
@@ -42,6 +43,7 @@ impl LinkAccount {
     fn new(now: Instant) -> Self {
         Self {
             wants_timings: false,
+            wants_short_replies: false,
             last_useful: now,
             savings: 0,
             gathering: MAX_ADMIN,

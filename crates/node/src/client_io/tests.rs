@@ -8,7 +8,8 @@ use std::net::SocketAddr;
 use tallyguard_protocol::frame::{Caller, Request, Session};
 use tallyguard_protocol::handshake::Initiator;
 use tallyguard_protocol::ids::{Digest, OwnerId};
-use tallyguard_protocol::record::{AlarmReason, Command, Record, VolumeState};
+use tallyguard_protocol::record::{AlarmReason, Command, Record, Sender, VolumeState};
+use tallyguard_protocol::short_reply::{SHORT_REPLIES_WANTED, ShortReply};
 use tallyguard_protocol::testbed::{PaperCell, Testbed};
 
 const LINKS: usize = 128;
@@ -137,6 +138,36 @@ fn a_program_is_greeted_and_its_request_answered_under_its_session() {
     rig.io_threads.flush();
     let reply = session.open_reply(&client.receive().unwrap().1).unwrap();
     assert_eq!((reply.serial, reply.answer), (9, UNKNOWN));
+}
+
+#[test]
+fn only_a_link_that_has_asked_gets_short_replies() {
+    let mut rig = Rig::leading();
+    let (mut client, session, digest) = (rig.connect(), rig.session(1), Digest([7; 32]));
+    let Sender { owner, security_version, .. } = session.caller().sender;
+    let record =
+        Record { counter: 5, digest, owner: Some(owner), security_version, ..Record::UNBORN };
+    let mut advance = Vec::new();
+    session.seal_request(1, Command::Advance { counter: 5, digest }, &mut advance);
+    let mut answer = |client: &mut Client, record| {
+        assert_eq!(client.exchange(&envelope(Kind::Request, 1, &advance)), []);
+        let ticket = rig.admitted()[0].1;
+        let answer = Answer::VolumeState(VolumeState::Live(record));
+        rig.io_threads.respond(ticket, RequestOutcome::Answer(answer));
+        rig.io_threads.flush();
+        client.receive().unwrap()
+    };
+    let (kind, whole) = answer(&mut client, record);
+    assert_eq!(kind, Kind::Reply);
+
+    let mut probe = Vec::new();
+    Envelope { kind: Kind::Probe, route: SHORT_REPLIES_WANTED, tag: 0, body: &[] }
+        .write(&mut probe);
+    client.stream.write_all(&probe).unwrap();
+    assert_eq!(client.receive().unwrap().0, Kind::RoutingHint);
+    let ((kind, short), mut restored) = (answer(&mut client, record), Vec::new());
+    ShortReply::restore(&short, &advance, &mut restored).unwrap();
+    assert_eq!((kind, restored), (Kind::ShortReply, whole));
 }
 
 #[test]
@@ -338,7 +369,7 @@ fn a_machine_that_floods_with_launches_is_held_to_its_rate_while_another_writes(
     let Some(Input::Request(_, ticket)) = storm.admission.admitted.pop() else { unreachable!() };
     let record = Record { owner: Some(honest.caller().sender.owner), ..Record::UNBORN };
     let outcome = RequestOutcome::Answer(Answer::VolumeState(VolumeState::Live(record)));
-    storm.admission.finish_request(ticket, outcome, storm.now, None);
+    storm.admission.finish_request(ticket, outcome, storm.now, false, None);
 
     assert_eq!(storm.launch(0, 0..500), 500);
     assert!((170..210).contains(&storm.serve(500).len()));

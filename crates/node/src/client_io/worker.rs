@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 use tallyguard_io::{ConnectionId, ReadBuffer, ReadError};
 use tallyguard_protocol::envelope::{Envelope, Kind, MAX_ADMIN};
+use tallyguard_protocol::short_reply::SHORT_REPLIES_WANTED;
 use tallyguard_protocol::timing::{RoundTiming, TIMINGS_WANTED, Timing};
 use tallyguard_protocol::wire;
 
@@ -81,6 +82,7 @@ impl IoThread {
         for envelope in envelopes {
             if envelope.kind == Kind::Probe {
                 link.state.wants_timings = envelope.route == TIMINGS_WANTED;
+                link.state.wants_short_replies |= envelope.route == SHORT_REPLIES_WANTED;
             }
             let from = ReturnAddress { link: id, route: envelope.route, tag: envelope.tag };
             useful +=
@@ -123,6 +125,7 @@ impl IoThread {
                     ticket,
                     outcome,
                     now,
+                    link.as_ref().is_some_and(|it| it.state.wants_short_replies),
                     link.map(|it| &mut it.stream.socket.unsent),
                 );
             }

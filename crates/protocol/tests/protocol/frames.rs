@@ -5,6 +5,7 @@ use tallyguard_protocol::frame::{Answer, BadFrame, Caller, MAX_FRAME, SessionRoo
 use tallyguard_protocol::ids::{CellId, Digest, MachineTag, OwnerId, ProgramId, Route, VolumeId};
 use tallyguard_protocol::keys::{CellSecret, Secret};
 use tallyguard_protocol::record::{Command, Record, Sender, VolumeState};
+use tallyguard_protocol::short_reply::ShortReply;
 use tallyguard_protocol::wire::Malformed;
 
 const LONGEST: Command = Command::Advance { counter: u64::MAX, digest: Digest([9; 32]) };
@@ -40,18 +41,50 @@ fn with_each_bit_flipped(bytes: &[u8]) -> impl Iterator<Item = Vec<u8>> {
     })
 }
 
+/// What [`LONGEST`] from `caller(1)` makes of its volume.
+const ADVANCED: Record = Record {
+    counter: u64::MAX,
+    digest: Digest([9; 32]),
+    owner: Some(OwnerId([1; 16])),
+    epoch: u64::MAX,
+    security_version: u32::MAX,
+    moves: u32::MAX,
+};
+
+#[test]
+fn a_short_reply_is_restored_exactly_or_not_believed() {
+    let live = |record| Answer::VolumeState(VolumeState::Live(record));
+    let (request, whole) = exchange(live(ADVANCED));
+    let (opened, reply_to) = cell(1).open_request(&request).unwrap();
+    let mut short = Vec::new();
+    ShortReply::new(&opened, live(ADVANCED)).unwrap().seal(&reply_to, live(ADVANCED), &mut short);
+    let restored = |short: &[u8], request: &[u8]| {
+        let mut frame = Vec::new();
+        ShortReply::restore(short, request, &mut frame).ok().map(|()| frame)
+    };
+    assert_eq!(restored(&short, &request), Some(whole.clone()));
+
+    let session = cell(1).session(caller(1));
+    let altered_replies = with_each_bit_flipped(&short).map(|short| restored(&short, &request));
+    let altered_requests = with_each_bit_flipped(&request).map(|it| restored(&short, &it));
+    for frame in altered_replies.chain(altered_requests).flatten() {
+        assert!(frame == whole || session.open_reply(&frame).is_err());
+    }
+
+    for other in [
+        Record { counter: 7, ..ADVANCED },
+        Record { digest: Digest([8; 32]), ..ADVANCED },
+        Record { owner: None, ..ADVANCED },
+        Record { security_version: 7, ..ADVANCED },
+    ] {
+        assert_eq!(ShortReply::new(&opened, live(other)), None);
+    }
+}
+
 #[test]
 fn the_longest_frames_fit_and_a_reply_names_its_request() {
-    let record = Record {
-        counter: u64::MAX,
-        digest: Digest([9; 32]),
-        owner: Some(OwnerId([1; 16])),
-        epoch: u64::MAX,
-        security_version: u32::MAX,
-        moves: u32::MAX,
-    };
     let to = CellRef { id: CellId([1; 32]), route: Route([1; 8]) };
-    for volume_state in [VolumeState::Live(record), VolumeState::Moved { to, moves: u32::MAX }] {
+    for volume_state in [VolumeState::Live(ADVANCED), VolumeState::Moved { to, moves: u32::MAX }] {
         let (request, reply) = exchange(Answer::VolumeState(volume_state));
         assert!(request.len().max(reply.len()) <= MAX_FRAME);
         let reply = cell(1).session(caller(1)).open_reply(&reply).unwrap();
