@@ -13,6 +13,7 @@ pub mod data_dir;
 pub mod directory;
 pub mod document;
 mod error;
+mod file_lock;
 mod first_program;
 pub mod floor_records;
 pub mod floors;

@@ -1,6 +1,7 @@
 //! One live mesh for each directory. A second would recover a cell that is still serving.
 
 use crate::document::{create_dir, exists};
+use crate::file_lock::FileLock;
 use crate::mesh_dir::{AUTHORITY, CONFIG};
 use crate::waiting::retry;
 use crate::{invalid, unavailable};
@@ -11,7 +12,9 @@ use std::time::Duration;
 
 const FILE: &str = "dev.lock";
 
-pub struct Lock(File);
+pub struct Lock {
+    _held: FileLock,
+}
 
 impl Lock {
     /// Refuses the directory of a real mesh before it creates anything there.
@@ -29,18 +32,11 @@ impl Lock {
             )),
             taken => Ok(taken?),
         })?;
-        Ok(Self(file))
+        Ok(Self { _held: FileLock(file) })
     }
 
     pub fn is_held(dir: &Path) -> bool {
         let Ok(file) = File::open(dir.join(FILE)) else { return false };
-        matches!(Self(file).0.try_lock_shared(), Err(TryLockError::WouldBlock))
-    }
-}
-
-impl Drop for Lock {
-    /// Closing is not enough while another thread's child, between fork and exec, shares the file.
-    fn drop(&mut self) {
-        let _ = self.0.unlock();
+        matches!(FileLock(file).0.try_lock_shared(), Err(TryLockError::WouldBlock))
     }
 }
