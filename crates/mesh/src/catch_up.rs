@@ -9,7 +9,7 @@ use std::time::Duration;
 use tallyguard_protocol::ids::MemberId;
 
 /// How long the leader, and then each peer that is asked, has before the next is asked.
-const PATIENCE: Duration = Duration::from_millis(4);
+const ASK_AFTER: Duration = Duration::from_millis(4);
 /// A voter that has been behind for this long without gaining an entry is stuck.
 const STUCK_AFTER: Duration = Duration::from_millis(200);
 /// A peer that asks again for what it was sent within this time gets nothing.
@@ -46,7 +46,7 @@ impl CatchUp {
         let ahead = || applied.clone().filter(|&(_, applied)| applied > committed);
         let furthest = ahead().map(|(_, applied)| applied).max();
         self.gap.take_if(|gap| gap.index <= committed || furthest.is_none());
-        let first = Gap { index: furthest?, asks: 0, next_ask: now + PATIENCE, last_gain: now };
+        let first = Gap { index: furthest?, asks: 0, next_ask: now + ASK_AFTER, last_gain: now };
         let gap = self.gap.get_or_insert(first);
         if has_gained {
             gap.last_gain = now;
@@ -58,7 +58,7 @@ impl CatchUp {
         let helper = peers.iter().position(|&peer| Some(peer) == self.helper).unwrap_or(0);
         let peer = peers[(helper + gap.asks) % peers.len()];
         gap.asks += 1;
-        gap.next_ask = now + PATIENCE.max((now - gap.last_gain) / 4).min(REPEAT_AFTER);
+        gap.next_ask = now + ASK_AFTER.max((now - gap.last_gain) / 4).min(REPEAT_AFTER);
         Some(peer)
     }
 

@@ -76,7 +76,7 @@ impl Reconciler<'_> {
         // One seat's host can supply nodes to admit and evict without end. Each seat has one
         // learner, so in this order that holds up no other seat.
         (self.admission().map(ReconcileStep::Change))
-            .or_else(|| self.swap())
+            .or_else(|| self.change_voters())
             .or_else(|| self.eviction().map(ReconcileStep::Change))
             .or_else(|| self.higher_level())
             .or_else(|| self.hand_over_if_unreached())
@@ -169,7 +169,7 @@ impl Reconciler<'_> {
             && joiners().all(|joiner| !self.is_ready(joiner) || age(joiner) < 2 * GATHER)
     }
 
-    fn swap(&self) -> Option<ReconcileStep> {
+    fn change_voters(&self) -> Option<ReconcileStep> {
         let membership = &self.state.membership;
         let mut choices: Vec<Choice> =
             membership.seats.values().filter_map(|seat| self.choice(seat)).collect();

@@ -16,7 +16,7 @@ use tallyguard_protocol::ids::{CellId, Hash};
 use tallyguard_succession::Challenge;
 
 /// Manifests can be signed with no network, so this is short.
-const PATIENCE: Duration = Duration::from_secs(1);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub const HOW_TO_CATCH_UP: &str = "Merge in the directory from which the cell was last recovered. \
     If that is lost, have the holders run `tallyguard root report`, and run `tallyguard recover`";
@@ -88,7 +88,7 @@ pub fn check(cell: &Cell) -> Result<bool> {
     let challenge = Challenge::new(nonce);
     directory::read_identities(cell)?.check_is_latest(&charter)?;
     let mut serves = false;
-    for (_, reply) in cell.ask_all(&challenge.request(), PATIENCE) {
+    for (_, reply) in cell.ask_all(&challenge.request(), ANSWER_TIMEOUT) {
         let Ok(AdminReply::Inspection(answer)) = reply else { continue };
         let Ok((signer, seen)) = answer.verify(&cell.authority) else { continue };
         // Only an identity that was activated signs such an answer, so a later one's need not be

@@ -26,7 +26,7 @@ const PASSED_OVER: Duration = Duration::from_millis(300);
 const DISTRUST: Duration = Duration::from_secs(60);
 
 pub(super) struct Election {
-    vacancy: Vacancy,
+    leaderless: Leaderless,
     /// Each with the time at which that ends.
     distrusted: BTreeMap<MemberId, Duration>,
     /// Differs between members, which keeps their retries apart.
@@ -35,7 +35,7 @@ pub(super) struct Election {
 
 /// All that is forgotten once there is a leader.
 #[derive(Default)]
-struct Vacancy {
+struct Leaderless {
     since: Option<Duration>,
     due: Option<Duration>,
     others_know: bool,
@@ -50,32 +50,32 @@ struct Vacancy {
 
 impl Election {
     pub fn new(me: MemberId) -> Self {
-        let (vacancy, distrusted) = Default::default();
-        Self { vacancy, distrusted, jitter: u64::from_le_bytes(me.0) }
+        let (leaderless, distrusted) = Default::default();
+        Self { leaderless, distrusted, jitter: u64::from_le_bytes(me.0) }
     }
 
     pub fn has_leader(&mut self) {
-        self.vacancy = Vacancy::default();
+        self.leaderless = Leaderless::default();
     }
 
     /// Cuts short the long wait that follows several failures, since the next attempt may succeed.
     pub fn try_afresh(&mut self) {
-        if self.vacancy.attempts > 1 {
-            self.vacancy.attempts = 0;
-            self.vacancy.due = None;
+        if self.leaderless.attempts > 1 {
+            self.leaderless.attempts = 0;
+            self.leaderless.due = None;
         }
     }
 
     /// The other voters are giving up on the leader at this moment too.
     pub fn others_know(&mut self) {
-        self.vacancy.others_know = true;
+        self.leaderless.others_know = true;
     }
 
     pub fn distrust(&mut self, leader: MemberId, now: Duration) {
         self.distrusted.retain(|_, until| now < *until);
         self.distrusted.insert(leader, now + DISTRUST);
         // We may have been without a leader for long, while the others had one.
-        self.vacancy.since = Some(now);
+        self.leaderless.since = Some(now);
     }
 
     pub fn distrusts(&self, member: MemberId, now: Duration) -> bool {
@@ -88,7 +88,7 @@ impl Election {
         if Bug::EveryCandidateIsHeard.is_planted() {
             return true;
         }
-        let Vacancy { since, voted_for, vote_stands_until, .. } = &self.vacancy;
+        let Leaderless { since, voted_for, vote_stands_until, .. } = &self.leaderless;
         let is_early = since.is_none_or(|since| now - since < PASSED_OVER);
         now >= *vote_stands_until
             && voted_for.get(&candidate).is_none_or(|&(_, heard_from)| now >= heard_from)
@@ -97,44 +97,44 @@ impl Election {
 
     /// Gives a candidate that has our pre-vote the time to ask for our vote, but only once.
     pub fn backed(&mut self, candidate: MemberId, now: Duration) {
-        if self.vacancy.backed.insert(candidate) || Bug::EveryCandidateIsHeard.is_planted() {
-            self.vacancy.due = self.vacancy.due.max(Some(now + 2 * TURN));
+        if self.leaderless.backed.insert(candidate) || Bug::EveryCandidateIsHeard.is_planted() {
+            self.leaderless.due = self.leaderless.due.max(Some(now + 2 * TURN));
         }
     }
 
     /// Gives the candidate, which may be this voter, the time to finish.
     pub fn voted_for(&mut self, candidate: MemberId, now: Duration) {
         let due = now + self.round();
-        let vacancy = &mut self.vacancy;
-        vacancy.due = vacancy.due.max(Some(due));
-        vacancy.vote_stands_until = now + ROUND;
-        let (votes, heard_from) = vacancy.voted_for.entry(candidate).or_default();
+        let leaderless = &mut self.leaderless;
+        leaderless.due = leaderless.due.max(Some(due));
+        leaderless.vote_stands_until = now + ROUND;
+        let (votes, heard_from) = leaderless.voted_for.entry(candidate).or_default();
         *heard_from = now + PASSED_OVER * (1 << (*votes).min(MAX_DOUBLINGS));
         *votes += 1;
     }
 
     /// Whether to campaign now, given that there is no leader and `rank` voters go before us.
     pub fn is_due(&mut self, now: Duration, rank: u32) -> bool {
-        let wait = if self.vacancy.others_know { AFTER_RESET } else { AFTER_SILENCE };
-        if now < *self.vacancy.due.get_or_insert(now + wait + TURN * rank) {
+        let wait = if self.leaderless.others_know { AFTER_RESET } else { AFTER_SILENCE };
+        if now < *self.leaderless.due.get_or_insert(now + wait + TURN * rank) {
             return false;
         }
-        self.vacancy.due = Some(now + self.round());
-        self.vacancy.attempts += 1;
+        self.leaderless.due = Some(now + self.round());
+        self.leaderless.attempts += 1;
         true
     }
 
     pub fn has_no_leader(&mut self, now: Duration) {
-        self.vacancy.since.get_or_insert(now);
+        self.leaderless.since.get_or_insert(now);
     }
 
     pub fn due(&self) -> Option<Duration> {
-        self.vacancy.due
+        self.leaderless.due
     }
 
     fn round(&mut self) -> Duration {
         self.jitter = self.jitter.rotate_left(7);
-        let round = ROUND * (1 << self.vacancy.attempts.min(MAX_DOUBLINGS));
+        let round = ROUND * (1 << self.leaderless.attempts.min(MAX_DOUBLINGS));
         round + round * u32::from(self.jitter as u8) / 512
     }
 }
