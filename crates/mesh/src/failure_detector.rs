@@ -9,8 +9,6 @@ use tallyguard_protocol::ids::{Hash, MemberId};
 /// Every node sends each linked peer a [`Heartbeat`] this often.
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(20);
 const SILENT: Duration = Duration::from_millis(300);
-/// A gap this long between two reviews means that this node was not running.
-const OWN_PAUSE: Duration = Duration::from_millis(500);
 /// A healthy member has applied what we had applied at least this long ago.
 const BEHIND: Duration = Duration::from_millis(500);
 
@@ -171,12 +169,7 @@ impl FailureDetector {
 
     /// Brings every judgement up to `now`.
     pub fn review(&mut self, now: Duration, own: Heartbeat, membership: &Membership) {
-        let gap = now - std::mem::replace(&mut self.now, now);
-        // We could hear nobody meanwhile, and the others may have been paused with us.
-        if gap >= OWN_PAUSE {
-            let heartbeats = self.contacts.values_mut().filter_map(|it| it.heartbeat.as_mut());
-            heartbeats.for_each(|(_, heard)| *heard += gap);
-        }
+        self.now = now;
         self.own = Heartbeat { report: self.own.report, level: self.level, ..own };
         self.own.report.configuration = configuration(membership);
         self.own.report.is_established |=
