@@ -42,5 +42,5 @@ follow a change of design: a connection goes on after a commit in doubt, a reade
 
 ## Not reached
 
-Failed syncs were read, and the reproducer of the lost volume was run, but no real disk was made to fail. The two gaps in [failed-syncs.md](failed-syncs.md) stand.
+Failed syncs were read, and the reproducer of the lost volume was run, but no real disk was made to fail. [That was done later](failed-syncs.md#on-a-real-disk).
 C and Rust ran under faults only in the project's own tests with 64 callers. No rate was measured again. A backup or a serialization was not fenced at each of its pages.

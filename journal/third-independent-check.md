@@ -54,16 +54,26 @@ pause undid. That is now fixed, and the test is unchanged.
 We weighed [this decision](keys-name-their-mesh.md) again, and kept it. An old program accepts only a delegation that names no mesh, and any such
 delegation holds in every older mesh with those roots, which is the fault itself. No deployed program stops: it runs on its own upgraded mesh and on `dev`. The
 one trap is a routine change of signing key on an upgraded mesh, and `signer new` and the changelog both say to rebuild first. On a new
-mesh a program of 0.2 exits 5 with `not_attested`, and its message does not name the cause.
+mesh a program of 0.2 exits 5 with `not_attested`, and its message does not name the cause. The tools now do.
 
 ## Left as it is
 
-- `manifest program` only warns when the cell does not answer, since manifests must be signable offline. An old directory can then pin a replaced identity.
 - With one signature, nothing stops a host and a second directory from finishing an abandoned founding. No existing manifest boots there.
 - A cell below level 3 keeps no guards beside its tips and no second copy of takeovers, so those two fixes begin once every node is upgraded.
 - Any order voids the roots' halt order, even a limited key's. The roots can still have the nodes stopped.
 - A move waits one second for each answer from its new cell, so it does not end while every commit there takes longer.
-- A `floors.json` of 0.2 can still be overwritten by a merge, until this release first records a floor in that directory.
+- A `floors.json` of 0.2 can still be overwritten by a merge, until this release first records a floor or drafts a plan in that directory.
+
+## A second reading of these fixes
+
+Another model read the fixes above, and [the cell's](checking-the-cell.md#a-voter-alone-in-its-term), and ran every reproducer of wrong answers, lost data and stopped cells on a release build. All passed.
+
+| Finding | Fix |
+|---|---|
+| Half of the fix for pauses could never run. The core's clock moves at most 20 ms in a step, so its failure detector never saw a gap of 500 ms. The links' half does the work. | That half is removed. |
+| A pending revocation whose directory failed to sync kept its file, and the repeated command took that for durable. | The command writes it again. |
+| The manual's merge follows a refused plan, and could still overwrite a `floors.json` of 0.2. | Drafting a plan splits that file first. |
+| `manifest program` only warned when the cell did not answer. | [It refuses](succession.md#what-was-chosen), unless the key or the operator knows the identity. |
 
 ## Not reached
 

@@ -37,6 +37,11 @@ pub(crate) fn record(cell: &Cell, floors: &FloorLevels) -> Result<()> {
     Ok(())
 }
 
+/// Gives each floor in release 0.2's one file a file of its own, before a merge can overwrite that.
+pub(crate) fn split_single_file(cell: &Cell) -> Result<()> {
+    in_single_file(&cell.dir)?.map_or(Ok(()), |floors| record(cell, &floors))
+}
+
 /// None if `order` sets no floor.
 fn file_for(cell: &Cell, order: &Action) -> Option<(FloorLevels, PathBuf)> {
     let (floor, kind) = (FloorLevels::of(order)?, OrderKind::of(order)?.as_str());
@@ -67,8 +72,9 @@ pub(crate) fn warn_if_still_pending(
 /// as pending, since a recovery must have it though the closed cell never heard of it.
 pub(crate) fn keep_pending(cell: &Cell, action: &Action, error: anyhow::Error) -> anyhow::Error {
     let is_undecided = !error.is::<OrderRefused>() && !error.is::<Invalid>();
-    let Some(floor) = FloorLevels::of(action).filter(|_| is_undecided) else { return error };
-    match record(cell, &floor) {
+    let Some((floor, path)) = file_for(cell, action).filter(|_| is_undecided) else { return error };
+    // This file is the only record, and an earlier command may have left it unsynced.
+    match record(cell, &floor).and_then(|()| floor.replace(&path)) {
         Ok(()) => error.context(format!(
             "the order is only pending in this directory, in {:?}. It holds once this command \
              succeeds, or a recovery that was planned here is confirmed",

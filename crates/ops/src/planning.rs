@@ -4,7 +4,7 @@ use crate::cell::{ANSWER_TIMEOUT, Cell, complaint};
 use crate::document::Document;
 use crate::founding::enrolled_seat;
 use crate::waiting::{in_parallel, retry};
-use crate::{MeshDir, directory, latest, unavailable};
+use crate::{MeshDir, directory, floor_records, latest, unavailable};
 use anyhow::Result;
 use serde::Serialize;
 use std::time::Duration;
@@ -41,6 +41,10 @@ pub fn take_up_source(
     waiver: bool,
     dry_run: bool,
 ) -> Result<(CellDirectory, VerifiedCharter)> {
+    if !dry_run {
+        // A directory that turns out to be old is mended by a merge.
+        floor_records::split_single_file(cell)?;
+    }
     let directory = directory::read_for_drafting(cell)?;
     let source = if waiver { directory.source_under_waiver() } else { directory.source() }?;
     if !dry_run && source.id() != cell.charter()?.id() {

@@ -120,6 +120,18 @@ fn pending_revocations_survive_commands_that_run_at_once_and_a_merge_of_director
 }
 
 #[test]
+fn a_revocation_that_release_0_2_left_survives_the_merge_that_a_refused_plan_leads_to() {
+    let mesh = three_nodes();
+    let single_file = mesh.cell().dir.join("floors.json");
+    let revoked = [MachineTag::new(mesh.local.dir().machine("host").unwrap())].into();
+    FloorLevels { revoked, ..<_>::default() }.replace(&single_file).unwrap();
+    mesh.cut_power();
+    mesh.plan_without(&[]).fails(1, "no safe plan");
+    FloorLevels::default().replace(&single_file).unwrap();
+    assert_eq!(directory::read(&mesh.cell()).unwrap().floors.revoked.len(), 1);
+}
+
+#[test]
 fn a_revocation_that_comes_between_the_two_signatures_is_not_passed_over() {
     let mesh = three_nodes();
     mesh.cut_power();
