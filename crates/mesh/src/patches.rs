@@ -14,7 +14,7 @@ use tallyguard_protocol::ids::{Hash, MemberId, VolumeId};
 use tallyguard_protocol::planted::{Bug, Size};
 use tallyguard_protocol::wire;
 
-/// In each shard.
+/// In each shard. It is a power of two.
 const BUCKETS: Size = Size { usual: 128, shrunk: 2 };
 /// Shrunk, different buckets often have the same hint.
 const HINT_MASK: Size = Size { usual: u32::MAX as usize, shrunk: 1 };
@@ -47,6 +47,7 @@ pub(crate) enum Done {
     Patched {
         name: SnapshotId,
         numbers: Range<usize>,
+        total: usize,
         shards: Option<Vec<Shard<Row>>>,
     },
 }
@@ -59,20 +60,30 @@ pub(crate) struct CachedPart {
     pub total: usize,
     /// For each number, the cache's shard that would hold its records. It may hold others too.
     pub sources: Vec<Shard<Row>>,
-    /// Of each bucket, once they are hashed.
-    pub hashes: Vec<Hash>,
+    /// Empty until its hints are made.
+    pub buckets: Buckets,
+}
+
+/// The encodings of some shards' buckets, each with its records in the order of their ids.
+#[derive(Debug, Default)]
+pub(crate) struct Buckets {
+    bytes: Vec<u8>,
+    ends: Vec<usize>,
 }
 
 impl SnapshotTask {
     pub fn run(self) -> TaskResult {
         TaskResult(match self.0 {
             Work::Hash { name, mut part } => {
-                part.hashes = part.shards().flat_map(hash_buckets).collect();
-                let (numbers, hints) = (part.numbers.clone(), part.hashes.iter().map(hint));
-                Done::Hashed {
-                    hints: SnapshotHints { name, numbers, hints: hints.collect() },
-                    part,
-                }
+                let shards = part.numbers.clone().zip(&part.sources);
+                part.buckets = Buckets::of(shards.map(|(number, source)| {
+                    source
+                        .iter()
+                        .filter(move |&(volume, _)| shard_among(part.total, volume) == number)
+                }));
+                let (numbers, hints) =
+                    (part.numbers.clone(), part.buckets.iter().map(hint).collect());
+                Done::Hashed { hints: SnapshotHints { name, numbers, hints }, part }
             }
             Work::Compare { to, hints, shards } => {
                 Done::Compared { to, patch: compare(&hints, &shards) }
@@ -80,6 +91,7 @@ impl SnapshotTask {
             Work::Patch { part, patch } => Done::Patched {
                 name: patch.name,
                 numbers: part.numbers.clone(),
+                total: part.total,
                 shards: part.patched(patch),
             },
         })
@@ -87,38 +99,57 @@ impl SnapshotTask {
 }
 
 impl CachedPart {
-    fn shards(&self) -> impl Iterator<Item = impl Iterator<Item = (VolumeId, &Row)>> {
-        self.numbers.clone().zip(&self.sources).map(move |(number, source)| {
-            source.iter().filter(move |&(volume, _)| shard_among(self.total, volume) == number)
-        })
-    }
-
-    fn patched(&self, patch: SnapshotPatch) -> Option<Vec<Shard<Row>>> {
+    fn patched(self, patch: SnapshotPatch) -> Option<Vec<Shard<Row>>> {
         let SnapshotPatch { replaced, rows: sent, kept, .. } = patch;
-        if kept != hash_of_kept(&self.hashes, &replaced) && !Bug::CacheIsTrusted.is_planted() {
+        if kept != self.buckets.hash_of_kept(&replaced) && !Bug::CacheIsTrusted.is_planted() {
             return None;
         }
-        let mut cached = self.shards();
+        let mut sources = self.sources.into_iter();
         let shard = |(at, sent): (usize, Vec<_>)| {
-            let is_kept = |&(volume, _): &(VolumeId, &Row)| {
-                !is_set(&replaced, at * BUCKETS.get() + bucket_of(volume))
-            };
-            let kept = cached.next().into_iter().flatten().filter(is_kept);
-            let mut rows =
-                Vec::with_capacity(sent.len() + self.sources.get(at).map_or(0, Shard::len));
-            rows.extend(kept.map(|(volume, row)| (volume, row.clone())).chain(sent));
-            Shard::new(rows)
+            let Some(source) = sources.next() else { return Shard::new(sent) };
+            source.patched(sent, |volume| {
+                shard_among(self.total, volume) == self.numbers.start + at
+                    && !is_set(&replaced, at * BUCKETS.get() + bucket_of(volume))
+            })
         };
         Some(sent.into_iter().enumerate().map(shard).collect())
     }
 }
 
+impl Buckets {
+    fn of<'a>(shards: impl Iterator<Item = impl Iterator<Item = (VolumeId, &'a Row)>>) -> Self {
+        let (mut buckets, mut rows) = (Self::default(), vec![Vec::new(); BUCKETS.get()]);
+        for shard in shards {
+            shard.for_each(|(volume, row)| rows[bucket_of(volume)].push((volume, row)));
+            for bucket in &mut rows {
+                bucket.sort_unstable_by_key(|&(volume, _)| u128::from_be_bytes(volume.0));
+                wire::PEER_LINK.encode_into(bucket, &mut buckets.bytes);
+                buckets.ends.push(buckets.bytes.len());
+                bucket.clear();
+            }
+        }
+        buckets
+    }
+
+    fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        let starts = [0].iter().chain(&self.ends);
+        starts.zip(&self.ends).map(|(&start, &end)| &self.bytes[start..end])
+    }
+
+    /// Each encoding says how long it is. BLAKE3 is several times as fast on one long input.
+    fn hash_of_kept(&self, replaced: &[u8]) -> Hash {
+        let kept = self.iter().enumerate().filter(|&(bucket, _)| !is_set(replaced, bucket));
+        let kept = Vec::from_iter(kept.map(|(_, encoding)| encoding)).concat();
+        Hash(blake3::derive_key("tallyguard kept records", &kept))
+    }
+}
+
 /// Every bucket with no hint is sent, so a joiner that gives none gets the whole part.
 fn compare(hints: &SnapshotHints, shards: &[Shard<Row>]) -> SnapshotPatch {
-    let hashes: Vec<_> = shards.iter().flat_map(|shard| hash_buckets(shard.iter())).collect();
-    let mut replaced = vec![0; hashes.len().div_ceil(8)];
-    for (bucket, hash) in hashes.iter().enumerate() {
-        let differs = hints.hints.get(bucket) != Some(&hint(hash));
+    let buckets = Buckets::of(shards.iter().map(Shard::iter));
+    let mut replaced = vec![0; buckets.ends.len().div_ceil(8)];
+    for (bucket, encoding) in buckets.iter().enumerate() {
+        let differs = hints.hints.get(bucket) != Some(&hint(encoding));
         replaced[bucket / 8] |= u8::from(differs) << (bucket % 8);
     }
     let differing = |(at, shard): (usize, &Shard<Row>)| {
@@ -130,42 +161,27 @@ fn compare(hints: &SnapshotHints, shards: &[Shard<Row>]) -> SnapshotPatch {
         name: hints.name,
         first: hints.numbers.start,
         rows: shards.iter().enumerate().map(differing).collect(),
-        kept: hash_of_kept(&hashes, &replaced),
+        kept: buckets.hash_of_kept(&replaced),
         replaced,
     }
 }
 
 /// The bytes before this one pick the shard.
 fn bucket_of(volume: VolumeId) -> usize {
-    usize::from(volume.0[7]) % BUCKETS.get()
+    usize::from(volume.0[7]) & (BUCKETS.get() - 1)
 }
 
 fn is_set(bits: &[u8], bit: usize) -> bool {
     bits.get(bit / 8).is_some_and(|byte| byte >> (bit % 8) & 1 == 1)
 }
 
-fn hint(hash: &Hash) -> [u8; 4] {
-    let start = u32::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"));
-    (start & HINT_MASK.get() as u32).to_le_bytes()
-}
-
-/// BLAKE3 of each bucket's records, in the order of their ids.
-fn hash_buckets<'a>(shard: impl Iterator<Item = (VolumeId, &'a Row)>) -> Vec<Hash> {
-    let mut rows: Vec<_> = shard.collect();
-    rows.sort_unstable_by_key(|&(volume, _)| (bucket_of(volume), u128::from_be_bytes(volume.0)));
-    let (mut rest, mut encoding) = (&rows[..], Vec::new());
-    let hash = |bucket| {
-        let held = rest.iter().take_while(|&&(volume, _)| bucket_of(volume) == bucket).count();
-        encoding.clear();
-        wire::PEER_LINK.encode_into(&rest[..held], &mut encoding);
-        rest = &rest[held..];
-        Hash(blake3::hash(&encoding).into())
-    };
-    (0..BUCKETS.get()).map(hash).collect()
-}
-
-fn hash_of_kept(hashes: &[Hash], replaced: &[u8]) -> Hash {
-    let kept = hashes.iter().enumerate().filter(|&(bucket, _)| !is_set(replaced, bucket));
-    let kept: Vec<u8> = kept.flat_map(|(_, hash)| hash.0).collect();
-    Hash(blake3::derive_key("tallyguard kept records", &kept))
+/// A quick checksum. It is ours because two releases must agree on it, or every record is sent.
+fn hint(encoding: &[u8]) -> [u8; 4] {
+    const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
+    let mix = |sum: u64, word: u64| (sum ^ word).wrapping_mul(ODD).rotate_left(32);
+    let (words, rest) = encoding.as_chunks();
+    let words = words.iter().map(|&word| u64::from_le_bytes(word));
+    let last = rest.iter().fold(0, |word, &byte| word << 8 | u64::from(byte));
+    let sum = words.chain([last, 0]).fold(0, mix);
+    (sum as u32 & HINT_MASK.get() as u32).to_le_bytes()
 }

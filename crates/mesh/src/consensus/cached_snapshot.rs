@@ -45,15 +45,15 @@ impl CachedSnapshot {
     }
 
     /// Begins another part, if the window has room.
-    pub fn next_task(&mut self, cache: &VolumeMap<Row>) -> Option<SnapshotTask> {
+    pub fn next_task(&mut self, cache: &mut VolumeMap<Row>) -> Option<SnapshotTask> {
         if self.next >= self.total || self.open.len() >= WINDOW.get() {
             return None;
         }
         let numbers = self.part_from(self.next);
         self.next = numbers.end;
         self.open.insert(numbers.start);
-        let sources = numbers.clone().map(|number| cache.ancestor_of(number).clone()).collect();
-        let part = CachedPart { numbers, total: self.total, sources, hashes: Vec::new() };
+        let sources = numbers.clone().map(|number| cache.take_shard(number, self.total)).collect();
+        let part = CachedPart { numbers, total: self.total, sources, buckets: <_>::default() };
         Some(SnapshotTask(Work::Hash { name: self.name, part }))
     }
 
@@ -71,28 +71,32 @@ impl CachedSnapshot {
     /// For a part whose hints misled the leader. A patch that arrives twice cannot pass for the
     /// answer, since its hash covers records that this part no longer has.
     pub fn ask_for_whole(&mut self, numbers: Range<usize>) -> SnapshotHints {
-        let (sources, hashes) = Default::default();
+        let (sources, buckets) = Default::default();
         self.await_patch(CachedPart {
             numbers: numbers.clone(),
             total: self.total,
             sources,
-            hashes,
+            buckets,
         });
         SnapshotHints { name: self.name, numbers, hints: Vec::new() }
     }
 
-    /// The cache takes the new shards in place of its own, so that the two are not both in memory.
+    /// The cache gets the new shards in place of those that were taken, in case this transfer fails.
     pub fn finish_part(
         &mut self,
         first: usize,
+        total: usize,
         shards: Vec<Shard<Row>>,
         cache: &mut VolumeMap<Row>,
     ) {
-        if !self.is_open(&(first..first + shards.len())) {
+        // Another member's snapshot of the same name may have had other shards.
+        if total != self.total || !self.is_open(&(first..first + shards.len())) {
             return;
         }
         self.open.remove(&first);
-        (first..).zip(&shards).for_each(|(number, it)| cache.refresh_shard(number, self.total, it));
+        (first..)
+            .zip(&shards)
+            .for_each(|(number, it)| drop(cache.replace_shard(number, total, it.clone())));
         self.finished.insert(first, shards);
     }
 

@@ -102,11 +102,13 @@ impl Consensus {
                 snapshot.await_patch(part);
                 out.push(Message::SnapshotHints(hints).to(snapshot.leader));
             }
-            Done::Patched { name, numbers, shards } => {
+            Done::Patched { name, numbers, total, shards } => {
                 let Some(snapshot) = self.incoming_snapshot.cached(name) else { return };
                 let Some(cache) = &mut self.cache else { return };
                 match shards {
-                    Some(shards) => snapshot.finish_part(numbers.start, shards, &mut cache.0),
+                    Some(shards) => {
+                        snapshot.finish_part(numbers.start, total, shards, &mut cache.0)
+                    }
                     None => {
                         let hints = snapshot.ask_for_whole(numbers);
                         out.push(Message::SnapshotHints(hints).to(snapshot.leader));
@@ -119,8 +121,8 @@ impl Consensus {
 
     fn continue_patching<T>(&mut self, name: SnapshotId, out: &mut Vec<Output<T>>) {
         let Some(snapshot) = self.incoming_snapshot.cached(name) else { return };
-        let (Some(cache), leader) = (&self.cache, snapshot.leader) else { return };
-        out.extend(std::iter::from_fn(|| snapshot.next_task(&cache.0)).map(Output::Task));
+        let (Some(cache), leader) = (&mut self.cache, snapshot.leader) else { return };
+        out.extend(std::iter::from_fn(|| snapshot.next_task(&mut cache.0)).map(Output::Task));
         if let Some(state) = self.incoming_snapshot.take_if_patched() {
             out.push(Message::SnapshotAck(SnapshotAck { name, parts: ALL_PARTS }).to(leader));
             self.restore(leader, name.term, state);

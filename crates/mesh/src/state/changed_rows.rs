@@ -28,6 +28,11 @@ impl StateMachine {
         }
     }
 
+    /// Call once a tick.
+    pub fn settle_rows(&mut self) {
+        self.state.rows.settle_some();
+    }
+
     /// How many rows the next checkpoint would hold, at most.
     pub fn checkpoint_rows(&self) -> usize {
         match self.state.has_record_files() {

@@ -48,6 +48,11 @@ impl<V> Shard<V> {
         newest.or_else(|| self.base.get(volume))
     }
 
+    #[cfg(test)]
+    pub(super) fn rows_in_layers(&self) -> usize {
+        self.layers.iter().map(|layer| layer.len()).sum()
+    }
+
     /// None too if a snapshot or a layer is in the way.
     #[inline]
     pub(super) fn get_in_place(&mut self, volume: VolumeId) -> Option<&mut V> {
@@ -77,7 +82,7 @@ impl<V> Shard<V> {
 
 impl<V: Clone + Default> Shard<V> {
     pub(super) fn insert(&mut self, volume: VolumeId, value: V) {
-        self.merge_some();
+        self.merge_some(MERGE_STEP);
         let is_shared = |layer: &Arc<_>| Arc::strong_count(layer) > 1;
         if self.layers.last().map_or(self.base.is_shared(), is_shared) {
             match self.layers.len() {
@@ -96,6 +101,25 @@ impl<V: Clone + Default> Shard<V> {
         self.len += usize::from(is_new);
     }
 
+    /// Its rows that are kept, and `others`, none of whose volumes is.
+    pub fn patched(
+        mut self,
+        others: Vec<(VolumeId, V)>,
+        is_kept: impl Fn(VolumeId) -> bool,
+    ) -> Self {
+        let dropped = self.iter().filter(|&(volume, _)| !is_kept(volume)).count();
+        let overwritten = others.iter().filter(|&&(volume, _)| self.get(volume).is_some()).count();
+        if dropped == overwritten && others.len() < self.len && !self.base.is_shared() {
+            others.into_iter().for_each(|(volume, value)| self.insert(volume, value));
+        } else {
+            self.rebuild(|rows| {
+                rows.retain(|&(volume, _)| is_kept(volume));
+                rows.extend(others);
+            });
+        }
+        self
+    }
+
     /// Makes the shard afresh from what `change` leaves of its rows, which must keep their volumes.
     pub(super) fn rebuild<R>(&mut self, change: impl FnOnce(&mut Vec<(VolumeId, V)>) -> R) -> R {
         let mut rows = Vec::with_capacity(self.len);
@@ -112,20 +136,23 @@ impl<V: Clone + Default> Shard<V> {
         if self.layers.is_empty() { self.base.unshare() } else { self.rebuild(|_| ()) }
     }
 
-    fn merge_some(&mut self) {
-        let Some((top, below)) = self.layers.split_last_mut() else { return };
-        let Some(top) = Arc::get_mut(top) else { return };
-        let rows = top.extract_if(|_, _| true).take(MERGE_STEP);
+    /// Moves up to `limit` rows out of the top layer. Returns how many, or 0 if it is shared.
+    pub(super) fn merge_some(&mut self, limit: usize) -> usize {
+        let Some((top, below)) = self.layers.split_last_mut() else { return 0 };
+        let Some(top) = Arc::get_mut(top) else { return 0 };
+        let merged = limit.min(top.len());
+        let rows = top.extract_if(|_, _| true).take(limit);
         match below.last_mut().map(Arc::get_mut) {
             Some(Some(layer)) => layer.extend(rows),
             None if !self.base.is_shared() => {
                 rows.for_each(|(volume, value)| self.base.insert(volume, value))
             }
-            _ => return,
+            _ => return 0,
         }
         if top.is_empty() {
             self.layers.pop();
         }
+        merged
     }
 }
 

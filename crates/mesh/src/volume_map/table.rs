@@ -87,6 +87,11 @@ impl<V> Table<V> {
         self.index[hash(volume) & (self.index.len() - 1)] as usize ^ Arc::strong_count(&self.rows)
     }
 
+    /// Reads what a clone changes. The result means nothing.
+    pub fn touch_counts(&self) -> usize {
+        Arc::strong_count(&self.index) ^ Arc::strong_count(&self.rows)
+    }
+
     /// Reads no row, so it may give another volume's.
     #[inline]
     pub fn guess(&self, volume: VolumeId) -> &KeyedValue<V> {

@@ -11,21 +11,23 @@ fn volume(number: usize) -> VolumeId {
 }
 
 #[derive(Debug, Clone)]
-enum ReconcileStep {
+enum Step {
     Write { first: usize, count: usize },
     RemoveOdd { shard: usize },
+    Settle,
     Snapshot,
     DropSnapshot(usize),
 }
 
-fn step() -> impl Strategy<Value = ReconcileStep> {
-    let write = |(first, count)| ReconcileStep::Write { first, count };
+fn step() -> impl Strategy<Value = Step> {
+    let write = |(first, count)| Step::Write { first, count };
     prop_oneof![
         2 => (0..3000usize, 1..600usize).prop_map(write),
         4 => (0..3000usize, 1..10usize).prop_map(write),
-        1 => any::<usize>().prop_map(|shard| ReconcileStep::RemoveOdd { shard }),
-        3 => Just(ReconcileStep::Snapshot),
-        2 => any::<usize>().prop_map(ReconcileStep::DropSnapshot),
+        1 => any::<usize>().prop_map(|shard| Step::RemoveOdd { shard }),
+        2 => Just(Step::Settle),
+        3 => Just(Step::Snapshot),
+        2 => any::<usize>().prop_map(Step::DropSnapshot),
     ]
 }
 
@@ -44,18 +46,19 @@ proptest! {
         let (mut map, mut model, mut snapshots) = (VolumeMap::default(), BTreeMap::new(), vec![]);
         for (value, step) in steps.into_iter().enumerate() {
             match step {
-                ReconcileStep::Write { first, count } => (first..first + count).for_each(|number| {
+                Step::Write { first, count } => (first..first + count).for_each(|number| {
                     map.insert(volume(number), value);
                     model.insert(volume(number), value);
                 }),
-                ReconcileStep::RemoveOdd { shard } => {
+                Step::RemoveOdd { shard } => {
                     let shard = shard % map.shard_count();
                     model.retain(|&volume, value| map.shard_of(volume) != shard || *value % 2 == 0);
                     map.remove_from_shard(shard, |_, value| value % 2 == 1);
                 }
-                ReconcileStep::Snapshot => snapshots.push((map.clone(), model.clone())),
-                ReconcileStep::DropSnapshot(_) if snapshots.is_empty() => {}
-                ReconcileStep::DropSnapshot(at) => {
+                Step::Settle => map.settle_some(),
+                Step::Snapshot => snapshots.push((map.clone(), model.clone())),
+                Step::DropSnapshot(_) if snapshots.is_empty() => {}
+                Step::DropSnapshot(at) => {
                     let (map, model) = snapshots.remove(at % snapshots.len());
                     assert_same(&map, &model);
                 }
@@ -97,6 +100,22 @@ fn shards_stay_small_and_writes_beside_two_snapshots_copy_no_row_and_leave_none_
     drop(snapshots);
     (0..2).for_each(|_| write_all(&mut map));
     assert_eq!((copies.get(), rows_in_memory()), (0, VOLUMES));
+}
+
+#[test]
+fn the_layers_of_a_snapshot_that_is_gone_are_merged_with_no_further_write() {
+    const VOLUMES: usize = 5_000;
+    let mut map = VolumeMap::default();
+    (0..VOLUMES).for_each(|number| map.insert(volume(number), 0));
+    let snapshot = map.clone();
+    (0..VOLUMES).for_each(|number| map.insert(volume(number), 1));
+    let mut rows_left_in_layers = || {
+        (0..VOLUMES.div_ceil(SETTLE_ROWS.usual)).for_each(|_| map.settle_some());
+        map.shards.iter().map(Shard::rows_in_layers).sum::<usize>()
+    };
+    assert_eq!(rows_left_in_layers(), VOLUMES);
+    drop(snapshot);
+    assert_eq!(rows_left_in_layers(), 0);
 }
 
 #[test]

@@ -15,8 +15,9 @@ use std::thread::JoinHandle;
 pub use tallyguard_control::data_dir::SEGMENT_SIZE;
 use tallyguard_enclave::Dir;
 
-/// The most spent segments that wait to be used again.
-pub const MAX_SPENT: usize = 16;
+/// The most spent segments that wait to be used again. With 400,000 tips about 20 lie between
+/// two checkpoints, and twice that if one is skipped.
+pub const MAX_SPENT: usize = 40;
 const FILL_STEP: usize = 256 << 10;
 
 pub struct Segment {
