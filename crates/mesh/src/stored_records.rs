@@ -24,8 +24,8 @@ pub struct RecordUpdate {
 /// One frame of a file of records. Each is decoded by itself, so a reader can use every core.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum RecordPiece {
-    /// The next of a map's `total` shards.
-    Shards { total: usize, shards: Vec<Shard<Row>> },
+    /// The next of a map's shards. Its checkpoint says how many frames the file has.
+    Shards(Vec<Shard<Row>>),
     /// They replace those of earlier pieces.
     Changed(Vec<(VolumeId, Row)>),
 }
@@ -46,10 +46,8 @@ impl RecordUpdate {
         only: Option<&'a [VolumeId]>,
     ) -> Box<dyn Iterator<Item = RecordPiece> + 'a> {
         let Some(volumes) = only else {
-            let total = self.rows.shard_count();
             let pieces = self.rows.shards().chunks(PIECE_SHARDS.get());
-            let piece = move |shards: &[_]| RecordPiece::Shards { total, shards: shards.to_vec() };
-            return Box::new(pieces.map(piece));
+            return Box::new(pieces.map(|shards| RecordPiece::Shards(shards.to_vec())));
         };
         let piece = |volumes: &[VolumeId]| {
             self.rows.prefetch(volumes.iter().copied());
@@ -64,30 +62,23 @@ impl RecordUpdate {
 #[derive(Default)]
 pub(crate) struct StoredRecords {
     shards: Vec<Shard<Row>>,
-    rows: Option<VolumeMap<Row>>,
+    changed: Vec<Vec<(VolumeId, Row)>>,
 }
 
 impl StoredRecords {
     pub fn add(&mut self, piece: RecordPiece) {
         match piece {
-            RecordPiece::Shards { total, shards } => {
-                self.shards.extend(shards);
-                if self.shards.len() == total {
-                    self.rows = VolumeMap::from_shards(std::mem::take(&mut self.shards));
-                }
-            }
-            RecordPiece::Changed(changed) => {
-                let rows = self.rows.get_or_insert_default();
-                rows.prefetch(changed.iter().map(|&(volume, _)| volume));
-                changed.into_iter().for_each(|(volume, row)| rows.insert(volume, row));
-            }
+            RecordPiece::Shards(shards) => self.shards.extend(shards),
+            RecordPiece::Changed(changed) => self.changed.push(changed),
         }
     }
 
     /// All the records of a checkpoint that itself holds `latest`.
     pub fn beneath(&mut self, latest: VolumeMap<Row>) -> VolumeMap<Row> {
-        let Some(mut rows) = self.rows.take() else { return latest };
-        latest.iter().for_each(|(volume, row)| rows.insert(volume, row.clone()));
+        let Self { shards, changed } = std::mem::take(self);
+        let Some(mut rows) = VolumeMap::from_shards(shards) else { return latest };
+        let changed = changed.iter().flatten().map(|(volume, row)| (*volume, row));
+        rows.insert_all(changed.chain(latest.iter()));
         rows
     }
 }

@@ -73,13 +73,13 @@ impl StateMachine {
     /// Why the leader should not propose `batch`, if there is a reason.
     pub fn objection_to(&self, batch: &CheckedBatch) -> Option<String> {
         let CheckedBatch { import, left_out, has_limited_signer } = batch;
-        let new = self.state.count_new(import.volumes.iter().map(|&(volume, _)| volume));
+        let new = || self.state.count_new(import.volumes.iter().map(|&(volume, _)| volume));
         match self.certain_refusal(import) {
             Some(refusal) => Some(refusal.to_string()),
             None if self.state.imports.has_used(import) => {
                 left_out.as_ref().map(|it| it.to_string())
             }
-            None => (*has_limited_signer && new > self.state.room_for_limited_keys())
+            None => (*has_limited_signer && new() > self.state.room_for_limited_keys())
                 .then(|| OrderRefused::ShareOfRecordsUsed.to_string()),
         }
     }

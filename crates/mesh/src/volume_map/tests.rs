@@ -119,6 +119,22 @@ fn the_layers_of_a_snapshot_that_is_gone_are_merged_with_no_further_write() {
 }
 
 #[test]
+fn many_changes_at_once_give_the_map_that_they_give_one_by_one() {
+    for (before, changes) in [(0, 3_000), (700, 100), (40_000, 30_000), (60_000, 150_000)] {
+        let (mut map, mut model) = (VolumeMap::default(), BTreeMap::new());
+        (0..before).for_each(|number| map.insert(volume(number), 0));
+        model.extend((0..before).map(|number| (volume(number), 0)));
+        // A third of them change a volume for the second time.
+        let changed = |at: usize| (volume(before / 2 + at % (changes * 2 / 3)), at);
+        let changes: Vec<_> = (0..changes).map(changed).collect();
+        map.insert_all(changes.iter().map(|(volume, value)| (*volume, value)));
+        model.extend(changes);
+        assert_same(&map, &model);
+        assert_eq!(map.shard_count(), model.len().div_ceil(SHARD_ROWS.usual));
+    }
+}
+
+#[test]
 fn pages_give_each_volume_once_while_the_map_grows_between_them() {
     let id = |number: usize| VolumeId::new(Lineage([1; 32]), &number.to_string());
     for (before, limit) in [(0, 5), (1, 1), (500, 7), (3_000, 100), (20_000, 2_048)] {

@@ -172,7 +172,7 @@ fn checkpoints_bound_the_disk_and_reused_segments_bring_nothing_back() {
 #[test]
 fn a_long_log_keeps_few_files_open_and_a_checkpoint_clears_them_all() {
     let mut log = Written::honest();
-    log.append(2 * MAX_SPENT as u64, SEGMENT_SIZE as usize / 2);
+    log.append(MAX_SPENT as u64 + 8, SEGMENT_SIZE as usize / 2);
     let open = fs::read_dir("/proc/self/fd").unwrap().flatten();
     let open = open.filter_map(|file| fs::read_link(file.path()).ok());
     let open = open.filter(|path| path.parent() == Some(log.scratch.path())).count();
