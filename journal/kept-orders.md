@@ -53,3 +53,6 @@ That still left an order which was withheld, or sent to only a minority, valid f
 
 Each launch obeys once, since it then exits. The simulator now withholds and replays such orders, has a thief ask for a halt between two leaders, and sends orders from a
 mesh with the same roots. It catches each old rule as a planted bug.
+
+The thief found a real case in seed 3904. A node with no seat and no state took two nodes like itself for a restarted majority, because it counted the seats of an old config, and so it obeyed
+while three voters served. It now also counts the machines that it hears with state.

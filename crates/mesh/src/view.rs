@@ -89,7 +89,8 @@ fn too_few_seats_remain(
         nodes.map(|(peer, _)| peer.machine).collect()
     };
     let restarted = machines(false).difference(&machines(true)).count();
-    let remaining = configured.saturating_sub(restarted);
+    // The config may be older than the seats, and list fewer machines than are heard with state.
+    let remaining = configured.saturating_sub(restarted).max(machines(true).len());
     remaining <= usize::from(membership.wanted_voters / 2)
 }
 
