@@ -1,10 +1,16 @@
 """The programs of `callers/` that use SQLite, and the database that they work on."""
 
+import importlib
+import shutil
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from harness import CHECKOUT, Program, build_c, build_python
 
 STYLES = ("statement", "closure", "begin")
+FRAMEWORK_STYLES = ("SQLAlchemy", "SQLAlchemy-autocommit", "Django", "Django-atomic")
 SET_UP = """
     BEGIN IMMEDIATE;
     CREATE TABLE IF NOT EXISTS items (k INTEGER PRIMARY KEY, n, filling);
@@ -34,3 +40,15 @@ def build(folder: Path, examples: Path) -> dict[str, Program]:
 
 def set_up(program: Program, keys: int = 1, size: int = 0) -> Program:
     return [*program, " ".join(SET_UP.format(keys=keys, size=size).split())]
+
+
+@contextmanager
+def framework_packages() -> Iterator[str]:
+    """A copy of Django and SQLAlchemy that an enclave may read."""
+    with tempfile.TemporaryDirectory() as folder:
+        Path(folder).chmod(0o755)
+        for name in ("asgiref", "django", "sqlalchemy", "sqlparse"):
+            (source,) = importlib.import_module(name).__path__
+            shutil.copytree(source, Path(folder, name), ignore=shutil.ignore_patterns("*.po"))
+        shutil.copy(importlib.import_module("typing_extensions").__file__ or "", folder)
+        yield folder

@@ -10,7 +10,7 @@ from itertools import chain
 from statistics import median, quantiles
 
 import connections
-from harness import CHECKOUT, Mesh, Program, build_callers
+from harness import CHECKOUT, Mesh, Program, build_callers, build_python
 
 CALLERS = 64
 BURST_MS = 500
@@ -107,3 +107,13 @@ def time_connections(mesh: Mesh, rounds: int = 3) -> None:
         programs = {name: connections.set_up(it, keys, size) for name, it in built.items()}
         time_load(mesh, programs, connections.STYLES, keys, size, rounds)
         time_load(mesh, {"Python": programs["Python"]}, ["shared"], keys, size, rounds)
+
+
+def time_frameworks(mesh: Mesh, rounds: int = 3) -> None:
+    script = CHECKOUT / "bindings/callers/many_sessions.py"
+    built = build_python(script, mesh.folder / "many_sessions.pyz")
+    print_heading("Transactions a second through a framework")
+    with connections.framework_packages() as packages:
+        for keys, size in SQLITE_LOADS:
+            programs = {"Python": connections.set_up([*built, packages], keys, size)}
+            time_load(mesh, programs, connections.FRAMEWORK_STYLES, keys, size, rounds)

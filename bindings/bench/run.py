@@ -24,7 +24,7 @@ from pathlib import Path
 from statistics import median
 from time import perf_counter
 
-from callers import time_callers, time_connections
+from callers import time_callers, time_connections, time_frameworks
 from harness import CHECKOUT, SPEEDTEST, Guest, Mesh, Program, build_c, build_python, dev_mesh
 
 RELEASE = CHECKOUT / "target/release"
@@ -104,6 +104,9 @@ class Bench:
 
     def connections(self) -> None:
         time_connections(self.mesh)
+
+    def frameworks(self) -> None:
+        time_frameworks(self.mesh)
 
     def rows(self) -> None:
         commits, reads = [], []
@@ -185,7 +188,7 @@ class Bench:
 
 
 def main() -> None:
-    parts = ("calls", "callers", "connections", "rows", "loads", "speedtest1")
+    parts = ("calls", "callers", "connections", "frameworks", "rows", "loads", "speedtest1")
     parser = argparse.ArgumentParser(description="Times each interface against a dev mesh.")
     parser.add_argument("--only", choices=parts, action="append")
     chosen = parser.parse_args().only or parts

@@ -12,6 +12,7 @@ static inline tg_function tg_linked_sqlite(const char *name) {
     if (strcmp(name, #function) == 0) return (tg_function)function
     TG_OFFER(sqlite3_auto_extension);
     TG_OFFER(sqlite3_column_count);
+    TG_OFFER(sqlite3_column_int64);
     TG_OFFER(sqlite3_column_text);
     TG_OFFER(sqlite3_create_collation_v2);
     TG_OFFER(sqlite3_db_cacheflush);

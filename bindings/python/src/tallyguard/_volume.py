@@ -196,6 +196,9 @@ class Volume:
         """Opens a SQLite database in the volume. `options` are those of `sqlite3.connect`."""
         import sqlite3
 
+        from ._sql_connection import Connection
+
+        options.setdefault("factory", Connection)
         connection: sqlite3.Connection = sqlite3.connect(self.uri(database), uri=True, **options)
         return connection
 

@@ -1,16 +1,21 @@
 //! What `EXPLAIN` tells of a statement, with the views, triggers and indexes that it brings in.
 
+mod in_place;
+
 use crate::api::Connection;
-use crate::sql_text::mentions;
+use crate::sql_text::{is_update, mentions};
+use in_place::{ExplainedStep, is_in_place};
 
 /// `BINARY`, `NOCASE`, `RTRIM`, and the name under which the connection holds its guard.
 const OWN_COLLATIONS: usize = 4;
 
 /// A statement that runs none of the program's functions, collations or virtual tables, so that
 /// nothing it reads gets out before it ends.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy)]
 pub struct SelfContained {
     pub has_triggers: bool,
+    /// See [`in_place`].
+    pub is_in_place: bool,
     /// It looks for a row with the same rowid as its own.
     pub checks_rowid: bool,
     pub checks_unique: bool,
@@ -27,25 +32,31 @@ impl SelfContained {
         if mentions(sql, "changes") {
             return None;
         }
-        let (mut found, mut functions, mut has_virtual_table) =
-            (Self::default(), Vec::new(), false);
-        let mut tables_read = 0;
-        connection.query(&[b"EXPLAIN ", sql].concat(), |row| match row.text(1) {
-            b"Program" => found.has_triggers = true,
-            b"NotExists" => found.checks_rowid = true,
-            b"NoConflict" => found.checks_unique = true,
-            b"MemMax" => found.has_sequence = true,
-            b"OpenRead" | b"ReopenIdx" => tables_read += 1,
-            b"VOpen" | b"VBegin" | b"VUpdate" => has_virtual_table = true,
-            b"Function" | b"PureFunc" | b"AggStep" | b"AggStep1" => {
-                let call = row.text(5);
-                let name = call.rsplitn(2, |&byte| byte == b'(').last().unwrap_or_default();
-                functions.push(name.to_vec());
+        let (mut program, mut functions) = (Vec::new(), Vec::new());
+        connection.query(&[b"EXPLAIN ", sql].concat(), |row| {
+            let opcode = row.text(1).to_vec();
+            if matches!(&opcode[..], b"Function" | b"PureFunc" | b"AggStep" | b"AggStep1") {
+                let name = row.text(5).rsplitn(2, |&byte| byte == b'(').last();
+                functions.push(name.unwrap_or_default().to_vec());
             }
-            _ => {}
+            program.push(ExplainedStep { opcode, operands: [2, 3, 4].map(|at| row.integer(at)) });
         })?;
-        found.reads_other_table = tables_read > u32::from(found.has_sequence);
-        let is_self_contained = !has_virtual_table
+        let count = |opcodes: &[&str]| {
+            program
+                .iter()
+                .filter(|it| opcodes.iter().any(|name| name.as_bytes() == it.opcode))
+                .count()
+        };
+        let has_sequence = count(&["MemMax"]) > 0;
+        let found = Self {
+            has_triggers: count(&["Program"]) > 0,
+            is_in_place: is_update(sql) && is_in_place(&program),
+            checks_rowid: count(&["NotExists"]) > 0,
+            checks_unique: count(&["NoConflict"]) > 0,
+            has_sequence,
+            reads_other_table: count(&["OpenRead", "ReopenIdx"]) > usize::from(has_sequence),
+        };
+        let is_self_contained = count(&["VOpen", "VBegin", "VUpdate"]) == 0
             && are_built_in(connection, &functions)?
             && connection.count_rows(b"PRAGMA collation_list")? == OWN_COLLATIONS;
         is_self_contained.then_some(found)

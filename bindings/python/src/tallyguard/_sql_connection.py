@@ -1,0 +1,46 @@
+"""Connections whose `executemany` waits for the mesh once, and not for each row."""
+
+import sqlite3
+from collections.abc import Iterable
+from functools import partial
+from typing import Any
+
+from ._sqlite import is_withholding, withhold
+
+
+class Cursor(sqlite3.Cursor):
+    def executemany(self, sql: str, parameters: Iterable[Any], /) -> "Cursor":
+        # No code of the program's may run while nothing is confirmed, not even a generator.
+        if is_withholding() or getattr(self.connection, "calls_program", True):
+            return super().executemany(sql, parameters)
+        rows = parameters if type(parameters) is list else list(parameters)
+        run = partial(super().executemany, sql, rows)
+        return withhold(run) if len(rows) > 1 else run()
+
+
+class Connection(sqlite3.Connection):
+    calls_program = False
+    """Whether a statement could pass values to a function or a collation of the program's."""
+
+    def cursor(self, factory: Any = Cursor) -> Any:
+        return super().cursor(factory)
+
+    def executemany(self, sql: str, parameters: Iterable[Any], /) -> sqlite3.Cursor:
+        cursor: sqlite3.Cursor = self.cursor()
+        return cursor.executemany(sql, parameters)
+
+    def create_function(self, *arguments: Any, **options: Any) -> None:
+        self.calls_program = True
+        super().create_function(*arguments, **options)
+
+    def create_aggregate(self, *arguments: Any, **options: Any) -> None:
+        self.calls_program = True
+        super().create_aggregate(*arguments, **options)
+
+    def create_window_function(self, *arguments: Any) -> None:
+        self.calls_program = True
+        super().create_window_function(*arguments)
+
+    def create_collation(self, *arguments: Any) -> None:
+        self.calls_program = True
+        super().create_collation(*arguments)
