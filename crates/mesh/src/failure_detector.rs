@@ -153,6 +153,10 @@ impl FailureDetector {
         heartbeat.report.asks > self.last_report(from).asks
     }
 
+    pub fn has_answered(&self, member: MemberId, roll_call: u64) -> bool {
+        member == self.me || self.last_report(member).answers >= roll_call
+    }
+
     /// Whether each peer has answered the roll call, has gone silent, or is `left_out`.
     pub fn all_answered(&self, roll_call: u64, left_out: impl Fn(MemberId) -> bool) -> bool {
         self.heard().all(|(peer, it)| it.report.answers >= roll_call || left_out(peer.member))

@@ -68,6 +68,8 @@ pub enum Output<T> {
     },
     /// Whether the records that are left are kept for signing keys with no limits.
     ReserveReached(bool),
+    /// How many voters are heard, this node included. They share the boots.
+    VotersUp(usize),
     /// No recovery of this cell can need the logs that earlier launches left here.
     ForgetPredecessors,
     /// No recovery can need the logs of this identity that earlier launches left here, but these.

@@ -144,6 +144,7 @@ impl CoreLoop {
             Output::SendMigration { addresses, request, signer } => {
                 self.migration_sender.send_migration(addresses, request, signer)
             }
+            Output::VotersUp(voters) => self.io_threads.share_launches_among(voters),
             Output::ReserveReached(is_reached) => self.reserve.set_reached(is_reached),
             Output::Chartered(certificate) => self.enter_cell(certificate)?,
             Output::Activated(activation) => self.io_threads.show_activation(&activation),

@@ -212,9 +212,34 @@ impl<T> Member<T> {
         self.consensus.overrule_leader(is_outvoted && (finds_it_slow || leader == self.me), now);
     }
 
+    /// Call once a tick. A voter that has been away serves again only once it has caught up, or
+    /// relays would come back to it while it has most to do. After a pause, what it hears is old
+    /// until its roll call is answered.
+    pub(super) fn review_return(
+        &mut self,
+        failure_detector: &FailureDetector,
+        out: &mut Vec<Output<T>>,
+    ) {
+        let state = self.state_machine.state();
+        let membership = &state.membership;
+        let roll_call = self.roll_call_after_pause.unwrap_or(0);
+        let has_caught_up = membership.has_majority(|voter| {
+            failure_detector.has_answered(voter, roll_call)
+                && failure_detector.heartbeat(voter).is_some_and(|it| it.applied <= state.index)
+        });
+        self.is_returning = !has_caught_up && (!self.serves || roll_call > 0);
+        self.roll_call_after_pause.take_if(|_| has_caught_up);
+        let is_up = |&&voter: &&MemberId| failure_detector.heartbeat(voter).is_some();
+        let voters_up = membership.voters.iter().filter(is_up).count();
+        if std::mem::replace(&mut self.voters_up, voters_up) != voters_up {
+            out.push(Output::VotersUp(voters_up));
+        }
+    }
+
     /// Whether the other voters would serve our requests better than we do.
     pub(super) fn is_lagging(&self, now: Duration) -> bool {
-        self.catch_up.is_stuck(now)
+        self.is_returning
+            || self.catch_up.is_stuck(now)
             || self.state().membership.has_majority(|voter| self.links.blames(voter, self.me))
     }
 

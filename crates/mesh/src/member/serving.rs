@@ -5,7 +5,7 @@ use crate::failure_detector::FailureDetector;
 use crate::message::Message;
 use crate::output::Output;
 use crate::quorum::{Accepted, Effect, Round, TipsWorker, Vote, Waiter, accept};
-use crate::state::{Body, Row, Submission};
+use crate::state::{Row, Submission};
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, Inspection};
@@ -56,16 +56,14 @@ impl<T> Member<T> {
         }
     }
 
-    /// Proposes a voter's submission, if this node leads. The voter repeats what comes to nothing.
+    /// Proposes a voter's submission soon, if this node leads.
     pub fn propose_submission(&mut self, submission: Arc<Submission>) {
-        let this = (self.consensus.term(), submission.progress.submitted);
-        let members = &self.state_machine.state().membership.members;
-        self.last_proposed.retain(|member, _| members.contains_key(member));
-        if self.consensus.can_propose()
-            && self.last_proposed.get(&submission.member).is_none_or(|&last| last < this)
-        {
-            self.last_proposed.insert(submission.member, this);
-            self.consensus.propose(&Body::Submission(submission));
+        if self.consensus.can_propose() {
+            self.proposals.gather(submission, self.consensus.term());
+        }
+        // An order or a change of voters is waiting, which no program's host can cause.
+        if self.state().rules.is_draining() {
+            self.proposals.propose(&mut self.consensus, self.state_machine.state());
         }
     }
 

@@ -50,6 +50,8 @@ use via_follower::ViaFollower;
 
 /// A longer gap between polls means that this node was not running, not that others weren't.
 const LONGEST_STEP: Duration = Duration::from_millis(20);
+/// After a gap this long, the relays have gone elsewhere.
+const LONG_PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_SLEEP: Duration = Duration::from_millis(5);
 
 /// Why a node was launched. One never turns into another: founding is no fallback of joining.
@@ -324,9 +326,13 @@ impl<T> Node<T> {
 
     /// Does all pending work. Call after each burst of input, and within [`Self::wake_in`].
     pub fn poll(&mut self, host_time: Duration, out: &mut Vec<Output<T>>) {
-        self.now += host_time
-            .saturating_sub(std::mem::replace(&mut self.host_time, host_time))
-            .min(LONGEST_STEP);
+        let step = host_time.saturating_sub(std::mem::replace(&mut self.host_time, host_time));
+        self.now += step.min(LONGEST_STEP);
+        if let NodeStage::Member(me) = &mut self.stage
+            && step >= LONG_PAUSE
+        {
+            me.roll_call_after_pause = Some(self.failure_detector.call_roll());
+        }
         out.append(&mut self.out);
         self.answer_status_requests(out);
         match &mut self.stage {

@@ -2,10 +2,11 @@ use crate::harness::Cell;
 use crate::programs::claim;
 use crate::quorum::{live, next_write};
 use tallyguard_protocol::founding::DraftError;
-use tallyguard_protocol::frame::Caller;
+use tallyguard_protocol::frame::{Caller, Request};
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::record::{Command, Record, generation_of};
 use tallyguard_protocol::status::{Condition, SeatState};
+use tallyguard_protocol::testbed::authenticated;
 
 fn assert_answers_nothing(cell: &mut Cell, member: MemberId, owner: Caller, record: Record) {
     let other = cell.caller("a");
@@ -19,6 +20,43 @@ fn assert_answers_nothing(cell: &mut Cell, member: MemberId, owner: Caller, reco
     for (caller, command) in requests {
         assert_eq!(cell.ask(member, caller, command), None, "{command:?}");
     }
+}
+
+#[test]
+fn claims_that_keep_coming_share_their_syncs_and_are_still_answered_promptly() {
+    let mut cell = Cell::found(3, 0);
+    let (members, template) = (cell.members(), cell.caller("a"));
+    let commits = |cell: &mut Cell| cell.disk_of(members[0]).len();
+    let mut before = 0;
+    for number in 0..900 {
+        if number == 300 {
+            before = commits(&mut cell);
+        }
+        let caller = Caller { volume: crate::growth::numbered(&cell, number), ..template };
+        let request = authenticated(Request { caller, serial: 0, command: claim(Record::UNBORN) });
+        cell.node(members[number as usize % 3]).node.request(request, ());
+        cell.run(1);
+        assert!(cell.answers.len() as u64 + 25 > number, "at {number}");
+    }
+    assert!(commits(&mut cell) - before <= 110, "{}", commits(&mut cell) - before);
+}
+
+#[test]
+fn a_voter_that_wakes_from_a_pause_turns_requests_away_until_it_has_caught_up() {
+    let mut cell = Cell::found(3, 0);
+    let (owner, record) = cell.written_volume("a");
+    let (advance, written) = next_write(record);
+    let (leader, paused) = (cell.leader().unwrap(), cell.followers()[0]);
+    cell.node(paused).paused = true;
+    cell.written_volume("b");
+    cell.run(300);
+    cell.node(paused).paused = false;
+    cell.node(paused).deaf_to = Some(leader);
+    cell.run(30);
+    assert_eq!(cell.ask(paused, owner, advance), None);
+    cell.node(paused).deaf_to = None;
+    cell.run(50);
+    assert_eq!(cell.ask(paused, owner, advance), live(written));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use super::handshake_pool::HandshakeDone;
 use super::hello_queue::HelloQueue;
 use super::links::{LINK_NUMBERS, link_number};
-use super::machine_rates::HANDSHAKE_PRICE;
+use super::machine_rates::{HANDSHAKE_PRICE, MachineRates};
 use super::quotas::{Admitted, QuotaLimits, Quotas, Rejection};
 use super::shares::Shares;
 use super::slots::Slots;
@@ -54,6 +54,7 @@ impl Admission {
         io_thread: u16,
         route: Route,
         mailbox: Arc<Mailbox<IoMessage>>,
+        rates: MachineRates,
         metrics: Arc<Metrics>,
     ) -> Self {
         Self {
@@ -66,7 +67,7 @@ impl Admission {
             activation_answer: activation::encode_answer(None),
             admitted: Vec::new(),
             pending: Slots::new(),
-            quotas: Quotas::new(QuotaLimits::default(), Instant::now()),
+            quotas: Quotas::new(QuotaLimits::default(), Instant::now()).sharing(rates),
             hellos: HelloQueue::new(mailbox),
             admin_by_link: Shares::new(MAX_ADMIN_REQUESTS, LINK_NUMBERS),
         }
@@ -182,7 +183,7 @@ impl Admission {
             return Vec::new();
         };
         let is_within_rate = |hello: &[u8]| self.quotas.rates.allows_hello(hello, now);
-        let programs_are_running = self.quotas.rates.has_running_programs(now);
+        let programs_are_running = || self.quotas.rates.has_running_programs(now);
         let shed =
             self.hellos.start_handshakes(handshake_pool, programs_are_running, is_within_rate, now);
         if !shed.is_empty() {

@@ -33,6 +33,7 @@ pub enum HandshakeLane {
 pub struct Hello {
     pub body: Vec<u8>,
     pub from: ReturnAddress,
+    pub arrived: Instant,
     pub programs_are_running: bool,
     pub io_thread: Arc<Mailbox<IoMessage>>,
 }
@@ -86,6 +87,10 @@ impl HandshakePool {
         self.clone()
     }
 
+    pub fn share_pace_among(&self, voters: usize) {
+        lock(&self.pool_state.pace).voters_up = voters.max(1) as u32;
+    }
+
     pub fn submit(&self, lane: HandshakeLane, hello: Hello) {
         self.lanes[lane as usize].send(hello).expect("the threads run as long as the process");
     }
@@ -95,7 +100,7 @@ impl PoolState {
     fn serve(&self, lane: HandshakeLane, hellos: impl Iterator<Item = Hello>) {
         // On Linux this lowers only the calling thread. Failing that, it runs as it is.
         rustix::process::nice(NICENESS).ok();
-        for Hello { body, from, programs_are_running, io_thread } in hellos {
+        for Hello { body, from, arrived, programs_are_running, io_thread } in hellos {
             let answered = contain(|| self.responder.wait().answer(&body).ok());
             let (welcome, caller) = answered.flatten().unzip();
             self.metrics.count_hello(caller.as_ref().map(Result::is_ok));
@@ -110,8 +115,9 @@ impl PoolState {
             if lane == HandshakeLane::Slow && new_launch.is_none() {
                 std::thread::sleep(PAUSE_AFTER_WASTE);
             } else if new_launch.is_some() {
+                let now = Instant::now();
                 let rest =
-                    lock(&self.pace).rest_after_a_launch(programs_are_running, Instant::now());
+                    lock(&self.pace).rest_after_a_launch(programs_are_running, now - arrived, now);
                 std::thread::sleep(rest);
             }
             // However nice, a thread keeps its core for milliseconds while another waits for it.

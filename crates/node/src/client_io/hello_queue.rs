@@ -87,7 +87,7 @@ impl HelloQueue {
     pub fn start_handshakes(
         &mut self,
         pool: &HandshakePool,
-        programs_are_running: bool,
+        programs_are_running: impl Fn() -> bool,
         wanted: impl Fn(&[u8]) -> bool,
         now: Instant,
     ) -> Vec<ReturnAddress> {
@@ -108,7 +108,8 @@ impl HelloQueue {
                             Hello {
                                 body,
                                 from,
-                                programs_are_running,
+                                arrived,
+                                programs_are_running: programs_are_running(),
                                 io_thread: self.io_thread.clone(),
                             },
                         );

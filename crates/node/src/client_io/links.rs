@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 use tallyguard_io::{ClientTable, ConnectionId, Socket};
 use tallyguard_protocol::envelope::MAX_ADMIN;
+use tallyguard_protocol::handshake::MAX_HANDSHAKE;
 
 pub const LINK_NUMBERS: usize = 1 << 16;
 /// For all links' buffers together. Past it, the links that hold most are closed.
@@ -50,6 +51,11 @@ impl LinkAccount {
             overdraft: (0, now),
             charged: 0,
         }
+    }
+
+    /// Any junk can pass for a hello, so one earns nothing until it has proved to be a new launch.
+    pub fn note_launch(&mut self, now: Instant) {
+        self.settle_turn(MAX_HANDSHAKE.div_ceil(BYTES_EARNED) as u32, 0, now);
     }
 
     /// What is to pay for a turn that ended within an envelope, and so cost only a copy.

@@ -4,24 +4,80 @@
 //! in the log, which every voter syncs and applies. A machine has a rate for that work, far above
 //! what a real host needs. Only what it has proved with a MAC or a new token is charged to it.
 
+use crate::threads::lock;
 use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use tallyguard_io::RateLimit;
 use tallyguard_protocol::handshake::stated_machine;
 use tallyguard_protocol::ids::MachineTag;
 
-/// What a request that goes through the log costs, so an I/O thread takes 200 a second.
+/// What a request that goes through the log costs, so a node takes 200 a second.
 pub const LOG_PRICE: Duration = Duration::from_millis(5);
 /// An alarm is kept as an event too.
 pub const ALARM_PRICE: Duration = LOG_PRICE.saturating_mul(4);
-pub const HANDSHAKE_PRICE: Duration = LOG_PRICE.saturating_mul(3);
+pub const HANDSHAKE_PRICE: Duration = LOG_PRICE.saturating_mul(5);
 const BURST: Duration = LOG_PRICE.saturating_mul(1024);
 /// Hellos are refused while less than this is left, so that the boots under way can finish.
 const KEPT_FOR_REQUESTS: Duration = LOG_PRICE.saturating_mul(512);
 /// A machine is left alone once no other has been served for this long.
 const ALONE_AFTER: Duration = Duration::from_secs(1);
 
+/// How often an I/O thread that serves owners says so. Their writes must not queue for a lock.
+const NOTICE_PERIOD: Duration = Duration::from_millis(50);
+
+/// Clones share their accounts, since a flooder picks its I/O threads by opening more links.
+#[derive(Clone)]
 pub struct MachineRates {
+    accounts: Arc<Mutex<Accounts>>,
+    /// The last two machines that this clone has reported as served, and when.
+    reported: [Option<(MachineTag, Instant)>; 2],
+}
+
+impl MachineRates {
+    pub fn new(now: Instant) -> Self {
+        let (debts, served) = Default::default();
+        let accounts = Accounts { debts, pruned: now, served, serving_since: now };
+        Self { accounts: Arc::new(accounts.into()), reported: [None; 2] }
+    }
+
+    pub fn note_served(&mut self, machine: MachineTag, now: Instant) {
+        let recent = self.reported.map(|it| it.filter(|&(_, at)| now < at + NOTICE_PERIOD));
+        if recent[1].is_none() && recent[0].is_none_or(|(latest, _)| latest != machine) {
+            self.reported = [Some((machine, now)), recent[0]];
+            lock(&self.accounts).note_served(machine, now);
+        }
+    }
+
+    /// Whether owners are being served, and did not only just start.
+    pub fn has_running_programs(&self, now: Instant) -> bool {
+        let accounts = lock(&self.accounts);
+        accounts.serves_owners(now) && accounts.serving_since + ALONE_AFTER <= now
+    }
+
+    pub fn allows_request(&self, machine: MachineTag, now: Instant) -> bool {
+        self.owed_by(machine, now) <= BURST
+    }
+
+    /// A hello that names another machine than its own is refused later, and charges nobody.
+    pub fn allows_hello(&self, hello: &[u8], now: Instant) -> bool {
+        stated_machine(hello).is_none_or(|it| self.owed_by(it, now) + KEPT_FOR_REQUESTS <= BURST)
+    }
+
+    pub fn charge(&self, machine: MachineTag, price: Duration, now: Instant) {
+        lock(&self.accounts).charge(machine, price, now);
+    }
+
+    pub fn refund(&self, machine: MachineTag, price: Duration) {
+        lock(&self.accounts).debts.entry(machine).and_modify(|debt| debt.refund(price));
+    }
+
+    fn owed_by(&self, machine: MachineTag, now: Instant) -> Duration {
+        lock(&self.accounts).debts.get(&machine).map_or(Duration::ZERO, |debt| debt.owed(now))
+    }
+}
+
+struct Accounts {
     /// Only the machines that have lately been charged.
     debts: HashMap<MachineTag, RateLimit>,
     pruned: Instant,
@@ -31,12 +87,8 @@ pub struct MachineRates {
     serving_since: Instant,
 }
 
-impl MachineRates {
-    pub fn new(now: Instant) -> Self {
-        Self { debts: HashMap::new(), pruned: now, served: [None; 2], serving_since: now }
-    }
-
-    pub fn note_served(&mut self, machine: MachineTag, now: Instant) {
+impl Accounts {
+    fn note_served(&mut self, machine: MachineTag, now: Instant) {
         if !self.serves_owners(now) {
             self.serving_since = now;
         }
@@ -46,26 +98,11 @@ impl MachineRates {
         self.served[0] = Some((machine, now));
     }
 
-    /// Whether owners are being served, and did not only just start.
-    pub fn has_running_programs(&self, now: Instant) -> bool {
-        self.serves_owners(now) && self.serving_since + ALONE_AFTER <= now
-    }
-
     fn serves_owners(&self, now: Instant) -> bool {
         self.served[0].is_some_and(|(_, at)| now < at + ALONE_AFTER)
     }
 
-    pub fn allows_request(&self, machine: MachineTag, now: Instant) -> bool {
-        self.debts.get(&machine).is_none_or(|debt| !debt.is_exceeded(now))
-    }
-
-    /// A hello that names another machine than its own is refused later, and charges nobody.
-    pub fn allows_hello(&self, hello: &[u8], now: Instant) -> bool {
-        let debt = stated_machine(hello).and_then(|machine| self.debts.get(&machine));
-        debt.is_none_or(|debt| debt.owed(now) + KEPT_FOR_REQUESTS <= BURST)
-    }
-
-    pub fn charge(&mut self, machine: MachineTag, price: Duration, now: Instant) {
+    fn charge(&mut self, machine: MachineTag, price: Duration, now: Instant) {
         if now >= self.pruned + BURST {
             self.debts.retain(|_, debt| !debt.owed(now).is_zero());
             self.pruned = now;
@@ -76,9 +113,5 @@ impl MachineRates {
             // Refused writes are charged late and so all at once. They must not cost minutes.
             debt.charge(price.min((2 * BURST).saturating_sub(debt.owed(now))), now);
         }
-    }
-
-    pub fn refund(&mut self, machine: MachineTag, price: Duration) {
-        self.debts.entry(machine).and_modify(|debt| debt.refund(price));
     }
 }

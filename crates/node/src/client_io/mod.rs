@@ -26,6 +26,7 @@ use crate::threads::{spawn, spawn_vital};
 use admission::Admission;
 use handshake_pool::{HandshakeDone, HandshakePool};
 use links::ClientLinks;
+use machine_rates::MachineRates;
 use prometheus_client::metrics::counter::Counter;
 use std::io;
 use std::net::{TcpListener, TcpStream};
@@ -129,13 +130,18 @@ impl IoThreads {
     ) -> io::Result<Self> {
         let capacity = sizes.links / sizes.io_threads;
         let traffic = Traffic::new(Instant::now());
-        let mut handles = Vec::new();
+        let (mut handles, rates) = (Vec::new(), MachineRates::new(Instant::now()));
         for io_thread in 0..sizes.io_threads as u16 {
             let inbox = MailboxReceiver::new()?;
             let handle = IoThreadHandle { mailbox: inbox.mailbox.clone(), load: Arc::default() };
             let links = ClientLinks::new(capacity, handle.load.clone());
-            let admission =
-                Admission::new(io_thread, route, inbox.mailbox.clone(), metrics.clone());
+            let admission = Admission::new(
+                io_thread,
+                route,
+                inbox.mailbox.clone(),
+                rates.clone(),
+                metrics.clone(),
+            );
             let (core, metrics) = (core.clone(), metrics.clone());
             let heard = traffic.heard.clone();
             let worker = IoThread {
@@ -169,6 +175,10 @@ impl IoThreads {
 
     pub fn announce(&mut self, hint: RoutingHint) {
         self.tell_all(|| IoMessage::RoutingHint(hint));
+    }
+
+    pub fn share_launches_among(&self, voters: usize) {
+        self.handshake_pool.share_pace_among(voters);
     }
 
     pub fn respond(&mut self, ticket: Ticket, outcome: RequestOutcome) {

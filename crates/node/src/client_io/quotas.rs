@@ -70,6 +70,10 @@ impl Quotas {
         }
     }
 
+    pub(super) fn sharing(self, rates: MachineRates) -> Self {
+        Self { rates, ..self }
+    }
+
     pub fn prefetch(&self, launches: impl Iterator<Item = OwnerId>) {
         self.repeats.prefetch(launches);
     }

@@ -294,8 +294,13 @@ struct Storm {
 impl Storm {
     fn new() -> Self {
         let (rig, done) = (Rig::leading(), MailboxReceiver::new().unwrap());
-        let mut admission =
-            Admission::new(0, Route([0; 8]), done.mailbox.clone(), rig.metrics.clone());
+        let mut admission = Admission::new(
+            0,
+            Route([0; 8]),
+            done.mailbox.clone(),
+            MachineRates::new(Instant::now()),
+            rig.metrics.clone(),
+        );
         let handshake_pool = rig.io_threads.handshake_pool.clone();
         admission.authenticator =
             Some(Authenticator { sessions: SessionRoot::new(&rig.cell.secret), handshake_pool });
@@ -372,7 +377,7 @@ fn a_machine_that_floods_with_launches_is_held_to_its_rate_while_another_writes(
     storm.admission.finish_request(ticket, outcome, storm.now, false, None);
 
     assert_eq!(storm.launch(0, 0..500), 500);
-    assert!((170..210).contains(&storm.serve(500).len()));
+    assert!((100..140).contains(&storm.serve(500).len()));
     assert_eq!(storm.launch(0, 0..10), 0);
     storm.now += Duration::from_secs(1);
     assert_eq!(storm.launch(0, 0..10), 10);

@@ -85,8 +85,8 @@ impl IoThread {
                 link.state.wants_short_replies |= envelope.route == SHORT_REPLIES_WANTED;
             }
             let from = ReturnAddress { link: id, route: envelope.route, tag: envelope.tag };
-            useful +=
-                u32::from(self.admission.take(envelope, from, now, &mut link.stream.socket.unsent));
+            let is_taken = self.admission.take(envelope, from, now, &mut link.stream.socket.unsent);
+            useful += u32::from(is_taken && envelope.kind == Kind::Request);
         }
         if !link.state.settle_turn(useful, charge, now) {
             self.links.table.pause(id, now + PAUSE);
@@ -131,6 +131,11 @@ impl IoThread {
             }
             IoMessage::HandshakeDone(done) => {
                 self.admission.finish_handshake(&done, now);
+                if let Some(link) =
+                    done.launched_on.and_then(|_| self.links.table.touch(done.to.link))
+                {
+                    link.state.note_launch(now);
+                }
                 if let Some(welcome) = done.welcome {
                     self.respond(done.to, Kind::Welcome, &welcome);
                 }
