@@ -73,7 +73,7 @@ pub enum CellVerdict {
     Degraded,
     /// Its nodes are copying its first state, or it awaits its activation.
     Opening,
-    /// Nodes of another identity serve, or are about to.
+    /// Nodes of another identity serve.
     Superseded,
     /// The nodes that do not answer here may be serving.
     OutOfReach,
@@ -219,6 +219,7 @@ fn summarise(
             |node: &&NodeStatus| id.is_some() && node.cell.is_some() && node.cell != id;
         answers.iter().flatten().filter(is_of_another).filter(|_| witness.is_none())
     };
+    let serves = |node: &NodeStatus| node.condition == Condition::Open && node.view.is_some();
     let is_live = |node: &NodeStatus| {
         matches!(node.condition, Condition::Open | Condition::AwaitingActivation)
     };
@@ -227,7 +228,8 @@ fn summarise(
     let verdict = match condition {
         _ if healthy => CellVerdict::Healthy,
         _ if margin.is_some() => CellVerdict::Degraded,
-        _ if others().any(is_live) => CellVerdict::Superseded,
+        _ if others().any(serves) => CellVerdict::Superseded,
+        _ if others().any(is_live) => CellVerdict::Opening,
         Condition::AwaitingActivation => CellVerdict::Opening,
         Condition::NoMajority if 2 * silent > voters => CellVerdict::OutOfReach,
         _ if answers.iter().all(Option::is_none) => CellVerdict::OutOfReach,
@@ -235,7 +237,7 @@ fn summarise(
     };
     let reason = if answers.iter().all(Option::is_none) {
         "no node answers".to_owned()
-    } else if verdict == CellVerdict::Superseded {
+    } else if others().any(is_live) {
         "its nodes run another identity, so a recovery is under way, or this mesh directory is out \
          of date; restart no node, and see `tallyguard recover`"
             .to_owned()

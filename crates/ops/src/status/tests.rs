@@ -124,5 +124,8 @@ fn an_old_mesh_directory_does_not_call_for_a_recovery_of_a_cell_whose_successor_
     };
     let cell = summary_of([0, 1, 2].map(successor));
     assert_eq!(cell.verdict, CellVerdict::Superseded);
+    let inactive =
+        |seat| Some(NodeStatus { condition: Condition::AwaitingActivation, ..successor(seat)? });
+    assert_eq!(summary_of([0, 1, 2].map(inactive)).verdict, CellVerdict::Opening);
     assert!(!cell.open && cell.reason.contains("restart no node"), "{cell:?}");
 }
