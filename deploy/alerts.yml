@@ -4,7 +4,9 @@ groups:
   - name: tallyguard-availability
     rules:
       - alert: TallyguardCellClosed
-        expr: max by (cell) (tallyguard_cell_condition{condition="majority_restarted"}) == 1
+        expr: >-
+          max by (cell) (tallyguard_cell_condition{condition="majority_restarted"}) == 1
+          unless on (cell) tallyguard_is_leader == 1
         for: 30s
         labels: { severity: page }
         annotations:

@@ -212,6 +212,32 @@ fn the_alerts_name_the_node_that_a_majority_blames_and_otherwise_the_link() {
             ],
         }],
     }]});
+    check_rules(&test);
+}
+
+/// One node of each cell says that a majority has restarted, but one cell has a leader.
+#[test]
+fn no_cell_that_has_a_leader_is_called_closed() {
+    if !is_installed("promtool") {
+        return;
+    }
+    let series = [("closed", "0x5"), ("serving", "1x5")].into_iter().flat_map(|(cell, leads)| {
+        let says = format!(r#"cell_condition{{cell="{cell}",condition="majority_restarted"}}"#);
+        [(says, "1x5"), (format!(r#"is_leader{{cell="{cell}"}}"#), leads)]
+            .map(|(name, values)| json!({"series": format!("tallyguard_{name}"), "values": values}))
+    });
+    check_rules(&json!({"rule_files": [ALERTS], "tests": [{
+        "interval": "1m",
+        "input_series": Vec::from_iter(series),
+        "promql_expr_test": [{
+            "expr": r#"sum by (cell) (ALERTS{alertname="TallyguardCellClosed"})"#,
+            "eval_time": "4m",
+            "exp_samples": [{"labels": r#"{cell="closed"}"#, "value": 1}],
+        }],
+    }]}));
+}
+
+fn check_rules(test: &Value) {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, test.to_string()).unwrap();
     run(Command::new("promtool").args(["test", "rules"]).arg(file.path())).ok();

@@ -42,6 +42,15 @@ impl<T> Node<T> {
         self.status_given(&self.failure_detector)
     }
 
+    /// Whether the cell may need this launch. A founder or a new voter is needed while its status
+    /// still says that it is joining.
+    pub fn has_a_vote(&self) -> bool {
+        match self.stage.cell() {
+            Some((_, state)) if !state.is_blank() => state.membership.votes(self.me.member),
+            _ => self.took_part_in_founding,
+        }
+    }
+
     /// A large cell takes seconds to merge its logs, and to copy its first state and sync it. That
     /// must not pass for a majority that has restarted, or for bad disks.
     fn is_opening(&self, charter: &Charter, state: &State, condition: Condition) -> bool {

@@ -126,6 +126,7 @@ fn no_node_of_a_large_cell_that_is_being_recovered_calls_it_closed() {
     let stays_opening = |cell: &mut Cell, millis: u64| {
         for _ in 0..millis / 10 {
             cell.run(10);
+            assert!(cell.nodes.values().all(|it| it.node.has_a_vote()), "no probe may fail");
             for status in statuses(cell) {
                 let is_opening = status.condition == Condition::AwaitingActivation;
                 let has_no_say = status.view.is_none() && status.condition == Condition::Open;
@@ -147,4 +148,20 @@ fn no_node_of_a_large_cell_that_is_being_recovered_calls_it_closed() {
     stays_opening(&mut cell, 4000);
     cell.activate().unwrap();
     assert!(statuses(&cell).iter().all(|status| status.condition == Condition::Open));
+}
+
+#[test]
+fn a_new_voter_counts_as_needed_before_its_change_of_voters_is_complete() {
+    let mut cell = Cell::found(3, 0);
+    let seat = cell.kill(cell.followers()[0]);
+    let joiner = cell.join(seat, 1);
+    let mut stages = Vec::new();
+    for _ in 0..500 {
+        let node = &cell.node(joiner).node;
+        stages.push((node.status().state, node.has_a_vote()));
+        cell.run(1);
+    }
+    stages.dedup();
+    use SeatState::{Joining, Voter};
+    assert_eq!(stages, [(Joining, false), (Joining, true), (Voter, true)]);
 }

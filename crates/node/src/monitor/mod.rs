@@ -68,7 +68,7 @@ impl Reporter {
             node.set_wall_clock(seconds.try_into().unwrap_or(u32::MAX));
             let status = node.status();
             self.log_change(&status);
-            self.board.note_progress(now, status.state);
+            self.board.note_progress(now, node.has_a_vote());
         }
     }
 

@@ -6,7 +6,7 @@ use crate::threads::lock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Condvar, Mutex};
 use std::time::{Duration, Instant};
-use tallyguard_protocol::status::{NodeStatus, SeatState};
+use tallyguard_protocol::status::NodeStatus;
 use tallyguard_serve::Monitored;
 
 /// Long enough for a roll call that was already open, and then for our own.
@@ -25,13 +25,13 @@ pub(super) struct Board {
 struct Latest {
     answered: u64,
     status: NodeStatus,
-    /// When the core last ran, and what the node was then.
-    progress: (Instant, SeatState),
+    /// When the core last ran, and whether the cell counted on its vote then.
+    progress: (Instant, bool),
 }
 
 impl Board {
     pub fn new(gauges: Gauges, status: NodeStatus) -> Self {
-        let latest = Latest { answered: 0, progress: (Instant::now(), status.state), status };
+        let latest = Latest { answered: 0, progress: (Instant::now(), false), status };
         Self { gauges, asked: 0.into(), latest: latest.into(), has_answer: Condvar::new() }
     }
 
@@ -47,8 +47,8 @@ impl Board {
         self.has_answer.notify_all();
     }
 
-    pub fn note_progress(&self, now: Instant, state: SeatState) {
-        lock(&self.latest).progress = (now, state);
+    pub fn note_progress(&self, now: Instant, has_a_vote: bool) {
+        lock(&self.latest).progress = (now, has_a_vote);
     }
 
     /// Brings the gauges up to date, and returns the status. It is none if the core is stuck.
@@ -72,10 +72,10 @@ impl Monitored for Board {
     }
 
     fn live(&self) -> Result<(), String> {
-        let (last_run, state) = lock(&self.latest).progress;
+        let (last_run, has_a_vote) = lock(&self.latest).progress;
         // A process that has just woken from a pause looks stuck until its core has had a turn.
         match last_run.elapsed() {
-            stall if needs_restart(stall, state) && self.ask().is_none() => {
+            stall if needs_restart(stall, has_a_vote) && self.ask().is_none() => {
                 Err(format!("the core has not run for {stall:.0?}"))
             }
             _ => Ok(()),
@@ -89,8 +89,8 @@ impl Monitored for Board {
 
 /// Whatever stalls one voter may stall them all, and they resume if they are left alone. Restarted
 /// together, they would close the cell. So only a node that has no vote to lose ever fails.
-fn needs_restart(stall: Duration, state: SeatState) -> bool {
-    stall > MAX_STALL && state != SeatState::Voter
+fn needs_restart(stall: Duration, has_a_vote: bool) -> bool {
+    stall > MAX_STALL && !has_a_vote
 }
 
 #[cfg(test)]
@@ -98,7 +98,7 @@ mod tests {
     use super::*;
     use prometheus_client::registry::Registry;
     use tallyguard_protocol::ids::{Lineage, MemberId};
-    use tallyguard_protocol::status::Condition;
+    use tallyguard_protocol::status::{Condition, SeatState};
 
     /// A node whose core last ran a minute ago, and never answers.
     fn stuck(state: SeatState) -> (Board, Registry) {
@@ -120,7 +120,7 @@ mod tests {
         };
         let mut registry = Registry::default();
         let board = Board::new(Gauges::new(&mut registry, &status), status);
-        board.note_progress(Instant::now() - 2 * MAX_STALL, state);
+        board.note_progress(Instant::now() - 2 * MAX_STALL, state == SeatState::Voter);
         (board, registry)
     }
 
