@@ -7,6 +7,9 @@ use std::time::Duration;
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::status::SeatState;
 
+/// How the message that asks a follower to take over is shown.
+const HANDOVER: &str = "RaftMessage { kind: 8,";
+
 impl Cell {
     /// Holds all that the two send each other.
     fn cut(&mut self, one: MemberId, other: MemberId) {
@@ -101,14 +104,21 @@ fn a_leader_that_has_stalled_its_disk_and_fails_every_handover_is_replaced_in_an
     let mut cell = Cell::found(5, 0);
     let leader = cell.leader().unwrap();
     cell.node(leader).node.set_disk_fault(Some(tallyguard_protocol::disk::DiskFault::Hung));
-    // It hands over to the follower with the highest id, if all are as far along.
-    let transferee = *cell.followers().last().unwrap();
-    let way = (cell.node(leader).seat, cell.node(transferee).seat);
-    cell.held.insert(way, VecDeque::new());
-    cell.run(50);
-    assert_eq!(cell.leader(), Some(leader));
-    cell.run(1500);
-    assert!(cell.leader().is_some_and(|next| next != leader));
+    let (seat, followers) = (cell.node(leader).seat, cell.followers());
+    let ways = Vec::from_iter(followers.iter().map(|&to| ((seat, cell.node(to).seat), to)));
+    cell.held.extend(ways.iter().map(|&(way, _)| (way, VecDeque::new())));
+    let mut leads_after = |millis| {
+        for _ in 0..millis {
+            cell.run(1);
+            for (way, to) in &ways {
+                let held = std::mem::take(cell.held.get_mut(way).unwrap());
+                let passed = held.into_iter().filter(|it| !format!("{it:?}").contains(HANDOVER));
+                passed.for_each(|message| cell.node(*to).node.receive(leader, message));
+            }
+        }
+        cell.leader().unwrap() == leader
+    };
+    assert_eq!([leads_after(800), leads_after(700)], [true, false]);
 }
 
 #[test]
