@@ -222,7 +222,12 @@ impl Options {
     }
 
     /// Raises this process's limit on open files, and says so now if that will not be enough.
-    pub(crate) fn make_room_for_files(&self, workload: &Workload, site: &Site) -> Result<()> {
+    pub(crate) fn make_room_for_files(
+        &self,
+        workload: &Workload,
+        site: &Site,
+        threads: usize,
+    ) -> Result<()> {
         let limit = tallyguard_serve::raise_file_limit()?;
         let nodes: usize = site.cells.iter().map(|cell| cell.nodes.len()).sum();
         let links = if site.gateways.is_empty() {
@@ -234,7 +239,12 @@ impl Options {
         };
         let files = if self.host_disk == HostDisk::Real { 2 } else { 0 };
         let fleet = workload.fleet.hosts * links + workload.fleet.programs * files;
-        let needed = fleet / self.part().of + SPARE_FILES;
+        let needed = SPARE_FILES
+            + match self.host_disk {
+                // Each thread has one agent.
+                HostDisk::None => threads * links,
+                HostDisk::Modelled | HostDisk::Real => fleet / self.part().of,
+            };
         let problem = format!(
             "the fleet needs about {needed} open files, and a process may have {limit}; \
              lower --scale, or split the fleet with --part"

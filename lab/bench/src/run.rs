@@ -44,7 +44,8 @@ fn prepare_and_play(plan: &Plan, options: &Options) -> Result<Results> {
     let (baseline, mesh, site) =
         find_mesh(workload, options, scratch.path(), mesh_cores, &fleet_cores)?;
     fleet_cores.enter()?;
-    options.make_room_for_files(workload, &site)?;
+    let threads = options.threads(workload, fleet_cores.count());
+    options.make_room_for_files(workload, &site, threads)?;
 
     let (journal, past) = running.map(Running::open_journal).transpose()?.unwrap_or_default();
     let setup = Setup {
@@ -66,7 +67,7 @@ fn prepare_and_play(plan: &Plan, options: &Options) -> Result<Results> {
         site.add_dormant(lacks, || !options.stop.load(Relaxed))?;
     }
     let hosts = (0..workload.fleet.hosts).filter(|&host| setup.part.has_host(host));
-    let hands = plan.deal(hosts, options.threads(workload, fleet_cores.count()));
+    let hands = plan.deal(hosts, threads);
     let (gateways, threads, cores) = (site.gateways.len(), hands.len(), fleet_cores.count());
     tracing::info!("{gateways} gateways; the fleet boots on {threads} threads and {cores} cores");
     let start_at = running.and_then(|running| running.start_at);
