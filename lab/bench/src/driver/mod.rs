@@ -235,6 +235,11 @@ impl<'a> Driver<'a> {
 
     fn send_again(&mut self, tag: u64) -> Result<()> {
         let Some(Call { slot, purpose, .. }) = self.calls.get_mut(tag) else { return Ok(()) };
+        // As in the SDK, a later write stands for it. Otherwise an overload would never end.
+        if matches!(purpose, Purpose::Write(it) if self.programs[*slot].has_written_since(it)) {
+            self.calls.take(tag);
+            return Ok(());
+        }
         if let Purpose::Boot(request) | Purpose::Write(request) | Purpose::Read(request, _) =
             purpose
         {

@@ -53,6 +53,10 @@ impl Program {
         })
     }
 
+    pub fn has_written_since(&self, write: &Sealed) -> bool {
+        matches!(write.command, Command::Advance { counter, .. } if counter < self.sent)
+    }
+
     pub fn take_acked_write(&mut self) -> Option<Intent> {
         let is_acked = self.unscored.len() as u64 > self.sent - self.acked;
         self.unscored.pop_front_if(|_| is_acked)
