@@ -53,14 +53,6 @@ impl LogRecord {
             .then(|| RecordUpdate { rows: std::mem::take(&mut state.rows), changed: None })
     }
 
-    /// Gives a checkpoint its own copy of the tips. Every advance changes one, and that costs the
-    /// member several times as much for as long as a checkpoint shares them.
-    pub fn unshare_tips(&mut self) {
-        if let Content::Checkpoint { tips, .. } = &mut self.0 {
-            tips.unshare();
-        }
-    }
-
     /// The advances that it adds to the log, for audits of what a sync covered.
     pub fn advances(&self) -> &[(VolumeId, Tip)] {
         match &self.0 {

@@ -1,7 +1,7 @@
 //! A few hundred volumes, which snapshots share with the live map.
 //!
 //! Writes fall on shards at random. If a write copied the shard that a snapshot shares, the first few
-//! thousand would copy the whole map. So they go into a layer on top, which is merged back bit by
+//! thousand would copy every record. So they go into a layer on top, which is merged back bit by
 //! bit once the snapshot is gone.
 
 use super::table::Table;

@@ -13,6 +13,7 @@ fn volume(number: usize) -> VolumeId {
 #[derive(Debug, Clone)]
 enum Step {
     Write { first: usize, count: usize },
+    WriteInPlace(usize),
     RemoveOdd { shard: usize },
     Settle,
     Snapshot,
@@ -24,6 +25,7 @@ fn step() -> impl Strategy<Value = Step> {
     prop_oneof![
         2 => (0..3000usize, 1..600usize).prop_map(write),
         4 => (0..3000usize, 1..10usize).prop_map(write),
+        3 => (0..3000usize).prop_map(Step::WriteInPlace),
         1 => any::<usize>().prop_map(|shard| Step::RemoveOdd { shard }),
         2 => Just(Step::Settle),
         3 => Just(Step::Snapshot),
@@ -50,6 +52,12 @@ proptest! {
                     map.insert(volume(number), value);
                     model.insert(volume(number), value);
                 }),
+                Step::WriteInPlace(number) => {
+                    map.insert_in_place_if(volume(number), value, |held| held % 2 == 0);
+                    if model.get(&volume(number)).is_none_or(|held| held % 2 == 0) {
+                        model.insert(volume(number), value);
+                    }
+                }
                 Step::RemoveOdd { shard } => {
                     let shard = shard % map.shard_count();
                     model.retain(|&volume, value| map.shard_of(volume) != shard || *value % 2 == 0);

@@ -65,15 +65,13 @@ impl<R: Loggable> Checkpointer<R> {
     ) -> io::Result<Self> {
         let (queue, checkpoints) = channel();
         let (finish, finished) = channel();
-        let mut carry_out =
-            move |CheckpointJob::<R> { number, mut checkpoint, replaces, awaited }| {
-                checkpoint.record.prepare_checkpoint();
-                let written = write(&dir, &keys, number, checkpoint, &mut files, awaited)?;
-                dir.remove(&keys.name(LogFileKind::Checkpoint, number - 1).to_string())?;
-                files.remove_replaced(&dir, &keys)?;
-                replaces.into_iter().try_for_each(|segment| recycler.recycle(segment))?;
-                Ok(written)
-            };
+        let mut carry_out = move |CheckpointJob::<R> { number, checkpoint, replaces, awaited }| {
+            let written = write(&dir, &keys, number, checkpoint, &mut files, awaited)?;
+            dir.remove(&keys.name(LogFileKind::Checkpoint, number - 1).to_string())?;
+            files.remove_replaced(&dir, &keys)?;
+            replaces.into_iter().try_for_each(|segment| recycler.recycle(segment))?;
+            Ok(written)
+        };
         let thread = spawn("log checkpoints", move || {
             for checkpoint in checkpoints {
                 let outcome = carry_out(checkpoint);

@@ -31,9 +31,6 @@ use tallyguard_protocol::ids::VolumeId;
 
 /// What a log holds.
 pub trait Loggable: serde::Serialize + Sized + Send + 'static {
-    /// Called in the background, before a checkpoint's slow write.
-    fn prepare_checkpoint(&mut self) {}
-
     /// Takes from a whole checkpoint what belongs in files of records, if anything.
     fn take_records(&mut self) -> Option<Box<dyn RecordSource<Self>>> {
         None
@@ -44,10 +41,6 @@ pub trait Loggable: serde::Serialize + Sized + Send + 'static {
 impl Loggable for u64 {}
 
 impl Loggable for LogRecord {
-    fn prepare_checkpoint(&mut self) {
-        self.unshare_tips();
-    }
-
     fn take_records(&mut self) -> Option<Box<dyn RecordSource<Self>>> {
         Some(Box::new(self.take_records()?))
     }

@@ -7,6 +7,7 @@
 use super::Held;
 use crate::state::Tip;
 use crate::volume_map::VolumeMap;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 use tallyguard_protocol::ids::VolumeId;
@@ -29,6 +30,8 @@ struct LaneState {
     table: Mutex<VolumeMap<Held>>,
     queue: Mutex<QueuedRounds>,
     is_worth_waking: Condvar,
+    /// The table's length when the queue was last worked off.
+    recent_len: AtomicUsize,
 }
 
 impl LaneState {
@@ -41,6 +44,7 @@ impl LaneState {
                 .iter()
                 .for_each(|&(volume, tip)| Held::raise(&mut table, volume, tip, accepted));
         }
+        self.recent_len.store(table.len(), Relaxed);
         table
     }
 
@@ -60,6 +64,16 @@ impl TipsLane {
 
     pub fn table(&self) -> MutexGuard<'_, VolumeMap<Held>> {
         self.0.table()
+    }
+
+    /// It never waits for the worker.
+    pub fn recent_len(&self) -> usize {
+        self.0.recent_len.load(Relaxed)
+    }
+
+    /// Whether [`Self::table`] would have to wait for the worker.
+    pub fn is_busy(&self) -> bool {
+        self.0.table.try_lock().is_err()
     }
 
     pub fn push(&self, advances: Advances, now: Duration) {

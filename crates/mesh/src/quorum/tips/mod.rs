@@ -30,7 +30,7 @@ impl Held {
     #[inline]
     fn raise(table: &mut VolumeMap<Self>, volume: VolumeId, tip: Tip, now: Duration) {
         let raised = Self { tip, raised_ms: now.as_millis() as u32 };
-        table.insert_if(volume, raised, |held| tip > held.tip);
+        table.insert_in_place_if(volume, raised, |held| tip > held.tip);
     }
 }
 
@@ -103,13 +103,18 @@ impl Tips {
         self.iter().map(|(_, tip)| generation_of(tip.counter)).max().unwrap_or(0)
     }
 
-    /// Copies all that it shares with its clones.
-    pub fn unshare(&mut self) {
-        (0..self.parts()).for_each(|part| self.unshare_part(part));
-    }
-
     pub fn len(&self) -> usize {
         self.held.table().len()
+    }
+
+    /// About [`Self::len`], for a thread that must not wait.
+    pub fn recent_len(&self) -> usize {
+        self.held.recent_len()
+    }
+
+    /// Whether a reader would have to wait for the [`TipsWorker`].
+    pub fn is_busy(&self) -> bool {
+        self.held.is_busy()
     }
 
     pub fn weight_of(count: usize) -> usize {
@@ -127,11 +132,6 @@ impl Tips {
     /// The tips are read in this many parts, each of which is quick to go through.
     pub fn parts(&self) -> usize {
         self.held.table().shard_count()
-    }
-
-    /// Gives this snapshot a copy of its own of one part.
-    pub fn unshare_part(&mut self, part: usize) {
-        self.held.table().unshare_shard(part);
     }
 
     /// The tips in one part that could still raise a record.
