@@ -52,6 +52,7 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Threads](node-threads.md) | Where does a write's CPU time go? |
 | | [Fairness](node-fairness.md) | How are honest hosts served beside a flood? |
 | | [Probes that are safe to obey](safe-probes.md) | When may a rollout stop the next node? |
+| | [Status verdicts](status-verdicts.md) | When may `status`, a probe or an alert say that a cell is closed, or ask for a restart? |
 | Relays | [Gateways](gateways.md) | Should hosts go straight to the leader? |
 | | [Boot storms](boot-storms.md) | Where do launches wait, so that a storm does not feed itself? |
 | | [Forged answers](forged-answers.md) | How does a relay with no key get round a host that lies to it? |

@@ -47,3 +47,23 @@ the leader gets fourteen rounds in place of seven. A claim behind a leader that 
 within 300 ms, where it took over 500.
 
 ## Results
+
+In the simulator, with programs that boot and write throughout, no call failed and no sound leader lost its place:
+
+| 400 cases each | Longest time without the seat | Longest wait | Longest boot |
+|---|---|---|---|
+| A node restarts beyond a cut or one-way link to the leader, among 3, 5 or 7 voters | 1.1 s | 16 ms | 40 ms |
+| It restarts while the leader's host is hostile | 1.6 s | 34 ms | 464 ms |
+| Hostile hosts restart their own nodes every 200 ms or so | | 20 ms | 41 ms |
+
+Most of that second is the wait for a voter that lost power to count as unhealthy. With peers' help planted out, the seat
+stays empty. The first sweep had one wait of 69 ms, in which a relay sent requests to a machine that had lost power. That
+case passed after the relays' next changes, and we did not establish that they were the reason.
+
+The scripted hostile leaders were each run with their defence taken out. One test still passed, because its host lost only
+the first handover, so we made it lose them all.
+
+## What is not covered
+
+- A sender can hold a snapshot to 5 MB a second, so a hostile leader can make a large cell's rejoin that slow.
+- Below level 3 the leader still decides alone.
