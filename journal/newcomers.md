@@ -39,6 +39,10 @@ once, and dropped that because it doubles a large cell's memory.
 A peer's snapshot is taken by the same rule as its entries: only in the term of its last applied entry, or by a member
 whose term is older. The peer then keeps the entries after it, as a leader does.
 
+At first a leader that was asked went by that rule too. A seed with shrunk limits found the cost: a new leader needed a
+voter far behind for its first commit, nobody had applied an entry of its term, and the voter had chosen a follower and
+so ignored what the leader sent unasked. A leader now answers in its own term.
+
 ## Busy leaders
 
 The excuse was there to stop needless elections while a cell fills on a machine that is short of CPU. An election is

@@ -14,14 +14,15 @@ use tallyguard_protocol::ids::MemberId;
 /// The sender's side.
 impl Consensus {
     /// Answers a member that asks for a snapshot, unless the entries `after` its last will do.
+    /// Only a leader speaks for a term in which nothing has been applied yet.
     pub fn send_snapshot(&mut self, to: MemberId, after: u64, state: &State) {
         if after + 1 < self.node.raft.raft_log.first_index()
-            && state.term == self.term()
+            && (state.term == self.term() || self.leads())
             && state.membership.members.contains_key(&to)
             && !self.helped.get(&to).is_some_and(Helped::is_recent)
         {
             self.helped.insert(to, Helped::new(state.index));
-            self.outgoing_snapshots.insert(to, OutgoingSnapshot::new(state.term, state, true));
+            self.outgoing_snapshots.insert(to, OutgoingSnapshot::new(self.term(), state, true));
         }
     }
 
@@ -58,10 +59,10 @@ impl Consensus {
             // It would only double the memory that the snapshot takes.
             self.cache = None;
         }
-        self.snapshot_source.note_part(part.number == 0);
         match self.incoming_snapshot.receive(part) {
             Received::Nothing => {}
             Received::Part(ack) => {
+                self.snapshot_source.note_part(ack.parts == 1);
                 if ack.parts == 1 && self.cache.is_some() {
                     out.push(Message::WantOutline(ack.name).to(from));
                 }

@@ -142,3 +142,25 @@ fn a_host_that_launches_nodes_without_end_keeps_no_other_seat_empty() {
     }
     assert!(cell.votes(joiner));
 }
+
+/// No follower can help, since none has applied an entry of the new term.
+#[test]
+fn a_new_leader_that_needs_a_voter_far_behind_for_its_first_commit_sends_a_snapshot_when_asked() {
+    let mut cell = large_cell(5);
+    let (leader, followers) = (cell.leader().unwrap(), cell.followers());
+    let behind = followers[0];
+    cell.node(behind).paused = true;
+    (0..10).for_each(|_| grow(&mut cell, 1));
+    let applied = cell.node(leader).node.status().applied;
+    cell.kill(leader);
+    cell.kill(followers[1]);
+    let running = cell.node(behind);
+    (running.paused, running.parts_sent) = (false, 0);
+    running.time_per_part = Duration::from_millis(10);
+    while cell.node(behind).parts_sent == 0 || cell.leader().is_none() {
+        cell.run(1);
+    }
+    cell.node(behind).lose_part(0);
+    cell.run(1500);
+    assert!(cell.node(behind).node.status().applied > applied);
+}
