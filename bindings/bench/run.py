@@ -10,6 +10,7 @@ A worker answers each line `COMMAND COUNT REST` with the nanoseconds that each c
     sealed, plain   opens the database REST (COUNT is 0); Rust also has `pipelined`
     sql             COUNT runs of the statement REST, each its own transaction
     load            COUNT runs of the statement REST, as one transaction and one time
+    list            the same from Python, with the parameters in a list
 
 A statement's first parameter gets a new number at each run. A second gets a blob of 64 KiB.
 """
@@ -169,6 +170,26 @@ class Bench:
             self.remove_plain()
         return [total]
 
+    def keyed(self) -> None:
+        """Loads whose every row is checked against the keys that the table already has."""
+        print_heading("Median µs a row, and times plain SQLite's", "Load", "Plain", "Sealed")
+        for label, language, mode, count, rows in (
+            ("A statement for each row", "Rust", "sealed", 1000, 1),
+            ("100 rows a statement", "Rust", "sealed", 500, 100),
+            ("In a closure", "Rust", "pipelined", 100_000, 1),
+            ("Python's `executemany` of a list", "Python", "sealed", 100_000, 1),
+        ):
+            values = ", ".join(f"(?1 * 100 + {row}, printf('%100d', ?1))" for row in range(rows))
+            command = "list" if language == "Python" else "load"
+            load = f"{command} {count} INSERT INTO t (k, v) VALUES {values}"
+            with self.worker(language) as worker:
+                databases = (self.plain(), f"{mode} 0 db")
+                for database in databases:
+                    times_ms(worker, database, SCHEMA, "sql 1 INSERT INTO t (k) VALUES (0)")
+                bursts: list[Burst] = [partial(times_ms, worker, it, load) for it in databases]
+                print_row(label, [ms * 1000 / count / rows for ms in medians(bursts, 5)])
+            self.remove_plain()
+
     def speedtest1(self) -> None:
         folder, options = self.mesh.folder, ["--size", "10", "--verify"]
         plain = build_c(SPEEDTEST / "speedtest1.c", folder / "plain")
@@ -188,7 +209,16 @@ class Bench:
 
 
 def main() -> None:
-    parts = ("calls", "callers", "connections", "frameworks", "rows", "loads", "speedtest1")
+    parts = (
+        "calls",
+        "callers",
+        "connections",
+        "frameworks",
+        "rows",
+        "loads",
+        "keyed",
+        "speedtest1",
+    )
     parser = argparse.ArgumentParser(description="Times each interface against a dev mesh.")
     parser.add_argument("--only", choices=parts, action="append")
     chosen = parser.parse_args().only or parts

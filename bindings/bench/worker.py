@@ -3,9 +3,10 @@
 import itertools
 import sqlite3
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 from time import perf_counter_ns
+from typing import Any
 
 import tallyguard
 
@@ -25,10 +26,13 @@ class Worker:
     def step(self, sql: str) -> None:
         self.db.execute(sql, [next(self.numbers)] if "?" in sql else []).fetchall()
 
-    def load(self, sql: str, count: int) -> None:
-        self.db.execute("BEGIN")
+    def rows(self, sql: str, count: int) -> Iterable[Any]:
         blobs = [[b"v" * (1 << 16)] * count] if "?2" in sql else []
-        self.db.executemany(sql, zip(itertools.islice(self.numbers, count), *blobs, strict=True))
+        return zip(itertools.islice(self.numbers, count), *blobs, strict=True)
+
+    def load(self, sql: str, rows: Iterable[Any]) -> None:
+        self.db.execute("BEGIN")
+        self.db.executemany(sql, rows)
         self.db.execute("COMMIT")
 
     def get(self, size: int) -> None:
@@ -43,7 +47,9 @@ class Worker:
                 self.db = connect(rest, isolation_level=None)
                 return []
             case "load":
-                return [timed(partial(self.load, rest, count))]
+                return [timed(partial(self.load, rest, self.rows(rest, count)))]
+            case "list":
+                return [timed(partial(self.load, rest, list(self.rows(rest, count))))]
             case "sql":
                 call = partial(self.step, rest)
             case "put":

@@ -1,8 +1,9 @@
-"""Connections whose `executemany` waits for the mesh once, and not for each row."""
+"""Connections whose `executemany` of a list waits for the mesh once, and not for each row."""
 
 import sqlite3
 from collections.abc import Iterable
 from functools import partial
+from operator import length_hint
 from typing import Any
 
 from ._sqlite import is_withholding, withhold
@@ -10,12 +11,12 @@ from ._sqlite import is_withholding, withhold
 
 class Cursor(sqlite3.Cursor):
     def executemany(self, sql: str, parameters: Iterable[Any], /) -> "Cursor":
+        run = partial(super().executemany, sql, parameters)
         # No code of the program's may run while nothing is confirmed, not even a generator.
-        if is_withholding() or getattr(self.connection, "calls_program", True):
-            return super().executemany(sql, parameters)
-        rows = parameters if type(parameters) is list else list(parameters)
-        run = partial(super().executemany, sql, rows)
-        return withhold(run) if len(rows) > 1 else run()
+        is_batch = type(parameters) in (list, tuple) and length_hint(parameters) > 1
+        if not is_batch or is_withholding() or getattr(self.connection, "calls_program", True):
+            return run()
+        return withhold(run)
 
 
 class Connection(sqlite3.Connection):
