@@ -15,7 +15,7 @@ use tallyguard_protocol::ids::Route;
 pub(super) const NO_CELL: Route = Route([0; 8]);
 const MAX_CELLS: usize = 256;
 /// A node has one cell, though its address may pass to another. Its host could invent any number.
-const CELLS_OF_A_NODE: usize = 8;
+const DOUBTFUL_CELLS_OF_A_NODE: usize = 7;
 /// A gateway that says "busy" has asked a majority of the nodes, unless it lies.
 const BUSY_GATEWAYS_BELIEVED: usize = 2;
 
@@ -186,9 +186,12 @@ impl Routes {
     pub fn note(&mut self, link: LinkId, route: Route, hint: RoutingHint, now: Instant) {
         let role = self.links[link].role;
         if !self.knows(route) {
-            let named = self.cells.iter().flat_map(|cell| &cell.paths).filter(|it| it.link == link);
-            let most = if role == UpstreamRole::Gateway { MAX_CELLS } else { CELLS_OF_A_NODE };
-            if route == NO_CELL || self.cells.len() == MAX_CELLS || named.count() >= most {
+            let most =
+                if role == UpstreamRole::Gateway { MAX_CELLS } else { DOUBTFUL_CELLS_OF_A_NODE };
+            if route == NO_CELL
+                || self.cells.len() == MAX_CELLS
+                || self.doubtful_cells_of(link) >= most
+            {
                 return;
             }
             self.cells.push(CellRoute::new(route, self.next_responder % self.links.len(), now));
@@ -200,6 +203,17 @@ impl Routes {
         }
         self.unnamed.retain(|&cell| role != UpstreamRole::Node { cell });
         self.changed |= self.links[link].note(route, hint, now);
+    }
+
+    /// How many cells `link` has named that most links like it have not.
+    fn doubtful_cells_of(&self, link: LinkId) -> usize {
+        let is_alike = |other: LinkId| self.links[other].role == self.links[link].role;
+        let alike = (0..self.links.len()).filter(|&other| is_alike(other)).count();
+        let is_doubtful = |cell: &&CellRoute| {
+            cell.paths.iter().any(|path| path.link == link)
+                && 2 * cell.paths.iter().filter(|path| is_alike(path.link)).count() <= alike
+        };
+        self.cells.iter().filter(is_doubtful).count()
     }
 
     pub fn lost(&mut self, link: LinkId, now: Instant) {

@@ -142,3 +142,13 @@ fn a_node_cannot_invent_many_cells() {
     (10..=255).for_each(|byte| rig.turn_into(0, Route([byte; 8]), leads(0)));
     assert_eq!(rig.relay.hints().count(), 8);
 }
+
+#[test]
+fn a_cells_addresses_can_pass_to_new_cells_many_times() {
+    let mut rig = relay(NODE, 3);
+    for byte in 10..30 {
+        (0..3).for_each(|link| rig.turn_into(link, Route([byte; 8]), leads(0)));
+    }
+    rig.wait(1);
+    assert!(rig.relay.hints().any(|(route, hint)| route == Route([29; 8]) && hint.serves));
+}
