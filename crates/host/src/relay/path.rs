@@ -172,7 +172,11 @@ impl Path {
                 // A link that has grown slow is never late by its own mean. It gets a third of that
                 // as a head start, so it loses only to one that is much quicker.
                 let is_slow = latency.mean > expected + expected / 2 + NOISE;
-                if is_slow { latency.mean / 3 } else { latency.late_after() + self.head_start }
+                if !is_slow {
+                    return latency.late_after() + self.head_start;
+                }
+                let as_its_rival = rival.map(|rival| Latency::new(rival, now).late_after());
+                (latency.mean / 3).min(as_its_rival.unwrap_or(Duration::MAX))
             }
         }
     }
