@@ -67,7 +67,7 @@ impl Repeats {
         let ((slot, launch), serial) =
             (self.locate(request.caller.sender.owner), request.serial as u32);
         let seen = &mut self.seen[slot];
-        if seen.launch != launch {
+        if seen.launch != launch || seen.once == 0 {
             *seen = Seen { launch, serial, ..Seen::default() };
         }
         let ahead = serial.wrapping_sub(seen.serial);
