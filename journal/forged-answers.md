@@ -37,7 +37,7 @@ The simulator's forgers pick a response, a share of the envelopes, a delay, fals
 | With complaints, and refusals offered to others | 64 of 2,000 | 380 ms | 622 ms |
 | **Also, one hedge for each request that a link has passed over** | 0 of 2,000 | 26 ms | 619 ms |
 
-Most requests that a link passes over are boots or junk, so their hedges take only the upper half of the budget.
+Most requests that a link passes over are boots or junk, so their hedges take only the top fifth of the budget.
 
 ## What is not covered
 

@@ -13,7 +13,7 @@ const MOVES_EARNED_BY_AN_ANSWER: f64 = 1.0 / 50.0;
 /// What an idle relay's savings settle at.
 const IDLE_SAVINGS: f64 = 8.0;
 const KEPT_FROM_TRIALS: f64 = 0.75;
-const KEPT_FROM_THE_OVERTAKEN: f64 = 0.5;
+const KEPT_FROM_THE_OVERTAKEN: f64 = 0.8;
 /// How much longer a relay with no savings left waits before it hedges.
 const MOST_RELUCTANCE: Duration = Duration::from_millis(25);
 
@@ -60,7 +60,7 @@ impl HedgeBudget {
         self.savings > KEPT_FROM_TRIALS * self.earnings && self.spend()
     }
 
-    /// Most overtaken requests are boots or junk, and those must not take what a failure needs.
+    /// Most overtaken requests are boots or junk, and those must not take what trials and failures need.
     pub fn spend_on_the_overtaken(&mut self) -> bool {
         self.savings > KEPT_FROM_THE_OVERTAKEN * self.earnings && self.spend()
     }

@@ -118,3 +118,26 @@ fn junk_draws_few_hedges_and_leaves_the_budget_for_a_failure() {
     flood(&mut gateway, 1000);
     assert!(gateway.wait_at(1.0) <= ms(20), "{:?}", gateway.wait_at(1.0));
 }
+
+#[test]
+fn junk_from_every_client_slows_neither_a_failover_nor_a_return() {
+    let mut gateway = Network::new(NODE, &[NEAR; 5], ms(2), 20_000);
+    let flood = |gateway: &mut Network, lasts_ms: u64| {
+        gateway.forget();
+        for _ in 0..lasts_ms {
+            (0..5).for_each(|_| gateway.send_junk_among_writes());
+            gateway.run(ms(1));
+        }
+    };
+    gateway.run(ms(1000));
+    let steady = gateway.wait_at(0.99);
+    flood(&mut gateway, 3000);
+    assert!(gateway.wait_at(0.99) <= steady * 5 / 4, "{:?}", gateway.wait_at(0.99));
+    gateway.ends.upstreams[0].service += ms(500);
+    flood(&mut gateway, 1000);
+    assert!(gateway.wait_at(1.0) <= ms(20), "{:?}", gateway.wait_at(1.0));
+    gateway.ends.upstreams[0].service -= ms(500);
+    flood(&mut gateway, 1000);
+    flood(&mut gateway, 500);
+    assert!(gateway.shares()[0] >= 15, "{:?}", gateway.shares());
+}

@@ -138,6 +138,11 @@ impl Network {
         self.send(CLIENTS + flooder, JUNK);
     }
 
+    /// From a client whose writes have earned it copies.
+    pub fn send_junk_among_writes(&mut self) {
+        self.send(self.next_tag % CLIENTS, JUNK);
+    }
+
     /// Freezes or wakes the upstreams with these numbers.
     pub fn freeze(&mut self, links: impl IntoIterator<Item = LinkId>, frozen: bool) {
         links.into_iter().for_each(|link| self.ends.upstreams[link].frozen = frozen);
