@@ -168,8 +168,9 @@ impl Relay {
                 && !entry.has_tried(path.link)
                 && self.distrust.of(entry.client).of(path.link, now).is_none()
         });
-        let Some(at) = due.filter(|_| self.table.may_copy(slot) && cell.budget.spend_on_a_trial())
-        else {
+        // Junk is never answered, so it would fail every trial.
+        let is_likely_sound = !self.table.has_unanswered_copies(entry.client);
+        let Some(at) = due.filter(|_| is_likely_sound && cell.budget.spend_on_a_trial()) else {
             return;
         };
         let path = &mut cell.paths[at];
@@ -177,6 +178,7 @@ impl Relay {
         self.counts.hedged += 1;
         links[path.link].pace.hurry();
         out.send_up(path.link, Envelope { kind: Kind::Request, route, tag, body: &entry.body });
+        self.table.note_copy(slot);
     }
 
     /// Learns from the first reply to a request, and ejects the links that have now lost too often.

@@ -238,6 +238,10 @@ impl RequestTable {
         entry.was_copied || copied < MOST_COPIES.min(FIRST_COPIES + answers / ANSWERS_PER_COPY)
     }
 
+    pub fn has_unanswered_copies(&self, client: ClientId) -> bool {
+        self.clients[client].copied > 0
+    }
+
     pub fn note_copy(&mut self, slot: usize) {
         let entry = &mut self.entries[slot];
         let was_copied = std::mem::replace(&mut entry.was_copied, true);

@@ -120,7 +120,7 @@ fn junk_draws_few_hedges_and_leaves_the_budget_for_a_failure() {
 }
 
 #[test]
-fn junk_from_every_client_slows_neither_a_failover_nor_a_return() {
+fn junk_from_many_clients_slows_neither_a_failover_nor_a_return() {
     let mut gateway = Network::new(NODE, &[NEAR; 5], ms(2), 20_000);
     let flood = |gateway: &mut Network, lasts_ms: u64| {
         gateway.forget();
