@@ -230,7 +230,7 @@ impl Relay {
     }
 
     /// Hedges all that a newly ejected link holds. The newest go first, in case the budget runs out:
-    /// they cover their programs' older writes, and the oldest may be forgeries that nobody answers.
+    /// they cover their programs' older writes.
     fn relieve(
         &mut self,
         route: Route,
@@ -244,6 +244,11 @@ impl Relay {
         let held = self
             .table
             .select(|entry| (entry.route, entry.link()) == (route, Some(link)) && is_moved(entry));
-        held.into_iter().rev().for_each(|slot| self.copy(slot, cost, now, out));
+        for slot in held.into_iter().rev() {
+            let sent = self.table.get(slot).latest.expect("the link holds it").sent;
+            let is_likely_junk =
+                self.routes.path(route, link).is_some_and(|path| path.has_long_passed_over(sent));
+            self.copy(slot, if is_likely_junk { Cost::Spare } else { cost }, now, out);
+        }
     }
 }

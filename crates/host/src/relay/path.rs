@@ -19,6 +19,8 @@ const NODES_PROBE_MARGIN: Duration = Duration::from_millis(2);
 const GATEWAYS_PROBE_MARGIN: Duration = Duration::from_millis(7);
 /// A gateway uses several nodes, so it answers requests that came this close together in any order.
 const REORDERING: Duration = Duration::from_millis(5);
+/// A request that is passed over for this long has had its hedge, and is junk or waits for the log.
+const LONG_PASSED_OVER: Duration = Duration::from_millis(100);
 /// Latencies that differ by less are not worth a race.
 const NOISE: Duration = Duration::from_millis(1);
 /// This many races, lost in a row, eject a link. So it is also how many are started together.
@@ -221,6 +223,10 @@ impl Path {
     pub fn take_overtaken(&mut self, now: Instant) -> Option<SentRequest> {
         self.overtaken_deadline().filter(|&deadline| deadline <= now)?;
         self.overtaken.pop_front()
+    }
+
+    pub fn has_long_passed_over(&self, sent: Instant) -> bool {
+        self.answered_through.is_some_and(|through| sent + LONG_PASSED_OVER < through)
     }
 
     /// Whether it has answered later requests, but not one that another link then answered in far less time.
