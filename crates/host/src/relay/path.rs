@@ -33,9 +33,13 @@ const SUSPECT_FOR: Duration = Duration::from_millis(30);
 /// The wait between an ejected link's trials. It grows if the link is soon ejected again, since
 /// each return to a link that flaps costs some requests a wait.
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
-const BACKOFF_GROWTH: u32 = 3;
+const BACKOFF_GROWTH: u32 = 8;
 const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
 const PROBATION: Duration = Duration::from_secs(2);
+/// A link that is silent for less than this, and no more often than that, has only hiccuped. To
+/// stay away from it would cost more than the hiccup did.
+const LONGEST_HICCUP: Duration = Duration::from_millis(20);
+const BETWEEN_HICCUPS: Duration = Duration::from_millis(100);
 /// An emptied queue keeps no more room than this.
 const QUEUE_KEPT: usize = 64;
 
@@ -48,6 +52,8 @@ pub(super) struct SentRequest {
 
 #[derive(Debug)]
 struct Ejection {
+    since: Instant,
+    backoff: Duration,
     next_trial: Instant,
     trial: Option<SentRequest>,
 }
@@ -84,8 +90,10 @@ pub(super) struct Path {
     last_win: Option<Instant>,
     losses: usize,
     ejection: Option<Ejection>,
+    /// That of its last ejection that has ended.
     backoff: Duration,
     probation_until: Option<Instant>,
+    hiccup_ended: Option<Instant>,
 }
 
 impl Path {
@@ -115,6 +123,7 @@ impl Path {
             ejection: None,
             backoff: FIRST_BACKOFF,
             probation_until: None,
+            hiccup_ended: None,
         }
     }
 
@@ -124,25 +133,36 @@ impl Path {
 
     /// Its silence has ended. That is enough to end an ejection, unless it has flapped.
     pub fn revived(&mut self, now: Instant) {
-        if self.backoff == FIRST_BACKOFF {
+        if self.ejection.as_ref().is_none_or(|ejection| ejection.backoff == FIRST_BACKOFF) {
             self.reinstate(now);
+        }
+    }
+
+    /// It has spoken, after a probe that was sent at `doubted_at` and was overdue.
+    pub fn end_silence(&mut self, doubted_at: Instant, now: Instant) {
+        let is_rare = self.hiccup_ended.is_none_or(|last| last + BETWEEN_HICCUPS <= now);
+        if is_rare && now < doubted_at + LONGEST_HICCUP {
+            self.ejection.take_if(|ejection| doubted_at <= ejection.since);
+            (self.losses, self.hiccup_ended) = (0, Some(now));
         }
     }
 
     fn reinstate(&mut self, now: Instant) {
         self.losses = 0;
-        if self.ejection.take().is_some() {
+        if let Some(ejection) = self.ejection.take() {
+            self.backoff = ejection.backoff;
             self.probation_until = Some(now + PROBATION);
         }
     }
 
     pub fn eject(&mut self, now: Instant) {
         let relapsed = self.probation_until.is_some_and(|until| now < until);
-        self.backoff = match relapsed {
+        let backoff = match relapsed {
             true => LONGEST_BACKOFF.min(BACKOFF_GROWTH * self.backoff),
             false => FIRST_BACKOFF,
         };
-        self.ejection = Some(Ejection { next_trial: now + self.backoff, trial: None });
+        self.ejection =
+            Some(Ejection { since: now, backoff, next_trial: now + backoff, trial: None });
     }
 
     pub fn is_suspect(&self, now: Instant) -> bool {
@@ -311,7 +331,8 @@ impl Path {
         // When a stall of the whole cell ends, whichever link is read first wins by a hair.
         let is_a_tie = now - sent < rival_took + rival_took / 4;
         let has_answered = self.answered_through.is_some_and(|through| sent <= through);
-        if self.is_ejected() || is_a_tie || has_answered {
+        let was_in_a_hiccup = Some(sent) < self.hiccup_ended;
+        if self.is_ejected() || is_a_tie || has_answered || was_in_a_hiccup {
             return false;
         }
         self.wins = 0;
@@ -327,7 +348,9 @@ impl Path {
     }
 
     pub fn start_trial(&mut self, sent: SentRequest) {
-        self.ejection = Some(Ejection { next_trial: sent.at + self.backoff, trial: Some(sent) });
+        if let Some(ejection) = &mut self.ejection {
+            (ejection.next_trial, ejection.trial) = (sent.at + ejection.backoff, Some(sent));
+        }
     }
 
     /// Takes the tag of any reply. If it is the trial's and came in good time, the link is back.

@@ -172,6 +172,11 @@ impl Routes {
     }
 
     pub fn heard(&mut self, link: LinkId, now: Instant) {
+        let upstream = &self.links[link];
+        if let Some(doubted_at) = upstream.doubted_at().filter(|_| upstream.is_overdue(now)) {
+            let paths = self.cells.iter_mut().filter_map(|cell| cell.path(link));
+            paths.for_each(|path| path.end_silence(doubted_at, now));
+        }
         let revived = self.links[link].heard(now);
         self.changed |= revived;
         // Its silence explains the races that it lost. A node may also have fallen behind its peers.

@@ -141,3 +141,15 @@ fn junk_from_many_clients_slows_neither_a_failover_nor_a_return() {
     flood(&mut gateway, 500);
     assert!(gateway.shares()[0] >= 15, "{:?}", gateway.shares());
 }
+
+#[test]
+fn an_agent_is_back_at_its_near_gateway_as_soon_as_a_hiccup_ends() {
+    let mut agent = Network::new(UpstreamRole::Gateway, &[NEAR, ms(3), ms(3)], ms(6), 5000);
+    for _ in 0..20 {
+        for (frozen, lasts) in [(true, 20), (false, 480)] {
+            agent.freeze([0], frozen);
+            agent.run(ms(lasts));
+        }
+    }
+    assert!(agent.shares()[0] >= 92, "{:?}", agent.shares());
+}
