@@ -6,6 +6,7 @@ mod forgers;
 mod hosts;
 mod restarts;
 mod stalls;
+mod tails;
 mod trial;
 
 use crate::world::Checked;

@@ -16,7 +16,7 @@ use tallyguard_protocol::status::SeatState;
 use tallyguard_sdk::Options;
 
 /// The promise, in simulated time.
-const LONGEST_WAIT: Duration = ms(50);
+pub const LONGEST_WAIT: Duration = ms(50);
 const LONGEST_BOOT: Duration = ms(1000);
 /// A well leader may lose its place once, in the confusion as the trouble begins.
 const MOST_UNSEATED: usize = 1;
@@ -109,6 +109,27 @@ impl Harm {
     }
 }
 
+/// One cell, in which nothing goes wrong by itself.
+pub fn quiet_plan(voters: u8, rng: &mut SeededRng) -> Plan {
+    Plan {
+        cells: 1,
+        voters,
+        spares: 0,
+        volumes: VOLUMES,
+        retention: Retention::default(),
+        limits: Default::default(),
+        options: Options::default(),
+        hop: Duration::from_micros(500),
+        sync: ms(1),
+        peer_fault_rates: FaultRates::default(),
+        host_fault_rates: FaultRates::default(),
+        hosts_meddle: false,
+        faults: Vec::new(),
+        liar: None,
+        ..Plan::draw(rng)
+    }
+}
+
 impl Trial {
     /// A cell under load. The leader is the first of the well machines, or of the troubled ones.
     pub fn new(seed: u64, voters: u8, leader_is_well: bool) -> Checked<Self> {
@@ -123,30 +144,13 @@ impl Trial {
         leader_is_well: bool,
     ) -> Checked<Self> {
         let mut rng = SeededRng::new(seed);
-        let drawn = Plan::draw(&mut rng);
+        let quiet = quiet_plan(voters, &mut rng);
         let reach = reach.unwrap_or(rng.one_of(&[
             Reach::OneWellNode,
             Reach::TheWellNodes,
             Reach::EveryNode,
         ]));
-        let plan = Plan {
-            cells: 1,
-            voters,
-            spares: 0,
-            volumes: VOLUMES,
-            gateways: usize::from(reach == Reach::EveryNode),
-            retention: Retention::default(),
-            limits: Default::default(),
-            options: Options::default(),
-            hop: Duration::from_micros(500),
-            sync: ms(1),
-            peer_fault_rates: FaultRates::default(),
-            host_fault_rates: FaultRates::default(),
-            hosts_meddle: false,
-            faults: Vec::new(),
-            liar: None,
-            ..drawn
-        };
+        let plan = Plan { gateways: usize::from(reach == Reach::EveryNode), ..quiet };
         let mut world = World::new(plan, rng);
         world.set_up()?;
         let leader = world.nodes[world.leader(0).expect("it is whole")].place.machine;
