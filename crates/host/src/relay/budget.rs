@@ -14,6 +14,8 @@ const MOVES_EARNED_BY_AN_ANSWER: f64 = 1.0 / 50.0;
 const IDLE_SAVINGS: f64 = 8.0;
 const KEPT_FROM_TRIALS: f64 = 0.75;
 const KEPT_FROM_THE_OVERTAKEN: f64 = 0.8;
+/// A quiet relay has too little to keep any of it back.
+const NEVER_KEPT: f64 = 40.0;
 /// How much longer a relay with no savings left waits before it hedges.
 const MOST_RELUCTANCE: Duration = Duration::from_millis(25);
 
@@ -62,7 +64,7 @@ impl HedgeBudget {
 
     /// Most overtaken requests are boots or junk, and those must not take what trials and failures need.
     pub fn spend_on_the_overtaken(&mut self) -> bool {
-        self.savings > KEPT_FROM_THE_OVERTAKEN * self.earnings && self.spend()
+        self.savings > KEPT_FROM_THE_OVERTAKEN * (self.earnings - NEVER_KEPT) && self.spend()
     }
 
     pub fn spend_on_a_move(&mut self) -> bool {
