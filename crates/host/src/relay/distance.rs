@@ -42,6 +42,10 @@ impl Distance {
     /// Returns the tag for a probe that leaves now.
     pub fn probe(&mut self, now: Instant) -> u64 {
         self.last_tag += 1;
+        // A probe out of turn is sent because the link is late, so it would make the link seem far.
+        if self.next_probe.is_some_and(|due| now < due) {
+            return self.last_tag;
+        }
         if self.timed.is_none_or(|(_, sent)| sent + LONGEST_GAP <= now) {
             self.timed = Some((self.last_tag, now));
         }
@@ -62,6 +66,6 @@ impl Distance {
     /// The link has closed. Its far end has not moved, so the samples stay.
     pub fn reset_probes(&mut self) {
         self.timed = None;
-        self.gap = Duration::ZERO;
+        (self.gap, self.next_probe) = (Duration::ZERO, None);
     }
 }
