@@ -400,9 +400,7 @@ impl Relay {
             at: now,
         });
         self.table.note_answer(entry.client, given);
-        if entry.kind == Kind::Request {
-            self.blame_refusers(&entry, now);
-        }
+        self.blame_the_others(&entry, from, now);
         if let Some(attempt) = attempt {
             let took = now - attempt.sent;
             self.routes.links[from].expect_answers_in(took);

@@ -56,11 +56,19 @@ impl Relay {
         }
     }
 
-    /// A request has its reply, so the links that turned it away need not have.
-    pub(super) fn blame_refusers(&mut self, answered: &PendingRequest, now: Instant) {
-        for refusal in &answered.refusals {
+    /// An envelope has its answer `from` one link, so the others need not have turned it away, or
+    /// kept it until it timed out. A sound node turns away many hellos, so those do not count.
+    pub(super) fn blame_the_others(
+        &mut self,
+        answered: &PendingRequest,
+        from: LinkId,
+        now: Instant,
+    ) {
+        let refusers = answered.refusals.iter().filter(|_| answered.kind == Kind::Request);
+        let has_timed_out = answered.timeouts > 0 && answered.link() == Some(from);
+        for attempt in refusers.chain(answered.earlier.iter().filter(|_| has_timed_out)) {
             let distrust = self.distrust.of_mut(answered.client);
-            distrust.blame(refusal.link, Offence::Refusal, refusal.sent, now);
+            distrust.blame(attempt.link, Offence::Refusal, attempt.sent, now);
         }
     }
 
