@@ -48,9 +48,7 @@ impl LogRecord {
     /// Takes the records out of a large cell's whole checkpoint, to be written before it.
     pub fn take_records(&mut self) -> Option<RecordUpdate> {
         let Content::Checkpoint { state, .. } = &mut self.0 else { return None };
-        state
-            .has_record_files()
-            .then(|| RecordUpdate { rows: std::mem::take(&mut state.rows), changed: None })
+        state.has_record_files().then(|| RecordUpdate::new(std::mem::take(&mut state.rows), None))
     }
 
     /// The advances that it adds to the log, for audits of what a sync covered.

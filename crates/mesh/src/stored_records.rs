@@ -4,6 +4,7 @@
 use crate::state::Row;
 use crate::volume_map::{Shard, VolumeMap};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 use tallyguard_protocol::ids::VolumeId;
 use tallyguard_protocol::planted::Size;
 
@@ -19,6 +20,8 @@ pub struct RecordUpdate {
     pub(crate) rows: VolumeMap<Row>,
     /// Since the last update or whole checkpoint. None stands for all.
     pub(crate) changed: Option<VolumeMap<Row>>,
+    /// Shows its maker whether the log still has it.
+    pub(crate) in_use: Arc<()>,
 }
 
 /// One frame of a file of records. Each is decoded by itself, so a reader can use every core.
@@ -31,6 +34,10 @@ pub(crate) enum RecordPiece {
 }
 
 impl RecordUpdate {
+    pub(crate) fn new(rows: VolumeMap<Row>, changed: Option<VolumeMap<Row>>) -> Self {
+        Self { rows, changed, in_use: Arc::default() }
+    }
+
     pub fn volumes(&self) -> usize {
         self.rows.len()
     }

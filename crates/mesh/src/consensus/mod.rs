@@ -23,6 +23,7 @@ use raft::{RawNode, SnapshotStatus, StateRole};
 use snapshot_source::SnapshotSource;
 use snapshots::{Helped, Incoming, OutgoingSnapshot};
 use std::collections::BTreeMap;
+use std::sync::Weak;
 use std::time::Duration;
 use store::RaftStorage;
 use tallyguard_protocol::ids::MemberId;
@@ -59,6 +60,8 @@ pub(crate) struct Consensus {
     settled: u64,
     /// The weight of the entries written since the last checkpoint.
     logged: usize,
+    /// The last snapshot of the records, for as long as the log has it.
+    records_being_stored: Weak<()>,
     /// The last leader that this member knew, and its term.
     last_leader: Option<(MemberId, u64)>,
     /// A majority doubts that leader, so its messages are ignored.
@@ -97,6 +100,7 @@ impl Consensus {
             restored: None,
             settled: 0,
             logged: 0,
+            records_being_stored: Weak::new(),
             last_leader: None,
             is_overruled: false,
             silent_ticks: 0,

@@ -5,8 +5,9 @@ use crate::volume_map::VolumeMap;
 use tallyguard_protocol::ids::VolumeId;
 use tallyguard_protocol::planted::{Bug, Size};
 
-/// A checkpoint holds fewer records than this. It is twice the shards of the largest cell, so the
-/// snapshot behind an update costs the core less than the changes in it did.
+/// A checkpoint holds fewer records than this, unless the log is still storing the last update. It
+/// is twice the shards of the largest cell, so the snapshot behind an update costs the core less
+/// than the changes in it did.
 const CHECKPOINT_ROWS: Size = Size { usual: 1 << 16, shrunk: 2 };
 
 impl State {
@@ -33,7 +34,7 @@ impl StateMachine {
         self.state.rows.settle_some();
     }
 
-    /// How many rows the next checkpoint would hold, at most.
+    /// About how many rows the next checkpoint would hold.
     pub fn checkpoint_rows(&self) -> usize {
         match self.state.has_record_files() {
             true => self.latest_rows().len().min(CHECKPOINT_ROWS.get()),

@@ -70,18 +70,38 @@ fn a_checkpoint_holds_only_the_records_that_changed_and_a_recovery_finds_them_al
     let mut cell = Cell::found_with(Retention { on_disk: 0, ..Retention::default() }, 3);
     grow_by(&mut cell, 70);
     let leader = cell.leader().unwrap();
-    for _ in 0..2 {
-        cell.node(leader).checkpoint = None;
-        while cell.node(leader).checkpoint.is_none() {
-            grow(&mut cell, 1);
-        }
-    }
-    let checkpoint = cell.node(leader).checkpoint.take().unwrap();
+    next_checkpoint(&mut cell, leader);
+    let checkpoint = next_checkpoint(&mut cell, leader);
     assert!(NODE_LOG.encode(&checkpoint).len() < 200_000);
+    assert_holds_every_record(&mut cell, leader, checkpoint);
+}
 
-    let mut log = std::mem::take(&mut cell.node(leader).record_files);
-    log.push(checkpoint);
-    let log = ReplayedLog::replay(leader, log).unwrap().unwrap();
-    let is_kept = |number| log.volume_state(numbered(&cell, number)) == VolumeState::Destroyed;
+#[test]
+fn a_log_that_is_slow_to_store_records_is_given_no_second_snapshot_and_loses_nothing() {
+    let mut cell = Cell::found_with(Retention { on_disk: 0, ..Retention::default() }, 3);
+    let leader = cell.leader().unwrap();
+    cell.node(leader).held_updates = Some(Vec::new());
+    while cell.node(leader).record_files.is_empty() {
+        grow_by(&mut cell, 1);
+    }
+    grow_by(&mut cell, 70);
+    let checkpoint = next_checkpoint(&mut cell, leader);
+    assert_holds_every_record(&mut cell, leader, checkpoint);
+    assert_eq!(cell.node(leader).held_updates.take().unwrap().len(), 1);
+    assert!(NODE_LOG.encode(&next_checkpoint(&mut cell, leader)).len() < 200_000);
+}
+
+fn next_checkpoint(cell: &mut Cell, member: MemberId) -> LogRecord {
+    cell.node(member).checkpoint = None;
+    while cell.node(member).checkpoint.is_none() {
+        grow(cell, 1);
+    }
+    cell.node(member).checkpoint.take().unwrap()
+}
+
+fn assert_holds_every_record(cell: &mut Cell, member: MemberId, checkpoint: LogRecord) {
+    let log = cell.node(member).record_files.iter().cloned().chain([checkpoint]);
+    let log = ReplayedLog::replay(member, log).unwrap().unwrap();
+    let is_kept = |number| log.volume_state(numbered(cell, number)) == VolumeState::Destroyed;
     assert!((0..cell.view().volumes - 1).all(is_kept));
 }
