@@ -303,6 +303,22 @@ def test_threads_and_tasks_with_slow_bodies_lose_no_update(launch: Launch) -> No
     assert python("sorted(asyncio.run(main(aio.Volume(v)))[:300])") == list(range(1, 301))
 
 
+def test_threads_that_take_turns_keep_their_cores_and_their_own_state(launch: Launch) -> None:
+    python = launch().run(OPEN, *ADD, "import os, threading, concurrent.futures as futures")
+    python.run(
+        "own, cores = threading.local(), sorted(os.sched_getaffinity(0))",
+        # Each thread leaves at another point, with the turn, and the rest must go on without it.
+        "def caller(n):",
+        "    own.n, allowed = n, set(cores[: 1 + n % len(cores)])",
+        "    os.sched_setaffinity(0, allowed)",
+        "    for _ in range(n):",
+        "        assert v.transact(lambda tx: add(tx) and own.n) == n",
+        "        assert os.sched_getaffinity(0) == allowed",
+        "list(futures.ThreadPoolExecutor(64).map(caller, range(64)))",
+    )
+    assert python("int(v.get('n'))") == sum(range(64))
+
+
 def test_asyncio_has_every_call_and_its_loop_runs_while_the_mesh_is_silent(
     mesh: Mesh, launch: Launch
 ) -> None:

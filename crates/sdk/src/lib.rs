@@ -61,7 +61,7 @@ pub use instance::Booted;
 pub use options::{Options, TICK};
 pub use os::{
     DirDisk, Directory, DiskThreads, HostSettings, TcpLink, enter, open_in, open_in_enclave,
-    setting, verify_in,
+    setting, verify_in, with_signals_blocked,
 };
 pub use pending::Pending;
 pub use scan::{KeyRange, ScanPage};

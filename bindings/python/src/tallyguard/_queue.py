@@ -35,7 +35,7 @@ _descriptor = function("tg_queue_descriptor", HANDLE, POINTER(c_int))
 _take = raw_function(
     "tg_queue_take", HANDLE, POINTER(Completion), c_size_t, POINTER(c_size_t), ERROR
 )
-_wait = raw_function("tg_queue_wait", HANDLE, POINTER(Completion), ERROR, blocks=True)
+_wait = raw_function("tg_queue_wait_in_turn", HANDLE, POINTER(Completion), ERROR, blocks=True)
 _start_transact = raw_function("tg_start_transact", HANDLE, Body, py_object, ERROR)
 _start_batch = raw_function("tg_start_batch", HANDLE, POINTER(Step), c_size_t, py_object, ERROR)
 _start_get = raw_function("tg_start_get", HANDLE, *DATA, py_object, ERROR)

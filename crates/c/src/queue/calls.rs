@@ -18,11 +18,12 @@ pub(super) enum CallValue {
 }
 
 pub(super) type CallResult = Result<CallValue, CallFailure>;
+pub(super) type CallFuture = Pin<Box<dyn Future<Output = CallResult> + Send>>;
 
 pub(super) struct Call {
     /// The address that the caller knows it by.
     pub context: usize,
-    pub result: Pin<Box<dyn Future<Output = CallResult> + Send>>,
+    pub result: CallFuture,
 }
 
 /// The SDK ends calls in the order in which they were made, so only the oldest is watched.

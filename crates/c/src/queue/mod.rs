@@ -2,13 +2,14 @@
 
 mod calls;
 mod start;
+mod turns;
 
 use crate::error::{CallFailure, report, tg_code, tg_error};
 use crate::handles::{self, Object, lock};
 use crate::memory::{bad_argument, null, place, tg_bytes};
 use crate::scan::{next_start, tg_pairs};
 use crate::volume::tg_volume;
-use calls::{CallResult, CallValue, Calls};
+use calls::{CallFuture, CallResult, CallValue, Calls};
 use std::ffi::{c_int, c_void};
 use std::ptr::{null_mut, with_exposed_provenance_mut};
 use std::sync::Mutex;
@@ -138,12 +139,34 @@ pub unsafe extern "C" fn tg_queue_wait(
     completion: *mut tg_completion,
     error: *mut tg_error,
 ) -> tg_code {
+    unsafe { wait(queue, completion, error, pollster::block_on) }
+}
+
+/// Like tg_queue_wait, for a runtime that runs one thread at a time, such as Python. While threads
+/// make one call after another they return in turn, each on the core that the last has left.
+/// To wake a thread there, the library narrows its affinity, and restores that before it returns.
+#[must_use]
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tg_queue_wait_in_turn(
+    queue: *mut tg_queue,
+    completion: *mut tg_completion,
+    error: *mut tg_error,
+) -> tg_code {
+    unsafe { wait(queue, completion, error, turns::block_on) }
+}
+
+unsafe fn wait(
+    queue: *mut tg_queue,
+    completion: *mut tg_completion,
+    error: *mut tg_error,
+    block_on: fn(CallFuture) -> CallResult,
+) -> tg_code {
     unsafe {
         report(error, || {
             check_not_null(completion)?;
             let oldest = lock(&handles::get(queue)?.calls).pop();
             let call = oldest.ok_or_else(|| bad_argument("the queue has no call to wait for"))?;
-            completion.write(tg_completion::new(call.context, pollster::block_on(call.result)));
+            completion.write(tg_completion::new(call.context, block_on(call.result)));
             Ok(())
         })
     }

@@ -12,6 +12,7 @@ pub use dir_disk::{DirDisk, DiskThreads};
 pub use directory::Directory;
 pub(crate) use inherited::InheritedFiles;
 pub use settings::{HostSettings, setting};
+pub use signals::with_signals_blocked;
 pub use tcp_link::TcpLink;
 
 use crate::driver::Driver;

@@ -15,7 +15,8 @@ const FAULTS: [Signal; 6] = [
 
 /// Threads that `spawn` starts inherit a mask that blocks every other signal. The kernel gives a
 /// signal to any thread that does not block it, and the program may be waiting for it in `sigwait`.
-pub(super) fn with_signals_blocked<T>(spawn: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+#[doc(hidden)]
+pub fn with_signals_blocked<T>(spawn: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
     let mut blocked = SigSet::all();
     FAULTS.into_iter().for_each(|fault| blocked.remove(fault));
     let before = blocked.thread_swap_mask(SigmaskHow::SIG_BLOCK)?;
