@@ -50,7 +50,7 @@ pub(super) fn block_on<F: Future>(call: F) -> F::Output {
         // A stream of new threads must not keep the line waiting for one that has left.
         if HAS_WAITED.replace(true) {
             let next = lock(&TURNS).come_back(sleeper.id, Instant::now());
-            next.into_iter().for_each(|next| next.release(None));
+            next.into_iter().for_each(|next| next.release_on_this_core());
         }
         sleeper.sleep();
     }
@@ -104,7 +104,6 @@ impl Sleeper {
     }
 
     /// Linux would rather wake it on an idle core, and has no other way to be told not to.
-    #[expect(dead_code)]
     fn release_on_this_core(&self) {
         let core = sched_getcpu();
         let confine = |allowed: &CpuSet| {
