@@ -1,5 +1,6 @@
 //! The SDK from outside: its state machine under a seeded scheduler, and its handles on threads.
 
+mod batches;
 mod clones;
 mod crashes;
 mod failed_syncs;
