@@ -117,19 +117,20 @@ impl Sleeper {
 
 impl Wake for Sleeper {
     fn wake(self: Arc<Self>) {
-        let admission = lock(&TURNS).admit(&self, Instant::now());
-        match admission {
-            Admission::Now => self.release(None),
-            Admission::FirstInLine => WATCHDOG.iter().for_each(Thread::unpark),
-            Admission::InLine => {}
+        let place = lock(&TURNS).admit(&self, Instant::now());
+        match place {
+            PlaceInLine::None => self.release(None),
+            PlaceInLine::First => WATCHDOG.iter().for_each(Thread::unpark),
+            PlaceInLine::Later => {}
         }
     }
 }
 
-enum Admission {
-    Now,
-    FirstInLine,
-    InLine,
+enum PlaceInLine {
+    /// It may go on at once.
+    None,
+    First,
+    Later,
 }
 
 struct Turns {
@@ -155,21 +156,21 @@ impl Turns {
     }
 
     /// Takes a thread whose call has ended.
-    fn admit(&mut self, sleeper: &Arc<Sleeper>, now: Instant) -> Admission {
+    fn admit(&mut self, sleeper: &Arc<Sleeper>, now: Instant) -> PlaceInLine {
         if now < self.rest_end {
-            return Admission::Now;
+            return PlaceInLine::None;
         }
         if !self.line.is_empty() {
             self.line.push_back(sleeper.clone());
-            return Admission::InLine;
+            return PlaceInLine::Later;
         }
         if self.holder.is_none_or(|(_, since)| now > since + SLACK) {
             self.holder = Some((sleeper.id, now));
-            return Admission::Now;
+            return PlaceInLine::None;
         }
         self.deadline = now + SLACK;
         self.line.push_back(sleeper.clone());
-        Admission::FirstInLine
+        PlaceInLine::First
     }
 
     /// Takes a thread that is about to sleep. If it had the turn, returns the one that has it now.
@@ -206,12 +207,12 @@ mod tests {
     fn acked(count: i32, now: Instant) -> Turns {
         let mut turns = Turns::new(now);
         for id in 1..=count {
-            assert_eq!(matches!(admit(&mut turns, id, now), Admission::Now), id == 1);
+            assert_eq!(matches!(admit(&mut turns, id, now), PlaceInLine::None), id == 1);
         }
         turns
     }
 
-    fn admit(turns: &mut Turns, id: i32, now: Instant) -> Admission {
+    fn admit(turns: &mut Turns, id: i32, now: Instant) -> PlaceInLine {
         turns.admit(&Arc::new(Sleeper::new(pid(id))), now)
     }
 
@@ -230,7 +231,7 @@ mod tests {
             assert_eq!(turns.come_back(pid(id), now).unwrap().id, pid(id + 1));
         }
         assert!(turns.come_back(pid(64), now).is_none());
-        assert!(matches!(admit(&mut turns, 1, now), Admission::Now));
+        assert!(matches!(admit(&mut turns, 1, now), PlaceInLine::None));
     }
 
     #[test]
@@ -251,7 +252,7 @@ mod tests {
         let (mut turns, mut waited) = (Turns::new(now), 0);
         for _ in 0..1000 {
             admit(&mut turns, 1, now);
-            let must_wait = !matches!(admit(&mut turns, 2, now), Admission::Now);
+            let must_wait = !matches!(admit(&mut turns, 2, now), PlaceInLine::None);
             now += SLACK;
             assert_eq!(turns.check(now).0.len(), usize::from(must_wait));
             waited += u32::from(must_wait);
