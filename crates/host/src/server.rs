@@ -5,7 +5,7 @@ use crate::net::{self, Broken, Clients, DatagramBuffers, UPLINK_TOKENS, Uplinked
 use crate::relay::ClientId;
 use crate::{RelayError, RelayKind, RelaySettings, Upstreams};
 use mio::net::TcpListener;
-use mio::{Events, Interest, Poll, Token, Waker};
+use mio::{Events, Interest, Poll, Registry, Token, Waker};
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::thread::{self, JoinHandle};
@@ -22,6 +22,7 @@ const UPSTREAM_READ: usize = 2 << 20;
 /// Each client gets one small read in a turn, however much it has sent.
 const CLIENT_READ: usize = 4 << 10;
 const DATAGRAM_BATCHES_A_TURN: usize = 16;
+const PORTS_TRIED: usize = 32;
 const ACCEPTS_A_TURN: usize = 16;
 const EVENTS_A_TURN: usize = 4096;
 /// Waking for each request costs more than relaying it, and gains nothing while a packet gathers.
@@ -57,19 +58,12 @@ impl RelayServer {
         if limit <= reserved {
             return Err(RelayError::TooFewFiles { limit, reserved });
         }
-        let listener = net::listen(&settings.listen)?;
+        let (poll, mut clients) = (Poll::new()?, Clients::new(FIRST_CLIENT, limit - reserved));
+        let listener = listen(settings, &mut clients, poll.registry())?;
         listener.set_nonblocking(true)?;
-        let mut listener = TcpListener::from_std(listener);
+        let (address, mut listener) = (listener.local_addr()?, TcpListener::from_std(listener));
         let monitoring = settings.metrics.as_deref().map(net::listen).transpose()?;
-        let poll = Poll::new()?;
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
-        let (address, mut clients) =
-            (listener.local_addr()?, Clients::new(FIRST_CLIENT, limit - reserved));
-        if settings.kind == RelayKind::Gateway
-            && let Err(error) = clients.open_port(address, poll.registry(), DATAGRAMS)
-        {
-            tracing::warn!(%address, %error, "cannot take datagrams, so agents are served over TCP alone");
-        }
         Ok(Self {
             poll,
             address,
@@ -205,6 +199,30 @@ impl RelayServer {
     fn drop_client(&mut self, id: ClientId, why: &Broken) {
         self.clients.remove(id, why);
         self.uplinked.relay.client_left(id, Instant::now());
+    }
+}
+
+/// Opens the TCP port, and a gateway's UDP port of the same number.
+fn listen(
+    settings: &RelaySettings,
+    clients: &mut Clients,
+    registry: &Registry,
+) -> Result<std::net::TcpListener, RelayError> {
+    // The kernel picks port 0's number for TCP alone, so it may be taken for UDP.
+    let mut tries_left = if settings.listen.trim().ends_with(":0") { PORTS_TRIED } else { 1 };
+    loop {
+        let listener = net::listen(&settings.listen)?;
+        let address = listener.local_addr()?;
+        tries_left -= 1;
+        if settings.kind == RelayKind::Gateway
+            && let Err(error) = clients.open_port(address, registry, DATAGRAMS)
+        {
+            if tries_left > 0 {
+                continue;
+            }
+            tracing::warn!(%address, %error, "cannot take datagrams, so agents are served over TCP alone");
+        }
+        return Ok(listener);
     }
 }
 
