@@ -4,6 +4,7 @@ use super::names::LogFileName;
 use rustix::fs::{OFlags, fcntl_setfl};
 use std::fs::File;
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 use tallyguard_enclave::{Dir, DirSync, FileId};
 
@@ -12,7 +13,8 @@ pub const BLOCK: usize = 4096;
 
 /// Between the steps of a big write, so that the log's own syncs seldom queue behind one.
 const GENTLE_PAUSE: Duration = Duration::from_micros(500);
-const GENTLE_STEP: usize = 64 << 10;
+/// Freeing a gigabyte at once holds up the disk's other syncs for tens of milliseconds.
+const FREEING_STEP: u64 = 16 << 20;
 
 /// Makes a file that `fill` writes whole blocks to, and syncs it and its name.
 /// A failure leaves nothing behind to fill the disk.
@@ -42,11 +44,11 @@ pub fn sync_names(names: &DirSync) -> io::Result<()> {
     names.sync()
 }
 
-/// Writes at full speed only if the log stands still meanwhile.
-pub fn write_large(mut file: &File, blocks: &[u8], awaited: bool) -> io::Result<()> {
+/// Writes at full speed if the log stands still meanwhile, and otherwise `step` bytes at a time.
+pub fn write_large(mut file: &File, blocks: &[u8], step: usize, awaited: bool) -> io::Result<()> {
     match awaited {
         true => file.write_all(blocks),
-        false => blocks.chunks(GENTLE_STEP).try_for_each(|step| write_gently(file, step)),
+        false => blocks.chunks(step).try_for_each(|step| write_gently(file, step)),
     }
 }
 
@@ -55,6 +57,26 @@ pub fn write_gently(mut file: &File, step: &[u8]) -> io::Result<()> {
     file.write_all(step)?;
     std::thread::sleep(GENTLE_PAUSE);
     Ok(())
+}
+
+/// Removes a file that may be large, while the log goes on.
+pub fn remove_gently(dir: &Dir, name: &str) -> io::Result<()> {
+    let shorten = || {
+        let file = dir.open(name)?;
+        let (id, metadata) = (FileId::of(&file)?, file.metadata()?);
+        // Another name for it may be somebody's backup. A hole takes no time to free.
+        let size =
+            if metadata.nlink() == 1 { metadata.len().min(metadata.blocks() * 512) } else { 0 };
+        for steps in (1..size / FREEING_STEP).rev() {
+            dir.shorten(name, id, steps * FREEING_STEP)?;
+            file.sync_all()?;
+            std::thread::sleep(10 * GENTLE_PAUSE);
+        }
+        io::Result::Ok(())
+    };
+    // Whatever is left goes at once.
+    shorten().ok();
+    dir.remove(name)
 }
 
 /// A file that the log rests on. Syncs go on succeeding after it is deleted, so it must be checked.

@@ -18,6 +18,7 @@ use tallyguard_protocol::wire;
 
 /// A checkpoint is encoded, sealed and written this much at a time, so it takes little memory.
 pub const PIECE_SIZE: usize = 4 << 20;
+const WRITE_STEP: usize = 64 << 10;
 
 pub struct NextCheckpoint<R> {
     pub record: R,
@@ -68,7 +69,7 @@ impl<R: Loggable> Checkpointer<R> {
         let mut carry_out = move |CheckpointJob::<R> { number, checkpoint, replaces, awaited }| {
             let written = write(&dir, &keys, number, checkpoint, &mut files, awaited)?;
             dir.remove(&keys.name(LogFileKind::Checkpoint, number - 1).to_string())?;
-            files.remove_replaced(&dir, &keys)?;
+            files.remove_replaced(&dir, &keys, awaited)?;
             replaces.into_iter().try_for_each(|segment| recycler.recycle(segment))?;
             Ok(written)
         };
@@ -168,7 +169,7 @@ impl Pieces<'_> {
             self.frame.fill(&CheckpointPiece { is_last, bytes });
             let blocks = self.frame.seal(&self.cipher, self.number);
             self.number += 1;
-            self.outcome = write_large(self.file, blocks, self.awaited);
+            self.outcome = write_large(self.file, blocks, WRITE_STEP, self.awaited);
         }
     }
 }

@@ -4,7 +4,7 @@
 //! file takes in those before it that are not much larger. So there are few files, and a record
 //! that does not change is written again only once a quarter of all the records have.
 
-use super::blocks::{RequiredFile, create_file, write_large};
+use super::blocks::{RequiredFile, create_file, remove_gently, write_large};
 use super::format::{FileCipher, Frame, LogKeys, RecordFile};
 use super::names::LogFileKind;
 use serde::Serialize;
@@ -18,6 +18,8 @@ use tallyguard_protocol::ids::VolumeId;
 const RATIO: usize = 4;
 /// While the log waits, this many pieces are encoded and sealed ahead of the disk, each on a thread.
 const SEALERS: usize = 6;
+/// Larger than a checkpoint's, since all that changes meanwhile is in memory twice.
+const WRITE_STEP: usize = 256 << 10;
 
 /// A snapshot of every record, which is cut into a log's records of type `R`.
 pub trait RecordSource<R>: Send {
@@ -132,9 +134,10 @@ impl RecordFiles {
     }
 
     /// Call once a checkpoint that names [`Self::list`] is durable.
-    pub fn remove_replaced(&mut self, dir: &Dir, keys: &LogKeys) -> io::Result<()> {
+    pub fn remove_replaced(&mut self, dir: &Dir, keys: &LogKeys, awaited: bool) -> io::Result<()> {
+        let remove = if awaited { Dir::remove } else { remove_gently };
         let name = |number| keys.name(LogFileKind::Records, number).to_string();
-        self.replaced.drain(..).try_for_each(|number| dir.remove(&name(number)))
+        self.replaced.drain(..).try_for_each(|number| remove(dir, &name(number)))
     }
 }
 
@@ -159,7 +162,7 @@ fn write_pieces<R: Serialize + Send>(
             }
             let Some(next) = sealing.pop_front() else { return Ok(written) };
             let frame = next.join().expect("a panic ends the process");
-            write_large(file, frame.sealed(), awaited)?;
+            write_large(file, frame.sealed(), WRITE_STEP, awaited)?;
             written += 1;
             free.push(frame);
         }
