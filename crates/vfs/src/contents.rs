@@ -182,7 +182,8 @@ impl FileContents {
         if !self.has_changes() {
             return Ok(None);
         }
-        let (bytes, mut blocks) = (self.draft.bytes(), self.draft.split_off(0));
+        let bytes = self.draft.bytes() + self.sent_ahead.len() * SEND_AHEAD_BYTES as usize;
+        let mut blocks = self.draft.split_off(0);
         if let Some(Some(first)) = blocks.get_mut(&0) {
             leave_wal_mode(first);
         }

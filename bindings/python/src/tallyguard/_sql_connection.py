@@ -6,7 +6,7 @@ from functools import partial
 from operator import length_hint
 from typing import Any
 
-from ._sqlite import is_withholding, withhold
+from ._sqlite import cause, is_withholding, withhold
 
 
 class Cursor(sqlite3.Cursor):
@@ -45,3 +45,18 @@ class Connection(sqlite3.Connection):
     def create_collation(self, *arguments: Any) -> None:
         self.calls_program = True
         super().create_collation(*arguments)
+
+    def set_trace_callback(self, *arguments: Any, **options: Any) -> None:
+        super().set_trace_callback(*arguments, **options)
+        self._show_replacement()
+
+    def set_progress_handler(self, *arguments: Any, **options: Any) -> None:
+        super().set_progress_handler(*arguments, **options)
+        self._show_replacement()
+
+    def _show_replacement(self) -> None:
+        """Lets the VFS notice through its other callback, before that is replaced too."""
+        try:
+            self.execute("SELECT 1").close()
+        except sqlite3.Error as refusal:
+            cause(refusal)

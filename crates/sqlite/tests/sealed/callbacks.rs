@@ -43,6 +43,7 @@ fn that_is_noticed_in_a_load_and_in_statements_on_temporary_tables() {
         (keyed, "INSERT OR IGNORE INTO t VALUES (1)"),
         (load, "SELECT v FROM u"),
         (load, "DELETE FROM t WHERE v = 1"),
+        (load, "UPDATE u SET v = 4 RETURNING v"),
     ] {
         for replace in REPLACEMENTS {
             let mut launch = Launch::new();
@@ -51,6 +52,21 @@ fn that_is_noticed_in_a_load_and_in_statements_on_temporary_tables() {
             assert_refused(failure(&launch.db, sql), "was replaced");
         }
     }
+}
+
+#[test]
+fn that_is_noticed_in_a_write_whose_pages_an_open_query_keeps_in_the_cache() {
+    let mut launch = Launch::new();
+    launch.db.execute_batch("CREATE TABLE u AS SELECT v FROM t; BEGIN; DELETE FROM t").unwrap();
+    let mut query = launch.db.prepare("SELECT v FROM u").unwrap();
+    let mut rows = query.raw_query();
+    rows.next().unwrap();
+    // Replacing a callback needs the connection to itself.
+    std::mem::forget(rows);
+    std::mem::forget(query);
+    trace(&mut launch.db);
+    progress(&mut launch.db);
+    assert_refused(failure(&launch.db, "DELETE FROM u WHERE v = 2"), "was replaced");
 }
 
 #[test]

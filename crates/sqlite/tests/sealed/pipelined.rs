@@ -41,6 +41,36 @@ fn calls_do_not_wait_for_the_mesh_but_their_results_do() {
 }
 
 #[test]
+fn an_open_query_does_not_show_a_closures_commit_that_is_in_doubt() {
+    for change in ["UPDATE u SET v = 0", "DELETE FROM u WHERE v > 1"] {
+        let launch = Launch::waiting(Duration::from_secs(1));
+        launch.db.execute_batch("CREATE TABLE u AS SELECT 1 AS v UNION SELECT 2").unwrap();
+        let mut query = launch.db.prepare("SELECT v FROM u").unwrap();
+        let mut rows = query.raw_query();
+        rows.next().unwrap();
+        let _silent = launch.mesh.cell();
+        let written = tallyguard_sqlite::transact(&launch.db, |db| db.execute(change, []));
+        assert!(written.wait().unwrap_err().in_doubt());
+        assert_eq!(Error::from(rows.next().expect_err(change)).code(), Code::Unavailable);
+    }
+}
+
+#[test]
+fn a_body_that_commits_faster_than_the_mesh_acks_waits_for_it() {
+    let launch = Launch::waiting(Duration::from_secs(1));
+    let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
+    let insert = |db: &Connection| db.execute_batch(&fill(1, 1 << 20)).is_ok();
+    let _silent = launch.mesh.cell();
+    let mut sent = 0;
+    let body = db.run(|db| {
+        sent = (0..20).take_while(|_| insert(db)).count();
+        Ok::<_, Error>(())
+    });
+    assert!(body.wait().unwrap_err().in_doubt());
+    assert!(sent < 10, "{sent} commits did not wait");
+}
+
+#[test]
 fn no_row_is_released_from_a_write_whose_commit_could_fail_unseen() {
     let launch = Launch::new();
     let mut db = Pipelined::open(&launch.volume, NAME).unwrap();

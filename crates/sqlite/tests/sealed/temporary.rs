@@ -23,7 +23,7 @@ fn a_backup_of_a_copy_is_confirmed_whatever_the_settings() {
             let launch = Launch::new();
             launch.db.execute_batch(&fill(999, 3000)).unwrap();
             let copy = "CREATE TABLE NAME.copy AS SELECT * FROM t";
-            let sql = format!("ATTACH '' AS [a\"b]; {before}; {copy}; {after}");
+            let sql = format!("\u{feff}ATTACH '' AS [a\"b]; {before}; {copy}; {after}");
             launch.db.execute_batch(&sql.replace("NAME", &format!("[{name}]"))).unwrap();
             assert_eq!(back_up(&launch.db, name), Ok(1000), "{sql}");
             let mut unfinished = launch.db.prepare("SELECT * FROM copy").unwrap();

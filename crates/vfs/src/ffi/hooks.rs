@@ -16,6 +16,8 @@ use std::rc::Rc;
 const TRACE_STMT: c_uint = 1;
 const TRACE_PROFILE: c_uint = 2;
 const TRACE_ROW: c_uint = 4;
+/// `DELETE`, `INSERT` and `UPDATE`. A change to the schema is one of them too.
+const ACTIONS_THAT_WRITE: [c_int; 3] = [9, 18, 23];
 const ACTION_PRAGMA: c_int = 19;
 const ACTION_ATTACH: c_int = 24;
 const DENY: c_int = 1;
@@ -58,7 +60,7 @@ pub(super) unsafe extern "C" fn on_open(
             release(context);
             return result;
         }
-        (sqlite.sqlite3_set_authorizer)(db, authorize, null_mut());
+        (sqlite.sqlite3_set_authorizer)(db, authorize, context);
         (sqlite.sqlite3_progress_handler)(db, 1, on_progress, context);
         set_trace(db, context)
     }
@@ -87,13 +89,16 @@ unsafe extern "C" fn release(guard: *mut c_void) {
 
 /// An attached file could name another VFS, and so take pages to the host in the clear.
 unsafe extern "C" fn authorize(
-    _: *mut c_void,
+    guard: *mut c_void,
     action: c_int,
     name: Text,
     value: Text,
     _: Text,
     _: Text,
 ) -> c_int {
+    if ACTIONS_THAT_WRITE.contains(&action) {
+        return unsafe { &*guard.cast::<Guard>() }.on_preparing_write().map_or(DENY, |()| code::OK);
+    }
     let name = || unsafe { bytes_of(name) };
     if action == ACTION_PRAGMA && !value.is_null() && name().is_some_and(is_ignored_pragma) {
         return IGNORE;
