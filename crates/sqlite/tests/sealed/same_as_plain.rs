@@ -67,6 +67,31 @@ fn random_statements_give_the_same_results_as_on_a_plain_file() {
 }
 
 #[test]
+fn so_do_random_statements_on_temporary_and_attached_tables() {
+    for (seed, name) in (0..4).zip(["temp", "side"].into_iter().cycle()) {
+        let (mut rng, launch) = (SmallRng::seed_from_u64(seed), Launch::new());
+        let (sealed, plain) = (&launch.db, &Connection::open_in_memory().unwrap());
+        let schema = SCHEMA.replace("TABLE ", &format!("TABLE {name}."));
+        let schema = schema.replace("INDEX ", &format!("INDEX {name}."));
+        for db in [sealed, plain] {
+            db.execute_batch(&format!("ATTACH '' AS side; {schema}")).unwrap();
+        }
+        for _ in 0..150 {
+            let sql = random_statement(&mut rng);
+            // This one keeps pages in the cache, which is emptied after each statement.
+            let mut unfinished = [sealed, plain].map(|db| db.prepare("SELECT v FROM r").unwrap());
+            let mut open = unfinished.each_mut().map(|it| it.raw_query());
+            if rng.random_bool(0.3) && !sql.starts_with("PRAGMA") {
+                open.iter_mut().for_each(|rows| drop(rows.next()));
+            }
+            assert_eq!(sealed.execute_batch(&sql), plain.execute_batch(&sql), "{seed}: {sql}");
+            assert!(rows(sealed) == rows(plain), "{seed}: {sql}");
+        }
+        assert_intact(sealed);
+    }
+}
+
+#[test]
 fn the_clock_and_the_random_numbers_work() {
     let launch = Launch::new();
     let now = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
