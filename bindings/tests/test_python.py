@@ -121,7 +121,7 @@ def test_without_a_majority_reads_fail_and_writes_are_in_doubt(mesh: Mesh, launc
 def test_sqlite3_opens_a_sealed_database(mesh: Mesh, launch: Launch, volume: str) -> None:
     name = "a b/c?vfs=unix#%41é"
     python = launch().run(OPEN, f"db = v.connect({name!r}, timeout=1)")
-    assert python("type(db) is sqlite3.Connection")
+    assert python("isinstance(db, sqlite3.Connection)")
     python.run("db.execute('CREATE TABLE t (v UNIQUE)')")
     python.run(
         "with db: db.execute('INSERT INTO t VALUES (?) RETURNING v', ['a-secret']).fetchall()"
