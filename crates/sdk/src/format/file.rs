@@ -145,6 +145,10 @@ impl Writer {
         DiskOp::Append { file: self.file, offset, bytes }
     }
 
+    pub fn unflushed_bytes(&self) -> usize {
+        self.sealed.len()
+    }
+
     pub fn flushed_bytes(&self) -> usize {
         self.length as usize
     }

@@ -26,6 +26,8 @@ pub(super) struct DiskBudget {
     /// These two count writes as they are queued.
     pub bytes_since_snapshot: usize,
     pub records_since_snapshot: usize,
+    /// What was logged while the last checkpoint was written.
+    pub logged_beside_checkpoint: usize,
 }
 
 impl DiskBudget {
@@ -35,6 +37,7 @@ impl DiskBudget {
             stored_bytes,
             bytes_since_snapshot: log_bytes,
             records_since_snapshot: 0,
+            logged_beside_checkpoint: 0,
         }
     }
 
@@ -47,14 +50,14 @@ impl DiskBudget {
     }
 
     pub fn is_nearly_full(&self, store: &Store, backlog_bytes: usize) -> bool {
-        self.stored_bytes + backlog_bytes + headroom(store) > self.limit(store)
+        self.stored_bytes + backlog_bytes + self.headroom(store) > self.limit(store)
     }
 
     /// Whether `bytes` more may be logged while `share_left` of a checkpoint is still to be written.
     /// Most of the headroom is given out as the checkpoint goes on. Writes that outrun it then each
     /// wait a little, where otherwise some would wait for all the rest of it.
     pub fn has_room(&self, store: &Store, files: usize, bytes: usize, share_left: f64) -> bool {
-        let held_back = (headroom(store) as f64 * PACED_SHARE * share_left) as usize;
+        let held_back = (self.headroom(store) as f64 * PACED_SHARE * share_left) as usize;
         self.stored_bytes + bytes + held_back <= self.limit(store) && files < MAX_FILES
     }
 
@@ -63,8 +66,12 @@ impl DiskBudget {
         let least_log = self.checkpoint_after.saturating_mul(FAR_PAST).max(HEADROOM);
         live.saturating_add(live.saturating_sub(MARGIN).max(least_log.saturating_add(HEADROOM)))
     }
-}
 
-fn headroom(store: &Store) -> usize {
-    HEADROOM.max(store.encoded_bytes() / 4)
+    /// Writes that keep up with a checkpoint get more room beside the next, which so starts earlier.
+    /// With half of the logs' room, each starts as the last ends, and writes keep one steady pace.
+    fn headroom(&self, store: &Store) -> usize {
+        let live = store.encoded_bytes();
+        let wanted = (2 * self.logged_beside_checkpoint).min(live.saturating_sub(MARGIN) / 2);
+        HEADROOM.max(live / 4).max(wanted)
+    }
 }

@@ -21,6 +21,8 @@ use tallyguard_protocol::planted::Bug;
 
 /// Sealing a piece holds up the volume's calls, and syncing it holds up the log's syncs.
 const PIECE_BYTES: usize = 512 << 10;
+/// The most that one sync takes while writes wait for the checkpoint.
+const HURRIED_BYTES: usize = 8 * PIECE_BYTES;
 /// No file of one piece is longer than this.
 pub(super) const MAX_SMALL_BYTES: usize = PIECE_BYTES + MAX_VALUE + (8 << 10);
 
@@ -79,6 +81,14 @@ impl Checkpoint {
         }
         if self.unsealed.len() == 0 {
             writer.seal(Block::with_capacity(0));
+        }
+    }
+
+    /// Adds a piece to the next append, while the disk is busy with the last.
+    pub fn hurry(&mut self) {
+        let has_room = self.writer.as_ref().is_some_and(|it| it.unflushed_bytes() < HURRIED_BYTES);
+        if has_room && self.unsealed.len() > 0 {
+            self.seal_piece();
         }
     }
 

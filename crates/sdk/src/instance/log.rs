@@ -190,6 +190,7 @@ impl Log {
             checkpoint.awaits_record()
                 || self.budget.has_room(store, files, bytes, checkpoint.share_left())
         });
+        self.checkpoint.iter_mut().filter(|_| !may_go).for_each(|checkpoint| checkpoint.hurry());
         self.backlog.pop_front_if(|_| may_go)
     }
 
@@ -229,8 +230,9 @@ impl Log {
         }
         let done = self.checkpoint.take_if(|it| it.is_acked(acked))?;
         self.checkpointing = false;
-        self.budget.stored_bytes =
-            done.flushed_bytes + self.writer.as_ref().map_or(0, Writer::flushed_bytes);
+        let logged = self.writer.as_ref().map_or(0, Writer::flushed_bytes);
+        self.budget.logged_beside_checkpoint = logged;
+        self.budget.stored_bytes = done.flushed_bytes + logged;
         let replaced = self.files.extract_if(.., |old| *old < done.file).collect();
         Some((Task::Tidying, DiskOp::Remove(replaced)))
     }

@@ -2,6 +2,7 @@
 
 use crate::rig::{Event, Rig};
 use rand::Rng;
+use std::collections::VecDeque;
 use std::io::ErrorKind;
 use tallyguard_sdk::{Code, DiskOp, FileKind, Lane, Options, Transaction};
 
@@ -23,9 +24,14 @@ fn filled() -> (Rig, usize) {
     (rig, program)
 }
 
+/// How long the event makes a checkpoint, if it writes to one.
+fn checkpoint_length(event: &Event) -> Option<usize> {
+    let Event::Write(_, DiskOp::Append { file, offset, bytes }) = event else { return None };
+    (file.kind == FileKind::Checkpoint).then(|| *offset as usize + bytes.len())
+}
+
 fn is_checkpoint_write(event: &Event) -> bool {
-    let Event::Write(_, DiskOp::Append { file, .. }) = event else { return false };
-    file.kind == FileKind::Checkpoint
+    checkpoint_length(event).is_some()
 }
 
 #[test]
@@ -36,11 +42,11 @@ fn launches_that_die_before_any_checkpoint_ends_pile_up_nothing() {
         for _ in 0..24 {
             rig.programs.clear();
             let program = rig.boot(0).unwrap();
-            let mut pieces_left = rig.rng.random_range(1..40);
+            let longest = rig.rng.random_range(1..40) * 2 * VALUE_BYTES + 4096;
             let tickets: Vec<_> =
                 (0..writes).map(|key| rig.start_put(program, &key.to_string(), &value)).collect();
             while rig.step_where(|event| !is_checkpoint_write(event))
-                || pieces_left > 0 && (pieces_left -= 1, rig.step()).1
+                || rig.step_where(|event| checkpoint_length(event) <= Some(longest))
             {
                 assert!(stored_bytes(&rig) <= 3 * LIVE_BYTES);
                 assert!(rig.disks[0].visible.0.len() <= 17);
@@ -57,6 +63,34 @@ fn launches_that_die_before_any_checkpoint_ends_pile_up_nothing() {
         assert!(stored_bytes(&rig) < live_bytes + 4096, "{}", stored_bytes(&rig));
         assert_eq!(rig.disks[0].visible.0.len(), 2);
     }
+}
+
+#[test]
+fn writes_that_outrun_checkpoints_stay_in_their_room_and_wait_for_few_syncs() {
+    let (mut rig, program) = filled();
+    let (mut tickets, mut writes) = (VecDeque::new(), 0);
+    let mut checkpoint_syncs = 0;
+    while writes < 6 * KEYS {
+        loop {
+            while tickets.pop_front_if(|it| rig.instance(program).outcome(it).is_some()).is_some() {
+            }
+            while tickets.len() < 32 {
+                let value = (writes % 10).to_string().repeat(VALUE_BYTES);
+                tickets.push_back(rig.start_put(program, &(writes % KEYS).to_string(), &value));
+                writes += 1;
+            }
+            assert!(stored_bytes(&rig) <= 3 * LIVE_BYTES);
+            if !rig.step_where(|event| !is_checkpoint_write(event)) {
+                break;
+            }
+        }
+        checkpoint_syncs += 1;
+        assert!(rig.step());
+    }
+    // With one piece to a sync, each of six checkpoints or more would take 48.
+    assert!(checkpoint_syncs < 200, "{checkpoint_syncs}");
+    let (acked, successor) = (rig.content(program).unwrap(), rig.boot(0).unwrap());
+    assert!(rig.content(successor).unwrap() == acked);
 }
 
 #[test]
