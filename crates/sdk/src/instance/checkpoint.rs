@@ -86,8 +86,8 @@ impl Checkpoint {
 
     /// Adds a piece to the next append, while the disk is busy with the last.
     pub fn hurry(&mut self) {
-        let has_room = |writer: &Writer| writer.unflushed_bytes() < HURRIED_BYTES;
-        while self.writer.as_ref().is_some_and(has_room) && self.unsealed.len() > 0 {
+        let has_room = self.writer.as_ref().is_some_and(|it| it.unflushed_bytes() < HURRIED_BYTES);
+        if has_room && self.unsealed.len() > 0 {
             self.seal_piece();
         }
     }
