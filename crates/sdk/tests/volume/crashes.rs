@@ -71,9 +71,13 @@ fn the_power_cuts_catch_an_advance_that_does_not_wait_for_the_sync() {
 
 #[test]
 fn a_volume_outlives_kills_power_cuts_and_unsynced_copies_on_a_lossy_network() {
-    for seed in 0..1000 {
+    for seed in 0..1300 {
         let mut rig = Rig::new(seed);
         rig.loss = 0.1;
+        if seed >= 1000 {
+            // A batch drops some of these when a later write replaces them, and keeps others.
+            rig.value_bytes = 400..800;
+        }
         let (mut disk, mut allowed) = (0, vec![Content::new()]);
         for _ in 0..12 {
             let mut life = Life::begin(&mut rig, disk);
@@ -129,7 +133,7 @@ fn a_busy_volume_checkpoints_seldom_and_its_files_stay_bounded() {
         let (program, value) = (rig.boot(0).unwrap(), "x".repeat(value_bytes));
         let mut seen = BTreeSet::new();
         for _ in 0..300 {
-            (0..50).for_each(|_| _ = rig.start_put(program, "k", &value));
+            (0..50).for_each(|key| _ = rig.start_put(program, &key.to_string(), &value));
             rig.settle();
             let files = &rig.disks[0].visible.0;
             assert!(files.values().map(Vec::len).sum::<usize>() < most_bytes);

@@ -9,6 +9,7 @@ pub use story::Life;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::LazyLock;
 use std::time::Duration;
 use tallyguard_protocol::cell::CellRef;
@@ -60,6 +61,8 @@ pub struct Rig {
     pub pinned: usize,
     /// The share of frames that is lost, and the share that is repeated.
     pub loss: f64,
+    /// How long the random values of a `Life` are.
+    pub value_bytes: Range<i32>,
     /// Tell an owner as little as a node may: its request's own counter, or for a read a low one.
     pub terse_replies: bool,
     /// Has a sync fail, after this many more operations that sync.
@@ -82,6 +85,7 @@ impl Rig {
             sealing_key: Secret::from_bytes([1; 32]),
             pinned: 0,
             loss: 0.0,
+            value_bytes: 8..40,
             terse_replies: false,
             failing_sync: None,
         }

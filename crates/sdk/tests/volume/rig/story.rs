@@ -34,7 +34,7 @@ impl Life {
     /// A transaction of one to three puts and deletes.
     pub fn write(&mut self, rig: &mut Rig) {
         let mut state = self.states.last().unwrap().clone();
-        let Rig { programs, rng, .. } = rig;
+        let Rig { programs, rng, value_bytes, .. } = rig;
         let taken = programs[self.program].instance.transact(|tx| {
             for _ in 0..rng.random_range(1..=3) {
                 let key = vec![rng.random_range(0..6)];
@@ -43,7 +43,7 @@ impl Life {
                     state.remove(&key);
                 } else {
                     let value: Vec<u8> =
-                        (0..rng.random_range(8..40)).map(|_| rng.random()).collect();
+                        (0..rng.random_range(value_bytes.clone())).map(|_| rng.random()).collect();
                     tx.put(&key, &value)?;
                     state.insert(key, value);
                 }
