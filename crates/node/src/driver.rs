@@ -38,8 +38,7 @@ pub struct CoreLoop {
     pub node: Node<Ticket>,
     pub credentials: Arc<Credentials>,
     pub certificate: Option<CellCertificate>,
-    pub mailbox: Arc<crate::mailbox::Mailbox<Input>>,
-    pub registry: mio::Registry,
+    pub inbox: MailboxReceiver<Input>,
     /// Collected, but not yet given to the node. The I/O threads' quotas bound them.
     pub requests: VecDeque<(AuthenticatedRequest, Ticket)>,
     pub io_threads: IoThreads,
@@ -55,65 +54,23 @@ pub struct CoreLoop {
 }
 
 impl CoreLoop {
-    pub fn run(self, mut inbox: MailboxReceiver<Input>) -> io::Result<ExitReason> {
+    pub fn run(mut self) -> io::Result<ExitReason> {
         let started = Instant::now();
-        let shared = Arc::new(std::sync::Mutex::new((self, Vec::new(), Vec::new(), started, None)));
-        let helped = shared.clone();
-        let stand_in = move || {
-            let mut guard = helped.try_lock().ok()?;
-            let (core, inputs, outputs, wakes_at, exit) = &mut *guard;
-            if exit.is_some() {
-                return None;
-            }
-            *exit = core.turn(started, inputs, outputs).transpose();
-            let (sleep, least) = core.rest();
-            let is_in_time = *wakes_at <= Instant::now() + sleep + Duration::from_micros(100);
-            (exit.is_none() && is_in_time && !sleep.is_zero()).then_some(least)
-        };
-        inbox.mailbox.stand_in.set(Box::new(stand_in)).ok();
-        let mut guard = crate::threads::lock(&shared);
+        let (mut inputs, mut outputs) = (Vec::new(), Vec::new());
         loop {
-            let (core, inputs, outputs, wakes_at, exit) = &mut *guard;
-            if let Some(exit) = exit.take().or_else(|| core.turn(started, inputs, outputs).transpose()) {
-                std::mem::forget(guard);
-                return exit;
-            }
-            let (sleep, least) = core.rest();
-            *wakes_at = Instant::now() + sleep;
-            let nap = tallyguard_mesh::knobs::NAP.time();
-            let naps = core.disk.is_busy() && !nap.is_zero();
-            drop(guard);
-            let events = match naps {
-                true => inbox.nap(sleep.min(nap), Urgency::Urgent),
-                false => inbox.wait(Some(sleep), least),
-            };
-            guard = crate::threads::lock(&shared);
-            events?.iter().for_each(|event| guard.0.peers.note(event));
-        }
-    }
-
-    fn rest(&self) -> (Duration, Urgency) {
-        let has_work = self.peers.has_work() || !self.requests.is_empty();
-        let sleep = if has_work { Duration::ZERO } else { self.node.wake_in() };
-        // While a batch is gathering, more requests can wait in the mailbox just as well.
-        let least = if self.node.is_gathering() { Urgency::Urgent } else { Urgency::Routine };
-        (self.disk.due().map_or(sleep, |due| sleep.min(due - Instant::now())), least)
-    }
-
-    fn turn(&mut self, started: Instant, inputs: &mut Vec<Input>, outputs: &mut Vec<Output<Ticket>>) -> io::Result<Option<ExitReason>> {
             let now = Instant::now();
-            self.mailbox.collect(inputs);
+            self.inbox.collect(&mut inputs);
             self.peers.receive(now, &mut self.node);
             inputs.drain(..).for_each(|input| self.take(input));
             self.start_requests();
             self.admin_queue.serve(&mut self.node, &mut self.io_threads);
 
-            self.node.poll(now - started, outputs);
+            self.node.poll(now - started, &mut outputs);
             self.io_threads.last_round = self.node.last_round();
             for output in outputs.drain(..) {
                 if let Some(reason) = self.carry_out(output)? {
                     self.io_threads.drain();
-                    return Ok(Some(reason));
+                    return Ok(reason);
                 }
             }
             // The followers' syncs start two hops later than our own, so their messages go first.
@@ -124,7 +81,13 @@ impl CoreLoop {
             self.node.note_client_traffic(self.io_threads.traffic.review(now));
             self.reporter.show_links(self.io_threads.link_count(), self.peers.link_count());
             self.reporter.update(now, &mut self.node);
-Ok(None)
+
+            let has_work = self.peers.has_work() || !self.requests.is_empty();
+            let sleep = if has_work { Duration::ZERO } else { self.node.wake_in() };
+            // While a batch is gathering, more requests can wait in the mailbox just as well.
+            let least = if self.node.is_gathering() { Urgency::Urgent } else { Urgency::Routine };
+            self.inbox.wait(Some(sleep), least)?.iter().for_each(|event| self.peers.note(event));
+        }
     }
 
     fn take(&mut self, input: Input) {
@@ -133,7 +96,7 @@ Ok(None)
             Input::Admin(call) => self.admin_queue.enqueue(call),
             Input::Disk(event) => self.disk.hear(event, &mut self.node),
             Input::RestartObstacle(obstacle) => self.node.set_restart_obstacle(obstacle),
-            Input::Linked(link) => self.peers.add(*link, &self.registry, &mut self.node),
+            Input::Linked(link) => self.peers.add(*link, self.inbox.registry(), &mut self.node),
             Input::TaskDone(result) => self.node.finish_task(*result),
             Input::Coded => {}
             Input::Delivered(receipt) => self.node.delivered(*receipt),
@@ -141,7 +104,7 @@ Ok(None)
     }
 
     fn start_requests(&mut self) {
-        let count = self.requests.len().min(tallyguard_mesh::knobs::TURN.get() as usize);
+        let count = self.requests.len().min(REQUESTS_A_TURN);
         self.admin_queue.programs_are_active |= count > 0;
         self.node.prefetch(self.requests.range(..count).map(|(request, _)| request.caller.volume));
         for (request, ticket) in self.requests.drain(..count) {
@@ -196,7 +159,7 @@ Ok(None)
 
     /// With no thread to be had the task is lost, and its snapshot starts again.
     fn start_task(&self, task: SnapshotTask) {
-        let core = self.mailbox.clone();
+        let core = self.inbox.mailbox.clone();
         if let Err(why) =
             spawn("snapshot task", move || core.post(Input::TaskDone(Box::new(task.run()))))
         {
@@ -207,7 +170,7 @@ Ok(None)
     /// Starts the log and the peer links, which are both bound to the cell's identity.
     fn enter_cell(&mut self, certificate: CellCertificate) -> io::Result<()> {
         let certificate = self.certificate.insert(certificate);
-        let mailbox = self.mailbox.clone();
+        let mailbox = self.inbox.mailbox.clone();
         self.disk.open_log(&self.credentials, certificate)?;
         let PeerPort { listener, addresses } =
             self.peer_port.take().expect("a node has one charter");

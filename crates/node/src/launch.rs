@@ -101,9 +101,6 @@ fn run(after_sync: AfterSync, enclave: Enclave) -> Result<ExitReason, LaunchFail
         return Err(LaunchFailure::TooManyPeers(peers.len()));
     }
     let credentials = Arc::new(credentials);
-    let load = || tallyguard_mesh::knobs::load(&std::fs::read_to_string("/tmp/lanes-knobs").unwrap_or_default());
-    load();
-    std::thread::spawn(move || loop { std::thread::sleep(std::time::Duration::from_millis(200)); load() });
     let lock = disk::lock(&dir)?;
     match (check_writable(&dir), &start) {
         // Its logs may be the ones that the recovery needs.
@@ -158,12 +155,11 @@ fn run(after_sync: AfterSync, enclave: Enclave) -> Result<ExitReason, LaunchFail
         has_served: false,
         node,
         credentials,
-        mailbox: mailbox.clone(),
-        registry: inbox.registry().try_clone()?,
+        inbox,
         requests: Default::default(),
         metrics,
     }
-    .run(inbox)
+    .run()
     .map_err(LaunchFailure::from)
 }
 
@@ -195,7 +191,7 @@ fn sizes() -> Result<Sizes, LaunchFailure> {
     }
     let cores = std::thread::available_parallelism()?.get();
     Ok(Sizes {
-        io_threads: match tallyguard_mesh::knobs::IOS.get() { 0 => (cores / 4).clamp(1, 3), n => n as usize },
+        io_threads: (cores / 4).clamp(1, 3),
         handshake_threads: (cores / 2).clamp(1, 3),
         links: (files - RESERVED_FILES).min(MAX_CLIENT_LINKS) as usize,
     })

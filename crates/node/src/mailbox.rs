@@ -7,7 +7,7 @@ use mio::{Events, Poll, Registry, Token, Waker};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use std::io;
 use std::os::fd::AsFd;
-use std::sync::{Arc, Condvar, Mutex};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 /// The shortest wait that a [`Poll`] can time.
@@ -26,16 +26,12 @@ struct MailboxState<T> {
     highest: Option<Urgency>,
     /// What would wake the owner, if it sleeps and has not been rung.
     wakes_for: Option<Urgency>,
-    is_napping: bool,
 }
 
 /// Senders bound what they post by their own budgets.
 pub struct Mailbox<T> {
     contents: Mutex<MailboxState<T>>,
     waker: Waker,
-    bell: Condvar,
-    /// Takes the owner's turn on the sender's thread. None if the owner must wake all the same.
-    pub stand_in: std::sync::OnceLock<Box<dyn Fn() -> Option<Urgency> + Send + Sync>>,
 }
 
 impl<T> Mailbox<T> {
@@ -53,30 +49,13 @@ impl<T> Mailbox<T> {
         }
     }
 
-    pub fn collect(&self, spare: &mut Vec<T>) {
-        let mut contents = lock(&self.contents);
-        std::mem::swap(&mut contents.messages, spare);
-        contents.highest = None;
-    }
-
     fn deliver(&self, urgency: Urgency, add: impl FnOnce(&mut Vec<T>)) {
         let mut contents = lock(&self.contents);
         add(&mut contents.messages);
         contents.highest = contents.highest.max(Some(urgency));
         let must_ring = contents.wakes_for.take_if(|least| urgency >= *least).is_some();
-        let is_napping = contents.is_napping;
         drop(contents);
-        let role = match std::thread::current().name() { Some("log writer") => 1, Some("client io") => 2, _ => 0 };
-        if must_ring && tallyguard_mesh::knobs::ROLE.get() & role != 0 && let Some(least) = self.stand_in.get().and_then(|it| it()) {
-            let mut contents = lock(&self.contents);
-            if contents.highest < Some(least) {
-                contents.wakes_for = Some(least);
-                return;
-            }
-        }
-        if must_ring && is_napping {
-            self.bell.notify_one();
-        } else if must_ring {
+        if must_ring {
             self.waker.wake().expect("an open eventfd takes a write");
         }
     }
@@ -93,8 +72,8 @@ impl<T> MailboxReceiver<T> {
     pub fn new() -> io::Result<Self> {
         let poll = Poll::new()?;
         let contents =
-            Mutex::new(MailboxState { messages: Vec::new(), highest: None, wakes_for: None, is_napping: false });
-        let mailbox = Mailbox { contents, bell: Condvar::new(), stand_in: Default::default(), waker: Waker::new(poll.registry(), Token(usize::MAX))? };
+            Mutex::new(MailboxState { messages: Vec::new(), highest: None, wakes_for: None });
+        let mailbox = Mailbox { contents, waker: Waker::new(poll.registry(), Token(usize::MAX))? };
         Ok(Self { mailbox: Arc::new(mailbox), poll, events: Events::with_capacity(1024) })
     }
 
@@ -125,18 +104,6 @@ impl<T> MailboxReceiver<T> {
         }
         lock(&self.mailbox.contents).wakes_for = None;
         Ok(&self.events)
-    }
-
-    /// As [`Self::wait`], but no socket ends it.
-    pub fn nap(&mut self, timeout: Duration, least: Urgency) -> io::Result<&Events> {
-        let mut contents = lock(&self.mailbox.contents);
-        if contents.highest < Some(least) && !timeout.is_zero() {
-            (contents.wakes_for, contents.is_napping) = (Some(least), true);
-            contents = self.mailbox.bell.wait_timeout(contents, timeout).unwrap().0;
-            contents.is_napping = false;
-        }
-        drop(contents);
-        self.wait(Some(Duration::ZERO), least)
     }
 
     fn poll_once(&mut self, mut timeout: Option<Duration>) -> io::Result<()> {

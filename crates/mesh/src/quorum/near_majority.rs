@@ -111,6 +111,6 @@ impl NearMajority {
         let is_enough = |&count: &usize| membership.has_majority(|it| near[..count].contains(&it));
         near.truncate((1..near.len()).find(is_enough).unwrap_or(near.len()));
         let slowest = near.iter().map(|&voter| delay(voter)).max().unwrap_or_default();
-        (near, slowest + (slowest / 2).min(MOST_SLACK).max(crate::knobs::SLACK.time()))
+        (near, slowest + (slowest / 2).clamp(LEAST_SLACK, MOST_SLACK))
     }
 }

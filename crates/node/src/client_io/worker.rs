@@ -35,25 +35,19 @@ pub struct IoThread {
 impl IoThread {
     pub fn run(mut self) -> io::Result<()> {
         let (mut messages, mut buffer) = (Vec::new(), ReadBuffer::new(TURN_BYTES, MAX_ADMIN));
-        let mut busy_at = Instant::now();
         loop {
             let idle = Instant::now();
             let timeout = self.links.table.wake_at(idle).map(|at| at - idle);
-            let nap = (busy_at + tallyguard_mesh::knobs::IONAP.time()) - idle;
-            let events = match nap.is_zero() {
-                true => self.inbox.wait(timeout, Urgency::Routine)?,
-                false => self.inbox.nap(timeout.map_or(nap, |it| it.min(nap)), Urgency::Routine)?,
-            };
+            let events = self.inbox.wait(timeout, Urgency::Routine)?;
             let now = Instant::now();
             events.iter().for_each(|event| self.links.table.note(event));
 
             let mut read = 0;
-            while read < tallyguard_mesh::knobs::IOBYTES.get() as usize
+            while read < ROUND_BYTES
                 && let Some(length) = self.take_turn(&mut buffer, now)
             {
                 read += length;
             }
-            if read > 0 { busy_at = now; }
             self.heard.fetch_or(read > 0, Relaxed);
             self.core.post_all(&mut self.admission.admitted, Urgency::Routine);
 

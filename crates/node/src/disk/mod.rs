@@ -47,7 +47,6 @@ pub struct NodeDisk {
     /// This turn's jobs, which will share a sync.
     batch: Vec<LogJob<LogRecord>>,
     issued: u64,
-    next_sync: Instant,
     synced: u64,
     /// The sequence number of the last checkpoint that the log waits for, and how long that may
     /// take.
@@ -92,7 +91,6 @@ impl NodeDisk {
             log: None,
             batch: Vec::new(),
             issued: 0,
-            next_sync: Instant::now(),
             synced: 0,
             checkpoint: (0, Duration::ZERO),
             waited: Duration::ZERO,
@@ -147,17 +145,8 @@ impl NodeDisk {
         self.batch.push(LogJob::StoreRecords(Box::new(update)));
     }
 
-    pub fn is_busy(&self) -> bool {
-        self.synced < self.issued || (self.next_sync > Instant::now())
-    }
-
-    pub fn due(&self) -> Option<Instant> {
-        (!self.batch.is_empty()).then_some(self.next_sync)
-    }
-
     pub fn flush(&mut self) {
-        if !self.batch.is_empty() && Instant::now() >= self.next_sync {
-            self.next_sync = Instant::now() + tallyguard_mesh::knobs::GAP.time();
+        if !self.batch.is_empty() {
             let (log, _) = self.log.as_ref().expect("the charter comes before any write");
             log.submit(std::mem::take(&mut self.batch));
         }

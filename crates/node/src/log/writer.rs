@@ -206,14 +206,8 @@ impl<R: Loggable> LogWriter<R> {
         let Some(Segment { file: Some(file), cipher, .. }) = self.segments.last() else {
             unreachable!("a run starts with a segment, and its last is open")
         };
-        let blocks = self.frame.seal(cipher, self.next.frame);
-        if tallyguard_mesh::knobs::DSYNC.get() == 1 {
-            let n = rustix::io::pwritev2(file, &[io::IoSlice::new(blocks)], self.next.offset, rustix::io::ReadWriteFlags::DSYNC)?;
-            assert_eq!(n, blocks.len());
-        } else {
-            file.write_all_at(blocks, self.next.offset)?;
-            sync_data(file)?;
-        }
+        file.write_all_at(self.frame.seal(cipher, self.next.frame), self.next.offset)?;
+        sync_data(file)?;
         self.next.offset += size;
         self.next.frame += 1;
         Ok(())

@@ -81,7 +81,7 @@ impl TipsLane {
         let before = queue.tips;
         queue.tips += advances.len();
         queue.rounds.push((advances, now));
-        let is_worth_waking = before < crate::knobs::WAKE.get() as usize && queue.tips >= crate::knobs::WAKE.get() as usize;
+        let is_worth_waking = before < WORTH_WAKING && queue.tips >= WORTH_WAKING;
         drop(queue);
         if is_worth_waking {
             self.0.is_worth_waking.notify_one();
@@ -111,7 +111,7 @@ pub struct TipsWorker(Arc<LaneState>);
 impl TipsWorker {
     /// Sleeps until many tips are queued, and raises them.
     pub fn raise_next(&self) {
-        let is_short = |queue: &mut QueuedRounds| queue.tips < crate::knobs::WAKE.get() as usize;
+        let is_short = |queue: &mut QueuedRounds| queue.tips < WORTH_WAKING;
         drop(self.0.is_worth_waking.wait_while(self.0.queue(), is_short));
         drop(self.0.table());
     }
