@@ -91,6 +91,9 @@ impl<T> Member<T> {
             self.unsynced_votes.pop_front_if(|held| held.0 <= synced)
         {
             self.send_vote(to, Vote { sync: (now - since).into(), ..vote }, out);
+            if to != self.me {
+                self.coordinator.start_rounds_early(now);
+            }
         }
         let state = self.state_machine.state();
         let situation = (self.consensus.leader(), self.consensus.term(), state.rules.index);

@@ -114,7 +114,11 @@ impl Frame {
     pub fn fill(&mut self, contents: &(impl Serialize + ?Sized)) -> u64 {
         self.contents.clear();
         wire::NODE_LOG.encode_into(contents, &mut self.contents);
-        padded(self.contents.len() + TAG_LEN) as u64
+        self.size() as u64
+    }
+
+    pub fn size(&self) -> usize {
+        padded(self.contents.len() + TAG_LEN)
     }
 
     pub fn seal(&mut self, cipher: &FileCipher, frame: u64) -> &[u8] {

@@ -3,6 +3,7 @@
 //! After an error it drops every record and asks for a checkpoint, which stands for them all.
 
 use super::Loggable;
+use super::blocks::BLOCK;
 use super::format::LogKeys;
 use super::markers::SeatMarker;
 use super::writer::{LogJob, LogWriter, Opening, Unused};
@@ -14,6 +15,10 @@ use tallyguard_enclave::Dir;
 
 /// How often every file is checked, even with nothing to write.
 const CHECK_PERIOD: Duration = Duration::from_millis(250);
+/// After a sync of more than a block, the next starts no sooner than this after it began. A quick disk
+/// would otherwise sync each round by itself, and each sync wakes threads all over the cell. It is a
+/// little under the time between rounds, so that each round can leave with a sync's votes.
+const BUSY_SYNC_PERIOD: Duration = Duration::from_micros(850);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// A failed attempt is followed by a backoff of this many times its length, as a state may be large.
@@ -117,6 +122,9 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
             && let (Some(sequence_number), appended) = writer.commit(group)?
         {
             (self.tell)(LogEvent::Synced { sequence_number, started, appended: &appended });
+            if writer.last_frame_size() > BLOCK {
+                std::thread::sleep(BUSY_SYNC_PERIOD.saturating_sub(started.elapsed()));
+            }
         }
         Ok(())
     }

@@ -172,6 +172,11 @@ impl<R: Loggable> LogWriter<R> {
         Ok((last_sequence_number, appended))
     }
 
+    /// What the last sync wrote, in bytes.
+    pub fn last_frame_size(&self) -> usize {
+        self.frame.size()
+    }
+
     /// Fails unless the directory, the checkpoint and the newest `segments` are still in place.
     pub fn check_files(&mut self, segments: usize) -> io::Result<()> {
         self.dir.check_in_place()?;
