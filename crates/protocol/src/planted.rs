@@ -8,6 +8,7 @@
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Bug {
     AckBeforeMajoritySync,
+    AckByAnOldState,
     HeadWithoutRound,
     NoFence,
     VoteFromOwnDisk,

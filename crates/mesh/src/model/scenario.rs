@@ -52,6 +52,8 @@ pub struct Scenario {
     pub repeats: u8,
     /// Each request arrives only once the one before it has been answered.
     pub in_turn: bool,
+    /// Every round counts as large, as in a very busy cell.
+    pub is_busy: bool,
 }
 
 impl Scenario {
@@ -87,6 +89,10 @@ impl Scenario {
 
     pub fn in_turn(self) -> Self {
         Self { in_turn: true, ..self }
+    }
+
+    pub fn busy(self) -> Self {
+        Self { is_busy: true, ..self }
     }
 
     pub fn nodes_of(&self, cell: usize) -> std::ops::Range<Node> {

@@ -3,6 +3,7 @@
 use super::promises::Broken;
 use super::scenario::Scenario;
 use super::world::{Model, World};
+use crate::quorum::LARGE_ROUND;
 use foldhash::HashSet;
 use std::hash::{BuildHasher, Hash};
 
@@ -32,9 +33,13 @@ pub fn hash(value: impl Hash) -> u64 {
 
 /// Returns how many states there are.
 pub fn search(scenario: Scenario) -> Result<usize, Violation> {
-    let (mut model, world) = Model::start(scenario);
-    let mut seen = HashSet::default();
-    visit(&mut model, &world, &mut seen).map(|()| seen.len())
+    let is_busy = scenario.is_busy;
+    let walk = || {
+        let (mut model, world) = Model::start(scenario);
+        let mut seen = HashSet::default();
+        visit(&mut model, &world, &mut seen).map(|()| seen.len())
+    };
+    if is_busy { LARGE_ROUND.shrink_alone(walk) } else { walk() }
 }
 
 fn visit(model: &mut Model, world: &World, seen: &mut HashSet<u64>) -> Result<(), Violation> {

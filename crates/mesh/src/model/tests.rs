@@ -91,6 +91,8 @@ scenarios! {
     swap_then_head = swapping().instance(&[(Head, 1)]).in_turn();
     moved = three().and_cell(1, 0).instance(&[(Write(1), 0), (Write(2), 3)]).script(MOVE);
     moved_to_three = Scenario::cell(1, 0).and_cell(3, 0).instance(&[(Write(1), 1)]).script(MOVE);
+    busy_claim = claim().busy();
+    busy_floor = three().instance(&[(Write(1), 0)]).script(&[Floor]).busy();
     moved_and_back = writing().and_cell(1, 0).script(MOVE_AND_BACK);
 }
 
@@ -117,6 +119,10 @@ scenarios! {
     swap_in_freeze = learner().instance(&[(Write(1), 0)]).script(&[KeepProgram, NEW_VOTERS, LeaveJoint]);
     move_and_claim = claim().and_cell(1, 0).script(&[MoveFrom(0), ImportFrom(0), ImportFrom(0)]);
     move_between_threes = three().and_cell(3, 0).instance(&[(Write(1), 0), (Write(2), 3)]).script(MOVE);
+    busy_boot = boot().busy();
+    busy_two_freezes = two_freezes().busy();
+    busy_read_and_floor = floor().busy();
+    busy_move = moved().busy();
     back_with_sweeps = three().and_cell(1, 0).instance(&[(Write(1), 0), (Write(2), 1)]).script(MOVE_AND_BACK).sweeps(1);
 }
 
@@ -130,6 +136,7 @@ planted! {
     recovery_ignores_later_ballot: RecoveryIgnoresLaterBallot in new_owner is LostDespiteHonestHolder;
     recovery_drops_a_claims_guards: RecoveryDropsGuards in new_owner is GuardsLost;
     recovery_drops_an_imports_guards: RecoveryDropsGuards in moved_to_three is GuardsLost;
+    ack_by_an_old_state: AckByAnOldState in busy_floor is LostWrite;
     head_without_round: HeadWithoutRound in boot is StaleHead;
     read_without_round: HeadWithoutRound in new_owner is ServedWhenShutOut;
     no_counter_jump: NoCounterJump in claim is CounterFellOrReused;

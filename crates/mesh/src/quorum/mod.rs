@@ -15,6 +15,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `coordinator` | Where each request goes next, and the one way out for an ack |
+//! | `owner_request` | The record that would ack a request in a round |
 //! | `rounds` | Gathering requests into rounds, and counting votes |
 //! | `near_majority` | Which voters a large round goes to first |
 //! | `acceptor`, `tips` | A voter's part in a round, and what it keeps |
@@ -26,6 +27,7 @@ mod drain;
 mod effect;
 mod messages;
 mod near_majority;
+mod owner_request;
 mod rounds;
 mod submitter;
 mod tips;

@@ -84,7 +84,7 @@ impl NearMajority {
     /// Chooses the voters that the round with this number, which starts now, can do without.
     pub fn hold_back(&mut self, number: u64, membership: &Membership, now: Duration) -> HeldBack {
         self.delays.retain(|&voter, _| membership.votes(voter));
-        let (first, patience) = self.choose(membership, now);
+        let (first, timeout) = self.choose(membership, now);
         let mut voters = Vec::new();
         for voter in membership.all_voters() {
             let delay = self.delays.entry(voter).or_default();
@@ -95,7 +95,7 @@ impl NearMajority {
                 voters.push(voter);
             }
         }
-        HeldBack { voters, until: now + patience }
+        HeldBack { voters, until: now + timeout }
     }
 
     /// A quick majority, and how long to wait for it. Each coordinator starts from itself in the
