@@ -12,6 +12,7 @@ use tallyguard_protocol::order::{Action, Halt, Order, RootHalt, SurvivorHalt};
 use tallyguard_protocol::signed::Signed;
 
 const OVER_A_DAY: Duration = Duration::from_secs(26 * 60 * 60);
+const UNTIL_PEERS_ARE_SILENT: Duration = ms(400);
 
 impl World {
     pub(super) fn misuse_papers(&mut self, cell: usize) -> Checked {
@@ -47,6 +48,20 @@ impl World {
                 }
             }
         }
+        self.halt_among_frozen_peers(&nodes)
+    }
+
+    /// A node whose peers are frozen hears no leader and no majority, but it still has its links.
+    fn halt_among_frozen_peers(&mut self, nodes: &[NodeId]) -> Checked {
+        let id = self.rng.one_of(nodes);
+        let is_running = |&peer: &NodeId| peer != id && self.nodes[peer].held.is_none();
+        let peers: Vec<_> = nodes.iter().copied().filter(is_running).collect();
+        peers.iter().for_each(|&peer| self.pause_node(peer));
+        self.run_for(UNTIL_PEERS_ARE_SILENT)?;
+        if self.is_linked_to_all(id, nodes) {
+            self.try_to_halt(id, nodes)?;
+        }
+        peers.into_iter().for_each(|peer| self.resume_node(peer));
         Ok(())
     }
 
