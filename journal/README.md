@@ -88,5 +88,6 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Two million writes a second](two-million.md) | Where did the bottleneck go, once there was no leader? |
 | | [Targets met and missed](scorecards.md) | How do the published figures stand against the targets, and against release 0.1? |
 | | [What limits a node](write-path.md) | Why did writes queue on half-idle machines, and which designs helped? |
+| | [Fewer wake-ups for each write](pacing-a-node.md) | Lanes, threads that stand in for the core, or fewer syncs and packets? |
 | | [A journal for a host](host-journal.md) | Should a host's programs share their syncs? |
 | | [etcd as a peer](etcd-peer.md) | How is the comparison made fair? |

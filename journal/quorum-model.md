@@ -79,6 +79,9 @@ Four were too large, and were stopped after 1,100 to 1,500 s with no violation. 
 The fourth had a write, and a floor in the joint phase.
 Every order of the voters' reports is a different log, and a lagging node keeps them all apart. The rows above fix part of the order in their place.
 
+All 21 large scenarios were searched again after the near majority and the tips' own thread were added: 240 million states, with no violation. A second reading of those two changes against the rules found no fault either.
+Six scenarios of a *busy* cell came later, in which every round goes first to a majority and acks may use kept records. They have 1.5 million states.
+
 ## What it leaves out
 
 - Raft itself, snapshots and elections, and the member's holding of a vote until its sync. The simulator and the benchmark's audit cover those.

@@ -79,6 +79,8 @@ The real fleet could not confirm the higher rates on twelve machines. At 1,500,0
 
 ## What to try next
 
+[Fewer wake-ups for each write](pacing-a-node.md) took up the first two of these.
+
 - At 3,000,000/s the queue in front of the core's thread is back. Its largest costs are now waking other threads, the peers' sockets, and decoding rounds into fresh memory. A voter could pass a round's bytes to the log and the lane undecoded.
 - The `sync` stage doubles between 400,000/s and 1,500,000/s. The log's thread encodes, seals and writes in turn, with one write under way.
 - These machines give huge pages only on request, and nothing asks.
