@@ -43,6 +43,11 @@ At first a leader that was asked went by that rule too. A seed with shrunk limit
 voter far behind for its first commit, nobody had applied an entry of its term, and the voter had chosen a follower and
 so ignored what the leader sent unasked. A leader now answers in its own term.
 
+Four more seeds of 3,000 had the same root. A learner had got its snapshot from a follower, so the leader still meant to
+send one, and sent no entries. The learner kept asking peers for a snapshot that none needed to send, and ignored the leader's
+meanwhile. Asking a peer now shuts out nobody until that peer begins, and a learner that is stuck fetches entries as a
+voter does.
+
 ## Busy leaders
 
 The excuse was there to stop needless elections while a cell fills on a machine that is short of CPU. An election is

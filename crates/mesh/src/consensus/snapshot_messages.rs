@@ -62,7 +62,7 @@ impl Consensus {
         match self.incoming_snapshot.receive(part) {
             Received::Nothing => {}
             Received::Part(ack) => {
-                self.snapshot_source.note_part(ack.parts == 1);
+                self.snapshot_source.note_part(from, ack.parts == 1);
                 if ack.parts == 1 && self.cache.is_some() {
                     out.push(Message::WantOutline(ack.name).to(from));
                 }
@@ -90,7 +90,7 @@ impl Consensus {
         if !self.snapshot_source.accepts(from) {
             return None;
         }
-        self.snapshot_source.note_part(false);
+        self.snapshot_source.note_part(from, false);
         self.incoming_snapshot.cached(patch.name)?.receive(patch).map(Output::Task)
     }
 

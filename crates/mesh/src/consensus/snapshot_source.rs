@@ -21,23 +21,24 @@ const MAX_DOUBLINGS: u32 = 4;
 pub(crate) struct SnapshotSource {
     /// An index that a peer had applied. All else is forgotten once this member has it too.
     target: u64,
-    /// None while any sender will do.
-    chosen: Option<MemberId>,
-    has_begun: bool,
+    asked: Option<MemberId>,
+    /// Whose transfer is under way.
+    sender: Option<MemberId>,
     has_begun_again: bool,
     time_left: Duration,
     slow_senders: u32,
 }
 
 impl SnapshotSource {
-    pub fn accepts(&self, sender: MemberId) -> bool {
-        self.chosen.is_none_or(|chosen| chosen == sender)
+    /// A peer that is asked may have no snapshot to send, so until it begins any other's will do.
+    pub fn accepts(&self, from: MemberId) -> bool {
+        self.sender.is_none_or(|sender| sender == from) || self.asked == Some(from)
     }
 
     /// A part or a patch has come, which stands for about a megabyte.
-    pub fn note_part(&mut self, is_first: bool) {
+    pub fn note_part(&mut self, from: MemberId, is_first: bool) {
         if is_first {
-            self.has_begun_again = std::mem::replace(&mut self.has_begun, true);
+            self.has_begun_again = self.sender.replace(from) == Some(from);
             self.time_left = self.time_left.max(HEAD_START);
         }
         self.note_bytes(1 << 20);
@@ -66,14 +67,15 @@ impl SnapshotSource {
         }
         let ahead = peers.filter(|&(peer, applied)| applied > committed && is_prompt(peer));
         let mut ahead = ahead.map(|(peer, _)| peer);
-        let next = ahead.clone().find(|&peer| Some(peer) > self.chosen).or(ahead.next())?;
+        let next = ahead.clone().find(|&peer| Some(peer) > self.asked).or(ahead.next())?;
         self.time_left = self.time_left.saturating_sub(TICK);
         if !self.time_left.is_zero() && !self.has_begun_again {
             return None;
         }
-        let slow_senders = (self.slow_senders + u32::from(self.has_begun)).min(MAX_DOUBLINGS);
-        let (target, chosen, time_left) = (self.target, Some(next), TO_BEGIN * (1 << slow_senders));
-        *self = Self { target, chosen, time_left, slow_senders, ..Self::default() };
-        chosen
+        let slow_senders =
+            (self.slow_senders + u32::from(self.sender.is_some())).min(MAX_DOUBLINGS);
+        let (target, asked, time_left) = (self.target, Some(next), TO_BEGIN * (1 << slow_senders));
+        *self = Self { target, asked, time_left, slow_senders, ..Self::default() };
+        asked
     }
 }

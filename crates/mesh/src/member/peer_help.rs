@@ -110,6 +110,7 @@ impl<T> Member<T> {
         let peer = self.catch_up.next_ask(after, heard, now);
         // A learner that the leader reaches is in no such hurry, and would get everything twice.
         let is_urgent = self.state().membership.votes(self.me)
+            || (self.catch_up.is_stuck(now) && self.consensus.is_synced())
             || self.consensus.leader().is_none_or(|leader| self.links.is_poor(leader));
         if is_urgent && self.is_free_to_fetch() {
             out.extend(peer.map(|peer| Message::WantCommitted { after }.to(peer)));

@@ -5,6 +5,7 @@ use crate::harness::Cell;
 use std::collections::VecDeque;
 use std::time::Duration;
 use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::order::{Action, MAX_ORDER_VOLUMES};
 use tallyguard_protocol::status::SeatState;
 
 /// How the message that asks a follower to take over is shown.
@@ -163,4 +164,24 @@ fn a_new_leader_that_needs_a_voter_far_behind_for_its_first_commit_sends_a_snaps
     cell.node(behind).lose_part(0);
     cell.run(1500);
     assert!(cell.node(behind).node.status().applied > applied);
+}
+
+/// The leader goes on thinking that it needs a snapshot, and so sends it no entries.
+#[test]
+fn a_learner_keeps_up_though_the_leader_is_heard_and_its_snapshot_never_arrives() {
+    let mut cell = Cell::found(5, 1);
+    (0..100).for_each(|_| grow(&mut cell, MAX_ORDER_VOLUMES));
+    let (leader, seat) = (cell.leader().unwrap(), cell.kill(cell.on_seat(5)));
+    let (spare, way) = (cell.join(seat, 1), (cell.node(leader).seat, seat));
+    cell.held.insert(way, VecDeque::new());
+    for millis in 0..3000 {
+        if millis == 2000 {
+            cell.give(Action::VolumeLimit(1 << 20));
+        }
+        cell.run(1);
+        let held = std::mem::take(cell.held.get_mut(&way).unwrap());
+        let passed = held.into_iter().filter(|message| !message.is_bulky());
+        passed.for_each(|message| cell.node(spare).node.receive(leader, message));
+    }
+    assert_eq!(cell.node(spare).node.status().view.unwrap().volume_limit, 1 << 20);
 }
