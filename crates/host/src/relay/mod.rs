@@ -351,7 +351,7 @@ impl Relay {
         now: Instant,
         out: &mut impl RelayLinks,
     ) {
-        self.routes.links[link].sent(now);
+        self.routes.links[link].sent(self.table.get(slot).kind == Kind::Hello, now);
         self.assign(slot, Attempt { link, sent: now });
         let (tag, entry) = (self.table.tag(slot), self.table.get(slot));
         self.wake_at = self.wake_at.min(now + QUIET_WHILE_OWING);
@@ -403,7 +403,7 @@ impl Relay {
         self.blame_the_others(&entry, from, now);
         if let Some(attempt) = attempt {
             let took = now - attempt.sent;
-            self.routes.links[from].expect_answers_in(took);
+            self.routes.links[from].expect_answers_in(took, entry.kind == Kind::Hello);
             if entry.is_handshake()
                 && let Some(cell) = self.routes.cell_mut(entry.route)
             {

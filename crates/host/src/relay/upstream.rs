@@ -26,6 +26,8 @@ const PROBE_MARGIN: Duration = Duration::from_millis(3);
 const HANG_UP_AFTER: Duration = Duration::from_secs(3);
 /// A gateway that answers probes but no envelope for this long is a last resort until it does.
 const USELESS_AFTER: Duration = Duration::from_millis(400);
+/// In a boot storm a hello waits for up to a second at a node, through no fault of the gateway.
+const USELESS_IN_A_STORM_AFTER: Duration = Duration::from_millis(1200);
 const SHUN_FOR: Duration = Duration::from_secs(10);
 /// A gateway that has not reached a cell for longer than an election may be the one that is cut off.
 const ASTRAY_AFTER: Duration = Duration::from_millis(250);
@@ -80,9 +82,12 @@ pub(super) struct Upstream {
     heard_at: Option<Instant>,
     /// When it was probed for being quiet while it owed answers, if it has not spoken since.
     doubted_at: Option<Instant>,
-    allowed_quiet: Duration,
+    /// While it owes some request, and while it owes only hellos. A host in a storm gets prompt
+    /// answers to its writes all along.
+    allowed_quiet: [Duration; 2],
+    last_welcome_was_slow: bool,
     astray_since: Option<Instant>,
-    unserved_since: Option<Instant>,
+    useless_at: Option<Instant>,
     shunned_until: Option<Instant>,
 }
 
@@ -102,9 +107,10 @@ impl Upstream {
             probe_times: ProbeTimes::default(),
             heard_at: None,
             doubted_at: None,
-            allowed_quiet: QUIET_WHILE_OWING,
+            allowed_quiet: [QUIET_WHILE_OWING; 2],
+            last_welcome_was_slow: false,
             astray_since: None,
-            unserved_since: None,
+            useless_at: None,
             shunned_until: None,
         }
     }
@@ -164,12 +170,25 @@ impl Upstream {
         revived
     }
 
-    pub fn sent(&mut self, now: Instant) {
-        if let (0, UpstreamState::Open { quiet_since }) = (self.owed, &mut self.state) {
+    pub fn sent(&mut self, is_hello: bool, now: Instant) {
+        let owed_no_request = self.owes_no_request();
+        if let UpstreamState::Open { quiet_since } = &mut self.state
+            && (self.owed == 0 || (owed_no_request && !is_hello))
+        {
             *quiet_since = now;
         }
         self.pace.gather();
-        self.unserved_since.get_or_insert(now);
+        let is_in_a_storm = self.hellos_owed > 0 || self.last_welcome_was_slow;
+        if is_hello && owed_no_request && is_in_a_storm {
+            self.useless_at = Some(now + USELESS_IN_A_STORM_AFTER);
+        } else {
+            let at = now + USELESS_AFTER;
+            self.useless_at = Some(self.useless_at.map_or(at, |earlier| earlier.min(at)));
+        }
+    }
+
+    fn owes_no_request(&self) -> bool {
+        self.owed == self.hellos_owed
     }
 
     pub fn is_quiet(&self, now: Instant) -> bool {
@@ -218,16 +237,19 @@ impl Upstream {
 
     /// It was probed for no other reason than its quiet. Returns whether that is out of the ordinary.
     pub fn lengthen_quiet(&mut self) -> bool {
-        let longer = LONGEST_QUIET.min(2 * self.allowed_quiet);
-        std::mem::replace(&mut self.allowed_quiet, longer) == QUIET_WHILE_OWING
+        let allowed = &mut self.allowed_quiet[usize::from(self.owes_no_request())];
+        std::mem::replace(allowed, LONGEST_QUIET.min(2 * *allowed)) == QUIET_WHILE_OWING
     }
 
-    pub fn expect_answers_in(&mut self, took: Duration) {
-        self.allowed_quiet = took.clamp(QUIET_WHILE_OWING, LONGEST_QUIET);
+    pub fn expect_answers_in(&mut self, took: Duration, is_hello: bool) {
+        self.allowed_quiet[usize::from(is_hello)] = took.clamp(QUIET_WHILE_OWING, LONGEST_QUIET);
+        if is_hello {
+            self.last_welcome_was_slow = took > QUIET_WHILE_OWING;
+        }
     }
 
     pub fn served(&mut self) {
-        self.unserved_since = None;
+        self.useless_at = None;
         self.shunned_until = None;
     }
 
@@ -274,7 +296,7 @@ impl Upstream {
     /// Starts or ends the shunning of a gateway.
     pub fn review(&mut self, now: Instant) {
         self.shunned_until.take_if(|until| *until <= now);
-        let useless = self.unserved_since.take_if(|since| *since + USELESS_AFTER <= now).is_some();
+        let useless = self.useless_at.take_if(|at| *at <= now).is_some();
         if useless && self.role == UpstreamRole::Gateway {
             self.shunned_until = Some(now + SHUN_FOR);
         }
@@ -285,7 +307,9 @@ impl Upstream {
             UpstreamState::Unused => return None,
             UpstreamState::BackingOff { until } => until,
             UpstreamState::Open { quiet_since } if self.owed > 0 => {
-                self.distance.next_probe()?.min(quiet_since + self.allowed_quiet)
+                let [usual, for_hellos] = self.allowed_quiet;
+                let allowed = if self.owes_no_request() { usual.max(for_hellos) } else { usual };
+                self.distance.next_probe()?.min(quiet_since + allowed)
             }
             UpstreamState::Open { .. } => self.distance.next_probe()?,
             UpstreamState::Probed { at } => {

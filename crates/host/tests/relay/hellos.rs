@@ -90,6 +90,32 @@ fn an_agent_with_a_long_backlog_keeps_more_hellos_waiting_at_the_cell() {
 }
 
 #[test]
+fn a_host_that_waits_for_slow_welcomes_keeps_its_gateway_and_hardly_probes() {
+    for writes in [false, true] {
+        let mut rig = agent();
+        rig.wait(5000);
+        rig.world.far.iter_mut().for_each(|far| far.probes = 0);
+        (0..6).for_each(|program| hello(&mut rig, program));
+        let gateway = holder(&rig);
+        for step in 1..=50 {
+            if writes {
+                rig.send(9, Request, NORTH, step);
+                rig.wait(2);
+                let write = rig.far(gateway).inbox.pop().unwrap();
+                rig.upstream_sends(gateway, Envelope { kind: Reply, ..write.envelope() });
+            }
+            rig.wait(60);
+            if step % 10 == 0 {
+                respond_to_one(&mut rig, Welcome);
+            }
+            assert_eq!(rig.held().iter().sum::<usize>(), rig.held()[gateway]);
+        }
+        let probes: u32 = rig.world.far.iter().map(|far| far.probes).sum();
+        assert!(probes < 25, "{probes}");
+    }
+}
+
+#[test]
 fn a_hello_that_is_shed_keeps_its_place() {
     let mut rig = agent();
     (0..10).for_each(|program| hello(&mut rig, program));
