@@ -62,6 +62,8 @@ Keeping more of each page's first key beside its pointer was not tried: it would
 
 For one row of 50 kB, copying and erasing led instead. SQLite writes all thirteen of the row's pages, and each was copied before it was found unchanged. It is now compared first, which was not timed alone.
 
+Later, `is_unacked` led the profile for that row. A closure waits for no ack, yet for each unacked page it looked the page up, asked for the process's id and took the volume's lock again. It now does none of that, and checks its callbacks before it queues for the lock.
+
 ### Python
 
 Closures on a connection each used 645 µs of CPU time apiece, against 205 when one thread ran them all. The rest is spent waiting for and handing over the GIL and the write lock.
