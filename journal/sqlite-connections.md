@@ -21,7 +21,7 @@ That write returns its row count while it holds the lock. If it has read an unac
 | Way to give the count sooner | Verdict |
 |---|---|
 | Run the statement on the acked state too, on a hidden connection, and answer if both agree | Not built. It would cover any statement, but SQLite gives bound values only as text, cut at a zero byte and with floats rounded. The second run could then be of another statement. |
-| Show from the bytecode that no unacked commit can have decided the count | Kept: the same test then reached 16 times or more from Rust and C |
+| Show from the bytecode that no unacked commit can have decided the count | Kept: the same test then reached 16 times from Rust and C |
 
 An *update in place* finds its row by a unique key, writes no index, and has no branch once it has read a column. It changes no key, and its count depends only on keys. So it need not wait if every unacked commit is such an update too. If it changes no row or fails, it waits after all.
 `NOT NULL` is a branch, and is allowed where the value comes from the same column, which never held a null. Only adding an infinity to its opposite escapes that reasoning.
@@ -57,4 +57,5 @@ On the quiet machine it raised the rate from about 3,000 to 4,800 a second, whic
 
 Three more tries changed little. Waking a batch's threads one after another, and keeping them from waking while a batch runs, both gave 4,650 a second against 4,760. Confining the program to one core gave 5,900 against 5,200, and 3,300 against 3,200 with a connection each.
 
-SQLAlchemy and Django share their commits, but spend 300 to 1,000 microseconds of each transaction in Python, which runs one thread at a time. That and not the mesh sets their rate.
+SQLAlchemy and Django share their commits, and reach 1,000 to 2,900 a second on a busy machine. We guessed that their own code was the limit. On one thread and a database in memory, though, a transaction takes 37 microseconds through SQLAlchemy, and 170 to 220 through Django.
+So Django cannot pass about 5,000, and the rest is lost among the threads, as for closures. That was not traced further.
