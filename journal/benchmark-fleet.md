@@ -52,6 +52,9 @@ write, and five gave 10.5 and 10.6 ms at 20.
 - We expected one hot spot. The profile of a saturated fleet is flat: 41% is the kernel, nearly all of it one packet out and one in for
   each write, 16% the SDK, 16% the benchmark itself, 8% the C library and 4% cryptography. No function of ours passes 5%.
 
+At ten times the programs the profile is as flat, and a write costs the fleet about 30 µs. So `tenfold.toml` needs about 120 cores for its programs alone, and no honest saving was in sight.
+The driver with no volumes had two faults at that size. It asked for open files as if each host had an agent. And it resent every write that was shed, where the SDK resends only the latest, so an overload could feed itself.
+
 ## What it found
 
 With a leader frozen or cut off, nearly all writes were back within 160 ms, but a few took 440 ms or more. The difference was the SDK's

@@ -34,6 +34,21 @@ One node, over 90 s at 200,000 writes a second to 40,000 volumes, beside 1,000,0
 
 The rises in the last two rows are not traced. With 10,000,000 records a checkpoint was 3 to 7 MB, where a whole one is 940.
 
+## What still grew with the cell
+
+A trace of the core's turns, and timings of single steps, found four costs that follow the number of records or tips. The timings are of one thread on a busy 32-core machine, with 10,000,000 records of which 400,000 are written.
+
+| Cost | Measured | Now |
+|---|---|---|
+| A fold beside a snapshot goes into a layer, and only another write to that shard merged it back. After a wave of boots or a drain, nearly every shard kept one for good. | A write's lookup took 203 to 220 ns, against 71 to 118. | Each tick merges 1,024 rows. Reading the layers ahead was tried first, and gained under a tenth. |
+| Tips went into layers too, until a checkpoint or a drain had made its own copy. The core then waited for the tips' thread, since it counted the tips each tick. | 24 ms more for 60,000 writes beside a snapshot, and 57 for 150,000 | The tips' thread copies a shard when it first writes to it, which takes 4 ms for them all. The core neither counts nor sweeps while that thread works. |
+| Every node deleted its old file of all records at the same moment. | Other syncs waited 27 and 58 ms. | It is cut down 16 MiB at a time. With steps of that order they waited 5 ms. |
+| One turn could apply 8,000 folds, and the drain's pace took a fold for 400 ns. | Turns of up to 26 ms on a crowded machine. A fold beside a snapshot takes 600 to 1,000 ns. | A turn applies half as much, and the drain rests twice as long. |
+
+The second row reverses [an earlier choice](large-cells.md#writing-beside-a-snapshot), which rested on an estimate. A copy costs in proportion to the tips, and layers in proportion to the tips times the rate.
+
+Two ideas were dropped. A checkpoint could copy the live tips shard by shard, with no snapshot at all, but it might then hold a tip without its claim or its guards. Huge pages made lookups a tenth faster, and reading a snapshot over twice as slow.
+
 ## The rejoin
 
 | Option | Verdict |
@@ -46,15 +61,28 @@ The rises in the last two rows are not traced. With 10,000,000 records a checkpo
 
 A host can make hints collide, and gains only a second request. In the shrunk seeds a hint has one bit, and half of the joiners get their own disk, a quarter any log of any node, and a quarter none. The planted bugs `CacheIsTrusted` and `ChangedRecordsForgotten` are caught there.
 
-Seconds from the restart, with 10,000,000 records. Each row is one run of [`rejoin.toml`](../workloads/rejoin.toml), changed as it says, with all five nodes, the relays and the fleet on one 32-core machine.
+### Where the time went
 
-| Run | Reading the disk | Patching | Its own checkpoint | Until it votes |
-|---|---|---|---|---|
-| Files in memory, 100,000 writes a second, down for 10 s, 50 MB/s | 0.4 | 2.7 | 1.1 | 4.2 |
-| One shared disk, no load and no limit on the link | 2.5 | 2.2 | 1.0 | 5.6 |
-| One shared disk, the workload unchanged | 5.8 | 3.7 | 1.2 | 10.8 |
+The first version took 10.8 s with 10,000,000 records, on one overloaded machine: 5.8 to read the disk, 3.7 to patch and 1.2 for its own checkpoint. We meant to overlap the steps. But that disk reads 2 GB a second, and the time was the processor's.
 
-**The aim of 5 s is missed in the run that counts.** That machine was overloaded, with a p99 of 119 ms, and no run has had a machine for each node. The link is no longer the limit, since patching takes nearly as long with no limit on it.
-The log is written with direct I/O, so the old disk is read cold, and the three steps run one after another. Two fixes remain untried: patching each part as soon as it has been read, and writing each as soon as it is patched. Either could hide one step behind another.
+| Step | Cause | Now |
+|---|---|---|
+| Reading | One thread put the later files' records into the first file's, and so grew or split nearly every shard. | Eight threads do, each in its own shards. |
+| Patching | A hash of each bucket is too short for BLAKE3 to use its vectors. Each side took 3.3 CPU-seconds. | A hint is a plain checksum, and the kept records are hashed in one run. Each side takes 1.5. |
+| Memory | Every shard was built again in another thread's heap, which glibc does not fill from the first. | A shard is patched in place. |
 
-The largest node took 2,626 and 3,291 MiB in those runs, against 1,865 before, although each part replaces its cached shards as it is finished. We suspect that the allocator does not hand one thread's freed memory to another.
+FIGURES
+
+Three options were not built, since the aim was met without them.
+
+| Option | What it would gain, and cost |
+|---|---|
+| Patch while reading, and write while patching | About a second each. The log would have to take a checkpoint that may never be finished. |
+| Keep the old launch's verified files, under new names | The checkpoint's second, and its room on the disk. The new log would rest on files that this launch never wrote or saw synced. |
+| Also replay the old log after its checkpoint | Up to 64 MiB of changes that are now fetched again. One run that was killed just after a quick fill lacked 7% of the records, and took 6.3 s to patch on the slow link. |
+
+## A second reading
+
+A second reading against the promises found no fault of safety, and three lesser ones. A joiner kept its cache beside a whole snapshot from release 0.2. A forged checkpoint could have one file read without end. And once any member could send a snapshot, a late task from one sender's could have been taken for another's with other shards.
+
+No test had put real records, real files and a recovery together, and only tests could run the shrunk seeds. Now `sim --shrunk` does. Its seed 17977 showed that a launch's second claim left no event, if a recovery had ended its first.

@@ -23,8 +23,8 @@ Copy-on-write pages looked sufficient, and are not. Writes fall at random, so af
 would be copied whole within 30 ms, on all nodes at once. Smaller pages only move the cost into counting references. So a write to a shared shard goes into a small layer on top of it,
 and later writes each merge three rows back.
 
-That has a price too. With a million tips, a write costs 200 ns, 450 to 750 ns beside a snapshot, and 1,000 to 1,800 ns while large layers are merged. So whoever
-holds a snapshot of the tips for long, a checkpoint or a drain, first makes a copy of its own.
+That has a price too. With a million tips, a write costs 200 ns, 450 to 750 ns beside a snapshot, and 1,000 to 1,800 ns while large layers are merged. So the tips
+are [now copied on write after all](dormant-records.md#what-still-grew-with-the-cell), on a thread of their own, and only records use layers.
 
 ## The table inside a shard
 
@@ -104,6 +104,9 @@ Imports pass the limit, since the volume has already left its old cell, and a re
 
 Tombstones are quick to make, but a fifth of a live record's size in a snapshot. Real claims run at about 12,000 a second on one machine, with their handshakes. So the benchmark imports live records from a cell
 that exists only on paper. That showed that an idle cell took only 30,000 moved volumes a second, because admin requests had a twentieth of the core's time even when nothing else wanted it. It now takes 135,000.
+
+That later fell to 45,000, with every node idle. We took it for a cost of the new records' files. But the limits on floods read a link at 16 KiB in 20 ms until it had brought something useful, and a batch is 130 KB.
+Real moves were as slow, and boots were not affected. A link's first long envelope is now free, and a cell fills at 150,000 a second.
 
 ## Whole snapshots at full load
 
