@@ -5,7 +5,7 @@ use crate::volume_map::VolumeMap;
 use tallyguard_protocol::ids::VolumeId;
 use tallyguard_protocol::planted::{Bug, Size};
 
-/// A checkpoint holds fewer records than this, unless the log is still storing the last update. It
+/// A checkpoint holds fewer records than this, unless a drain or the last update is under way. It
 /// is twice the shards of the largest cell, so the snapshot behind an update costs the core less
 /// than the changes in it did.
 const CHECKPOINT_ROWS: Size = Size { usual: 1 << 16, shrunk: 2 };

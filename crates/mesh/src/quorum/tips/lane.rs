@@ -32,6 +32,7 @@ struct LaneState {
     is_worth_waking: Condvar,
     /// The table's length when the queue was last worked off.
     recent_len: AtomicUsize,
+    ever_queued: AtomicUsize,
 }
 
 impl LaneState {
@@ -71,12 +72,17 @@ impl TipsLane {
         self.0.recent_len.load(Relaxed)
     }
 
+    pub fn ever_queued(&self) -> usize {
+        self.0.ever_queued.load(Relaxed)
+    }
+
     /// Whether [`Self::table`] would have to wait for the worker.
     pub fn is_busy(&self) -> bool {
         self.0.table.try_lock().is_err()
     }
 
     pub fn push(&self, advances: Advances, now: Duration) {
+        self.0.ever_queued.fetch_add(advances.len(), Relaxed);
         let mut queue = self.0.queue();
         let before = queue.tips;
         queue.tips += advances.len();

@@ -112,6 +112,11 @@ impl Tips {
         self.held.recent_len()
     }
 
+    /// How many advances it has accepted in rounds. A snapshot counts from zero.
+    pub fn accepted(&self) -> usize {
+        self.held.ever_queued()
+    }
+
     /// Whether a reader would have to wait for the [`TipsWorker`].
     pub fn is_busy(&self) -> bool {
         self.held.is_busy()
