@@ -140,12 +140,11 @@ fn a_later_insert_of_a_load_is_confirmed_before_it_calls_a_function_of_the_progr
         let launch = Launch::new();
         let flags = FunctionFlags::SQLITE_UTF8;
         launch.db.create_scalar_function(name, arguments, flags, |_| Ok(7)).unwrap();
-        launch.db.execute_batch("BEGIN; DELETE FROM t; INSERT INTO t VALUES (abs(2))").unwrap();
-        launch
-            .db
-            .execute_batch("DELETE FROM t; INSERT INTO t VALUES (3); INSERT INTO t VALUES (4)")
-            .unwrap();
+        let both_shapes = "INSERT INTO u VALUES (abs(2)); INSERT INTO u VALUES (3)";
+        launch.db.execute_batch(&format!("CREATE TABLE u (v); BEGIN; {both_shapes}")).unwrap();
+        launch.db.execute_batch(both_shapes).unwrap();
         launch.take_over();
-        assert_fenced(&launch.db, &format!("INSERT INTO t VALUES ({call})"));
+        launch.db.execute_batch(both_shapes).unwrap();
+        assert_fenced(&launch.db, &format!("INSERT INTO u VALUES ({call})"));
     }
 }
