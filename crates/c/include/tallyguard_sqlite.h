@@ -19,8 +19,10 @@ static inline tg_function tg_linked_sqlite(const char *name) {
     TG_OFFER(sqlite3_db_release_memory);
     TG_OFFER(sqlite3_db_status);
     TG_OFFER(sqlite3_exec);
+    TG_OFFER(sqlite3_expanded_sql);
     TG_OFFER(sqlite3_file_control);
     TG_OFFER(sqlite3_finalize);
+    TG_OFFER(sqlite3_free);
     TG_OFFER(sqlite3_get_autocommit);
     TG_OFFER(sqlite3_interrupt);
     TG_OFFER(sqlite3_malloc);
