@@ -44,3 +44,24 @@ follow a change of design: a connection goes on after a commit in doubt, a reade
 
 Failed syncs were read, and the reproducer of the lost volume was run, but no real disk was made to fail. [That was done later](failed-syncs.md#on-a-real-disk).
 C and Rust ran under faults only in the project's own tests with 64 callers. No rate was measured again. A backup or a serialization was not fenced at each of its pages.
+
+## The second check
+
+Another reader took the changes since: loads, temporary databases, updates in place, `executemany`, markers, batches and checkpoints, the pinning of manifests, halt orders and `dev --recover`.
+
+- 442 calls from Python each met a frozen mesh, and each a takeover. They used upserts, triggers, views, FTS, R*Tree, savepoints, foreign keys, pragmas, blobs, backups and dumps, alone and beside an open query.
+  A second program of 59 steps ran through the step test in all three languages.
+- 64 callers in 22 styles, with Django and SQLAlchemy among them, were recorded and checked as above: 331,455 calls through 16 faults. Limiters in Rust, C and Python, on another schema, took 830,742 calls through 16 more.
+- `dev --recover` was killed 24 times at random moments, after eight power cuts under load. No acked row was lost, and the old disk stayed `stale`.
+
+Load again found nothing. Each fault was guessed from the code, and then shown on real processes.
+
+| Fault | Fix |
+|---|---|
+| **A byte order mark hid a statement's kind.** A closure committed half of itself, and a backup of an attached database was not confirmed. | The guard skips what SQLite's tokenizer skips. |
+| **An open query showed a commit that was in doubt**, if a closure or `executemany` on its connection had made it. | Its later rows wait for that ack. |
+| **A blob or a backup beside a full-text query missed an acked commit.** The guard could not tell the program's blobs from FTS's, and let all of them through. | `sqlite3_expanded_sql` gives a comment only inside two steps, which tells them apart. |
+| `executemany` of 60,000 rows outside a transaction was `unavailable` on a healthy mesh, with 18,508 stored. Its commits had outrun the disk. | A body that withholds waits for an ack after each 4 MiB. |
+
+A write that is prepared after both callbacks are gone is [now refused](refusing-sqlite.md#both-callbacks-replaced). One changed test had become weaker, since a `DELETE` ended the load that it meant to continue, and it is mended.
+The simulator rightly spares a node whose clock went back: that keeps a halt order alive only for a node that its host could kill.

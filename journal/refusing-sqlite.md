@@ -60,7 +60,10 @@ A commit in doubt used to lose its changes to temporary tables, since SQLite rol
 ## Both callbacks replaced
 
 A write that needs no new lock then calls nothing of ours while its pages are cached, since only cursors that read use `xFetch`. So the cache is emptied after each statement that holds the write lock or has temporary tables, other than a load's later rows.
-That cannot drop pages that an open query holds, nor those of a blob, a backup or a load. Keeping `query_only` on between statements would cover them all, but a blob is opened for writing with no callback before its lock, so that would always fail. The manual states what is left.
+That cannot drop pages that an open query holds, nor those of a blob, a backup or a load. Keeping `query_only` on between statements would cover them all, but a blob is opened for writing with no callback before its lock, so that would always fail.
+
+The authorizer is a third callback, and now refuses a write that is prepared afterwards. Expiring every statement would send the others through it too. But the one call that does so and spares open queries sets the authorizer, which may be the program's.
+Python's own connections run a statement after each replacement, so there the remaining callback sees it. The manual states what is left.
 
 ## Names and randomness
 
