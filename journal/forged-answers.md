@@ -35,9 +35,9 @@ The simulator's forgers pick a response, a share of the envelopes, a delay, fals
 | | Cases that broke the promise | Longest wait | Longest boot |
 |---|---|---|---|
 | With complaints, and refusals offered to others | 64 of 2,000 | 380 ms | 622 ms |
-| **Also, one hedge for each request that a link has passed over** | 0 of 2,000 | 26 ms | 619 ms |
+| **Also, one hedge for each request that a link has passed over** | 0 of 2,000 | 27 ms | 665 ms |
 
-Most requests that a link passes over are boots or junk, so their hedges take only the top fifth of the budget.
+Most requests that a link passes over are boots or junk, so their hedges take only the top fifth of a busy relay's budget. Holding a quiet agent to that too broke 16 cases.
 
 ## What is not covered
 

@@ -55,8 +55,49 @@ On real processes (one run each, on a machine whose host took up to 2.4 cores fr
 | `stutter` at 60,000 writes a second, while the gateway is frozen for 300 ms in 600 | 325 ms | 57 ms, and 44 ms before the fault |
 | `far-zone-freeze` at 40,000 | 66 ms | 51 ms, and 38 ms before the fault |
 
-What is left: a host that forges replies, or says "busy" to everything, is as quick as a sound one, and a relay holds no key to tell. The requests that it
-takes wait for the program's own resend, 100 to 400 ms later.
+[A host that forges answers](forged-answers.md) is as quick as a sound one, and needs another cure.
+
+## After a hiccup
+
+On separate machines the stuttering gateway still cost 148 to 306 ms, most of all in its first pauses. Traces of slow requests on one busy machine showed two waits in a row.
+A link was probed only once a request was late, and jitter had stretched that to 30 or 50 ms. The probe was then given twice the rivals' *slowest* probe of five seconds.
+So one hiccup of every link left only the budget, which the same jitter had spent. On the made-up clock, a hiccup of 150 ms before a freeze gives waits of 217 and 283 ms.
+That this is what happened on those machines is inferred from the match, since they could not be had again.
+
+| Patience with a silent link | After the hiccup | Extra requests, when overloaded gateways answer in bursts |
+|---|---|---|
+| Twice the rivals' slowest probe | 283 ms | Under 10%, which is the test's bound |
+| Twice their median | | 21% |
+| That, or a stall of theirs for three times its length | | 19% |
+| **The median, until the relay has moved 80 ms of its traffic; then the slowest** | 19 ms | Under 10% |
+
+The probe now leaves 7 ms after an agent's answer is due, or 2 ms after a gateway's. With 10 ms between zones, a zone's freeze went from 47.5 to 43.9 ms on the made-up clock. Of that,
+36 ms are the write that was under way and its repeat in the next zone.
+
+Quicker verdicts are more often wrong. With random stalls of up to 25 ms they raised the p99 between far zones from 16.4 to 20.6 ms, since an ejection lasted 50 ms or more. A link that
+speaks again within 20 ms is now taken back at once, which gave 16.3 ms. That test found an older fault too: probes of a late link were timed as its distance, so after eight
+hiccups a near gateway seemed far, and lost two thirds of its agent's requests.
+
+Junk had two more ways to matter. A failover hedged all the junk that the link held, which took two thirds of the budget, and a trial could be made with junk. Either kept a node
+that had recovered out of use for seconds.
+
+### The slowest 1%
+
+The simulator runs the real nodes and relays for 60 hosts and 6 gateways, and stalls some process for up to 12 ms about thirty times a second. These are p99s over 4.2 s of a
+fault, as multiples of the steady 11 ms, for six seeds together. The first three columns are from before the last fixes above.
+
+| Fault | As it was | A relapse ejects for 2 s | Hedging after 3 ms, not 7 | **Kept: a relapse ejects eight times as long** | Longest wait |
+|---|---|---|---|---|---|
+| A gateway stutters | 1.07 | 1.00 | 1.09 | 1.06 | 25 ms |
+| The leader is cut off | 1.03 | 1.04 | 1.00 | 1.04 | 22 ms |
+| It flaps | 1.10 | 1.05 | 1.04 | 1.06 | 23 ms |
+| It slows down | 1.10 | 1.11 | 1.08 | 1.07 | 21 ms |
+| Two nodes are cut off | 1.25 | 1.24 | 1.25 | 1.28 | 25 ms |
+| Two flap together | 1.30 | 1.26 | 1.28 | 1.33 | 27 ms |
+| Two simply freeze | 1.38 | 1.35 | 1.32 | 1.37 | 25 ms |
+
+No relay can mend the last three rows. With two of five away, every write needs all of the other three, so it feels each of their stalls, which a majority otherwise hides.
+The first run of this test showed 3 to 4 times and 95 ms. That was the simulator's own fault: its launches' ids end in zeros, which a node's table of repeats took for an empty slot.
 
 ## Overload
 
