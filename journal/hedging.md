@@ -86,17 +86,20 @@ that had recovered out of use for seconds.
 The simulator runs the real nodes and relays for 60 hosts and 6 gateways, and stalls some process for up to 12 ms about thirty times a second. These are p99s over 4.2 s of a
 fault, as multiples of the steady 11 ms, for six seeds together. The first three columns are from before the last fixes above.
 
-| Fault | As it was | A relapse ejects for 2 s | Hedging after 3 ms, not 7 | **Kept: a relapse ejects eight times as long** | Longest wait |
-|---|---|---|---|---|---|
-| A gateway stutters | 1.07 | 1.00 | 1.09 | 1.06 | 25 ms |
-| The leader is cut off | 1.03 | 1.04 | 1.00 | 1.04 | 22 ms |
-| It flaps | 1.10 | 1.05 | 1.04 | 1.06 | 23 ms |
-| It slows down | 1.10 | 1.11 | 1.08 | 1.07 | 21 ms |
-| Two nodes are cut off | 1.25 | 1.24 | 1.25 | 1.28 | 25 ms |
-| Two flap together | 1.30 | 1.26 | 1.28 | 1.33 | 27 ms |
-| Two simply freeze | 1.38 | 1.35 | 1.32 | 1.37 | 25 ms |
+| Fault | As it was | A relapse ejects for 2 s | Hedging after 3 ms, not 7 | A relapse ejects eight times as long | **And a hold-down** | Longest wait |
+|---|---|---|---|---|---|---|
+| A gateway stutters | 1.07 | 1.00 | 1.09 | 1.06 | 1.08 | 28 ms |
+| The leader is cut off | 1.03 | 1.04 | 1.00 | 1.04 | 1.02 | 22 ms |
+| It flaps | 1.10 | 1.05 | 1.04 | 1.06 | 1.05 | 22 ms |
+| It slows down | 1.10 | 1.11 | 1.08 | 1.07 | 1.13 | 21 ms |
+| Two nodes are cut off | 1.25 | 1.24 | 1.25 | 1.28 | 1.29 | 24 ms |
+| Two flap together | 1.30 | 1.26 | 1.28 | 1.33 | 1.20 | 24 ms |
+| Two simply freeze | 1.38 | 1.35 | 1.32 | 1.37 | 1.26 | 23 ms |
 
-No relay can mend the last three rows. With two of five away, every write needs all of the other three, so it feels each of their stalls, which a majority otherwise hides.
+The hold-down keeps a link out until it has passed trials for longer than it was ill, or for 0.7 s, so a node that flaps costs one failover and not three. Differences under 0.1 are
+within this test's noise. With real processes on a quiet machine, two nodes that flap gave 1.15 and 1.09 times without it, and 1.04 and 0.97 with it. On a busy one, it was 2.6 without, and 10 and 24 with, in runs whose calm seconds were slow too.
+
+No relay can mend what is left of the last three rows. With two of five away, every write needs all of the other three, so it feels each of their stalls, which a majority otherwise hides.
 The first run of this test showed 3 to 4 times and 95 ms. That was the simulator's own fault: its launches' ids end in zeros, which a node's table of repeats took for an empty slot.
 
 ## Overload

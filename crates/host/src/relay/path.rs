@@ -35,6 +35,8 @@ const SUSPECT_FOR: Duration = Duration::from_millis(30);
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 const BACKOFF_GROWTH: u32 = 8;
 const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
+/// A link returns once it has been well for longer than it was ill, or for this long.
+const LONGEST_HOLD_DOWN: Duration = Duration::from_millis(700);
 const PROBATION: Duration = Duration::from_secs(2);
 /// A link that is silent for less than this, and no more often than that, has only hiccuped. To
 /// stay away from it would cost more than the hiccup did.
@@ -56,6 +58,8 @@ struct Ejection {
     backoff: Duration,
     next_trial: Instant,
     trial: Option<SentRequest>,
+    /// When it passed the first of the trials that it has passed in a row.
+    well_since: Option<Instant>,
 }
 
 #[derive(Debug)]
@@ -161,8 +165,13 @@ impl Path {
             true => LONGEST_BACKOFF.min(BACKOFF_GROWTH * self.backoff),
             false => FIRST_BACKOFF,
         };
-        self.ejection =
-            Some(Ejection { since: now, backoff, next_trial: now + backoff, trial: None });
+        self.ejection = Some(Ejection {
+            since: now,
+            backoff,
+            next_trial: now + backoff,
+            trial: None,
+            well_since: None,
+        });
     }
 
     pub fn is_suspect(&self, now: Instant) -> bool {
@@ -349,16 +358,36 @@ impl Path {
 
     pub fn start_trial(&mut self, sent: SentRequest) {
         if let Some(ejection) = &mut self.ejection {
-            (ejection.next_trial, ejection.trial) = (sent.at + ejection.backoff, Some(sent));
+            ejection.next_trial =
+                sent.at + ejection.well_since.map_or(ejection.backoff, |_| FIRST_BACKOFF);
+            if ejection.trial.replace(sent).is_some() {
+                ejection.well_since = None;
+            }
         }
     }
 
-    /// Takes the tag of any reply. If it is the trial's and came in good time, the link is back.
+    pub fn stopped_serving(&mut self) {
+        self.ejection.iter_mut().for_each(|ejection| ejection.well_since = None);
+    }
+
+    /// Takes the tag of any reply. If it is the trial's and came in good time, the link may be back.
     pub fn end_trial(&mut self, tag: u64, now: Instant) {
         let Some(ejection) = &mut self.ejection else { return };
         let Some(trial) = ejection.trial.take_if(|trial| trial.tag == tag) else { return };
         let took = now - trial.at;
-        if self.rival.is_none_or(|rival| took <= rival + rival / 4 + NOISE / 2) {
+        let is_quick = self.rival.is_none_or(|rival| took <= rival + rival / 4 + NOISE / 2);
+        if !is_quick {
+            // One answer that is a little slow is no relapse.
+            let is_late =
+                self.rival.is_some_and(|rival| took > Latency::new(rival, now).late_after());
+            ejection.well_since.take_if(|_| is_late);
+            return;
+        }
+        let well_since = *ejection.well_since.get_or_insert(now);
+        let was_ill_for =
+            well_since.saturating_duration_since(ejection.since + 2 * ejection.backoff);
+        ejection.next_trial = ejection.next_trial.min(now + FIRST_BACKOFF);
+        if now - well_since >= LONGEST_HOLD_DOWN.min(2 * was_ill_for) {
             self.latency = Some(Latency::new(took, now));
             self.won(trial.at, now);
         }

@@ -206,6 +206,9 @@ impl Routes {
         {
             cell.paths.push(Path::new(link, role));
         }
+        if !hint.serves {
+            self.path(route, link).into_iter().for_each(Path::stopped_serving);
+        }
         self.unnamed.retain(|&cell| role != UpstreamRole::Node { cell });
         self.changed |= self.links[link].note(route, hint, now);
     }

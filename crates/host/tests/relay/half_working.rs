@@ -153,3 +153,22 @@ fn an_agent_is_back_at_its_near_gateway_as_soon_as_a_hiccup_ends() {
     }
     assert!(agent.shares()[0] >= 92, "{:?}", agent.shares());
 }
+
+#[test]
+fn a_node_that_flaps_is_not_used_again_between_its_lapses() {
+    let mut gateway = Network::new(NODE, &[NEAR; 5], ms(2), 20_000);
+    for lapse in 0..5 {
+        for frozen in [true, false] {
+            gateway.freeze([0], frozen);
+            gateway.run(ms(300));
+        }
+        if lapse == 0 {
+            gateway.forget();
+        }
+    }
+    assert_eq!(gateway.shares()[0], 0);
+    gateway.run(ms(1000));
+    gateway.forget();
+    gateway.run(ms(500));
+    assert_eq!(gateway.shares()[0], 20);
+}
