@@ -115,7 +115,7 @@ impl CellRoute {
     /// When `path` counts as stalled, unless its link speaks first: frozen, cut off or far slower
     /// than it was. Its probe is then overdue by twice what another link's usually are, so one that
     /// flaps earns no patience. A relay that keeps moving its requests goes by the other's slowest
-    /// probe instead, so links that are all overloaded are not abandoned in turn.
+    /// probe instead, if the two are alike, so links that are all overloaded are not abandoned in turn.
     pub fn stalls_at(&self, path: &Path, links: &[Upstream], now: Instant) -> Option<Instant> {
         let link = &links[path.link];
         let overdue = link.overdue_at().filter(|_| !link.has_stalled)?;
@@ -132,10 +132,10 @@ impl CellRoute {
         });
         let jitter = |rival: &Path| {
             let Upstream { probe_times, distance, .. } = &links[rival.link];
-            let took = if self.budget.has_moved_too_much() {
-                probe_times.longest()
-            } else {
-                probe_times.median()
+            let is_as_erratic = 2 * probe_times.longest() >= link.probe_times.longest();
+            let took = match is_as_erratic && self.budget.has_moved_too_much() {
+                true => probe_times.longest(),
+                false => probe_times.usual(),
             };
             took.saturating_sub(distance.get().unwrap_or_default())
         };

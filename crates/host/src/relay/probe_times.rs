@@ -21,11 +21,11 @@ impl ProbeTimes {
         self.longest.get_or_insert((took, now));
     }
 
-    /// One hiccup of the network does not move it.
-    pub fn median(&self) -> Duration {
+    /// The median, so that one hiccup of the network does not move it, or the latest if that is less.
+    pub fn usual(&self) -> Duration {
         let mut samples = self.samples;
         samples.sort_unstable();
-        samples[SAMPLES / 2]
+        samples[SAMPLES / 2].min(self.samples[0])
     }
 
     pub fn longest(&self) -> Duration {

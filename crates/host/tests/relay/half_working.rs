@@ -172,3 +172,26 @@ fn a_node_that_flaps_is_not_used_again_between_its_lapses() {
     gateway.run(ms(500));
     assert_eq!(gateway.shares()[0], 20);
 }
+
+#[test]
+fn a_hiccup_of_the_standbys_during_one_freeze_does_not_lengthen_the_next() {
+    let far = ms(2);
+    let mut agent = Network::new(UpstreamRole::Gateway, &[NEAR, far, far, far, far], ms(5), 2000);
+    agent.run(ms(4000));
+    use_up_the_budget(&mut agent);
+    agent.freeze([0], true);
+    agent.run(ms(110));
+    for standby in 1..5 {
+        agent.ends.upstreams[standby].round_trip += ms(70);
+        agent.run(ms(20));
+    }
+    agent.run(ms(60));
+    agent.ends.upstreams[1..].iter_mut().for_each(|standby| standby.round_trip = far);
+    agent.run(ms(50));
+    agent.freeze([0], false);
+    agent.run(ms(300));
+    agent.forget();
+    agent.freeze([0], true);
+    agent.run(ms(300));
+    assert!(agent.wait_at(1.0) <= ms(30), "{:?}", agent.wait_at(1.0));
+}
