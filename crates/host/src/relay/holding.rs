@@ -63,9 +63,12 @@ impl Holding {
         let nearest = gateways.iter().filter_map(|&id| links[id].distance.get()).min();
         gateways.sort_by_key(|&id| !is_within(id, nearest.unwrap_or_default()));
         let (mut sound, mut responsive) = (0, 0);
+        // While one gateway serves, the next is given time to answer before another is dialled.
+        // Otherwise each failure would have a fleet dial all of its gateways at once.
+        let can_wait = gateways.iter().any(|&id| links[id].is_sound(now));
         for id in gateways {
             wanted[id] |= sound < GATEWAYS_HELD && responsive < MOST_GATEWAYS_HELD;
-            sound += usize::from(links[id].is_sound(now));
+            sound += usize::from(links[id].is_sound(now) || can_wait && links[id].is_unused());
             responsive += usize::from(links[id].is_responsive());
         }
         wanted

@@ -316,3 +316,15 @@ fn a_dead_node_is_redialled_ever_more_slowly() {
     rig.wait(10_000);
     assert!((15..30).contains(&rig.far(1).dials), "{}", rig.far(1).dials);
 }
+
+#[test]
+fn an_agent_whose_gateway_freezes_dials_one_more_and_not_all() {
+    let mut rig = Rig::new(&[(UpstreamRole::Gateway, &[(NORTH, leads(1))][..]); 12]);
+    let dials = |rig: &Rig| rig.world.far.iter().map(|far| far.dials).sum::<u32>();
+    rig.wait(200);
+    let before = dials(&rig);
+    rig.far(0).frozen = true;
+    rig.send(0, Request, NORTH, 1);
+    rig.wait(200);
+    assert_eq!(dials(&rig), before + 1);
+}
