@@ -116,6 +116,13 @@ impl FailureDetector {
         member == self.me || self.contacts.contains_key(&member)
     }
 
+    /// How many machines run a linked node that may hold the cell's state, even a silent one.
+    pub fn machines_with_state(&self) -> usize {
+        let may_have_state = |it: &&Contact| it.heartbeat.is_none_or(|(last, _)| last.applied > 0);
+        let contacts = self.contacts.values().filter(may_have_state);
+        BTreeSet::from_iter(contacts.map(|contact| contact.peer.machine)).len()
+    }
+
     pub fn is_insider(&self, member: MemberId) -> bool {
         self.contacts.get(&member).is_some_and(|contact| contact.is_insider)
     }

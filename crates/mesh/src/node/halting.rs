@@ -64,10 +64,15 @@ impl<T> Node<T> {
                 return Err("the node has not joined, and has nothing to save; just stop it".into());
             }
             (Condition::NoMajority | Condition::MajorityRestarted, Some((_, state))) => {
+                // A node that has not joined does not know who votes, only how many do.
+                let has_links = if state.is_blank() {
+                    let voters = usize::from(state.membership.wanted_voters);
+                    2 * self.failure_detector.machines_with_state() > voters
+                } else {
+                    state.membership.has_majority(is_linked)
+                };
                 status.leader.is_none()
-                    && (state.is_blank()
-                        || !state.membership.has_majority(is_linked)
-                        || Bug::NoLeaderCountsAsLostMajority.is_planted())
+                    && (!has_links || Bug::NoLeaderCountsAsLostMajority.is_planted())
             }
             _ => false,
         };
