@@ -27,7 +27,7 @@ const ACCEPTS_A_TURN: usize = 16;
 const EVENTS_A_TURN: usize = 4096;
 /// Waking for each request costs more than relaying it, and gains nothing while a packet gathers.
 /// So clients are then read only this often.
-const GATHERING_TURN: Duration = Duration::from_micros(400);
+const LONGEST_TURN: Duration = Duration::from_micros(2500);
 /// The wait after a failed accept, which usually means that the machine is short of files or memory.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(250);
 /// Open files that clients cannot take: the process's own, and the monitoring port's connections.
@@ -97,8 +97,9 @@ impl RelayServer {
     /// Serves on this thread until the process ends.
     pub fn run(mut self) -> Result<(), RelayError> {
         let mut events = Events::with_capacity(EVENTS_A_TURN);
+        let mut was_waiting = false;
         loop {
-            let timeout = self.idle_time();
+            let timeout = if std::mem::take(&mut was_waiting) { Duration::ZERO } else { self.idle_time() };
             match self.poll.poll(&mut events, Some(timeout)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 polled => polled?,
@@ -114,9 +115,17 @@ impl RelayServer {
                 }
             }
             self.turn(now);
-            if self.uplinked.is_gathering() {
-                let rest = GATHERING_TURN.saturating_sub(now.elapsed()).min(self.idle_time());
+            if crate::relay::pace::KNOBS[4] == 1 && self.uplinked.is_gathering() {
+                let rest = Duration::from_micros(400).saturating_sub(now.elapsed()).min(self.idle_time());
                 self.uplinked.wait_for_answers(rest)?;
+            }
+            if let Some(due) = self.uplinked.relay.next_packet_at() {
+                let rest = due.min(now + LONGEST_TURN).saturating_duration_since(Instant::now());
+                let rest = rest.min(self.idle_time());
+                if !rest.is_zero() {
+                    self.uplinked.wait_for_answers(rest)?;
+                    was_waiting = true;
+                }
             }
         }
     }

@@ -200,7 +200,6 @@ impl Uplinked {
         if has_read_all { held.chain(late).fold(self.relay.wake_at(), Instant::min) } else { now }
     }
 
-    /// Whether a packet is being held back for more requests.
     pub fn is_gathering(&self) -> bool {
         self.sockets.unflushed.iter().any(|&id| self.relay.held_until(id).is_some())
     }

@@ -26,6 +26,8 @@ pub(super) struct CellRoute {
     turn: LinkId,
     /// The node that was last given a new request.
     in_turn: Option<LinkId>,
+    last_packet: Instant,
+    last_link: LinkId,
 }
 
 impl CellRoute {
@@ -38,6 +40,8 @@ impl CellRoute {
             hellos: HelloWindow::new(now),
             turn,
             in_turn: None,
+            last_packet: now,
+            last_link: turn,
         }
     }
 
@@ -174,17 +178,32 @@ impl CellRoute {
         Some(near.min_by_key(order)?.link)
     }
 
-    /// A packet has left on `link`.
-    pub fn end_turn(&mut self, link: LinkId) {
-        if self.in_turn.take_if(|node| *node == link).is_some() {
-            self.turn = link + 1;
+    /// A packet has left on `link`. A lone probe or hedge does not put off the next.
+    pub fn end_turn(&mut self, link: LinkId, was_hurried: bool, now: Instant) {
+        let was_in_turn = self.in_turn.take_if(|node| *node == link).is_some();
+        if was_in_turn {
+            self.turn = [link + 1, self.turn, 0][super::pace::KNOBS[5] as usize];
+        }
+        if was_in_turn || !was_hurried && self.path(link).is_some() {
+            (self.last_packet, self.last_link) = (now, link);
         }
     }
 
     /// None if `link` does not lead to this cell.
     pub fn load(&self, link: LinkId, links: &[Upstream]) -> Option<Load> {
-        let queueing = self.paths.iter().find(|path| path.link == link)?.queueing();
-        Some(Load { owed: self.paths.iter().map(|path| links[path.link].owed).sum(), queueing })
+        let path = self.paths.iter().find(|path| path.link == link)?;
+        Some(Load {
+            owed: self.paths.iter().map(|path| links[path.link].owed).sum(),
+            best: path.best_latency(),
+            queueing: path.queueing(),
+            last_packet: self.last_packet,
+            to_gateway: links[link].role == UpstreamRole::Gateway,
+        })
+    }
+
+    /// When the next packet must leave, if the cell is busy.
+    pub fn next_packet_at(&self, links: &[Upstream]) -> Option<Instant> {
+        self.load(self.last_link, links).filter(|load| load.is_busy() && super::pace::KNOBS[4] == 0).map(Load::deadline)
     }
 
     /// Tells each path what its best rival has been taking, allowing for a longer way.

@@ -14,7 +14,7 @@ mod hedging;
 mod hellos;
 mod holding;
 mod latency;
-mod pace;
+pub mod pace;
 mod path;
 mod probe_times;
 mod recent_answers;
@@ -155,6 +155,11 @@ impl Relay {
         self.routes.links[link].pace.held_until()
     }
 
+    /// When the next packet to a busy cell must leave. Requests gain nothing by being read earlier.
+    pub fn next_packet_at(&self) -> Option<Instant> {
+        self.routes.cells.iter().filter_map(|cell| cell.next_packet_at(&self.routes.links)).min()
+    }
+
     pub fn unanswered(&self) -> usize {
         self.table.len()
     }
@@ -270,7 +275,8 @@ impl Relay {
 
     /// Does what is due. Read the links first, or a pause of this process looks like their silence.
     pub fn tick(&mut self, now: Instant, out: &mut impl RelayLinks) {
-        if now < self.wake_at() {
+        let ahead = self.next_packet_at().map_or(Duration::ZERO, |_| pace::ahead());
+        if now + ahead < self.wake_at() {
             return;
         }
         self.allow_for_pause(now);

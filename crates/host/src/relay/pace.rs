@@ -8,20 +8,48 @@ use std::time::{Duration, Instant};
 
 /// With fewer answers owed, nothing waits.
 const BUSY: u32 = 16;
-/// So an envelope waits for at most about this fraction of a round trip.
+/// The gap between packets is at most this fraction of a round trip.
 const PACKETS_IN_FLIGHT: u32 = 4;
-/// The longest wait while the far end keeps up. Mere distance is no reason for fuller packets.
-const USUAL_WAIT: Duration = Duration::from_micros(800);
-/// Also the least gap between packets to a far end that has fallen behind.
-const LONGEST_WAIT: Duration = Duration::from_millis(10);
+/// The gap between packets to a far end that has fallen far behind.
+const LONGEST_GAP: Duration = Duration::from_millis(10);
+
+pub fn knob(name: &str, default: u32) -> u32 {
+    let all = std::fs::read_to_string("/tmp/trial-knobs").unwrap_or_default();
+    let stored = all.lines().find_map(|line| Some(line.strip_prefix(name)?.strip_prefix('=')?.to_owned()));
+    std::env::var(name).ok().or(stored).map_or(default, |it| it.parse().unwrap())
+}
+pub static KNOBS: std::sync::LazyLock<[u32; 7]> = std::sync::LazyLock::new(|| [knob("K_GAP", 700), knob("K_DIV", 4), knob("K_LATE", 170), knob("K_AHEAD", 1000), knob("K_OLD", 0), knob("K_STICKY", 0), knob("K_AGENT", 0)]);
+pub fn ahead() -> Duration { Duration::from_micros(KNOBS[3].into()) }
 
 /// How busy a link and those that share its load are.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy)]
 pub(super) struct Load {
     /// Their unanswered envelopes, the gathered ones too.
     pub owed: u32,
-    /// How much longer answers take than they did at best.
+    /// What answers took at best.
+    pub best: Duration,
+    /// How much longer they take now.
     pub queueing: Duration,
+    /// When the last packet that was in no hurry left on any of them.
+    pub last_packet: Instant,
+    pub to_gateway: bool,
+}
+
+impl Load {
+    pub fn is_busy(self) -> bool {
+        self.owed >= BUSY
+    }
+
+    fn gap(self) -> Duration {
+        let usual = (self.best.saturating_add(self.queueing) / KNOBS[1]).min(Duration::from_micros(KNOBS[0].into()));
+        (self.queueing / PACKETS_IN_FLIGHT).clamp(usual, LONGEST_GAP)
+    }
+
+    /// When the next packet must leave, if nothing has woken the relay since it could.
+    pub fn deadline(self) -> Instant {
+        let usual = (self.best.saturating_add(self.queueing) / KNOBS[1]).min(Duration::from_micros(KNOBS[0].into()));
+        self.last_packet + self.gap() + usual * (KNOBS[2] - 100) / 100
+    }
 }
 
 #[derive(Debug, Default)]
@@ -41,13 +69,29 @@ impl PacketPacer {
         self.urgent = true;
     }
 
+    pub fn is_hurried(&self) -> bool {
+        self.urgent
+    }
+
     /// Whether to send now.
-    pub fn release(&mut self, load: Load, now: Instant) -> bool {
-        let wait = || (load.queueing / PACKETS_IN_FLIGHT).clamp(USUAL_WAIT, LONGEST_WAIT);
-        let go = self.urgent
-            || load.owed < BUSY
-            || self.gathered >= load.owed / PACKETS_IN_FLIGHT
-            || now >= *self.held_until.get_or_insert_with(|| now + wait());
+    pub fn release(&mut self, load: Option<Load>, now: Instant) -> bool {
+        if let Some(load) = load.filter(|it| KNOBS[4] == 1 || it.to_gateway && KNOBS[6] > 0 && !it.is_busy()) {
+            let wait = || (load.queueing / PACKETS_IN_FLIGHT).clamp(Duration::from_micros(800), LONGEST_GAP);
+            let go = self.urgent || if KNOBS[4] == 1 {
+                load.owed < BUSY || self.gathered >= load.owed / PACKETS_IN_FLIGHT || now >= *self.held_until.get_or_insert_with(|| now + wait())
+            } else {
+                load.owed <= self.gathered || now >= *self.held_until.get_or_insert(load.last_packet + Duration::from_micros(KNOBS[6].into()))
+            };
+            if go {
+                *self = Self::default();
+            }
+            return go;
+        }
+        let go = load.filter(|load| load.is_busy() && !self.urgent).is_none_or(|load| {
+            self.gathered >= load.owed / KNOBS[1].max(2)
+                || now >= load.last_packet + load.gap()
+                || now >= *self.held_until.get_or_insert(load.deadline())
+        });
         if go {
             *self = Self::default();
         }

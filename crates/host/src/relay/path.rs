@@ -187,6 +187,11 @@ impl Path {
         self.latency.filter(|it| it.is_fresh(now) && !self.is_ejected()).map(|it| it.mean)
     }
 
+    /// Its lowest mean latency ever. It is as long as can be until an answer has been timed.
+    pub fn best_latency(&self) -> Duration {
+        self.best
+    }
+
     pub fn queueing(&self) -> Duration {
         self.latency.map_or(Duration::ZERO, |latency| latency.mean.saturating_sub(self.best))
     }

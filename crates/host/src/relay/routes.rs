@@ -3,7 +3,6 @@
 use super::cell::CellRoute;
 use super::distrust::Distrust;
 use super::holding::Holding;
-use super::pace::Load;
 use super::path::Path;
 use super::upstream::{Due, Upstream, UpstreamRole};
 use super::{LinkId, RelayLinks};
@@ -118,10 +117,11 @@ impl Routes {
     /// Whether `link` should send what it has gathered. If so, the next node has its turn.
     pub fn release(&mut self, link: LinkId, now: Instant) -> bool {
         let loads = self.cells.iter().filter_map(|cell| cell.load(link, &self.links));
-        let load: Load = loads.max_by_key(|load| load.queueing).unwrap_or_default();
+        let load = loads.max_by_key(|load| load.queueing);
+        let was_hurried = self.links[link].pace.is_hurried();
         let released = self.links[link].pace.release(load, now);
         if released {
-            self.cells.iter_mut().for_each(|cell| cell.end_turn(link));
+            self.cells.iter_mut().for_each(|cell| cell.end_turn(link, was_hurried, now));
         }
         released
     }
