@@ -200,10 +200,6 @@ impl Uplinked {
         if has_read_all { held.chain(late).fold(self.relay.wake_at(), Instant::min) } else { now }
     }
 
-    pub fn is_gathering(&self) -> bool {
-        self.sockets.unflushed.iter().any(|&id| self.relay.held_until(id).is_some())
-    }
-
     /// Sleeps until a node or gateway has sent something, or for `limit`, which is under a second.
     pub fn wait_for_answers(&self, limit: Duration) -> io::Result<()> {
         let streams = self.sockets.links.iter().filter_map(|link| link.stream.as_deref());

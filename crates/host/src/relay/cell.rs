@@ -26,6 +26,7 @@ pub(super) struct CellRoute {
     turn: LinkId,
     /// The node that was last given a new request.
     in_turn: Option<LinkId>,
+    /// When the last packet left, and on which link.
     last_packet: Instant,
     last_link: LinkId,
 }
@@ -182,7 +183,7 @@ impl CellRoute {
     pub fn end_turn(&mut self, link: LinkId, was_hurried: bool, now: Instant) {
         let was_in_turn = self.in_turn.take_if(|node| *node == link).is_some();
         if was_in_turn {
-            self.turn = [link + 1, self.turn, 0][super::pace::KNOBS[5] as usize];
+            self.turn = link + 1;
         }
         if was_in_turn || !was_hurried && self.path(link).is_some() {
             (self.last_packet, self.last_link) = (now, link);
@@ -197,13 +198,12 @@ impl CellRoute {
             best: path.best_latency(),
             queueing: path.queueing(),
             last_packet: self.last_packet,
-            to_gateway: links[link].role == UpstreamRole::Gateway,
         })
     }
 
     /// When the next packet must leave, if the cell is busy.
     pub fn next_packet_at(&self, links: &[Upstream]) -> Option<Instant> {
-        self.load(self.last_link, links).filter(|load| load.is_busy() && super::pace::KNOBS[4] == 0).map(Load::deadline)
+        self.load(self.last_link, links).filter(|load| load.is_busy()).map(Load::deadline)
     }
 
     /// Tells each path what its best rival has been taking, allowing for a longer way.

@@ -14,7 +14,7 @@ mod hedging;
 mod hellos;
 mod holding;
 mod latency;
-pub mod pace;
+mod pace;
 mod path;
 mod probe_times;
 mod recent_answers;
@@ -52,6 +52,8 @@ pub type LinkId = usize;
 
 /// How long a hint that is about to change, or that others will soon confirm, is given.
 const GRACE: Duration = Duration::from_millis(10);
+/// A busy relay reviews its timers this early. Most are for requests that have been answered since.
+const LOOK_AHEAD: Duration = Duration::from_millis(1);
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum RelayKind {
@@ -275,7 +277,7 @@ impl Relay {
 
     /// Does what is due. Read the links first, or a pause of this process looks like their silence.
     pub fn tick(&mut self, now: Instant, out: &mut impl RelayLinks) {
-        let ahead = self.next_packet_at().map_or(Duration::ZERO, |_| pace::ahead());
+        let ahead = self.next_packet_at().map_or(Duration::ZERO, |_| LOOK_AHEAD);
         if now + ahead < self.wake_at() {
             return;
         }

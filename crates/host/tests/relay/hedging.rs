@@ -25,6 +25,8 @@ fn equally_near_voters_share_the_load_in_full_packets() {
             network.ends.upstreams.iter().all(|it| it.requests >= it.packets * least_per_packet)
         );
         assert_eq!(network.relay.counts().hedged, 0);
+        // Only a busy relay may sleep through the arrival of a request.
+        assert_eq!(network.relay.next_packet_at().is_some(), rate == GATEWAY_RATE);
     }
 }
 
