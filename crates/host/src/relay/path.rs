@@ -320,13 +320,20 @@ impl Path {
         let timeout = self.timeout(now) + reluctance;
         let first = self.waiting.front().map(|oldest| oldest.at + timeout).filter(|&at| now < at);
         self.next_races = Some(first.into_iter().fold(now + BETWEEN_RACES, Instant::min));
-        self.suspect(now);
+        // If it answered the rest of their packet, they may be junk. A suspect is sent nothing, so
+        // it could not clear its name until they had expired.
+        let has_answered_beside =
+            |late: SentRequest| self.answered_through.is_some_and(|at| late.at <= at + NOISE);
+        if !self.late(self.timeout(now), now).next().is_some_and(has_answered_beside) {
+            self.suspect(now);
+        }
         self.late(timeout, now).filter(|&sent| waits(sent)).take(RACES).collect()
     }
 
     /// It was the first to answer a request that several links had, and that it got at `sent`.
     pub fn won(&mut self, sent: Instant, now: Instant) {
         self.outrun_at = None;
+        self.answered_through = self.answered_through.max(Some(sent));
         // Races that ran together were against one link, so they count as one.
         if self.last_win.is_none_or(|last| last <= sent) {
             self.wins += 1;

@@ -136,6 +136,7 @@ fn junk_from_many_clients_slows_neither_a_failover_nor_a_return() {
     gateway.ends.upstreams[0].service += ms(500);
     flood(&mut gateway, 1000);
     assert!(gateway.wait_at(1.0) <= ms(20), "{:?}", gateway.wait_at(1.0));
+    assert!(gateway.shares()[1..].iter().all(|&share| share >= 20), "{:?}", gateway.shares());
     gateway.ends.upstreams[0].service -= ms(500);
     flood(&mut gateway, 1000);
     flood(&mut gateway, 500);
