@@ -58,6 +58,8 @@ why one was chosen. Figures here belong to the commit and the day that they name
 | | [Forged answers](forged-answers.md) | How does a relay with no key get round a host that lies to it? |
 | | [Hedging](hedging.md) | How does a relay get round a failure in milliseconds, and not feed an overload? |
 | | [Transport](transport.md) | TCP or batched datagrams? |
+| | [Gateways' turns](gateway-turns.md) | How often should a gateway wake and send? |
+| | [Short replies](short-replies.md) | Must an ack repeat its request? |
 | Machines | [The stand-in enclave](stand-in-enclave.md) | How are keys kept from the host with no hardware? |
 | | [The node's image](node-image.md) | How is the measured code kept small, static and reproducible, with one `cargo build`? |
 | | [Restarting a platform](platform-restart.md) | How do enclaves outlive it, and still die with their host? |

@@ -91,4 +91,4 @@ Separate machines gave much less. These are twelve gateways on a noisy set of 8-
 
 So the targets of 0.6 times the CPU and 0.75 times the p99 are missed there. It is not the fallback, since 96% of requests came as datagrams. Half of a
 gateway's time is now in `sendmmsg`, which pays the network's whole path for each reply, and a host has no two replies to pack. What is left to try is fewer
-packets, by holding a host's requests for a while, which would spend the wait that programs care most about.
+packets, by holding a host's requests for a while, which would spend the wait that programs care most about. [That was tried next](gateway-turns.md).

@@ -1,0 +1,55 @@
+# How often a gateway wakes and sends
+
+## The problem
+
+With [datagrams](transport.md), Keyhold's load still cost the gateways 14 µs a write, and nodes and gateways together 0.87 times what they did in 0.2. The target is 0.6, with a p99 no worse.
+
+## Where the time goes
+
+One real gateway at 33,000 writes a second, between 165 real agents and stand-in nodes that answer after 3 ms, by `perf` on a shared virtual machine:
+
+| Share | What |
+|---|---|
+| 32% | Waking the agents' threads, inside `sendmmsg`. In a virtual machine that is an exit to the host. A gateway pays it when its hosts, or a tunnel, are on its own machine. |
+| 34% | The rest of `sendmmsg`, about half of it the receiver's side of loopback. Looking up the route is 2.6%. |
+| 17% | Our code and the allocator, spread thinly over cache misses |
+| 6% each | `recvmmsg`; sending to the nodes |
+| 4% | Sleeping |
+
+A host makes 200 writes a second, so nine replies in ten travel alone. Connected sockets would save the route and lose the batch. UDP segmentation needs several replies for one host. io_uring saves the entry into
+the kernel, which a batch already shares. Setting up a batch's headers does not show in the profile. None of these was built. What can change is how many turns and packets there are.
+
+## The designs
+
+All are in the commit "Try turns that follow packets, one voter at a time, and packing at agents", and the next commit removes the losers.
+
+- **Turns that follow packets.** A busy gateway read its clients every 400 µs, and woke for the timers of requests that had been answered. Now it sleeps until an answer comes or its next packet is due.
+  A packet may leave somewhat early, so one wake-up usually serves for both. The gap between packets is a fraction of the round trip, up to a limit.
+- **One voter at a time.** All gateways send to the same voter, so the cell runs one stream of rounds and not five.
+- **Packing at agents.** An agent with a request in flight sends no other packet for 2 ms.
+
+A quarter of Keyhold's load with the real fleet and three gateways, on a 32-core machine that ran nothing else, in turn, three runs of 5 s each. All rows but the first have today's nodes.
+
+| | Gateways' cores | Nodes' cores | Both, against 0.2 | p99 ms |
+|---|---|---|---|---|
+| Release 0.2 | 1.90, 1.78, 1.86 | 3.66, 3.71, 3.68 | 1 | 4.5, 4.9, 4.4 |
+| Datagrams, with the old turns | 1.49, 1.47, 1.55 | 3.39, 3.44, 3.43 | 0.89 | 4.0, 3.8, 4.4 |
+| Packets a quarter of a round trip apart | 1.39, 1.38, 1.43 | 3.30, 3.33, 3.34 | 0.85 | 4.2, 4.0, 4.4 |
+| Half of a round trip, up to 1 ms | 1.12, 1.06, 1.15 | 2.41, 2.45, 2.48 | 0.64 | 5.1, 5.0, 5.5 |
+| A whole round trip, up to 1.5 ms | 1.06, 1.03, 1.13 | 2.25, 2.33, 2.40 | 0.61 | 5.4, 5.4, 6.3 |
+| A quarter, and one voter | 1.52, 1.49, 1.49 | 1.90, 1.92, 1.94 | 0.62 | 5.4, 5.7, 5.4 |
+| A half, and one voter | 1.19, 1.17, 1.32 | 1.92, 2.12, 2.02 | 0.58 | 6.0, 5.8, 6.8 |
+| A quarter, and packing at agents | 1.36, 1.34, 1.35 | 3.34, 3.33, 3.34 | 0.85 | 5.7, 5.4, 5.6 |
+
+Packing at agents saves 11% of the datagrams, and almost no time, since replies were already packed where they could be. One voter halves the nodes' cost, since that follows the number of rounds, but each write then waits
+for the next round. It would also put every write behind one node's failure, and need a rule for when to spread out again. Wider gaps buy the same for less waiting, and keep the voters equal.
+
+We chose a third of a round trip, up to 0.9 ms, which lies between the two rows whose p99 is under and over that of 0.2.
+
+## What else we found
+
+- **A hot link never recovered from a pause.** A link could have 1,024 envelopes unanswered, and 500 more a second, whatever its rate. After a pause a hot agent repeats much of what it has in flight, which spent that, and being muted
+  caused more repeats. With 33,000 requests a second on each link and all gateways stopped for half a second, three runs of three never recovered, and writes failed. Now each reply beyond 500 a second pays for one more envelope.
+  The same case recovered within the second, in one run. One for every eight replies was not enough. Ordinary hosts and floods get what they did.
+- **Junk kept a healthy node out of use.** A node whose last packet held junk was late for ever, so it was sent nothing, so it could not show that it was well. Wider gaps made a test meet that.
+- **We lost a set of runs** by passing settings in the environment, which the benchmark clears for its gateways. Its default number of threads was also too few for these machines, and the fleet's own lateness then hid every difference.
