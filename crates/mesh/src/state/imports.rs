@@ -57,7 +57,7 @@ impl StateMachine {
     fn certain_refusal(&self, import: &Import) -> Option<OrderRefused> {
         if self.state.imports.has_used(import) {
             let unsettled = |&&(volume, export): &&(VolumeId, Export)| {
-                self.arrival(import.source, volume, export) != Arrival::Known
+                self.arrival(import, volume, export) != Arrival::Known
             };
             let &(volume, _) = import.volumes.iter().find(unsettled)?;
             let is_conflict = self.state.imports.conflicts.contains(&volume);
@@ -89,10 +89,9 @@ impl StateMachine {
         if let Some(refusal) = self.certain_refusal(import) {
             return Err(refusal);
         }
-        self.state.imports.mark_used(import);
         let mut outcome = Ok(());
         for &(volume, export) in &import.volumes {
-            match self.arrival(import.source, volume, export) {
+            match self.arrival(import, volume, export) {
                 Arrival::New => self.take(volume, export, &import.highest_generation),
                 Arrival::Known => {}
                 Arrival::Conflict => {
@@ -101,20 +100,25 @@ impl StateMachine {
                 }
             }
         }
+        self.state.imports.mark_used(import);
         if self.state.level >= 3 {
             self.state.end_returned_moves();
         }
         outcome
     }
 
-    fn arrival(&self, source: Lineage, volume: VolumeId, export: Export) -> Arrival {
+    fn arrival(&self, import: &Import, volume: VolumeId, export: Export) -> Arrival {
         match (self.volume_state(volume), export) {
             (VolumeState::Unknown, _) => Arrival::New,
             (VolumeState::Moved { moves, .. }, Export::Live(record, _)) if moves < record.moves => {
                 Arrival::New
             }
-            (VolumeState::Moved { to, .. }, Export::Destroyed) if to.route == source.route() => {
-                Arrival::New
+            (VolumeState::Moved { to, .. }, Export::Destroyed)
+                if to.route == import.source.route() =>
+            {
+                // If the order has been used, the volume left for its source afterwards.
+                let is_overtaken = self.state.level >= 3 && self.state.imports.has_used(import);
+                if is_overtaken { Arrival::Known } else { Arrival::New }
             }
             (VolumeState::Live(ours), Export::Live(theirs, _)) if !ours.follows(&theirs) => {
                 Arrival::Conflict

@@ -298,6 +298,22 @@ fn a_volume_that_comes_back_ends_its_move_and_no_other() {
 }
 
 #[test]
+fn a_tombstone_whose_receipt_was_lost_is_signed_for_after_its_volume_moves_the_other_way() {
+    let (mut a, mut b) = two_cells();
+    let (owner, _) = a.written_volume("v");
+    b.order(Action::Destroy(vec![owner.volume])).unwrap();
+    b.order(move_to(a.charter(), named(&a, &["v"]))).unwrap();
+    offer(&mut a, migration(&mut b).1).unwrap();
+    a.order(move_to(b.charter(), named(&a, &["v"]))).unwrap();
+    deliver(&mut a, &mut b).unwrap();
+
+    deliver(&mut b, &mut a).unwrap();
+    assert_eq!([a.view().moving, b.view().moving], [0, 0]);
+    let answer = ask(&mut a, owner, Command::Head);
+    assert!(matches!(answer, Answer::VolumeState(VolumeState::Moved { .. })), "{answer:?}");
+}
+
+#[test]
 fn an_upgrade_or_a_recovery_ends_such_a_move_of_level_2() {
     for is_upgraded in [true, false] {
         let (mut a, mut b) = (Cell::found_at(2, 3, 0), Cell::found(3, 1));
