@@ -31,8 +31,11 @@ pub(crate) struct SnapshotSource {
 
 impl SnapshotSource {
     /// A peer that is asked may have no snapshot to send, so until it begins any other's will do.
+    /// With no peer to ask, as below level 3, nothing would end a sender's turn, so it has none.
     pub fn accepts(&self, from: MemberId) -> bool {
-        self.sender.is_none_or(|sender| sender == from) || self.asked == Some(from)
+        self.sender.is_none_or(|sender| sender == from)
+            || self.asked == Some(from)
+            || self.target == 0
     }
 
     /// A part or a patch has come, which stands for about a megabyte.
@@ -48,6 +51,14 @@ impl SnapshotSource {
     pub fn note_bytes(&mut self, bytes: usize) {
         let earned = PER_MEGABYTE * (bytes << self.slow_senders >> 10) as u32 / 1024;
         self.time_left = (self.time_left + earned).min(MOST_SAVED);
+    }
+
+    /// A sender that has stopped loses the time that it has saved. Once one has been too slow, the
+    /// next may be silent only because each part takes so long.
+    pub fn note_silence(&mut self, is_silent: impl Fn(MemberId) -> bool) {
+        if self.slow_senders == 0 && self.sender.is_some_and(is_silent) {
+            self.time_left = Duration::ZERO;
+        }
     }
 
     /// Call once a tick, with how far each peer that could be asked has applied. Returns the peer

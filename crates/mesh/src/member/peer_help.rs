@@ -75,7 +75,9 @@ impl<T> Member<T> {
         let peers = peers.map(|(peer, heartbeat)| (peer.member, heartbeat.applied));
         let is_prompt = |peer| is_free && failure_detector.has_heard(peer, 2 * HEARTBEAT);
         let after = self.consensus.committed();
-        let peer = self.consensus.snapshot_source.tick(after, peers, is_prompt);
+        let source = &mut self.consensus.snapshot_source;
+        source.note_silence(|peer| failure_detector.heartbeat(peer).is_none());
+        let peer = source.tick(after, peers, is_prompt);
         out.extend(peer.map(|peer| Message::WantSnapshot { after }.to(peer)));
     }
 

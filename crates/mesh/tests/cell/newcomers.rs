@@ -4,6 +4,7 @@ use crate::growth::{grow, grow_until_it_votes, large_cell};
 use crate::harness::Cell;
 use std::collections::VecDeque;
 use std::time::Duration;
+use tallyguard_mesh::SNAPSHOT_WINDOW;
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::order::{Action, MAX_ORDER_VOLUMES};
 use tallyguard_protocol::status::SeatState;
@@ -184,4 +185,24 @@ fn a_learner_keeps_up_though_the_leader_is_heard_and_its_snapshot_never_arrives(
         passed.for_each(|message| cell.node(spare).node.receive(leader, message));
     }
     assert_eq!(cell.node(spare).node.status().view.unwrap().volume_limit, 1 << 20);
+}
+
+/// Below level 3 the joiner can ask nobody, and waits for the next leader.
+#[test]
+fn a_joiner_soon_takes_another_snapshot_if_its_sender_stops_halfway_at_any_level() {
+    for (level, dies) in [(2, true), (2, false), (3, true), (3, false)] {
+        let mut cell = Cell::found_at(level, 5, 0);
+        (0..100).for_each(|_| grow(&mut cell, MAX_ORDER_VOLUMES));
+        let (leader, joiner) = (cell.leader().unwrap(), cell.restart_a_follower());
+        cell.node(joiner).time_per_part = Duration::from_millis(20);
+        while cell.node(joiner).parts_sent <= SNAPSHOT_WINDOW {
+            cell.run(1);
+        }
+        match dies {
+            true => _ = cell.kill(leader),
+            false => cell.node(leader).paused = true,
+        }
+        cell.run(1200);
+        assert!(cell.votes(joiner), "level {level}, the leader dies: {dies}");
+    }
 }
