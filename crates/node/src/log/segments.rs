@@ -26,7 +26,7 @@ pub struct Segment {
     /// have open files.
     pub file: Option<File>,
     pub cipher: FileCipher,
-    pub fingerprint: RequiredFile,
+    pub required: RequiredFile,
 }
 
 /// Takes back segments that a checkpoint has replaced.
@@ -99,8 +99,8 @@ fn prepare(
         Some(spent) => reuse(dir, spent, name)?,
         None => create(dir, name)?,
     };
-    let fingerprint = RequiredFile::new(name, &file, SEGMENT_SIZE)?;
-    Ok(Segment { name, file: Some(file), cipher: keys.cipher(name), fingerprint })
+    let required = RequiredFile::new(name, &file, SEGMENT_SIZE)?;
+    Ok(Segment { name, file: Some(file), cipher: keys.cipher(name), required })
 }
 
 fn create(dir: &Dir, name: LogFileName) -> io::Result<File> {

@@ -180,7 +180,7 @@ impl<R: Loggable> LogWriter<R> {
     /// Fails unless the directory, the checkpoint and the newest `segments` are still in place.
     pub fn check_files(&mut self, segments: usize) -> io::Result<()> {
         self.dir.check_in_place()?;
-        let segments = self.segments.iter().rev().take(segments).map(|it| &it.fingerprint);
+        let segments = self.segments.iter().rev().take(segments).map(|it| &it.required);
         segments
             .chain(self.checkpointer.settled()?.unwrap_or_default())
             .try_for_each(|file| file.check(&self.dir))
