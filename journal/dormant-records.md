@@ -43,7 +43,7 @@ A trace of the core's turns, and timings of single steps, found four costs that 
 | A fold beside a snapshot goes into a layer, and only another write to that shard merged it back. After a wave of boots or a drain, nearly every shard kept one for good. | A write's lookup took 203 to 220 ns, against 71 to 118. | Each tick merges 1,024 rows. Reading the layers ahead was tried first, and gained under a tenth. |
 | Tips went into layers too, until a checkpoint or a drain had made its own copy. The core then waited for the tips' thread, since it counted the tips each tick. | 24 ms more for 60,000 writes beside a snapshot, and 57 for 150,000 | The tips' thread copies a shard when it first writes to it, which takes 4 ms for them all. The core neither counts nor sweeps while that thread works. |
 | Every node deleted its old file of all records at the same moment. | Other syncs waited 27 and 58 ms. | It is cut down 16 MiB at a time. With steps of that order they waited 5 ms. |
-| One turn could apply 8,000 folds, and the drain's pace took a fold for 400 ns. | Turns of up to 26 ms on a crowded machine. A fold beside a snapshot takes 600 to 1,000 ns. | A turn applies half as much, and the drain rests twice as long. |
+| A drain's pace took a fold for 400 ns, and took no account of the load. | A fold beside a snapshot takes 600 to 1,000 ns, and over 2 µs on some machines. At 1,200,000 writes a second a drain of 400,000 tips filled the cores' threads, and writes waited 319 ms, though its pauses had been doubled. | A step folds about 500 tips in place of 2,048. The pauses grow with the voter's load, up to five times. No snapshot of the records is taken during a drain. |
 
 The second row reverses [an earlier choice](large-cells.md#writing-beside-a-snapshot), which rested on an estimate. A copy costs in proportion to the tips, and layers in proportion to the tips times the rate.
 
@@ -71,7 +71,17 @@ The first version took 10.8 s with 10,000,000 records, on one overloaded machine
 | Patching | A hash of each bucket is too short for BLAKE3 to use its vectors. Each side took 3.3 CPU-seconds. | A hint is a plain checksum, and the kept records are hashed in one run. Each side takes 1.5. |
 | Memory | Every shard was built again in another thread's heap, which glibc does not fill from the first. | A shard is patched in place. |
 
-FIGURES
+Seconds from the restart, with 10,000,000 records. Each row is one run.
+
+| Run | Reading the disk | Patching | Its own checkpoint | Until it votes |
+|---|---|---|---|---|
+| Before, on one overloaded machine: Keyhold's load, 50 MB/s | 5.8 | 3.7 | 1.2 | 10.8 |
+| One busy machine: the driver at Keyhold's rate, down for 8 s, 50 MB/s | 0.9 | 1.0 | 0.8 | 2.8 |
+| Separate machines: 1,600,000 writes a second, down for 3 s, no limit on the link | 0.9 | 1.4 | 0.6 | 2.9 |
+| The same at 800,000 | 0.9 | 1.5 | 0.5 | 2.8 |
+
+The joiner's peak was 1,619 and 1,996 MiB in the last two. The peak of a whole run is still 2,460 to 2,890 MiB, and comes before any restart. A cell that fills at 150,000 records a second or more grows by a
+quarter while it writes its file of all records, and holds that growth in layers and in the changed records too. Taking one snapshot at a time did not lower it, and writing the file in steps four times as large lowered it by little.
 
 Three options were not built, since the aim was met without them.
 
