@@ -90,8 +90,9 @@ With 1,000 values of 50 kB, the log outran the checkpoint, used up the volume's 
 The third row is the commit "Sync a checkpoint in larger pieces while writes wait for it", and was removed, since each of its steps sealed four times as much under the lock. The test of launches that die during a checkpoint
 also found that one which ends at the limit on files made one file too many.
 
-**On one key, most of the bytes need not be written.** A record has no marks between its transactions, and no head names a state inside one. So a batch keeps each value of 512 bytes or more apart, and drops it if a later write has the same key.
-The format is unchanged, and SQLite's hot pages gain too. The price is that a record's size can tell the host that two large writes had one key.
+**On one key, most of the bytes need not be written, but they are.** No head names a state inside a record, so a batch could drop a large value that a later write replaces. The commit "Log only the last large value that a batch writes to a key" did that.
+With one value of 50 kB it took Rust's loop from 8,300 to 33,800 a second, and Python's threads from 6 to 26 times one caller, so it met the targets. It was removed all the same. A record's size then told the host whether two writes had one key.
+A host can hold a sync to choose which writes share a record, and can often make a write of its own, so it could have asked which account somebody else was using.
 
 **On many keys the disk is the limit.** Staying within three times the live data means writing each byte about 2.5 times. Fifteen times one caller is then 1.3 GB a second, and this disk writes, syncs and frees 1.05 at best,
 or 0.75 in syncs of 512 KiB. The profile is flat, with copies into the page cache on top. So what is left is to use fewer syncs, and to spread the wait evenly. From Rust's loop, with 1,000 values of 50 kB, on a quiet machine:

@@ -43,9 +43,11 @@ impl Changes {
         self.starting_at(&[])
     }
 
-    /// So that each value can be freed as soon as the store has it, and the next use its memory.
-    pub fn into_owned(self) -> impl Iterator<Item = (Vec<u8>, Option<Wiped>)> {
-        self.0.into_iter()
+    /// Each value is freed as soon as the store has it, so that the next can use its memory.
+    pub fn apply_to(self, store: &mut Store) {
+        for (key, value) in self.0 {
+            store.apply(KeyChange { key: &key, value: value.as_ref().map(|it| &it[..]) });
+        }
     }
 
     /// The write to `key`, if there is one.

@@ -87,11 +87,6 @@ impl Block {
         Self(Wiped(bytes))
     }
 
-    /// Makes room for this much more plaintext.
-    pub fn reserve(&mut self, more: usize) {
-        self.0.reserve(more + TAG_LEN);
-    }
-
     /// For appending only.
     pub fn buffer(&mut self) -> &mut Vec<u8> {
         &mut self.0

@@ -1,6 +1,5 @@
 //! The owner's files: writes queue up, and each batch becomes one sealed record and one sync.
 
-use super::batch::Batch;
 use super::budget::DiskBudget;
 use super::checkpoint::Checkpoint;
 use super::ownership::Ownership;
@@ -12,13 +11,33 @@ use crate::Error;
 use crate::disk::{DiskOp, DiskReply, FileKind, FileName, Lane};
 use crate::format::Keys;
 use crate::format::chain::Trailer;
-use crate::format::file::Writer;
-use crate::store::Store;
-use crate::transaction::Changes;
+use crate::format::entry::KeyChange;
+use crate::format::file::{Block, Writer};
+use crate::store::{Store, StorePage};
 use std::collections::VecDeque;
 use std::ops::Range;
 use tallyguard_protocol::ids::Digest;
-use tallyguard_protocol::record::Record;
+use tallyguard_protocol::record::{Record, WINDOW};
+
+/// A batch takes no more writes once it has this many bytes, or this many writes.
+const BATCH_BYTES: usize = 1 << 20;
+const BATCH_WRITES: u64 = WINDOW / 4;
+
+/// Writes that are in memory and not yet sealed.
+struct Batch {
+    first: u64,
+    last: u64,
+    block: Block,
+    /// The state before `first`, if a checkpoint and a new log are to start there.
+    snapshot: Option<Vec<StorePage>>,
+}
+
+impl Batch {
+    fn is_open(&self) -> bool {
+        let small = self.block.plaintext().len() < BATCH_BYTES;
+        small && self.last - self.first + 1 < BATCH_WRITES
+    }
+}
 
 /// What a lane's outstanding operation is for.
 enum Task {
@@ -119,9 +138,14 @@ impl Log {
         self.main.is_none() && self.background.is_none()
     }
 
-    /// Queues write `counter`, and applies it to `store`.
-    pub fn push(&mut self, counter: u64, changes: Changes, store: &mut Store) {
-        let length: usize = changes.entries().map(|entry| entry.encoded_len()).sum();
+    /// Queues write `counter`, which `store` does not show yet.
+    pub fn push<'a>(
+        &mut self,
+        counter: u64,
+        entries: impl Iterator<Item = KeyChange<'a>> + Clone,
+        store: &Store,
+    ) {
+        let length: usize = entries.clone().map(|entry| entry.encoded_len()).sum();
         // The empty write that ends one checkpoint must not hide deletions that call for the next.
         if length > 0 || !self.checkpointing {
             self.bytes_before_last_write = store.encoded_bytes();
@@ -138,13 +162,13 @@ impl Log {
         let open = self.backlog.pop_back_if(|batch| batch.is_open() && snapshot.is_none());
         let mut batch = open.unwrap_or_else(|| {
             self.budget.records_since_snapshot += 1;
-            Batch::new(counter, snapshot, length)
+            let block = Block::with_capacity(length + Trailer::USUAL_LEN);
+            Batch { first: counter, last: counter, block, snapshot }
         });
-        let before = batch.bytes();
-        batch.add(counter, changes, length, store);
-        self.backlog_bytes = self.backlog_bytes + batch.bytes() - before;
-        self.budget.bytes_since_snapshot =
-            self.budget.bytes_since_snapshot + batch.bytes() - before;
+        batch.last = counter;
+        entries.for_each(|entry| entry.append_to(batch.block.buffer()));
+        self.backlog_bytes += length;
+        self.budget.bytes_since_snapshot += length;
         self.backlog.push_back(batch);
     }
 
@@ -186,7 +210,7 @@ impl Log {
             self.writer = None;
         }
         let may_go = self.checkpoint.as_ref().is_none_or(|checkpoint| {
-            let (files, bytes) = (self.files.len(), batch.bytes());
+            let (files, bytes) = (self.files.len(), batch.block.plaintext().len());
             checkpoint.awaits_record()
                 || self.budget.has_room(store, files, bytes, checkpoint.share_left())
         });
@@ -194,9 +218,8 @@ impl Log {
         self.backlog.pop_front_if(|_| may_go)
     }
 
-    fn seal(&mut self, batch: Batch, acked: u64) -> (Task, DiskOp) {
-        self.backlog_bytes -= batch.bytes();
-        let (first, last, mut block) = (batch.first, batch.last, batch.into_block());
+    fn seal(&mut self, Batch { first, last, mut block, .. }: Batch, acked: u64) -> (Task, DiskOp) {
+        self.backlog_bytes -= block.plaintext().len();
         let mut task = Task::Record;
         let writer = self.writer.get_or_insert_with(|| {
             let log = FileName { counter: first, kind: FileKind::Log };

@@ -13,7 +13,6 @@ mod ticket;
 mod witness;
 
 // The key-value store's files.
-mod batch;
 mod boot;
 mod budget;
 mod checkpoint;

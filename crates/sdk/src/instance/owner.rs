@@ -34,7 +34,8 @@ impl ServingStore {
 
     fn write(&mut self, changes: Changes, bare: &mut BareInstance) {
         bare.ownership.taken += 1;
-        self.log.push(bare.ownership.taken, changes, &mut self.store);
+        self.log.push(bare.ownership.taken, changes.entries(), &self.store);
+        changes.apply_to(&mut self.store);
     }
 
     /// Starts whatever the disk can start. Returns whether it has nothing left to do.

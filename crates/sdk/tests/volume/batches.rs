@@ -1,21 +1,21 @@
-//! Writes that wait together become one record, which leaves out large values that were replaced.
+//! Writes that wait together become one record.
 
 use crate::rig::Rig;
 use rand::Rng;
 use tallyguard_sdk::Options;
 
 #[test]
-fn a_hot_key_costs_one_value_for_each_sync() {
-    let mut rig = Rig::new(0);
-    rig.options = Options::default();
-    let program = rig.boot(0).unwrap();
-    (0..64).for_each(|more| _ = rig.start_put(program, "hot", &"x".repeat(50_000 + more)));
-    rig.settle();
-    // The first write found the disk idle, and the others waited for it.
-    let stored: usize = rig.files(0).0.values().map(Vec::len).sum();
-    assert!(stored < 101_000, "{stored}");
-    let successor = rig.boot(0).unwrap();
-    assert_eq!(rig.content(successor).unwrap()[&b"hot"[..]].len(), 50_063);
+fn a_records_size_does_not_show_the_host_whether_two_writes_had_one_key() {
+    let stored = |keys: [&str; 3]| -> usize {
+        let mut rig = Rig::new(0);
+        rig.options = Options::default();
+        let program = rig.boot(0).unwrap();
+        // The first write finds the disk idle, and the others wait for it together.
+        keys.into_iter().for_each(|key| _ = rig.start_put(program, key, &"x".repeat(5000)));
+        rig.settle();
+        rig.files(0).0.values().map(Vec::len).sum()
+    };
+    assert_eq!(stored(["a", "b", "b"]), stored(["a", "b", "c"]));
 }
 
 #[test]

@@ -75,7 +75,6 @@ fn a_volume_outlives_kills_power_cuts_and_unsynced_copies_on_a_lossy_network() {
         let mut rig = Rig::new(seed);
         rig.loss = 0.1;
         if seed >= 1000 {
-            // A batch drops some of these when a later write replaces them, and keeps others.
             rig.value_bytes = 400..800;
         }
         let (mut disk, mut allowed) = (0, vec![Content::new()]);
@@ -133,7 +132,7 @@ fn a_busy_volume_checkpoints_seldom_and_its_files_stay_bounded() {
         let (program, value) = (rig.boot(0).unwrap(), "x".repeat(value_bytes));
         let mut seen = BTreeSet::new();
         for _ in 0..300 {
-            (0..50).for_each(|key| _ = rig.start_put(program, &key.to_string(), &value));
+            (0..50).for_each(|_| _ = rig.start_put(program, "k", &value));
             rig.settle();
             let files = &rig.disks[0].visible.0;
             assert!(files.values().map(Vec::len).sum::<usize>() < most_bytes);

@@ -44,7 +44,7 @@ fn launches_that_die_before_any_checkpoint_ends_pile_up_nothing() {
             let program = rig.boot(0).unwrap();
             let longest = rig.rng.random_range(1..40) * 2 * VALUE_BYTES + 4096;
             let tickets: Vec<_> =
-                (0..writes).map(|key| rig.start_put(program, &key.to_string(), &value)).collect();
+                (0..writes).map(|_| rig.start_put(program, "0", &value)).collect();
             while rig.step_where(|event| !is_checkpoint_write(event))
                 || rig.step_where(|event| checkpoint_length(event) <= Some(longest))
             {
@@ -148,7 +148,7 @@ fn writes_that_were_sealed_and_never_acked_are_cut_off() {
         rig.put(program, "small", "acked").unwrap();
         rig.settle();
         assert!(stored_bytes(&rig) < LIVE_BYTES + VALUE_BYTES);
-        (0..20).for_each(|key| _ = rig.start_put(program, &key.to_string(), &value));
+        (0..20).for_each(|_| _ = rig.start_put(program, "0", &value));
         while rig.step_where(Event::is_disk) {}
     }
 }
