@@ -52,6 +52,7 @@ Another reader took the changes since: loads, temporary databases, updates in pl
 - 442 calls from Python each met a frozen mesh, and each a takeover. They used upserts, triggers, views, FTS, R*Tree, savepoints, foreign keys, pragmas, blobs, backups and dumps, alone and beside an open query.
   A second program of 59 steps ran through the step test in all three languages.
 - 64 callers in 22 styles, with Django and SQLAlchemy among them, were recorded and checked as above: 331,455 calls through 16 faults. Limiters in Rust, C and Python, on another schema, took 830,742 calls through 16 more.
+  After the last change to the interfaces, both were repeated, with 1,011,060 calls through 32 faults.
 - `dev --recover` was killed 24 times at random moments, after eight power cuts under load. No acked row was lost, and the old disk stayed `stale`.
 
 Load again found nothing. Each fault was guessed from the code, and then shown on real processes.
