@@ -52,3 +52,23 @@ and 2.3 s, and none failed. A storm that outlasts the timeout has been run only 
 We expected that to be all. But with the mesh on one core, writes still waited a second during a storm, and with 800 hosts they failed, as they had before.
 An agent probed a link that owed it an answer after 40 ms of quiet, and its two standbys with it. A host whose programs all boot hears nothing else, so 800
 hosts sent 60,000 probes a second. The quiet that a link is allowed now follows how long its answers take.
+
+## A storm while nodes are away
+
+With two nodes frozen, 15,000 boots took the p99 to 2.6 to 4.9 times the steady one in their last two seconds, and a write waited 109 to 189 ms when the
+nodes woke. We had no separate machines until the changes below were made, so most causes were found by reading, and by counting each thread's processor
+time. The figures are for all the changes together.
+
+| Cause | Change |
+|---|---|
+| The pace was each node's, and ended all at once after 4 s. Three nodes needed 5 s. | The voters that are up share 3,750 a second, and that fades out between 5 and 6 s. |
+| A storm far too large for the pace lost its first seconds to it. | Only agents know its size. They keep a hello at the cell for each dozen that wait, and a node speeds up as hellos near a second's wait. |
+| Any trickle of boots kept commits going back to back. At a quarter of Keyhold's load, one host's flood took the nodes' cores from 1.2 to 2.2. | Submissions that keep coming share a commit every 6 ms. |
+| A write's prompt answer made the wait for a hello look like silence, so each host probed three gateways after every write. One with no writes shunned its gateway after 400 ms. | Hellos have their own allowance of quiet. In a long storm the gateways' time fell from about 1.35 cores to 1.0. |
+| A node that woke served as soon as it heard a majority, while it was megabytes behind. | It serves once a majority has answered its roll call and is no further on. |
+
+A field for the storm's size would have been plainer than the agents' window, but nodes and gateways of 0.2 could not read it. The window has a cost: a
+storm that is spread over 10,000 hosts looks large, and is hardly paced.
+
+A run at half of Keyhold's load on one 32-core machine told us little. The mesh had twelve cores and used eight, and seconds with no fault reached 70 ms.
+It did show that the storm's slowest writes waited at gateways, which led to the probes.

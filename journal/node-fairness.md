@@ -57,6 +57,14 @@ So nobody can spend another's allowance. Hellos stop at half of it, which leaves
 
 A link also used to be rested only after a full turn, so a flooder whose packets were read as they came was never rested. It now pays by the byte.
 
+Measuring each thread during floods showed two holes. The rates were kept by each I/O thread, and a thread that served no other machine took the flooder
+to be alone. So with two gateways, one host's alarms were read at 400 MB a second and cost 2.3 cores. The threads now share their accounts, and the same
+flood costs under 0.1. And any junk that was marked as a hello paid for its own reading. A hello now earns its link something only once it has proved to
+be a new launch.
+
+On separate machines, twenty hosts' junk still raised the p99 1.2 to 1.7 times, and the slowest writes waited between gateways and nodes. So a link's rest
+now doubles, up to 160 ms, for as long as it is of no use.
+
 ## What is left
 
 A flooder that reconnects gets a fresh link's share, though no fresh machine's. Many links full of bad hellos can fill the slow lane, and a host that
