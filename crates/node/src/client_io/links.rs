@@ -19,10 +19,8 @@ const BYTES_EARNED: usize = 2 << 10;
 const MAX_SAVINGS: usize = 32 << 20;
 /// What a link with no savings may say in the time of a pause.
 const FREE_BYTES: usize = 16 << 10;
-/// How long a link is left unread when it cannot pay. That doubles until it is next of use, since
-/// what a flood sends also takes room on the network.
-const PAUSE: Duration = Duration::from_millis(20);
-const LONGEST_PAUSE: Duration = Duration::from_millis(160);
+/// How long a link is left unread when it cannot pay.
+pub const PAUSE: Duration = Duration::from_millis(20);
 
 /// What a link's budgets are kept under. By its slot, it would inherit a closed link's debts.
 pub fn link_number(id: ConnectionId) -> usize {
@@ -34,7 +32,6 @@ pub struct LinkAccount {
     pub wants_short_replies: bool,
     last_useful: Instant,
     savings: usize,
-    next_pause: Duration,
     /// What is left of its one allowance for a long envelope, such as an order for many volumes.
     gathering: usize,
     /// What it has said beyond its savings, and since when.
@@ -50,7 +47,6 @@ impl LinkAccount {
             wants_short_replies: false,
             last_useful: now,
             savings: 0,
-            next_pause: PAUSE,
             gathering: MAX_ADMIN,
             overdraft: (0, now),
             charged: 0,
@@ -60,12 +56,6 @@ impl LinkAccount {
     /// Any junk can pass for a hello, so one earns nothing until it has proved to be a new launch.
     pub fn note_launch(&mut self, now: Instant) {
         self.settle_turn(MAX_HANDSHAKE.div_ceil(BYTES_EARNED) as u32, 0, now);
-    }
-
-    pub fn take_pause(&mut self) -> Duration {
-        let pause = self.next_pause;
-        self.next_pause = LONGEST_PAUSE.min(2 * pause);
-        pause
     }
 
     /// What is to pay for a turn that ended within an envelope, and so cost only a copy.
@@ -79,7 +69,6 @@ impl LinkAccount {
     pub fn settle_turn(&mut self, useful: u32, length: usize, now: Instant) -> bool {
         if useful > 0 {
             self.last_useful = now;
-            self.next_pause = PAUSE;
         }
         self.savings = MAX_SAVINGS.min(self.savings + useful as usize * BYTES_EARNED);
         let paid = length.min(self.savings);
@@ -172,15 +161,6 @@ impl ClientLinks {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn pauses_grow_until_the_link_is_of_use() {
-        let now = Instant::now();
-        let mut account = LinkAccount::new(now);
-        assert_eq!([(); 5].map(|()| account.take_pause().as_millis()), [20, 40, 80, 160, 160]);
-        account.note_launch(now);
-        assert_eq!(account.take_pause(), PAUSE);
-    }
 
     #[test]
     fn a_link_is_not_paused_within_its_first_long_envelope_but_is_within_its_second() {

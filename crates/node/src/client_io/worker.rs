@@ -2,7 +2,7 @@
 //! say.
 
 use super::admission::Admission;
-use super::links::ClientLinks;
+use super::links::{ClientLinks, PAUSE};
 use super::{IoMessage, RequestOutcome};
 use crate::input::{Input, ReturnAddress};
 use crate::mailbox::{Mailbox, MailboxReceiver, Urgency};
@@ -89,8 +89,7 @@ impl IoThread {
             useful += u32::from(is_taken && envelope.kind == Kind::Request);
         }
         if !link.state.settle_turn(useful, charge, now) {
-            let until = now + link.state.take_pause();
-            self.links.table.pause(id, until);
+            self.links.table.pause(id, now + PAUSE);
         }
         Some(length)
     }
