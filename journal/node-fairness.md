@@ -62,8 +62,9 @@ to be alone. So with two gateways, one host's alarms were read at 400 MB a secon
 flood costs under 0.1. And any junk that was marked as a hello paid for its own reading. A hello now earns its link something only once it has proved to
 be a new launch.
 
-On separate machines, twenty hosts' junk still raised the p99 1.2 to 1.7 times, and the slowest writes waited between gateways and nodes. So a link's rest
-now doubles, up to 160 ms, for as long as it is of no use.
+On separate machines, twenty hosts' junk still raised the p99 1.2 to 1.7 times, and the slowest writes waited between gateways and nodes. We tried a rest that doubles,
+up to 160 ms, while a link is of no use ("Rest a link for longer while it sends only junk"). A flood of replayed hellos was then read too slowly ever
+to be shed, which a test of floods waits for, so we took it out.
 
 ## What is left
 
