@@ -15,7 +15,7 @@ from harness import CHECKOUT, Mesh, Program, build_callers, build_python
 CALLERS = 64
 BURST_MS = 500
 STYLES = ("threads", "loop")
-LOADS = ((1, 16), (20_000, 16), (1, 1500), (20_000, 1500), (1, 50_000), (1000, 50_000))
+LOADS = ((1, 16), (20_000, 16), (20_000, 1500), (5000, 8000), (1, 50_000), (1000, 50_000))
 """How many keys, and the bytes of each value."""
 SQLITE_LOADS = ((1, 16), (20_000, 16), (1, 50_000), (100_000, 1500))
 EXAMPLES = CHECKOUT / "target/release/examples"
