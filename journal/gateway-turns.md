@@ -44,7 +44,33 @@ A quarter of Keyhold's load with the real fleet and three gateways, on a 32-core
 Packing at agents saves 11% of the datagrams, and almost no time, since replies were already packed where they could be. One voter halves the nodes' cost, since that follows the number of rounds, but each write then waits
 for the next round. It would also put every write behind one node's failure, and need a rule for when to spread out again. Wider gaps buy the same for less waiting, and keep the voters equal.
 
-We chose a third of a round trip, up to 0.9 ms, which lies between the two rows whose p99 is under and over that of 0.2.
+## Between machines
+
+All of Keyhold's load on five 8-core nodes, with sixteen more machines for the fleet and a gateway on each. The cells were new, and each figure is one run of 8 s.
+
+| Gateways on their hosts' machines | Gateways' cores | Nodes' cores | Both, against 0.2 | p50 ms | p99 ms |
+|---|---|---|---|---|---|
+| Release 0.2 | 6.71 | 4.45 | 1 | 6.2 | 9.5 |
+| Datagrams, with the old turns | 6.95 | 4.17 | 1.00 | 6.5 | 9.9 |
+| **A third of a round trip, up to 0.9 ms** | 5.16 | 3.60 | 0.78 | 6.6 | 9.6 |
+| A half, up to 1.5 ms | 4.57 | 3.38 | 0.71 | 6.7 | 9.6 |
+
+| Gateways on other machines | Gateways' cores | Nodes' cores | Both, against 0.2 | p50 ms | p99 ms |
+|---|---|---|---|---|---|
+| Release 0.2 | 4.07 | 4.24 | 1 | 14.0 | 24.8 |
+| **A third of a round trip, up to 0.9 ms** | 3.64 | 3.77 | 0.89 | 11.6 | 24.2 |
+| The same, and packing at agents for 1 ms | 3.82 | 3.54 | 0.89 | 11.5 | 21.8 |
+| A half, up to 1.5 ms | 3.54 | 3.30 | 0.82 | 12.1 | 24.2 |
+
+## The choice
+
+A third of a round trip, up to 0.9 ms. On one machine that lies between the rows whose p99 is under and over that of 0.2.
+
+Between machines a limit of 1.5 ms is cheaper at the same p99, and we meant to take it. But two of the relay's tests then fail. With junk among the writes, a node's next answer comes too late to show that the junk was merely
+passed over, so races use up the hedges, and an ejected node never gets its trial. And two equal nodes' shares drift apart by a percent. The first must be mended before the gaps grow.
+
+Both targets are **missed**. What is left of the processor time is mostly one packet to each host for each write. With gateways on other machines, the extra hop through the machines' user-space tunnel adds 5 ms to the median and
+15 ms to the p99, and neither datagrams nor packing removes enough packets to change that. Those gateways cost less than the ones beside their hosts, which agrees with the profile's share for waking. We did not measure inside the tunnel.
 
 ## What else we found
 
