@@ -15,11 +15,28 @@ a p99 within 1.25 times the steady one, and boots within 1 s. The machines' own 
 | A cut between zones; a leader that slows; a throttled node | The 50 ms is met. The p99 is **missed** in every run of the cut (1.3 to 1.6 times), in two of the leader's and in one of the throttle's. Not traced. |
 | Two nodes that flap | **Missed** in two runs: 71 and 66 ms. It was 152 ms before a voter that hears a minority stopped after 40 ms. |
 | A gateway that stutters | **Missed**: 148 to 306 ms, worst in the first pauses. A run of an earlier build had shown 67 ms. Not traced. |
-| 15,000 boots while two nodes are frozen | **Missed**. The p99 is 1.2 to 1.7 times the steady one for three seconds, and 2.6 to 4.9 times in the last two, probably because the nodes stop pacing a storm. When the two nodes woke, a write waited 109 to 189 ms, which was not traced. |
-| 10 ms between zones; floods; boots at three times capacity | Not run on this build. [The relays' page](boot-storms.md) has earlier runs. |
+| 10 ms between zones | Not run on this build. [The relays' page](boot-storms.md) has earlier runs. |
 | The steady write is no slower | The p99 was 17.9, 13.8 and 11.0 ms, in turn with release 0.2's 13.6, 15.2 and 11.5. The first pair is worse, and the medians are equal. |
 | 0.6 times 0.2's processor time | **Missed**: 10.6, 10.8 and 10.5 cores against 11.4, 11.5 and 11.3, which is 0.93. The nodes' share rose by 3%. |
 | 40,000 volumes serve within 10 s of `recover apply` | Met: the full rate within 3 s. That benchmark restarts a program at its next call, so the 1% that made none booted only at the end. |
+
+## Storms and floods, on separate machines
+
+These are at "Let a host wait for a slow welcome without probing or leaving its gateway". Ratios are of each second's p99 to the steady one of the same run,
+and the target is 1.25. With no fault, single seconds reached 1.3 and 1.8 times. [Boot storms](boot-storms.md) has the changes.
+
+| Target | Result |
+|---|---|
+| 15,000 boots at once, within 5 s | Met: 3.8 s, also with two nodes frozen |
+| Others' p99 meanwhile | **Missed** in the first second, at 1.5 and 1.4 times, when every program is launched and each host sends two hellos. The other seconds are at 1.1 to 1.2. |
+| Likewise, with two nodes frozen | **Missed**: 1.4 to 1.7 times, and 3.2 in one second. It was 2.6 to 4.9 in the last two. The frozen nodes alone cost 1.2 to 1.5. |
+| A node that wakes costs at most 50 ms | Met: 27 and 22 ms. It was 109 to 189. |
+| One host floods with valid boots or alarms | Met in one run, at 1.0 times. In the other, the flood's seconds were up to 1.3 times, and no worse than the seconds before it. |
+| Twenty hosts flood with junk, or with valid boots | **Missed**: 1.1 to 1.7 times, and 1.2 to 2.1. The first second is the worst. |
+| Floods of all kinds while the leader freezes | **Missed** in the floods' first second (1.5 times), and in some others (up to 1.3). |
+
+In the runs with a breakdown, the slowest hundredth of the writes spent 6 of their 16 or 17 ms between gateways and nodes, against 2 ms for all writes, and
+only 1 ms more inside a node. The flooders share their machines, and a network in user space, with gateways. We did not separate that from the floods' own harm.
 
 ## On separate machines, at release 0.2
 
