@@ -98,8 +98,8 @@ impl NearMajority {
         HeldBack { voters, until: now + timeout }
     }
 
-    /// A quick majority, and how long to wait for it. Each coordinator starts from itself in the
-    /// order of the ids.
+    /// A quick majority, and how long to wait for it. Each coordinator prefers its neighbours in the
+    /// circle of the ids. They prefer it too, so rounds and votes share packets.
     fn choose(&self, membership: &Membership, now: Duration) -> (Vec<MemberId>, Duration) {
         let delay = |voter| self.delays.get(&voter).map(|it| it.at(now)).unwrap_or_default();
         let Reverse(quickest) = membership.reached_by_majority(|voter| Reverse(delay(voter)));
@@ -107,10 +107,34 @@ impl NearMajority {
             .all_voters()
             .filter(|&it| delay(it) <= quickest + quickest / TOLERANCE)
             .collect();
-        near.sort_unstable_by_key(|&voter| (voter < self.me, voter));
+        near.sort_unstable_by_key(|&voter| steps_between(self.me, voter, membership));
         let is_enough = |&count: &usize| membership.has_majority(|it| near[..count].contains(&it));
         near.truncate((1..near.len()).find(is_enough).unwrap_or(near.len()));
         let slowest = near.iter().map(|&voter| delay(voter)).max().unwrap_or_default();
         (near, slowest + (slowest / 2).clamp(LEAST_SLACK, MOST_SLACK))
+    }
+}
+
+/// How far apart two voters are in the circle of the ids: the short way round, and then going up.
+fn steps_between(from: MemberId, to: MemberId, membership: &Membership) -> (usize, usize) {
+    let place = |member| membership.all_voters().filter(|&voter| voter < member).count();
+    let count = membership.all_voters().count();
+    let up = (count + place(to) - place(from)) % count;
+    (up.min(count - up), up)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn five_voters_that_are_equally_near_choose_each_other() {
+        let voters = [0, 1, 2, 3, 4].map(|number| MemberId([number; 8]));
+        let membership = Membership { voters: voters.into(), ..Membership::default() };
+        let chosen_by = |me| NearMajority::new(me).choose(&membership, Duration::ZERO).0;
+        for me in voters {
+            assert_eq!(chosen_by(me).len(), 3);
+            assert!(chosen_by(me).into_iter().all(|peer| chosen_by(peer).contains(&me)));
+        }
     }
 }

@@ -16,8 +16,8 @@ use tallyguard_enclave::Dir;
 /// How often every file is checked, even with nothing to write.
 const CHECK_PERIOD: Duration = Duration::from_millis(250);
 /// After a sync of more than a block, the next starts no sooner than this after it began. A quick disk
-/// would otherwise sync each round by itself, and each sync wakes threads all over the cell. It is a
-/// little under the time between rounds, so that each round can leave with a sync's votes.
+/// would otherwise sync each round by itself, and each sync wakes threads all over the cell. Rounds
+/// leave with a sync's votes, so this paces them too.
 const BUSY_SYNC_PERIOD: Duration = Duration::from_micros(850);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
