@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, Inspection};
 use tallyguard_protocol::frame::Request;
-use tallyguard_protocol::ids::{MemberId, VolumeId};
+use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::timing::RoundTiming;
 use tallyguard_protocol::transfer::Binding;
 
@@ -23,15 +23,10 @@ const SPLIT_OFF: Duration = Duration::from_millis(40);
 impl<T> Member<T> {
     pub fn request(&mut self, request: Request, ticket: T, out: &mut Vec<Output<T>>) {
         if self.serves {
-            self.state_machine.note_use(request.caller.volume);
             self.coordinate(Waiter::Program(request, ticket));
         } else {
             out.push(Output::Redirect(ticket));
         }
-    }
-
-    pub fn prefetch(&self, volumes: impl Iterator<Item = VolumeId> + Clone) {
-        self.state_machine.prefetch(volumes);
     }
 
     pub fn tips_worker(&self) -> TipsWorker {

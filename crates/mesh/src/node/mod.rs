@@ -283,9 +283,9 @@ impl<T> Node<T> {
     }
 
     /// Makes requests for `volumes` quicker to take, by loading all their records at once.
-    pub fn prefetch(&self, volumes: impl Iterator<Item = VolumeId> + Clone) {
+    pub fn prefetch(&self, volumes: impl Iterator<Item = VolumeId>) {
         if let NodeStage::Member(me) = &self.stage {
-            me.prefetch(volumes);
+            me.state().rows.prefetch(volumes);
         }
     }
 

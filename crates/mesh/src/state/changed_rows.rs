@@ -32,7 +32,6 @@ impl StateMachine {
     /// Call once a tick.
     pub fn settle_rows(&mut self) {
         self.state.rows.settle_some();
-        self.make_room_for_busy_rows();
     }
 
     /// About how many rows the next checkpoint would hold.

@@ -53,7 +53,7 @@ impl StateMachine {
             return;
         }
         self.state.progress.insert(*member, *progress);
-        self.prefetch_to_change(tips.iter().map(|&(volume, _)| volume));
+        self.state.rows.prefetch(tips.iter().map(|&(volume, _)| volume));
         tips.iter().for_each(|&(volume, tip)| self.fold(volume, tip));
         self.new_events.extend(events.iter().filter_map(|&it| self.state.record_event(it, None)));
         operations.iter().for_each(|operation| self.begin(operation));

@@ -146,7 +146,7 @@ impl Tips {
         state_machine: &StateMachine,
     ) -> impl Iterator<Item = (VolumeId, Tip)> {
         let tips = self.part(part);
-        state_machine.prefetch(tips.iter().map(|&(volume, _)| volume));
+        state_machine.state().rows.prefetch(tips.iter().map(|&(volume, _)| volume));
         tips.into_iter().filter(|&(volume, tip)| !state_machine.is_past(volume, tip))
     }
 
@@ -162,8 +162,7 @@ impl Tips {
         idle: Duration,
     ) -> Vec<(VolumeId, Tip)> {
         let mut table = self.held.table();
-        let volumes = Vec::from_iter(table.shard(part).map(|(volume, _)| volume));
-        state_machine.prefetch(volumes.iter().copied());
+        state_machine.state().rows.prefetch(table.shard(part).map(|(volume, _)| volume));
         for (volume, _) in table.shard(part) {
             if self
                 .guards
