@@ -49,6 +49,26 @@ The second row reverses [an earlier choice](large-cells.md#writing-beside-a-snap
 
 Two ideas were dropped. A checkpoint could copy the live tips shard by shard, with no snapshot at all, but it might then hold a tip without its claim or its guards. Huge pages made lookups a tenth faster, and reading a snapshot over twice as slow.
 
+### On separate machines
+
+Five 8-core machines held 9,600,000 dormant records, and sixteen ran the driver with `tenfold.toml`, scaled. A fill took 55 to 71 s, and 400,000 boots took 11 s. Each row is one run of 15 to 26 s, with timers in the core's loop.
+The runs of a build shared a cell, so all but the first also folded the tips that the one before had left.
+
+| Build | Writes a second | p99 of a quiet second, ms | Longest wait, ms |
+|---|---|---|---|
+| Drains paced by load, in steps of 2,048 | 1,600,000, with a power loss and a rejoin | 23 to 85 | 899, in the drain |
+| | 800,000, likewise | 11 to 18 | 53, in the drain |
+| | 4,000,000 | About 1,000 | 0.5% failed |
+| Also steps of about 500, and the trial below | 1,600,000 | 23 to 65 | 90 |
+| | 800,000, with a power loss and a rejoin | 15 to 23 | 52, in the drain |
+| | Keyhold's fleet, with a rejoin on a link of 50 MB/s, three times | 9 to 13 | 123, 199 and 121, in the drain |
+
+Keyhold's 40,000 tips were too few to be paced. Now every drain among a million records is. With that, the same rejoin on one busy machine had 39 ms, but that does not tell the drain from the slow link.
+
+**At 1,600,000 a second the core's thread was 75% busy, where a cell with no dormant records had about half at 2,000,000.** We took it for the lookups, since each busy record lies on a page of its own. So "Keep a packed copy of a large cell's busy records" was
+switched on and off every 4 s within one run. Taking a request went from 870 ns to 790, the thread from 76% to 72%, and the mean of the seconds' p99s from 40 ms to 35. That was too little for a second copy of the state, and it was removed.
+The rest of the gap is not traced. The two cells ran in different turns, and only this one had timers. A heap that the fill has left in pieces is the next suspect.
+
 ## The rejoin
 
 | Option | Verdict |
@@ -79,8 +99,12 @@ Seconds from the restart, with 10,000,000 records. Each row is one run.
 | One busy machine: the driver at Keyhold's rate, down for 8 s, 50 MB/s | 0.9 | 1.0 | 0.8 | 2.8 |
 | Separate machines: 1,600,000 writes a second, down for 3 s, no limit on the link | 0.9 | 1.4 | 0.6 | 2.9 |
 | The same at 800,000 | 0.9 | 1.5 | 0.5 | 2.8 |
+| **Separate machines: Keyhold's fleet, 50 MB/s, down for 40 s** | 0.8 | 1.8 | 0.6 | 3.2 |
+| The same, down for 4 s, twice | 0.7, 0.8 | 1.3, 1.4 | 0.5, 0.4 | 2.5, 2.7 |
 
-The joiner's peak was 1,619 and 1,996 MiB in the last two. The peak of a whole run is still 2,460 to 2,890 MiB, and comes before any restart. A cell that fills at 150,000 records a second or more grows by a
+The cluster's time did not allow a whole minute down, or release 0.2 in turn. Busy volumes are not folded while a node is down, so the length should matter little.
+
+The joiner's peak was 1,570 to 2,000 MiB, where it had been up to 3,291. The peak of a whole run is still 2,240 to 2,890 MiB, and comes before any restart. A cell that fills at 150,000 records a second or more grows by a
 quarter while it writes its file of all records, and holds that growth in layers and in the changed records too. Taking one snapshot at a time did not lower it, and writing the file in steps four times as large lowered it by little.
 
 Three options were not built, since the aim was met without them.

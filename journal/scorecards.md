@@ -38,6 +38,16 @@ and the target is 1.25. With no fault, single seconds reached 1.3 and 1.8 times.
 In the runs with a breakdown, the slowest hundredth of the writes spent 6 of their 16 or 17 ms between gateways and nodes, against 2 ms for all writes, and
 only 1 ms more inside a node. The flooders share their machines, and a network in user space, with gateways. We did not separate that from the floods' own harm.
 
+## Ten million records, on separate machines
+
+[The runs](dormant-records.md#on-separate-machines) were shorter than the targets' minute, and release 0.2 did not run in turn with them.
+
+| Target | Result |
+|---|---|
+| A node that kept its disk votes within 5 s, on a link of 50 MB/s | Met: 3.2, 2.5 and 2.7 s, after 40, 4 and 4 s down. Release 0.2 took 18 to 23 s on other machines. |
+| `tenfold.toml` within the bound, on one cell | **Missed**. In one run with the driver, the cell acked 3,890,000 a second with a p99 of 1 s, and 0.5% failed. Requests queue in front of the core's thread. The real fleet needs about 35 machines, and has not run it. |
+| No wait over 50 ms when a node loses power and rejoins, at 80% of the highest rate | **Missed**: 53 and 52 ms at 800,000 a second, each in the drain. With these records that rate is already outside the bound. |
+
 ## On separate machines, at release 0.2
 
 | Target | Result |
