@@ -20,6 +20,15 @@ a p99 within 1.25 times the steady one, and boots within 1 s. The machines' own 
 | 0.6 times 0.2's processor time | **Missed**: 10.6, 10.8 and 10.5 cores against 11.4, 11.5 and 11.3, which is 0.93. The nodes' share rose by 3%. |
 | 40,000 volumes serve within 10 s of `recover apply` | Met: the full rate within 3 s. That benchmark restarts a program at its next call, so the 1% that made none booted only at the end. |
 
+## The highest rate, on separate machines
+
+These are at "Let more rounds share their packets with votes", with the driver, in new cells and for 8 s. The bound was a p99 of 11.1 ms. [Fewer wake-ups](pacing-a-node.md#on-separate-machines) has the trace and what was tried.
+
+| Target | Result |
+|---|---|
+| 2.5 times 0.2's rate within the bound | **Missed**. Release 0.2 reaches the bound at about 800,000/s. Today's code is within it at 1,000,000/s, in one run with half the senders, and over it at 1,500,000/s. So the gain is under 1.9 times. |
+| 4,000,000/s within the bound, or else on the fewest cells that can | **Missed**. A bare echo of the same bytes is over the bound too, with 32 senders or more. Cells on machines of their own were not tried, and two on the same machines collapsed. |
+
 ## Storms and floods, on separate machines
 
 These are at "Let a host wait for a slow welcome without probing or leaving its gateway". Ratios are of each second's p99 to the steady one of the same run,
