@@ -62,7 +62,7 @@ On real processes (one run each, on a machine whose host took up to 2.4 cores fr
 On separate machines the stuttering gateway still cost 148 to 306 ms, most of all in its first pauses. Traces of slow requests on one busy machine showed two waits in a row.
 A link was probed only once a request was late, and jitter had stretched that to 30 or 50 ms. The probe was then given twice the rivals' *slowest* probe of five seconds.
 So one hiccup of every link left only the budget, which the same jitter had spent. On the made-up clock, a hiccup of 150 ms before a freeze gives waits of 217 and 283 ms.
-That this is what happened on those machines is inferred from the match, since they could not be had again.
+We took that for the whole cause, and it was only half: see [below](#the-hiccup-was-our-own).
 
 | Patience with a silent link | After the hiccup | Extra requests, when overloaded gateways answer in bursts |
 |---|---|---|
@@ -80,6 +80,15 @@ hiccups a near gateway seemed far, and lost two thirds of its agent's requests.
 
 Junk had two more ways to matter. A failover hedged all the junk that the link held, which took two thirds of the budget, and a trial could be made with junk. Either kept a node
 that had recovered out of use for seconds.
+
+### The hiccup was our own
+
+With all that, separate machines still gave 157 and 186 ms, both just after the *second* pause began, and spent at the agent. Three other stutters gave 63 to 77 ms, each 120 ms into the
+first pause, and spent on the link to a sound gateway. At 100 ms an agent passes a silent gateway over, and looks for another standby. It counted no gateway as a standby until it had dialled it, so it
+dialled them all: 125 agents opened some 1,600 links at once, through the machine's one tunnel. That burst stalled the standbys. By the second pause they had a slow probe on record and the agent had spent its budgets.
+
+The stages and moments were measured, the dialling was found by reading, and a test on the made-up clock shows each half. An agent now dials one gateway at a time while another serves. And a rival's slowest probe counts only
+if it is at least half of the silent link's own. Six stutters on the same machines then gave 28 to 41 ms.
 
 ### The slowest 1%
 
