@@ -5,17 +5,20 @@ comparisons with [release 0.1](../peers/release-0.1/README.md), which ran in tur
 
 ## Poor links, on separate machines
 
-These are at "Let dev recover when only a holder's record has the confirmation", three runs each. The targets are no failed call, a longest wait of 50 ms,
-a p99 within 1.25 times the steady one, and boots within 1 s. The machines' own noise reached 54 ms, and twice the steady p99, between faults.
+The targets are no failed call, a longest wait of 50 ms, a p99 over the fault within 1.25 times the steady one, and boots within 1 s. Each fault struck three times within one run, and not in three runs.
+Followers, zones and the gateway are at "Dial one more gateway when one fails, and not all of them", and the rest at "Pace every drain in a cell of a million records". The last three rows are older,
+from "Let dev recover when only a holder's record has the confirmation". The machines' own noise reached 49 ms in a run with no fault of a node.
 
 | Target | Result |
 |---|---|
-| No call fails, and a boot takes at most 1 s | Met: 389 ms at most, apart from the storm |
-| One cut link | Met |
-| A cut between zones; a leader that slows; a throttled node | The 50 ms is met. The p99 is **missed** in every run of the cut (1.3 to 1.6 times), in two of the leader's and in one of the throttle's. Not traced. |
-| Two nodes that flap | **Missed** in two runs: 71 and 66 ms. It was 152 ms before a voter that hears a minority stopped after 40 ms. |
-| A gateway that stutters | **Missed**: 148 to 306 ms, worst in the first pauses. A run of an earlier build had shown 67 ms. Not traced. |
-| 10 ms between zones | Not run on this build. [The relays' page](boot-storms.md) has earlier runs. |
+| No call fails, and a boot takes at most 1 s | Met: 467 ms at most |
+| One cut link; a cut between zones | Met |
+| The leader is cut off, flaps, is throttled or slows down | Met in all 19 strikes |
+| A follower likewise | Met in the 16 that were meant. A slip in the script aimed 15 more at a node that no longer led. Two of those **missed**, at 56 and 59 ms, on one machine of the fleet. Slowing was tried once. |
+| A gateway that stutters | Met: 28 to 38 ms, where it was 148 to 306. In three more, on a build with tracing, it was 28 to 41 ms and one p99 was 1.41 times. [Hedging](hedging.md#after-a-hiccup) has the causes. |
+| Two nodes cut off | The 50 ms is met, and the p99 **missed** once, at 1.33 times. Three earlier strikes gave 68, 38 and 56 ms, and 2.15, 1.14 and 1.46 times. |
+| Two nodes that flap | **Missed**: 52 to 60 ms, and one p99 of 2.26 times. Three earlier strikes gave 51, 59 and 41 ms. In two of the last three, the agent hedged after 15 ms to a gateway that then lost 13 and 24 ms more on a troubled node. [Three changes](hedging.md#the-slowest-1) were tried in the simulator, where the longest wait is 24 ms. |
+| With 10 ms between zones, a zone freezes | **Missed**: 77 to 96 ms, against 34 with no fault and 103 at release 0.2. Two of the three slowest writes were won by an agent's hedge, sent after 23 ms, that then crossed zones itself. Why their own gateways were slower still was not traced. One change was tried, on the made-up clock, where this takes 44 ms. |
 | The steady write is no slower | The p99 was 17.9, 13.8 and 11.0 ms, in turn with release 0.2's 13.6, 15.2 and 11.5. The first pair is worse, and the medians are equal. |
 | 0.6 times 0.2's processor time | **Missed**: 10.6, 10.8 and 10.5 cores against 11.4, 11.5 and 11.3, which is 0.93. The nodes' share rose by 3%. |
 | 40,000 volumes serve within 10 s of `recover apply` | Met: the full rate within 3 s. That benchmark restarts a program at its next call, so the 1% that made none booted only at the end. |
