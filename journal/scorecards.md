@@ -14,7 +14,7 @@ from "Let dev recover when only a holder's record has the confirmation". The mac
 | No call fails, and a boot takes at most 1 s | Met: 467 ms at most |
 | One cut link; a cut between zones | Met |
 | The leader is cut off, flaps, is throttled or slows down | Met in all 19 strikes |
-| A follower likewise | Met in the 16 that were meant. A slip in the script aimed 15 more at a node that no longer led. Two of those **missed**, at 56 and 59 ms, on one machine of the fleet. Slowing was tried once. |
+| A follower likewise | Met in the 16 that were meant. A slip in the script aimed 15 more at one node, which had probably ceased to lead. Two of those **missed**, at 56 and 59 ms, on one machine of the fleet. Slowing was tried once. |
 | A gateway that stutters | Met: 28 to 38 ms, where it was 148 to 306. In three more, on a build with tracing, it was 28 to 41 ms and one p99 was 1.41 times. [Hedging](hedging.md#after-a-hiccup) has the causes. |
 | Two nodes cut off | The 50 ms is met, and the p99 **missed** once, at 1.33 times. Three earlier strikes gave 68, 38 and 56 ms, and 2.15, 1.14 and 1.46 times. |
 | Two nodes that flap | **Missed**: 52 to 60 ms, and one p99 of 2.26 times. Three earlier strikes gave 51, 59 and 41 ms. In two of the last three, the agent hedged after 15 ms to a gateway that then lost 13 and 24 ms more on a troubled node. [Three changes](hedging.md#the-slowest-1) were tried in the simulator, where the longest wait is 24 ms. |
