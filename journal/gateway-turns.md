@@ -69,6 +69,21 @@ A third of a round trip, up to 0.9 ms. On one machine that lies between the rows
 Between machines a limit of 1.5 ms is cheaper at the same p99, and we meant to take it. But two of the relay's tests then fail. With junk among the writes, a node's next answer comes too late to show that the junk was merely
 passed over, so races use up the hedges, and an ejected node never gets its trial. And two equal nodes' shares drift apart by a percent. The first must be mended before the gaps grow.
 
+## The result
+
+The code as it landed, against 0.2 on the same machines. Runs were 8 s and not the targets' 60. They were in turn, except that 0.2's first of each three is from the tables above, half an hour earlier. No write failed.
+
+| | Release 0.2 | Today | Ratio of medians | Target |
+|---|---|---|---|---|
+| Nodes' and gateways' cores | 11.2, 11.6, 11.9 | 8.5, 9.1, 8.8 | 0.77 | 0.6 |
+| p99 ms | 9.5, 10.0, 9.7 | 12.2, 10.7, 9.4 | 1.10 | 1 |
+| Gateways on other machines: p50 ms | 14.0, 14.6, 14.7 | 11.6, 11.6, 11.6 | 0.79 | |
+| The same: p99 ms | 24.8, 25.3, 24.7 | 20.6, 25.1, 22.9 | 0.92 | 0.75 |
+| The same: p99.9 ms | 34, 33, 35 | 36, 42, 51 | 1.23 | |
+| The same: longest wait, ms | 94, 65, 68 | 84, 131, 171 | 1.9 | |
+
+With gateways elsewhere, agents now hedge 1 to 2% of the writes, against 0.3%, and the far tail is worse. That was not traced. Late datagrams that are repeated over TCP are the first suspect.
+
 Both targets are **missed**. What is left of the processor time is mostly one packet to each host for each write. With gateways on other machines, the extra hop through the machines' user-space tunnel adds 5 ms to the median and
 15 ms to the p99, and neither datagrams nor packing removes enough packets to change that. Those gateways cost less than the ones beside their hosts, which agrees with the profile's share for waking. We did not measure inside the tunnel.
 

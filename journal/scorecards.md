@@ -6,7 +6,7 @@ comparisons with [release 0.1](../peers/release-0.1/README.md), which ran in tur
 ## Poor links, on separate machines
 
 The targets are no failed call, a longest wait of 50 ms, a p99 over the fault within 1.25 times the steady one, and boots within 1 s. Each fault struck three times within one run, and not in three runs.
-Followers, zones and the gateway are at "Dial one more gateway when one fails, and not all of them", and the rest at "Pace every drain in a cell of a million records". The last three rows are older,
+Followers, zones and the gateway are at "Dial one more gateway when one fails, and not all of them", and the rest at "Pace every drain in a cell of a million records". The last two rows are older,
 from "Let dev recover when only a holder's record has the confirmation". The machines' own noise reached 49 ms in a run with no fault of a node.
 
 | Target | Result |
@@ -20,8 +20,16 @@ from "Let dev recover when only a holder's record has the confirmation". The mac
 | Two nodes that flap | **Missed**: 52 to 60 ms, and one p99 of 2.26 times. Three earlier strikes gave 51, 59 and 41 ms. In two of the last three, the agent hedged after 15 ms to a gateway that then lost 13 and 24 ms more on a troubled node. [Three changes](hedging.md#the-slowest-1) were tried in the simulator, where the longest wait is 24 ms. |
 | With 10 ms between zones, a zone freezes | **Missed**: 77 to 96 ms, against 34 with no fault and 103 at release 0.2. Two of the three slowest writes were won by an agent's hedge, sent after 23 ms, that then crossed zones itself. Why their own gateways were slower still was not traced. One change was tried, on the made-up clock, where this takes 44 ms. |
 | The steady write is no slower | The p99 was 17.9, 13.8 and 11.0 ms, in turn with release 0.2's 13.6, 15.2 and 11.5. The first pair is worse, and the medians are equal. |
-| 0.6 times 0.2's processor time | **Missed**: 10.6, 10.8 and 10.5 cores against 11.4, 11.5 and 11.3, which is 0.93. The nodes' share rose by 3%. |
 | 40,000 volumes serve within 10 s of `recover apply` | Met: the full rate within 3 s. That benchmark restarts a program at its next call, so the 1% that made none booted only at the end. |
+
+## The cost of Keyhold's load, on separate machines
+
+Three runs of 8 s each, not 60. [Gateways' turns](gateway-turns.md#the-result) has the figures and the designs that were tried.
+
+| Target | Result |
+|---|---|
+| 0.6 times 0.2's processor time, with a p99 no worse | **Missed**: 0.77 times, and the p99 was 1.10 times |
+| With gateways on other machines, 0.75 times 0.2's p99 | **Missed**: 0.92 times. The median is better, and the slowest 0.1% worse. |
 
 ## The highest rate, on separate machines
 

@@ -21,6 +21,8 @@ No promise rests on the relay. If it restores wrongly, or a node's host alters t
 
 A relay asks with a probe, which a node of 0.2 answers like any other. A node sends short replies only on a link that has asked. So all four mixes of releases work, and no level is needed.
 
-## What it costs
+## What it gives and costs
+
+At Keyhold's load a node's machine now sends 21 MB/s, against 27 in 0.2, its peers' traffic included.
 
 Restoring is 1.4% of a gateway's time in a profile. The hop from gateway to agent stays whole, since its cost is [for each packet](gateway-turns.md).
