@@ -42,21 +42,25 @@ These are at "Let more rounds share their packets with votes", with the driver, 
 
 ## Storms and floods, on separate machines
 
-These are at "Let a host wait for a slow welcome without probing or leaving its gateway". Ratios are of each second's p99 to the steady one of the same run,
-and the target is 1.25. With no fault, single seconds reached 1.3 and 1.8 times. [Boot storms](boot-storms.md) has the changes.
+The first two runs are at "Let a host wait for a slow welcome without probing or leaving its gateway". The third, and the overloads, are at "Log every
+value of a batch again". Ratios are of each second's p99 to the steady one of the same run, and the target is 1.25. With no fault, single seconds reached 1.2
+to 1.8 times. [Boot storms](boot-storms.md) has the changes.
 
 | Target | Result |
 |---|---|
 | 15,000 boots at once, within 5 s | Met: 3.8 s, also with two nodes frozen |
-| Others' p99 meanwhile | **Missed** in the first second, at 1.5 and 1.4 times, when every program is launched and each host sends two hellos. The other seconds are at 1.1 to 1.2. |
-| Likewise, with two nodes frozen | **Missed**: 1.4 to 1.7 times, and 3.2 in one second. It was 2.6 to 4.9 in the last two. The frozen nodes alone cost 1.2 to 1.5. |
-| A node that wakes costs at most 50 ms | Met: 27 and 22 ms. It was 109 to 189. |
-| One host floods with valid boots or alarms | Met in one run, at 1.0 times. In the other, the flood's seconds were up to 1.3 times, and no worse than the seconds before it. |
-| Twenty hosts flood with junk, or with valid boots | **Missed**: 1.1 to 1.7 times, and 1.2 to 2.1. The first second is the worst. |
-| Floods of all kinds while the leader freezes | **Missed** in the floods' first second (1.5 times), and in some others (up to 1.3). |
+| Others' p99 meanwhile | Met in the third run. The first two **missed** it in the storm's first second, at 1.5 and 1.4 times. All other seconds are at 1.0 to 1.2. |
+| Likewise, with two nodes frozen | **Missed**: the worst second is at 3.2, 1.4 and 1.4 times. It was 2.6 to 4.9. In the first two runs, the frozen nodes alone cost 1.2 to 1.5. |
+| A node that wakes costs at most 50 ms | Met: 27, 22 and 18 ms. It was 109 to 189. |
+| One host floods with valid boots or alarms | Met in two runs, at 1.0 and 1.1 times. In the second, the flood's seconds were up to 1.3 times, and no worse than the seconds before it. |
+| Twenty hosts flood with junk | **Missed** in the flood's first second, at 1.7, 1.3 and 1.6 times. Of the other six seconds, one missed. |
+| Twenty hosts flood with valid boots | **Missed**: 2.1, 1.9 and 1.9 times in the worst second |
+| Floods of all kinds while the leader freezes | **Missed**: 1.5, 1.3 and 1.5 times in the worst second |
+| Boots at three times capacity: 80% of it is completed, and no launch fails | Met by the benchmark's own measure. 120,000 at once booted at 15,200 a second, in one run. Offered at 60,000 a second, they booted at 16,600, 13,700 and 14,100, and none failed. All of these include about two seconds of pacing. Without those we estimate 18,000 a second or more, of which two runs are under 80%. No overload outlasted the timeout. |
 
 In the runs with a breakdown, the slowest hundredth of the writes spent 6 of their 16 or 17 ms between gateways and nodes, against 2 ms for all writes, and
-only 1 ms more inside a node. The flooders share their machines, and a network in user space, with gateways. We did not separate that from the floods' own harm.
+only 1 ms more inside a node. The flooders share their machines, and a network in user space, with gateways. We did not separate that from the floods' own harm, so these misses are
+located but not fully traced.
 
 ## Ten million records, on separate machines
 
