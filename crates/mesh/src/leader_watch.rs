@@ -48,6 +48,8 @@ pub(crate) struct LeaderWatch {
     recent_weight: usize,
     filling_ticks: usize,
     handover_ticks: usize,
+    /// What the leader had last said of its disk, at the last tick.
+    settled: u64,
 }
 
 impl LeaderWatch {
@@ -77,6 +79,11 @@ impl LeaderWatch {
 
     pub fn imported_records(&mut self) {
         self.filling_ticks = FILLING_TICKS;
+    }
+
+    /// Call once a tick. A leader whose disk gains on the changes of members is only being kept busy.
+    pub fn has_settled_no_more(&mut self, settled: u64) -> bool {
+        std::mem::replace(&mut self.settled, settled) == settled
     }
 
     /// Call once a tick, with whether the leader should be handing over.

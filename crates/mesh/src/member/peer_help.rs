@@ -182,12 +182,20 @@ impl<T> Member<T> {
         let judges = membership.votes(self.me)
             && self.consensus.leader().is_some_and(|leader| leader != self.me)
             && !self.consensus.has_unapplied();
-        let should_hand_over = self.consensus.leader().is_some_and(|leader| {
-            let is_syncing = |member| failure_detector.heartbeat(member).map(|it| it.syncing);
-            !membership.voters.contains(&leader)
-                || [leader, self.me].map(is_syncing) == [Some(false), Some(true)]
-        });
-        self.leader_watch.note_handover(should_hand_over && judges);
+        // The count stands still while the leader is not heard, or its host would reset a link to
+        // start it afresh.
+        if let Some(leader) = self.consensus.leader().filter(|_| judges)
+            && let Some(heard) = failure_detector.heartbeat(leader)
+        {
+            // A leader makes no change of members until its disk has the last. Its own clock may
+            // not show yet that the disk has stalled.
+            let holds_up_changes = self.leader_watch.has_settled_no_more(heard.settled)
+                && heard.settled < membership.changed
+                && membership.changed <= self.consensus.settled();
+            let has_stalled = !heard.syncing && failure_detector.own_heartbeat().syncing;
+            let has_left = !membership.voters.contains(&leader);
+            self.leader_watch.note_handover(holds_up_changes || has_stalled || has_left);
+        }
         let won_a_round = self.coordinator.take_finished_trial() && judges;
         if self.leader_watch.tick(won_a_round, now) && judges {
             self.coordinator.start_trial();

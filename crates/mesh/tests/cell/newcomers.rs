@@ -206,3 +206,21 @@ fn a_joiner_soon_takes_another_snapshot_if_its_sender_stops_halfway_at_any_level
         assert!(cell.votes(joiner), "level {level}, the leader dies: {dies}");
     }
 }
+
+/// By its own clock, its disk has not stalled for long.
+#[test]
+fn a_leader_that_stalls_its_disk_slows_its_clock_and_resets_links_keeps_no_seat_empty() {
+    let mut cell = Cell::found(5, 0);
+    let (leader, (owner, record)) = (cell.leader().unwrap(), cell.written_volume("a"));
+    cell.node(leader).disk_stalled = true;
+    cell.node(leader).slowed_since = Some(cell.now);
+    let (joiner, peer) = (cell.restart_a_follower(), cell.node(leader).peer);
+    let others = Vec::from_iter(cell.followers().into_iter().filter(|&it| it != joiner));
+    for &follower in others.iter().cycle().take(8) {
+        cell.run(250);
+        cell.node(follower).node.link_down(leader);
+        cell.node(follower).node.link_up(peer);
+    }
+    let (advance, written) = crate::quorum::next_write(record);
+    assert_eq!(cell.ask(joiner, owner, advance), crate::quorum::live(written));
+}
