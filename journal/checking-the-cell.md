@@ -96,3 +96,74 @@ Each was read beside what it replaced, and none had to be mended.
 - A hostile host among real processes that picks its moments. Only the simulator and the scripted test have one.
 - A rejoin at millions of records, and datagrams over a network that is not loopback.
 - The relays' hedging was read for wrong answers and for lying nodes, and not for its timing.
+
+## The second check
+
+Another model that wrote none of the code read all that had changed since the first check. It found no wrong answer and
+no lost write. It found two ways in which a restarted node stayed without its seat, and fixed both. Nobody else has read
+those fixes.
+
+| What was read | Why it is safe |
+|---|---|
+| A snapshot from any member | It holds only committed state, and is taken in its sender's term. Two senders' parts of one name are the same, since no record is ever removed. |
+| Admission on any voter's word | The leader checks the seat and the level again. A word that is stale admits a learner, or changes voters by joint consensus. |
+| Submissions that share a commit | One that waits at the leader is like one that the network delayed. |
+| Acks from a record that was kept | It is used only while the state's index is unchanged, and the model catches a planted bug there. |
+| Tips copied on write; layers merged in the background | Every reader that decides anything still works off the queue. Only a layer that no snapshot shares is merged. |
+| Patches applied in place | That needs each dropped record to be overwritten, so a doubled or extra record forces a rebuild. |
+| Spaced syncs; rounds that leave with votes | A vote still waits for its sync. |
+| Short replies, complaints and "busy" | The program checks the same MAC as before. The rest changes only where one host's requests go. |
+
+### A sender that has stopped
+
+A joiner took parts from one sender until that sender's time ran out, and time ran only while it had a peer to ask. Below
+level 3 it has none. So if the leader died halfway through a snapshot during an upgrade, the joiner ignored the next
+leader until it was evicted, which takes five minutes at ten million records. At level 3 it waited up to 3 s for a dead sender.
+With nobody to ask it now takes any snapshot, and a first sender that falls silent loses its turn.
+
+The simulator never runs below level 3. A build that was held at level 2 passed 6,000 shrunk seeds after the fix.
+
+### A leader whose disk has stalled and whose clock is slow
+
+`at_length_restarts_are_not_felt` failed in one case. Raft makes no change of members until the leader's disk has the
+last. Followers doubted a leader only once it said that its disk had stalled, and it judged that by its host's clock. They
+now also doubt one whose disk has lacked, for a second, a change that their own has. That alone did not mend the case: each reset
+link had started a follower's count afresh, so the count now stands still instead. The seat is back after 1.9 s, and all
+1,200 cases pass.
+
+The new voter serves at once, but `status` shows it as joining until the slow node admits its stall.
+
+### What clients saw
+
+The workloads were drawn as before, for 40 s at 15,000 calls a second, in cells of three or five voters with up to 150,000
+dormant records. In the shrunk builds a round of two was large, and checkpoints, files of records and snapshots came often.
+
+| Build | Runs | Calls recorded | Faults | Violations | Failed writes |
+|---|---|---|---|---|---|
+| Before the fixes | 7 | 4,325,755 | 267 | 0 | 0 |
+| With the first, shrunk | 7 | 4,308,913 | 286 | 0 | 0 |
+| With the first, at 75,000 calls a second | 3 | 3,055,802 | 151 | 0 | 132,923, in one run |
+| About the time of the second | 4 | 2,462,411 | 166 | 0 | 0 |
+| With both; one run at 50,000 a second | 4 | 2,895,918 | 177 | 0 | 0 |
+| With both, shrunk | 2 | 1,234,963 | 96 | 0 | 0 |
+
+In the run with failures the machine was shared with compilers, and the fleet's own threads were 10 s late. The same seed
+failed no write when they were 0.7 s late. We did not trace it further. The driver, which keeps no history, sent three
+voters 700,000 writes a second through seven faults, and no reply was wrong. The four scripted reproducers pass, as do 3,000 new
+shrunk seeds with both fixes. With the first, the storm on one core refused none of its 6,000 boots.
+
+### The changed fault tests
+
+| Test | Why it is as strict |
+|---|---|
+| A boot ends at the seventh bad welcome | No bad welcome is ever accepted. The test pins both six and seven, with the same error. |
+| A hello that is shed keeps its place | A second gateway must say "busy" first, and the assertions are the same. |
+| A machine that floods with launches | It is allowed fewer. |
+| A cell is closed only on a node's word | It asserts the exact verdict, and one more case. |
+| The simulator's thief | It only gained an attack. |
+| Lone agents in the progress checks | They are back with the old limits and the old share of boots, as cases of their own. The long form passes. |
+| The pace of packets and of launches | Their figures follow the new constants. One equality became a range of one gap. |
+| The ignored sweep of 40,000 shrunk seeds | It is gone, and `sim --shrunk` runs the same seeds. |
+
+Not reached: the targets' waits, on a machine with no idle core; a record of clients while nodes of two releases share a
+cell, beyond the upgrade tests; and forged welcomes among seven voters, where three hostile hosts might reach the seventh.
