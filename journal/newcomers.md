@@ -19,6 +19,9 @@ One voter's word admits and promotes. Asking for a majority fails with seven vot
 two sound followers and a hostile one. The word of a hostile voter gains little, since a node displaces only the voter on
 its own machine. Eviction is the step that does harm, so it takes a majority. No opinion is a reason to doubt a leader.
 
+At first an opinion did not say whom the newcomer would displace. Just after one clone had won a seat, the leader could admit another on a word that was a heartbeat old,
+and then evict it, which ended that process. The test of five racing clones caught this once, on a busy machine. An opinion now lapses when the seat's voter changes.
+
 Reading the reconciler as its host would showed two more ways to keep a seat empty.
 
 - Evictions and admissions went before a change of voters, and that waited for any learner that was just arriving. One

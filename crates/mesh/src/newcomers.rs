@@ -9,6 +9,7 @@ use crate::failure_detector::FailureDetector;
 use crate::state::{Holder, Peer, State};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
+use tallyguard_protocol::ids::MemberId;
 
 /// A linked voter that is unhealthy for this long gives way to a newcomer on its machine.
 const NEWCOMER_AFTER: Duration = Duration::from_millis(500);
@@ -24,6 +25,8 @@ pub(crate) enum Opinion {
     Asks {
         peer: Peer,
         level: u8,
+        /// The seat's voter, so that the opinion lapses once another node has won the seat.
+        displaces: Option<MemberId>,
     },
     /// It has caught up, and its seat has no healthy voter.
     IsReady(Holder),
@@ -51,7 +54,8 @@ impl Newcomers<'_> {
         let heard = self.failure_detector.heard().filter(|(_, it)| it.membership_proof.is_none());
         heard.filter_map(|(&peer, heartbeat)| {
             let seat = self.state.seat_for_stranger(&peer, heartbeat.level)?;
-            Some((Opinion::Asks { peer, level: heartbeat.level }, seat))
+            let displaces = self.state.voter_on(seat);
+            Some((Opinion::Asks { peer, level: heartbeat.level, displaces }, seat))
         })
     }
 
@@ -97,6 +101,10 @@ impl Newcomers<'_> {
 }
 
 impl State {
+    pub fn voter_on(&self, seat: u16) -> Option<MemberId> {
+        self.membership.voter_of(seat).map(|voter| voter.peer.member)
+    }
+
     pub fn is_admissible(&self, holder: &Holder) -> bool {
         self.seat_for(&holder.peer) == Some(holder.seat)
     }

@@ -149,8 +149,9 @@ impl Reconciler<'_> {
     /// The nodes that ask to be admitted and could be, each with its seat.
     fn newcomers(&self) -> impl Iterator<Item = (Peer, u16)> {
         self.all_opinions().filter_map(|opinion| {
-            let Opinion::Asks { peer, level } = opinion else { return None };
-            Some((peer, self.state.seat_for_stranger(&peer, level)?))
+            let Opinion::Asks { peer, level, displaces } = opinion else { return None };
+            let seat = self.state.seat_for_stranger(&peer, level)?;
+            (displaces == self.state.voter_on(seat)).then_some((peer, seat))
         })
     }
 

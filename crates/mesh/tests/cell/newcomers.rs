@@ -224,3 +224,19 @@ fn a_leader_that_stalls_its_disk_slows_its_clock_and_resets_links_keeps_no_seat_
     let (advance, written) = crate::quorum::next_write(record);
     assert_eq!(cell.ask(joiner, owner, advance), crate::quorum::live(written));
 }
+
+/// A clone that is admitted too late is evicted again, which ends it.
+#[test]
+fn clones_that_lose_the_race_for_a_seat_are_not_admitted_on_an_old_opinion() {
+    for moment in 0..20 {
+        let mut cell = Cell::found(5, 0);
+        let original = cell.leader().unwrap();
+        let seat = cell.node(original).seat;
+        let clones = [(); 3].map(|()| cell.join(seat, 1));
+        cell.run(200 + moment);
+        cell.kill(original);
+        cell.run(2000);
+        assert!(cell.view().healthy);
+        assert!(clones.iter().all(|clone| cell.nodes.contains_key(clone)), "{moment} ms");
+    }
+}
