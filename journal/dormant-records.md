@@ -64,6 +64,7 @@ The runs of a build shared a cell, so all but the first also folded the tips tha
 | | Keyhold's fleet, with a rejoin on a link of 50 MB/s, three times | 9 to 13 | 123, 199 and 121, in the drain |
 
 Keyhold's 40,000 tips were too few to be paced. Now every drain among a million records is. With that, the same rejoin on one busy machine had 39 ms, but that does not tell the drain from the slow link.
+Two more runs on separate machines did not confirm the gain. Their rejoins had 138 and 182 ms, but the seconds round them had p99s of 26 to 42 ms and waits of up to 128, and the fleet itself was 5 ms late. Minutes later a new cell had 12 ms there, and 0.2 had 16. Whether the machines or the dormant records were to blame is not known.
 
 **At 1,600,000 a second the core's thread was 75% busy, where a cell with no dormant records had about half at 2,000,000.** We took it for the lookups, since each busy record lies on a page of its own. So "Keep a packed copy of a large cell's busy records" was
 switched on and off every 4 s within one run. Taking a request went from 870 ns to 790, the thread from 76% to 72%, and the mean of the seconds' p99s from 40 ms to 35. That was too little for a second copy of the state, and it was removed.
@@ -101,19 +102,21 @@ Seconds from the restart, with 10,000,000 records. Each row is one run.
 | The same at 800,000 | 0.9 | 1.5 | 0.5 | 2.8 |
 | **Separate machines: Keyhold's fleet, 50 MB/s, down for 40 s** | 0.8 | 1.8 | 0.6 | 3.2 |
 | The same, down for 4 s, twice | 0.7, 0.8 | 1.3, 1.4 | 0.5, 0.4 | 2.5, 2.7 |
+| The last build, killed within 15 s of the fill's end, down for 60 s | 0.9 | 5.8 | 0.5 | **7.3** |
+| The last build, in the same cell, down for 4 s | 0.9 | 1.3 | 0.6 | 2.8 |
 
-The cluster's time did not allow a whole minute down, or release 0.2 in turn. Busy volumes are not folded while a node is down, so the length should matter little.
+In the run of 7.3 s the node's last checkpoint had 9,353,216 records, and the rest were only in its log. That run is also the only one with a whole minute down, but busy volumes are not folded meanwhile, so the length should matter little. Release 0.2 did not run in turn.
 
-The joiner's peak was 1,570 to 2,000 MiB, where it had been up to 3,291. The peak of a whole run is still 2,240 to 2,890 MiB, and comes before any restart. A cell that fills at 150,000 records a second or more grows by a
+The joiner's peak was 1,570 to 2,000 MiB, or 2,670 in the slow run, where it had been up to 3,291. The peak of a whole run is still 2,240 to 2,890 MiB, and comes before any restart. A cell that fills at 150,000 records a second or more grows by a
 quarter while it writes its file of all records, and holds that growth in layers and in the changed records too. Taking one snapshot at a time did not lower it, and writing the file in steps four times as large lowered it by little.
 
-Three options were not built, since the aim was met without them.
+Three options were not built. The last is the one that the slow run needs.
 
 | Option | What it would gain, and cost |
 |---|---|
 | Patch while reading, and write while patching | About a second each. The log would have to take a checkpoint that may never be finished. |
 | Keep the old launch's verified files, under new names | The checkpoint's second, and its room on the disk. The new log would rest on files that this launch never wrote or saw synced. |
-| Also replay the old log after its checkpoint | Up to 64 MiB of changes that are now fetched again. One run that was killed just after a quick fill lacked 7% of the records, and took 6.3 s to patch on the slow link. |
+| Also replay the old log after its checkpoint | The changes since that checkpoint, which are now fetched again with their whole buckets. Two nodes that were killed just after a quick fill lacked 7% of the records, and took 6 s to patch on the slow link. |
 
 ## A second reading
 

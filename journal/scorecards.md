@@ -68,7 +68,7 @@ located but not fully traced.
 
 | Target | Result |
 |---|---|
-| A node that kept its disk votes within 5 s, on a link of 50 MB/s | Met: 3.2, 2.5 and 2.7 s, after 40, 4 and 4 s down. Release 0.2 took 18 to 23 s on other machines. |
+| A node that kept its disk votes within 5 s, on a link of 50 MB/s | Met in four runs of five: 3.2, 2.5, 2.7 and 2.8 s, after 4 to 40 s down. **Missed** in the only one with a whole minute down: 7.3 s, by a node that died before it had a checkpoint of the last 650,000 records. Release 0.2 took 18 to 23 s on other machines. |
 | `tenfold.toml` within the bound, on one cell | **Missed**. In one run with the driver, the cell acked 3,890,000 a second with a p99 of 1 s, and 0.5% failed. Requests queue in front of the core's thread. The real fleet needs about 35 machines, and has not run it. |
 | No wait over 50 ms when a node loses power and rejoins, at 80% of the highest rate | **Missed**: 53 and 52 ms at 800,000 a second, each in the drain. With these records that rate is already outside the bound. |
 
