@@ -84,7 +84,8 @@ impl StateMachine {
             Some(DecidedOrder { outcome: None, .. }) => return Err(OrderRefused::InProgress),
             _ => {}
         }
-        if vetted.signed.signer_serial() < self.state.floors.signer {
+        // An order whose number is used may have been carried out before its key was retired.
+        if sequence >= next && vetted.signed.signer_serial() < self.state.floors.signer {
             return Err(OrderRefused::SignerRetired);
         }
         if sequence != next {

@@ -178,3 +178,18 @@ fn a_cell_remembers_its_latest_orders_through_a_recovery() {
     assert_eq!(last.kind, Some(OrderKind::Seats));
     assert!(matches!(last.outcome, Some(Err(OrderRefused::Seats(_)))));
 }
+
+#[test]
+fn a_repeat_of_an_order_that_was_carried_out_is_not_refused_for_its_retired_key() {
+    let mut cell = Cell::found(3, 0);
+    let retired = cell.keys.signer.clone();
+    let done = cell.give(Action::CancelPermit);
+    cell.run(100);
+    cell.keys.signer = cell.keys.signer(2);
+    cell.order(Action::SignerFloor(2)).unwrap();
+
+    cell.keys.signer = retired;
+    let next = done.sequence + 2;
+    assert_eq!(cell.send_order(done), Err(OrderRefused::Sequence { next }));
+    assert_eq!(cell.order(Action::CancelPermit), Err(OrderRefused::SignerRetired));
+}
