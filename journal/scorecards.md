@@ -157,7 +157,7 @@ acked 50,000 writes a second on one volume with a p99 of 2.7 ms.
 | A put from Python within 1.2 times Rust's | Met: at most 1.02 |
 | 64 callers from C reach 0.8 times Rust's rate | Met: 0.94 to 1.09 |
 | 64 callers from Python reach 15 times one caller's rate | Met by threads, at 18 to 35, and by `asyncio`, at 26 to 52. [**Missed**](many-callers.md#large-values) by both for values of 50 kB, as by Rust. With 1,000 of them they reach 7 to 8. |
-| Their p99 is within 10 times one caller's median | Met in every language, at 2 to 9. **Missed** for 1,000 values of 50 kB, at 18 to 35. A run beside compilers, at a load of 50, missed it elsewhere too. |
+| Their p99 is within 10 times one caller's median | Met in every language, at 2 to 9. **Missed** for 1,000 values of 50 kB, at 18 to 35, and by threads for one such value. A run beside compilers, at a load of 50, missed it elsewhere too. |
 | A one-row commit within 1.5 times a put | At the limit: a statement takes 1.47 to 1.49, but 1.51 and 1.52 from Rust and C in a database of 200 MiB, which is **missed**. It is confirmed and then committed, so it takes two round trips. A closure takes one. |
 | A bulk load within 1.25 times plain SQLite | Met for large rows, and for 400,000 small ones from C and Python. [**Missed**](sqlite-speed.md) for those from Rust, at 1.39, and for 10,000 rows, at 1.30 to 1.47. |
 | 64 SQLite connections reach 10 times one connection's rate, with a p99 within 10 times its median | On a busy machine, the rate is met from Rust and C by statements, closures and updates inside `BEGIN`, and by Python's statements in 11 runs of 12. **Missed** by Python's closures, at 4.7 to 6.0, or 7.5 to 8.5 on a shared connection, and in most runs by Django. The p99 is met in most cases from Rust and C. It is **missed** by C's closures on one row, by Rust's updates inside `BEGIN` on one small row, and mostly from Python. |

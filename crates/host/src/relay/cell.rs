@@ -119,7 +119,7 @@ impl CellRoute {
 
     /// When `path` counts as stalled, unless its link speaks first: frozen, cut off or far slower
     /// than it was. Its probe is then overdue by twice what another link's usually are, so one that
-    /// flaps earns no patience. A relay that keeps moving its requests goes by the other's slowest
+    /// flaps is given no longer. A relay that keeps moving its requests goes by the other's slowest
     /// probe instead, if the two are alike, so links that are all overloaded are not abandoned in turn.
     pub fn stalls_at(&self, path: &Path, links: &[Upstream], now: Instant) -> Option<Instant> {
         let link = &links[path.link];

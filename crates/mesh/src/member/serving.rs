@@ -72,11 +72,11 @@ impl<T> Member<T> {
         let state = self.state_machine.state();
         let hears_another = (state.membership.voters.iter())
             .any(|&voter| voter != self.me && failure_detector.has_heard(voter, SPLIT_OFF));
-        let patience = if hears_another { SPLIT_OFF } else { OUT_OF_TOUCH };
+        let within = if hears_another { SPLIT_OFF } else { OUT_OF_TOUCH };
         let serves = !self.halted
             && state.is_active()
             && state.membership.votes(self.me)
-            && failure_detector.hears_majority(&state.membership, patience)
+            && failure_detector.hears_majority(&state.membership, within)
             && !self.is_lagging(now)
             && !self.consensus.disk_is_backed_up();
         if std::mem::replace(&mut self.serves, serves) && !serves {
