@@ -120,3 +120,13 @@ against the 2,000 seeds of the tests.
 
 The first of the two misses needed hosts that withhold logs, and the second needed nodes that take long bursts of input between polls. Both were added in 7fa96c6.
 One in 2,000 is thin: after a change to the mesh, run tens of thousands of seeds and not just the tests.
+
+## A million seeds with stolen keys
+
+At "Say what is known of the misaimed strikes", 7 of 1,000,020 seeds failed, and none of 42,000 shrunk ones. None lost a write or gave a program a wrong answer.
+
+In seed 598414 an order was carried out, and a repeat of it was then refused for its retired key. A used number is now reported first.
+
+In the other six a stolen signing key halted one node: 314721, 327603, 558775, 702815, 871387 and 925084. **That is not mended.** We read four of them, and in each the node had no vote and an old view.
+One was a lagging spare, whose voters had been replaced. Three had not joined, and the last heartbeats that they had from most peers showed no state. Each therefore took the cell's majority for restarted.
+Counting silent peers as members would mend only two of the four. The next thing to try is a roll call before the node obeys.
