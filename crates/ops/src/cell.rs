@@ -2,13 +2,13 @@
 
 use crate::config::{CellConfig, Name, SeatConfig};
 use crate::document::{Document, exists};
+use crate::hearsay::Hearsay;
 use crate::invalid;
 use crate::waiting::in_parallel;
 use anyhow::Result;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use tallyguard_control::admin_client::{AdminError, ask};
-use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::admin::AdminRequest;
 use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::cell::GenesisRules;
 use tallyguard_protocol::founding::{Charter, VerifiedCharter};
@@ -143,17 +143,7 @@ impl Cell {
         &self,
         request: &AdminRequest,
         timeout: Duration,
-    ) -> Vec<(&SeatConfig, Result<AdminReply, AdminError>)> {
-        in_parallel(&self.seats, |seat| (seat, ask(&seat.client, request, timeout)))
-    }
-}
-
-/// Why a node's reply is not the one that was hoped for.
-pub(crate) fn complaint(reply: &Result<AdminReply, AdminError>) -> String {
-    match reply {
-        Ok(AdminReply::Refused(reason)) => reason.escape_debug().to_string(),
-        Ok(AdminReply::NotLeader) => "it is not the leader".into(),
-        Ok(_) => "it answered another question".into(),
-        Err(error) => error.to_string(),
+    ) -> Vec<(&SeatConfig, Hearsay)> {
+        in_parallel(&self.seats, |seat| (seat, Hearsay::ask(&seat.client, request, timeout)))
     }
 }

@@ -3,7 +3,7 @@
 //! Fresh nodes make offers, a [`Proposal`] is drafted from them, and the roots sign it.
 //! Then [`crate::install`] starts it on those same nodes.
 
-use crate::cell::{ANSWER_TIMEOUT, Cell, complaint};
+use crate::cell::{ANSWER_TIMEOUT, Cell};
 use crate::config::SeatConfig;
 use crate::document::{Document, create_dir, exists};
 use crate::names::Names;
@@ -83,14 +83,14 @@ fn collect_offers(cell: &Cell, rules: &GenesisRules) -> (Vec<EnclaveSigned<Offer
     let (mut offers, mut absent, nonce) = (Vec::new(), Vec::new(), Hash::random());
     for (config, reply) in cell.ask_all(&AdminRequest::Offer { nonce }, ANSWER_TIMEOUT) {
         let Some(seat) = rules.seats.iter().find(|seat| seat.id == config.id) else { continue };
-        let offer = match reply {
-            Ok(AdminReply::Offer(offer)) if offer.statement.unverified().nonce != nonce => {
+        let offer = match reply.signed() {
+            Some(AdminReply::Offer(offer)) if offer.statement.unverified().nonce != nonce => {
                 Err(BadOffer::Replayed.to_string())
             }
-            Ok(AdminReply::Offer(offer)) => check_offer(rules, None, seat, &offer)
-                .map(|()| *offer)
+            Some(AdminReply::Offer(offer)) => check_offer(rules, None, seat, offer)
+                .map(|()| (**offer).clone())
                 .map_err(|why| why.to_string()),
-            other => Err(complaint(&other)),
+            _ => Err(reply.note()),
         };
         match offer {
             Ok(offer) => offers.push(offer),

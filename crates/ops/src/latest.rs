@@ -89,7 +89,7 @@ pub fn check(cell: &Cell) -> Result<bool> {
     directory::read_identities(cell)?.check_is_latest(&charter)?;
     let mut serves = false;
     for (_, reply) in cell.ask_all(&challenge.request(), ANSWER_TIMEOUT) {
-        let Ok(AdminReply::Inspection(answer)) = reply else { continue };
+        let Some(AdminReply::Inspection(answer)) = reply.signed() else { continue };
         let Ok((signer, seen)) = answer.verify(&cell.authority) else { continue };
         // Only an identity that was activated signs such an answer, so a later one's need not be
         // fresh. One of the same generation comes of founding the cell twice, and may be long dead.
@@ -107,7 +107,7 @@ pub fn check(cell: &Cell) -> Result<bool> {
                 signer.generation
             ));
         }
-        serves |= challenge.verify(&charter, &answer).is_ok();
+        serves |= challenge.verify(&charter, answer).is_ok();
     }
     Ok(serves)
 }

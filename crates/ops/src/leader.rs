@@ -1,6 +1,6 @@
 //! Asking a cell's leader. Only what the cell has signed is believed.
 
-use crate::cell::{Cell, complaint};
+use crate::cell::Cell;
 use crate::receipts::Receipts;
 use crate::seat_line::SeatLine;
 use crate::status;
@@ -10,7 +10,6 @@ use crate::{floor_records, invalid, unavailable};
 use anyhow::{Context, Result, anyhow};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
-use tallyguard_control::admin_client::AdminError;
 use tallyguard_protocol::activation::{RootConfirmation, SignedActivation};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest, Inspection, Page, Review};
 use tallyguard_protocol::authority::Signer;
@@ -240,13 +239,14 @@ impl Leader {
             for _ in 0..self.cell.seats.len() {
                 let seat = &self.cell.seats[self.likely];
                 let reply = self.lines[self.likely].ask(request, answer_timeout);
-                if let Some(believed) = reply.as_ref().ok().and_then(|reply| accept(self, reply)) {
+                if let Some(believed) = reply.signed().and_then(|reply| accept(self, reply)) {
                     return Ok(believed);
                 }
-                self.silent.extend(reply.is_err().then_some(self.likely));
-                was_slow |= matches!(reply, Err(AdminError::TimedOut));
-                refused |= matches!(reply, Ok(AdminReply::Refused(_)));
-                complaints.push(format!("seat {}: {}", seat.id, complaint(&reply)));
+                self.silent.extend(reply.is_missing().then_some(self.likely));
+                was_slow |= reply.timed_out();
+                complaints.push(format!("seat {}: {}", seat.id, reply.note()));
+                let word = reply.believe_because("it only chooses the exit code");
+                refused |= matches!(word, Ok(AdminReply::Refused(_)));
                 self.likely = (self.likely + 1) % self.cell.seats.len();
             }
             // Each attempt starts afresh, so a leader that is always slower would never be heard.

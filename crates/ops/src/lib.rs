@@ -18,6 +18,7 @@ mod first_program;
 pub mod floor_records;
 pub mod floors;
 pub mod founding;
+pub mod hearsay;
 pub mod holder;
 pub mod image;
 pub mod install;

@@ -1,14 +1,14 @@
 //! Drafting a plan: finding the identity to recover, and asking the recovery nodes for its logs.
 
-use crate::cell::{ANSWER_TIMEOUT, Cell, complaint};
+use crate::cell::{ANSWER_TIMEOUT, Cell};
 use crate::document::Document;
 use crate::founding::enrolled_seat;
+use crate::hearsay::Hearsay;
 use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, directory, floor_records, latest, unavailable};
 use anyhow::Result;
 use serde::Serialize;
 use std::time::Duration;
-use tallyguard_control::admin_client::ask;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::Seat;
 use tallyguard_protocol::founding::{DraftError, LogPosition, LogSummary, VerifiedCharter};
@@ -134,17 +134,16 @@ pub fn survey(
 
 fn offer_of(cell: &Cell, old: &VerifiedCharter, seat: &Seat) -> Result<SeatOffer, String> {
     let (nonce, config) = (Hash::random(), cell.seat(seat.id).map_err(|why| why.to_string())?);
-    let offer = match ask(&config.client, &AdminRequest::Offer { nonce }, ANSWER_TIMEOUT) {
-        Ok(AdminReply::Offer(offer)) => *offer,
-        other => return Err(complaint(&other)),
-    };
-    match ask(&config.client, &AdminRequest::LoggedFloors, ANSWER_TIMEOUT) {
-        Ok(AdminReply::LoggedFloors(floors)) => {
-            SeatOffer::verify(old, seat, nonce, offer, *floors).map_err(|why| why.to_string())
+    let reply = Hearsay::ask(&config.client, &AdminRequest::Offer { nonce }, ANSWER_TIMEOUT);
+    let Some(AdminReply::Offer(offer)) = reply.signed().cloned() else { return Err(reply.note()) };
+    let reply = Hearsay::ask(&config.client, &AdminRequest::LoggedFloors, ANSWER_TIMEOUT);
+    match reply.signed().cloned() {
+        Some(AdminReply::LoggedFloors(floors)) => {
+            SeatOffer::verify(old, seat, nonce, *offer, *floors).map_err(|why| why.to_string())
         }
-        other => Err(format!(
+        _ => Err(format!(
             "it did not list its floors ({}); if it runs release 0.2, start it with this release",
-            complaint(&other)
+            reply.note()
         )),
     }
 }

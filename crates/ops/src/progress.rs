@@ -3,6 +3,7 @@
 use crate::cell::Cell;
 use crate::config::SeatConfig;
 use crate::directory;
+use crate::hearsay::Hearsay;
 use crate::leader::Leader;
 use anyhow::Result;
 use std::time::Duration;
@@ -28,8 +29,10 @@ pub enum NextStep {
 /// A plan on file is kept only if it leaves out the seats in `without`, and has any `waiver` asked for.
 pub fn next_step(cell: &Cell, without: &[SeatId], waiver: bool) -> Result<NextStep> {
     let (directory, current) = (directory::read(cell)?, cell.verified_charter()?);
-    let status = |(seat, reply): (&SeatConfig, _)| match reply {
-        Ok(AdminReply::Status(status)) => Some((seat.id, *status)),
+    let status = |(seat, reply): (&SeatConfig, Hearsay)| match reply
+        .believe_because("it only suggests a step")
+    {
+        Ok(AdminReply::Status(status)) => Some((seat.id, (**status).clone())),
         _ => None,
     };
     let nodes: Vec<_> = cell

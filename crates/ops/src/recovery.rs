@@ -1,8 +1,9 @@
 //! The start of a recovery: finding the identity to recover, and halting its nodes.
 
-use crate::cell::{Cell, complaint};
+use crate::cell::Cell;
 use crate::config::SeatConfig;
 use crate::document::Document;
+use crate::hearsay::Hearsay;
 use crate::keys::ForRoots;
 use crate::leader::Leader;
 use crate::{directory, invalid, keys, latest, unavailable};
@@ -35,12 +36,12 @@ pub fn draft_halt(cell: &Cell, timeout: Duration) -> Result<(ForRoots<RootHalt>,
     let replies = cell.ask_all(&AdminRequest::RootHaltChallenge, timeout);
     let challenges = Vec::from_iter(replies.iter().filter_map(|(_, reply)| challenge_in(reply)));
     // A node of 0.1 or 0.2 cannot read the request, and obeys only an order without challenges.
-    let will_obey = |reply: &SeatReply| match reply {
+    let will_obey = |reply: &Hearsay| match reply.believe_because("it only names seats") {
         Ok(AdminReply::Refused(_)) | Err(AdminError::Malformed(_)) => challenges.is_empty(),
         _ => challenge_in(reply).is_some(),
     };
     let left_out = replies.iter().filter(|(_, reply)| !will_obey(reply));
-    let left_out = left_out.map(|(seat, reply)| format!("seat {}: {}", seat.id, complaint(reply)));
+    let left_out = left_out.map(|(seat, reply)| format!("seat {}: {}", seat.id, reply.note()));
     let left_out = Vec::from_iter(left_out);
     if left_out.len() == replies.len() {
         let why = left_out.join("; ");
@@ -50,10 +51,8 @@ pub fn draft_halt(cell: &Cell, timeout: Duration) -> Result<(ForRoots<RootHalt>,
     Ok((ForRoots { authority: cell.authority.clone(), statement }, left_out))
 }
 
-type SeatReply = Result<AdminReply, AdminError>;
-
-fn challenge_in(reply: &SeatReply) -> Option<Hash> {
-    match reply {
+fn challenge_in(reply: &Hearsay) -> Option<Hash> {
+    match reply.believe_because("a false challenge halts no node") {
         Ok(AdminReply::HaltChallenge(challenge)) => Some(*challenge),
         _ => None,
     }
@@ -80,7 +79,10 @@ pub fn halt(
     }
     let request = order.as_bare().map_or(AdminRequest::RootHalt(order), AdminRequest::Halt);
     let replies = cell.ask_all(&request, timeout);
-    let mut answers = replies.iter().filter_map(|(_, reply)| reply.as_ref().ok()).peekable();
+    let mut answers = replies
+        .iter()
+        .filter_map(|(_, reply)| reply.believe_because("no seat says otherwise").ok())
+        .peekable();
     if let Some(AdminReply::Refused(why)) = answers.peek().copied()
         && answers.all(|reply| matches!(reply, AdminReply::Refused(_)))
     {
@@ -111,11 +113,11 @@ pub fn halt_survivors(
     Ok(outcomes(cell.ask_all(&AdminRequest::HaltIfClosed(Box::new(order)), timeout)))
 }
 
-fn outcomes(replies: Vec<(&SeatConfig, SeatReply)>) -> Vec<(SeatId, Halting)> {
-    let outcome = |reply| match reply {
+fn outcomes(replies: Vec<(&SeatConfig, Hearsay)>) -> Vec<(SeatId, Halting)> {
+    let outcome = |reply: Hearsay| match reply.believe_because("each seat speaks of itself") {
         Ok(AdminReply::Done) => Halting::Done,
-        Ok(AdminReply::HaltedInMemory(fault)) => Halting::InMemory(fault),
-        other => Halting::Unconfirmed(complaint(&other)),
+        Ok(AdminReply::HaltedInMemory(fault)) => Halting::InMemory(*fault),
+        _ => Halting::Unconfirmed(reply.note()),
     };
     replies.into_iter().map(|(seat, reply)| (seat.id, outcome(reply))).collect()
 }

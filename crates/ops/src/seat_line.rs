@@ -2,12 +2,12 @@
 //! times looks them all up at once, and once.
 
 use crate::config::SeatConfig;
+use crate::hearsay::Hearsay;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::thread::JoinHandle;
 use std::time::Duration;
-use tallyguard_control::admin_client::{AdminError, ask_at};
-use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::admin::AdminRequest;
 
 /// The way to one seat's node.
 pub(crate) struct SeatLine {
@@ -30,24 +30,23 @@ impl SeatLine {
     }
 
     /// Waits for the first lookup, and then at most `timeout` for the reply.
-    pub fn ask(
-        &mut self,
-        request: &AdminRequest,
-        timeout: Duration,
-    ) -> Result<AdminReply, AdminError> {
-        let reply = self.take_lookup().and_then(|()| ask_at(&self.addresses, request, timeout));
-        if reply.is_err() {
+    pub fn ask(&mut self, request: &AdminRequest, timeout: Duration) -> Hearsay {
+        let reply = match self.take_lookup() {
+            Ok(()) => Hearsay::ask_at(&self.addresses, request, timeout),
+            Err(why) => Hearsay::unreachable(why),
+        };
+        if reply.is_missing() {
             // The name may have moved to another machine.
             self.look_up();
         }
         reply
     }
 
-    fn take_lookup(&mut self) -> Result<(), AdminError> {
+    fn take_lookup(&mut self) -> io::Result<()> {
         let is_needed = self.addresses.is_empty();
         if let Some(lookup) = self.lookup.take_if(|lookup| is_needed || lookup.is_finished()) {
             let found = lookup.join().expect("a lookup does not panic");
-            self.addresses = found.map_err(AdminError::Unreachable)?;
+            self.addresses = found?;
         }
         Ok(())
     }

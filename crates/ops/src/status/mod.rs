@@ -181,8 +181,9 @@ enum NoAnswer {
 }
 
 fn probe(line: &mut SeatLine) -> Result<NodeStatus, NoAnswer> {
-    match line.ask(&AdminRequest::Status, PROBE_TIMEOUT) {
-        Ok(AdminReply::Status(status)) => Ok(*status),
+    let reply = line.ask(&AdminRequest::Status, PROBE_TIMEOUT);
+    match reply.believe_because("the summary weighs it against the others") {
+        Ok(AdminReply::Status(status)) => Ok((**status).clone()),
         Err(AdminError::Unreachable(why)) if why.kind() == ErrorKind::ConnectionRefused => {
             Err(NoAnswer::Stopped)
         }

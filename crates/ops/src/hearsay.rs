@@ -1,0 +1,71 @@
+//! A node's reply, which its host can forge unless it is signed.
+//!
+//! What one host says may go into a message, or make a command try again. A command's outcome rests
+//! on a signature, or on the word of a majority.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+use tallyguard_control::admin_client::{self, AdminError};
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+
+/// What came back from one seat, if anything did.
+pub struct Hearsay(Result<AdminReply, AdminError>);
+
+impl Hearsay {
+    pub fn ask(address: &str, request: &AdminRequest, timeout: Duration) -> Self {
+        Self(admin_client::ask(address, request, timeout))
+    }
+
+    pub fn ask_at(addresses: &[SocketAddr], request: &AdminRequest, timeout: Duration) -> Self {
+        Self(admin_client::ask_at(addresses, request, timeout))
+    }
+
+    pub fn unreachable(why: std::io::Error) -> Self {
+        Self(Err(AdminError::Unreachable(why)))
+    }
+
+    /// The reply, if it is of a kind that bears a signature. The caller must verify that.
+    pub fn signed(&self) -> Option<&AdminReply> {
+        use AdminReply::*;
+        self.0.as_ref().ok().filter(|reply| match reply {
+            Offer(_) | LoggedFloors(_) | Inspection(_) | Receipt(_) | Review(_) | Events(_)
+            | Volumes(_) | Orders(_) | Moves(_) | DetailedEvents(_) => true,
+            Status(_) | Done | NotLeader | Refused(_) | HaltedInMemory(_) | HaltChallenge(_)
+            | AwaitingLogs(_) => false,
+        })
+    }
+
+    /// Why the reply is not the one that was hoped for, as text for a message.
+    pub fn note(&self) -> String {
+        match &self.0 {
+            Ok(AdminReply::Refused(reason)) => reason.escape_debug().to_string(),
+            Ok(AdminReply::NotLeader) => "it is not the leader".into(),
+            Ok(_) => "it answered another question".into(),
+            Err(error) => error.to_string(),
+        }
+    }
+
+    /// Whether more than half of `seats` gave a reply that passes `test`. Each of `replies` must
+    /// come from another seat.
+    pub fn majority<'a>(
+        replies: impl IntoIterator<Item = &'a Self>,
+        seats: usize,
+        test: impl Fn(&AdminReply) -> bool,
+    ) -> bool {
+        2 * replies.into_iter().filter(|reply| reply.0.as_ref().is_ok_and(&test)).count() > seats
+    }
+
+    /// Whether nothing came that could be read.
+    pub fn is_missing(&self) -> bool {
+        self.0.is_err()
+    }
+
+    pub fn timed_out(&self) -> bool {
+        matches!(self.0, Err(AdminError::TimedOut))
+    }
+
+    /// Takes one host's word. The caller says why a lie does no harm there.
+    pub fn believe_because(&self, _reason: &'static str) -> Result<&AdminReply, &AdminError> {
+        self.0.as_ref()
+    }
+}
