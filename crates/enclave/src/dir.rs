@@ -66,7 +66,7 @@ const WARY: OFlags =
 
 impl Dir {
     /// The most names that [`Self::list`] will hold in memory.
-    pub const MAX_ENTRIES: usize = 100_000;
+    pub const MAX_ENTRIES: usize = 1_000_000;
 
     /// For hosts, tests and tools. An enclave gets its directory from its platform.
     pub fn at(path: impl AsRef<Path>) -> io::Result<Self> {

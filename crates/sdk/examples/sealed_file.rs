@@ -1,4 +1,4 @@
-//! An encrypted file of any size on the bare API, which its host can neither roll back nor fork.
+//! An encrypted file of up to about a terabyte on the bare API, which its host can neither roll back nor fork.
 //!
 //! ```sh
 //! cargo build --release -p tallyguard-sdk --example sealed_file
@@ -12,6 +12,7 @@
 //! goes once the index names none of them. `--set crash_after=STEP` ends the process at a step.
 
 use std::collections::BTreeSet;
+use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::process::ExitCode;
@@ -20,7 +21,7 @@ use tallyguard_sdk::{Error, Refusal};
 
 const BLOCK_BYTES: u64 = 1 << 20;
 /// The host chooses a file's length, so no read is without a limit.
-const MAX_INDEX_BYTES: u64 = 256 << 20;
+const MAX_INDEX_BYTES: usize = 256 << 20;
 
 /// Where one sealed block is.
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -73,32 +74,34 @@ fn run() -> Result<(), Error> {
 fn load_index(head: &Head) -> Result<(Verified, Vec<Place>), Error> {
     let Some(counter) = head.counter() else { return Ok((head.verify_empty()?, Vec::new())) };
     let mut sealed = Vec::new();
-    head.open(counter, "index")?.take(MAX_INDEX_BYTES).read_to_end(&mut sealed)?;
+    head.open(counter, "index")?.take(MAX_INDEX_BYTES as u64).read_to_end(&mut sealed)?;
     let state = head.key("index")?.open(&sealed)?;
     let verified = head.verify(&state)?;
     let index: Vec<Place> = serde_json::from_slice(&state).map_err(io::Error::from)?;
-    // A copy that lacks a file must not take the volume from an owner that has it.
-    for counter in counters_in(&index) {
-        head.open(counter, "blocks")?;
+    // A copy that lacks a block must not take the volume from an owner that has it.
+    for place in &index {
+        place.read(&head.open(place.counter, "blocks")?)?;
     }
     Ok((verified, index))
 }
 
-fn counters_in(index: &[Place]) -> BTreeSet<u64> {
-    index.iter().map(|place| place.counter).collect()
+impl Place {
+    fn read(&self, blocks: &File) -> Result<Vec<u8>, Error> {
+        let mut sealed = vec![0; self.length];
+        match blocks.read_exact_at(&mut sealed, self.offset) {
+            // An old block opens with the same key. Only the index says which one is current.
+            Ok(()) if blake3::hash(&sealed) == self.hash => Ok(sealed),
+            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error.into()),
+            _ => Err(Refusal::Corrupt.because("a block is not the one that the index names")),
+        }
+    }
 }
 
 impl SealedFile {
     fn read(&self) -> Result<(), Error> {
         self.owner.confirm()?;
         for place in &self.index {
-            let mut sealed = vec![0; place.length];
-            let read =
-                self.owner.open(place.counter, "blocks")?.read_exact_at(&mut sealed, place.offset);
-            // An old block opens with the same key. Only the index says which one is current.
-            if read.is_err() || blake3::hash(&sealed) != place.hash {
-                return Err(Refusal::Corrupt.because("a block is not the one that the index names"));
-            }
+            let sealed = place.read(&self.owner.open(place.counter, "blocks")?)?;
             io::stdout().write_all(&self.key.open(&sealed)?)?;
         }
         Ok(io::stdout().flush()?)
@@ -131,8 +134,13 @@ impl SealedFile {
         done("blocks");
 
         let state = serde_json::to_vec(&self.index).map_err(io::Error::from)?;
-        draft.replace("index")?.write_all(&self.owner.key("index")?.seal(&state))?;
-        let needed = counters_in(&self.index);
+        let sealed = self.owner.key("index")?.seal(&state);
+        if sealed.len() > MAX_INDEX_BYTES {
+            let (found, limit) = (sealed.len(), MAX_INDEX_BYTES);
+            return Err(Error::TooLarge { what: "index", found, limit });
+        }
+        draft.replace("index")?.write_all(&sealed)?;
+        let needed: BTreeSet<_> = self.index.iter().map(|place| place.counter).collect();
         for (counter, label) in self.owner.files() {
             if label == "blocks" && !needed.contains(&counter) {
                 draft.retire(counter, &label);

@@ -55,6 +55,14 @@ pub enum Error {
         /// The [limit](crate::limits) in bytes.
         limit: usize,
     },
+    /// Retire some files of the [bare API](crate::bare). The volume goes on.
+    #[error("the {what} would have over {limit} files")]
+    TooManyFiles {
+        /// The state or the directory.
+        what: &'static str,
+        /// The [limit](crate::limits).
+        limit: usize,
+    },
     /// Mend the caller. The volume goes on.
     #[error("{0}")]
     BadRequest(String),
@@ -137,7 +145,7 @@ pub enum Refusal {
 pub enum Code {
     /// [`Error::Io`].
     Io,
-    /// [`Error::TooLarge`].
+    /// [`Error::TooLarge`] or [`Error::TooManyFiles`].
     TooLarge,
     /// [`Error::BadRequest`], [`Error::Closed`] or [`Error::BadLaunch`].
     BadRequest,
@@ -181,7 +189,7 @@ impl Error {
             Self::InDoubt(cause) | Self::RolledBack(cause) => cause.code(),
             Self::Fenced => Code::Fenced,
             Self::Alarm { reason, .. } => (*reason).into(),
-            Self::TooLarge { .. } => Code::TooLarge,
+            Self::TooLarge { .. } | Self::TooManyFiles { .. } => Code::TooLarge,
             Self::BadRequest(_) | Self::Closed | Self::BadLaunch(_) => Code::BadRequest,
             Self::Io(_) => Code::Io,
         }
@@ -201,7 +209,8 @@ impl Error {
     pub fn is_fatal(&self) -> bool {
         match self {
             Self::InDoubt(cause) | Self::RolledBack(cause) => cause.is_fatal(),
-            Self::Unavailable(_) | Self::TooLarge { .. } | Self::BadRequest(_) => false,
+            Self::Unavailable(_) | Self::BadRequest(_) => false,
+            Self::TooLarge { .. } | Self::TooManyFiles { .. } => false,
             _ => true,
         }
     }

@@ -1,6 +1,7 @@
 //! How much a volume takes. Past a limit the call fails, and the volume is as it was.
 
 use crate::Error;
+use tallyguard_enclave::Dir;
 
 /// The longest key, in bytes.
 pub const MAX_KEY: usize = 1 << 10;
@@ -14,8 +15,11 @@ pub const MAX_TRANSACTION: usize = 64 << 20;
 pub const MAX_BACKLOG: usize = 64 << 20;
 /// A page of a scan takes no more keys once it has about this many bytes.
 pub const MAX_PAGE: usize = 1 << 20;
-/// A directory with more volume files than this is not an honest one.
+/// The files of one state of the [bare API](crate::bare). A key-value volume has far fewer.
 pub const MAX_FILES: usize = 100_000;
+/// A draft makes no file in a directory with this many entries, which include those of states that
+/// wait for their acks. A boot lists more, since fenced instances can add as many unseen.
+pub const MAX_DIRECTORY: usize = Dir::MAX_ENTRIES / 4;
 
 /// How full a volume is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

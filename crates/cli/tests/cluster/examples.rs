@@ -142,6 +142,42 @@ fn a_sealed_file_hides_its_content_and_refuses_an_old_copy_or_an_old_block() {
 }
 
 #[test]
+fn a_damaged_copy_of_a_sealed_file_cannot_take_the_volume_from_the_true_disk() {
+    let (file, content) = (SealedFile::new(), vec![b'x'; 3 * BLOCK]);
+    file.write(0, &content, "never");
+    fs::write(file.mesh.scratch("more"), b"more").unwrap();
+    for (name, keeps_its_length) in [("cut", false), ("zeroed", true)] {
+        let copy = copy_files(&file.disk, &file.mesh.scratch(name));
+        let blocks = files(&copy).into_iter().find(|it| it.extension().unwrap() == "blocks");
+        let blocks = File::options().write(true).open(blocks.unwrap()).unwrap();
+        let length = blocks.metadata().unwrap().len();
+        blocks.set_len(BLOCK as u64).unwrap();
+        if keeps_its_length {
+            blocks.set_len(length).unwrap();
+        }
+        let mut write = file.command(&copy);
+        write.args(["--", "write", "3"]).stdin(File::open(file.mesh.scratch("more")).unwrap());
+        let output = write.output().unwrap();
+        assert_eq!(output.status.code(), Some(5), "{name}: {output:?}");
+        assert!(file.read() == content, "{name}");
+    }
+}
+
+#[test]
+fn verify_raises_no_alarm_over_the_true_disk_of_a_program_that_keeps_its_own_files() {
+    let file = SealedFile::new();
+    file.write(0, b"kept", "never");
+    let verify = |volume, disk: &Path| {
+        run(file.mesh.command(&["volume", "verify", volume]).arg("--disk").arg(disk))
+    };
+    verify("file", &file.disk).fails(1, "keeps its own files");
+    fs::create_dir(file.mesh.scratch("empty")).unwrap();
+    verify("file", &file.mesh.scratch("empty")).fails(5, "missing");
+    verify("another", &file.disk).fails(5, "missing");
+    assert_eq!(file.read(), b"kept");
+}
+
+#[test]
 fn a_server_takes_its_address_from_its_host_and_frees_it_when_fenced_while_idle() {
     let (image, mesh) = (example("visit_counter"), Dev::start(&["--nodes", "3"]));
     let command = |settings: &[&str]| {

@@ -84,7 +84,8 @@ impl Draft {
     ///
     /// # Errors
     /// [`Error::BadRequest`] unless `label` is new to this draft and has 1 to 64 ASCII letters, digits,
-    /// dots, dashes and underscores. [`Error::Io`] ends the instance.
+    /// dots, dashes and underscores. [`Error::TooManyFiles`] if the directory has
+    /// [`MAX_DIRECTORY`](crate::limits::MAX_DIRECTORY) entries. [`Error::Io`] ends the instance.
     pub fn create(&mut self, label: &str) -> Result<File, Error> {
         let key = (self.counter, label.to_owned());
         let [file, to_sync] =
@@ -134,8 +135,9 @@ impl Draft {
     ///
     /// # Errors
     /// [`Error::BadRequest`] if the draft has no file to sync, or retires a file that it includes or
-    /// that is no earlier state's. [`Error::Io`] ends the instance, since after a failed sync nobody
-    /// knows what the disk holds.
+    /// that is no earlier state's. [`Error::TooManyFiles`] if the state grows past
+    /// [`MAX_FILES`](crate::limits::MAX_FILES). [`Error::Io`] ends the instance, since after a failed
+    /// sync nobody knows what the disk holds.
     pub fn sync(self, state: &[u8]) -> Result<Synced, Error> {
         if self.created.is_empty() && self.included.is_empty() {
             return Err(Error::BadRequest(
@@ -155,6 +157,7 @@ impl Draft {
     pub fn assume_durable(self, state: &[u8]) -> Result<Synced, Error> {
         self.check_retired()?;
         let files = &self.owner.files;
+        files.check_room(self.created.len(), &self.retired)?;
         let synced = files.sync_with(|| self.sync_files());
         synced.map_err(|error| self.owner.fail(Error::disk(error)))?;
         let digest = key::digest(&files.driver, self.counter, state)?;

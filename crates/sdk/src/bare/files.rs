@@ -1,16 +1,16 @@
 //! The files of a volume on the bare API. The program chooses their contents, and this their names.
-//!
-//! A name is `COUNTER-ACKED-TAG.LABEL`. The tag is a MAC of the rest, so a name proves that the file
-//! is this volume's own, and that write `ACKED` had been acked when the file was made.
 
 use crate::Error;
 use crate::driver::Driver;
+use crate::format::bare_name::{self, BareName};
+use crate::limits::{MAX_DIRECTORY, MAX_FILES};
 use crate::os::InheritedFiles;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use tallyguard_enclave::{Dir, DirSync, FileId};
+use tallyguard_protocol::keys::Secret;
 
 const MAX_LABEL: usize = 64;
 
@@ -42,6 +42,8 @@ pub(super) struct StateFiles {
     syncs: Mutex<SyncHistory>,
     /// Whether the listing had a well-formed name with a wrong tag, as another volume's files have.
     pub saw_foreign_file: bool,
+    /// How many names of the listing are not among the entries.
+    other_names: usize,
 }
 
 impl StateFiles {
@@ -49,12 +51,14 @@ impl StateFiles {
         let listed = dir.check_in_place().and_then(|()| dir.list()).map_err(Error::disk)?;
         let names = dir.prepare_sync().map_err(Error::disk)?;
         let (entries, syncs) = Default::default();
-        let mut files = Self { driver, dir, names, entries, syncs, saw_foreign_file: false };
+        let (saw_foreign_file, other_names) = (false, listed.len());
+        let mut files = Self { driver, dir, names, entries, syncs, saw_foreign_file, other_names };
         for name in listed {
             let Some((key, acked)) = parse(&name) else { continue };
             if files.name_of(&key, acked)? == name {
                 let entry = StateFile { name, acked, in_use: None, is_in_last_state: true };
                 files.entries().insert(key, entry);
+                files.other_names -= 1;
             } else {
                 files.saw_foreign_file = true;
             }
@@ -71,13 +75,12 @@ impl StateFiles {
     }
 
     fn name_of(&self, (counter, label): &FileKey, acked: u64) -> Result<String, Error> {
-        let named = format!("{counter:016x}-{acked:016x}");
-        Ok(format!("{named}-{}.{label}", self.tag(&format!("{named}.{label}"))?))
+        let name = BareName { counter: *counter, acked, label };
+        Ok(name.tagged(&self.mac(&name.untagged())?))
     }
 
-    fn tag(&self, text: &str) -> Result<String, Error> {
-        let mac = self.driver.derive("tallyguard bare file name", text.as_bytes())?;
-        Ok(format!("{:016x}", u64::from_le_bytes(std::array::from_fn(|at| mac.expose()[at]))))
+    fn mac(&self, text: &str) -> Result<Secret, Error> {
+        self.driver.derive(bare_name::PURPOSE, text.as_bytes())
     }
 
     /// None if there is no such file, or something other than a regular file has its name.
@@ -107,6 +110,17 @@ impl StateFiles {
         found.map(|(key, _)| key.clone())
     }
 
+    /// Refuses a state that grows past the limit. An earlier release may have stored a larger one.
+    pub fn check_room(&self, adds: usize, retires: &[FileKey]) -> Result<(), Error> {
+        let (entries, retires) = (self.entries(), BTreeSet::from_iter(retires));
+        let last = || entries.iter().filter(|(_, entry)| entry.is_in_last_state);
+        let next = || adds + last().filter(|(key, _)| !retires.contains(key)).count();
+        if entries.len() > MAX_FILES && next() > MAX_FILES.max(last().count()) {
+            return Err(Error::TooManyFiles { what: "state", limit: MAX_FILES });
+        }
+        Ok(())
+    }
+
     /// Notes that a state has been advanced to, which `adds` some files and `retires` others.
     pub fn note_advance(&self, adds: impl Iterator<Item = FileKey>, retires: &[FileKey]) {
         let mut entries = self.entries();
@@ -129,6 +143,9 @@ impl StateFiles {
         if self.entries().contains_key(&key) {
             return Err(Error::BadRequest(format!("this draft already has a file {label:?}")));
         }
+        if self.other_names + self.entries().len() >= MAX_DIRECTORY {
+            return Err(Error::TooManyFiles { what: "directory", limit: MAX_DIRECTORY });
+        }
         let name = self.name_of(&key, acked)?;
         let file = self.dir.create(&name).map_err(Error::disk)?;
         let second = self.dir.open(&name);
@@ -142,7 +159,8 @@ impl StateFiles {
         let earlier =
             |(key, entry): (&FileKey, &StateFile)| (key.0 <= counter).then(|| entry.name.clone());
         let names = self.entries().iter().filter_map(earlier).collect();
-        let synced = InheritedFiles::sync(&self.dir, &self.tag("")?, names).map_err(Error::disk)?;
+        let tag = bare_name::tag(&self.mac("")?);
+        let synced = InheritedFiles::sync(&self.dir, &tag, names).map_err(Error::disk)?;
         // An earlier launch may have put a copy in a file's place since the program opened it.
         synced
             .for_each_file(|name, file| self.note_replacement(name, file))
@@ -195,9 +213,7 @@ impl StateFiles {
 }
 
 fn parse(name: &str) -> Option<(FileKey, u64)> {
-    let (numbers, label) = name.split_once('.')?;
-    let mut numbers = numbers.split('-').map(|number| u64::from_str_radix(number, 16).ok());
-    Some(((numbers.next()??, label.into()), numbers.next()??))
+    BareName::parse(name).map(|name| ((name.counter, name.label.into()), name.acked))
 }
 
 pub(super) fn absent(counter: u64, label: &str) -> Error {

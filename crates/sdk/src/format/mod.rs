@@ -2,6 +2,7 @@
 //!
 #![cfg_attr(doc, doc = include_str!("volume-format.md"))]
 
+pub(crate) mod bare_name;
 pub(crate) mod chain;
 pub(crate) mod entry;
 pub(crate) mod file;

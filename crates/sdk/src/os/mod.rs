@@ -16,8 +16,9 @@ pub use signals::with_signals_blocked;
 pub use tcp_link::TcpLink;
 
 use crate::driver::Driver;
+use crate::format::bare_name;
 use crate::instance::Purpose;
-use crate::{Booted, Error, Options, Volume};
+use crate::{Booted, Code, Error, Options, Volume};
 use std::sync::Arc;
 use tallyguard_enclave::{DefaultPlatform, Enclave, Platform};
 
@@ -54,9 +55,19 @@ pub async fn open_in(enclave: Enclave) -> Result<Volume, Error> {
 /// Like [`crate::verify`], on the enclave's own directory.
 ///
 /// # Errors
-/// Those of [`open_in`].
+/// Those of [`open_in`], and [`Error::BadRequest`] if the volume is on the [bare API](crate::bare).
 pub async fn verify_in(enclave: Enclave) -> Result<Booted, Error> {
-    start(enclave, Purpose::Verify)?.booted().await
+    let (dir, key) = (enclave.dir.clone(), enclave.credentials.sealing_key.clone());
+    let verdict = start(enclave, Purpose::Verify)?.booted().await;
+    let blames_files = verdict.as_ref().is_err_and(|error| {
+        matches!(error.code(), Code::Missing | Code::Stale | Code::Forked | Code::Corrupt)
+    });
+    let is_bare = |name: &String| bare_name::is_own(name, &key);
+    if blames_files && dir.list().map_err(Error::disk)?.iter().any(is_bare) {
+        let why = "this volume keeps its own files, which only its program can check";
+        return Err(Error::BadRequest(why.into()));
+    }
+    verdict
 }
 
 fn start(enclave: Enclave, purpose: Purpose) -> Result<Arc<Driver>, Error> {

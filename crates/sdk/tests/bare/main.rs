@@ -1,6 +1,7 @@
 //! The bare API, on real directories and a mesh in memory.
 
 mod boots;
+mod bounds;
 mod writes;
 
 use std::fs;

@@ -41,6 +41,8 @@ enum Verb {
         name: String,
     },
     /// Check that a disk holds exactly the volume's latest acked state. It exits as a boot would.
+    ///
+    /// For a program that keeps its own files it has no verdict, and exits 1.
     Verify(Verify),
 }
 
