@@ -1,8 +1,8 @@
-//! What release 0.2 stored, sent and signed still has the same bytes and the same meaning.
+//! What releases 0.2 and 0.3 stored, sent and signed still has the same bytes and the same meaning.
 //!
 //! The binary formats have no field names, so two swapped fields would still decode. Each vector
 //! therefore holds its value as JSON too, by name. A later release may add names, but not lose one.
-//! `tests/release-0.2/README.md` says how the vectors were made. Never remake them.
+//! Each release's `README.md` in `tests/` says how the vectors were made. Never remake them.
 
 use crate::log::{LogRecord, ReplayedLog};
 use crate::message::PeerMessage;
@@ -11,21 +11,23 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use std::collections::BTreeMap;
-use tallyguard_protocol::activation::Activation;
+use tallyguard_protocol::activation::{Activation, RootConfirmation};
 use tallyguard_protocol::admin::{
-    AdminReply, AdminRequest, Inspection, ListedVolume, Page, Review,
+    AdminReply, AdminRequest, Inspection, ListedVolume, OpenMove, Page, Review,
 };
 use tallyguard_protocol::authority::Delegation;
 use tallyguard_protocol::cell::CellCertificate;
-use tallyguard_protocol::event::RecordedEvent;
-use tallyguard_protocol::founding::Offer;
+use tallyguard_protocol::event::{DetailedEvent, RecordedEvent};
+use tallyguard_protocol::founding::{LoggedFloors, Offer};
 use tallyguard_protocol::ids::{Hash, MemberId};
 use tallyguard_protocol::manifest::Manifest;
-use tallyguard_protocol::order::{Halt, Order, Receipt, SurvivorHalt};
+use tallyguard_protocol::order::{Halt, ListedOrder, Order, Receipt, RootHalt, SurvivorHalt};
 use tallyguard_protocol::signed::Statement;
 use tallyguard_protocol::token::{Enrolment, Token};
 use tallyguard_protocol::transfer::MigrationBatch;
 use tallyguard_protocol::wire::{self, Format};
+
+const RELEASES: [&str; 2] = ["0.2", "0.3"];
 
 /// Each leaf of a JSON value by its path, and the length of each list.
 type Leaves = BTreeMap<String, Value>;
@@ -56,8 +58,9 @@ fn assert_kept(released: &Leaves, today: &Leaves, place: &str) {
 }
 
 /// The lines of a fixture, each with a description of its place.
-fn lines<T: DeserializeOwned>(name: &str) -> Vec<(String, T)> {
-    let path = format!("{}/tests/release-0.2/{name}.jsonl", env!("CARGO_MANIFEST_DIR"));
+fn lines<T: DeserializeOwned>(release: &str, name: &str) -> Vec<(String, T)> {
+    let name = format!("release-{release}/{name}.jsonl");
+    let path = format!("{}/tests/{name}", env!("CARGO_MANIFEST_DIR"));
     let text = std::fs::read_to_string(path).unwrap();
     let parse = |(line, number)| (format!("{name}:{number}"), serde_json::from_str(line).unwrap());
     let lines: Vec<_> = text.lines().zip(1..).map(parse).collect();
@@ -74,7 +77,7 @@ struct Encoded {
 
 /// Nodes of two releases share a cell during an upgrade, so both directions must hold.
 fn assert_encodes_as_released<T: Serialize + DeserializeOwned>(name: &str, format: Format) {
-    for (place, Encoded { bytes, value }) in lines(name) {
+    for (place, Encoded { bytes, value }) in RELEASES.iter().flat_map(|it| lines(it, name)) {
         let decoded: T = format.decode(&bytes).unwrap_or_else(|why| panic!("{place}: {why}"));
         assert_kept(&leaves(value), &leaves(&decoded), &place);
         assert!(format.encode(&decoded) == bytes, "{place} is written differently");
@@ -108,10 +111,10 @@ struct Hashed {
 
 #[test]
 fn every_signed_statement_has_its_released_hash() {
-    fn hasher<T: Statement + DeserializeOwned>() -> (&'static str, fn(Value) -> Hash) {
-        (T::KIND, |value| serde_json::from_value::<T>(value).unwrap().hash())
+    fn hasher<T: Statement + DeserializeOwned>() -> (&'static str, fn(&Value) -> Option<Hash>) {
+        (T::KIND, |value| Some(T::deserialize(value).ok()?.hash()))
     }
-    let hashers = BTreeMap::from([
+    let hashers = [
         hasher::<Activation>(),
         hasher::<CellCertificate>(),
         hasher::<Delegation>(),
@@ -127,13 +130,22 @@ fn every_signed_statement_has_its_released_hash() {
         hasher::<Receipt>(),
         hasher::<Review>(),
         hasher::<SurvivorHalt>(),
-    ]);
-    for (place, Hashed { kind, hash, value }) in lines("statements") {
-        assert_eq!(hashers[&*kind](value), hash, "{place}, a {kind}");
+        hasher::<RootHalt>(),
+        hasher::<RootConfirmation>(),
+        hasher::<LoggedFloors>(),
+        hasher::<Page<DetailedEvent>>(),
+        hasher::<Page<ListedOrder>>(),
+        hasher::<Page<OpenMove>>(),
+    ];
+    let statements = RELEASES.iter().flat_map(|release| lines(release, "statements"));
+    for (place, Hashed { kind, hash, value }) in statements {
+        // Both forms of a halt order are of one kind.
+        let mut of_its_kind = hashers.iter().filter(|(name, _)| *name == kind);
+        assert!(of_its_kind.any(|(_, it)| it(&value) == Some(hash)), "{place}, a {kind}");
     }
 }
 
-/// One record of a real node's log, and how it changed what release 0.2 replays from that log.
+/// One record of a real node's log, and how it changed what its release replays from that log.
 #[derive(Deserialize)]
 struct Step {
     #[serde(with = "hex")]
@@ -147,6 +159,10 @@ fn replayed(records: &[LogRecord]) -> Leaves {
     let log = ReplayedLog::replay(MemberId([0; 8]), records.to_vec()).unwrap().unwrap();
     let state = log.state_machine.state();
     let mut value = serde_json::to_value(state).unwrap();
+    if let Some(level_3) = &state.level_3 {
+        value = value[0].take();
+        value["level_3"] = serde_json::json!(level_3);
+    }
     value["rows"] = serde_json::json!(BTreeMap::from_iter(state.rows.iter()));
     value["tips"] = serde_json::json!(BTreeMap::from_iter(log.tips.iter()));
     leaves(value)
@@ -155,9 +171,10 @@ fn replayed(records: &[LogRecord]) -> Leaves {
 /// Some prefixes end inside a freeze, a drain, a move or a change of voters.
 #[test]
 fn each_prefix_of_a_released_nodes_log_replays_to_the_same_state() {
-    for name in ["log-of-a-founder", "log-of-a-joiner", "log-of-a-destination"] {
+    let logs = ["log-of-a-founder", "log-of-a-joiner", "log-of-a-destination"];
+    for (release, name) in RELEASES.iter().flat_map(|release| logs.map(|log| (release, log))) {
         let (mut records, mut released) = (Vec::new(), Leaves::new());
-        for (place, Step { record, set, unset }) in lines(name) {
+        for (place, Step { record, set, unset }) in lines(release, name) {
             records.push(wire::NODE_LOG.decode(&record).unwrap());
             released.retain(|path, _| !unset.contains(path));
             released.extend(set);

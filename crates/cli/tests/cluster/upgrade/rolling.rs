@@ -1,18 +1,19 @@
-//! The upgrade page, run command for command on a mesh of release 0.2's real binaries.
+//! The upgrade page, run command for command on meshes of the real binaries of 0.2 and 0.3.
 
 use super::running::{assert_says, binary_of, old_kv, rehearse};
 use crate::runbooks::{BALANCE, RUNBOOKS};
 use crate::support::rehearsal::{LOADED, Rehearsal, assert_rehearsed, blocks};
 use crate::support::{Load, Program, eventually};
-use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
+use std::path::Path;
+use tallyguard_mesh::LEVEL;
 
 const PAGE: &str = "upgrading.md";
 
-static RELEASE: LazyLock<Option<PathBuf>> = LazyLock::new(|| binary_of("0.2"));
+const SET_UP_0_2: &str = include_str!("release-0.2/set-up.sh");
+const SET_UP_0_3: &str = include_str!("release-0.3/set-up.sh");
 
-fn set_up(release: &Path) -> (Rehearsal, Load) {
-    let operator = rehearse(release, include_str!("release-0.2/set-up.sh"));
+fn set_up(release: &Path, commands: &str) -> (Rehearsal, Load) {
+    let operator = rehearse(release, commands);
     let load = Load::start(LOADED.map(|volume| old_kv(&operator, release, volume)));
     (operator, load)
 }
@@ -32,20 +33,32 @@ fn replace_node(operator: &mut Rehearsal, seat: u8, release: &str) {
 
 #[test]
 fn every_heading_with_commands_is_rehearsed_here() {
-    assert_rehearsed(PAGE, include_str!("from_0_2.rs"));
+    assert_rehearsed(PAGE, include_str!("rolling.rs"));
 }
 
 #[test]
 fn a_loaded_mesh_of_release_0_2_is_upgraded_one_node_at_a_time_and_no_call_fails() {
-    let Some(release) = RELEASE.as_deref() else { return };
-    let (mut operator, load) = set_up(release);
+    let Some(release) = binary_of("0.2") else { return };
+    upgrade_under_load(&release, SET_UP_0_2, assert_a_staging_key_of_0_2_is_shut_out);
+}
+
+#[test]
+fn a_loaded_mesh_of_release_0_3_is_upgraded_one_node_at_a_time_and_no_call_fails() {
+    let Some(release) = binary_of("0.3") else { return };
+    upgrade_under_load(&release, SET_UP_0_3, |_, _| ());
+}
+
+fn upgrade_under_load(release: &Path, commands: &str, afterwards: fn(&mut Rehearsal, &Path)) {
+    let (mut operator, load) = set_up(release, commands);
     operator.shell(
         r#"cp -r host-1/account-1 snapshot
         echo '{"op": "put", "key": "later", "value": "1"}' | kv host-1 account-1"#,
     );
 
     operator.turn_to(PAGE, "Upgrade the nodes").rest();
-    eventually("the cell raises its level", || (level(&mut operator) == Some(3)).then_some(()));
+    eventually("the cell raises its level", || {
+        (level(&mut operator) == Some(LEVEL.into())).then_some(())
+    });
     let assert_old_programs_boot = |operator: &Rehearsal| {
         let mut old = Program::start(&mut old_kv(operator, release, "account-1")).booted();
         assert_eq!(old.get("later").unwrap(), "1");
@@ -57,7 +70,7 @@ fn a_loaded_mesh_of_release_0_2_is_upgraded_one_node_at_a_time_and_no_call_fails
     let written = load.stop_unharmed();
 
     assert_says(&operator.shell(&format!("sign_kv 2; {BALANCE}")), r#""value":"100""#, 1);
-    assert_a_staging_key_of_0_2_is_shut_out(&mut operator, release);
+    afterwards(&mut operator, release);
     operator.assert_kept(&written);
     let on_snapshot = "rm -r host-1/account-1; mv snapshot host-1/account-1
         kv host-1 account-1 || echo \"exit $?\"";
@@ -111,7 +124,7 @@ fn assert_a_staging_key_of_0_2_is_shut_out(operator: &mut Rehearsal, release: &P
 
 #[test]
 fn a_new_mesh_signs_no_program_that_could_not_check_its_nodes() {
-    let Some(release) = RELEASE.as_deref() else { return };
+    let Some(release) = binary_of("0.2") else { return };
     let refusal = Rehearsal::set_up().0.shell(&format!(
         "tallyguard manifest program --name kv --image {release:?} --security-version 1 \
           --volume account-1 --out manifests -- enclave kv 2>&1 || true"
@@ -119,23 +132,33 @@ fn a_new_mesh_signs_no_program_that_could_not_check_its_nodes() {
     assert_says(&refusal, "was built with release 0.1 or 0.2", 1);
 }
 
-/// Each release must lead the other's nodes, and give its state to the other's joiners.
 #[test]
 fn a_cell_that_is_partly_upgraded_serves_boots_and_can_go_back() {
-    let Some(release) = RELEASE.as_deref() else { return };
-    let (mut operator, load) = set_up(release);
-    operator.shell("mkdir 0.2; cp node-1/{tallyguard,tallyguard-node,node.manifest} 0.2");
+    let Some(release) = binary_of("0.2") else { return };
+    upgrade_partly_and_go_back(&release, SET_UP_0_2, 2);
+}
+
+#[test]
+fn a_cell_that_is_partly_upgraded_from_0_3_serves_boots_and_can_go_back() {
+    let Some(release) = binary_of("0.3") else { return };
+    upgrade_partly_and_go_back(&release, SET_UP_0_3, 3);
+}
+
+/// Each release must lead the other's nodes, and give its state to the other's joiners.
+fn upgrade_partly_and_go_back(release: &Path, commands: &str, its_level: u64) {
+    let (mut operator, load) = set_up(release, commands);
+    operator.shell("mkdir earlier; cp node-1/{tallyguard,tallyguard-node,node.manifest} earlier");
     operator.turn_to(PAGE, "Upgrade the nodes").next_block();
     operator.skip_rest();
     operator.shell("mkdir today; cp new/{tallyguard,tallyguard-node} node.manifest today");
 
-    let steps = [(1, "today"), (2, "today"), (3, "0.2"), (1, "0.2"), (2, "0.2")];
+    let steps = [(1, "today"), (2, "today"), (3, "earlier"), (1, "earlier"), (2, "earlier")];
     for (step, (seat, binaries)) in steps.into_iter().enumerate() {
         replace_node(&mut operator, seat, binaries);
         let mut kv = Program::start(&mut old_kv(&operator, release, "account-1")).booted();
         assert_eq!(kv.get("step"), step.checked_sub(1).map(|last| last.to_string()));
         kv.put("step", &step.to_string());
-        assert_eq!(level(&mut operator), Some(2));
+        assert_eq!(level(&mut operator), Some(its_level));
     }
     for (volume, written) in LOADED.iter().zip(load.stop_unharmed()) {
         written.survives_in(Program::start(&mut old_kv(&operator, release, volume)));

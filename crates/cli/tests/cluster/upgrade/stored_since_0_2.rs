@@ -1,4 +1,5 @@
-//! Everything that release 0.2 stored opens whole. `release-0.2/make` tells the files' story.
+//! Everything that releases 0.2 and 0.3 stored opens whole. `release-0.2/make` tells the files'
+//! story, and `release-0.3/make.patch` what that release added to it.
 
 use super::stored::{Stored, take_machines};
 use crate::examples::example;
@@ -13,22 +14,51 @@ use tallyguard_protocol::order::{RootHalt, SignedOrder};
 #[test]
 fn a_mesh_that_lost_power_under_release_0_2_is_recovered_with_everything_in_it() {
     let (stored, _machines) = (Stored::unpack("0.2"), take_machines("0.2"));
-    let _dev = Process::spawn(&mut stored.0.dev_command(&["--recover"])).expect_ready();
+    let _dev = recover(&stored);
+    assert_mesh_is_whole(&stored, 11, 1);
+}
 
+#[test]
+fn a_mesh_that_lost_power_under_release_0_3_is_recovered_with_everything_in_it() {
+    let (stored, _machines) = (Stored::unpack("0.3"), take_machines("0.3"));
+    let _dev = recover(&stored);
+    // A limited key retired one more name, and one more revocation was pending.
+    assert_mesh_is_whole(&stored, 12, 2);
+}
+
+#[test]
+fn a_cell_of_release_0_3_is_recovered_from_its_files_of_records() {
+    let (stored, _machines) = (Stored::unpack("0.3-large"), take_machines("0.3-large"));
+    let _dev = recover(&stored);
+    for volume in 1..=70 {
+        let value = match volume {
+            ..=3 => "fourth",
+            4..=12 => "third",
+            _ => "second",
+        };
+        assert_eq!(stored.boot("kv", &volume.to_string()).get("a").unwrap(), value);
+    }
+}
+
+fn recover(stored: &Stored) -> Process {
+    Process::spawn(&mut stored.0.dev_command(&["--recover"])).expect_ready()
+}
+
+fn assert_mesh_is_whole(stored: &Stored, volumes: u64, revoked: usize) {
     let view = &stored.0.healthy()["cells"][0]["view"];
     let kept = ["generation", "volumes", "volume_limit", "node_floor", "signer_floor"];
-    assert_eq!(json!(kept.map(|field| &view[field])), json!([2, 11, 5000, 1, 1]));
+    assert_eq!(json!(kept.map(|field| &view[field])), json!([2, volumes, 5000, 1, 1]));
     assert_eq!(view["program_floors"], json!([["outdated", 5]]));
-    assert_eq!(view["revoked_machines"].as_array().unwrap().len(), 1);
+    assert_eq!(view["revoked_machines"].as_array().unwrap().len(), revoked);
     assert_eq!(view["moving"], 1);
 
-    assert_events_are_kept(&stored);
+    assert_events_are_kept(stored);
     stored.assert_key_value_volumes_are_whole("only a tip");
     stored.assert_limiter_and_vault_are_whole();
     let given = run(&mut stored.operator("volume inspect given --json")).ok().json();
     assert_eq!(given["program"], "limiter");
-    assert_database_is_whole(&stored);
-    assert_bare_files_are_whole(&stored);
+    assert_database_is_whole(stored);
+    assert_bare_files_are_whole(stored);
 }
 
 fn assert_events_are_kept(stored: &Stored) {
@@ -64,8 +94,11 @@ fn assert_bare_files_are_whole(stored: &Stored) {
 }
 
 #[test]
-fn the_signed_files_of_release_0_2_still_verify() {
-    let stored = Stored::unpack("0.2");
+fn the_signed_files_of_each_release_still_verify() {
+    ["0.2", "0.3"].map(Stored::unpack).iter().for_each(assert_signed_files_verify);
+}
+
+fn assert_signed_files_verify(stored: &Stored) {
     let (mesh, path) = (MeshDir::open(&stored.0.dir).unwrap(), |name| stored.0.scratch(name));
     let (cell, authority) = (mesh.cells().remove(0), &mesh.authority);
     let identity = cell.charter().unwrap().verify(&cell.rules().unwrap().origin()).unwrap().id();
