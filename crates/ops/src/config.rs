@@ -1,5 +1,6 @@
 //! `tallyguard.toml`: where things are. Hosts can edit it, so nothing in it can weaken a promise.
 
+use crate::error::unreadable;
 use crate::{invalid, toml_text};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
@@ -168,7 +169,7 @@ checked_text!(Name, Address);
 
 impl Config {
     pub fn load(path: &Path) -> Result<Self> {
-        let text = toml_text::read(path).map_err(|why| invalid!("cannot read {path:?}: {why}"))?;
+        let text = toml_text::read(path).map_err(|why| unreadable(path, why))?;
         Self::parse(&text).map_err(|problem| invalid!("{path:?}: {problem}"))
     }
 

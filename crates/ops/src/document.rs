@@ -2,7 +2,8 @@
 //!
 #![cfg_attr(doc, doc = include_str!("files.md"))]
 
-use crate::invalid;
+use crate::error::unreadable;
+use crate::{Invalid, invalid};
 use anyhow::{Context, Result};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
@@ -49,6 +50,19 @@ pub trait Document: Serialize + DeserializeOwned {
         Ok(parse(path, &text)?.body)
     }
 
+    /// None only if nothing is there.
+    fn load_if_there(path: &Path) -> Result<Option<Self>> {
+        exists(path)?.then(|| Self::load(path)).transpose()
+    }
+
+    /// None if the file is missing or bad. A read that may work next time is an error.
+    fn load_if_sound(path: &Path) -> Result<Option<Self>> {
+        match Self::load(path) {
+            Err(error) if error.is::<Invalid>() => Ok(None),
+            loaded => loaded.map(Some),
+        }
+    }
+
     /// Writes a new file, durably. It never replaces one.
     fn create(&self, path: &Path) -> Result<()> {
         create_file(path, self.to_text().as_bytes(), Self::SECRET)
@@ -79,26 +93,41 @@ fn parse<T: DeserializeOwned>(path: &Path, text: &str) -> Result<Versioned<T>> {
 
 /// A UTF-8 file, without the byte order mark that some editors add.
 pub fn read_text(path: &Path) -> Result<Zeroizing<String>> {
-    let text = fs::read_to_string(path).map_err(|error| invalid!("cannot read {path:?}: {error}"));
+    let text = fs::read_to_string(path).map_err(|error| unreadable(path, error));
     Ok(Zeroizing::new(Zeroizing::new(text?).trim_start_matches('\u{feff}').to_owned()))
 }
 
-/// False only if nothing is there. A link to nowhere is there, and a closed directory is an error.
+/// False only if nothing is there. A link to nowhere is there. A path that leads through one, or
+/// through a closed directory, is an error.
 pub fn exists(path: &Path) -> Result<bool> {
     match path.symlink_metadata() {
         Ok(_) => Ok(true),
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
-        Err(error) => Err(invalid!("cannot read {path:?}: {error}")),
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            path.parent().map_or(Ok(false), is_directory).map(|_| false)
+        }
+        Err(error) => Err(unreadable(path, error)),
     }
 }
 
-/// The `.json` files in `dir`. A directory that does not exist has none.
+/// False only if nothing is there, or something else is. A link to nowhere is an error.
+pub(crate) fn is_directory(path: &Path) -> Result<bool> {
+    Ok(exists(path)? && path.metadata().map_err(|error| unreadable(path, error))?.is_dir())
+}
+
+/// What `dir` holds, sorted. A directory that does not exist holds nothing.
+pub(crate) fn list(dir: &Path) -> Result<Vec<PathBuf>> {
+    if !exists(dir)? {
+        return Ok(Vec::new());
+    }
+    let listed = fs::read_dir(dir).and_then(|files| files.map(|file| Ok(file?.path())).collect());
+    let mut paths: Vec<PathBuf> = listed.map_err(|error| unreadable(dir, error))?;
+    paths.sort();
+    Ok(paths)
+}
+
+/// The `.json` files in `dir`.
 pub(crate) fn list_documents(dir: &Path) -> Result<Vec<PathBuf>> {
-    let listed = match fs::read_dir(dir) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
-        files => files.and_then(|files| files.map(|file| Ok(file?.path())).collect()),
-    };
-    let mut paths: Vec<PathBuf> = listed.with_context(|| format!("cannot list {dir:?}"))?;
+    let mut paths = list(dir)?;
     paths.retain(|path| path.extension().is_some_and(|extension| extension == "json"));
     Ok(paths)
 }
@@ -123,15 +152,19 @@ pub(crate) fn create_file(path: &Path, content: &[u8], secret: bool) -> Result<(
 }
 
 pub(crate) fn replace_file(path: &Path, content: &[u8], secret: bool) -> Result<()> {
-    stage(path, content, secret)?
-        .persist(path)
-        .with_context(|| format!("cannot write {path:?}"))?;
+    put_in_place(path, content, secret)?;
     sync_parent(path)
+}
+
+/// For one of many files in a directory. It is durable only after [`sync_dir`].
+pub(crate) fn put_in_place(path: &Path, content: &[u8], secret: bool) -> Result<()> {
+    let placed = stage(path, content, secret)?.persist(path);
+    placed.map(drop).with_context(|| format!("cannot write {path:?}"))
 }
 
 /// Makes a directory and its missing parents, durably.
 pub(crate) fn create_dir(path: &Path) -> Result<()> {
-    if path.is_dir() {
+    if is_directory(path)? {
         return Ok(());
     }
     create_dir(parent(path))?;
@@ -150,8 +183,13 @@ fn stage(path: &Path, content: &[u8], secret: bool) -> Result<NamedTempFile> {
 }
 
 pub(crate) fn sync_parent(path: &Path) -> Result<()> {
-    let synced = File::open(parent(path)).and_then(|dir| dir.sync_all());
-    synced.with_context(|| format!("cannot sync the directory of {path:?}"))
+    sync_dir(parent(path))
+}
+
+/// Also for a file that is found in place: the command that wrote it may have failed to sync.
+pub(crate) fn sync_dir(dir: &Path) -> Result<()> {
+    let synced = File::open(dir).and_then(|dir| dir.sync_all());
+    synced.with_context(|| format!("cannot sync the directory {dir:?}"))
 }
 
 pub(crate) fn parent(path: &Path) -> &Path {
@@ -175,6 +213,30 @@ mod tests {
         assert!(refusal.to_string().contains("never overwritten"), "{refusal}");
         assert_eq!(RootKey::load(&path).unwrap().key().public(), key.key().public());
         assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1, "no secret is left beside it");
+    }
+
+    #[test]
+    fn a_link_to_nowhere_is_never_taken_for_an_empty_directory() {
+        let dir = tempfile::tempdir().unwrap();
+        let (link, absent) = (dir.path().join("link"), dir.path().join("absent"));
+        std::os::unix::fs::symlink(&absent, &link).unwrap();
+        assert!(exists(&link).unwrap());
+        for inside in ["a", "a/b"] {
+            exists(&link.join(inside)).unwrap_err();
+            list_documents(&link.join(inside)).unwrap_err();
+            assert!(!exists(&absent.join(inside)).unwrap());
+        }
+        list_documents(&link).unwrap_err();
+        assert!(list_documents(&absent).unwrap().is_empty());
+    }
+
+    #[test]
+    fn a_read_that_fails_says_nothing_of_the_file() {
+        // Nothing is mapped at this file's start, so a read gives EIO.
+        let failing = Path::new("/proc/self/mem");
+        assert!(!RootKey::load_if_sound(failing).map(drop).unwrap_err().is::<Invalid>());
+        assert!(!crate::config::Config::load(failing).unwrap_err().is::<Invalid>());
+        assert!(RootKey::load_if_sound(Path::new("/dev/null")).unwrap().is_none());
     }
 
     #[test]

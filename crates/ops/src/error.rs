@@ -1,5 +1,8 @@
 //! The two kinds of error that a caller treats specially.
 
+use std::io::{self, ErrorKind};
+use std::path::Path;
+
 /// An argument, the config or a document is wrong. Trying again will not help.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -9,6 +12,17 @@ pub struct Invalid(pub String);
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct Unavailable(pub String);
+
+/// [`Invalid`] only if the path or the content is at fault. Any other error may pass, and a service
+/// that exits for an [`Invalid`] is not started again.
+pub(crate) fn unreadable(path: &Path, error: io::Error) -> anyhow::Error {
+    use ErrorKind::*;
+    match error.kind() {
+        NotFound | PermissionDenied | IsADirectory | NotADirectory | InvalidFilename
+        | InvalidInput | InvalidData => Invalid(format!("cannot read {path:?}: {error}")).into(),
+        _ => anyhow::Error::from(error).context(format!("cannot read {path:?}")),
+    }
+}
 
 /// Formats an [`Invalid`].
 #[macro_export]

@@ -3,10 +3,10 @@
 //! Each has a file of its own, named after its content and never changed. So neither commands that
 //! run at once nor a copy of the directory laid over this one can take one away.
 
-use crate::Invalid;
 use crate::cell::Cell;
-use crate::document::{Document, create_dir, exists, list_documents};
-use anyhow::{Context, Result};
+use crate::document::{Document, create_dir, exists, is_directory, list, list_documents, sync_dir};
+use crate::{Invalid, invalid};
+use anyhow::Result;
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::admin::Review;
 use tallyguard_protocol::floors::FloorLevels;
@@ -16,6 +16,8 @@ use tallyguard_protocol::order::{Action, OrderRefused};
 use tallyguard_serve::logging::say;
 
 const DIR: &str = "floors";
+/// Of its content's hash, in a file's name.
+const DIGITS: usize = 32;
 /// Release 0.2 kept them all in this one file.
 const SINGLE_FILE: &str = "floors.json";
 
@@ -34,7 +36,7 @@ pub(crate) fn record(cell: &Cell, floors: &FloorLevels) -> Result<()> {
             floor.replace(&path)?;
         }
     }
-    Ok(())
+    sync_dir(&dir)
 }
 
 /// Gives each floor in release 0.2's one file a file of its own, before a merge can overwrite that.
@@ -43,10 +45,28 @@ pub(crate) fn split_single_file(cell: &Cell) -> Result<()> {
 }
 
 /// None if `order` sets no floor.
-fn file_for(cell: &Cell, order: &Action) -> Option<(FloorLevels, PathBuf)> {
+pub(crate) fn file_for(cell: &Cell, order: &Action) -> Option<(FloorLevels, PathBuf)> {
     let (floor, kind) = (FloorLevels::of(order)?, OrderKind::of(order)?.as_str());
-    let hash = Hash::of("tallyguard floor", &floor);
-    Some((floor, cell.dir.join(DIR).join(format!("{kind}-{hash:.32}.json"))))
+    let path = cell.dir.join(DIR).join(format!("{kind}-{}.json", digest(&floor)));
+    Some((floor, path))
+}
+
+fn digest(floor: &FloorLevels) -> String {
+    format!("{:.DIGITS$}", Hash::of("tallyguard floor", floor))
+}
+
+/// A file that is not what its name says has lost a floor, so it is never passed over.
+fn load(path: &Path) -> Result<FloorLevels> {
+    let floor = FloorLevels::load(path)?;
+    let named = path.file_stem().and_then(|stem| stem.to_str()?.rsplit('-').next());
+    let is_digest = |it: &&str| it.len() == DIGITS && it.chars().all(|it| it.is_ascii_hexdigit());
+    if named.filter(is_digest).is_some_and(|named| named != digest(&floor)) {
+        return Err(invalid!(
+            "{path:?} has been altered, and no longer holds the floor or revocation that it is \
+             named after; put the true file back, or delete it and give that order again"
+        ));
+    }
+    Ok(floor)
 }
 
 /// For an order that can no longer reach the cell. Its floor may still do so, through a recovery.
@@ -93,13 +113,15 @@ pub(crate) fn recorded(cell: &Cell) -> Result<Option<FloorLevels>> {
 
 /// The highest floors, and all the revocations, that the mesh directory at `mesh` holds.
 pub fn highest_in_any_cell(mesh: &Path) -> Result<FloorLevels> {
-    let (cells, mut highest) = (mesh.join("cells"), FloorLevels::default());
-    if exists(&cells)? {
-        for cell in cells.read_dir().with_context(|| format!("cannot list {cells:?}"))? {
-            let dir = cell?.path();
-            if dir.is_dir() {
-                highest.raise_to(&in_cell_dir(&dir)?.unwrap_or_default());
+    let mut highest = FloorLevels::default();
+    for dir in list(&mesh.join("cells"))? {
+        if is_directory(&dir)? {
+            if list(&dir)?.is_empty() {
+                return Err(invalid!(
+                    "{dir:?} is empty; mount it, or remove it if it is no cell's"
+                ));
             }
+            highest.raise_to(&in_cell_dir(&dir)?.unwrap_or_default());
         }
     }
     Ok(highest)
@@ -108,12 +130,11 @@ pub fn highest_in_any_cell(mesh: &Path) -> Result<FloorLevels> {
 fn in_cell_dir(dir: &Path) -> Result<Option<FloorLevels>> {
     let mut highest = in_single_file(dir)?;
     for path in list_documents(&dir.join(DIR))? {
-        highest.get_or_insert_default().raise_to(&FloorLevels::load(&path)?);
+        highest.get_or_insert_default().raise_to(&load(&path)?);
     }
     Ok(highest)
 }
 
 fn in_single_file(dir: &Path) -> Result<Option<FloorLevels>> {
-    let path = dir.join(SINGLE_FILE);
-    exists(&path)?.then(|| FloorLevels::load(&path)).transpose()
+    FloorLevels::load_if_there(&dir.join(SINGLE_FILE))
 }

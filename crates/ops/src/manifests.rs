@@ -1,7 +1,8 @@
 //! Signing what platforms may launch: a cell's nodes, and one manifest for each volume.
 
 use crate::cell::Cell;
-use crate::document::{Document, create_dir};
+use crate::document::{Document, create_dir, exists, put_in_place, sync_dir};
+use crate::error::unreadable;
 use crate::image::check_executable;
 use crate::keys::{check_may_sign, check_name, version_to_hold};
 use crate::register::{Home, REGISTER, Register, RegisterEntry};
@@ -82,7 +83,7 @@ pub use crate::first_program::WrongProgram;
 /// The hash of an executable. Any other file is refused.
 pub fn measure(image: &Path) -> Result<Hash> {
     let hash = tallyguard_platform::measure(image);
-    let hash = hash.map_err(|error| invalid!("cannot read {image:?}: {error}"))?;
+    let hash = hash.map_err(|error| unreadable(image, error))?;
     check_executable(image).map_err(|why| invalid!("{image:?} cannot be an image: {why}"))?;
     Ok(hash)
 }
@@ -99,7 +100,7 @@ pub fn measure_files(paths: &[PathBuf], args: &[String]) -> Result<Vec<MeasuredF
         })?;
         check_name(name)?;
         let hash = tallyguard_platform::measure(path);
-        let hash = hash.map_err(|error| invalid!("cannot read {path:?}: {error}"))?;
+        let hash = hash.map_err(|error| unreadable(path, error))?;
         Ok(MeasuredFile { name: name.clone(), hash })
     };
     paths.iter().map(measure).collect()
@@ -233,10 +234,15 @@ fn check_program(
     volume: &str,
     on_record: Option<String>,
     hints: Hints,
-) -> Result<(), WrongProgram> {
-    match on_record.or_else(|| earlier_program(hints.earlier_manifests?, volume)) {
+) -> Result<()> {
+    let current = match (on_record, hints.earlier_manifests) {
+        (None, Some(dir)) => earlier_program(dir, volume)?,
+        (on_record, _) => on_record,
+    };
+    match current {
         Some(current) if current != release.program => {
-            Err(WrongProgram { volume: volume.into(), current, wanted: release.program.clone() })
+            let wanted = release.program.clone();
+            Err(WrongProgram { volume: volume.into(), current, wanted }.into())
         }
         _ => Ok(()),
     }
@@ -250,18 +256,21 @@ fn not_listed(volume: &str) -> anyhow::Error {
 }
 
 /// Anyone may have written the file, so it can be a reason to refuse and nothing more.
-fn earlier_program(dir: &Path, volume: &str) -> Option<String> {
-    let load = |path: PathBuf| SignedManifest::load(&path).ok();
-    let signed = load(path_in(dir, volume)).or_else(|| load(released_path_in(dir, volume)))?;
-    let manifest = Some(signed.unverified()).filter(|manifest| manifest.args != VERIFIER_ARGS)?;
-    manifest.program().ok().map(|program| program.name.clone())
+fn earlier_program(dir: &Path, volume: &str) -> Result<Option<String>> {
+    for path in [path_in(dir, volume), released_path_in(dir, volume)] {
+        if let Some(signed) = SignedManifest::load_if_sound(&path)? {
+            let manifest = Some(signed.unverified()).filter(|it| it.args != VERIFIER_ARGS);
+            return Ok(manifest.and_then(|it| it.program().ok()).map(|it| it.name.clone()));
+        }
+    }
+    Ok(None)
 }
 
 /// Replaces an earlier manifest at `path`, and nothing else.
 pub fn write_node(path: &Path, manifest: &SignedManifest) -> Result<()> {
-    match SignedManifest::load(path) {
-        Ok(_) => manifest.replace(path),
-        Err(_) => manifest.create(path),
+    match SignedManifest::load_if_sound(path)? {
+        Some(_) => manifest.replace(path),
+        None => manifest.create(path),
     }
 }
 
@@ -271,16 +280,14 @@ pub fn write_all(dir: &Path, manifests: &[SignedManifest]) -> Result<()> {
     let write = |manifest: &SignedManifest| {
         let volume = &manifest.unverified().program()?.volume;
         let (path, outdated) = (path_in(dir, volume), released_path_in(dir, volume));
-        // The rename hides half a file from a launch. A lost one can be signed again, so no sync.
-        let staged = path.with_extension("part");
-        let written = fs::write(&staged, manifest.to_text().as_bytes());
-        written.and_then(|()| fs::rename(&staged, &path)).with_context(|| format!("{path:?}"))?;
-        if outdated != path && outdated.exists() {
+        put_in_place(&path, manifest.to_text().as_bytes(), false)?;
+        if outdated != path && exists(&outdated)? {
             fs::remove_file(&outdated).with_context(|| format!("cannot remove {outdated:?}"))?;
         }
         Ok(())
     };
-    on_all_cores(manifests, write).into_iter().collect()
+    on_all_cores(manifests, write).into_iter().collect::<Result<()>>()?;
+    sync_dir(dir)
 }
 
 /// The file for `volume`'s manifest. No name can lead out of `dir`, or share a file.

@@ -77,10 +77,7 @@ impl<'a> Receipts<'a> {
 
     pub fn has_activation(&self, charter: &Charter) -> Result<bool> {
         let path = self.activation_path(charter);
-        if !path.try_exists().with_context(|| format!("cannot read {path:?}"))? {
-            return Ok(false);
-        }
-        let receipt = FromCell::load(&path)?;
+        let Some(receipt) = FromCell::load_if_there(&path)? else { return Ok(false) };
         Ok(self.verify(&receipt, &path)?.subject == Activation::of(charter).hash())
     }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use std::fmt;
 use std::path::{Path, PathBuf};
-use tallyguard_ops::document::{Document, read_text};
+use tallyguard_ops::document::{Document, exists, read_text};
 use tallyguard_ops::floor_records;
 use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::floors::FloorLevels;
@@ -108,7 +108,7 @@ struct Deletion {
 pub fn run(Args { verb: Verb::Check(check) }: Args, output: OutputMode) -> Result<()> {
     let authority = check.authority.clone().unwrap_or(check.mesh.mesh.join("authority.json"));
     let (authority, saved) = (Authority::load(&authority)?, read(&check.file)?);
-    let mut floors = floor_records::highest_in_any_cell(&check.mesh.mesh)?;
+    let mut floors = floors_in(&check.mesh.mesh)?;
     for key in &check.revoked_machines {
         floors.revoked.insert(MachineTag::new(PublicKey::load(key)?));
     }
@@ -116,6 +116,16 @@ pub fn run(Args { verb: Verb::Check(check) }: Args, output: OutputMode) -> Resul
         Failure::new(Code::BadRequest, format_args!("{:?} proves nothing: {why}", check.file))
     })?;
     Ok(output.print(&finding, &finding)?)
+}
+
+/// With --authority no mesh directory is needed, but one that is named must be there.
+fn floors_in(mesh: &Path) -> Result<FloorLevels> {
+    let has = |name| exists(&mesh.join(name));
+    if mesh != Path::new(".") && !has("authority.json")? && !has("cells")? {
+        let why = format!("{mesh:?} is not a mesh directory, so its revocations cannot be read");
+        return Err(Failure::usage(why).into());
+    }
+    floor_records::highest_in_any_cell(mesh)
 }
 
 fn read(path: &Path) -> Result<Saved> {

@@ -166,3 +166,19 @@ fn an_ordinary_user_runs_a_mesh_from_a_private_directory() {
     kv().booted().put("a", "1");
     assert_eq!(kv().booted().get("a").unwrap(), "1");
 }
+
+#[test]
+fn a_read_error_that_may_pass_gives_an_exit_code_that_is_restarted() {
+    // Nothing is mapped at this file's start, so a read gives EIO.
+    const FAILING: &str = "/proc/self/mem";
+    let mesh = Local::start(|_| {});
+    let launch = |manifest: &str| {
+        Program::start(&mut mesh.command(&["run", "kv", "--disk=disk", "--manifest", manifest]))
+    };
+    launch(FAILING).refused("io", 1);
+    launch("absent").refused("bad_request", 2);
+    let config = mesh.dir.join("tallyguard.toml");
+    fs::remove_file(&config).unwrap();
+    std::os::unix::fs::symlink(FAILING, config).unwrap();
+    launch("absent").refused("io", 1);
+}

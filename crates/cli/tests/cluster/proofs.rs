@@ -71,6 +71,20 @@ fn a_deletion_proof_is_checked_offline_and_any_change_to_it_is_caught() {
         check(&proof, &format!("--mesh {}", mesh.scratch("shut-out").display()))
             .fails(1, complaint);
     }
+    // Floors that are out of reach, as on a share that is not mounted, are not taken for none.
+    for dir in ["mount-point", "linked/cells", "unmounted/cells/main", "inner/cells/main"] {
+        fs::create_dir_all(mesh.scratch(dir)).unwrap();
+    }
+    for link in ["linked/cells/main", "inner/cells/main/floors"] {
+        std::os::unix::fs::symlink("/nowhere", mesh.scratch(link)).unwrap();
+    }
+    for dir in ["absent", "mount-point", "linked", "unmounted", "inner"] {
+        check(&proof, &format!("--mesh {}", mesh.scratch(dir).display())).fails(2, dir);
+    }
+    for file in fs::read_dir(mesh.dir.join("cells/main/floors")).unwrap() {
+        FloorLevels::default().replace(&file.unwrap().path()).unwrap();
+    }
+    check(&proof, &format!("--mesh {}", mesh.dir.display())).fails(2, "has been altered");
     for (place, forged, complaint) in [
         ("/counter", json!(counter + 1), "not the signed one"),
         ("/record", later["record"].clone(), "not the signed one"),

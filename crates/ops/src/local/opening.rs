@@ -46,7 +46,7 @@ pub fn open_cells(
 /// The binary may have been rebuilt since the last start. The security version must not fall.
 fn sign_nodes(cell: &Cell, keys: &Throwaway, image: (Hash, [&str; 2])) -> Result<()> {
     let path = cell.node_manifest_path();
-    let earlier = SignedManifest::load(&path);
+    let earlier = SignedManifest::load_if_sound(&path)?;
     let version = earlier.map_or(1, |manifest| manifest.unverified().security_version);
     manifests::sign_node(cell, &keys.signer, image, version)?.replace(&path)
 }

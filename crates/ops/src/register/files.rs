@@ -4,7 +4,7 @@
 //! leave only the index behind, which is never the reason for believing that a name is new.
 
 use super::{Home, RegisterEntry};
-use crate::document::{Document, create_dir, exists, format_of};
+use crate::document::{Document, create_dir, exists, format_of, sync_dir};
 use crate::register::REGISTER;
 use crate::waiting::in_parallel;
 use anyhow::{Context, Result};
@@ -164,10 +164,14 @@ impl RegisterFiles {
         let written = in_parallel(shares, |share| share.iter().try_for_each(write));
         written.into_iter().collect::<Result<()>>()?;
         self.index.shards.extend(changed);
-        if self.saved_index.as_ref() != Some(&self.index) {
-            self.index.replace(&self.mesh.join(REGISTER))?;
+        // Even with no change: the caller may act on an entry whose writer failed to sync.
+        if !self.index.shards.is_empty() {
+            sync_dir(&self.mesh.join(SHARDS))?;
         }
-        Ok(())
+        if self.saved_index.as_ref() != Some(&self.index) {
+            return self.index.replace(&self.mesh.join(REGISTER));
+        }
+        sync_dir(&self.mesh)
     }
 
     fn shard(&mut self, number: u8) -> Result<&mut RegisterShard> {
@@ -180,8 +184,7 @@ impl RegisterFiles {
 
 fn load(mesh: &Path, index: &Index, number: u8) -> Result<RegisterShard> {
     let path = path_of(mesh, number);
-    let exists = path.try_exists().with_context(|| format!("cannot read {path:?}"))?;
-    if exists || index.shards.contains(&number) {
+    if exists(&path)? || index.shards.contains(&number) {
         RegisterShard::load(&path)
     } else {
         Ok(RegisterShard::default())

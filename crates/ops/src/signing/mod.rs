@@ -6,6 +6,7 @@ mod statements;
 pub use charters::describe_proposal;
 
 use crate::document::{Document, create_file, format_of};
+use crate::error::unreadable;
 use crate::holder::RootHolder;
 use crate::invalid;
 use crate::keys::ForRoots;
@@ -193,7 +194,7 @@ impl RootDocument {
 fn read_signature(path: &Path) -> Result<Signature> {
     let mut bytes = Vec::new();
     let read = File::open(path).and_then(|file| file.take(65).read_to_end(&mut bytes));
-    read.map_err(|error| invalid!("cannot read {path:?}: {error}"))?;
+    read.map_err(|error| unreadable(path, error))?;
     bytes.try_into().map(Signature).map_err(|_| {
         invalid!("{path:?} is not a raw Ed25519 signature of 64 bytes; decode any hex or base64")
     })
