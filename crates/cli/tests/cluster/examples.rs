@@ -172,8 +172,8 @@ fn verify_raises_no_alarm_over_the_true_disk_of_a_program_that_keeps_its_own_fil
     };
     verify("file", &file.disk).fails(1, "keeps its own files");
     fs::create_dir(file.mesh.scratch("empty")).unwrap();
-    verify("file", &file.mesh.scratch("empty")).fails(5, "missing");
-    verify("another", &file.disk).fails(5, "missing");
+    verify("file", &file.mesh.scratch("empty")).fails(5, "no sealed files");
+    verify("another", &file.disk).fails(5, "neither the mesh nor the disk");
     assert_eq!(file.read(), b"kept");
 }
 
