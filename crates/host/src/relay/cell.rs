@@ -107,9 +107,27 @@ impl CellRoute {
         now: Instant,
         eligible: impl Fn(&Path) -> bool,
     ) -> Option<LinkId> {
-        let is_fit = |path: &Path| self.is_served_by(&links[path.link]);
+        let is_fit = |path: &Path| {
+            self.is_served_by(&links[path.link]) && !self.is_barred(path, links, distrust, now)
+        };
         let rank = |path: &Path| (path.hedged_at.map(Reverse), path.outrun_at);
         self.best(links, distrust, now, |path| eligible(path) && is_fit(path), rank)
+    }
+
+    /// A forger's quick answers use up a program's prompt resends, so a trusted link is worth waiting
+    /// for, even if it has stalled. A complaint may be wrong, so that ends once none is in use.
+    fn is_barred(
+        &self,
+        path: &Path,
+        links: &[Upstream],
+        distrust: &Distrust,
+        now: Instant,
+    ) -> bool {
+        let is_trusted = |other: &Path| {
+            let link = &links[other.link];
+            self.is_served_by(link) && !link.is_shunned() && distrust.of(other.link, now).is_none()
+        };
+        distrust.is_forger(path.link, now) && self.paths.iter().any(is_trusted)
     }
 
     /// When `path` is to be probed, for owing an answer and saying nothing.
@@ -164,7 +182,12 @@ impl CellRoute {
             let is_ejected = path.is_ejected() || link.is_shunned();
             // Quick forgeries win races, so an ejection counts for less than the host's own word.
             let standing = (link.has_stalled, distrust.of(path.link, now), is_ejected);
-            (standing, is_gateway(path), self.is_outdated(link))
+            (
+                self.is_barred(path, links, distrust, now),
+                standing,
+                is_gateway(path),
+                self.is_outdated(link),
+            )
         };
         let distance = |path: &Path| links[path.link].distance.get();
         let paths = || self.paths.iter().filter(|path| eligible(path));

@@ -38,6 +38,8 @@ struct LinkRecord {
     chances: u8,
     avoided_until: Option<Instant>,
     avoided_for: Duration,
+    /// The end of its last spell for a forgery.
+    forger_until: Option<Instant>,
 }
 
 /// What one host has against the links.
@@ -55,6 +57,10 @@ impl Distrust {
         record.avoided_until.filter(|&until| now < until).map(|_| record.last_offence)
     }
 
+    pub fn is_forger(&self, link: LinkId, now: Instant) -> bool {
+        self.records.iter().any(|it| it.link == link && Some(now) < it.forger_until)
+    }
+
     /// The link's response to an envelope that it was `sent` has turned out to be bad.
     pub fn blame(&mut self, link: LinkId, offence: Offence, sent: Instant, now: Instant) {
         let known = self.records.iter().position(|record| record.link == link);
@@ -69,6 +75,7 @@ impl Distrust {
                 chances: GATEWAYS_CHANCES,
                 avoided_until: None,
                 avoided_for: Duration::ZERO,
+                forger_until: None,
             });
             self.records.len() - 1
         });
@@ -86,6 +93,9 @@ impl Distrust {
         let grown = record.avoided_for * GROWTH * u32::from(has_relapsed);
         record.avoided_for = grown.clamp(first, longest);
         record.avoided_until = record.avoided_until.max(Some(now + record.avoided_for));
+        if !matches!(offence, Offence::Refusal) {
+            record.forger_until = record.avoided_until;
+        }
     }
 
     pub fn believes_busy(&self, kind: Kind, now: Instant) -> bool {

@@ -152,3 +152,43 @@ fn a_cells_addresses_can_pass_to_new_cells_many_times() {
     rig.wait(1);
     assert!(rig.relay.hints().any(|(route, hint)| route == Route([29; 8]) && hint.serves));
 }
+
+/// Two upstreams, of which the first is avoided as a forger and the second is quick.
+fn beside_a_forger(role: UpstreamRole) -> (Rig, LinkId, LinkId) {
+    let mut rig = relay(role, 2);
+    let forger = exchange(&mut rig, 0, 0);
+    complain(&mut rig, 0, 0);
+    for tag in 1..200 {
+        if exchange(&mut rig, 0, tag) == forger {
+            complain(&mut rig, 0, tag);
+        }
+    }
+    (rig, forger, 1 - forger)
+}
+
+#[test]
+fn late_requests_do_not_go_to_a_known_forger() {
+    for role in [NODE, UpstreamRole::Gateway] {
+        let (mut rig, forger, honest) = beside_a_forger(role);
+        rig.far(honest).frozen = true;
+        for tag in 1000..1005 {
+            rig.send(0, Request, NORTH, tag);
+            rig.wait(10);
+        }
+        assert_eq!((rig.held()[forger], rig.held()[honest]), (0, 5), "{role:?}");
+    }
+}
+
+#[test]
+fn a_link_that_was_wrongly_blamed_takes_over_from_one_that_is_silent_or_answers_only_probes() {
+    for role in [NODE, UpstreamRole::Gateway] {
+        for is_silent in [true, false] {
+            let (mut rig, blamed, other) = beside_a_forger(role);
+            rig.far(other).frozen = is_silent;
+            rig.send(0, Request, NORTH, 1000);
+            rig.wait(if is_silent { 150 } else { 600 });
+            rig.respond(blamed, |_| Reply);
+            assert_eq!(rig.delivered(), [(0, Reply, 1000)], "{role:?} {is_silent}");
+        }
+    }
+}
