@@ -36,6 +36,21 @@ impl HolderArgs {
     }
 }
 
+#[derive(clap::Args)]
+struct OutsideHolderArgs {
+    /// The public key file of the root that signs. A founding or a recovery needs it, for the records.
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    #[command(flatten)]
+    record: RecordArg,
+}
+
+impl OutsideHolderArgs {
+    fn open(self) -> anyhow::Result<Option<RootHolder>> {
+        self.key.map(|key| RootHolder::open(&key, self.record.path)).transpose()
+    }
+}
+
 #[derive(clap::Subcommand)]
 enum Verb {
     /// Write a new root key to FILE, its public half to FILE.pub, and its records to FILE.record.
@@ -79,11 +94,8 @@ enum Verb {
     /// Show a document, then write the 32 bytes that an outside signer must sign with Ed25519.
     Request {
         document: PathBuf,
-        /// The public key file of the root that will sign. A recovery needs it, for the records.
-        #[arg(long, value_name = "FILE")]
-        key: Option<PathBuf>,
         #[command(flatten)]
-        record: RecordArg,
+        holder: OutsideHolderArgs,
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
         #[command(flatten)]
@@ -95,6 +107,8 @@ enum Verb {
         /// The raw 64 bytes.
         #[arg(long, value_name = "FILE")]
         signature: PathBuf,
+        #[command(flatten)]
+        holder: OutsideHolderArgs,
     },
 }
 
@@ -118,7 +132,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             let secret = RootKey::load(&key)?.key();
             let holder = RootHolder::of_secret(secret.public(), &key, record.path);
             document.check_for(&holder, &path)?;
-            confirm.ask(&document.describe(), "sign")?;
+            confirm.ask(&document.describe_for(Some(&holder))?, "sign")?;
             document.sign(&holder, &secret)?;
             document.replace(&path)?;
             print_tally(&document, advice(&document, Some(&holder))?, output)
@@ -153,15 +167,15 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             let text = format!("root key {key}\nGive {out:?} to `init`.");
             Ok(output.print(&json!({"key": key}), text)?)
         }
-        Verb::Request { document: path, key, record, out, confirm } => {
+        Verb::Request { document: path, holder, out, confirm } => {
             let document = RootDocument::load(&path)?;
-            let holder = key.map(|key| RootHolder::open(&key, record.path)).transpose()?;
+            let holder = holder.open()?;
             match &holder {
                 Some(holder) => document.check_for(holder, &path)?,
                 None => document.check_needs_no_record()?,
             }
             ensure_absent(&out)?;
-            confirm.ask(&document.describe(), "sign")?;
+            confirm.ask(&document.describe_for(holder.as_ref())?, "sign")?;
             let message = document.write_message(holder.as_ref(), &out)?;
             let text = format!(
                 "{}{out:?} holds the bytes {message}\nSign them with Ed25519, and give the signature \
@@ -170,9 +184,9 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             );
             Ok(output.print(&json!({"message": message}), text)?)
         }
-        Verb::Attach { document: path, signature } => {
+        Verb::Attach { document: path, signature, holder } => {
             let mut document = RootDocument::load(&path)?;
-            let root = document.attach(&signature)?;
+            let root = document.attach(&signature, holder.open()?.as_ref())?;
             document.replace(&path)?;
             print_tally(&document, &format!("The signature is by the root key {root}.\n"), output)
         }

@@ -254,3 +254,47 @@ fn roots_in_openssl_do_too_and_a_wrong_key_or_signature_changes_nothing() {
         for _ in 1 2; do tallyguard root attach a.key.delegation --signature good --json; done";
     assert_eq!(operator.shell(twice).matches(r#""signatures":1"#).count(), 2);
 }
+
+#[test]
+fn an_outside_holder_adds_no_signature_that_its_record_refuses_or_lacks() {
+    let mut operator = rehearse_with_outside_roots("OpenSSL, with an encrypted key");
+    let refused = |operator: &mut Rehearsal, command: &str, why: &str| {
+        assert_says(&operator.shell(&format!("{command} 2>&1 || echo exit $?")), &[why, "exit 2"]);
+    };
+    operator.shell("cp -r mesh laptop; rival=laptop/cells/main/proposal.json");
+    operator.turn_to("recovery.md", "Read the logs").rest();
+    operator.shell(
+        "tallyguard recover plan
+        tallyguard root request mesh/cells/main/proposal.json --key offline/root-1.key.pub --out first --yes",
+    );
+    operator.turn_to("recovery.md", "Read the logs").rest();
+    // Holder 2's request leaves its bytes, and all three sign them.
+    operator.shell(
+        "tallyguard recover plan --mesh laptop
+        tallyguard root request $rival --key offline/root-2.key.pub --out message --yes
+        for holder in 1 2 3; do outside_sign $holder message by-$holder; done; cp $rival unsigned",
+    );
+    for (flags, why) in [
+        ("by-1", "only with the holder's record"),
+        ("by-1 --key offline/root-1.key.pub", "has reached generation"),
+        ("by-1 --key offline/root-2.key.pub", "is a signature by"),
+        ("by-3 --key offline/root-3.key.pub", "does not show this document"),
+    ] {
+        refused(&mut operator, &format!("tallyguard root attach $rival --signature {flags}"), why);
+    }
+    refused(&mut operator, "roots_sign $rival", "has reached generation");
+    operator.shell("cmp $rival unsigned");
+
+    // Nor does it found the cell again, from a directory that is older than the cell.
+    operator.shell(
+        "mkdir kept; mv laptop/cells/main/rules.json kept; rm -r laptop/cells/main/*
+        mv kept/rules.json laptop/cells/main
+        for n in 1 2 3; do
+          stop node-$n node; rm node-$n/mesh/cells/main/charter.json; start node-$n node --start found
+        done
+        tallyguard cell propose --mesh laptop",
+    );
+    let request = "tallyguard root request $rival --out second --yes";
+    refused(&mut operator, request, "only with the holder's record");
+    refused(&mut operator, &format!("{request} --key offline/root-1.key.pub"), "has been founded");
+}

@@ -133,10 +133,10 @@ impl RootDocument {
     /// Refuses to ask for an outside signature that no holder's record would know of.
     pub fn check_needs_no_record(&self) -> Result<()> {
         self.check_is_signable()?;
-        match self.charter().is_some_and(|charter| charter.body.recovery.is_some()) {
+        match self.charter().is_some() {
             true => Err(invalid!(
-                "a recovery is signed only with the holder's record; name the holder's public key \
-                 file with --key"
+                "a founding or a recovery is signed only with the holder's record; name the \
+                 holder's public key file with --key"
             )),
             false => Ok(()),
         }
@@ -150,15 +150,52 @@ impl RootDocument {
     }
 
     /// Adds the outside signer's signature at `path`, in memory, and says which root made it.
-    pub fn attach(&mut self, path: &Path) -> Result<PublicKey> {
-        self.check_is_signable()?;
+    ///
+    /// An outside signer signs any bytes, such as those that another holder's request left. So a
+    /// signature of a charter counts only if its own `holder`'s record shows the request.
+    pub fn attach(&mut self, path: &Path, holder: Option<&RootHolder>) -> Result<PublicKey> {
+        holder.map_or_else(|| self.check_needs_no_record(), |it| self.check_was_requested(it))?;
         let (signature, roots) = (read_signature(path)?, self.authority().roots.clone());
-        with_statement!(self, mut |signed| signed.attach(signature, &roots)).ok_or_else(|| {
-            invalid!(
+        let signer = with_statement!(self, mut |signed| signed.attach(signature, &roots));
+        match (signer, holder.map(RootHolder::key)) {
+            (None, _) => Err(invalid!(
                 "{path:?} is no root's signature of this document. Sign the file that `root \
                  request` wrote for it, with plain Ed25519 and no hash before it"
-            )
-        })
+            )),
+            (Some(signer), Some(named)) if signer != named => {
+                Err(invalid!("{path:?} is a signature by {signer:.16}, and --key is {named:.16}"))
+            }
+            (Some(signer), _) => Ok(signer),
+        }
+    }
+
+    fn check_was_requested(&self, holder: &RootHolder) -> Result<()> {
+        self.check_is_signable()?;
+        let records = holder.records()?;
+        let mut entered = records.clone();
+        self.enter_in(&mut entered)?;
+        if entered != records {
+            return Err(invalid!(
+                "this holder's record does not show this document; delete the signature, and begin \
+                 with `tallyguard root request --key`"
+            ));
+        }
+        Ok(())
+    }
+
+    /// What [`Self::describe`] says, and what only this holder's records show.
+    pub fn describe_for(&self, holder: Option<&RootHolder>) -> Result<String> {
+        let (mut meaning, records) =
+            (self.describe(), holder.map(RootHolder::records).transpose()?);
+        if let Some((founding, records)) = self.charter().zip(records)
+            && founding.body.recovery.is_none()
+            && records.get(founding.body.rules.lineage()).is_some()
+            && !records.cover(founding)
+        {
+            meaning += "\nWARNING: this holder has signed another charter of this cell. Sign only if \
+                that was never installed, and delete every copy of its proposal.json.";
+        }
+        Ok(meaning)
     }
 
     fn check_is_signable(&self) -> Result<()> {
