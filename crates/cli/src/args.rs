@@ -133,7 +133,7 @@ impl VolumesArg {
 pub struct Confirm {
     /// Go ahead without asking.
     #[arg(long, global = true)]
-    yes: bool,
+    pub yes: bool,
 }
 
 impl Confirm {

@@ -9,7 +9,7 @@ use crate::view::cell_view;
 use std::collections::VecDeque;
 use tallyguard_protocol::admin::{AdminReply, Review};
 use tallyguard_protocol::ids::Hash;
-use tallyguard_protocol::order::Receipt;
+use tallyguard_protocol::order::{OrderRefused, Receipt};
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::status::Condition;
 
@@ -96,7 +96,12 @@ impl AdminProposals {
                     if outcome.as_ref().is_err_and(|refusal| !refusal.is_final_for(sequence))
                         && !Bug::RefusalLeavesNumberFree.is_planted() =>
                 {
-                    Some(AdminReply::NotLeader)
+                    Some(match outcome {
+                        Err(lasting @ OrderRefused::SignerRetired) => {
+                            AdminReply::Refused(lasting.to_string())
+                        }
+                        _ => AdminReply::NotLeader,
+                    })
                 }
                 PendingReply::Refusal(ref why) => Some(AdminReply::Refused(why.clone())),
                 // The identity may yet be abandoned, and a receipt would then promise what is not so.

@@ -5,14 +5,14 @@
 
 use crate::cell::Cell;
 use crate::document::{Document, create_dir, exists, is_directory, list, list_documents, sync_dir};
-use crate::{Invalid, invalid};
+use crate::invalid;
 use anyhow::Result;
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::admin::Review;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::limits::OrderKind;
-use tallyguard_protocol::order::{Action, OrderRefused};
+use tallyguard_protocol::order::Action;
 use tallyguard_serve::logging::say;
 
 const DIR: &str = "floors";
@@ -86,22 +86,6 @@ pub(crate) fn warn_if_still_pending(
         ));
     }
     Ok(())
-}
-
-/// Passes on the `error` of an order. If that was a floor which the cell has not refused, it is kept
-/// as pending, since a recovery must have it though the closed cell never heard of it.
-pub(crate) fn keep_pending(cell: &Cell, action: &Action, error: anyhow::Error) -> anyhow::Error {
-    let is_undecided = !error.is::<OrderRefused>() && !error.is::<Invalid>();
-    let Some((floor, path)) = file_for(cell, action).filter(|_| is_undecided) else { return error };
-    // This file is the only record, and an earlier command may have left it unsynced.
-    match record(cell, &floor).and_then(|()| floor.replace(&path)) {
-        Ok(()) => error.context(format!(
-            "the order is only pending in this directory, in {:?}. It holds once this command \
-             succeeds, or a recovery that was planned here is confirmed",
-            cell.dir.join(DIR)
-        )),
-        Err(unwritten) => unwritten.context(format!("{error:#}")),
-    }
 }
 
 /// None if the directory knows nothing of the cell's floors, not even that it has none.

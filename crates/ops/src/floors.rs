@@ -8,7 +8,7 @@ use crate::leader::Leader;
 use crate::names::Names;
 use crate::register::{Register, RegisterEntry};
 use crate::waiting::retry;
-use crate::{MeshDir, invalid};
+use crate::{MeshDir, deciding, invalid};
 use anyhow::{Context, Result};
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
@@ -132,13 +132,7 @@ pub(crate) fn raise(
 ) -> Result<FloorLevels> {
     let mut floors = FloorLevels::from(&leader.review()?.view);
     for floor in floors.orders_to_reach(wanted) {
-        // Until its activation a cell signs no receipt, but its signed view shows the floor.
-        if let Err(error) = leader.order(signer, &floor) {
-            let now = FloorLevels::from(&leader.review()?.view);
-            if now.orders_to_reach(wanted).contains(&floor) {
-                return Err(error);
-            }
-        }
+        deciding::raise_floor(leader, signer, &floor)?;
     }
     floors.raise_to(wanted);
     Ok(floors)

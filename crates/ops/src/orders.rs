@@ -2,14 +2,17 @@
 
 use crate::cell::Cell;
 use crate::document::Document;
-use crate::leader::{Leader, STILL_WORKING, check_running_nodes};
+use crate::leader::Leader;
+use crate::order_checks::pending_effect;
 use crate::unanswered::{self, Fate};
-use crate::{MeshDir, floor_records, invalid, keys, latest, moves, volumes};
-use anyhow::{Context, Result};
+use crate::{MeshDir, deciding, floor_records, invalid, keys, latest, moves, pending, volumes};
+use anyhow::{Context, Result, anyhow};
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::order::{Action, MovingVolume, Order, OrderRefused, SignedOrder};
 use tallyguard_serve::logging::say;
+
+const STILL_WORKING: &str = "the cell accepted the order, and is still working on it";
 
 impl Document for SignedOrder {
     const FORMAT: &'static str = "order";
@@ -29,8 +32,8 @@ pub fn give(
         for (cell, action) in drafts {
             let mut leader = Leader::of(cell.clone(), timeout)?;
             moves::check(mesh, &mut leader, signer.delegation.unverified(), &action)?;
-            let outcome = leader.order(signer, &action).map(|signed| signed.unverified().clone());
-            let outcome = outcome.map_err(|it| floor_records::keep_pending(&cell, &action, it));
+            let outcome =
+                pending::around(&cell, &action, || deciding::order(&mut leader, signer, &action));
             accepted.extend(outcome.as_ref().ok().cloned());
             settle_after(mesh, &cell, &mut leader, outcome)?;
             // One resend that is stuck must not keep the others from correcting their addresses.
@@ -54,24 +57,34 @@ pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result
         invalid!("the order is for {:.16}, which is no cell's current identity", order.cell)
     })?;
     let mut leader = Leader::of(cell.clone(), timeout)?;
-    let view = leader.review()?.view;
-    check_running_nodes(&order.action, &view)?;
-    moves::check(mesh, &mut leader, signed.delegation(), &order.action)?;
-    // Once it is sent, a host could keep it until its number came up.
-    if order.sequence > view.next_order {
-        let early = anyhow::Error::from(OrderRefused::Sequence { next: view.next_order });
-        return Err(early.context("it was not sent; delete it, for it holds once its number comes"));
-    }
-    let outcome = leader.decide(signed)?.map_err(Into::into);
+    let mut is_news = unanswered::of_cell(&cell)?.contains(order);
+    let outcome = pending::around(&cell, &order.action, || {
+        let view = leader.review()?.view;
+        is_news |= order.sequence.saturating_add(1) >= view.next_order;
+        // An order whose number is used may have moved the volumes already.
+        if order.sequence >= view.next_order {
+            moves::check(mesh, &mut leader, signed.delegation(), &order.action)?;
+        }
+        deciding::submit(&mut leader, signed, &view)
+    });
     settle_after(mesh, &cell, &mut leader, outcome)?;
-    volumes::record(mesh, [&order.action].into_iter())?;
+    // A repeat of an old order must not undo what later ones have put in the register.
+    volumes::record(mesh, is_news.then_some(&order.action).into_iter())?;
     await_effect(&mut leader, &order.action)
 }
 
+/// Waits until an accepted order has had its effect on the seats, or its volumes have arrived.
 fn await_effect(leader: &mut Leader, action: &Action) -> Result<()> {
-    match action.as_move() {
-        Some((volumes, _)) => moves::await_arrival(leader, volumes).context(STILL_WORKING),
-        None => leader.await_effect(action),
+    if let Some((volumes, _)) = action.as_move() {
+        return moves::await_arrival(leader, volumes).context(STILL_WORKING);
+    }
+    let view = leader.view_when(|review| pending_effect(action, review)).context(STILL_WORKING)?;
+    match *action {
+        // A receipt stays true for ever, but a permit does not.
+        Action::Permit(seat) if view.permit != Some(seat) => {
+            Err(anyhow!("that permit has already ended, so seat {seat} must not stop; get another"))
+        }
+        _ => Ok(()),
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::cell::Cell;
 use crate::leader::Leader;
 use crate::waiting::in_parallel;
-use crate::{MeshDir, Unavailable, floor_records, keys};
+use crate::{MeshDir, Unavailable, deciding, keys, pending};
 use anyhow::{Result, anyhow};
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
@@ -35,9 +35,9 @@ pub fn carry_out(
     let action = Action::RevokeMachine(machine);
     keys::check_may_order(signer, &action)?;
     let outcomes = in_parallel(cells, |cell| {
-        let outcome = Leader::of(cell.clone(), timeout)?.order(signer, &action);
-        let outcome = outcome.map_err(|error| floor_records::keep_pending(cell, &action, error));
-        outcome.map(|signed| signed.unverified().clone())
+        pending::around(cell, &action, || {
+            deciding::order(&mut Leader::of(cell.clone(), timeout)?, signer, &action)
+        })
     });
     let (mut done, mut report, mut may_pass) = (Vec::new(), Vec::new(), true);
     for (cell, outcome) in cells.iter().zip(outcomes) {

@@ -31,13 +31,25 @@ impl Statement for Order {
 
 impl OrderRefused {
     /// Whether an order with this number, once refused so, can never take effect. Any other refusal
-    /// decides nothing: a host could keep the order, and deliver it when its turn has come.
+    /// decides nothing: a host could keep the order, and deliver it when its turn has come, or with
+    /// another key's signature.
     pub fn is_final_for(&self, sequence: u64) -> bool {
         match *self {
-            Self::InProgress => false,
+            Self::InProgress | Self::SignerRetired => false,
             Self::Sequence { next } => sequence < next,
             _ => true,
         }
+    }
+
+    /// Whether the same order might have passed with another key's signature.
+    pub fn depends_on_the_key(&self) -> bool {
+        matches!(self, Self::RetiresItself | Self::ShareOfRecordsUsed | Self::TooManyRevoked)
+    }
+}
+
+impl SignedOrder {
+    pub fn retires_itself(&self) -> bool {
+        matches!(self.unverified().action, Action::SignerFloor(floor) if floor > self.signer_serial())
     }
 }
 

@@ -172,7 +172,7 @@ fn an_order_signed_offline_works_once() {
         assert_eq!(operator.status()["cells"][0]["view"]["permit"], 1);
         let replay =
             "tallyguard order cancel-permit; tallyguard order submit permit.order 2>&1 || true";
-        assert_says(&operator.shell(replay), &["out of sequence"]);
+        assert_says(&operator.shell(replay), &["that permit has already ended"]);
         assert_eq!(operator.status()["cells"][0]["view"]["permit"], Value::Null);
     });
 }

@@ -191,5 +191,10 @@ fn a_repeat_of_an_order_that_was_carried_out_is_not_refused_for_its_retired_key(
     cell.keys.signer = retired;
     let next = done.sequence + 2;
     assert_eq!(cell.send_order(done), Err(OrderRefused::Sequence { next }));
-    assert_eq!(cell.order(Action::CancelPermit), Err(OrderRefused::SignerRetired));
+
+    // Its number stays free, so a signed refusal would be false of a good key's order.
+    cell.give(Action::CancelPermit);
+    cell.run(20);
+    let refusal = AdminReply::Refused(OrderRefused::SignerRetired.to_string());
+    assert_eq!((cell.replies.pop(), cell.view().next_order), (Some(refusal), next));
 }

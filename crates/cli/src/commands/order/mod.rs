@@ -9,7 +9,8 @@ use std::time::Duration;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::config::Name;
 use tallyguard_ops::document::Document;
-use tallyguard_ops::leader::{Leader, check_running_nodes};
+use tallyguard_ops::leader::Leader;
+use tallyguard_ops::order_checks::check_running_nodes;
 use tallyguard_ops::register::Register;
 use tallyguard_ops::{MeshDir, floors, founding, keys, moves, orders, revocation, volumes};
 use tallyguard_protocol::authority::Signer;
@@ -165,6 +166,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         let meaning = floors::describe(&mesh, &signer, cell, floor)?;
         // This only saves a question. The order checks again, and a closed cell leaves it pending.
         if args.out.is_none()
+            && !args.confirm.yes
             && let Ok(review) = Leader::of(cell.clone(), timeout.min(EARLY_CHECK))?.review()
         {
             check_running_nodes(floor, &review.view)?;

@@ -211,7 +211,7 @@ fn a_current_identity_serves_nobody_until_it_is_activated_and_says_so() {
     assert_eq!([&status["healthy"], &status["cells"][0]["open"]], [false, false]);
     let mut kv = mesh.run_command("kv", "a", &mesh.scratch("a"));
     Program::start(kv.arg("--timeout=1")).refused("unavailable", 3);
-    mesh.operator("order cancel-permit").fails(1, "until it is activated");
+    mesh.operator("order cancel-permit").fails(3, "until it is activated");
     mesh.apply().ok();
     assert_kept(&mesh, &written);
 }

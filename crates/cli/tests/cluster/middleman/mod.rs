@@ -1,5 +1,7 @@
 //! Operator commands, with a hostile network between them and the nodes.
 
+mod verdicts;
+
 use crate::support::{Local, Outcome, TIMEOUT, eventually, run};
 use serde_json::json;
 use std::io::{Read, Write};

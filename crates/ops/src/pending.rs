@@ -1,0 +1,85 @@
+//! Floors and revocations are in the mesh directory before any node is asked, so that a recovery
+//! has them however the command ends.
+
+use crate::cell::Cell;
+use crate::document::{Document, create_dir, exists, sync_parent};
+use crate::file_lock::FileLock;
+use crate::floor_records;
+use crate::order_checks::NotSent;
+use anyhow::{Context, Result};
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use tallyguard_protocol::order::{Action, OrderRefused};
+
+/// Runs `give`, which gives `cell` the order. If that is a floor, only a refusal takes it out of the
+/// mesh directory again.
+pub(crate) fn around<T>(
+    cell: &Cell,
+    action: &Action,
+    give: impl FnOnce() -> Result<T>,
+) -> Result<T> {
+    match PendingFloor::write(cell, action)? {
+        Some(pending) => give().map_err(|error| pending.settle(error)),
+        None => give(),
+    }
+}
+
+struct PendingFloor {
+    path: PathBuf,
+    /// The file, unless it was there before. Each command replaces it, so while it is still this
+    /// one no other relies on it.
+    created: Option<File>,
+}
+
+impl PendingFloor {
+    fn write(cell: &Cell, action: &Action) -> Result<Option<Self>> {
+        let Some((floor, path)) = floor_records::file_for(cell, action) else { return Ok(None) };
+        let _lock = lock_dir_of(&path)?;
+        let is_new = !exists(&path)?;
+        floor_records::record(cell, &floor)?;
+        floor.replace(&path)?;
+        let created = is_new.then(|| File::open(&path)).transpose();
+        let created = created.with_context(|| format!("cannot read {path:?}"))?;
+        Ok(Some(Self { path, created }))
+    }
+
+    /// Adds to the order's `error` what is left of it.
+    fn settle(self, error: anyhow::Error) -> anyhow::Error {
+        let path = &self.path;
+        if !error.is::<OrderRefused>() && !error.is::<NotSent>() {
+            return error.context(format!(
+                "the order is only pending in this directory, in {path:?}. It holds once this \
+                 command succeeds, or a recovery that was planned here is confirmed"
+            ));
+        }
+        match self.take_back() {
+            Ok(true) => error,
+            Ok(false) => error.context(format!(
+                "another command has left it pending or recorded it, so a recovery or a new cell \
+                 will have it; if that was a mistake, delete {path:?}"
+            )),
+            Err(kept) => {
+                error.context(format!("it is still pending, so delete {path:?} ({kept:#})"))
+            }
+        }
+    }
+
+    fn take_back(&self) -> Result<bool> {
+        let Some(created) = &self.created else { return Ok(false) };
+        let _lock = lock_dir_of(&self.path)?;
+        let is_ours = fs::metadata(&self.path)?.ino() == created.metadata()?.ino();
+        if is_ours {
+            fs::remove_file(&self.path)?;
+            sync_parent(&self.path)?;
+        }
+        Ok(is_ours)
+    }
+}
+
+fn lock_dir_of(floor: &Path) -> Result<FileLock> {
+    let dir = floor.parent().expect("a floor's file is in a directory");
+    create_dir(dir)?;
+    let locked = File::open(dir).and_then(|dir| dir.lock().map(|()| FileLock(dir)));
+    locked.with_context(|| format!("cannot lock {dir:?}"))
+}
