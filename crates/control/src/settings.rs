@@ -54,6 +54,9 @@ fn any_loopback_port() -> SocketAddr {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listening {
     pub listening: Addresses,
+    /// It knows [`Instruction::ChangeDirectoryIfOldLogGoes`], as no node up to release 0.3 does.
+    #[serde(default)]
+    pub voids_old_logs: bool,
 }
 
 /// A message on the node's standard input, which is a Unix socket.
@@ -63,6 +66,9 @@ pub enum Instruction {
     ChangeDirectory,
     /// What would now keep the host from launching the node again. It is only passed on.
     Report(Option<RestartObstacle>),
+    /// Like [`Self::ChangeDirectory`], but a reboot could bring the old directory back unnoticed. So
+    /// the node acks nothing until it has deleted its log there.
+    ChangeDirectoryIfOldLogGoes,
 }
 
 /// All that a node sends on that socket, once it holds its seat.

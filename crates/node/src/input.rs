@@ -1,5 +1,6 @@
 //! What other threads tell the core.
 
+use crate::log::OldDirectory;
 use crate::peers::NewLink;
 use std::io;
 use tallyguard_enclave::Dir;
@@ -51,5 +52,5 @@ pub enum DiskEvent {
     WantsCheckpoint,
     Working,
     /// The host has handed over another directory, and this node has locked it.
-    Moved(Dir),
+    Moved(Dir, OldDirectory),
 }

@@ -180,7 +180,11 @@ fn open_ports(wanted: Addresses) -> Result<[TcpListener; 3], LaunchFailure> {
         metrics = %listening.metrics,
         "listening"
     );
-    writeln!(io::stdout(), "{}", serde_json::to_string(&Listening { listening })?)?;
+    writeln!(
+        io::stdout(),
+        "{}",
+        serde_json::to_string(&Listening { listening, voids_old_logs: true })?
+    )?;
     Ok([client, peer, metrics])
 }
 

@@ -1,7 +1,7 @@
 //! The logs that earlier launches left in a node's directory, as a recovery reads them, and as a
 //! joiner does to spare its link.
 
-use crate::log::{self, CellLabel, LogFileKind, LogFileName, LogKeys, SeatMarker};
+use crate::log::{self, CellLabel, CutShort, LogFileKind, LogFileName, LogKeys, SeatMarker};
 use serde::de::DeserializeOwned;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,7 +25,7 @@ const MAX_LATER_IDENTITIES: usize = 64;
 
 /// The logs of `cell` in `dir`, or of a pile of them those that a recovery has most use for.
 ///
-/// It fails if one is genuine but cannot be understood, because passing over any part of that log
+/// It fails if one cannot be read, or is genuine but cannot be understood, because passing over any part of that log
 /// could lose acked writes.
 pub fn read_logs(
     dir: &Dir,
@@ -130,34 +130,44 @@ struct MemberLog<'a> {
     checkpoints: BTreeSet<u64>,
 }
 
-type ReplayResult = Result<Option<ReplayedLog>, Malformed>;
-
 impl MemberLog<'_> {
     fn read(&self, member: MemberId) -> io::Result<Option<ReplayedLog>> {
         let read = match self.replay(wire::NODE_LOG, |all| ReplayedLog::replay(member, all)) {
-            Err(Malformed::Version { found: 1, expected: wire::NODE_LOG }) => {
+            Err(CutShort::Content(Malformed::Version { found: 1, expected: wire::NODE_LOG })) => {
                 self.replay(wire::NODE_LOG.at(1), |all| ReplayedLog::replay_v1(member, all))
             }
             read => read,
         };
-        read.map_err(|why| {
-            io::Error::other(format!(
+        read.map_err(|why| match why {
+            CutShort::Content(why) => io::Error::other(format!(
                 "this release cannot read the log of member {member} ({why}); recover with the \
                  release that wrote it, or a later one"
-            ))
+            )),
+            why => io::Error::other(format!(
+                "{why}. The rest of that log may hold acked writes, so it is not offered. Mend the \
+                 file in {:?}, or recover without this machine",
+                self.dir.path()
+            )),
         })
     }
 
     fn replay<R: DeserializeOwned + Send>(
         &self,
         format: Format,
-        replay: impl FnOnce(&mut dyn Iterator<Item = R>) -> ReplayResult,
-    ) -> ReplayResult {
-        let mut unreadable = None;
+        replay: impl FnOnce(&mut dyn Iterator<Item = R>) -> Result<Option<ReplayedLog>, Malformed>,
+    ) -> Result<Option<ReplayedLog>, CutShort> {
+        let mut cut_short = None;
         let records = log::read(self.dir, &self.keys, &self.checkpoints, format);
         let log = replay(
-            &mut records.map_while(|record| record.map_err(|why| unreadable = Some(why)).ok()),
+            &mut records.map_while(|record| record.map_err(|why| cut_short = Some(why)).ok()),
         );
-        unreadable.map_or(log, Err)
+        match cut_short {
+            None => Ok(log?),
+            Some(why @ CutShort::Damaged(_)) => {
+                tracing::error!(%why, "only the first part of a log can be offered");
+                Ok(log?)
+            }
+            Some(why) => Err(why),
+        }
     }
 }

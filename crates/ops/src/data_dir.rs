@@ -1,12 +1,15 @@
 //! A node's data directory, as its host looks after it.
 
+use crate::disk_history::HistoryFile;
+use crate::document::parent;
 use anyhow::{Context, Result};
-use std::fs;
+use rustix::fs::{AtFlags, StatxFlags, statx};
+use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tallyguard_control::data_dir::check_writable;
-use tallyguard_enclave::Dir;
+use tallyguard_enclave::{Dir, FileId};
 
 const ROOM_CHECK_PERIOD: Duration = Duration::from_millis(250);
 
@@ -35,5 +38,119 @@ pub fn wait_for_room(path: &Path) {
             tracing::error!(problem = format!("{error:#}"), "the node starts once there is room");
         }
         std::thread::sleep(ROOM_CHECK_PERIOD);
+    }
+}
+
+/// Makes the directory's name durable, and each symbolic link on the way to it, or a power cut could
+/// lead `path` back to an earlier directory. False if one of them cannot be synced by this process.
+pub(crate) fn sync_path(path: &Path) -> io::Result<bool> {
+    let sync_parent = |path: &Path| match File::open(parent(path)).and_then(|it| it.sync_all()) {
+        // EINVAL is the answer of a file system that has no sync.
+        Err(why)
+            if matches!(
+                why.kind(),
+                ErrorKind::PermissionDenied
+                    | ErrorKind::InvalidInput
+                    | ErrorKind::ReadOnlyFilesystem
+            ) =>
+        {
+            Ok(false)
+        }
+        synced => synced.map(|()| true),
+    };
+    let mut is_durable = sync_parent(Dir::at(path)?.path())?;
+    for link in links_on(path)? {
+        is_durable &= sync_parent(&link)?;
+    }
+    Ok(is_durable)
+}
+
+/// The symbolic links that opening `path` follows. It must open, so that they make no circle.
+fn links_on(path: &Path) -> io::Result<Vec<PathBuf>> {
+    // A slash at the end would have the last link followed.
+    let (path, mut links) = (PathBuf::from_iter(path.components()), Vec::new());
+    for step in path.ancestors().filter(|step| step.file_name().is_some()) {
+        if step.symlink_metadata()?.is_symlink() {
+            links.push(step.into());
+            links.extend(links_on(&parent(step).join(fs::read_link(step)?))?);
+        }
+    }
+    Ok(links)
+}
+
+/// The directory that a running node was last given.
+#[derive(Debug)]
+pub(crate) struct GivenDir {
+    path: PathBuf,
+    id: FileId,
+    /// Where `path` led, with its links followed.
+    place: PathBuf,
+    mount: (u32, u32, u64),
+    history: Result<HistoryFile>,
+}
+
+impl GivenDir {
+    pub fn new(path: &Path, dir: &Dir) -> io::Result<Self> {
+        let found = statx(dir, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID)?;
+        Ok(Self {
+            path: path.into(),
+            id: FileId::of(dir)?,
+            place: dir.path().into(),
+            mount: (found.stx_dev_major, found.stx_dev_minor, found.stx_mnt_id),
+            history: HistoryFile::beside(path, dir),
+        })
+    }
+
+    /// The directory that has taken this one's path, if any has.
+    pub fn successor(&self) -> io::Result<Option<(Dir, Self)>> {
+        let dir = Dir::at(&self.path)?;
+        if FileId::of(&dir)? == self.id {
+            return Ok(None);
+        }
+        Self::new(&self.path, &dir).map(|next| Some((dir, next)))
+    }
+
+    /// Call once the node holds its seat. Before that, the seat's true log may be elsewhere.
+    pub fn record_use(&self) {
+        self.record(HistoryFile::record_use);
+    }
+
+    /// Returns whether this directory is sure not to pass for the node's own after a reboot.
+    pub fn leave_for(&self, (dir, next): (&Dir, &Self), has_seat: bool) -> io::Result<bool> {
+        let is_synced = sync_path(&self.path)?;
+        let is_by_a_mount = next.place == self.place && next.mount != self.mount;
+        let is_recorded = has_seat && self.record(|history| history.record_move(dir));
+        Ok(is_recorded || (is_synced && !is_by_a_mount))
+    }
+
+    fn record(&self, write: impl FnOnce(&HistoryFile) -> Result<()>) -> bool {
+        let why = match self.history.as_ref().map(write) {
+            Ok(Ok(())) => return true,
+            Ok(Err(why)) => format!("{why:#}"),
+            Err(why) => format!("{why:#}"),
+        };
+        tracing::warn!(why, "cannot record which disk the node uses");
+        false
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::os::unix::fs::symlink;
+
+    #[test]
+    fn every_link_on_the_way_to_the_directory_is_found() {
+        let scratch = tempfile::tempdir().unwrap();
+        let at = |name: &str| scratch.path().canonicalize().unwrap().join(name);
+        for dir in ["system", "disks/new"] {
+            fs::create_dir_all(at(dir)).unwrap();
+        }
+        symlink("system", at("state")).unwrap();
+        symlink(at("disks/current/"), at("system/data")).unwrap();
+        symlink("new", at("disks/current")).unwrap();
+        let expected = ["state/data", "disks/current", "state"].map(at);
+        assert_eq!(links_on(&at("state/data/")).unwrap(), expected);
+        assert!(sync_path(&at("state/data/")).unwrap());
     }
 }

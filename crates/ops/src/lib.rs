@@ -12,6 +12,7 @@ pub mod config;
 pub mod data_dir;
 mod deciding;
 pub mod directory;
+mod disk_history;
 pub mod document;
 mod error;
 mod file_lock;

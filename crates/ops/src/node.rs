@@ -2,10 +2,11 @@
 
 use crate::cell::Cell;
 use crate::config::{Address, Name};
+use crate::data_dir::GivenDir;
 use crate::document::Document;
 use crate::image::ImageSource;
 use crate::waiting::retry;
-use crate::{MeshDir, data_dir, unavailable};
+use crate::{MeshDir, data_dir, disk_history, unavailable};
 use anyhow::{Context, Result, anyhow};
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -21,7 +22,7 @@ use tallyguard_control::admin_client::ask;
 use tallyguard_control::settings::{
     Addresses, Instruction, JOINED, Listening, Settings, StartMode,
 };
-use tallyguard_enclave::{Dir, FileId, channel};
+use tallyguard_enclave::channel;
 use tallyguard_platform::{LaunchError, LaunchSpec, Measurer, Running};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::SeatId;
@@ -63,9 +64,9 @@ pub struct NodeProcess {
     pub enclave: Running,
     pub listening: Addresses,
     stdin: UnixStream,
-    data_dir: PathBuf,
+    voids_old_logs: bool,
     /// The directory that the node was last given. Whoever writes to `stdin` holds this lock.
-    given: Mutex<FileId>,
+    given: Mutex<GivenDir>,
 }
 
 /// How a launch ended.
@@ -85,10 +86,15 @@ impl NodeJob {
         let manifest = SignedManifest::load(&self.manifest)?;
         let opened = data_dir::open(&self.data_dir)?;
         // A recovery needs the logs on a disk that takes no more writes, too.
-        if !matches!(settings.start, StartMode::Recover(_)) {
+        if matches!(settings.start, StartMode::Recover(_)) {
+            disk_history::check_is_not_left(&self.data_dir, &opened)?;
+        } else {
+            data_dir::sync_path(&self.data_dir)
+                .with_context(|| format!("cannot sync the path {:?}", self.data_dir))?;
             tallyguard_control::data_dir::check_writable(&opened)?;
         }
-        let (given, settings) = (Mutex::new(FileId::of(&opened)?), settings.to_json());
+        let given = Mutex::new(GivenDir::new(&self.data_dir, &opened)?);
+        let settings = settings.to_json();
 
         let ((its_stdin, stdin), (stdout, its_stdout)) = (UnixStream::pair()?, io::pipe()?);
         stdin.set_read_timeout(Some(DIRECTORY_CHECK_PERIOD))?;
@@ -116,11 +122,12 @@ impl NodeJob {
 
         let mut line = String::new();
         BufReader::new(stdout).read_line(&mut line)?;
-        let Listening { listening } = serde_json::from_str(&line).map_err(|_| match &self.log {
-            Some(log) => anyhow!("the node stopped before it opened its ports; see {log:?}"),
-            None => anyhow!("the node stopped before it opened its ports; its log is above"),
-        })?;
-        Ok(NodeProcess { enclave, listening, stdin, data_dir: self.data_dir.clone(), given })
+        let Listening { listening, voids_old_logs } =
+            serde_json::from_str(&line).map_err(|_| match &self.log {
+                Some(log) => anyhow!("the node stopped before it opened its ports; see {log:?}"),
+                None => anyhow!("the node stopped before it opened its ports; its log is above"),
+            })?;
+        Ok(NodeProcess { enclave, listening, stdin, voids_old_logs, given })
     }
 
     fn settings(&self, cell: &Cell, start: StartMode) -> Result<Settings> {
@@ -180,10 +187,13 @@ impl NodeProcess {
         let mut reported = None;
         loop {
             match (&self.stdin).read(&mut [0; JOINED.len()]) {
-                Ok(1..) => joined = true,
+                Ok(1..) => {
+                    joined = true;
+                    self.given().record_use();
+                }
                 Err(_) if matches!(self.enclave.try_wait(), Ok(None)) => {
                     // It is tried again, and meanwhile the node says what it lacks.
-                    self.follow_data_dir().ok();
+                    self.follow_data_dir(joined).ok();
                     let obstacle = find_obstacle();
                     if obstacle != reported && self.send(Instruction::Report(obstacle)).is_ok() {
                         reported = obstacle;
@@ -194,19 +204,23 @@ impl NodeProcess {
         }
     }
 
-    fn follow_data_dir(&self) -> io::Result<()> {
-        let (dir, mut given) = (Dir::at(&self.data_dir)?, self.given());
-        if FileId::of(&dir)? != *given {
-            // Syncs the new directory's name, which a power cut could otherwise take away.
-            crate::document::sync_parent(dir.path()).map_err(io::Error::other)?;
-            channel::send(&self.stdin, &Instruction::ChangeDirectory, &[])?;
-            channel::send(&self.stdin, &(), &[dir.as_fd()])?;
-            *given = FileId::of(&dir)?;
+    fn follow_data_dir(&self, joined: bool) -> io::Result<()> {
+        let mut given = self.given();
+        let Some((dir, next)) = given.successor()? else { return Ok(()) };
+        let instruction = match given.leave_for((&dir, &next), joined)? {
+            false if self.voids_old_logs => Instruction::ChangeDirectoryIfOldLogGoes,
+            _ => Instruction::ChangeDirectory,
+        };
+        channel::send(&self.stdin, &instruction, &[])?;
+        channel::send(&self.stdin, &(), &[dir.as_fd()])?;
+        *given = next;
+        if joined {
+            given.record_use();
         }
         Ok(())
     }
 
-    fn given(&self) -> MutexGuard<'_, FileId> {
+    fn given(&self) -> MutexGuard<'_, GivenDir> {
         self.given.lock().expect("no holder of the lock panics")
     }
 }

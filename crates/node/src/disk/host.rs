@@ -2,6 +2,7 @@
 
 use super::caretaker::Chore;
 use crate::input::Input;
+use crate::log::OldDirectory;
 use crate::mailbox::Mailbox;
 use crate::threads::spawn;
 use rustix::net::SendFlags;
@@ -24,15 +25,18 @@ pub fn listen(chores: Sender<Chore>, core: Arc<Mailbox<Input>>) -> io::Result<()
 
 fn follow(chores: &Sender<Chore>, core: &Mailbox<Input>) -> io::Result<Infallible> {
     loop {
-        match channel::receive(io::stdin())? {
-            (Instruction::Report(obstacle), []) => core.post(Input::RestartObstacle(obstacle)),
-            (Instruction::ChangeDirectory, []) => {
-                let ((), [dir]) = channel::receive(io::stdin())?;
-                match Dir::from_fd(dir) {
-                    Ok(dir) => drop(chores.send(Chore::MoveTo(dir))),
-                    Err(why) => tracing::error!(%why, "cannot open the new data directory"),
-                }
+        let old = match channel::receive(io::stdin())? {
+            (Instruction::Report(obstacle), []) => {
+                core.post(Input::RestartObstacle(obstacle));
+                continue;
             }
+            (Instruction::ChangeDirectory, []) => OldDirectory::CannotReturn,
+            (Instruction::ChangeDirectoryIfOldLogGoes, []) => OldDirectory::MayReturn,
+        };
+        let ((), [dir]) = channel::receive(io::stdin())?;
+        match Dir::from_fd(dir) {
+            Ok(dir) => drop(chores.send(Chore::MoveTo(dir, old))),
+            Err(why) => tracing::error!(%why, "cannot open the new data directory"),
         }
     }
 }

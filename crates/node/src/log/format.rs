@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::io;
+use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::cipher::{BlockCipher, BlockNumber, TAG_LEN};
@@ -34,6 +35,12 @@ pub struct FramePosition {
     pub offset: u64,
     /// Counts through all of a member's segments, so that none can lose its end unnoticed.
     pub frame: u64,
+}
+
+impl FramePosition {
+    pub fn in_next_segment(self) -> Self {
+        Self { segment: self.segment + 1, offset: 0, ..self }
+    }
 }
 
 /// What one frame of a checkpoint holds. All its pieces together are one encoding.
@@ -164,15 +171,28 @@ impl FileCipher {
         Ok((self.read_found(file, found, format, &mut Vec::new())?, found.size()))
     }
 
-    /// The length is sealed on its own, so no file can choose how much is allocated for it.
     pub fn find(&self, file: &File, offset: u64, frame: u64) -> Result<FoundFrame, NoFrame> {
+        self.find_any(file, offset, frame..=frame)
+    }
+
+    /// The length is sealed on its own, so no file can choose how much is allocated for it.
+    pub fn find_any(
+        &self,
+        file: &File,
+        offset: u64,
+        mut frames: RangeInclusive<u64>,
+    ) -> Result<FoundFrame, NoFrame> {
         let mut header = [0; HEADER_LEN];
         read_at(file, &mut header, offset)?;
         if header[0] != LAYOUT {
             return Err(NoFrame::Format(header[0]));
         }
-        let length = self.open(BlockNumber(frame, LENGTH), &mut header[1..])?;
-        let length = u64::from_le_bytes(length.try_into().expect("the header has room for a u64"));
+        let open = |frame| {
+            let mut copy = header;
+            let length = self.open(BlockNumber(frame, LENGTH), &mut copy[1..]).ok()?;
+            Some((frame, u64::from_le_bytes(length.try_into().expect("it has room for a u64"))))
+        };
+        let (frame, length) = frames.find_map(open).ok_or(NoFrame::NotSealedHere)?;
         // Whoever has a machine's secrets can seal any length.
         if length > file.metadata()?.len() {
             return Err(NoFrame::NotSealedHere);
@@ -197,7 +217,7 @@ impl FileCipher {
 #[derive(Clone, Copy)]
 pub struct FoundFrame {
     offset: u64,
-    frame: u64,
+    pub frame: u64,
     length: usize,
 }
 

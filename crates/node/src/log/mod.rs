@@ -6,7 +6,9 @@
 
 mod blocks;
 mod checkpoints;
+mod damage;
 mod format;
+mod left_behind;
 mod markers;
 mod names;
 mod reader;
@@ -18,9 +20,10 @@ mod thread;
 mod writer;
 
 pub use format::LogKeys;
+pub use left_behind::OldDirectory;
 pub use markers::SeatMarker;
 pub use names::{CellLabel, LogFileKind, LogFileName};
-pub use reader::{members, read};
+pub use reader::{CutShort, members, read};
 pub use record_files::RecordSource;
 pub use segments::SEGMENT_SIZE;
 pub use thread::{LogEvent, LogHandle};

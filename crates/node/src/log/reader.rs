@@ -1,11 +1,12 @@
 //! Reads logs for a recovery. Whatever the host has done to the files, the result is a state that
 //! the member really held at some time, or nothing.
 
+use super::damage::check_is_end;
 use super::format::{CheckpointPiece, FramePosition, LogKeys, NoFrame, RecordFile};
 use super::names::{CellLabel, LogFileKind, LogFileName};
 use serde::de::DeserializeOwned;
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
+use std::io::{self, ErrorKind};
 use tallyguard_enclave::Dir;
 use tallyguard_protocol::cell::CellCertificate;
 use tallyguard_protocol::ids::MemberId;
@@ -24,22 +25,34 @@ pub fn members(dir: &Dir, cell: &CellCertificate) -> io::Result<BTreeMap<MemberI
     Ok(members)
 }
 
+/// Why a reader stops before the log's end.
+#[derive(Debug, thiserror::Error)]
+pub enum CutShort {
+    /// The member did seal the frame.
+    #[error(transparent)]
+    Content(#[from] Malformed),
+    #[error("cannot read {0}: {1}")]
+    Io(LogFileName, io::Error),
+    #[error("{0} is damaged or missing: a frame does not open, and a later one does")]
+    Damaged(LogFileName),
+}
+
 /// The newest of `checkpoints` that is whole, after the pieces of its files of records, and then
-/// each later record up to the first gap.
-/// It ends with an error at a frame that the member did seal, but that is not in `format`.
+/// each later record up to the first gap. It ends with an error unless the gap may be the log's end.
 pub fn read<'a, R: DeserializeOwned + Send + 'a>(
     dir: &'a Dir,
     keys: &'a LogKeys,
     checkpoints: &BTreeSet<u64>,
     format: Format,
-) -> impl Iterator<Item = Result<R, Malformed>> + use<'a, R> {
+) -> impl Iterator<Item = Result<R, CutShort>> + use<'a, R> {
     let files = FrameReader { dir, keys, format };
     let checkpoint = checkpoints.iter().rev().find_map(|&number| files.checkpoint::<R>(number));
     let mut next = checkpoint.iter().flatten().map(|&(resume, _)| resume).next();
     let frames = std::iter::from_fn(move || {
         let at = next.take()?;
-        let in_next_segment = FramePosition { segment: at.segment + 1, offset: 0, ..at };
-        match [at, in_next_segment].into_iter().find_map(|at| files.records::<R>(at))? {
+        let mut places = [at, at.in_next_segment()].into_iter();
+        let found = places.find_map(|at| files.records::<R>(at));
+        match found.or_else(|| check_is_end(dir, keys, at).err().map(Err))? {
             Ok((records, after)) => {
                 next = Some(after);
                 Some(records.into_iter().map(Ok).collect())
@@ -65,11 +78,17 @@ impl FrameReader<'_> {
     fn checkpoint<R: DeserializeOwned + Send>(
         &self,
         number: u64,
-    ) -> Option<Result<(FramePosition, Vec<R>), Malformed>> {
+    ) -> Option<Result<(FramePosition, Vec<R>), CutShort>> {
         let name = self.keys.name(LogFileKind::Checkpoint, number);
         match self.checkpoint_contents(name) {
             Ok(contents) => Some(Ok(contents)),
-            Err(NoFrame::Content(why)) => Some(Err(why)),
+            Err(NoFrame::Content(why)) => Some(Err(why.into())),
+            // The second kind is a name that is no regular file.
+            Err(NoFrame::Io(why))
+                if !matches!(why.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) =>
+            {
+                Some(Err(CutShort::Io(name, why)))
+            }
             Err(why) => {
                 tracing::warn!(file = %name, %why, "passed over a checkpoint");
                 None
@@ -96,7 +115,11 @@ impl FrameReader<'_> {
         }
         let mut records = Vec::new();
         for file in files {
-            records.extend(self.record_file(file)?);
+            let name = self.keys.name(LogFileKind::Records, file.number);
+            records.extend(self.record_file(name, file.frames).map_err(|why| match why {
+                NoFrame::Io(why) => io::Error::new(why.kind(), format!("{name}: {why}")).into(),
+                why => why,
+            })?);
         }
         records.push(checkpoint);
         Ok((resume, records))
@@ -118,9 +141,9 @@ impl FrameReader<'_> {
     /// It may be a gigabyte, and a rejoin waits for it, so each core reads a share.
     fn record_file<R: DeserializeOwned + Send>(
         &self,
-        RecordFile { number, frames }: RecordFile,
+        name: LogFileName,
+        frames: u64,
     ) -> Result<Vec<R>, NoFrame> {
-        let name = self.keys.name(LogFileKind::Records, number);
         let (file, cipher) = (self.dir.open(&name.to_string())?, self.keys.cipher(name));
         let (mut found, mut offset) = (Vec::new(), 0);
         for frame in 0..frames {
@@ -148,21 +171,18 @@ impl FrameReader<'_> {
     fn records<R: DeserializeOwned>(
         &self,
         at: FramePosition,
-    ) -> Option<Result<(Vec<R>, FramePosition), Malformed>> {
+    ) -> Option<Result<(Vec<R>, FramePosition), CutShort>> {
         let name = self.keys.name(LogFileKind::Segment, at.segment);
         match self.frame(name, at.offset, at.frame) {
             Ok((records, size)) => Some(Ok((
                 records,
                 FramePosition { offset: at.offset + size, frame: at.frame + 1, ..at },
             ))),
-            Err(NoFrame::Content(why)) => Some(Err(why)),
+            Err(NoFrame::Content(why)) => Some(Err(why.into())),
             // After the last frame come zeros, or the remains of the file's earlier use.
             Err(NoFrame::NotSealedHere | NoFrame::Format(_)) => None,
-            Err(NoFrame::Io(error)) if error.kind() == io::ErrorKind::NotFound => None,
-            Err(why) => {
-                tracing::warn!(file = %name, offset = at.offset, %why, "a log may end early");
-                None
-            }
+            Err(NoFrame::Io(why)) if why.kind() == ErrorKind::NotFound => None,
+            Err(NoFrame::Io(why)) => Some(Err(CutShort::Io(name, why))),
         }
     }
 

@@ -1,3 +1,4 @@
+mod damage;
 pub mod failed_syncs;
 mod record_files;
 
@@ -128,9 +129,23 @@ impl Written {
     }
 
     fn read_with(&self, keys: &LogKeys) -> Vec<u64> {
-        let checkpoints = (0..100).collect();
+        let (records, cut_short) = self.read_to_end(keys);
+        assert!(cut_short.is_none(), "{cut_short:?}");
+        records
+    }
+
+    fn read_to_end(&self, keys: &LogKeys) -> (Vec<u64>, Option<CutShort>) {
+        let (checkpoints, mut cut_short) = ((0..100).collect(), None);
         let records = read::<Loggable>(&self.dir, keys, &checkpoints, NODE_LOG);
-        records.map(|record| record.unwrap().0).collect()
+        let records = records.filter_map(|it| it.map_err(|why| cut_short = Some(why)).ok());
+        (records.map(|record| record.0).collect(), cut_short)
+    }
+
+    #[track_caller]
+    fn read_damaged(&self) -> Vec<u64> {
+        let (records, cut_short) = self.read_to_end(&self.keys);
+        assert!(matches!(cut_short, Some(CutShort::Damaged(_))), "{cut_short:?}");
+        records
     }
 
     fn read(&self) -> Vec<u64> {
@@ -236,14 +251,14 @@ fn a_cut_or_missing_segment_ends_the_log_though_later_ones_are_whole() {
     let mut log = Written::honest();
     log.append(16, 1 << 20);
     fs::remove_file(log.path(LogFileKind::Segment, 1)).unwrap();
-    assert_eq!(log.read(), numbers(0..=7));
+    assert_eq!(log.read_damaged(), numbers(0..=7));
     fs::rename(log.path(LogFileKind::Segment, 2), log.path(LogFileKind::Segment, 1)).unwrap();
     assert_eq!(log.read(), numbers(0..=7));
 
     let mut log = Written::honest();
     log.append(16, 1 << 20);
     log.edit(LogFileKind::Segment, 0).set_len(3 << 20).unwrap();
-    assert_eq!(log.read(), numbers(0..=2));
+    assert_eq!(log.read_damaged(), numbers(0..=2));
 }
 
 #[test]
@@ -257,7 +272,7 @@ fn an_old_checkpoint_does_not_run_on_into_a_log_that_was_started_afresh() {
     fs::write(log.path(LogFileKind::Checkpoint, 0), old).unwrap();
     assert_eq!(log.read(), numbers(50..=52));
     log.edit(LogFileKind::Checkpoint, 1).set_len(40).unwrap();
-    assert_eq!(log.read(), numbers(0..=2));
+    assert_eq!(log.read_damaged(), numbers(0..=2));
 }
 
 #[test]
@@ -317,7 +332,8 @@ fn whatever_is_overwritten_or_moved_the_result_is_a_prefix() {
         bytes[at..].iter_mut().zip(junk).for_each(|(byte, junk)| *byte = junk);
         file.write_all_at(&bytes, 0)?;
         let intact = bytes.chunks(BLOCK).zip(whole.chunks(BLOCK)).take_while(|(a, b)| a == b);
-        let read = log.read();
+        let (read, cut_short) = log.read_to_end(&log.keys);
+        prop_assert!(matches!(cut_short, None | Some(CutShort::Damaged(_))));
         prop_assert_eq!(&read, &numbers(0..=read.len() as u64 - 1));
         prop_assert!(read.len() > intact.count());
     });
@@ -375,7 +391,7 @@ fn a_failed_checkpoint_keeps_what_was_synced_and_no_name_is_used_twice() {
     fs::write(log.path(LogFileKind::Checkpoint, 0), before).unwrap();
     fs::write(log.path(LogFileKind::Segment, 0), segment).unwrap();
     fs::copy(log.path(LogFileKind::Segment, 2), log.path(LogFileKind::Segment, 1)).unwrap();
-    assert_eq!(log.read(), numbers(0..=2));
+    assert_eq!(log.read_damaged(), numbers(0..=2));
 }
 
 #[test]
@@ -405,10 +421,24 @@ fn only_the_machine_that_wrote_a_log_deletes_it() {
     let members =
         || LogFileName::list(&log.dir).unwrap().iter().filter(|it| it.member == MEMBER).count();
     let elsewhere = tempfile::tempdir().unwrap();
-    log.log.move_to(Dir::at(elsewhere.path()).unwrap());
+    log.log.move_to(Dir::at(elsewhere.path()).unwrap(), OldDirectory::CannotReturn);
     log.hears([Told::Failed(ErrorKind::NotFound), Told::WantsCheckpoint]);
 
     assert_eq!((marker(2).delete(&log.dir, |_| true).unwrap().len(), members()), (3, 3));
     assert_eq!((marker(1).delete(&log.dir, |_| false).unwrap().len(), members()), (0, 3));
     assert_eq!((marker(1).delete(&log.dir, |_| true).unwrap().len(), members()), (0, 0));
+}
+
+#[test]
+fn a_move_makes_the_old_log_void_unless_both_directories_are_one() {
+    let mut log = Written::honest();
+    let elsewhere = tempfile::tempdir().unwrap();
+    for (dir, left) in [(log.dir.clone(), vec![2]), (Dir::at(elsewhere.path()).unwrap(), vec![])] {
+        log.append(2, 10);
+        log.log.move_to(dir, OldDirectory::MayReturn);
+        log.hears([Told::Failed(ErrorKind::NotFound), Told::WantsCheckpoint]);
+        log.replace();
+        assert_eq!(log.read(), left);
+        log.hears([Told::Working]);
+    }
 }

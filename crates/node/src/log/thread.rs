@@ -5,6 +5,7 @@
 use super::Loggable;
 use super::blocks::BLOCK;
 use super::format::LogKeys;
+use super::left_behind::{LeftLog, OldDirectory};
 use super::markers::SeatMarker;
 use super::writer::{LogJob, LogWriter, Opening, Unused};
 use crate::threads::spawn;
@@ -38,7 +39,7 @@ pub enum LogEvent<'a, R> {
 
 enum LogMessage<R> {
     Jobs(Vec<LogJob<R>>),
-    MoveTo(Dir),
+    MoveTo(Dir, OldDirectory),
 }
 
 /// The handle to the thread that writes one member's log. Its first job is a [`LogJob::Replace`].
@@ -53,8 +54,9 @@ impl<R: Loggable> LogHandle<R> {
         tell: impl FnMut(LogEvent<R>) + Send + 'static,
     ) -> io::Result<Self> {
         let (queue, messages) = channel();
-        let (unused, pause) = (Unused::default(), FIRST_PAUSE);
-        let thread = Thread { dir, keys, marker, tell, writer: None, unused, pause, due: None };
+        let (unused, pause, left) = (Unused::default(), FIRST_PAUSE, Vec::new());
+        let thread =
+            Thread { dir, left, keys, marker, tell, writer: None, unused, pause, due: None };
         spawn("log writer", move || thread.run(&messages))?;
         Ok(Self(queue))
     }
@@ -63,9 +65,9 @@ impl<R: Loggable> LogHandle<R> {
         self.send(LogMessage::Jobs(batch));
     }
 
-    /// Leaves the old directory as it is, and starts afresh in this one.
-    pub fn move_to(&self, dir: Dir) {
-        self.send(LogMessage::MoveTo(dir));
+    /// Starts afresh in `dir`, and then makes the log in the old directory void.
+    pub fn move_to(&self, dir: Dir, old: OldDirectory) {
+        self.send(LogMessage::MoveTo(dir, old));
     }
 
     fn send(&self, message: LogMessage<R>) {
@@ -75,6 +77,7 @@ impl<R: Loggable> LogHandle<R> {
 
 struct Thread<R, F> {
     dir: Dir,
+    left: Vec<LeftLog>,
     keys: LogKeys,
     marker: SeatMarker,
     tell: F,
@@ -99,7 +102,7 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
                 match message {
                     LogMessage::Jobs(jobs) if group.is_empty() => group = jobs,
                     LogMessage::Jobs(jobs) => group.extend(jobs),
-                    LogMessage::MoveTo(dir) => self.move_to(dir),
+                    LogMessage::MoveTo(dir, old) => self.move_to(dir, old),
                 }
             }
             if let Err(error) = self.commit(group, started).and_then(|()| self.do_what_is_due()) {
@@ -138,6 +141,10 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
         self.dir.check_in_place()?;
         self.marker.claim(&self.dir, self.keys.cell(), self.keys.member())?;
         let opening = Opening::write(&self.dir, &self.keys, &mut self.unused, checkpoint)?;
+        while let Some(left) = self.left.last_mut() {
+            left.void(opening.name)?;
+            self.left.pop();
+        }
         // A halt needs no more than this, though there may be no room to go on.
         (self.tell)(LogEvent::Synced { sequence_number, started, appended: &[] });
 
@@ -165,8 +172,11 @@ impl<R: Loggable, F: FnMut(LogEvent<R>)> Thread<R, F> {
         Ok(())
     }
 
-    fn move_to(&mut self, dir: Dir) {
-        self.dir = dir;
+    fn move_to(&mut self, dir: Dir, old: OldDirectory) {
+        let left = std::mem::replace(&mut self.dir, dir);
+        if self.unused.has_begun() {
+            self.left.push(LeftLog::new(left, old));
+        }
         self.pause = FIRST_PAUSE;
         if self.writer.is_some() {
             let why = "another directory has taken the data directory's place";

@@ -37,8 +37,19 @@ pub struct Unused {
     resume: FramePosition,
 }
 
+impl Unused {
+    /// Whether any checkpoint may have been written.
+    pub fn has_begun(&self) -> bool {
+        self.checkpoint > 0
+    }
+}
+
 /// A checkpoint that stands alone on the disk, from which a run can start.
-pub struct Opening(Vec<RequiredFile>, RecordFiles);
+pub struct Opening {
+    pub name: LogFileName,
+    required: Vec<RequiredFile>,
+    files: RecordFiles,
+}
 
 impl Opening {
     /// Makes `record` the whole log, and then deletes the files of earlier runs.
@@ -68,7 +79,7 @@ impl Opening {
         for file in LogFileName::list(dir)?.into_iter().filter(is_replaced) {
             dir.remove(&file.to_string())?;
         }
-        Ok(Self(written, files))
+        Ok(Self { name: newest, required: written, files })
     }
 }
 
@@ -94,7 +105,7 @@ impl<R: Loggable> LogWriter<R> {
         unused: &mut Unused,
     ) -> io::Result<Self> {
         let (stock, recycler) = Stock::start(dir.clone(), keys.clone(), unused.resume.segment)?;
-        match Checkpointer::start(dir.clone(), keys, recycler, opening.0, opening.1) {
+        match Checkpointer::start(dir.clone(), keys, recycler, opening.required, opening.files) {
             Ok(checkpointer) => Ok(Self {
                 dir,
                 stock,

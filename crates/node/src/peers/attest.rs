@@ -23,6 +23,8 @@ pub enum AttestError {
     Unreadable,
     #[error("the other end is not attested: {0}")]
     NotAttested(#[from] Untrusted),
+    #[error("the other end is this node itself")]
+    OwnAddress,
 }
 
 impl From<snow::Error> for AttestError {

@@ -53,12 +53,10 @@ impl Connector {
         Ok(())
     }
 
-    /// Returns only if `address` turns out to be this node's own.
     fn keep_dialling(&self, address: &str) {
         let (mut pause, mut last_failure) = (FIRST_PAUSE, String::new());
         loop {
             match contain(|| self.dial(address)).unwrap_or(Err(AttestError::Unreadable)) {
-                Ok((_, attested)) if self.is_self(&attested) => return,
                 Ok((stream, attested)) => {
                     let ((dialler, closed), opened) = (channel(), Instant::now());
                     (self.deliver)(NewLink { stream, attested, dialler: Some(dialler) });
@@ -85,6 +83,10 @@ impl Connector {
     fn dial(&self, address: &str) -> Result<(TcpStream, Attested), AttestError> {
         let stream = tallyguard_serve::connect(address, TIMEOUT)?;
         let attested = self.attestor.initiate(patient(&stream)?)?;
+        // The network may have misled this one dial, so it is a failure like any other.
+        if self.is_self(&attested) {
+            return Err(AttestError::OwnAddress);
+        }
         Ok((stream, attested))
     }
 
@@ -93,7 +95,7 @@ impl Connector {
     }
 
     fn count(&self, rejection: &AttestError) {
-        if !matches!(rejection, AttestError::Broken(_)) {
+        if !matches!(rejection, AttestError::Broken(_) | AttestError::OwnAddress) {
             self.metrics.peers_rejected.inc();
         }
     }

@@ -1,5 +1,6 @@
 use super::attest::Attestor;
 use super::channel::EncryptedChannel;
+use super::connect::Connector;
 use super::link::MessageLink;
 use crate::mailbox::{MailboxReceiver, Urgency};
 use mio::Token;
@@ -116,4 +117,26 @@ fn an_idle_link_lives_and_a_silent_one_is_given_up() {
     }
     let silence = pair.ends[1].receive(pair.now + Duration::from_secs(2), drop);
     assert!(silence.unwrap_err().to_string().contains("silent"));
+}
+
+#[test]
+fn a_dial_that_is_misrouted_to_the_node_itself_is_tried_again() {
+    let cell = Testbed::new(1).paper_cell();
+    let (id, mut nodes) = (cell.charter.id(), cell.nodes.into_iter().map(Arc::new));
+    let [me, peer] = [(); 2].map(|()| Attestor { credentials: nodes.next().unwrap(), cell: id });
+    let [own_port, network] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let (address, expected) = (network.local_addr().unwrap(), peer.credentials.identity().key);
+    let (attestor, (deliver, linked)) =
+        (Attestor { credentials: me.credentials.clone(), cell: id }, std::sync::mpsc::channel());
+    std::thread::spawn(move || {
+        let answers = |it: &Attestor| it.respond(network.accept().unwrap().0).is_ok();
+        while !answers(&me) {}
+        while !answers(&peer) {}
+    });
+    let deliver = Box::new(move |link| drop(deliver.send(link)));
+    let metrics = Arc::new(crate::monitor::Metrics::new(&mut Default::default()));
+    let connector = Connector { attestor, metrics, deliver };
+    connector.start(own_port, vec![address.to_string()]).unwrap();
+    let link = linked.recv_timeout(Duration::from_secs(60)).expect("it dials again");
+    assert_eq!(link.attested.peer.member, expected.member_id());
 }

@@ -2,8 +2,8 @@
 
 use super::{http_get, metric};
 use crate::support::{
-    Load, Local, Program, Signal, SmallDisk, copy_files, delay_syncs, eventually, freeze, run,
-    signal,
+    Load, Local, Process, Program, Signal, SmallDisk, copy_files, delay_syncs, eventually, freeze,
+    run, signal,
 };
 use serde_json::json;
 use std::collections::BTreeSet;
@@ -13,8 +13,9 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 use tallyguard_enclave::Dir;
-use tallyguard_node::log::LogFileName;
+use tallyguard_node::log::{LogFileKind, LogFileName};
 use tallyguard_ops::local::{CellPlan, LocalNode};
+use tallyguard_platform::tied_command;
 use tallyguard_protocol::disk::DiskFault;
 use tallyguard_protocol::ids::MemberId;
 
@@ -249,4 +250,37 @@ fn launches_that_die_before_their_swap_do_not_pile_up() {
     node.start().unwrap();
     mesh.healthy();
     load.stop_unharmed();
+}
+
+#[test]
+fn a_disk_mounted_over_a_log_that_can_be_neither_deleted_nor_recorded_as_old_takes_no_write() {
+    let mesh = three_nodes();
+    if SmallDisk::mount(&mesh.scratch("probe"), 1).is_none() {
+        return;
+    }
+    let (node, old, new) = (&mesh.local.nodes()[0], mesh.scratch("old"), mesh.scratch("new"));
+    for dir in [&old, &new, &mesh.scratch(".old.disks.json")] {
+        fs::create_dir(dir).unwrap();
+    }
+    node.kill();
+    let supervisor = node_command(&mesh, node, &old);
+    let script =
+        r#"new=$0 old=$1; shift; exec 3<&0; (read _ <&3; mount --bind "$new" "$old") & exec "$@""#;
+    let mut command = tied_command("unshare");
+    command.args(["-Urm", "sh", "-c", script]).args([&new, &old]).arg(supervisor.get_program());
+    command.args(supervisor.get_args());
+    command.envs(supervisor.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let mut supervisor = Process::spawn(&mut command).expect_ready();
+    let checkpoints =
+        |dir| log_files(dir).iter().filter(|it| it.kind == LogFileKind::Checkpoint).count();
+
+    fs::set_permissions(&old, Permissions::from_mode(0o555)).unwrap();
+    assert!(supervisor.write_line("mount it"));
+    eventually("it has written its state there", || (checkpoints(&new) > 0).then_some(()));
+    eventually("it takes no write", || fault(node).filter(|&it| it == DiskFault::Failing));
+    assert!(log_files(&new).iter().all(|file| file.kind != LogFileKind::Segment));
+
+    fs::set_permissions(&old, Permissions::from_mode(0o755)).unwrap();
+    eventually("it takes writes again", || fault(node).is_none().then_some(()));
+    assert_eq!(checkpoints(&old), 0);
 }

@@ -5,9 +5,10 @@ use crate::support::{Local, copy_files, eventually, freeze, run, tallyguard};
 use serde_json::Value;
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tallyguard_ops::local::CellPlan;
+use tallyguard_ops::supervisor::FirstLaunch;
 use tallyguard_protocol::disk::DiskFault;
 
 fn three_nodes() -> Local {
@@ -108,4 +109,91 @@ fn the_voters_log_is_found_in_a_pile_on_a_disk_that_is_read_only() {
     mesh.sign_and_apply();
     assert_kept(&mesh, &written);
     eventually("the pile is gone", || (fs::read_dir(mesh.disk(0)).ok()?.count() < 6).then_some(()));
+}
+
+#[test]
+fn a_log_that_a_node_has_moved_from_is_void_when_its_directory_comes_back() {
+    let mesh = three_nodes();
+    let (load, scratch) = (load(&mesh), |name: &str, seat| mesh.scratch(&format!("{name}-{seat}")));
+    for seat in 0..3 {
+        let old = scratch("old", seat);
+        fs::rename(mesh.disk(seat), &old).unwrap();
+        fs::create_dir(mesh.disk(seat)).unwrap();
+        let is_checkpoint = |file: fs::DirEntry| file.path().extension().unwrap() == "checkpoint";
+        eventually("the old log is void", || {
+            (!fs::read_dir(&old).unwrap().flatten().any(is_checkpoint)).then_some(())
+        });
+    }
+    load.progress(20);
+    let written = mesh.cut_power_under(load);
+
+    // Copies, of which the machine's history knows nothing.
+    for seat in 0..3 {
+        fs::rename(mesh.disk(seat), scratch("new", seat)).unwrap();
+        copy_files(&scratch("old", seat), &mesh.disk(seat));
+    }
+    mesh.plan().fails(1, "no machine holds a readable log");
+    mesh.cut_power();
+    for seat in 0..3 {
+        fs::remove_dir_all(mesh.disk(seat)).unwrap();
+        fs::rename(scratch("new", seat), mesh.disk(seat)).unwrap();
+    }
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    assert_kept(&mesh, &written);
+}
+
+#[test]
+fn a_directory_that_a_node_has_left_is_offered_to_no_recovery_though_its_log_is_whole() {
+    let mesh = three_nodes();
+    let (node, charter) = (&mesh.nodes()[0], Box::new(mesh.cell().charter().unwrap()));
+    let (old, new, history) =
+        (mesh.scratch("old"), mesh.scratch("new"), history_of(&node.data_dir));
+    for is_running in [true, false] {
+        let before = eventually("the disk is on record", || fs::read(&history).ok());
+        if !is_running {
+            node.kill();
+        }
+        fs::rename(&node.data_dir, &old).unwrap();
+        set_mode(&old, 0o555);
+        fs::create_dir(&node.data_dir).unwrap();
+        if !is_running {
+            node.start().unwrap();
+        }
+        eventually("the move is on record", || fs::read(&history).ok().filter(|it| *it != before));
+        mesh.healthy();
+        node.kill();
+
+        set_mode(&old, 0o755);
+        fs::rename(&node.data_dir, &new).unwrap();
+        fs::rename(&old, &node.data_dir).unwrap();
+        let refusal = node.start_to(FirstLaunch::Recover(charter.clone())).unwrap_err();
+        assert!(refusal.to_string().contains("any log there is out of date"), "{refusal}");
+        fs::remove_dir_all(&node.data_dir).unwrap();
+        fs::rename(&new, &node.data_dir).unwrap();
+        node.start_to(FirstLaunch::Recover(charter.clone())).unwrap();
+        node.start().unwrap();
+        mesh.healthy();
+    }
+}
+
+fn history_of(data_dir: &Path) -> PathBuf {
+    data_dir.with_file_name(".data.disks.json")
+}
+
+#[test]
+fn a_log_with_a_file_that_cannot_be_read_is_not_offered_in_part() {
+    let mesh = three_nodes();
+    let written = mesh.cut_power_under(load(&mesh));
+    let (node, charter) = (&mesh.nodes()[0], Box::new(mesh.cell().charter().unwrap()));
+    for suffix in ["log", "checkpoint"] {
+        let files = fs::read_dir(mesh.disk(0)).unwrap().map(|file| file.unwrap().path());
+        let files: Vec<_> = files.filter(|file| file.extension().unwrap() == suffix).collect();
+        files.iter().for_each(|file| set_mode(file, 0o000));
+        node.start_to(FirstLaunch::Recover(charter.clone())).unwrap_err();
+        files.iter().for_each(|file| set_mode(file, 0o644));
+    }
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    assert_kept(&mesh, &written);
 }

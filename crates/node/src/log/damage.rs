@@ -1,0 +1,100 @@
+//! Tells a log's end from a hole in it. Each frame is synced before the next is written, so no power
+//! cut leaves a frame that opens after one that does not.
+
+use super::blocks::BLOCK;
+use super::format::{FileCipher, FoundFrame, FramePosition, LogKeys, NoFrame};
+use super::names::{LogFileKind, LogFileName};
+use super::reader::CutShort;
+use super::segments::SEGMENT_SIZE;
+use std::fs::File;
+use std::io::ErrorKind;
+use std::ops::RangeInclusive;
+use tallyguard_enclave::Dir;
+
+const BLOCKS: u64 = SEGMENT_SIZE / BLOCK as u64;
+/// Each checkpoint that restarts the log skips a number, and one group of jobs may have several.
+const MAX_SKIPPED: u64 = 64;
+/// Bounds the search after a run of missing segments.
+const MAX_MISSING: u64 = 1024;
+
+/// Fails if the log goes on, though frame `at` opens neither there nor in the next segment.
+pub fn check_is_end(dir: &Dir, keys: &LogKeys, at: FramePosition) -> Result<(), CutShort> {
+    let open = |number| SegmentFile::open(dir, keys, keys.name(LogFileKind::Segment, number));
+    let (this, next) = (open(at.segment)?, open(at.segment + 1)?);
+    if ends_at_a_restart(&this, &next, at)? {
+        return Ok(());
+    }
+    // A frame takes at least one block, which bounds the number that each block can hold.
+    let mut passed = 0;
+    for (segment, start) in [(&this, at.offset), (&next, 0)] {
+        for offset in (start..SEGMENT_SIZE).step_by(BLOCK) {
+            let numbers = at.frame + 1..=at.frame + passed + MAX_SKIPPED;
+            if segment.find(offset, numbers)?.is_some() {
+                let is_hole_in_next = offset > 0 && segment.name == next.name;
+                return Err(CutShort::Damaged(if is_hole_in_next { next.name } else { this.name }));
+            }
+            passed += 1;
+        }
+    }
+
+    let files = LogFileName::list(dir).map_err(|why| CutShort::Io(next.name, why))?;
+    let is_later = |file: &LogFileName| {
+        *file == keys.name(LogFileKind::Segment, file.number) && file.number > next.name.number
+    };
+    let Some(later) = files.into_iter().filter(is_later).map(|file| file.number).min() else {
+        return Ok(());
+    };
+    let most = (later - at.segment).min(MAX_MISSING) * BLOCKS;
+    match open(later)?.find(0, at.frame + 1..=at.frame + most)? {
+        Some(_) => Err(CutShort::Damaged(next.name)),
+        None => Ok(()),
+    }
+}
+
+/// A restart writes the rest of its group before its checkpoint, and acks none of it until then.
+/// That frame skips a number but no room.
+fn ends_at_a_restart(
+    this: &SegmentFile,
+    next: &SegmentFile,
+    at: FramePosition,
+) -> Result<bool, CutShort> {
+    let numbers = || at.frame..=at.frame + MAX_SKIPPED;
+    if let Some(found) = this.find(at.offset, numbers())? {
+        return Ok(found.frame > at.frame && this.is_last(found, at.offset)?);
+    }
+    let Some(found) = next.find(0, numbers())? else { return Ok(false) };
+    let has_no_room = at.offset + found.size() > SEGMENT_SIZE;
+    Ok(found.frame > at.frame && has_no_room && next.is_last(found, 0)?)
+}
+
+struct SegmentFile {
+    name: LogFileName,
+    file: Option<File>,
+    cipher: FileCipher,
+}
+
+impl SegmentFile {
+    fn open(dir: &Dir, keys: &LogKeys, name: LogFileName) -> Result<Self, CutShort> {
+        let file = match dir.open(&name.to_string()) {
+            Err(why) if why.kind() == ErrorKind::NotFound => None,
+            opened => Some(opened.map_err(|why| CutShort::Io(name, why))?),
+        };
+        Ok(Self { name, file, cipher: keys.cipher(name) })
+    }
+
+    fn find(
+        &self,
+        offset: u64,
+        numbers: RangeInclusive<u64>,
+    ) -> Result<Option<FoundFrame>, CutShort> {
+        let Some(file) = &self.file else { return Ok(None) };
+        match self.cipher.find_any(file, offset, numbers) {
+            Err(NoFrame::Io(why)) => Err(CutShort::Io(self.name, why)),
+            found => Ok(found.ok()),
+        }
+    }
+
+    fn is_last(&self, found: FoundFrame, offset: u64) -> Result<bool, CutShort> {
+        Ok(self.find(offset + found.size(), found.frame + 1..=found.frame + 1)?.is_none())
+    }
+}
