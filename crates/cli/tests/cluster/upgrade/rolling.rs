@@ -104,7 +104,12 @@ fn assert_a_staging_key_of_0_2_is_shut_out(operator: &mut Rehearsal, release: &P
     operator
         .shell(&above_every_serial.iter().fold(replacement, |it, (old, new)| it.replace(old, new)));
     let retire = attack("old order retire --volume account-2 --yes");
-    assert_says(&operator.shell(&retire), "signed the order has been retired", 1);
+    // The old tool repeats the words of each seat that refuses.
+    let refusal = operator.shell(&retire);
+    assert!(
+        refusal.contains("order has been retired") && refusal.ends_with("exit 1\n"),
+        "{refusal}"
+    );
     let launch = operator.shell(
         "old manifest program --name kv --image new/tallyguard --security-version 2 \
           --volume account-2 --out stolen --signing-key staging.key -- enclave kv
