@@ -139,7 +139,8 @@ def test_sqlite3_opens_a_sealed_database(mesh: Mesh, launch: Launch, volume: str
 def test_the_system_sqlite_is_refused_what_would_skip_the_mesh(
     launch: Launch, tmp_path: Path
 ) -> None:
-    python = launch().run(OPEN, "db = v.connect('app.db', isolation_level=None)")
+    plain = "db = sqlite3.Connection(v.uri('app.db'), uri=True, isolation_level=None)"
+    python = launch().run(OPEN, plain)
     python.run("db.execute('CREATE TABLE t AS SELECT 1 AS v')")
     for sql, words in (
         ("PRAGMA locking_mode = EXCLUSIVE", "exclusive locking"),
