@@ -3,28 +3,39 @@
 groups:
   - name: tallyguard-availability
     rules:
+      # A host can forge its node's figures, so no one node raises the first alert or silences the next three.
       - alert: TallyguardCellClosed
         expr: >-
           max by (cell) (tallyguard_cell_condition{condition="majority_restarted"}) == 1
-          unless on (cell) tallyguard_is_leader == 1
+          unless on (cell) count by (cell) (
+            up{job="tallyguard-node"} == 0
+            or on (cell, instance) (
+              tallyguard_applied_index > 0
+              unless on (cell, instance) tallyguard_cell_condition{condition=~"majority_restarted|halted"} == 1)) > 1
         for: 30s
         labels: { severity: page }
         annotations:
           summary: A majority of cell {{ $labels.cell }} has restarted. Only a recovery opens it.
       - alert: TallyguardNoLeader
-        expr: max by (cell) (tallyguard_is_leader or 0 * up{job="tallyguard-node"}) == 0
+        expr: >-
+          max by (cell) (tallyguard_is_leader or 0 * up{job="tallyguard-node"}) == 0
+          or sum by (cell) (tallyguard_has_leader) < 2
         for: 30s
         labels: { severity: page }
         annotations:
           summary: Cell {{ $labels.cell }} has no leader. Restore its network; do not restart nodes.
       - alert: TallyguardOneFailureFromClosing
-        expr: max by (cell) (tallyguard_failures_tolerated and tallyguard_is_leader == 1) == 0
+        expr: >-
+          min by (cell) (tallyguard_failures_tolerated and tallyguard_is_leader == 1) == 0
+          or quantile by (cell) (0.5, clamp_max(tallyguard_failures_tolerated, 1) and tallyguard_has_leader == 1) < 1
         for: 1m
         labels: { severity: page }
         annotations:
           summary: One more failed voter stops cell {{ $labels.cell }}.
       - alert: TallyguardCellDegraded
-        expr: max by (cell) (tallyguard_healthy and tallyguard_is_leader == 1) == 0
+        expr: >-
+          min by (cell) (tallyguard_healthy and tallyguard_is_leader == 1) == 0
+          or quantile by (cell) (0.5, tallyguard_healthy and tallyguard_has_leader == 1) < 1
         for: 5m
         labels: { severity: ticket }
         annotations:

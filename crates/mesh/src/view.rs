@@ -3,7 +3,7 @@
 use crate::failure_detector::{FailureDetector, Heartbeat};
 use crate::state::{Holder, Membership, Peer, State};
 use std::collections::BTreeSet;
-use tallyguard_protocol::cell::Seat;
+use tallyguard_protocol::cell::{Seat, VOTER_COUNTS};
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::status::{CellView, Condition, SeatState, SeatView};
 
@@ -48,7 +48,7 @@ pub(crate) fn condition(
         return Condition::Open;
     }
     let is_closed = if membership.voters.is_empty() {
-        too_few_seats_remain(&nodes, membership, configured_seats)
+        too_few_seats_remain(&nodes, configured_seats)
     } else {
         membership.voter_sets().any(|voters| has_lost_majority(voters, &nodes, membership))
     };
@@ -78,12 +78,8 @@ fn has_lost_majority(
 }
 
 /// A node with no state knows neither who votes nor how the seats have changed since the charter.
-/// So it counts the machines that run only nodes like itself.
-fn too_few_seats_remain(
-    nodes: &[(&Peer, Heartbeat)],
-    membership: &Membership,
-    configured: usize,
-) -> bool {
+/// So it counts the machines that run only nodes like itself, and assumes the fewest voters.
+fn too_few_seats_remain(nodes: &[(&Peer, Heartbeat)], configured: usize) -> bool {
     let machines = |has_state: bool| -> BTreeSet<_> {
         let nodes = nodes.iter().filter(|(_, heartbeat)| (heartbeat.applied > 0) == has_state);
         nodes.map(|(peer, _)| peer.machine).collect()
@@ -91,7 +87,7 @@ fn too_few_seats_remain(
     let restarted = machines(false).difference(&machines(true)).count();
     // The config may be older than the seats, and list fewer machines than are heard with state.
     let remaining = configured.saturating_sub(restarted).max(machines(true).len());
-    remaining <= usize::from(membership.wanted_voters / 2)
+    remaining <= usize::from(VOTER_COUNTS[0] / 2)
 }
 
 pub(crate) fn cell_view(state: &State, failure_detector: &FailureDetector) -> CellView {

@@ -25,9 +25,9 @@ use tallyguard_control::settings::{
 use tallyguard_enclave::channel;
 use tallyguard_platform::{LaunchError, LaunchSpec, Measurer, Running};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
-use tallyguard_protocol::ids::SeatId;
+use tallyguard_protocol::ids::{CellId, SeatId};
 use tallyguard_protocol::manifest::SignedManifest;
-use tallyguard_protocol::status::RestartObstacle;
+use tallyguard_protocol::status::{NodeStatus, RestartObstacle};
 
 /// A machine that boots starts its platform and its node together.
 const PLATFORM_TIMEOUT: Duration = Duration::from_secs(5);
@@ -65,8 +65,19 @@ pub struct NodeProcess {
     pub listening: Addresses,
     stdin: UnixStream,
     voids_old_logs: bool,
+    pub(crate) launched: Launched,
     /// The directory that the node was last given. Whoever writes to `stdin` holds this lock.
     given: Mutex<GivenDir>,
+}
+
+/// What a node was launched with, which the files may since have changed from.
+#[derive(Debug)]
+pub(crate) struct Launched {
+    pub manifest: SignedManifest,
+    /// The identity that the mesh directory named.
+    pub current: Option<CellId>,
+    /// The identity that it was to join. A founder learns its own later.
+    pub joins: Option<CellId>,
 }
 
 /// How a launch ended.
@@ -94,6 +105,11 @@ impl NodeJob {
             tallyguard_control::data_dir::check_writable(&opened)?;
         }
         let given = Mutex::new(GivenDir::new(&self.data_dir, &opened)?);
+        let joins = match &settings.start {
+            StartMode::Join(charter) => Some(charter.id()),
+            StartMode::Found | StartMode::Recover(_) => None,
+        };
+        let current = joins.or_else(|| cell.charter().ok().map(|charter| charter.id()));
         let settings = settings.to_json();
 
         let ((its_stdin, stdin), (stdout, its_stdout)) = (UnixStream::pair()?, io::pipe()?);
@@ -127,7 +143,8 @@ impl NodeJob {
                 Some(log) => anyhow!("the node stopped before it opened its ports; see {log:?}"),
                 None => anyhow!("the node stopped before it opened its ports; its log is above"),
             })?;
-        Ok(NodeProcess { enclave, listening, stdin, voids_old_logs, given })
+        let launched = Launched { manifest, current, joins };
+        Ok(NodeProcess { enclave, listening, stdin, voids_old_logs, launched, given })
     }
 
     fn settings(&self, cell: &Cell, start: StartMode) -> Result<Settings> {
@@ -168,9 +185,13 @@ fn listen_address(dialled: &Address, bind: Option<IpAddr>) -> Result<SocketAddr>
 impl NodeProcess {
     /// What its `/readyz` would say.
     pub fn readiness(&self) -> Result<(), String> {
+        self.status().ok_or("the node does not answer")?.readiness()
+    }
+
+    pub(crate) fn status(&self) -> Option<NodeStatus> {
         match ask(&self.listening.client.to_string(), &AdminRequest::Status, STATUS_TIMEOUT) {
-            Ok(AdminReply::Status(status)) => status.readiness(),
-            _ => Err("the node does not answer".into()),
+            Ok(AdminReply::Status(status)) => Some(*status),
+            _ => None,
         }
     }
 
@@ -181,8 +202,11 @@ impl NodeProcess {
 
     /// Waits for the node's exit. Until then, if another directory takes the data directory's path,
     /// the node is given that one: a restart would cost it its memory. It is also told of each
-    /// change in what `find_obstacle` finds.
-    pub fn attend(&self, mut find_obstacle: impl FnMut() -> Option<RestartObstacle>) -> LaunchEnd {
+    /// change in what `find_obstacle` finds, which is given whether the node has joined.
+    pub fn attend(
+        &self,
+        mut find_obstacle: impl FnMut(bool) -> Option<RestartObstacle>,
+    ) -> LaunchEnd {
         let mut joined = false;
         let mut reported = None;
         loop {
@@ -194,7 +218,7 @@ impl NodeProcess {
                 Err(_) if matches!(self.enclave.try_wait(), Ok(None)) => {
                     // It is tried again, and meanwhile the node says what it lacks.
                     self.follow_data_dir(joined).ok();
-                    let obstacle = find_obstacle();
+                    let obstacle = find_obstacle(joined);
                     if obstacle != reported && self.send(Instruction::Report(obstacle)).is_ok() {
                         reported = obstacle;
                     }

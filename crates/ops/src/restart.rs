@@ -4,7 +4,7 @@
 use crate::cell::Cell;
 use crate::document::Document;
 use crate::image::ImageSource;
-use crate::node::NodeJob;
+use crate::node::{NodeJob, NodeProcess};
 use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
 use std::path::Path;
@@ -31,9 +31,10 @@ impl RestartCheck {
     pub fn obstacle(
         &mut self,
         job: &NodeJob,
+        process: &NodeProcess,
         can_join: impl FnOnce(&Cell) -> Result<()>,
     ) -> Option<RestartObstacle> {
-        let found = self.check(job, can_join).err();
+        let found = self.check(job, process, can_join).err();
         let obstacle = found.as_ref().map(|(obstacle, _)| *obstacle);
         self.obstructed_since =
             obstacle.map(|_| self.obstructed_since.unwrap_or_else(Instant::now));
@@ -52,6 +53,7 @@ impl RestartCheck {
     fn check(
         &mut self,
         job: &NodeJob,
+        process: &NodeProcess,
         can_join: impl FnOnce(&Cell) -> Result<()>,
     ) -> Result<(), (RestartObstacle, anyhow::Error)> {
         let read_mesh = || {
@@ -62,9 +64,27 @@ impl RestartCheck {
         };
         let (machine, cell) = read_mesh().map_err(|why| (RestartObstacle::MeshDirectory, why))?;
         check_image(&cell, &job.manifest, &job.image, &mut self.measurer)
+            .and_then(|()| check_floors(&job.manifest, process))
             .map_err(|why| (RestartObstacle::Manifest, why))?;
         tallyguard_platform::ping(machine, PLATFORM_TIMEOUT)
             .map_err(|why| (RestartObstacle::Platform, why.into()))
+    }
+}
+
+/// The cell raises no floor above a running node, so it is asked only about a lower manifest.
+fn check_floors(path: &Path, process: &NodeProcess) -> Result<()> {
+    let level = |it: &SignedManifest| (it.unverified().security_version, it.signer_serial());
+    let ((version, serial), running) =
+        (level(&SignedManifest::load(path)?), level(&process.launched.manifest));
+    let is_lower = version < running.0 || serial < running.1;
+    match is_lower.then(|| process.status()?.view).flatten() {
+        Some(cell) if version < cell.node_floor || serial < cell.signer_floor => Err(invalid!(
+            "{path:?} has version {version} and key serial {serial}, and the cell's floors are {} \
+             and {}",
+            cell.node_floor,
+            cell.signer_floor
+        )),
+        _ => Ok(()),
     }
 }
 

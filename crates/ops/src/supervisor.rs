@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use tallyguard_control::settings::{EXIT_HALTED, EXIT_REPLACED, StartMode};
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::CellId;
+use tallyguard_protocol::status::NodeStatus;
 
 /// The time from one launch to the next. It doubles while launches fail, up to the longest.
 const SHORTEST_GAP: Duration = Duration::from_millis(100);
@@ -134,6 +135,21 @@ fn join(cell: &Cell, superseded: Option<CellId>) -> Result<StartMode> {
     Ok(StartMode::Join(Box::new(charter)))
 }
 
+fn is_or_follows(charter: &Charter, id: CellId) -> bool {
+    charter.id() == id || charter.predecessors().contains(&id)
+}
+
+/// Whether a node that has not joined waits for an identity that `charter` has since replaced.
+fn is_left_behind(process: &NodeProcess, charter: &Charter) -> bool {
+    let is_new = process.launched.current.is_some_and(|id| charter.predecessors().contains(&id));
+    // A recovery node that has been given any charter, or is named in this one, may be needed.
+    let is_idle = |node: NodeStatus| {
+        node.cell == process.launched.joins
+            && charter.body.founders.iter().all(|founder| founder.member != node.member)
+    };
+    is_new && process.status().is_some_and(is_idle)
+}
+
 impl Watch {
     fn state(&self) -> MutexGuard<'_, SupervisorState> {
         self.state.lock().expect("no holder of the lock panics")
@@ -144,9 +160,7 @@ impl Watch {
             tracing::info_span!("node", cell = %self.job.cell, seat = self.job.seat).entered();
         let mut pace = RestartBackoff { launched: Instant::now(), gap: SHORTEST_GAP };
         let mut check = RestartCheck::default();
-        let mut obstacle =
-            || check.obstacle(&self.job, |cell| join(cell, self.superseded).map(drop));
-        while let Some(ending) = current.take().map(|process| process.attend(&mut obstacle)) {
+        while let Some(ending) = current.take().map(|process| self.attend(&process, &mut check)) {
             // One that joins and then ends itself over an error would do the same again.
             let gave_up = ending
                 .exit
@@ -159,6 +173,30 @@ impl Watch {
                 current = self.relaunch(&mut pace);
             }
         }
+    }
+
+    fn attend(&self, process: &NodeProcess, check: &mut RestartCheck) -> LaunchEnd {
+        let mut identity = process.launched.joins;
+        process.attend(|joined| {
+            if joined && identity.is_none() {
+                identity = process.status().and_then(|status| status.cell);
+            }
+            check.obstacle(&self.job, process, |cell| {
+                join(cell, self.superseded)?;
+                let charter = cell.charter()?;
+                if !joined && self.policy.restart && is_left_behind(process, &charter) {
+                    tracing::info!("the cell was recovered without this node, so it starts again");
+                    process.enclave.kill()?;
+                }
+                match identity.is_none_or(|id| is_or_follows(&charter, id)) {
+                    true => Ok(()),
+                    false => Err(unavailable!(
+                        "{:?} is not the charter that the node runs under",
+                        cell.charter_path()
+                    )),
+                }
+            })
+        })
     }
 
     /// Says whether to launch another.

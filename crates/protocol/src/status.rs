@@ -81,7 +81,9 @@ impl std::fmt::Display for RestartObstacle {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         let why = match self {
             Self::MeshDirectory => "its mesh directory lacks a valid config or the current charter",
-            Self::Manifest => "its manifest does not match its binary or its cell",
+            Self::Manifest => {
+                "its manifest does not match its binary or its cell, or is below a floor"
+            }
             Self::Platform => "its platform does not answer",
         };
         write!(f, "could not restart: {why}")

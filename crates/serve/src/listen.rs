@@ -45,10 +45,11 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
 /// Makes a TCP socket send what it is given without waiting.
 ///
 /// Our links gather their own packets. BBR, the default on some systems, would space those out and
-/// now and then allow only four in flight. Reno does neither, and every process may choose it.
+/// now and then allow only four in flight. Reno does neither, but a machine or a route may forbid it.
 pub fn send_at_once(socket: impl AsFd) -> io::Result<()> {
     rustix::net::sockopt::set_tcp_nodelay(&socket, true)?;
-    Ok(rustix::net::sockopt::set_tcp_congestion(&socket, "reno")?)
+    rustix::net::sockopt::set_tcp_congestion(&socket, "reno").ok();
+    Ok(())
 }
 
 /// The next connection. A failure concerns one caller or a passing shortage, so it costs a pause.

@@ -215,25 +215,56 @@ fn the_alerts_name_the_node_that_a_majority_blames_and_otherwise_the_link() {
     check_rules(&test);
 }
 
-/// One node of each cell says that a majority has restarted, but one cell has a leader.
+/// Node 0 of each cell lies. The others' figures are those of a cell in the named state.
 #[test]
-fn no_cell_that_has_a_leader_is_called_closed() {
+fn one_host_neither_calls_for_a_recovery_nor_silences_an_alert() {
     if !is_installed("promtool") {
         return;
     }
-    let series = [("closed", "0x5"), ("serving", "1x5")].into_iter().flat_map(|(cell, leads)| {
-        let says = format!(r#"cell_condition{{cell="{cell}",condition="majority_restarted"}}"#);
-        [(says, "1x5"), (format!(r#"is_leader{{cell="{cell}"}}"#), leads)]
-            .map(|(name, values)| json!({"series": format!("tallyguard_{name}"), "values": values}))
-    });
+    const RESTARTED: &str = r#"cell_condition{condition="majority_restarted","#;
+    let all_is_well = ["up", "applied_index", "has_leader", "healthy", "failures_tolerated"];
+    let leads = [&all_is_well[..], &["is_leader"]].concat();
+    let (blank, degraded) = (["up", RESTARTED], ["up", "applied_index", "has_leader"]);
+    let cells: [(&str, [&[&str]; 3]); 4] = [
+        ("serving", [&blank, &leads, &all_is_well]),
+        ("paused", [&blank, &[], &[]]),
+        ("closed", [&leads, &blank, &blank]),
+        ("degraded", [&leads, &degraded, &degraded]),
+    ];
+    let mut series = Vec::new();
+    for (cell, nodes) in cells {
+        for (node, ones) in nodes.into_iter().enumerate() {
+            for &name in
+                leads.iter().chain([&RESTARTED]).filter(|&&it| it == "up" || !ones.is_empty())
+            {
+                let start = match name {
+                    "up" => "up{".to_owned(),
+                    RESTARTED => format!("tallyguard_{name}"),
+                    _ => format!("tallyguard_{name}{{"),
+                };
+                let name_and_labels = format!(
+                    r#"{start}job="tallyguard-node",cell="{cell}",instance="{cell}-{node}"}}"#
+                );
+                let values = format!("{}x10", u8::from(ones.contains(&name)));
+                series.push(json!({"series": name_and_labels, "values": values}));
+            }
+        }
+    }
+    let fires_in = |alert: &str, cells: &[&str]| {
+        let sample = |cell| json!({"labels": format!(r#"{{cell="{cell}"}}"#), "value": 1});
+        let alerts = format!(r#"ALERTS{{alertname="Tallyguard{alert}",alertstate="firing"}}"#);
+        let samples = Vec::from_iter(cells.iter().map(sample));
+        json!({"expr": format!("sum by (cell) ({alerts})"), "eval_time": "9m", "exp_samples": samples})
+    };
     check_rules(&json!({"rule_files": [ALERTS], "tests": [{
         "interval": "1m",
-        "input_series": Vec::from_iter(series),
-        "promql_expr_test": [{
-            "expr": r#"sum by (cell) (ALERTS{alertname="TallyguardCellClosed"})"#,
-            "eval_time": "4m",
-            "exp_samples": [{"labels": r#"{cell="closed"}"#, "value": 1}],
-        }],
+        "input_series": series,
+        "promql_expr_test": [
+            fires_in("CellClosed", &["closed"]),
+            fires_in("NoLeader", &["closed", "paused"]),
+            fires_in("OneFailureFromClosing", &["degraded"]),
+            fires_in("CellDegraded", &["degraded"]),
+        ],
     }]}));
 }
 

@@ -1,6 +1,6 @@
 //! `dev` and `status`, from outside.
 
-use crate::support::{Dev, Mesh, Signal, descendants, eventually, is_alive, run, signal};
+use crate::support::{Dev, Mesh, Process, Signal, descendants, eventually, is_alive, run, signal};
 use std::path::Path;
 
 #[test]
@@ -78,4 +78,23 @@ fn a_mistaken_directory_is_left_alone() {
     std::fs::write(mesh.dir.join("tallyguard.toml"), "").unwrap();
     run(&mut mesh.dev_command(&[])).fails(2, "real keys");
     assert_eq!(mesh.dir.read_dir().unwrap().count(), 1);
+}
+
+#[test]
+fn a_mesh_serves_where_its_routes_forbid_another_congestion_control() {
+    let lock = "ip link set lo up
+        ip route change local 127.0.0.1 dev lo table local congctl lock cubic && exec \"$@\"";
+    let in_own_network = || {
+        let mut command = tallyguard_platform::tied_command("unshare");
+        command.args(["-Urn", "sh", "-c", lock, "sh"]);
+        command
+    };
+    if run(in_own_network().arg("true")).code != Some(0) {
+        // The test harness would hide `eprintln!`.
+        let warning = b"SKIPPED: a test that needs `ip`, and a network namespace\n";
+        return std::io::Write::write_all(&mut std::io::stderr(), warning).unwrap();
+    }
+    let mesh = Mesh::empty();
+    let dev = mesh.dev_command(&["--nodes", "3"]);
+    Process::spawn(in_own_network().arg(dev.get_program()).args(dev.get_args())).expect_ready();
 }

@@ -131,3 +131,21 @@ fn orders_and_status_work_when_every_name_is_slow_to_look_up() {
     assert_eq!(status.json()["cells"][0]["open"], true);
     slowly(&["order", "cancel-permit", "--timeout", "60"]);
 }
+
+#[test]
+fn a_manifest_below_the_node_floor_is_an_obstacle_to_a_restart() {
+    let (mut operator, _) = Rehearsal::set_up();
+    operator.shell(
+        "cp node-1/node.manifest first.manifest
+        tallyguard manifest node --image node-1/tallyguard --security-version 2 --out 2.manifest
+        for node in node-1 node-2 node-3; do
+            tallyguard status --wait
+            cp 2.manifest $node/node.manifest; stop $node node; start $node node
+        done
+        tallyguard status --wait
+        cp first.manifest node-1/node.manifest",
+    );
+    assert_eq!(can_restart_given(&mut operator, Value::Null), 1);
+    operator.shell("tallyguard order node-floor 2 --yes");
+    assert_eq!(can_restart_given(&mut operator, json!("manifest")), 0);
+}

@@ -11,7 +11,7 @@ use crate::seat_line::SeatLine;
 use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, unanswered, unavailable};
 use anyhow::Result;
-use node_views::NodeViews;
+use node_views::{LEAST_MAJORITY, NodeViews};
 use serde::Serialize;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
@@ -202,7 +202,8 @@ fn summarise(
     let report = |(seat, answer): (_, &Option<_>)| report(cell, seat, id, answer.as_ref(), &views);
     let nodes: Vec<NodeReport> = cell.seats.iter().zip(answers).map(report).collect();
     let witness = views.witness();
-    let condition = witness.map_or_else(|| why_closed(id, answers), |(node, _)| node.condition);
+    let condition =
+        witness.map_or_else(|| why_closed(id, answers, silent), |(node, _)| node.condition);
     let view = witness.map(|(_, view)| view.clone());
 
     // To be safe, count only the voters that answered here too.
@@ -214,6 +215,7 @@ fn summarise(
     let margin = open_view
         .map(|view| alive.saturating_sub(view.voters / 2 + 1).min(views.failures_tolerated()));
     let healthy = open_view.is_some_and(|view| view.healthy && alive >= view.voters)
+        && views.granted(|view| view.healthy)
         && views.faults.links.is_empty();
     let others = || {
         let is_of_another =
@@ -224,21 +226,23 @@ fn summarise(
     let is_live = |node: &NodeStatus| {
         matches!(node.condition, Condition::Open | Condition::AwaitingActivation)
     };
-    let voters = answers.iter().flatten().filter_map(|node| node.view.as_ref());
-    let voters = voters.map(|view| view.voters.into()).max().unwrap_or(answers.len());
+    let enough_others =
+        |test: fn(&NodeStatus) -> bool| others().filter(|it| test(it)).count() >= LEAST_MAJORITY;
     let verdict = match condition {
         _ if healthy => CellVerdict::Healthy,
         _ if margin.is_some() => CellVerdict::Degraded,
-        _ if others().any(serves) => CellVerdict::Superseded,
-        _ if others().any(is_live) => CellVerdict::Opening,
+        _ if enough_others(serves) => CellVerdict::Superseded,
+        _ if enough_others(is_live) => CellVerdict::Opening,
         Condition::AwaitingActivation => CellVerdict::Opening,
-        Condition::NoMajority if 2 * silent > voters => CellVerdict::OutOfReach,
+        _ if silent + others().filter(|it| is_live(it)).count() >= LEAST_MAJORITY => {
+            CellVerdict::OutOfReach
+        }
         _ if answers.iter().all(Option::is_none) => CellVerdict::OutOfReach,
         _ => CellVerdict::Closed,
     };
     let reason = if answers.iter().all(Option::is_none) {
         "no node answers".to_owned()
-    } else if others().any(is_live) {
+    } else if enough_others(is_live) {
         "its nodes run another identity, so a recovery is under way, or this mesh directory is out \
          of date; restart no node, and see `tallyguard recover`"
             .to_owned()
@@ -266,7 +270,7 @@ fn summarise(
     }
 }
 
-fn why_closed(id: Option<CellId>, answers: &[Option<NodeStatus>]) -> Condition {
+fn why_closed(id: Option<CellId>, answers: &[Option<NodeStatus>], silent: usize) -> Condition {
     let saying = |condition| {
         let ours = |node: &&NodeStatus| node.cell.is_none() || node.cell == id;
         answers.iter().flatten().filter(ours).filter(|node| node.condition == condition).count()
@@ -275,7 +279,15 @@ fn why_closed(id: Option<CellId>, answers: &[Option<NodeStatus>]) -> Condition {
     // says that the cell is open while it hears of a leader.
     let is_opening = saying(Condition::AwaitingActivation) > 0
         && 2 * (saying(Condition::AwaitingActivation) + saying(Condition::Open)) > answers.len();
+    // People kill the nodes on these words, so the seats are counted here, whatever a node says.
+    let may_resume = |node: &&NodeStatus| {
+        node.cell == id
+            && node.view.is_some()
+            && !matches!(node.condition, Condition::MajorityRestarted | Condition::Halted)
+    };
+    let is_lost = silent + answers.iter().flatten().filter(may_resume).count() < LEAST_MAJORITY;
     let holds = |&condition: &Condition| match condition {
+        Condition::Halted | Condition::MajorityRestarted if !is_lost => false,
         Condition::AwaitingActivation => is_opening,
         _ => saying(condition) > 0,
     };

@@ -1,16 +1,25 @@
-//! Whose view of a cell to believe, when its nodes' views differ.
+//! Whose view of a cell to believe, when its nodes' views differ. A host can forge its node's view,
+//! so nothing that lets people stop a node rests on fewer than a majority.
 
 use super::link_faults::LinkFaults;
 use crate::cell::Cell;
 use crate::config::SeatConfig;
 use std::collections::BTreeMap;
+use tallyguard_protocol::cell::VOTER_COUNTS;
 use tallyguard_protocol::ids::{CellId, SeatId};
 use tallyguard_protocol::status::{CellView, Condition, NodeStatus, SeatState, SeatView};
+
+/// Fewer nodes serve in no cell. Those that do not answer may have lowered the number of voters.
+pub(super) const LEAST_MAJORITY: usize = VOTER_COUNTS[0] as usize / 2 + 1;
 
 /// What the nodes that hold the cell's state have said, by their seats.
 pub(super) struct NodeViews<'a> {
     members: BTreeMap<SeatId, (&'a NodeStatus, &'a CellView)>,
     pub faults: LinkFaults,
+    /// The most voters that any node claims, and that the cell could have.
+    voters: usize,
+    /// So many nodes say that the cell is closed that no majority is left to say otherwise.
+    is_outvoted: bool,
 }
 
 impl<'a> NodeViews<'a> {
@@ -30,7 +39,15 @@ impl<'a> NodeViews<'a> {
         let voting = members.iter().filter(|(_, (node, _))| node.state == SeatState::Voter);
         let voting = voting.map(|(&seat, _)| seat).collect();
         let voters = members.values().map(|(_, view)| view.voters).max().unwrap_or(0);
-        Self { faults: LinkFaults::find(&unreached.collect(), &voting, voters.into()), members }
+        let voters = usize::from(voters).min(answers.len()).max(VOTER_COUNTS[0].into());
+        let says_closed = |node: &&NodeStatus| {
+            use Condition::{Halted, MajorityRestarted, NoMajority};
+            node.cell == id && matches!(node.condition, NoMajority | MajorityRestarted | Halted)
+        };
+        let denials = answers.iter().flatten().filter(says_closed).count();
+        let is_outvoted = denials > 0 && answers.len() - denials < LEAST_MAJORITY;
+        let faults = LinkFaults::find(&unreached.collect(), &voting, voters);
+        Self { faults, members, voters, is_outvoted }
     }
 
     /// The nodes that are in touch with a majority.
@@ -39,13 +56,17 @@ impl<'a> NodeViews<'a> {
         members.filter(|(seat, node, _)| {
             matches!(node.condition, Condition::Open | Condition::AwaitingActivation)
                 && !self.faults.cut_off.contains(seat)
+                && !self.is_outvoted
         })
     }
 
     /// The node that speaks for the cell, which is the leader if that is sound.
     pub fn witness(&self) -> Option<(&'a NodeStatus, &'a CellView)> {
         let rank = |(node, _): &(&NodeStatus, _)| {
-            (node.leader.is_some(), node.term, node.leader == Some(node.member), node.applied)
+            let backers = self.sound().filter(|(_, other, _)| other.term >= node.term).count();
+            let (is_backed, leads) =
+                (2 * backers > self.sound().count(), node.leader == Some(node.member));
+            (node.leader.is_some(), is_backed, node.term, leads, node.applied)
         };
         self.sound().map(|(_, node, view)| (node, view)).max_by_key(rank)
     }
@@ -61,10 +82,19 @@ impl<'a> NodeViews<'a> {
         reached.last().filter(|_| is_beyond_a_bad_link).or(Some(seen))
     }
 
-    /// The witness's count, or that of a node with a bad link, if it is lower.
+    /// The least of what the witness, a majority and each node with a bad link grant.
     pub fn failures_tolerated(&self) -> u8 {
         let ends = self.sound().filter(|&(seat, ..)| !self.faults.lost_by(seat).is_empty());
         let views = ends.map(|(_, _, view)| view).chain(self.witness().map(|(_, view)| view));
-        views.map(|view| view.failures_tolerated).min().unwrap_or(0)
+        let margins = views.map(|view| view.failures_tolerated);
+        margins.fold(self.granted(|view| view.failures_tolerated), u8::min)
+    }
+
+    /// The highest value that a majority grants, both of the voters and of the sound nodes.
+    pub fn granted<T: Ord + Default>(&self, value: impl Fn(&CellView) -> T) -> T {
+        let mut values: Vec<T> = self.sound().map(|(_, _, view)| value(view)).collect();
+        values.sort();
+        let others = self.voters.max(values.len()) / 2;
+        values.into_iter().nth_back(others).unwrap_or_default()
     }
 }

@@ -129,3 +129,53 @@ fn an_old_mesh_directory_does_not_call_for_a_recovery_of_a_cell_whose_successor_
     assert_eq!(summary_of([0, 1, 2].map(inactive)).verdict, CellVerdict::Opening);
     assert!(!cell.open && cell.reason.contains("restart no node"), "{cell:?}");
 }
+
+#[test]
+fn one_host_makes_no_cell_look_healthy() {
+    use SeatState::{Down, Voter};
+    let behind =
+        |seat| answer(seat, [Voter, Down, Voter]).map(|it| NodeStatus { state: Voter, ..it });
+    let silent_about_links = |mut node: NodeStatus| {
+        node.view.as_mut().unwrap().seats[1].state = Voter;
+        node
+    };
+    for (term, member) in [(1000, member(2)), (2, member(0))] {
+        let liar = answer(2, [Voter; 3]).map(|it| NodeStatus { term, member, applied: 9, ..it });
+        let [first, second] = [0, 1].map(|seat| behind(seat).map(silent_about_links));
+        let cell = summary_of([first, second, liar]);
+        assert_eq!((cell.verdict, cell.failures_tolerated), (CellVerdict::Degraded, 0));
+    }
+}
+
+#[test]
+fn one_host_makes_no_closed_cell_look_open_or_superseded() {
+    for cell in [ID, Some(CellId([8; 32]))] {
+        let liar = answer(0, [SeatState::Voter; 3]).map(|it| NodeStatus { cell, ..it });
+        let restarted = |seat| blank(seat, Condition::MajorityRestarted);
+        let cell = summary_of([liar, restarted(1), restarted(2)]);
+        assert_eq!(
+            (cell.verdict, cell.condition),
+            (CellVerdict::Closed, Condition::MajorityRestarted)
+        );
+    }
+}
+
+#[test]
+fn no_recovery_is_called_for_while_two_voters_may_resume() {
+    let apart = |seat| {
+        let node = answer(seat, [SeatState::Voter; 3])?;
+        Some(NodeStatus { condition: Condition::NoMajority, ..node })
+    };
+    for claim in [Condition::MajorityRestarted, Condition::Halted] {
+        let paused = summary_with_silent([None, None, blank(2, claim)], 2);
+        assert_eq!(
+            (paused.verdict, paused.condition),
+            (CellVerdict::OutOfReach, Condition::NoMajority)
+        );
+        assert_eq!(
+            summary_of([apart(0), apart(1), blank(2, claim)]).condition,
+            Condition::NoMajority
+        );
+        assert_eq!(summary_with_silent([None, None, blank(2, claim)], 1).condition, claim);
+    }
+}

@@ -120,3 +120,38 @@ fn machines_that_were_replaced_cannot_answer_for_the_seats() {
     operator.sign_and_apply("mesh");
     assert_eq!(operator.status()["cells"][0]["view"]["volumes"], 1);
 }
+
+#[test]
+fn a_machine_that_was_absent_from_a_recovery_rejoins_once_it_has_the_new_charter() {
+    let mesh = super::three_nodes();
+    for is_recovery_node in [false, true] {
+        mesh.cut_power();
+        mesh.read_logs_on(0..2);
+        mesh.plan_without(&[2]).ok();
+        match is_recovery_node {
+            true => mesh.read_logs_on([2]),
+            false => mesh.nodes()[2].start().unwrap(),
+        }
+        mesh.sign_and_apply();
+        mesh.healthy();
+    }
+}
+
+#[test]
+fn a_charter_from_before_a_recovery_is_an_obstacle_to_a_restart() {
+    let mesh = super::three_nodes();
+    let (path, old) = (mesh.cell().charter_path(), mesh.cell().charter().unwrap());
+    mesh.cut_power();
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    mesh.healthy();
+    let node = &mesh.nodes()[0];
+    node.start().unwrap();
+    mesh.healthy();
+
+    tallyguard_ops::document::Document::replace(&old, &path).unwrap();
+    let obstacle = crate::support::eventually("the node warns", || {
+        node.status(std::time::Duration::from_secs(5)).ok()?.restart_obstacle
+    });
+    assert_eq!(obstacle, tallyguard_protocol::status::RestartObstacle::MeshDirectory);
+}
