@@ -1,48 +1,65 @@
 //! A node that was started to found or recover a cell, until the roots' charter reaches it.
 
 use crate::bootstrap_node::Bootstrapper;
+use crate::carried_logs::PackedLogs;
 use crate::log::ReplayedLog;
 use crate::quorum::Tips;
 use crate::state::{Peer, State, StateMachine};
 use std::sync::Arc;
 use tallyguard_protocol::cell::Seated;
 use tallyguard_protocol::floors::FloorLevels;
-use tallyguard_protocol::founding::{LaterIdentity, LoggedFloors, Offer, VerifiedCharter, redraft};
+use tallyguard_protocol::founding::{
+    Cargo, LaterIdentity, LogPart, LogReport, Offer, VerifiedCharter, redraft,
+};
 use tallyguard_protocol::ids::{Hash, PublicKey};
-use tallyguard_protocol::keys::CellSecret;
+use tallyguard_protocol::keys::{CellSecret, Secret};
+use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::token::{Credentials, EnclaveSigned};
 
 pub(crate) struct FoundingNode {
     pub credentials: Arc<Credentials>,
-    /// Becomes the cell's if this node is the bootstrap node.
-    pub secret: CellSecret,
+    /// What the cell's secret comes from, if this node is the bootstrap node.
+    pub entropy: Secret,
     /// The identity to recover, and its logs on this machine.
     pub old: Option<VerifiedCharter>,
     pub logs: Vec<ReplayedLog>,
     pub later: Vec<LaterIdentity>,
+    pub packed: PackedLogs,
 }
 
 impl FoundingNode {
+    /// Each offer has its own. What a cell signs does not name its identity, so two charters with
+    /// one key could answer for each other.
+    fn secret_for(&self, nonce: Hash) -> CellSecret {
+        let context: &[u8] = if Bug::PlansShareAKey.is_planted() { &[] } else { &nonce.0 };
+        CellSecret::new(self.entropy.derive("tallyguard offered cell secret", context))
+    }
+
     pub fn offer(&self, nonce: Hash) -> EnclaveSigned<Offer> {
         self.credentials.sign(Offer {
             nonce,
-            cell_key: self.secret.signing().public(),
+            cell_key: self.secret_for(nonce).signing().public(),
             recovering: self.old.as_ref().map(|old| old.id()),
             logs: self.logs.iter().map(|log| log.summary.clone()).collect(),
             later: self.later.clone(),
         })
     }
 
-    pub fn logged_floors(&self) -> Signed<LoggedFloors> {
-        self.credentials.sign(LoggedFloors(self.highest_floors())).statement
+    pub fn report(&self) -> Signed<LogReport> {
+        let (floors, logs) =
+            (self.committed_floors(), self.logs.iter().map(ReplayedLog::end).collect());
+        self.credentials.sign(LogReport { floors, logs }).statement
     }
 
-    fn highest_floors(&self) -> FloorLevels {
+    pub fn log_part(&mut self, cargo: Cargo, number: u32) -> Option<Signed<LogPart>> {
+        let me = self.credentials.identity().key.member_id();
+        Some(self.credentials.sign(self.packed.part(me, &self.logs, cargo, number)?).statement)
+    }
+
+    fn committed_floors(&self) -> FloorLevels {
         let mut highest = FloorLevels::default();
-        for log in &self.logs {
-            highest.raise_to(&log.state_machine.state().floors.levels());
-        }
+        self.logs.iter().for_each(|log| highest.raise_to(&log.committed.floors));
         highest
     }
 
@@ -57,44 +74,54 @@ impl FoundingNode {
         if charter.is_plan_without_safeguards() {
             return Err("the plan was drafted by an earlier release; plan again".into());
         }
-        if !charter.floors().cover(&self.highest_floors()) {
+        let plan = charter.body.recovery.as_ref();
+        let chosen =
+            plan.and_then(|plan| self.logs.iter().find(|log| log.summary.position == plan.chosen));
+        let mut floors = self.committed_floors();
+        chosen.iter().for_each(|log| floors.raise_to(&log.end().tail_floors));
+        if !charter.floors().cover(&floors) {
             return Err("the plan lacks a floor or a revocation from this node's logs".into());
         }
         let draft = redraft(charter, self.old.as_deref(), offers)?;
-        let has_ours = offers.iter().any(|offer| offer.token.unverified().key == me.key);
-        if draft.id() != charter.id() || !has_ours {
+        let ours = || offers.iter().filter(|offer| offer.token.unverified().key == me.key);
+        if draft.id() != charter.id() || ours().next().is_none() {
             return Err(
                 "the charter was not drafted from this launch's offer; make a new plan".into()
             );
         }
+        if ours().any(|offer| charter.leaves_out(offer)) {
+            return Err("the plan leaves this seat out".into());
+        }
         if charter.body.bootstrap_node != me.key.member_id() {
             return Ok(None);
         }
-        let inherited = match &charter.body.recovery {
-            None => StateMachine::new(State::blank(&charter.body.rules)),
-            Some(plan) => {
-                let log = self.logs.iter().find(|log| log.summary.position == plan.chosen);
-                let log = log.ok_or("this node does not hold the chosen log")?;
-                let mut state = log.state_machine.state().clone();
-                let seats = plan.detail.iter().flat_map(|it| it.operator.seats_not_left_out());
-                seats.for_each(|seat| state.membership.take_planned_seat(seat));
-                StateMachine::new(state)
-            }
+        let mut offered = ours().map(|offer| offer.statement.unverified());
+        let offer = offered.find(|offer| offer.cell_key == charter.certificate().key);
+        let secret = self.secret_for(offer.ok_or("this node did not offer the cell's key")?.nonce);
+        let inherited = match plan {
+            None => Some(StateMachine::new(State::blank(&charter.body.rules))),
+            Some(_) => chosen.map(|log| log.state_machine.clone()),
         };
         let founders = charter
             .body
             .founders
             .iter()
             .map(|founder| (founder.seat, founder_peer(founder, offers)));
-        let plan = charter.body.recovery.as_ref().and_then(|plan| plan.detail.as_ref());
+        let plan = plan.and_then(|plan| plan.detail.as_ref());
         let mut bootstrap_node = Bootstrapper::new(
-            self.secret.clone(),
+            secret,
             inherited,
             charter.generation(),
             charter.floors(),
             founders.collect(),
             plan.map(|plan| plan.tips.clone()).unwrap_or_default(),
         );
+        let seats = plan.iter().flat_map(|plan| plan.operator.seats_not_left_out());
+        bootstrap_node.planned_seats = seats.cloned().collect();
+        for (offer, cargo) in charter.cargoes(offers) {
+            let reader = offer.token.unverified().key;
+            bootstrap_node.arriving.expect(reader.member_id(), reader.signing, cargo);
+        }
         bootstrap_node.take_tips(me.key.member_id(), &self.tips());
         Ok(Some(bootstrap_node))
     }

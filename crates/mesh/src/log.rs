@@ -4,7 +4,8 @@
 
 use crate::quorum::{GuardsOf, Tips};
 use crate::state::{
-    Entry, LEVEL, LogRecordV1, Membership, ReplayedV1, State, StateMachine, Tip, replay_v1,
+    CommitPoint, Entry, LEVEL, LogRecordV1, Membership, ReplayedV1, State, StateMachine, Tip,
+    replay_v1,
 };
 use crate::stored_records::{RecordCache, RecordPiece, RecordUpdate, StoredRecords};
 use serde::{Deserialize, Serialize};
@@ -12,7 +13,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_protocol::cell::Seated;
-use tallyguard_protocol::founding::{LogDetail, LogPosition, LogSummary};
+use tallyguard_protocol::floors::FloorLevels;
+use tallyguard_protocol::founding::{LogDetail, LogEnd, LogPosition, LogSummary};
 use tallyguard_protocol::ids::{MemberId, VolumeId};
 use tallyguard_protocol::record::VolumeState;
 use tallyguard_protocol::wire::Malformed;
@@ -88,6 +90,8 @@ pub struct ReplayedLog {
     pub(crate) summary: LogSummary,
     pub(crate) state_machine: StateMachine,
     pub(crate) tips: Tips,
+    pub(crate) committed: CommitPoint,
+    is_damaged: bool,
 }
 
 impl ReplayedLog {
@@ -160,7 +164,7 @@ impl ReplayedLog {
                 member,
                 last_term: state.term,
                 last_index: state.index,
-                committed,
+                committed: committed.index,
                 halted,
             },
             voter_sets,
@@ -177,7 +181,20 @@ impl ReplayedLog {
                 tips: (tips.len() > 0).then(|| tips.hash()),
             }),
         };
-        Self { summary, state_machine, tips }
+        Self { summary, state_machine, tips, committed, is_damaged: false }
+    }
+
+    /// Says that its files go on after a frame that does not open. A plan is then told so.
+    pub fn mark_damaged(&mut self) {
+        self.is_damaged = true;
+    }
+
+    pub(crate) fn end(&self) -> LogEnd {
+        let raised =
+            self.committed.floors.orders_to_reach(&self.state_machine.state().floors.levels());
+        let mut tail_floors = FloorLevels::default();
+        raised.iter().filter_map(FloorLevels::of).for_each(|floor| tail_floors.raise_to(&floor));
+        LogEnd { committed_term: self.committed.term, tail_floors, is_damaged: self.is_damaged }
     }
 
     pub fn summary(&self) -> &LogSummary {
@@ -202,7 +219,7 @@ struct Replayed {
     /// Has every entry, committed or not.
     pub state_machine: StateMachine,
     pub tips: Tips,
-    pub committed: u64,
+    pub committed: CommitPoint,
     /// The last committed membership, and then each later one.
     pub memberships: Vec<Membership>,
     pub halted: bool,
@@ -234,7 +251,7 @@ impl LogReplay {
 
     /// Applies the uncommitted tail too: any of it may have been acked without this member knowing.
     fn finish(mut self) -> Result<Replayed, Malformed> {
-        let committed = self.state_machine.state().index;
+        let committed = CommitPoint::of(self.state_machine.state());
         let mut memberships = vec![self.state_machine.state().membership.clone()];
         for entry in &self.tail {
             self.state_machine.apply_stored(entry)?;

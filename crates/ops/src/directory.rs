@@ -16,10 +16,14 @@ const REFUSAL: &str = "refusal-";
 
 impl Document for Proposal {
     const FORMAT: &'static str = "proposal";
-    const VERSION: u32 = 2;
+    const VERSION: u32 = 3;
 
     fn version(&self) -> u32 {
-        if self.charter.body.safeguards.is_some() { 2 } else { 1 }
+        match self.charter.body.safeguards {
+            None => 1,
+            Some(_) if self.reports.is_empty() => 2,
+            Some(_) => 3,
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, directory, floor_records, latest, unavailable};
 use anyhow::Result;
 use serde::Serialize;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::Seat;
 use tallyguard_protocol::founding::{DraftError, LogPosition, LogSummary, VerifiedCharter};
@@ -88,7 +88,12 @@ pub fn options(
     waiver: bool,
 ) -> Result<PlanOptions> {
     let seats = cell.seats.iter().map(|seat| enrolled_seat(mesh, seat)).collect::<Result<_>>()?;
-    Ok(PlanOptions { seats, without: without.iter().copied().collect(), waiver })
+    Ok(PlanOptions {
+        seats,
+        without: without.iter().copied().collect(),
+        waiver,
+        accept_damage: false,
+    })
 }
 
 /// Asks the nodes that were started to recover `old`. It changes nothing, and waits up to `timeout`
@@ -116,8 +121,15 @@ pub fn survey(
             Err(why) => absent.push(format!("seat {seat}: {why}")),
         }
     }
+    let is_named =
+        |it: &&mut SeatOffer| options.without.contains(&it.seat()) && !it.offer().logs.is_empty();
+    let withheld = in_parallel(offers.iter_mut().filter(is_named), |offer| {
+        let (seat, why) = (offer.seat(), fetch_logs(cell, offer, timeout).err()?);
+        Some(format!("seat {seat}: it did not hand over its logs within --timeout ({why})"))
+    });
     let drafted = directory.plan(old, options, &offers);
     absent.extend(drafted.set_aside.iter().map(|(seat, why)| format!("seat {seat}: {why}")));
+    absent.extend(withheld.into_iter().flatten());
     let warning =
         |(seat, later): &(_, _)| format!("seat {seat} holds logs of a later identity, {later}");
     let logs = offers.iter().flat_map(|offer| {
@@ -136,14 +148,31 @@ fn offer_of(cell: &Cell, old: &VerifiedCharter, seat: &Seat) -> Result<SeatOffer
     let (nonce, config) = (Hash::random(), cell.seat(seat.id).map_err(|why| why.to_string())?);
     let reply = Hearsay::ask(&config.client, &AdminRequest::Offer { nonce }, ANSWER_TIMEOUT);
     let Some(AdminReply::Offer(offer)) = reply.signed().cloned() else { return Err(reply.note()) };
-    let reply = Hearsay::ask(&config.client, &AdminRequest::LoggedFloors, ANSWER_TIMEOUT);
+    let reply = Hearsay::ask(&config.client, &AdminRequest::LogReport, ANSWER_TIMEOUT);
     match reply.signed().cloned() {
-        Some(AdminReply::LoggedFloors(floors)) => {
-            SeatOffer::verify(old, seat, nonce, *offer, *floors).map_err(|why| why.to_string())
+        Some(AdminReply::LogReport(report)) => {
+            SeatOffer::verify(old, seat, nonce, *offer, *report).map_err(|why| why.to_string())
         }
         _ => Err(format!(
-            "it did not list its floors ({}); if it runs release 0.2, start it with this release",
+            "it gave no report of its logs ({}); if it runs an earlier release, start it with this one",
             reply.note()
         )),
     }
+}
+
+/// `timeout` is for the whole, or a host could give each of many parts at the last moment.
+fn fetch_logs(cell: &Cell, offer: &mut SeatOffer, timeout: Duration) -> Result<(), String> {
+    let address = &cell.seat(offer.seat()).map_err(|why| why.to_string())?.client;
+    let deadline = Instant::now() + timeout.max(ANSWER_TIMEOUT);
+    let left = || deadline.saturating_duration_since(Instant::now());
+    offer.fetch_logs(|cargo, number| {
+        let part = retry(left(), || {
+            let reply = Hearsay::ask(address, &AdminRequest::LogPart { cargo, number }, left());
+            match reply.signed() {
+                Some(AdminReply::LogPart(part)) => Ok((**part).clone()),
+                _ => Err(unavailable!("{}", reply.note())),
+            }
+        });
+        part.map_err(|why| why.to_string())
+    })
 }

@@ -42,7 +42,7 @@ pub fn next_step(cell: &Cell, without: &[SeatId], waiver: bool) -> Result<NextSt
         .collect();
     let proposal = directory.proposal.as_ref();
     if let Some(proposal) = proposal.filter(|it| is_as_asked(&it.charter, without, waiver))
-        && can_open(&proposal.charter, &nodes)
+        && can_open(proposal, &nodes)
         && let Some(step) = step_for(&directory, proposal)
     {
         return Ok(step);
@@ -69,11 +69,13 @@ fn is_as_asked(charter: &Charter, without: &[SeatId], waiver: bool) -> bool {
 }
 
 /// Whether the launches that a plan needs still run: all that it reads tips from, and a majority.
-fn can_open(charter: &Charter, nodes: &[(SeatId, NodeStatus)]) -> bool {
+fn can_open(proposal: &Proposal, nodes: &[(SeatId, NodeStatus)]) -> bool {
+    let charter = &proposal.charter;
     let runs = |member| nodes.iter().any(|(_, node)| node.member == member);
     let (body, id) = (&charter.body, Some(charter.id()));
     let plan = body.recovery.iter().flat_map(|plan| &plan.detail);
-    let mut needed = plan.flat_map(|plan| &plan.tips).map(|&(reader, _)| reader);
+    let readers = plan.flat_map(|plan| &plan.tips).map(|&(reader, _)| reader);
+    let mut needed = readers.filter(|&it| !proposal.carries_logs_of(it));
     let founders = body.founders.iter().filter(|founder| runs(founder.member)).count();
     nodes.iter().any(|(_, node)| node.cell == id && node.leader == Some(node.member))
         || (2 * founders > body.founders.len() && runs(body.bootstrap_node) && needed.all(runs))

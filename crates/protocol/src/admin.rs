@@ -4,7 +4,7 @@ use crate::activation::{RootConfirmation, SignedActivation};
 use crate::authority::Delegated;
 use crate::disk::DiskFault;
 use crate::event::{DetailedEvent, RecordedEvent};
-use crate::founding::{Charter, LoggedFloors, Offer};
+use crate::founding::{Cargo, Charter, LogPart, LogReport, LoggedFloors, Offer};
 use crate::ids::{Hash, Lineage, MachineTag, MemberId, ProgramId, VolumeId};
 use crate::order::{Halt, ListedOrder, MovingVolume, Receipt, RootHalt, SignedOrder, SurvivorHalt};
 use crate::record::VolumeState;
@@ -50,7 +50,7 @@ pub enum AdminRequest {
     Moves { nonce: Hash, after: u64 },
     /// Like [`Self::Events`], with [`AdminReply::DetailedEvents`]. Release 0.2 does not know it.
     DetailedEvents { nonce: Hash, after: u64 },
-    /// A node started to recover answers with [`AdminReply::LoggedFloors`].
+    /// What [`Self::LogReport`] was in release 0.3. Later nodes refuse it.
     LoggedFloors,
     /// Like [`Self::Activate`], with the root holders' confirmation.
     ActivateSuccessor(Box<SignedActivation>, Signed<RootConfirmation>),
@@ -58,6 +58,12 @@ pub enum AdminRequest {
     RootHaltChallenge,
     /// Any node of the cell answers once its memory is on its disk, and then exits.
     RootHalt(Signed<RootHalt>),
+    /// A node started to recover answers with [`AdminReply::LogReport`].
+    LogReport,
+    /// A node started to recover answers with [`AdminReply::LogPart`].
+    LogPart { cargo: Cargo, number: u32 },
+    /// Brings such a part to the node that starts the successor, once that has the charter.
+    TakeLogPart(Box<Signed<LogPart>>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +89,8 @@ pub enum AdminReply {
     LoggedFloors(Box<Signed<LoggedFloors>>),
     /// To a repeated charter: the node starts the cell once these nodes have sent what they read.
     AwaitingLogs(Vec<MemberId>),
+    LogReport(Box<Signed<LogReport>>),
+    LogPart(Box<Signed<LogPart>>),
 }
 
 /// A volume's state at some moment after the nonce arrived.

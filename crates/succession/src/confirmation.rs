@@ -6,6 +6,7 @@ use std::ops::Deref;
 use tallyguard_protocol::activation::RootConfirmation;
 use tallyguard_protocol::admin::Review;
 use tallyguard_protocol::founding::Charter;
+use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::transfer::FromCell;
 
@@ -33,8 +34,11 @@ impl ConfirmationRequest {
     pub fn check(&self) -> Result<CheckedConfirmation<'_>, SuccessionError> {
         let origin = self.charter.body.rules.origin();
         let id = self.charter.verify(&origin)?.id();
-        let (prover, _) = self.proof.verify(&origin.authority)?;
-        match prover.id() == id && self.confirmation.unverified().cell == id {
+        let (prover, review) = self.proof.verify(&origin.authority)?;
+        // Two plans from the very same offers share a key, but not a generation.
+        let is_its_own =
+            review.view.generation >= self.charter.generation() || Bug::PlansShareAKey.is_planted();
+        match prover.id() == id && is_its_own && self.confirmation.unverified().cell == id {
             true => Ok(CheckedConfirmation(self)),
             false => Err(SuccessionError::NotOpened),
         }

@@ -12,10 +12,14 @@ pub enum SuccessionError {
     Draft(#[from] DraftError),
     #[error("the proposed charter is not the one that the nodes offered")]
     NotAsOffered,
-    #[error("the plan was drafted by an earlier release, which no node obeys now; plan again")]
+    #[error(
+        "the plan was drafted by an earlier release; plan again, with recovery nodes of this one"
+    )]
     EarlierRelease,
     #[error("the plan lacks a floor or a revocation that an offered log has; plan again")]
     LacksLoggedFloors,
+    #[error("the plan lacks part of the logs of a seat that it leaves out; plan again")]
+    LacksCarriedLogs,
     #[error("the proof of a commit is from another identity than the one to be confirmed")]
     NotOpened,
     #[error("the answer is not the cell's signed reply to this challenge")]

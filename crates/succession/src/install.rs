@@ -119,7 +119,12 @@ impl CellDirectory {
             return Err(SuccessionError::EarlierRelease);
         }
         self.check_follows(proposal)?;
-        charter.clone().into_verified(&self.rules.origin()).map_err(SuccessionError::NotSigned)
+        charter.clone().into_verified(&self.rules.origin()).map_err(|why| {
+            match proposal.is_plan_of_earlier_release() {
+                true => SuccessionError::EarlierRelease,
+                false => SuccessionError::NotSigned(why),
+            }
+        })
     }
 
     fn is_current(&self, charter: &Charter) -> bool {

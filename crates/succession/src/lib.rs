@@ -23,6 +23,7 @@ mod install;
 mod planning;
 mod proposal;
 mod records;
+mod seat_offer;
 
 pub use assumptions::{Assumption, assumptions};
 pub use challenge::{Challenge, Serving};
@@ -30,6 +31,7 @@ pub use confirmation::{CheckedConfirmation, ConfirmationRequest};
 pub use directory::{CellDirectory, DirectoryChange};
 pub use error::SuccessionError;
 pub use install::{Installed, Workstation, install};
-pub use planning::{BadOffer, Drafted, PlanOptions, SeatOffer, SetAside};
+pub use planning::{Drafted, PlanOptions, SetAside};
 pub use proposal::{CheckedProposal, Proposal};
 pub use records::{HolderRecord, HolderRecords};
+pub use seat_offer::{BadOffer, SeatOffer};

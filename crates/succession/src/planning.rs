@@ -1,72 +1,30 @@
 //! Drafting a proposal from a directory and the nodes' offers.
 
 use crate::directory::CellDirectory;
-use crate::proposal::Proposal;
+use crate::proposal::{Proposal, is_whole, parts_of};
+use crate::seat_offer::SeatOffer;
 use std::collections::BTreeSet;
-use tallyguard_protocol::cell::Seat;
+use tallyguard_protocol::cell::{Seat, Seated};
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::{
-    Charter, DraftError, LaterIdentity, LogPosition, LoggedFloors, Offer, OperatorRecords,
-    VerifiedCharter, check_offer, draft_genesis, draft_recovery,
+    Cargo, Charter, DraftError, LaterIdentity, LogEnd, LogSummary, Offer, OfferedLog,
+    OperatorRecords, Recovery, VerifiedCharter, check_not_shut_out, choose_log, draft_genesis,
+    draft_recovery, floors_in_logs, is_shut_out,
 };
-use tallyguard_protocol::ids::{Hash, MachineTag, SeatId};
-use tallyguard_protocol::signed::Signed;
+use tallyguard_protocol::ids::SeatId;
+use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::token::EnclaveSigned;
-
-/// A fresh offer to recover an identity, made on a seat's own machine.
-#[derive(Debug, Clone)]
-pub struct SeatOffer {
-    seat: SeatId,
-    quote: EnclaveSigned<Offer>,
-    floors: Signed<LoggedFloors>,
-}
-
-/// Why an answer at a seat's address is not that seat's offer.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum BadOffer {
-    #[error("an old offer was replayed")]
-    Replayed,
-    #[error(transparent)]
-    Draft(#[from] DraftError),
-}
-
-impl SeatOffer {
-    pub fn verify(
-        old: &VerifiedCharter,
-        seat: &Seat,
-        nonce: Hash,
-        quote: EnclaveSigned<Offer>,
-        floors: Signed<LoggedFloors>,
-    ) -> Result<Self, BadOffer> {
-        if quote.statement.unverified().nonce != nonce {
-            return Err(BadOffer::Replayed);
-        }
-        check_offer(&old.body.rules, Some(old.id()), seat, &quote)?;
-        floors.verify(quote.token.unverified().key.signing).map_err(DraftError::from)?;
-        Ok(Self { seat: seat.id, quote, floors })
-    }
-
-    pub fn seat(&self) -> SeatId {
-        self.seat
-    }
-
-    pub fn offer(&self) -> &Offer {
-        self.quote.statement.unverified()
-    }
-
-    fn machine(&self) -> MachineTag {
-        MachineTag::new(self.quote.token.unverified().machine)
-    }
-}
 
 /// What the operator says, beside what the directory holds.
 #[derive(Debug, Clone, Default)]
 pub struct PlanOptions {
     /// Every seat of the cell, spares too.
     pub seats: Vec<Seat>,
-    /// The seats to leave out, whether or not they make an offer.
+    /// The seats to leave out of the successor. The logs of one that hands them over are still used.
     pub without: BTreeSet<SeatId>,
     pub waiver: bool,
+    /// Count the first part of a damaged log as the whole.
+    pub accept_damage: bool,
 }
 
 /// Why an offer is no part of the plan.
@@ -75,7 +33,7 @@ pub enum SetAside {
     /// Whoever has its secrets can forge both its offer and its logs.
     #[error("its machine is revoked")]
     Revoked,
-    #[error("it was named with --without")]
+    #[error("it was named with --without, and no log of it is used")]
     Named,
 }
 
@@ -97,12 +55,12 @@ impl CellDirectory {
         if self.floors != FloorLevels::default() {
             charter = charter.with_safeguards(self.floors.clone(), false, None, &offers)?;
         }
-        Ok(Proposal { charter, offers, succeeds: None, logged_floors: Vec::new() })
+        Ok(Proposal::new(charter, offers, None))
     }
 
     /// Drafts the successor of `old`, which is [`Self::source`].
-    pub fn plan(
-        &self,
+    pub fn plan<'a>(
+        &'a self,
         old: &VerifiedCharter,
         options: &PlanOptions,
         offers: &[SeatOffer],
@@ -112,16 +70,19 @@ impl CellDirectory {
             if self.floors.revoked.contains(&offer.machine()) {
                 set_aside.push((offer.seat, SetAside::Revoked));
             } else if options.without.contains(&offer.seat) {
-                set_aside.push((offer.seat, SetAside::Named));
                 named.push(offer);
             } else {
                 used.push(offer);
             }
         }
-        // One whose logs most of its founders lack never committed.
-        let is_abandoned = |sent: &&VerifiedCharter| {
+        let (carried, withheld) = self.sort_named(&used, &named);
+        let unused = named.iter().filter(|it| carried.iter().all(|other| other.seat != it.seat));
+        set_aside.extend(unused.map(|offer| (offer.seat, SetAside::Named)));
+        let never_committed =
+            |sent| most_founders(sent, &used, false) && !has_had_a_joiner(sent, &used);
+        let is_abandoned = |sent: &&'a VerifiedCharter| {
             sent.generation() > old.generation()
-                && (self.check_is_latest(sent).is_err() || most_founders(sent, &used, false))
+                && (self.check_is_latest(sent).is_err() || never_committed(sent))
         };
         let operator = OperatorRecords {
             seats: options.seats.clone(),
@@ -131,7 +92,15 @@ impl CellDirectory {
             abandoned: self.sent.iter().filter(is_abandoned).map(|sent| sent.id()).collect(),
         };
         let later = |it: &&SeatOffer| Some((it.seat, operator.unknown_successor(it.offer())?));
-        let plan = self.draft(old, &operator, options.waiver, &used);
+        let read = [&used[..], &carried].concat();
+        let plan = self.draft(old, &operator, options.waiver, &read).and_then(|mut plan| {
+            check_nothing_is_left_out(&plan, &withheld)?;
+            if !options.accept_damage {
+                check_intact_logs_suffice(old, &read)?;
+            }
+            plan.withheld = seats_with_unread_logs(&withheld, &read);
+            Ok(plan)
+        });
         let has_opened = |sent: &&VerifiedCharter| {
             matches!(plan, Err(DraftError::Superseded { .. }))
                 && sent.predecessors().contains(&old.id())
@@ -142,8 +111,32 @@ impl CellDirectory {
             opened: self.sent.iter().filter(has_opened).max_by_key(|it| it.generation()).cloned(),
             set_aside,
             later: used.iter().chain(&named).filter_map(later).collect(),
-            plan: plan.and_then(|plan| check_nothing_is_left_out(&plan, &named).map(|()| plan)),
+            plan,
         }
+    }
+
+    /// Sorts the named seats into those that have handed over their logs and those that have not.
+    /// A node that is shut out is in neither, since it may say anything.
+    fn sort_named<'a>(
+        &self,
+        used: &[&'a SeatOffer],
+        named: &[&'a SeatOffer],
+    ) -> (Vec<&'a SeatOffer>, Vec<&'a SeatOffer>) {
+        let is_admitted = |offers: &[&SeatOffer]| {
+            let floors = self.floors_with(&[used, offers].concat());
+            move |offer: &&SeatOffer| !is_shut_out(&offer.quote, &floors)
+        };
+        let believed = Vec::from_iter(named.iter().copied().filter(is_admitted(&[])));
+        believed.iter().copied().filter(is_admitted(&believed)).partition(|offer| {
+            is_whole(&offer.parts, &offer.quote, Cargo::State)
+                && !Bug::LeftOutLogsAreDropped.is_planted()
+        })
+    }
+
+    fn floors_with(&self, offers: &[&SeatOffer]) -> FloorLevels {
+        let mut floors = self.floors.clone();
+        floors.raise_to(&floors_in_logs(&Vec::from_iter(offers.iter().map(|it| it.reported()))));
+        floors
     }
 
     fn draft(
@@ -153,10 +146,10 @@ impl CellDirectory {
         waiver: bool,
         used: &[&SeatOffer],
     ) -> Result<Proposal, DraftError> {
-        let (offers, logged_floors): (Vec<_>, Vec<_>) =
-            used.iter().map(|it| (it.quote.clone(), it.floors.clone())).unzip();
-        let mut floors = self.floors.clone();
-        logged_floors.iter().for_each(|logged| floors.raise_to(&logged.unverified().0));
+        let offers = Vec::from_iter(used.iter().map(|it| it.quote.clone()));
+        let floors = self.floors_with(used);
+        // Before their logs are weighed, or a forged one would be given as the reason.
+        offers.iter().try_for_each(|offer| check_not_shut_out(offer, &floors, Some(operator)))?;
         let generation = self.generation_used().saturating_add(1);
         let charter = draft_recovery(old, operator, &offers, generation)?.with_safeguards(
             floors,
@@ -164,31 +157,71 @@ impl CellDirectory {
             Some(old),
             &offers,
         )?;
-        Ok(Proposal { charter, offers, succeeds: Some(old.clone()), logged_floors })
+        let mut proposal = Proposal::new(charter, offers, Some(old.clone()));
+        proposal.reports = used.iter().map(|it| it.report.clone()).collect();
+        for (offer, cargo) in proposal.charter.cargoes(&proposal.offers) {
+            proposal
+                .carried
+                .extend(used.iter().flat_map(|it| parts_of(&it.parts, offer, cargo)).cloned());
+        }
+        Ok(proposal)
     }
 }
 
 /// Whether a majority of `successor`'s founders have made offers that do, or do not, `show_its_logs`.
+/// A vacant founder has none.
 fn most_founders(successor: &Charter, offers: &[&SeatOffer], show_its_logs: bool) -> bool {
-    let founders = &successor.body.founders;
-    let counts = |it: &&&SeatOffer| {
-        founders.iter().any(|founder| founder.seat == it.seat)
-            && it.offer().later.iter().any(|later| later.is(successor.id())) == show_its_logs
+    let (founders, vacant) = (&successor.body.founders, successor.vacant_founders());
+    let counts = |founder: &&Seated| {
+        let offer = offers.iter().find(|offer| offer.seat == founder.seat);
+        let shows = offer.map(|it| it.shows_logs_of(successor));
+        let shows = if vacant.contains(&founder.member) { Some(false) } else { shows };
+        shows == Some(show_its_logs)
     };
-    2 * offers.iter().filter(counts).count() > founders.len()
+    2 * founders.iter().filter(counts).count() > founders.len()
 }
 
-/// Refuses a plan if a log that was left out shows that the chosen one may be an old copy.
+/// Whether a seat with no founder of `successor` has logs of it. Only a majority admits a joiner.
+fn has_had_a_joiner(successor: &Charter, offers: &[&SeatOffer]) -> bool {
+    let mut others =
+        offers.iter().filter(|offer| successor.real_founders().all(|it| it.seat != offer.seat));
+    others.any(|offer| offer.shows_logs_of(successor))
+}
+
+/// A damaged log may lack acked writes, which does no harm if the intact ones make a majority.
+fn check_intact_logs_suffice(old: &Charter, read: &[&SeatOffer]) -> Result<(), DraftError> {
+    let (mut intact, mut damaged) = (Vec::new(), BTreeSet::new());
+    for offer in read {
+        for (log, end) in offer.reported().logs() {
+            let machine = offer.quote.token.unverified().machine;
+            match end.is_damaged {
+                true => _ = damaged.insert(offer.seat),
+                false => intact.push(OfferedLog { machine, log, is_left_out: false }),
+            }
+        }
+    }
+    match damaged.is_empty() || choose_log(&intact, &old.vacant_founders()).is_ok() {
+        true => Ok(()),
+        false => Err(DraftError::Damaged(damaged.into_iter().collect())),
+    }
+}
+
+fn seats_with_unread_logs(withheld: &[&SeatOffer], read: &[&SeatOffer]) -> Vec<SeatId> {
+    let is_read = |log| read.iter().any(|offer| offer.offer().logs.contains(log));
+    let unread = withheld.iter().filter(|offer| !offer.offer().logs.iter().all(is_read));
+    unread.map(|offer| offer.seat).collect()
+}
+
+/// Refuses a plan if a log that was withheld has seen an entry committed that the chosen one lacks.
 ///
-/// More entries of the same term do not show that: a leader's log often ends in uncommitted ones.
-fn check_nothing_is_left_out(plan: &Proposal, named: &[&SeatOffer]) -> Result<(), DraftError> {
-    let Some(recovery) = &plan.charter.body.recovery else { return Ok(()) };
-    let revoked = plan.charter.floors().revoked;
-    let is_later = |log: &LogPosition| {
-        log.last_term > recovery.chosen.last_term || log.committed > recovery.chosen.last_index
+/// Entries that may never have committed show nothing, or one host could block every plan.
+fn check_nothing_is_left_out(plan: &Proposal, withheld: &[&SeatOffer]) -> Result<(), DraftError> {
+    let Some(Recovery { chosen, .. }) = &plan.charter.body.recovery else { return Ok(()) };
+    let is_later = |(log, end): (&LogSummary, &LogEnd)| {
+        let committed = log.position.committed;
+        (end.committed_term, committed) > chosen.rank() || committed > chosen.last_index
     };
-    let mut believed = named.iter().filter(|offer| !revoked.contains(&offer.machine()));
-    match believed.find(|it| it.offer().logs.iter().any(|log| is_later(&log.position))) {
+    match withheld.iter().find(|offer| offer.reported().logs().any(is_later)) {
         Some(offer) => Err(DraftError::LaterLogLeftOut(offer.seat)),
         None => Ok(()),
     }

@@ -3,7 +3,10 @@
 use crate::error::SuccessionError;
 use serde::{Deserialize, Serialize};
 use std::ops::Deref;
-use tallyguard_protocol::founding::{Charter, LoggedFloors, Offer, redraft};
+use tallyguard_protocol::founding::{
+    Cargo, Charter, LogPart, LogReport, LoggedFloors, Offer, ReportedOffer, floors_in_logs, redraft,
+};
+use tallyguard_protocol::ids::{MemberId, SeatId};
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::token::EnclaveSigned;
 
@@ -17,7 +20,16 @@ pub struct Proposal {
     pub succeeds: Option<Charter>,
     /// In a recovery, one for each offer, in the same order.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub logged_floors: Vec<Signed<LoggedFloors>>,
+    pub reports: Vec<Signed<LogReport>>,
+    /// What the successor needs of the logs on the seats that the plan leaves out.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub carried: Vec<Signed<LogPart>>,
+    /// The seats that it leaves out, and that offered logs which it could not get.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub withheld: Vec<SeatId>,
+    /// What release 0.3 had in place of the reports.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    logged_floors: Vec<Signed<LoggedFloors>>,
 }
 
 /// A proposal that has passed [`Proposal::check`]. It may lack signatures.
@@ -25,28 +37,83 @@ pub struct Proposal {
 pub struct CheckedProposal<'a>(&'a Proposal);
 
 impl Proposal {
+    /// It has no reports yet, and carries no logs.
+    pub fn new(
+        charter: Charter,
+        offers: Vec<EnclaveSigned<Offer>>,
+        succeeds: Option<Charter>,
+    ) -> Self {
+        let (reports, carried, withheld, logged_floors) = Default::default();
+        Self { charter, offers, succeeds, reports, carried, withheld, logged_floors }
+    }
+
+    /// No holder signs such a plan, since the nodes of those releases gave every plan the same key.
+    pub fn is_plan_of_earlier_release(&self) -> bool {
+        self.charter.is_plan_without_safeguards()
+            || (self.succeeds.is_some() && self.reports.is_empty())
+    }
+
+    /// Whether the successor gets that node's logs from here, and not over a peer link.
+    pub fn carries_logs_of(&self, reader: MemberId) -> bool {
+        self.carried.iter().any(|part| part.unverified().reader == reader)
+    }
+
     /// Checks that the charter is the one that the attested offers lead to.
     pub fn check(&self) -> Result<CheckedProposal<'_>, SuccessionError> {
         let id = self.charter.matching_certificate()?.id();
         if redraft(&self.charter, self.succeeds.as_ref(), &self.offers)?.id() != id {
             return Err(SuccessionError::NotAsOffered);
         }
-        if self.succeeds.is_some() && !self.charter.is_plan_without_safeguards() {
+        if self.succeeds.is_some() && !self.is_plan_of_earlier_release() {
             self.check_logged_floors()?;
+            self.check_carried()?;
         }
         Ok(CheckedProposal(self))
     }
 
     fn check_logged_floors(&self) -> Result<(), SuccessionError> {
-        let floors = self.charter.floors();
+        let mut reported = Vec::new();
         for (at, offer) in self.offers.iter().enumerate() {
-            let logged = self.logged_floors.get(at).ok_or(SuccessionError::LacksLoggedFloors)?;
-            if !floors.cover(&logged.verify(offer.token.unverified().key.signing)?.0) {
-                return Err(SuccessionError::LacksLoggedFloors);
-            }
+            let report = self.reports.get(at).ok_or(SuccessionError::LacksLoggedFloors)?;
+            let report = report.verify(offer.token.unverified().key.signing)?;
+            reported.push(ReportedOffer { offer, report });
         }
-        Ok(())
+        match self.charter.floors().cover(&floors_in_logs(&reported)) {
+            true => Ok(()),
+            false => Err(SuccessionError::LacksLoggedFloors),
+        }
     }
+
+    fn check_carried(&self) -> Result<(), SuccessionError> {
+        let mut cargoes = self.charter.cargoes(&self.offers).into_iter();
+        match cargoes.all(|(offer, cargo)| is_whole(&self.carried, offer, cargo)) {
+            true => Ok(()),
+            false => Err(SuccessionError::LacksCarriedLogs),
+        }
+    }
+}
+
+/// Whether `parts` has all of one cargo from the node that made `offer`, signed and in order.
+pub(crate) fn is_whole(
+    parts: &[Signed<LogPart>],
+    offer: &EnclaveSigned<Offer>,
+    cargo: Cargo,
+) -> bool {
+    let key = offer.token.unverified().key.signing;
+    let parts = Vec::from_iter(parts_of(parts, offer, cargo));
+    let fits = |(number, part): (u32, &&Signed<LogPart>)| {
+        part.verify(key).is_ok_and(|it| it.number == number && it.count as usize == parts.len())
+    };
+    !parts.is_empty() && (0..).zip(&parts).all(fits)
+}
+
+pub(crate) fn parts_of<'a>(
+    parts: &'a [Signed<LogPart>],
+    offer: &EnclaveSigned<Offer>,
+    cargo: Cargo,
+) -> impl Iterator<Item = &'a Signed<LogPart>> + use<'a> {
+    let name = (offer.token.unverified().key.member_id(), cargo);
+    parts.iter().filter(move |it| (it.unverified().reader, it.unverified().cargo) == name)
 }
 
 impl Deref for CheckedProposal<'_> {

@@ -60,6 +60,9 @@ impl HolderRecords {
     }
 
     pub fn sign_proposal(&mut self, proposal: &CheckedProposal) -> Result<(), SuccessionError> {
+        if proposal.is_plan_of_earlier_release() {
+            return Err(SuccessionError::EarlierRelease);
+        }
         match &proposal.succeeds {
             Some(source) => self.sign_plan(&proposal.charter, source),
             None => self.sign_founding(&proposal.charter),
@@ -83,9 +86,6 @@ impl HolderRecords {
 
     fn sign_plan(&mut self, plan: &Charter, source: &Charter) -> Result<(), SuccessionError> {
         let lineage = plan.body.rules.lineage();
-        if plan.is_plan_without_safeguards() {
-            return Err(SuccessionError::EarlierRelease);
-        }
         if !self.cover(source) && !plan.has_waiver() {
             return Err(SuccessionError::NoRecord);
         }

@@ -151,6 +151,8 @@ fn signed_part(reply: &AdminReply) -> Option<&dyn Claim> {
         AdminReply::Status(_)
         | AdminReply::Offer(_)
         | AdminReply::LoggedFloors(_)
+        | AdminReply::LogReport(_)
+        | AdminReply::LogPart(_)
         | AdminReply::AwaitingLogs(_)
         | AdminReply::Done
         | AdminReply::NotLeader

@@ -199,6 +199,9 @@ fn is_believed(request: &AdminRequest) -> bool {
         | AdminRequest::HaltChallenge
         | AdminRequest::RootHaltChallenge
         | AdminRequest::LoggedFloors
+        | AdminRequest::LogReport
+        | AdminRequest::LogPart { .. }
+        | AdminRequest::TakeLogPart(_)
         | AdminRequest::Offer { .. }
         | AdminRequest::Inspect { .. }
         | AdminRequest::Events { .. }

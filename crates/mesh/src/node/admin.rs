@@ -31,9 +31,14 @@ impl<T> Node<T> {
             AdminRequest::Offer { nonce } => {
                 Some(self.as_founder(|node| AdminReply::Offer(Box::new(node.offer(nonce)))))
             }
-            AdminRequest::LoggedFloors => Some(
-                self.as_founder(|node| AdminReply::LoggedFloors(Box::new(node.logged_floors()))),
-            ),
+            AdminRequest::LoggedFloors => {
+                Some(AdminReply::Refused("plan with the tools of this node's release".into()))
+            }
+            AdminRequest::LogReport => {
+                Some(self.as_founder(|node| AdminReply::LogReport(Box::new(node.report()))))
+            }
+            AdminRequest::LogPart { cargo, number } => Some(self.give_log_part(cargo, number)),
+            AdminRequest::TakeLogPart(part) => Some(self.take_log_part(&part)),
             AdminRequest::Install { charter, offers } => Some(self.install(*charter, &offers)),
             AdminRequest::Halt(_) => Some(AdminReply::Refused(
                 "that halt order would never expire; draft another with this release".into(),

@@ -5,21 +5,40 @@ use crate::founding_node::FoundingNode;
 use crate::message::Message;
 use crate::quorum::Tips;
 use tallyguard_protocol::admin::AdminReply;
-use tallyguard_protocol::founding::{Charter, Offer};
+use tallyguard_protocol::founding::{Cargo, Charter, LogPart, Offer};
 use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::token::EnclaveSigned;
 
 impl<T> Node<T> {
     pub(super) fn as_founder(
-        &self,
-        answer: impl FnOnce(&FoundingNode) -> AdminReply,
+        &mut self,
+        answer: impl FnOnce(&mut FoundingNode) -> AdminReply,
     ) -> AdminReply {
-        match &self.stage {
+        match &mut self.stage {
             NodeStage::FoundingNode(founding_node) => answer(founding_node),
             _ => AdminReply::Refused(
                 "the node belongs to a cell; it was not started to found or recover one".into(),
             ),
         }
+    }
+
+    pub(super) fn give_log_part(&mut self, cargo: Cargo, number: u32) -> AdminReply {
+        self.as_founder(|node| match node.log_part(cargo, number) {
+            Some(part) => AdminReply::LogPart(Box::new(part)),
+            None => AdminReply::Refused("the node's logs have no such part".into()),
+        })
+    }
+
+    pub(super) fn take_log_part(&mut self, part: &Signed<LogPart>) -> AdminReply {
+        let NodeStage::Stranger(stranger) = &mut self.stage else {
+            return AdminReply::Refused("the node is not about to start a cell".into());
+        };
+        if let Some(Err(why)) = stranger.bootstrap_node.as_mut().map(|it| it.take_part(part)) {
+            return AdminReply::Refused(why.to_string());
+        }
+        self.found_if_ready();
+        AdminReply::Done
     }
 
     pub(super) fn install(

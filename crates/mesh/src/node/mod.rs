@@ -96,7 +96,7 @@ pub struct Node<T> {
 }
 
 impl<T> Node<T> {
-    /// `entropy` becomes the cell's secret if this launch founds one.
+    /// The cell's secret comes from `entropy` if this launch founds one.
     pub fn new(
         credentials: Arc<Credentials>,
         start: Start,
@@ -109,14 +109,14 @@ impl<T> Node<T> {
         let origin = &identity.manifest.origin;
         let (me, mut out) = (Peer::new(&identity), Vec::new());
         let halt_challenge = HaltChallenge::new(&entropy);
-        let secret = CellSecret::new(entropy);
         let founding_node = |old, logs| {
             Box::new(FoundingNode {
                 credentials: credentials.clone(),
-                secret,
+                entropy,
                 old,
                 logs,
                 later: Vec::new(),
+                packed: Default::default(),
             })
         };
         let stage = match start {

@@ -37,26 +37,28 @@ pub fn describe_proposal(proposal: &Proposal) -> String {
     lines.extend(proposal.offers.iter().map(|offer| {
         let node = offer.token.unverified();
         format!(
-            "  member {} on machine {:.16}: image {}, security version {}, signer serial {}",
+            "  member {} on machine {:.16}: image {}, security version {}, signer serial {}{}",
             node.key.member_id(),
             node.machine,
             node.manifest.image,
             node.manifest.security_version,
             node.signer_serial,
+            if proposal.charter.leaves_out(offer) { " (only its logs are used)" } else { "" },
         )
     }));
     if let Some(plan) = &body.recovery {
-        lines.extend(describe_recovery(plan));
+        lines.extend(describe_recovery(plan, proposal));
         let voters: Vec<_> = body.founders.iter().map(|founder| founder.seat).collect();
         lines.push(format!("Its first voters are seats {voters:?}."));
     }
     lines.extend(describe_floors(&proposal.charter.floors()));
     lines.extend(warn_of_later_identities(proposal));
+    lines.extend(warn_of_unread_writes(proposal));
     lines.extend(describe_assumptions(&proposal.charter));
     lines.join("\n")
 }
 
-fn describe_recovery(plan: &Recovery) -> Vec<String> {
+fn describe_recovery(plan: &Recovery, proposal: &Proposal) -> Vec<String> {
     let mut lines = vec![format!("It succeeds {}, whose voters' logs are:", plan.from)];
     lines.extend(plan.found.iter().map(|(seat, log)| {
         format!(
@@ -69,26 +71,34 @@ fn describe_recovery(plan: &Recovery) -> Vec<String> {
             if *log == plan.chosen { " (chosen)" } else { "" },
         )
     }));
-    let missing = plan.missing.iter();
-    lines.extend(
-        missing.map(|voter| format!("  seat {}, member {}: MISSING", voter.seat, voter.member)),
-    );
+    let vacant = Vec::from_iter(proposal.succeeds.iter().flat_map(Charter::vacant_founders));
+    lines.extend(plan.missing.iter().map(|voter| {
+        let fate =
+            if vacant.contains(&voter.member) { "vacant, so it has no log" } else { "MISSING" };
+        format!("  seat {}, member {}: {fate}", voter.seat, voter.member)
+    }));
     if plan.found.iter().all(|(_, log)| *log != plan.chosen) {
         let LogPosition { member, last_index, last_term, .. } = plan.chosen;
         lines.push(format!(
             "  member {member}, which is no voter: to entry {last_index} of term {last_term} (chosen)"
         ));
     }
-    lines.extend(plan.detail.iter().flat_map(describe_records));
+    lines.extend(plan.detail.iter().flat_map(|detail| describe_records(detail, proposal)));
     lines.push(format!("The new cell starts with {} volumes.", plan.volumes));
     lines
 }
 
-fn describe_records(PlanDetail { operator, last_order, .. }: &PlanDetail) -> Vec<String> {
+fn describe_records(
+    PlanDetail { operator, last_order, .. }: &PlanDetail,
+    proposal: &Proposal,
+) -> Vec<String> {
     let mut lines =
         vec!["It was checked against the operator's list of seats, spares too:".to_owned()];
     lines.extend(operator.seats.iter().map(|seat| {
+        let has_offered =
+            proposal.offers.iter().any(|it| it.token.unverified().machine == seat.machine);
         let part = match operator.without.contains(&seat.id) {
+            true if has_offered => "LEFT OUT of the successor, but its logs are used",
             true => "LEFT OUT; it may have voted, and may hold later writes",
             false => "made an offer",
         };
@@ -143,6 +153,28 @@ fn warn_of_later_identities(proposal: &Proposal) -> Vec<String> {
         })
     });
     warnings.collect()
+}
+
+fn warn_of_unread_writes(proposal: &Proposal) -> Vec<String> {
+    let mut lines = Vec::from_iter(proposal.withheld.iter().map(|seat| {
+        format!(
+            "WARNING: seat {seat} offered a log that this plan does not use, and did not hand it \
+             over. If that seat is honest and another is not, it may be the only log of acked \
+             writes. Plan again, or copy its files to another seat's machine."
+        )
+    }));
+    for (offer, report) in proposal.offers.iter().zip(&proposal.reports) {
+        let logs = offer.statement.unverified().logs.iter().zip(&report.unverified().logs);
+        lines.extend(logs.filter(|(_, end)| end.is_damaged).map(|(log, _)| {
+            format!(
+                "WARNING: the log of member {} on machine {:.16} is DAMAGED, and only its first \
+                 part is used. An acked write is lost if no other log has it.",
+                log.position.member,
+                offer.token.unverified().machine
+            )
+        }));
+    }
+    lines
 }
 
 fn describe_assumptions(charter: &Charter) -> Vec<String> {

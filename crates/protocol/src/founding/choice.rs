@@ -2,7 +2,7 @@
 
 use super::{DraftError, LogSummary};
 use crate::cell::Seated;
-use crate::ids::PublicKey;
+use crate::ids::{MemberId, PublicKey};
 use crate::planted::Bug;
 use std::collections::BTreeSet;
 
@@ -11,6 +11,8 @@ use std::collections::BTreeSet;
 pub struct OfferedLog<'a> {
     pub machine: PublicKey,
     pub log: &'a LogSummary,
+    /// That machine has no part in the successor, so the log would have to be carried to another.
+    pub is_left_out: bool,
 }
 
 impl OfferedLog<'_> {
@@ -26,7 +28,8 @@ impl OfferedLog<'_> {
             true => (position.last_index, position.last_term),
             false => position.rank(),
         };
-        (rank, self.is_on_a_voters_machine(), self.log.is_open_to(self.machine), position.committed)
+        let place = (self.is_on_a_voters_machine(), self.log.is_open_to(self.machine));
+        (rank, !self.is_left_out, place, position.committed)
     }
 }
 
@@ -34,7 +37,10 @@ impl OfferedLog<'_> {
 ///
 /// Every log is ranked, since one that an old log calls a spare's may be a later voter's. But the
 /// log must also win an election among those that were read, in which only its voters count.
-pub fn choose_log(offered: &[OfferedLog]) -> Result<usize, DraftError> {
+///
+/// A `vacant` member never ran, so its log is known to be empty. That cannot be said of any other
+/// whose machine shows no log: its disk may have been wiped.
+pub fn choose_log(offered: &[OfferedLog], vacant: &[MemberId]) -> Result<usize, DraftError> {
     let is_ranked =
         |it: &OfferedLog| !Bug::OnlyVotersLogsRanked.is_planted() || it.is_on_a_voters_machine();
     let ranked = offered.iter().enumerate().filter(|(_, it)| is_ranked(it));
@@ -44,7 +50,10 @@ pub fn choose_log(offered: &[OfferedLog]) -> Result<usize, DraftError> {
         return Err(DraftError::LacksCommitted(log.member));
     }
 
-    let is_read = |voter: &&Seated| positions().any(|log| log.member == voter.member);
+    let is_read = |voter: &&Seated| {
+        positions().any(|log| log.member == voter.member)
+            || (vacant.contains(&voter.member) && !Bug::VacantSeatLacksItsLog.is_planted())
+    };
     let has_majority = |voters: &Vec<Seated>| match Bug::SparesCountAsVoters.is_planted() {
         true => 2 * offered.len() > voters.len(),
         false => 2 * voters.iter().filter(is_read).count() > voters.len(),

@@ -9,7 +9,9 @@ mod choice;
 mod hashing;
 mod logs;
 mod operator;
+mod parts;
 mod recovery;
+mod report;
 mod safeguards;
 mod seating;
 
@@ -19,8 +21,10 @@ pub use charter::{
 pub use choice::{OfferedLog, choose_log};
 pub use logs::{LastOrder, LaterIdentity, LogDetail, LogPosition, LogSummary};
 pub use operator::OperatorRecords;
+pub use parts::{Cargo, LogPart, PART_BYTES};
 pub use recovery::draft_recovery;
-pub use safeguards::LoggedFloors;
+pub use report::{LogEnd, LogReport, LoggedFloors, ReportedOffer, floors_in_logs};
+pub use safeguards::{check_not_shut_out, is_shut_out};
 
 use crate::cell::{BadRules, CellCertificate, GenesisRules, Seat, Seated};
 use crate::ids::{CellId, Hash, MemberId, PublicKey, SeatId};
@@ -90,10 +94,16 @@ pub enum DraftError {
     )]
     Revoked(SeatId),
     #[error(
-        "seat {0} is named with --without, but its log shows that the others may be old or cut \
-         copies; plan with it, or copy its files to another seat's machine"
+        "seat {0} is named with --without and did not hand over its logs, but they show that the \
+         others are old or cut copies; find the true disks, or copy its files to another seat's machine"
     )]
     LaterLogLeftOut(SeatId),
+    #[error(
+        "the logs on seats {0:?} are damaged, and the others are too few to show that no acked \
+         write is lost. Bring in more seats, or find a sound copy. If there is none, and the signers \
+         agree to lose whatever followed the damage, plan with --accept-damage"
+    )]
+    Damaged(Vec<SeatId>),
     #[error("machine {0:.16} has been revoked, so its node can start no cell")]
     OnRevokedMachine(PublicKey),
     #[error("every generation has been used")]
@@ -130,7 +140,8 @@ pub enum DraftError {
     #[error(
         "seat {seat} holds logs of a later identity, {later}, which may have served. A plan with \
          a waiver must recover that one: make its charter the current one, from this mesh \
-         directory's charter-{}.json or from the directory that has it",
+         directory's charter-{}.json or from the directory that has it. If it has too few logs and \
+         no holder has confirmed it, move its files off the disks instead",
         later.generation
     )]
     Superseded { seat: SeatId, later: LaterIdentity },
@@ -139,6 +150,7 @@ pub enum DraftError {
 }
 
 /// A node whose offer has been verified.
+#[derive(Clone, Copy)]
 struct VerifiedOffer<'a> {
     member: MemberId,
     machine: PublicKey,

@@ -47,6 +47,10 @@ impl OperatorRecords {
         self.seats.iter().filter(|seat| !self.without.contains(&seat.id))
     }
 
+    pub(super) fn leaves_out(&self, machine: PublicKey) -> bool {
+        self.seat_on(machine).is_some_and(|seat| self.without.contains(&seat))
+    }
+
     /// Checks that the offer from `machine` tells of no such identity.
     pub(super) fn check_no_successor(
         &self,
@@ -64,12 +68,14 @@ impl OperatorRecords {
     }
 
     /// Checks that each offer is from a listed machine, and that each listed seat has made one or
-    /// is named. Returns the seats that made none.
+    /// is named. Returns the seats that have no node to take part.
     pub(super) fn check_offers(&self, nodes: &[VerifiedOffer]) -> Result<Vec<SeatId>, DraftError> {
         if let Some(stranger) = nodes.iter().find(|node| self.seat_on(node.machine).is_none()) {
             return Err(DraftError::WrongMachine(stranger.member));
         }
-        let is_silent = |seat: &&Seat| nodes.iter().all(|node| node.machine != seat.machine);
+        let is_silent = |seat: &&Seat| {
+            self.without.contains(&seat.id) || nodes.iter().all(|node| node.machine != seat.machine)
+        };
         self.require_named(self.seats.iter().filter(is_silent), DraftError::NoOffer)
     }
 

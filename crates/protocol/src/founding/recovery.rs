@@ -44,22 +44,37 @@ pub(super) fn draft(
     };
     let logs =
         || nodes.iter().flat_map(|holder| holder.offer.logs.iter().map(move |log| (holder, log)));
-    // A retired release could misreport its logs, or hand out the new cell's secret.
-    let is_retired = |node: &&VerifiedOffer| logs().any(|(_, log)| is_below_floors(node, log));
+    // A retired release could misreport its logs, or hand out the new cell's secret. An uncommitted
+    // floor of an earlier term may be void, which only the reports show: the safeguards have the rest.
+    let last_term = logs().map(|(_, log)| log.position.last_term).max();
+    let binding = || {
+        logs().map(|(_, log)| log).filter(|LogSummary { position, .. }| {
+            Some(position.last_term) == last_term || position.committed == position.last_index
+        })
+    };
+    let is_retired = |node: &&VerifiedOffer| binding().any(|log| is_below_floors(node, log));
     if let Some(retired) = nodes.iter().find(is_retired) {
         return Err(DraftError::BelowFloor(retired.member));
     }
     let revoked =
-        |node: &VerifiedOffer| logs().find_map(|(_, log)| log.revoked_seat_on(node.machine));
+        |node: &VerifiedOffer| binding().find_map(|log| log.revoked_seat_on(node.machine));
     if let Some(seat) = nodes.iter().find_map(revoked) {
         return Err(DraftError::Revoked(seat));
     }
-    let (readers, offered): (Vec<_>, Vec<_>) =
-        logs().map(|(node, log)| (node, OfferedLog { machine: node.machine, log })).unzip();
-    let place = choose_log(&offered)?;
-    let (bootstrap_node, chosen) = (readers[place], offered[place].log);
+    let takes_part = |machine| operator.is_none_or(|operator| !operator.leaves_out(machine));
+    let running = Vec::from_iter(nodes.iter().copied().filter(|node| takes_part(node.machine)));
+    let offered = Vec::from_iter(logs().map(|(node, log)| OfferedLog {
+        machine: node.machine,
+        log,
+        is_left_out: !takes_part(node.machine),
+    }));
+    let chosen = offered[choose_log(&offered, &old.vacant_founders())?];
+    let bootstrap_node = choose_bootstrap_node(chosen, &running).ok_or_else(|| {
+        DraftError::TooFewNodes(chosen.log.seats.iter().map(|it| it.id).collect())
+    })?;
+    let chosen = chosen.log;
     let listed = operator.iter().flat_map(|operator| operator.seats_not_left_out());
-    let seating = Seating::new(chosen, bootstrap_node, &nodes, listed)?;
+    let seating = Seating::new(chosen, bootstrap_node, &running, listed)?;
     let mut recovery = list_logs(certificate.id(), chosen, &offered);
     if let Some((operator, silent)) = operator.zip(silent) {
         let tips = logs().filter_map(|(node, log)| Some((node.member, log.detail.as_ref()?.tips?)));
@@ -71,6 +86,20 @@ pub(super) fn draft(
     let generation = used.checked_add(1).ok_or(DraftError::NoGenerationLeft)?.max(min_generation);
     let founders = seating.founders(bootstrap_node)?;
     Ok(charter(rules, bootstrap_node, founders, generation, Some(recovery)))
+}
+
+/// The node that read the chosen log. If that one is left out, the log is carried to another.
+fn choose_bootstrap_node<'a>(
+    chosen: OfferedLog,
+    running: &'a [VerifiedOffer<'a>],
+) -> Option<&'a VerifiedOffer<'a>> {
+    let has_read = |node: &VerifiedOffer| node.offer.logs.iter().any(|log| log == chosen.log);
+    let fitness = |node: &&VerifiedOffer| {
+        let votes = chosen.log.voter_set_seating(node.machine).is_some();
+        let is_reader = node.machine == chosen.machine && has_read(node);
+        (is_reader, votes, chosen.log.is_open_to(node.machine))
+    };
+    running.iter().max_by_key(fitness)
 }
 
 fn is_below_floors(node: &VerifiedOffer, log: &LogSummary) -> bool {

@@ -1,21 +1,32 @@
 //! What a charter demands from its first moment: its floors, and how many root holders must agree.
 
-use super::{Charter, DraftError, Line, Offer, Safeguards};
+use super::{Charter, DraftError, Line, Offer, OperatorRecords, Safeguards};
 use crate::floors::FloorLevels;
 use crate::ids::MachineTag;
 use crate::planted::Bug;
-use crate::signed::{Signed, Statement};
+use crate::signed::Signed;
 use crate::token::EnclaveSigned;
-use serde::{Deserialize, Serialize};
 
-/// The highest floors in the logs that one recovery node has read, signed with its launch key.
-///
-/// It is apart from the offer, because every offer travels with the charter in one message.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LoggedFloors(pub FloorLevels);
+/// Whether `floors` shut out the node that made `offer`.
+pub fn is_shut_out(offer: &EnclaveSigned<Offer>, floors: &FloorLevels) -> bool {
+    check_not_shut_out(offer, floors, None).is_err()
+}
 
-impl Statement for LoggedFloors {
-    const KIND: &'static str = "logged floors";
+/// As [`is_shut_out`], with the reason.
+pub fn check_not_shut_out(
+    offer: &EnclaveSigned<Offer>,
+    floors: &FloorLevels,
+    operator: Option<&OperatorRecords>,
+) -> Result<(), DraftError> {
+    let node = offer.token.unverified();
+    if floors.revoked.contains(&MachineTag::new(node.machine)) {
+        let seat = operator.and_then(|operator| operator.seat_on(node.machine));
+        return Err(seat.map_or(DraftError::OnRevokedMachine(node.machine), DraftError::Revoked));
+    }
+    if node.manifest.security_version < floors.node || node.signer_serial < floors.signer {
+        return Err(DraftError::BelowFloor(node.key.member_id()));
+    }
+    Ok(())
 }
 
 impl Charter {
@@ -27,21 +38,15 @@ impl Charter {
         source: Option<&Self>,
         offers: &[EnclaveSigned<Offer>],
     ) -> Result<Self, DraftError> {
-        let plan = self.body.recovery.as_ref().and_then(|plan| plan.detail.as_ref());
+        let operator = self.operator_records();
         for offer in offers {
-            let node = offer.token.unverified();
-            if floors.revoked.contains(&MachineTag::new(node.machine)) {
-                let seat = plan.and_then(|plan| plan.operator.seat_on(node.machine));
-                return Err(
-                    seat.map_or(DraftError::OnRevokedMachine(node.machine), DraftError::Revoked)
-                );
-            }
-            if node.manifest.security_version < floors.node || node.signer_serial < floors.signer {
-                return Err(DraftError::BelowFloor(node.key.member_id()));
-            }
-            let rests_on_disks = waiver || Bug::OnlyWorkstationsKeepRecords.is_planted();
-            if let Some(plan) = plan.filter(|_| rests_on_disks) {
-                plan.operator.check_no_successor(node.machine, offer.statement.unverified())?;
+            check_not_shut_out(offer, &floors, operator)?;
+            // A host can make up a later identity, and naming its seat is the way past that.
+            let rests_on_disks = (waiver || Bug::OnlyWorkstationsKeepRecords.is_planted())
+                && !self.leaves_out(offer);
+            if let Some(operator) = operator.filter(|_| rests_on_disks) {
+                let machine = offer.token.unverified().machine;
+                operator.check_no_successor(machine, offer.statement.unverified())?;
             }
         }
         self.body.safeguards =
@@ -49,6 +54,15 @@ impl Charter {
         let mut certificate = self.certificate.unverified().clone();
         certificate.body_hash = self.body.hash();
         Ok(Self { certificate: Signed::draft(certificate), body: self.body })
+    }
+
+    fn operator_records(&self) -> Option<&OperatorRecords> {
+        Some(&self.body.recovery.as_ref()?.detail.as_ref()?.operator)
+    }
+
+    /// Whether the plan uses only the logs of this one of its offers, and gives the node no part.
+    pub fn leaves_out(&self, offer: &EnclaveSigned<Offer>) -> bool {
+        self.operator_records().is_some_and(|it| it.leaves_out(offer.token.unverified().machine))
     }
 
     /// The floors that it starts with, beside any in the log that it starts from.

@@ -3,10 +3,31 @@
 //! They need not be the old voters. A successor takes its whole state from the plan, so the old
 //! voters matter only for whose logs must be read.
 
-use super::{DraftError, LogSummary, VerifiedOffer};
+use super::{Charter, DraftError, LogSummary, VerifiedOffer};
 use crate::cell::{Seat, Seated, check_seats};
-use crate::ids::{Hash, MemberId, prefix};
+use crate::ids::{Hash, MemberId, SeatId, prefix};
 use std::cmp::Reverse;
+
+/// No launch has this id, so it never holds a log or casts a vote.
+fn vacant_member(bootstrap_node: MemberId, seat: SeatId) -> MemberId {
+    MemberId(prefix(&Hash::of("tallyguard vacant seat", &(bootstrap_node, seat)).0))
+}
+
+impl Charter {
+    fn is_vacant(&self, founder: &Seated) -> bool {
+        founder.member == vacant_member(self.body.bootstrap_node, founder.seat)
+    }
+
+    /// The founders that stand in for absent seats, and never run.
+    pub fn vacant_founders(&self) -> Vec<MemberId> {
+        self.body.founders.iter().filter(|it| self.is_vacant(it)).map(|it| it.member).collect()
+    }
+
+    /// The other founders, each of which made an offer.
+    pub fn real_founders(&self) -> impl Iterator<Item = &Seated> {
+        self.body.founders.iter().filter(|founder| !self.is_vacant(founder))
+    }
+}
 
 /// The seats that a successor may vote on, and the nodes that run on them.
 pub(super) struct Seating<'a> {
@@ -108,8 +129,7 @@ impl<'a> Seating<'a> {
             .ok_or(DraftError::BestLogHasNoSeat(bootstrap_node.member))?;
         let founder = |seat: &Seat| {
             let node = is_bootstrap_seat(seat).then_some(bootstrap_node).or(self.node_on(seat));
-            let vacant = Hash::of("tallyguard vacant seat", &(bootstrap_node.member, seat.id));
-            let member = node.map_or(MemberId(prefix(&vacant.0)), |node| node.member);
+            let member = node.map_or(vacant_member(bootstrap_node.member, seat.id), |it| it.member);
             Seated { seat: seat.id, member }
         };
         Ok(seats.into_iter().map(founder).collect())

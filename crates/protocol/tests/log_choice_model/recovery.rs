@@ -98,9 +98,15 @@ impl Hosts {
     /// It also holds if there is no plan.
     fn recovery_keeps_all(self, world: &World, disks: &[Disk]) -> bool {
         let summaries: Vec<_> = disks.iter().map(|disk| disk.summary(world)).collect();
-        let offer = |(disk, log): (&Disk, _)| OfferedLog { machine: machine(disk.node), log };
+        let offer = |(disk, log): (&Disk, _)| OfferedLog {
+            machine: machine(disk.node),
+            log,
+            is_left_out: false,
+        };
         let offered: Vec<_> = disks.iter().zip(&summaries).map(offer).collect();
-        let Ok(chosen) = choose_log(&offered).map(|place| disks[place].log) else { return true };
+        let Ok(chosen) = choose_log(&offered, &[]).map(|place| disks[place].log) else {
+            return true;
+        };
         let has_tip = disks.iter().any(|disk| disk.has_tip) && !world.change.fences_writer(chosen);
         let keeps_write = !world.is_acked || has_tip || stage(chosen) == FOLDED;
         let keeps_entries = chosen.starts_with(&world.committed);

@@ -15,7 +15,7 @@ const SPARE: SeatId = 5;
 
 impl Ruin {
     fn operator_without(&self, seats: &[SeatId]) -> OperatorRecords {
-        OperatorRecords { without: seats.iter().copied().collect(), ..self.lenient() }
+        OperatorRecords { without: seats.iter().copied().collect(), ..self.lenient(&[]) }
     }
 
     /// Each voter offers its own log, changed by `edit`. The spare comes last, with none.
@@ -56,7 +56,8 @@ fn a_silent_spare_must_be_named_and_makes_the_plan_incomplete() {
     assert_eq!(refusal, Err(DraftError::NoOffer(vec![SPARE])));
     let plan = ruin.plan(&ruin.operator_without(&[0, SPARE]), &offers[..5]).unwrap();
     assert!(plan.missing.is_empty() && !plan.is_complete());
-    assert_eq!(left_out(&plan), [SPARE], "seat 0 made an offer after all");
+    assert_eq!(left_out(&plan), [0, SPARE]);
+    assert!(plan.found.iter().any(|&(seat, _)| seat == 0), "its log is still used");
     assert_eq!(ruin.plan(&ruin.operator_without(&[9]), &offers), Err(DraftError::NoSuchSeat(9)));
 }
 
@@ -93,7 +94,7 @@ fn logs_from_before_a_seat_was_added_are_noticed() {
 #[test]
 fn a_machine_that_has_been_replaced_has_no_part_in_a_plan() {
     let ruin = Ruin::new();
-    let (offers, mut operator) = (ruin.all_offers(|_| {}), ruin.lenient());
+    let (offers, mut operator) = (ruin.all_offers(|_| {}), ruin.operator_without(&[]));
     let check = |operator: &OperatorRecords| {
         check_offer(&ruin.old.body.rules, Some(ruin.old.id()), &operator.seats[0], &offers[0])
     };
@@ -108,7 +109,8 @@ fn logs_must_hold_what_the_owner_has_receipts_for() {
     let ruin = Ruin::new();
     let order =
         |sequence, byte| Some(LastOrder { sequence, hash: Hash([byte; 32]), is_carried_out: true });
-    let operator = OperatorRecords { last_order: order(7, 1), activated: true, ..ruin.lenient() };
+    let operator =
+        OperatorRecords { last_order: order(7, 1), activated: true, ..ruin.operator_without(&[]) };
     let plan = |activated, last_order| {
         let held = LogDetail { activated, last_order, ..LogDetail::default() };
         ruin.plan(&operator, &ruin.all_offers(|log| *detail(log) = held.clone())).map(drop)
@@ -130,7 +132,7 @@ fn one_disk_with_a_later_identity_stops_a_plan_with_a_waiver_unless_that_was_aba
     offers[5] = fresh_node(&ruin.bed, &ruin.old.body.rules, SPARE.into()).sign(offer);
 
     let plan = |waiver, abandoned| {
-        let operator = OperatorRecords { abandoned: vec![abandoned], ..ruin.lenient() };
+        let operator = OperatorRecords { abandoned: vec![abandoned], ..ruin.operator_without(&[]) };
         let draft = draft_recovery(&ruin.old, &operator, &offers, 0)?;
         let plan = draft.with_safeguards(<_>::default(), waiver, Some(&ruin.old), &offers)?;
         assert_eq!(redraft(&plan, Some(&ruin.old), &offers).as_ref(), Ok(&plan));
@@ -145,7 +147,7 @@ fn one_disk_with_a_later_identity_stops_a_plan_with_a_waiver_unless_that_was_aba
 fn signatures_cover_the_fields_that_release_0_1_lacked() {
     let ruin = Ruin::new();
     let offers = ruin.all_offers(|log| detail(log).activated = true);
-    let charter = draft_recovery(&ruin.old, &ruin.lenient(), &offers[..5], 0).unwrap();
+    let charter = draft_recovery(&ruin.old, &ruin.lenient(&offers[..5]), &offers[..5], 0).unwrap();
     let altered = |edit: fn(&mut Recovery)| {
         let mut charter: Charter = charter.clone();
         edit(charter.body.recovery.as_mut().unwrap());

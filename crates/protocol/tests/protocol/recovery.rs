@@ -50,18 +50,16 @@ impl Ruin {
         [0, 1, 2].map(|seat| self.log(seat, 1, 10))
     }
 
-    /// The records of an operator who has no receipts, and will do without any seat.
-    pub fn lenient(&self) -> OperatorRecords {
+    /// The records of an operator who has no receipts, and names each seat that makes no offer.
+    pub fn lenient(&self, offers: &[EnclaveSigned<Offer>]) -> OperatorRecords {
         let seats = self.old.body.rules.seats.clone();
-        OperatorRecords {
-            without: seats.iter().map(|it| it.id).collect(),
-            seats,
-            ..Default::default()
-        }
+        let machines = Vec::from_iter(offers.iter().map(|it| it.token.unverified().machine));
+        let silent = seats.iter().filter(|seat| !machines.contains(&seat.machine));
+        OperatorRecords { without: silent.map(|it| it.id).collect(), seats, ..Default::default() }
     }
 
     fn draft(&self, offers: &[EnclaveSigned<Offer>]) -> Result<Charter, DraftError> {
-        draft_recovery(&self.old, &self.lenient(), offers, 0)
+        draft_recovery(&self.old, &self.lenient(offers), offers, 0)
     }
 }
 
@@ -149,7 +147,7 @@ fn a_spare_takes_a_vote_only_if_too_few_voters_run() {
 fn new_machines_are_seated_only_if_too_few_old_ones_run() {
     let ruin = Ruin::new();
     // One has a new seat, and one replaces the machine of seat 1.
-    let mut operator = OperatorRecords { without: [2, 3, 4, 5].into(), ..ruin.lenient() };
+    let mut operator = OperatorRecords { without: [2, 3, 4, 5].into(), ..ruin.lenient(&[]) };
     operator.seats[1].machine = ruin.bed.seat(7).machine;
     operator.seats.push(ruin.bed.seat(6));
     let mut offers = vec![ruin.offer(0, ruin.majority().into())];
@@ -160,6 +158,7 @@ fn new_machines_are_seated_only_if_too_few_old_ones_run() {
     assert!(!charter.body.recovery.unwrap().is_complete());
 
     offers.extend([2, 3].map(|machine| ruin.offer(machine, Vec::new())));
+    operator.without = [4, 5].into();
     let refused = draft_recovery(&ruin.old, &operator, &offers, 0);
     assert_eq!(refused, Err(DraftError::UnknownSeats(vec![1, 6])));
 }
@@ -198,7 +197,7 @@ fn the_generation_passes_every_one_that_was_used() {
     let offers = ruin.offers(logs);
     assert_eq!(ruin.draft(&offers).unwrap().certificate.unverified().generation, 5);
     for (asked, given) in [(4, 5), (7, 7)] {
-        let charter = draft_recovery(&ruin.old, &ruin.lenient(), &offers, asked).unwrap();
+        let charter = draft_recovery(&ruin.old, &ruin.lenient(&offers), &offers, asked).unwrap();
         assert_eq!(charter.certificate.unverified().generation, given);
     }
 }
@@ -209,7 +208,7 @@ fn offers_for_another_identity_and_forbidden_recoveries_are_refused() {
     let offers = ruin.offers(ruin.majority());
     let twin = found(&ruin.bed, &ruin.old.body.rules);
     assert!(matches!(
-        draft_recovery(&twin, &ruin.lenient(), &offers, 0),
+        draft_recovery(&twin, &ruin.lenient(&offers), &offers, 0),
         Err(DraftError::OtherPurpose(_))
     ));
     let rules = GenesisRules {
@@ -218,7 +217,7 @@ fn offers_for_another_identity_and_forbidden_recoveries_are_refused() {
     };
     let final_cell = found(&ruin.bed, &rules);
     assert_eq!(
-        draft_recovery(&final_cell, &ruin.lenient(), &offers, 0),
+        draft_recovery(&final_cell, &ruin.lenient(&offers), &offers, 0),
         Err(DraftError::RecoveryForbidden)
     );
 }

@@ -4,13 +4,14 @@ use std::collections::HashMap;
 use tallyguard_protocol::admin::{Inspection, Review};
 use tallyguard_protocol::cell::GenesisRules;
 use tallyguard_protocol::founding::{
-    Charter, LogDetail, LogPosition, LogSummary, LoggedFloors, Offer, OperatorRecords,
-    draft_genesis, draft_recovery,
+    Charter, LogDetail, LogPosition, LogReport, LogSummary, Offer, OperatorRecords, draft_genesis,
+    draft_recovery,
 };
 use tallyguard_protocol::ids::{Hash, MemberId, VolumeId};
 use tallyguard_protocol::keys::SigningKey;
 use tallyguard_protocol::record::VolumeState;
 use tallyguard_protocol::signed::{Signed, Statement};
+use tallyguard_protocol::status::CellView;
 use tallyguard_protocol::testbed::Testbed;
 use tallyguard_protocol::token::Credentials;
 use tallyguard_protocol::transfer::FromCell;
@@ -86,7 +87,8 @@ impl AllDocuments {
         let charter = proposal.charter.clone();
 
         let nonce = Hash([0; 32]);
-        let review = Review { nonce, leader: MemberId([0; 8]), view: <_>::default(), index: 1 };
+        let view = CellView { generation: charter.generation(), ..<_>::default() };
+        let review = Review { nonce, leader: MemberId([0; 8]), view, index: 1 };
         let request = ConfirmationRequest::new(charter.clone(), signed_by(&charter, &key, review));
         let (volume, volume_state) = (VolumeId([0; 16]), VolumeState::Unknown);
         let inspection = Inspection { volume, nonce, volume_state, program: None, machine: None };
@@ -114,7 +116,7 @@ impl AllDocuments {
         let offers: Vec<_> = (0..).zip(&nodes).map(|(seat, node)| node.sign(offer(seat))).collect();
         let Some(source) = source else {
             let charter = draft_genesis(&self.rules, &offers).unwrap();
-            return Proposal { charter, offers, succeeds: None, logged_floors: Vec::new() };
+            return Proposal::new(charter, offers, None);
         };
         let operator = OperatorRecords { seats: self.rules.seats.clone(), ..<_>::default() };
         let mut charter = draft_recovery(source, &operator, &offers, draft.generation.into());
@@ -123,9 +125,10 @@ impl AllDocuments {
             charter =
                 charter.and_then(|it| it.with_safeguards(floors, waiver, Some(source), &offers));
         }
-        let floors = nodes.iter().map(|node| node.sign(LoggedFloors(<_>::default())).statement);
-        let (succeeds, logged_floors) = (Some(source.clone()), floors.collect());
-        Proposal { charter: charter.unwrap(), offers, succeeds, logged_floors }
+        let mut proposal = Proposal::new(charter.unwrap(), offers, Some(source.clone()));
+        proposal.reports =
+            nodes.iter().map(|node| node.sign(LogReport::default()).statement).collect();
+        proposal
     }
 }
 

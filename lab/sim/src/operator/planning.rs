@@ -18,14 +18,14 @@ impl World {
     ) -> Checked<Vec<SeatOffer>> {
         let (nonce, nodes) = (Hash([0; 32]), Vec::from_iter(answering.iter().map(|it| it.1)));
         let offers = self.ask(&nodes, &AdminRequest::Offer { nonce })?;
-        let floors = self.ask(&nodes, &AdminRequest::LoggedFloors)?;
+        let reports = self.ask(&nodes, &AdminRequest::LogReport)?;
         let verify = |(&(seat, _), replies)| match replies {
-            (Some(AdminReply::Offer(offer)), Some(AdminReply::LoggedFloors(floors))) => {
-                SeatOffer::verify(old, &TESTBED.seat(seat as SeatId), nonce, *offer, *floors).ok()
+            (Some(AdminReply::Offer(offer)), Some(AdminReply::LogReport(report))) => {
+                SeatOffer::verify(old, &TESTBED.seat(seat as SeatId), nonce, *offer, *report).ok()
             }
             _ => None,
         };
-        Ok(answering.iter().zip(offers.into_iter().zip(floors)).filter_map(verify).collect())
+        Ok(answering.iter().zip(offers.into_iter().zip(reports)).filter_map(verify).collect())
     }
 
     /// Does without every seat that the tools complain of, with no second thought.

@@ -57,6 +57,9 @@ pub fn run(args: &Args, mesh: &MeshDir, cell: &Cell, output: OutputMode) -> Resu
             let survey = plan::draft(mesh, cell, &args.plan, false, timeout)?;
             match &survey.plan {
                 Ok(plan) => {
+                    for absent in &survey.absent {
+                        logging::say(format_args!("no offer from {absent}"));
+                    }
                     logging::say(format_args!("{}", signing::describe_proposal(plan)));
                     ask_for_signatures(cell, &plan.charter, output)
                 }

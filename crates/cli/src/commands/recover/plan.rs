@@ -15,12 +15,16 @@ use tallyguard_serve::logging;
 
 #[derive(clap::Args)]
 pub struct PlanArgs {
-    /// Leave this seat out, even if it answers. The roots are told. Repeat it for more.
+    /// Leave this seat out of the successor. If it answers, its logs are still used. The roots are
+    /// told. Repeat it for more.
     #[arg(long, value_name = "SEAT")]
     pub without: Vec<SeatId>,
     /// Too few holders have their records, so the signers vouch that there is no rival successor.
     #[arg(long)]
     pub waiver: bool,
+    /// Plan from the first part of a damaged log, though acked writes may be lost. The roots are told.
+    #[arg(long)]
+    pub accept_damage: bool,
 }
 
 impl PlanArgs {
@@ -29,6 +33,7 @@ impl PlanArgs {
         Self {
             without: [self.without, other.without].concat(),
             waiver: self.waiver || other.waiver,
+            accept_damage: self.accept_damage || other.accept_damage,
         }
     }
 }
@@ -64,7 +69,8 @@ pub fn draft(
     timeout: Duration,
 ) -> anyhow::Result<Survey> {
     take_up_source(cell, args, dry_run)?;
-    let options = planning::options(mesh, cell, &args.without, args.waiver)?;
+    let mut options = planning::options(mesh, cell, &args.without, args.waiver)?;
+    options.accept_damage = args.accept_damage;
     let survey = planning::draft(cell, &options, dry_run, timeout)?;
     survey.opened.iter().for_each(|opened| announce_source(cell, opened, dry_run));
     Ok(survey)

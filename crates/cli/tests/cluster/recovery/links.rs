@@ -2,6 +2,8 @@
 
 use super::{assert_kept, load, three_nodes};
 use crate::support::rehearsal::Rehearsal;
+use crate::support::{Signal, signal};
+use tallyguard_adversary::disk::Snapshot;
 
 #[test]
 fn a_seat_with_no_peer_link_is_named_and_can_be_left_out() {
@@ -28,26 +30,49 @@ fn a_seat_with_no_peer_link_is_named_and_can_be_left_out() {
     assert!(silent.contains(&bad.to_string()) && printed.ends_with("exit 3\n"), "{printed}");
 
     let plan = operator.shell(&format!("{restart}; tallyguard recover plan --without {bad}"));
-    assert!(plan.contains(&format!("seat {bad}: it was named with --without")), "{plan}");
+    assert!(plan.contains("LEFT OUT of the successor, but its logs are used"), "{plan}");
     operator.sign_and_apply("mesh");
     operator.assert_kept(&written);
 }
 
 #[test]
-fn a_seat_that_is_left_out_still_shows_that_the_other_logs_are_old() {
+fn the_log_of_a_seat_that_is_left_out_is_chosen_if_the_others_are_old() {
     let mesh = three_nodes();
     let old = mesh.copy_disks();
     let load = load(&mesh);
     mesh.healthy();
+    // Only seats 1 and 2 ack from here on.
+    signal(mesh.node_pid(0), Signal::STOP);
+    load.progress(50);
     let written = mesh.cut_power_under(load);
-    let latest = mesh.copy_disks();
     mesh.restore_disks(&old, 0..2);
     mesh.read_logs_on(0..3);
-    mesh.plan_without(&[2]).fails(1, "old or cut copies");
+    mesh.plan_without(&[2]).ok();
+    // The proposal has all that is needed of it.
+    mesh.nodes()[2].kill();
+    mesh.sign_and_apply();
+    assert_kept(&mesh, &written);
+}
 
-    mesh.cut_power();
-    mesh.restore_disks(&latest, 0..2);
-    mesh.plan().ok();
+/// Writes add no entry, so the old copy reaches as far as the one log that has them.
+#[test]
+fn leaving_out_an_honest_seat_loses_no_write_that_it_shares_with_a_liar() {
+    let mesh = three_nodes();
+    let load = load(&mesh);
+    let leader = mesh.leader();
+    let (lagging, liar) = ((leader + 1) % 3, (leader + 2) % 3);
+    signal(mesh.node_pid(lagging), Signal::STOP);
+    load.progress(50);
+    let pid = mesh.nodes()[liar].pid().unwrap();
+    signal(pid, Signal::STOP);
+    let old = Snapshot::of_dir(&mesh.disk(liar)).unwrap();
+    signal(pid, Signal::CONT);
+    load.progress(200);
+    let written = mesh.cut_power_under(load);
+    old.restore(&mesh.disk(liar)).unwrap();
+
+    mesh.read_logs_on(0..3);
+    mesh.plan_without(&[leader as u16]).ok();
     mesh.sign_and_apply();
     assert_kept(&mesh, &written);
 }

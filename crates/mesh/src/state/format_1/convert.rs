@@ -6,7 +6,7 @@ use crate::state::imports::Imports;
 use crate::state::moves::Migration;
 use crate::state::orders::DecidedOrder;
 use crate::state::policy::Floors;
-use crate::state::{Holder, Membership, Peer, Row, State, StateMachine};
+use crate::state::{CommitPoint, Holder, Membership, Peer, Row, State, StateMachine};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tallyguard_protocol::cell::MAX_VOLUMES;
@@ -55,6 +55,13 @@ pub fn state_machine(old: stored::State) -> StateMachine {
         state_machine.set(volume, Row { volume_state: volume_state(old), binding, exported });
     }
     state_machine
+}
+
+pub fn commit_point(old: &stored::State) -> CommitPoint {
+    let (node, signer) = (old.floors.node, old.floors.signer);
+    let programs = old.floors.programs.values().cloned().collect();
+    let floors = FloorLevels { node, signer, programs, revoked: Default::default() };
+    CommitPoint { index: old.index, term: old.term, floors }
 }
 
 pub fn membership(old: &stored::Membership) -> Membership {

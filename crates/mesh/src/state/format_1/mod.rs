@@ -8,7 +8,7 @@ mod apply;
 mod convert;
 mod stored;
 
-use super::{Membership, StateMachine};
+use super::{CommitPoint, Membership, StateMachine};
 use serde::Deserialize;
 use std::collections::VecDeque;
 use stored::{Content, Entry, State};
@@ -21,7 +21,7 @@ pub struct LogRecordV1(Content);
 /// The end of a format 1 log, in today's types.
 pub(crate) struct ReplayedV1 {
     pub state_machine: StateMachine,
-    pub committed: u64,
+    pub committed: CommitPoint,
     pub memberships: Vec<Membership>,
     pub halted: bool,
 }
@@ -71,7 +71,7 @@ impl Replay {
 
     /// Applies the uncommitted tail too: any of it may have been acked without this member knowing.
     fn finish(mut self) -> Result<ReplayedV1, Malformed> {
-        let committed = self.state.index;
+        let committed = convert::commit_point(&self.state);
         let mut memberships = vec![convert::membership(&self.state.membership)];
         for entry in &self.tail {
             self.state.apply(entry)?;

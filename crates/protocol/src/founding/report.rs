@@ -1,0 +1,74 @@
+//! What a recovery node signs of its logs beside its offer.
+//!
+//! It is apart from the offer, because every offer travels with the charter in one message.
+
+use super::{LogSummary, Offer, is_shut_out};
+use crate::floors::FloorLevels;
+use crate::signed::Statement;
+use crate::token::EnclaveSigned;
+use serde::{Deserialize, Serialize};
+
+/// What release 0.3 signed in place of a [`LogReport`]. Its proposals hold these.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoggedFloors(pub FloorLevels);
+
+impl Statement for LoggedFloors {
+    const KIND: &'static str = "logged floors";
+}
+
+/// It is signed with the launch key. A launch reads its logs once, so it needs no nonce.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LogReport {
+    /// The highest floors that its logs know to be committed.
+    pub floors: FloorLevels,
+    /// One for each offered log, in the same order.
+    pub logs: Vec<LogEnd>,
+}
+
+impl Statement for LogReport {
+    const KIND: &'static str = "log report";
+}
+
+/// Where what one log knows to be committed ends, and what follows.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LogEnd {
+    /// The term of the last entry that it knows to be committed.
+    pub committed_term: u64,
+    /// The floors that only its later entries raise.
+    pub tail_floors: FloorLevels,
+    /// Its files go on after a frame that does not open, so this is only its first part.
+    pub is_damaged: bool,
+}
+
+/// An offer and the report of the same launch, both of which have been verified.
+#[derive(Debug, Clone, Copy)]
+pub struct ReportedOffer<'a> {
+    pub offer: &'a EnclaveSigned<Offer>,
+    pub report: &'a LogReport,
+}
+
+impl<'a> ReportedOffer<'a> {
+    pub fn logs(&self) -> impl Iterator<Item = (&'a LogSummary, &'a LogEnd)> + use<'a> {
+        self.offer.statement.unverified().logs.iter().zip(&self.report.logs)
+    }
+}
+
+/// The floors that a plan must take from these offers.
+///
+/// A log may hold an acked order without knowing that it is committed, so its tail counts. But the
+/// log of the latest term has all that committed, so what it lacks of an earlier term's tail never
+/// did. Only a node that the tail does not shut out is believed on that.
+pub fn floors_in_logs(offers: &[ReportedOffer]) -> FloorLevels {
+    let mut floors = FloorLevels::default();
+    offers.iter().for_each(|it| floors.raise_to(&it.report.floors));
+    for (log, end) in offers.iter().flat_map(ReportedOffer::logs) {
+        let believed = offers.iter().filter(|it| !is_shut_out(it.offer, &end.tail_floors));
+        let mut others = believed.flat_map(ReportedOffer::logs);
+        if !others.any(|(other, _)| other.position.last_term > log.position.last_term) {
+            floors.raise_to(&end.tail_floors);
+        }
+    }
+    floors
+}
