@@ -41,6 +41,16 @@ static void print_bytes(const char *path) {
     fclose(file);
 }
 
+/* Linux reports a failed write once to each open file, and a duplicate shares that report.
+ * F_SETSIG keeps a number in the same place. */
+static void owe_each_open_file_an_error(int descriptor) {
+    struct stat failed, other;
+    fstat(descriptor, &failed);
+    for (int each = 0; each < 1024; each++)
+        if (!fstat(each, &other) && other.st_dev == failed.st_dev && other.st_ino == failed.st_ino)
+            fcntl(each, F_SETSIG, SIGUSR1);
+}
+
 int fsync(int descriptor) {
     char path[32];
     struct statx facts;
@@ -48,6 +58,9 @@ int fsync(int descriptor) {
     if (statx(descriptor, "", AT_EMPTY_PATH, STATX_BASIC_STATS | STATX_BTIME, &facts)) return -1;
     flockfile(stdout);
     int fails = syncs_before_failure-- == 0;
+    if (fails && S_ISREG(facts.stx_mode)) owe_each_open_file_an_error(descriptor);
+    fails |= fcntl(descriptor, F_GETSIG) == SIGUSR1;
+    fcntl(descriptor, F_SETSIG, 0);
     printf("sync %s %s %llu-%lld.%09u", fails ? "failed" : "done",
            S_ISDIR(facts.stx_mode) ? "directory" : "file", facts.stx_ino, facts.stx_btime.tv_sec,
            facts.stx_btime.tv_nsec);

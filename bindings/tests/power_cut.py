@@ -1,15 +1,17 @@
 """What Linux would have put on the disk, worked out from the syncs that failing_disk.c prints."""
 
+import os
 import shutil
 import subprocess
 from collections import defaultdict
+from contextlib import suppress
 from itertools import zip_longest
 from pathlib import Path
 
 
 def identity(path: Path) -> str:
     """A file's inode and its time of birth, since inodes are used again."""
-    return subprocess.check_output(["stat", "--printf=%i-%.9W", path], text=True)
+    return subprocess.check_output(["stat", "-L", "--printf=%i-%.9W", path], text=True)
 
 
 class Disk:
@@ -38,6 +40,18 @@ class Disk:
             written = bytes(new if new != clean else old for new, clean, old in places)
             self._durable[file] = written[: len(cached)]
         self._clean[file] = cached
+
+    def evict(self) -> None:
+        """Drops the clean pages from the cache, so that reads give what the disk holds."""
+        for path in self.root.iterdir():
+            with suppress(FileNotFoundError), path.open("r+b") as opened:
+                file = identity(Path(f"/proc/{os.getpid()}/fd/{opened.fileno()}"))
+                clean, durable = self._clean[file], self._durable[file]
+                for at, (cached, was) in enumerate(zip(opened.read(), clean, strict=False)):
+                    held = durable[at : at + 1] or b"\0"
+                    if cached == was != held[0]:
+                        os.pwrite(opened.fileno(), held, at)
+                self._clean[file] = durable
 
     def cut_power(self, directory: Path | None = None) -> None:
         """Leaves only the names and bytes that are durable."""

@@ -6,6 +6,8 @@ import os
 import shutil
 import signal
 import subprocess
+from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -23,6 +25,7 @@ class Site:
         self.mesh, self.program, self.volume = mesh, program, volume
         self.disk = Disk(mesh.folder / volume)
         self.acked: list[str] = []
+        self.has_booted = False
         self.numbers = itertools.count()
 
     def launch(self, puts: int, fail: int = -1) -> None:
@@ -36,6 +39,7 @@ class Site:
         boot, *answers = (json.loads(line) for line in self.disk.follow(done.stdout))
         for answer in (boot, *answers):
             assert answer["ok"] or (answer["error"] == "io" and self.disk.has_failed), answer
+        self.has_booted = boot["ok"]
         gets, writes = answers[: len(self.acked)], answers[len(self.acked) :]
         assert not boot["ok"] or [answer["value"] for answer in gets] == self.acked
         self.acked += [key for key, answer in zip(keys, writes, strict=False) if answer["ok"]]
@@ -49,10 +53,18 @@ class Site:
             pass
         return lines[0]
 
-    def put(self, guest: Guest) -> str:
+    def hear_past_an_eviction(self, guest: Guest) -> str:
+        """Like `hear`. If the launch stops first, the cache is emptied before it goes on."""
+        if not (line := self.hear(guest)).startswith("stopped"):
+            return line
+        self.disk.evict()
+        return self.resume(guest, line)
+
+    def put(self, guest: Guest, hear: Callable[[Guest], str] | None = None) -> str:
         key = f"key-{next(self.numbers)}"
-        guest.send(f'{{"op":"put","key":"{key}","value":"{key}"}}')
-        answer = self.hear(guest)
+        with suppress(BrokenPipeError):
+            guest.send(f'{{"op":"put","key":"{key}","value":"{key}"}}')
+        answer = (hear or self.hear)(guest)
         if answer.startswith('{"ok":true'):
             self.acked.append(key)
         return answer
@@ -84,7 +96,7 @@ class Site:
         shutil.rmtree(old)
 
 
-@pytest.fixture(scope="module", params=["kv", "bare_kv"])
+@pytest.fixture(scope="module", params=["kv", "bare_kv", "bare_log"])
 def program(request: pytest.FixtureRequest, mesh: Mesh) -> Path:
     source, out = HERE / f"{request.param}.c", mesh.folder / f"failing-{request.param}"
     # On the bare API, each state then keeps the files of those before it.
@@ -96,15 +108,66 @@ def test_no_failed_sync_loses_an_acked_write(mesh: Mesh, program: Path, volume: 
     # So many launches give the key-value store a checkpoint.
     for _ in range(10 if program.name == "failing-kv" else 1):
         site.launch(puts=1)
-    for fail in range(12):
+    for fail in range(12 if program.name == "failing-kv" else 48):
         site.launch(puts=2, fail=fail)
         site.launch(puts=1)
         site.disk.cut_power()
     site.launch(puts=0)
 
 
+def test_no_failed_sync_loses_an_acked_write_to_an_eviction(
+    mesh: Mesh, program: Path, volume: str
+) -> None:
+    for fail in range(10):
+        site = Site(mesh, program, f"{volume}{fail}")
+        site.launch(puts=3, fail=fail)
+        site.disk.evict()
+        site.launch(puts=1)
+
+
+def test_no_write_rests_on_a_copy_that_was_evicted_after_its_sync_failed(
+    mesh: Mesh, program: Path, volume: str
+) -> None:
+    outcomes = set()
+    # The eviction comes at each step of the launch, or when it has booted and perhaps failed to
+    # write the files afresh.
+    for fail, stop in [*((-1, step) for step in range(14)), *((sync, -1) for sync in range(-1, 9))]:
+        site = Site(mesh, program, f"{volume}{fail}{stop}")
+        copied = site.start_from_a_copy()
+        original = shutil.copytree(site.disk.root, site.disk.root.with_suffix(".original"))
+        site.launch(puts=1, fail=0)
+        guest = site.start(fail, stop)
+        answer = site.hear_past_an_eviction(guest)
+        if json.loads(answer)["ok"]:
+            if stop < 0:
+                site.disk.evict()
+            answer = site.put(guest, site.hear_past_an_eviction)
+        guest.finish()
+        if program.name != "failing-kv" and stop in range(4):
+            # Before a loader has run, only the loader can tell, and these need just the last file.
+            del copied[min(copied)]
+        outcomes.add(is_acked := json.loads(answer)["ok"])
+        if is_acked:
+            site.cut_power_and_check(copied)
+        else:
+            shutil.rmtree(site.disk.root)
+            original.rename(site.disk.root)
+            site.launch(puts=0)
+    assert outcomes == {False, True}
+
+
+def test_a_launch_that_only_reads_writes_the_files_in_doubt_afresh(
+    mesh: Mesh, program: Path, volume: str
+) -> None:
+    site = Site(mesh, program, volume)
+    copied = site.start_from_a_copy()
+    site.launch(puts=0, fail=0)
+    site.launch(puts=0)
+    site.cut_power_and_check(copied)
+
+
 def test_no_write_rests_on_a_copy_whose_sync_failed(mesh: Mesh, program: Path, volume: str) -> None:
-    for first, second in [(0, -1), (1, -1), (2, -1), *((0, second) for second in range(8))]:
+    for first, second in [(0, -1), (1, -1), (2, -1), *((0, second) for second in range(11))]:
         site = Site(mesh, program, f"{volume}{first}{second}")
         copied = site.start_from_a_copy()
         site.launch(puts=1, fail=first)
@@ -131,18 +194,24 @@ def test_a_boot_that_is_paused_after_its_failed_sync_still_casts_doubt(
 def test_a_launch_that_is_fenced_while_it_copies_replaces_nothing_under_its_successor(
     mesh: Mesh, program: Path, volume: str
 ) -> None:
-    fenced = 0
-    for step, wakes_first in itertools.product(range(4, 11), [False, True]):
+    # The first step after the claim. A boot on the bare API syncs before it loads, and after.
+    first, fenced = 4 if program.name == "failing-kv" else 8, 0
+    for step, wakes_first in itertools.product(range(first, first + 7), [False, True]):
         site = Site(mesh, program, f"{volume}{step}{wakes_first}")
         copied = site.start_from_a_copy()
         site.launch(puts=1, fail=0)
         old = site.start(stop=step)
-        assert json.loads(site.hear(old))["ok"]
-        stopped = site.put(old)
+        # The copying starts at the claim, so the stop may come before the boot's answer.
+        old.send('{"op":"put","key":"late","value":"late"}')
+        while not (stopped := site.hear(old)).startswith("stopped"):
+            assert "counter" in json.loads(stopped)
         new = site.start()
         assert json.loads(site.hear(new))["ok"]
         assert wakes_first or json.loads(site.put(new))["ok"]
-        fenced += json.loads(site.resume(old, stopped))["error"] == "fenced"
+        answer = json.loads(site.resume(old, stopped))
+        if answer["ok"]:
+            answer = json.loads(site.hear(old))
+        fenced += answer["error"] == "fenced"
         assert json.loads(site.put(new))["ok"]
         new.finish()
         site.cut_power_and_check(copied)
@@ -156,7 +225,9 @@ def test_a_boot_that_makes_no_marker_leaves_the_error_for_a_later_sync(
     copied = site.start_from_a_copy()
     for attempt in range(10):
         site.launch(puts=0, fail=0)
-        assert site.disk.has_failed == (attempt < 8)
+        # Past the eighth marker, the sync that fails is that of a new copy, and the boot stands.
+        assert site.has_booted == (attempt >= 8)
+        assert len([*site.disk.root.glob("*.syncing")]) == min(attempt + 1, 8)
     site.launch(puts=1)
     site.cut_power_and_check(copied)
 

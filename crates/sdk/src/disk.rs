@@ -2,6 +2,7 @@
 //!
 //! Nothing that a disk says is believed. An honest one is needed only to boot again.
 
+use crate::Fingerprint;
 use std::{fmt, io};
 
 /// One operation on a volume's directory. Unless it says otherwise, it is answered with [`DiskReply::Done`].
@@ -29,10 +30,15 @@ pub enum DiskOp {
         /// Sealed blocks.
         bytes: Vec<u8>,
     },
-    /// Syncs those of the files that exist, and the directory.
-    /// If an earlier launch began this and did not succeed, a second sync proves nothing: the files
-    /// must then be written afresh before any append succeeds.
-    Sync(Vec<FileName>),
+    /// Syncs those of the files that exist, and the directory. No append may succeed until what is
+    /// durable matches their fingerprints.
+    ///
+    /// If an earlier launch began this and did not succeed, a second sync proves nothing. The answer
+    /// is then [`DiskReply::Doubted`], and the files must be written afresh.
+    Sync(BootFiles),
+    /// Writes the doubted files afresh, while the cache still has them. It comes after the claim.
+    /// If it fails the instance goes on, and the first append must try again.
+    Repair,
     /// Cuts off a log's zeros, or records that were never acked. It saves room and nothing else.
     Trim {
         /// The log to cut.
@@ -44,6 +50,22 @@ pub enum DiskOp {
     Remove(Vec<FileName>),
 }
 
+/// The files that new writes will rest on.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct BootFiles {
+    /// Each file that the state came from, and the part of it that the boot verified.
+    pub verified: Vec<(FileName, Fingerprint)>,
+    /// Checkpoints that a paused instance may yet finish. It then removes the files before them.
+    pub unfinished: Vec<FileName>,
+}
+
+impl BootFiles {
+    /// The names of the verified files.
+    pub fn names(&self) -> Vec<FileName> {
+        self.verified.iter().map(|(file, _)| *file).collect()
+    }
+}
+
 /// What a [`DiskOp`] that succeeds gives back.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum DiskReply {
@@ -51,11 +73,13 @@ pub enum DiskReply {
     Files(Vec<FileName>),
     /// What was read.
     Bytes(Vec<u8>),
+    /// A [`DiskOp::Sync`] could not show that the files are durable.
+    Doubted,
     /// The operation has no result.
     Done,
 }
 
-/// How a [`DiskOp`] ended. An error ends the instance.
+/// How a [`DiskOp`] ended. An error ends the instance, unless it is from [`DiskOp::Repair`].
 pub type DiskResult = io::Result<DiskReply>;
 
 /// Tells apart the operations that can be outstanding together. Each lane has at most one.

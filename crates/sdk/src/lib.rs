@@ -36,6 +36,7 @@ mod disk;
 mod driver;
 mod ending;
 mod error;
+mod fingerprint;
 mod format;
 pub mod instance;
 pub mod limits;
@@ -53,10 +54,11 @@ mod volume;
 mod wiped;
 
 pub use attest::{Attestation, BadAttestation, Expected, ExpectedCell, Position, Proof};
-pub use disk::{DiskOp, DiskReply, DiskResult, FileKind, FileName, Lane};
+pub use disk::{BootFiles, DiskOp, DiskReply, DiskResult, FileKind, FileName, Lane};
 pub use driver::{Completion, Disk, Inbox, Link};
 pub use ending::Ending;
 pub use error::{Code, Error, IoFailure, Refusal, Stall};
+pub use fingerprint::Fingerprint;
 pub use instance::Booted;
 pub use options::{Options, TICK};
 pub use os::{

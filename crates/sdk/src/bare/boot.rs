@@ -90,7 +90,8 @@ impl Boot {
         }
     }
 
-    /// Reads the head from a majority of the mesh, and lists the directory. It disturbs no owner.
+    /// Reads the head from a majority of the mesh, and lists and syncs the files. It disturbs no
+    /// owner.
     ///
     /// # Errors
     /// Every error ends the boot. It is [`Error::Unavailable`] if the mesh did not answer in time, or
@@ -110,6 +111,8 @@ impl Boot {
                 .note_listing(self.head.as_ref().is_some_and(|it| it.files() == files.keys()))?;
             Ok(Head { digest: record.digest, files: Arc::new(files) })
         })?;
+        let synced = head.files.sync_through(counter_of(head.digest));
+        self.with_claimant(|_| synced)?;
         Ok(self.head.insert(head).clone())
     }
 
@@ -145,7 +148,7 @@ impl Boot {
         if !is_sound {
             return Ok(None);
         }
-        let synced = head.files.sync_through(counter_of(head.digest));
+        let synced = head.files.sync_verified();
         self.with_claimant(|claimant| synced.map(|()| claimant.claim()))?;
         let booted = self.driver.wait_for_boot_step().transpose()?;
         Ok(booted.map(|booted| Owner::new(head.files.clone(), head.counter(), booted.counter)))

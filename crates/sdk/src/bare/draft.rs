@@ -1,5 +1,6 @@
 //! One new state, from its first file to its ack.
 
+use super::appendable::WatchedFile;
 use super::files::FileKey;
 use super::{Owner, key};
 use crate::instance::CallKind;
@@ -25,8 +26,8 @@ pub struct Draft {
     counter: u64,
     /// The last write that had been acked when the draft began.
     acked_write: u64,
-    created: Vec<(FileKey, File)>,
-    included: Vec<(FileKey, File)>,
+    created: Vec<WatchedFile>,
+    included: Vec<WatchedFile>,
     retired: Vec<FileKey>,
 }
 
@@ -48,6 +49,7 @@ impl Owner {
     /// drafts in a row were never advanced to, or the error that ended the instance.
     pub fn draft(&self) -> Result<Draft, Error> {
         self.remove_retired();
+        self.files.appendable_files().forget_closed();
         let mut progress = self.progress();
         let acked = self.files.driver.with_bare(|bare| {
             bare.check_serving()?;
@@ -81,6 +83,7 @@ impl Draft {
     /// Makes an empty file that belongs to this state. Later states may go on using it.
     ///
     /// The host can read it, so [seal](super::Key::seal) what goes in. Flush any buffer before [`Self::sync`].
+    /// The file holds an advisory lock, which must stay if a later draft is to include it.
     ///
     /// # Errors
     /// [`Error::BadRequest`] unless `label` is new to this draft and has 1 to 64 ASCII letters, digits,
@@ -92,7 +95,7 @@ impl Draft {
             self.owner.files.create(key.clone(), self.acked_write).map_err(|error| {
                 if error.io_kind().is_some() { self.owner.fail(error) } else { error }
             })?;
-        self.created.push((key, to_sync));
+        self.created.push((key, to_sync.into()));
         Ok(file)
     }
 
@@ -111,15 +114,16 @@ impl Draft {
     /// that this one has appended to. Never change bytes that the last acked state needs.
     ///
     /// # Errors
-    /// [`Error::BadRequest`] unless the last state that was advanced to has `file`. [`Error::Io`] ends
-    /// the instance.
+    /// [`Error::BadRequest`] unless the last state that was advanced to has `file`, and the program
+    /// has kept it open since [`Self::create`]. [`Error::Io`] ends the instance.
     pub fn include(&mut self, file: &File) -> Result<(), Error> {
-        let found = FileId::of(file).and_then(|id| Ok((id, file.try_clone()?)));
-        let (id, file) = found.map_err(|error| self.owner.fail(Error::disk(error)))?;
-        let key = self.owner.files.key_in_last_state(id).ok_or_else(|| {
-            Error::BadRequest("the file is not part of the last state that was advanced to".into())
+        let id = FileId::of(file).map_err(|error| self.owner.fail(Error::disk(error)))?;
+        let watched = self.owner.files.appendable(id).ok_or_else(|| {
+            let why = "the file is not part of the last state that was advanced to, or has not \
+                       been open since this instance created it";
+            Error::BadRequest(why.into())
         })?;
-        self.included.push((key, file));
+        self.included.push(watched);
         Ok(())
     }
 
@@ -228,8 +232,8 @@ impl Synced {
             bare.take_call(CallKind::Write)
         });
         if taken.is_ok() {
-            let created = draft.created.drain(..).map(|(key, _)| key);
-            draft.owner.files.note_advance(created, &draft.retired);
+            let used = draft.created.drain(..).chain(draft.included.drain(..)).collect();
+            draft.owner.files.note_advance(used, &draft.retired);
             progress.retired.push_back((draft.counter, std::mem::take(&mut draft.retired)));
         }
         Pending::counter(driver, taken)

@@ -1,5 +1,6 @@
 //! The files of a volume on the bare API. The program chooses their contents, and this their names.
 
+use super::appendable::{Appendable, WatchedFile};
 use crate::Error;
 use crate::driver::Driver;
 use crate::format::bare_name::{self, BareName};
@@ -28,7 +29,7 @@ pub(super) struct StateFile {
 
 #[derive(Default)]
 struct SyncHistory {
-    /// From the boot's sync until the first draft's.
+    /// From the boot's sync until they are known to be durable.
     inherited: Option<InheritedFiles>,
     has_failed: bool,
 }
@@ -39,6 +40,7 @@ pub(super) struct StateFiles {
     dir: Dir,
     pub names: DirSync,
     entries: Mutex<BTreeMap<FileKey, StateFile>>,
+    appendable: Mutex<Appendable>,
     syncs: Mutex<SyncHistory>,
     /// Whether the listing had a well-formed name with a wrong tag, as another volume's files have.
     pub saw_foreign_file: bool,
@@ -50,9 +52,10 @@ impl StateFiles {
     pub fn list(driver: Arc<Driver>, dir: Dir) -> Result<Self, Error> {
         let listed = dir.check_in_place().and_then(|()| dir.list()).map_err(Error::disk)?;
         let names = dir.prepare_sync().map_err(Error::disk)?;
-        let (entries, syncs) = Default::default();
+        let (entries, appendable, syncs) = Default::default();
         let (saw_foreign_file, other_names) = (false, listed.len());
-        let mut files = Self { driver, dir, names, entries, syncs, saw_foreign_file, other_names };
+        let mut files =
+            Self { driver, dir, names, entries, appendable, syncs, saw_foreign_file, other_names };
         for name in listed {
             let Some((key, acked)) = parse(&name) else { continue };
             if files.name_of(&key, acked)? == name {
@@ -102,12 +105,16 @@ impl StateFiles {
         Ok(())
     }
 
-    /// The key of a file that is in use, if the last state that was advanced to has it.
-    pub fn key_in_last_state(&self, file: FileId) -> Option<FileKey> {
-        let is_it = |entry: &StateFile| entry.in_use.is_some_and(|(id, _)| id == file);
-        let entries = self.entries();
-        let found = entries.iter().find(|(_, entry)| entry.is_in_last_state && is_it(entry));
-        found.map(|(key, _)| key.clone())
+    /// The file with this identity, if a draft may include it.
+    pub fn appendable(&self, file: FileId) -> Option<WatchedFile> {
+        let (entries, appendable) = (self.entries(), self.appendable_files());
+        let id_of = |key| Some(entries.get(key)?.in_use?.0);
+        let (key, watched) = appendable.iter().find(|(key, _)| id_of(*key) == Some(file))?;
+        Some((key.clone(), watched.clone()))
+    }
+
+    pub fn appendable_files(&self) -> MutexGuard<'_, Appendable> {
+        self.appendable.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Refuses a state that grows past the limit. An earlier release may have stored a larger one.
@@ -121,10 +128,11 @@ impl StateFiles {
         Ok(())
     }
 
-    /// Notes that a state has been advanced to, which `adds` some files and `retires` others.
-    pub fn note_advance(&self, adds: impl Iterator<Item = FileKey>, retires: &[FileKey]) {
+    /// Notes that a state has been advanced to, which has written `used` and `retires` others.
+    pub fn note_advance(&self, used: Vec<WatchedFile>, retires: &[FileKey]) {
         let mut entries = self.entries();
-        let changes = adds.map(|key| (key, true));
+        self.appendable_files().note_advance(used.iter().cloned(), retires);
+        let changes = used.into_iter().map(|(key, _)| (key, true));
         for (key, is_kept) in changes.chain(retires.iter().map(|key| (key.clone(), false))) {
             entries.entry(key).and_modify(|entry| entry.is_in_last_state = is_kept);
         }
@@ -148,24 +156,44 @@ impl StateFiles {
         }
         let name = self.name_of(&key, acked)?;
         let file = self.dir.create(&name).map_err(Error::disk)?;
+        Appendable::mark(&file);
         let second = self.dir.open(&name);
         self.entries()
             .insert(key, StateFile { name, acked, in_use: None, is_in_last_state: false });
         Ok([file, second.map_err(Error::disk)?])
     }
 
-    /// Syncs every file up to state `counter`. They may be a copy that was never synced.
+    /// Syncs every file up to state `counter`, before the program reads them. They may be a copy that
+    /// was never synced.
     pub fn sync_through(&self, counter: u64) -> Result<(), Error> {
         let earlier =
             |(key, entry): (&FileKey, &StateFile)| (key.0 <= counter).then(|| entry.name.clone());
-        let names = self.entries().iter().filter_map(earlier).collect();
+        let names: Vec<_> = self.entries().iter().filter_map(earlier).collect();
         let tag = bare_name::tag(&self.mac("")?);
-        let synced = InheritedFiles::sync(&self.dir, &tag, names).map_err(Error::disk)?;
-        // An earlier launch may have put a copy in a file's place since the program opened it.
-        synced
-            .for_each_file(|name, file| self.note_replacement(name, file))
-            .map_err(Error::disk)?;
-        self.syncs().inherited = Some(synced);
+        let synced = InheritedFiles::sync_before_reading(&self.dir, &tag, names.into_iter());
+        self.syncs().inherited = Some(synced.map_err(Error::disk)?);
+        Ok(())
+    }
+
+    /// Syncs them again, once the program has verified them.
+    pub fn sync_verified(&self) -> Result<(), Error> {
+        let inherited = &mut self.syncs().inherited;
+        let synced = inherited.take().map(InheritedFiles::sync_again).transpose();
+        *inherited = synced.map_err(Error::disk)?;
+        Ok(())
+    }
+
+    /// Writes the files afresh if they are in doubt, while the cache still has them. If that fails the
+    /// program can still read, and its first sync tries again.
+    pub fn repair(&self) {
+        let _ = self.settle(&mut self.syncs());
+    }
+
+    fn settle(&self, syncs: &mut SyncHistory) -> io::Result<()> {
+        if let Some(inherited) = &syncs.inherited {
+            inherited.settle(|name, copy| self.note_replacement(name, copy))?;
+            syncs.inherited = None;
+        }
         Ok(())
     }
 
@@ -176,10 +204,7 @@ impl StateFiles {
         if syncs.has_failed {
             return Err(io::Error::other("an earlier sync has failed"));
         }
-        let settled = syncs.inherited.take().map_or(Ok(()), |inherited| {
-            inherited.settle(|name, copy| self.note_replacement(name, copy))
-        });
-        settled.and_then(|()| sync()).inspect_err(|_| syncs.has_failed = true)
+        self.settle(&mut syncs).and_then(|()| sync()).inspect_err(|_| syncs.has_failed = true)
     }
 
     fn syncs(&self) -> MutexGuard<'_, SyncHistory> {

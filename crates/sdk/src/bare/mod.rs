@@ -44,6 +44,7 @@
 //! # Ok::<(), Error>(())
 //! ```
 
+mod appendable;
 mod boot;
 mod draft;
 mod files;

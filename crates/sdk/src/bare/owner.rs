@@ -31,6 +31,7 @@ impl Owner {
         // The claim has settled that these states will never be acked.
         let never_acked = |key: &FileKey| Some(key.0) > inherited && key.0 < epoch;
         files.remove(files.keys().into_iter().filter(never_acked));
+        files.repair();
         let progress = DraftProgress { drafted: epoch, retired: VecDeque::new() };
         Self { files, progress: Arc::new(Mutex::new(progress)), epoch, inherited }
     }

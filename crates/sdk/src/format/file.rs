@@ -6,6 +6,7 @@
 
 use super::Keys;
 use crate::disk::{DiskOp, FileName};
+use crate::fingerprint::{Fingerprint, Fingerprinter};
 use crate::limits::MAX_TRANSACTION;
 use crate::wiped::Wiped;
 use tallyguard_protocol::cipher::{BlockCipher, BlockNumber, TAG_LEN};
@@ -44,6 +45,13 @@ pub(crate) enum Damage {
 pub(crate) fn has_whole_header(start: &[u8]) -> bool {
     let framing = start.get(HEADER_LEN..).and_then(<[u8]>::first_chunk);
     start.starts_with(MAGIC) && framing.is_some_and(|framing| block_length(framing).is_ok())
+}
+
+/// An empty block, which ends a checkpoint.
+pub(crate) type LastBlock = [u8; FRAMING_LEN + TAG_LEN];
+
+pub(crate) fn is_empty_block(block: &LastBlock) -> bool {
+    block.first_chunk().map(block_length) == Some(Ok(0))
 }
 
 fn block_length(framing: &[u8; FRAMING_LEN]) -> Result<usize, Damage> {
@@ -160,6 +168,8 @@ pub(crate) struct Reader {
     /// How much of the buffer has been opened.
     opened: usize,
     position: u64,
+    /// Of the file up to the position.
+    seen: Box<Fingerprinter>,
 }
 
 impl Reader {
@@ -179,7 +189,8 @@ impl Reader {
         }
         let cipher = Cipher::new(keys, file, preamble);
         let (buffer, position) = (Wiped(header.to_vec()), PREAMBLE_LEN as u64);
-        let mut reader = Self { cipher, buffer, opened: 0, position };
+        let mut reader = Self { cipher, buffer, opened: 0, position, seen: Box::default() };
+        reader.seen.add(preamble);
         let digest = reader.next_block()?.and_then(|digest| digest.try_into().ok());
         Ok(Some((reader, Digest(digest.ok_or(Damage::Unsealed)?))))
     }
@@ -187,6 +198,11 @@ impl Reader {
     /// Where in the file the last block that was opened ends.
     pub fn position(&self) -> u64 {
         self.position
+    }
+
+    /// Of the file up to [`Self::position`].
+    pub fn fingerprint(&self) -> Fingerprint {
+        self.seen.finish()
     }
 
     /// Takes the file's next bytes.
@@ -210,6 +226,8 @@ impl Reader {
         };
         self.opened += FRAMING_LEN + sealed.len();
         self.position += (FRAMING_LEN + sealed.len()) as u64;
+        self.seen.add(framing);
+        self.seen.add(sealed);
         let number = self.cipher.next_number();
         self.cipher.key.open(number, sealed).map(Some).ok_or(Damage::Unsealed)
     }

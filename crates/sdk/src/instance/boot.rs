@@ -27,6 +27,8 @@ pub(super) struct DiskCheck {
     /// The state that the last check found.
     pub loaded: Loaded,
     pub findings: Findings,
+    /// Whether the disk wants to write the state's files afresh.
+    pub is_doubted: bool,
     purpose: Purpose,
     stage: CheckStage,
     head: Record,
@@ -42,6 +44,7 @@ impl DiskCheck {
             keys,
             loaded: Loaded::default(),
             findings: Findings::default(),
+            is_doubted: false,
             purpose,
             stage: CheckStage::Listing,
             head: Record::UNBORN,
@@ -73,7 +76,8 @@ impl DiskCheck {
                 claimant.witness = loader.witness;
                 step
             }
-            (CheckStage::Syncing, _) => {
+            (CheckStage::Syncing, reply) => {
+                self.is_doubted = reply == DiskReply::Doubted;
                 claimant.claim();
                 return Ok(None);
             }
@@ -89,8 +93,7 @@ impl DiskCheck {
         };
         self.stage = CheckStage::Syncing;
         // The files may be a copy that was never synced, and new writes will rest on it.
-        let sources = self.loaded.sources.iter().map(|source| source.file);
-        Ok(claimant.judge(checked)?.then(|| DiskOp::Sync(sources.collect())))
+        Ok(claimant.judge(checked)?.then(|| DiskOp::Sync(self.loaded.files())))
     }
 
     fn take_files(

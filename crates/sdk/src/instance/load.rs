@@ -187,8 +187,8 @@ impl Loader {
                 Some([]) => {
                     self.replay.reached = self.wanted();
                     self.replay.unproven = Some(hasher.finish());
-                    let (file, length) = (cursor.file, cursor.reader.position());
-                    self.replay.loaded.sources.push(Source { file, length, has_tail: false });
+                    let (file, used) = (cursor.file, cursor.reader.fingerprint());
+                    self.replay.loaded.sources.push(Source { file, used, has_tail: false });
                     return self.next_log(keys);
                 }
                 Some(run) => {
@@ -237,8 +237,8 @@ impl Loader {
             }
             .map_err(|damage| corrupt(file, damage))?;
         }
-        let (length, has_tail) = (cursor.reader.position(), cursor.has_unopened_bytes());
-        self.replay.loaded.sources.push(Source { file, length, has_tail });
+        let (used, has_tail) = (cursor.reader.fingerprint(), cursor.has_unopened_bytes());
+        self.replay.loaded.sources.push(Source { file, used, has_tail });
         if self.replay.reached == self.head.digest {
             self.read_tail(keys, cursor)
         } else {

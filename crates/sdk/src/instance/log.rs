@@ -49,6 +49,7 @@ enum Task {
     Listing,
     Surveying(Box<FileSurvey>),
     Tidying,
+    Repairing,
 }
 
 pub(super) struct Log {
@@ -98,7 +99,7 @@ impl Log {
         let fallback = doubtful.map(|checkpoint| replaced_by(checkpoint, own_files));
         let is_fallback = |file| fallback.as_ref().is_some_and(|range| range.contains(file));
         let (files, dead) = earlier.partition(|file| loaded.may_need(**file) || is_fallback(*file));
-        let stored_bytes = loaded.sources.iter().map(|source| source.length as usize).sum();
+        let stored_bytes = loaded.sources.iter().map(|source| source.used.length() as usize).sum();
         Self {
             keys,
             epoch,
@@ -294,8 +295,14 @@ impl Log {
         out.push_back(Output::Disk(lane, op));
     }
 
-    pub fn disk_failed(&mut self, lane: Lane) {
-        *self.task(lane) = None;
+    /// Has the disk write the boot's files afresh. Writes wait for that, and reads do not.
+    pub fn repair(&mut self, out: &mut Outputs) {
+        self.submit(Lane::Main, Task::Repairing, DiskOp::Repair, out);
+    }
+
+    /// Returns whether the failure ends the instance.
+    pub fn disk_failed(&mut self, lane: Lane) -> bool {
+        !matches!(self.task(lane).take(), Some(Task::Repairing))
     }
 
     /// Returns whether the tip has just become durable, so that it may be advanced to.
@@ -340,7 +347,7 @@ impl Log {
                 self.continue_survey(survey, out)
             }
             (Some(Task::Listing | Task::Surveying(_)), _) => Err(Error::wrong_disk_reply()),
-            (Some(Task::Tidying) | None, _) => Ok(false),
+            (Some(Task::Tidying | Task::Repairing) | None, _) => Ok(false),
         }
     }
 

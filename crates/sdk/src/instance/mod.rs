@@ -346,8 +346,9 @@ impl Instance {
             && let Storage::Booting(boot) = std::mem::replace(&mut self.storage, Storage::None)
         {
             self.found = (boot.loaded.store.keys(), boot.loaded.store.live_bytes());
-            self.storage =
-                Storage::Owning(Box::new(ServingStore::new(*boot, record, self.checkpoint_after)));
+            let out = &mut self.bare.outputs;
+            let store = ServingStore::new(*boot, record, self.checkpoint_after, out);
+            self.storage = Storage::Owning(Box::new(store));
         }
         if self.ended().is_some() {
             self.storage = Storage::None;

@@ -1,5 +1,6 @@
 //! A key-value volume whose claim is won. It seals and syncs a write, and only then advances to it.
 
+use super::Outputs;
 use super::bare::BareInstance;
 use super::boot::DiskCheck;
 use super::log::Log;
@@ -18,8 +19,17 @@ pub(super) struct ServingStore {
 }
 
 impl ServingStore {
-    pub fn new(boot: DiskCheck, claimed: &Record, checkpoint_after: usize) -> Self {
-        let log = Log::new(boot.keys, claimed, &boot.loaded, &boot.findings.own, checkpoint_after);
+    pub fn new(
+        boot: DiskCheck,
+        claimed: &Record,
+        checkpoint_after: usize,
+        out: &mut Outputs,
+    ) -> Self {
+        let mut log =
+            Log::new(boot.keys, claimed, &boot.loaded, &boot.findings.own, checkpoint_after);
+        if boot.is_doubted {
+            log.repair(out);
+        }
         Self { log, store: boot.loaded.store }
     }
 
@@ -64,7 +74,10 @@ impl ServingStore {
     }
 
     pub fn disk_done(&mut self, lane: Lane, result: DiskResult, bare: &mut BareInstance) {
-        let result = result.map_err(Error::disk).inspect_err(|_| self.log.disk_failed(lane));
+        if result.is_err() && !self.log.disk_failed(lane) {
+            return;
+        }
+        let result = result.map_err(Error::disk);
         match result.and_then(|reply| self.log.disk_done(lane, reply, &mut bare.outputs)) {
             Ok(true) if !bare.ownership.has_failed() => bare.ownership.advance(self.log.announce()),
             Ok(_) => {}

@@ -1,7 +1,8 @@
 //! A state being rebuilt from a checkpoint's blocks and the records after it.
 
 use super::checkpoint::MAX_SMALL_BYTES;
-use crate::disk::{DiskOp, FileKind, FileName};
+use crate::Fingerprint;
+use crate::disk::{BootFiles, DiskOp, FileKind, FileName};
 use crate::format::Keys;
 use crate::format::chain::Trailer;
 use crate::format::file::Damage;
@@ -27,8 +28,8 @@ pub(super) struct Loaded {
 
 pub(super) struct Source {
     pub file: FileName,
-    /// How much of it the state came from.
-    pub length: u64,
+    /// The part of it that the state came from.
+    pub used: Fingerprint,
     /// Zeros, or records that were never acked, follow that.
     pub has_tail: bool,
 }
@@ -43,14 +44,19 @@ impl Loaded {
     /// The checkpoint that the state came from, if its sync may have failed. Release 0.2 advanced to
     /// a small one without waiting for that sync, and nothing shows which release wrote a file.
     pub fn doubtful_checkpoint(&self) -> Option<FileName> {
-        let Source { file, length, .. } = *self.sources.first()?;
-        let is_small = file.kind == FileKind::Checkpoint && length <= MAX_SMALL_BYTES as u64;
+        let Source { file, used, .. } = *self.sources.first()?;
+        let is_small = file.kind == FileKind::Checkpoint && used.length() <= MAX_SMALL_BYTES as u64;
         (is_small && !Bug::UnsyncedCheckpointTrusted.is_planted()).then_some(file)
     }
 
     pub fn trims(&self) -> impl Iterator<Item = DiskOp> {
         let with_tails = self.sources.iter().filter(|source| source.has_tail);
-        with_tails.map(|&Source { file, length, .. }| DiskOp::Trim { file, length })
+        with_tails.map(|&Source { file, used, .. }| DiskOp::Trim { file, length: used.length() })
+    }
+
+    pub fn files(&self) -> BootFiles {
+        let verified = self.sources.iter().map(|source| (source.file, source.used)).collect();
+        BootFiles { verified, unfinished: self.unfinished.clone() }
     }
 }
 

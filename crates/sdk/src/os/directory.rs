@@ -2,7 +2,7 @@
 
 use super::inherited::{InheritedFiles, about};
 use super::needed::NeededFiles;
-use crate::{DiskOp, DiskReply, DiskResult, FileKind, FileName};
+use crate::{BootFiles, DiskOp, DiskReply, DiskResult, FileKind, FileName};
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
@@ -20,7 +20,7 @@ pub struct Directory {
     log: Mutex<Option<Growing>>,
     checkpoint: Mutex<Option<Growing>>,
     needed: Mutex<NeededFiles>,
-    /// From the boot's sync until the first append.
+    /// From the boot's sync until the files are known to be durable.
     inherited: Mutex<Option<InheritedFiles>>,
 }
 
@@ -30,8 +30,6 @@ struct Growing {
     file: File,
     /// With the zeros.
     length: u64,
-    /// The end of the last append, which is a block's tag.
-    last_bytes: Option<[u8; 16]>,
 }
 
 impl Directory {
@@ -64,7 +62,8 @@ impl Directory {
                 // A directory that is gone explains a failure best.
                 self.needed().check(&self.dir).and(appended)?;
             }
-            DiskOp::Sync(files) => self.sync(&files)?,
+            DiskOp::Sync(files) => return self.sync(files),
+            DiskOp::Repair => self.settle_inherited()?,
             DiskOp::Trim { file, length } => self.trim(file, length).map_err(about(file))?,
             DiskOp::Remove(files) => {
                 *self.slot(FileKind::Checkpoint) = None;
@@ -103,7 +102,7 @@ impl Directory {
         let mut slot = self.slot(name.kind);
         let directory = (offset == 0).then(|| self.dir.prepare_sync()).transpose()?;
         if offset == 0 {
-            *slot = Some(Growing { name, file: self.create(name)?, length: 0, last_bytes: None });
+            *slot = Some(Growing { name, file: self.create(name)?, length: 0 });
         }
         let growing = slot.as_mut().filter(|open| open.name == name).ok_or(ErrorKind::NotFound)?;
         let synced = growing.write(offset, bytes).and_then(|()| growing.file.sync_data());
@@ -114,9 +113,7 @@ impl Directory {
             }
             return Err(error);
         }
-        growing.check_unchanged_before(offset)?;
-        growing.last_bytes = bytes.last_chunk().copied();
-        self.needed().note_append(name, &growing.file, offset + bytes.len() as u64)
+        self.needed().note_append(name, &growing.file, offset + bytes.len() as u64, bytes)
     }
 
     fn create(&self, name: FileName) -> io::Result<File> {
@@ -129,18 +126,16 @@ impl Directory {
         })
     }
 
-    fn sync(&self, files: &[FileName]) -> io::Result<()> {
-        let names = files.iter().map(FileName::to_string).collect();
-        *self.inherited() = Some(InheritedFiles::sync(&self.dir, "store", names)?);
-        let mut needed = self.needed();
-        *needed = NeededFiles::default();
-        files.iter().try_for_each(|&name| {
-            let file = self.dir.open_if_regular(&name.to_string())?;
-            file.map_or(Ok(()), |file| needed.inherit(name, &file))
-        })
+    fn sync(&self, boot: BootFiles) -> DiskResult {
+        let read = boot.verified.iter().map(|(file, read)| (file.to_string(), *read));
+        let synced = InheritedFiles::sync_after_reading(&self.dir, "store", read)?;
+        *self.needed() = NeededFiles::inherit(&self.dir, boot)?;
+        let reply = if synced.is_settled() { DiskReply::Done } else { DiskReply::Doubted };
+        *self.inherited() = Some(synced);
+        Ok(reply)
     }
 
-    /// An append comes only after the claim. One on the other lane waits here until this is done.
+    /// This comes only after the claim. An append on the other lane waits here until this is done.
     fn settle_inherited(&self) -> io::Result<()> {
         let mut inherited = self.inherited();
         let Some(files) = &*inherited else { return Ok(()) };
@@ -181,17 +176,5 @@ impl Growing {
             }
         }
         Ok(())
-    }
-
-    /// Copying a backup over a file keeps its identity, and with the zeros perhaps its length.
-    fn check_unchanged_before(&self, offset: u64) -> io::Result<()> {
-        let Some(expected) = self.last_bytes else { return Ok(()) };
-        let mut found = [0; 16];
-        self.file.read_at(&mut found, offset - expected.len() as u64)?;
-        if found == expected {
-            Ok(())
-        } else {
-            Err(io::Error::new(ErrorKind::NotFound, "something else has overwritten the file"))
-        }
     }
 }

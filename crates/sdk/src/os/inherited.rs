@@ -7,13 +7,17 @@
 //! dead, paused or running, and they are written afresh. A marker need not be durable, since a power
 //! cut empties the cache too.
 //!
+//! The cache may drop those pages at any time, and a read then gives what the disk holds. So a file
+//! that is synced or copied after the boot has read it must match the fingerprint of that read.
+//!
 //! A launch that was fenced may still be copying, and must not replace a file under its successor.
 //! So each *copy* is made first, and takes the file's name only if a marker that was listed before
 //! the claim is then still there. The successor lists those markers too. It removes them, and then
 //! every copy, so whichever step the old launch has reached, its rename cannot happen any more.
 
+use crate::Fingerprint;
 use std::fs::File;
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Read};
 use tallyguard_enclave::Dir;
 use tallyguard_protocol::keys::Secret;
 
@@ -26,23 +30,64 @@ const MAX_MARKERS: usize = 8;
 /// The files of one boot.
 pub(crate) struct InheritedFiles {
     dir: Dir,
-    names: Vec<String>,
+    /// Each has a fingerprint, unless it was made durable before the boot read it.
+    files: Vec<(String, Option<Fingerprint>)>,
     /// Sets this volume's markers and copies apart.
     tag: String,
     /// Those of other launches, whose syncs failed, were cut short or were still running.
     markers: Vec<String>,
-    /// There was no room for a marker, so the sync is put off until the first write.
+    /// There was no room for a marker, so the sync is put off until after the claim.
     needs_sync: bool,
     /// Another launch may yet replace a file.
     is_contested: bool,
 }
 
 impl InheritedFiles {
-    /// Syncs those of `names` that exist, and the directory. Call it before the claim.
-    pub fn sync(dir: &Dir, tag: &str, names: Vec<String>) -> io::Result<Self> {
+    /// Syncs those of the files that exist, and the directory. Call it before the claim.
+    pub fn sync_after_reading(
+        dir: &Dir,
+        tag: &str,
+        read: impl Iterator<Item = (String, Fingerprint)>,
+    ) -> io::Result<Self> {
+        Self::sync(dir, tag, read.map(|(name, read)| (name, Some(read))).collect())
+    }
+
+    /// The same, for files that a program is about to read by itself. The cache only ever loses
+    /// bytes, so what the program goes on to verify is there now too.
+    pub fn sync_before_reading(
+        dir: &Dir,
+        tag: &str,
+        names: impl Iterator<Item = String>,
+    ) -> io::Result<Self> {
+        Self::sync(dir, tag, names.map(|name| (name, None)).collect())?.fingerprinted()
+    }
+
+    /// Call it once the program has read them, since they may be a copy that was still growing.
+    pub fn sync_again(self) -> io::Result<Self> {
+        let names = self.files.iter().map(|(name, _)| (name.clone(), None)).collect();
+        let mut again = Self::sync(&self.dir, &self.tag, names)?;
+        again.is_contested |= self.is_contested;
+        Self { files: self.files, ..again }.fingerprinted()
+    }
+
+    /// Gives each file that lacks one its fingerprint, if they may have to be read again.
+    fn fingerprinted(mut self) -> io::Result<Self> {
+        if !self.is_settled() {
+            let mut files = Vec::new();
+            self.for_each_file(|name, read, file| {
+                files
+                    .push((name.to_owned(), Some(read.map_or_else(|| Fingerprint::of(file), Ok)?)));
+                Ok(())
+            })?;
+            self.files = files;
+        }
+        Ok(self)
+    }
+
+    fn sync(dir: &Dir, tag: &str, files: Vec<(String, Option<Fingerprint>)>) -> io::Result<Self> {
         let (dir, tag, markers) = (dir.clone(), tag.into(), Vec::new());
-        let mut files = Self { dir, names, tag, markers, needs_sync: false, is_contested: false };
-        if files.names.is_empty() {
+        let mut files = Self { dir, files, tag, markers, needs_sync: false, is_contested: false };
+        if files.files.is_empty() {
             return Ok(files);
         }
         let earlier = files.list(MARKER)?.len();
@@ -57,18 +102,29 @@ impl InheritedFiles {
         Ok(files)
     }
 
+    /// Linux forgets an error that it has not reported when it drops a file from its cache. The
+    /// pages have gone then too, so the read after the sync shows it.
     fn sync_under(&self, marker: &str) -> io::Result<()> {
         let directory = self.dir.prepare_sync()?;
-        self.for_each_file(|_, file| file.sync_data())?;
+        self.for_each_file(|_, read, file| {
+            file.sync_data()?;
+            read.map_or(Ok(()), |read| check_same(read, Fingerprint::of(file.take(read.length()))?))
+        })?;
         directory.sync()?;
         self.dir.remove_if_present(marker)
+    }
+
+    /// Whether [`Self::settle`] has nothing to do.
+    pub fn is_settled(&self) -> bool {
+        !self.is_contested && !self.needs_sync
     }
 
     /// Returns once the files are durable, and no earlier launch can replace one. If any may have
     /// been replaced, `found` is told which file now has each name.
     ///
-    /// Call it only after the claim, since a live owner may be appending to them.
-    pub fn settle(&self, found: impl FnMut(&str, &File) -> io::Result<()>) -> io::Result<()> {
+    /// Call it only after the claim, since a live owner may be appending to them. If it fails, it
+    /// may be called again.
+    pub fn settle(&self, mut found: impl FnMut(&str, &File) -> io::Result<()>) -> io::Result<()> {
         let is_written = self.is_contested && self.resolve_doubt()?;
         if self.needs_sync && !is_written {
             self.sync_under(&self.create(MARKER)?.0)?;
@@ -77,17 +133,21 @@ impl InheritedFiles {
                 return Err(io::Error::other("another launch has not finished syncing the files"));
             }
         }
-        if self.is_contested { self.for_each_file(found) } else { Ok(()) }
+        if self.is_contested {
+            self.for_each_file(|name, _, file| found(name, file))
+        } else {
+            Ok(())
+        }
     }
 
     /// Visits those of the files that exist.
-    pub fn for_each_file(
+    fn for_each_file(
         &self,
-        mut visit: impl FnMut(&str, &File) -> io::Result<()>,
+        mut visit: impl FnMut(&str, Option<Fingerprint>, &File) -> io::Result<()>,
     ) -> io::Result<()> {
-        self.names.iter().try_for_each(|name| {
+        self.files.iter().try_for_each(|(name, read)| {
             let file = self.dir.open_if_regular(name);
-            file.and_then(|it| it.map_or(Ok(()), |it| visit(name, &it))).map_err(about(name))
+            file.and_then(|it| it.map_or(Ok(()), |it| visit(name, *read, &it))).map_err(about(name))
         })
     }
 
@@ -98,14 +158,15 @@ impl InheritedFiles {
         self.remove_all(&self.list(COPY)?)?;
         let directory = self.dir.prepare_sync()?;
         let mut written = 0;
-        while written < self.names.len() && self.is_in_doubt()? {
-            let name = &self.names[written];
-            written += usize::from(self.write_afresh(name).map_err(about(name))?);
+        while written < self.files.len() && self.is_in_doubt()? {
+            let (name, read) = &self.files[written];
+            let read = read.expect("files in doubt have their fingerprints");
+            written += usize::from(self.write_afresh(name, read).map_err(about(name))?);
         }
         directory.sync()?;
         self.remove_all(&self.markers)?;
         self.remove_all(&self.list(COPY)?)?;
-        Ok(written == self.names.len())
+        Ok(written == self.files.len())
     }
 
     fn is_in_doubt(&self) -> io::Result<bool> {
@@ -115,11 +176,11 @@ impl InheritedFiles {
 
     /// A restored file may be read-only, so a copy takes its place. Returns false if another launch
     /// has removed the markers or the copy first.
-    fn write_afresh(&self, name: &str) -> io::Result<bool> {
-        let Some(mut original) = self.dir.open_if_regular(name)? else { return Ok(true) };
-        let (temporary, mut copy) = self.create(COPY)?;
-        let mut replace = || {
-            copy_through_memory(&mut original, &mut copy)?;
+    fn write_afresh(&self, name: &str, read: Fingerprint) -> io::Result<bool> {
+        let Some(original) = self.dir.open_if_regular(name)? else { return Ok(true) };
+        let (temporary, copy) = self.create(COPY)?;
+        let replace = || {
+            check_same(read, Fingerprint::copy(&original, &copy, read.length())?)?;
             copy.sync_data()?;
             match self.is_in_doubt()?.then(|| self.dir.rename(&temporary, name)) {
                 None => Ok(false),
@@ -154,17 +215,9 @@ impl InheritedFiles {
     }
 }
 
-/// `io::copy` may have the file system share the original's blocks, which are the ones in doubt.
-fn copy_through_memory(from: &mut File, to: &mut File) -> io::Result<()> {
-    let mut buffer = vec![0; 1 << 20];
-    loop {
-        match from.read(&mut buffer) {
-            Ok(0) => return Ok(()),
-            Ok(length) => to.write_all(&buffer[..length])?,
-            Err(error) if error.kind() == ErrorKind::Interrupted => {}
-            Err(error) => return Err(error),
-        }
-    }
+fn check_same(at_boot: Fingerprint, now: Fingerprint) -> io::Result<()> {
+    let why = "the file no longer holds what the boot read; if it is a copy, copy it again";
+    if now == at_boot { Ok(()) } else { Err(io::Error::new(ErrorKind::InvalidData, why)) }
 }
 
 pub(super) fn about(file: impl std::fmt::Display) -> impl Fn(io::Error) -> io::Error {

@@ -3,38 +3,56 @@
 //! A write to a deleted file syncs like any other, so without this a volume would go on acking
 //! writes that no boot can ever show.
 
-use crate::{FileKind, FileName};
+use crate::fingerprint::Tail;
+use crate::format::file::{LastBlock, is_empty_block};
+use crate::{BootFiles, FileName};
 use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
 use tallyguard_enclave::{Dir, FileId};
 
 struct Needed {
     name: FileName,
     text: String,
-    id: FileId,
-    least_length: u64,
-    /// An earlier instance made it.
-    inherited: bool,
+    /// None if it had gone by the time of the boot's sync.
+    id: Option<FileId>,
+    /// How much of it is needed.
+    length: u64,
+    /// What that part ends with.
+    tail: Option<Tail>,
 }
 
 #[derive(Default)]
-pub(super) struct NeededFiles(Vec<Needed>);
+pub(super) struct NeededFiles {
+    files: Vec<Needed>,
+    unfinished: Vec<FileName>,
+}
 
 impl NeededFiles {
-    pub fn inherit(&mut self, name: FileName, file: &File) -> io::Result<()> {
-        // The instance that wrote a log may still wake, and trim it.
-        let least_length = if name.kind == FileKind::Log { 1 } else { file.metadata()?.len() };
-        let id = FileId::of(file)?;
-        self.0.push(Needed { name, text: name.to_string(), id, least_length, inherited: true });
-        Ok(())
+    pub fn inherit(dir: &Dir, boot: BootFiles) -> io::Result<Self> {
+        let files = boot.verified.into_iter().map(|(name, read)| {
+            let text = name.to_string();
+            let id = dir.open_if_regular(&text)?.map(FileId::of).transpose()?;
+            Ok(Needed { name, text, id, length: read.length(), tail: Some(read.tail) })
+        });
+        Ok(Self { files: files.collect::<io::Result<_>>()?, unfinished: boot.unfinished })
     }
 
-    pub fn note_append(&mut self, name: FileName, file: &File, end: u64) -> io::Result<()> {
-        if let Some(needed) = self.0.iter_mut().find(|needed| needed.name == name) {
-            needed.least_length = end;
+    /// Call it after each append, of `bytes` that end at `length`.
+    pub fn note_append(
+        &mut self,
+        name: FileName,
+        file: &File,
+        length: u64,
+        bytes: &[u8],
+    ) -> io::Result<()> {
+        let tail = bytes.last_chunk().copied();
+        if let Some(needed) = self.files.iter_mut().find(|needed| needed.name == name) {
+            needed.check_tail(file)?;
+            (needed.length, needed.tail) = (length, tail);
         } else {
-            let (text, id) = (name.to_string(), FileId::of(file)?);
-            self.0.push(Needed { name, text, id, least_length: end, inherited: false });
+            let (text, id) = (name.to_string(), Some(FileId::of(file)?));
+            self.files.push(Needed { name, text, id, length, tail });
         }
         Ok(())
     }
@@ -42,24 +60,25 @@ impl NeededFiles {
     /// Takes `copy` in place of the inherited file that had its name.
     pub fn note_replacement(&mut self, name: &str, copy: &File) -> io::Result<()> {
         let id = FileId::of(copy)?;
-        self.0.iter_mut().filter(|needed| needed.text == name).for_each(|needed| needed.id = id);
+        let named = self.files.iter_mut().filter(|needed| needed.text == name);
+        named.flat_map(|needed| &mut needed.id).for_each(|known| *known = id);
         Ok(())
     }
 
     pub fn id_of(&self, name: FileName) -> Option<FileId> {
-        self.0.iter().find(|needed| needed.name == name).map(|needed| needed.id)
+        self.files.iter().find(|needed| needed.name == name)?.id
     }
 
     pub fn forget(&mut self, names: &[FileName]) {
-        self.0.retain(|needed| !names.contains(&needed.name));
+        self.files.retain(|needed| !names.contains(&needed.name));
     }
 
     /// Fails with `NotFound` if the directory or any of the files is no longer in its place.
     pub fn check(&mut self, dir: &Dir) -> io::Result<()> {
         dir.check_in_place()?;
-        while let Some((lost, error)) = self.0.iter().find_map(|it| {
-            dir.check_holds(&it.text, it.id, it.least_length).err().map(|error| (it.name, error))
-        }) {
+        while let Some((lost, error)) =
+            self.files.iter().find_map(|it| it.check(dir).err().map(|error| (it.name, error)))
+        {
             if error.kind() != ErrorKind::NotFound || !self.adopt_replacement(dir, lost)? {
                 return Err(error);
             }
@@ -69,15 +88,37 @@ impl NeededFiles {
 
     /// An earlier instance that wakes may finish a checkpoint, and remove the files before it.
     fn adopt_replacement(&mut self, dir: &Dir, lost: FileName) -> io::Result<bool> {
-        let first_own = self.0.iter().filter(|it| !it.inherited).map(|it| it.name).min();
-        let replaces = |file: &FileName| {
-            let is_earlier = first_own.is_none_or(|own| *file < own);
-            file.kind == FileKind::Checkpoint && *file > lost && is_earlier
-        };
-        let names = dir.list()?;
-        let found = names.iter().filter_map(|name| FileName::parse(name)).find(replaces);
-        let Some(checkpoint) = found else { return Ok(false) };
-        self.0.retain(|needed| needed.name > checkpoint);
-        self.inherit(checkpoint, &dir.open(&checkpoint.to_string())?).map(|()| true)
+        while let Some(name) = self.unfinished.pop_if(|checkpoint| *checkpoint > lost) {
+            let text = name.to_string();
+            let Some(file) = dir.open_if_regular(&text)? else { continue };
+            let (length, mut last) = (file.metadata()?.len(), LastBlock::default());
+            file.read_at(&mut last, length.saturating_sub(size_of::<LastBlock>() as u64))?;
+            if is_empty_block(&last) {
+                let (id, tail) = (Some(FileId::of(&file)?), last.last_chunk().copied());
+                self.files.retain(|needed| needed.name > name);
+                self.files.push(Needed { name, text, id, length, tail });
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+impl Needed {
+    fn check(&self, dir: &Dir) -> io::Result<()> {
+        dir.check_holds(&self.text, self.id.ok_or_else(|| self.gone("deleted"))?, self.length)?;
+        self.check_tail(&dir.open(&self.text)?)
+    }
+
+    /// Copying a backup over a file keeps its identity, and with the zeros perhaps its length.
+    fn check_tail(&self, file: &File) -> io::Result<()> {
+        let Some(expected) = self.tail else { return Ok(()) };
+        let mut found = Tail::default();
+        file.read_at(&mut found, self.length.saturating_sub(expected.len() as u64))?;
+        if found == expected { Ok(()) } else { Err(self.gone("overwritten")) }
+    }
+
+    fn gone(&self, fate: &str) -> io::Error {
+        io::Error::new(ErrorKind::NotFound, format!("the file {} has been {fate}", self.text))
     }
 }

@@ -86,6 +86,34 @@ fn later_states_can_append_to_a_log_that_this_instance_created() {
 }
 
 #[test]
+fn only_a_file_whose_every_failed_write_would_be_heard_of_can_be_included() {
+    let site = Site::new();
+    let inherited = save(&site.open("disk").unwrap().0, "earlier").unwrap();
+    let (owner, _) = site.open("disk").unwrap();
+    let include = |file: &fs::File| owner.draft()?.include(file);
+    let inherited = owner.open(inherited, "note").unwrap();
+    assert_eq!(include(&inherited).unwrap_err().code(), Code::BadRequest);
+
+    let mut draft = owner.draft().unwrap();
+    let [open, closed] = ["open", "closed"].map(|label| draft.create(label).unwrap());
+    let born = draft.sync(b"").unwrap().advance().unwrap();
+    drop(closed);
+    for _ in 0..200 {
+        let mut draft = owner.draft().unwrap();
+        draft.create("object").unwrap();
+        draft.sync(b"").unwrap().advance().unwrap();
+    }
+    include(&open).unwrap();
+    let reopened = owner.open(born, "closed").unwrap();
+    assert_eq!(include(&reopened).unwrap_err().code(), Code::BadRequest);
+
+    let targets = fs::read_dir("/proc/self/fd").unwrap().flat_map(|it| it?.path().read_link());
+    let dir = site.dir("disk").canonicalize().unwrap();
+    let held = targets.filter(|target| target.parent() == Some(&dir)).count();
+    assert_eq!(held, 4, "the test holds three files, and the SDK only the one that can grow");
+}
+
+#[test]
 fn a_superseded_instance_can_neither_write_nor_read_nor_derive_keys() {
     let site = Site::new();
     for successors_dir in ["disk", "copy"] {

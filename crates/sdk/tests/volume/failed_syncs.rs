@@ -2,6 +2,7 @@
 //! is cut. No acked write may be lost.
 
 use crate::rig::{Content, FailedSync, Life, Rig};
+use std::collections::BTreeSet;
 use std::panic::catch_unwind;
 use tallyguard_protocol::planted::Bug;
 use tallyguard_sdk::Code;
@@ -78,6 +79,35 @@ fn syncs_may_fail_in_one_launch_after_another_and_on_a_copy_that_was_never_synce
         story.launch(100);
         story.cut_power_and_boot();
     }
+}
+
+#[test]
+fn a_copy_whose_sync_failed_may_be_evicted_at_any_step_and_the_volume_is_not_lost() {
+    let mut outcomes = BTreeSet::new();
+    for (seed, steps) in (0..8).flat_map(|seed| (0..80).map(move |steps| (seed, steps))) {
+        let mut story = Story::new(seed);
+        story.launch(150);
+        story.disk = story.rig.copy_disk(0);
+        story.launch_until_a_sync_fails(0, FailedSync::Data);
+        let Story { rig, disk, allowed } = &mut story;
+        let mut life = Life::begin(rig, *disk);
+        life.run(rig, allowed, steps);
+        rig.disks[*disk].evict();
+        let is_acked = rig.finish_boot(life.program).is_ok() && {
+            life.check_boot(rig, allowed);
+            life.run(rig, allowed, 60);
+            life.acked(rig) > 0
+        };
+        outcomes.insert(is_acked);
+        rig.kill(life.program);
+        if is_acked {
+            *allowed = life.legacy(rig).unwrap();
+        } else {
+            *disk = 0;
+        }
+        story.cut_power_and_boot();
+    }
+    assert_eq!(outcomes.len(), 2, "the eviction comes both before the repair and after it");
 }
 
 #[test]

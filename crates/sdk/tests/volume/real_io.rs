@@ -8,7 +8,9 @@ use tallyguard_protocol::envelope::Envelope;
 use tallyguard_sdk::blocking::{self, Volume};
 use tallyguard_sdk::enclave::{Dir, Enclave};
 use tallyguard_sdk::testbed::MemoryMesh;
-use tallyguard_sdk::{Code, Directory, DiskOp, FileKind, FileName, HostSettings};
+use tallyguard_sdk::{
+    BootFiles, Code, Directory, DiskOp, FileKind, FileName, Fingerprint, HostSettings,
+};
 
 /// Answers `quota` envelopes on each connection, and then sends half of an envelope and hangs up.
 fn agent(mesh: &MemoryMesh, quota: usize) -> SocketAddr {
@@ -127,7 +129,7 @@ type Backup = Vec<(PathBuf, Vec<u8>)>;
 type Mishap = fn(&Path, &Backup);
 
 /// What can happen to a running volume's directory, and what the error then says.
-const MISHAPS: [(&str, Mishap); 7] = [
+const MISHAPS: [(&str, Mishap); 8] = [
     ("deleted", |dir, _| fs::remove_dir_all(dir).unwrap()),
     ("moved", |dir, _| fs::rename(dir, dir.with_extension("old")).unwrap()),
     ("replaced", |dir, old| {
@@ -138,6 +140,7 @@ const MISHAPS: [(&str, Mishap); 7] = [
     ("deleted", |dir, _| fs::remove_file(&files(dir)[1]).unwrap()),
     ("cut short", |dir, _| fs::write(&files(dir)[0], "").unwrap()),
     ("overwritten", |_, old| fs::write(&old[1].0, &old[1].1).unwrap()),
+    ("overwritten", |_, old| fs::write(&old[0].0, vec![0; old[0].1.len()]).unwrap()),
 ];
 
 /// A running volume with an earlier launch's log and its own, and a copy from one write ago.
@@ -179,20 +182,89 @@ fn an_instance_whose_files_went_after_a_takeover_is_told_that_it_is_fenced() {
 }
 
 #[test]
+fn no_write_is_acked_once_a_backup_has_overwritten_an_earlier_launchs_log() {
+    for closes in [false, true] {
+        let (mesh, dir) = (MemoryMesh::new(0), tempfile::tempdir().unwrap());
+        let agent = agent(&mesh, usize::MAX);
+        let open = || Volume::open_in(enclave(&mesh, agent, dir.path())).unwrap();
+        let first = open();
+        first.put("a", "1").unwrap();
+        let log = files(dir.path()).remove(0);
+        let backup = fs::read(&log).unwrap();
+        first.put("b", "2").unwrap();
+        if closes {
+            first.close().unwrap();
+        }
+        let second = open();
+        second.put("c", "3").unwrap();
+        fs::write(&log, backup).unwrap();
+        assert_eq!(second.put("d", "4").unwrap_err().code(), Code::Io);
+    }
+}
+
+const CHECKPOINT: FileName = FileName { counter: 19, kind: FileKind::Checkpoint };
+
+fn log(counter: u64) -> FileName {
+    FileName { counter, kind: FileKind::Log }
+}
+
+fn append(file: FileName, offset: u64) -> DiskOp {
+    DiskOp::Append { file, offset, bytes: vec![1; 100] }
+}
+
+/// Ends with an empty block.
+fn whole_checkpoint() -> DiskOp {
+    let bytes = [&[1; 100][..], &[0; 4], &[0xff; 4], &[2; 16]].concat();
+    DiskOp::Append { file: CHECKPOINT, offset: 0, bytes }
+}
+
+/// A paused instance with two logs, and a successor that has read them and not yet synced them.
+fn two_instances(dir: &Path, unfinished: &[FileName]) -> (Directory, Directory, DiskOp) {
+    let [old, new] = [(); 2].map(|()| Directory::new(Dir::at(dir).unwrap()));
+    let verified = [log(10), log(20)].map(|file| {
+        old.perform(append(file, 0)).unwrap();
+        (file, Fingerprint::of(&[1; 100][..]).unwrap())
+    });
+    (old, new, DiskOp::Sync(BootFiles { verified: verified.into(), unfinished: unfinished.into() }))
+}
+
+#[test]
 fn an_owner_goes_on_when_its_predecessor_wakes_and_finishes_a_checkpoint() {
     let dir = tempfile::tempdir().unwrap();
-    let [old, new] = [(); 2].map(|()| Directory::new(Dir::at(dir.path()).unwrap()));
-    let log = |counter| FileName { counter, kind: FileKind::Log };
-    let append = |file, offset| DiskOp::Append { file, offset, bytes: vec![1; 100] };
-    old.perform(append(log(10), 0)).unwrap();
-    old.perform(append(log(20), 0)).unwrap();
-    new.perform(DiskOp::Sync(vec![log(10), log(20)])).unwrap();
+    let (old, new, sync) = two_instances(dir.path(), &[CHECKPOINT]);
+    new.perform(sync).unwrap();
     new.perform(append(log(30), 0)).unwrap();
 
-    let checkpoint = FileName { counter: 19, kind: FileKind::Checkpoint };
-    old.perform(append(checkpoint, 0)).unwrap();
+    old.perform(whole_checkpoint()).unwrap();
     old.perform(DiskOp::Remove(vec![log(10)])).unwrap();
     new.perform(append(log(30), 100)).unwrap();
-    fs::remove_file(dir.path().join(checkpoint.to_string())).unwrap();
+    fs::remove_file(dir.path().join(CHECKPOINT.to_string())).unwrap();
     assert!(new.perform(append(log(30), 200)).is_err());
+}
+
+#[test]
+fn a_checkpoint_that_is_partial_or_that_no_record_names_excuses_no_lost_file() {
+    for (named, written) in [(&[CHECKPOINT][..], append(CHECKPOINT, 0)), (&[], whole_checkpoint())]
+    {
+        let dir = tempfile::tempdir().unwrap();
+        let (old, new, sync) = two_instances(dir.path(), named);
+        new.perform(sync).unwrap();
+        old.perform(written).unwrap();
+        fs::remove_file(dir.path().join(log(10).to_string())).unwrap();
+        assert!(new.perform(append(log(30), 0)).is_err());
+    }
+}
+
+#[test]
+fn nothing_rests_on_a_file_that_changed_between_the_boots_read_and_its_sync() {
+    let mishaps: [fn(&Path); 2] = [
+        |path| fs::remove_file(path).unwrap(),
+        |path| fs::write(path, [[0; 50], [1; 50]].concat()).unwrap(),
+    ];
+    for mishap in mishaps {
+        let dir = tempfile::tempdir().unwrap();
+        let (_old, new, sync) = two_instances(dir.path(), &[]);
+        mishap(&dir.path().join(log(10).to_string()));
+        assert!(new.perform(sync).and_then(|_| new.perform(append(log(30), 0))).is_err());
+    }
 }

@@ -163,9 +163,9 @@ impl Directory {
                 self.write(file, offset as usize, bytes);
                 owed = Owed::Append { file, end, created: offset == 0 };
             }
-            DiskOp::Sync(files) => owed = Owed::Sync(files),
-            // This disk writes no zeros ahead.
-            DiskOp::Trim { .. } => {}
+            DiskOp::Sync(files) => owed = Owed::Sync(files.names()),
+            // This disk writes no zeros ahead, and puts off each repair until the next append.
+            DiskOp::Trim { .. } | DiskOp::Repair => {}
             DiskOp::Remove(files) => {
                 self.removed.extend(files.iter().filter_map(|file| self.files.remove_entry(file)));
                 self.syncs_since_removal = 0;
@@ -271,7 +271,7 @@ mod tests {
     use rand::SeedableRng;
     use rand::rngs::SmallRng;
     use std::collections::BTreeSet;
-    use tallyguard_sdk::FileKind;
+    use tallyguard_sdk::{BootFiles, FileKind, Fingerprint};
 
     const LOG: FileName = FileName { counter: 1, kind: FileKind::Log };
 
@@ -305,7 +305,9 @@ mod tests {
         let left = survivals(|disk| {
             disk.finish(append(disk, 0, b"s"));
             assert!(disk.fail(append(disk, 1, b"a"), FailedSync::Data).unwrap().is_err());
-            assert!(disk.finish(disk.start(DiskOp::Sync(vec![LOG]))).unwrap().is_ok());
+            let verified = vec![(LOG, Fingerprint::of(&b"sa"[..]).unwrap())];
+            let synced = BootFiles { verified, unfinished: Vec::new() };
+            assert!(disk.finish(disk.start(DiskOp::Sync(synced))).unwrap().is_ok());
             disk.finish(append(disk, 2, b"b"));
             assert!(disk.snapshot().shows(b"sab"));
         });
@@ -324,7 +326,7 @@ mod tests {
         assert_eq!(survivals(remove), [None, Some(b"a".to_vec())].into());
         let left = survivals(|disk| {
             remove(disk);
-            disk.finish(disk.start(DiskOp::Sync(Vec::new())));
+            disk.finish(disk.start(DiskOp::Sync(BootFiles::default())));
         });
         assert_eq!(left, [None].into());
     }

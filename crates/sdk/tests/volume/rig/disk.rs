@@ -2,8 +2,9 @@
 
 use rand::{Rng, rngs::StdRng};
 use std::collections::BTreeMap;
+use std::io;
 use tallyguard_sdk::testbed::Files;
-use tallyguard_sdk::{DiskOp, FileName};
+use tallyguard_sdk::{DiskOp, DiskReply, DiskResult, FileName, Fingerprint};
 
 #[derive(Clone, Default)]
 pub struct CachedDisk {
@@ -12,8 +13,10 @@ pub struct CachedDisk {
     /// Where each file starts to hold bytes whose writeback failed. As on Linux, they stay readable,
     /// and later syncs succeed without writing them.
     lost_from: BTreeMap<FileName, usize>,
-    /// The files of a boot whose sync failed, which the next append must write afresh.
+    /// The files of a boot whose sync failed, which must be written afresh before the next append.
     doubted: Vec<FileName>,
+    /// What the last boot verified.
+    verified: Vec<(FileName, Fingerprint)>,
 }
 
 /// Which of an operation's syncs fails.
@@ -29,16 +32,47 @@ impl CachedDisk {
         Self { visible, ..Self::default() }
     }
 
-    /// The syncs that `op` promises, once its changes are visible.
-    pub fn sync_for(&mut self, op: &DiskOp) {
+    /// The syncs that `op` promises, once its changes are visible and it has given `result`.
+    pub fn sync_for(&mut self, op: &DiskOp, result: DiskResult) -> DiskResult {
         match op {
             DiskOp::Append { file, offset, .. } => {
-                let doubted = std::mem::take(&mut self.doubted);
-                self.lost_from.retain(|file, _| !doubted.contains(file));
-                self.sync(&[&doubted[..], &[*file]].concat(), *offset == 0);
+                self.write_afresh()?;
+                self.sync(&[*file], *offset == 0);
             }
-            DiskOp::Sync(files) => self.sync(files, true),
+            DiskOp::Repair => self.write_afresh()?,
+            DiskOp::Sync(files) => {
+                self.verified.clone_from(&files.verified);
+                self.sync(&files.names(), true);
+                if !self.doubted.is_empty() {
+                    return Ok(DiskReply::Doubted);
+                }
+            }
             _ => {}
+        }
+        result
+    }
+
+    fn write_afresh(&mut self) -> io::Result<()> {
+        if self.doubted.is_empty() {
+            return Ok(());
+        }
+        for (file, read) in &self.verified {
+            let Some(bytes) = self.visible.0.get(file) else { continue };
+            if Fingerprint::of(&bytes[..read.length() as usize])? != *read {
+                return Err(io::Error::other("the file no longer holds what the boot read"));
+            }
+        }
+        let doubted = std::mem::take(&mut self.doubted);
+        self.lost_from.retain(|file, _| !doubted.contains(file));
+        self.sync(&doubted, true);
+        Ok(())
+    }
+
+    /// The cache drops the pages whose writeback failed, and reads give what the disk holds.
+    pub fn evict(&mut self) {
+        for (file, lost_from) in &self.lost_from {
+            let lost = self.visible.0.get_mut(file).and_then(|bytes| bytes.get_mut(*lost_from..));
+            lost.unwrap_or_default().fill(0);
         }
     }
 
@@ -46,16 +80,16 @@ impl CachedDisk {
     pub fn fail_sync_for(&mut self, op: &DiskOp, failed: FailedSync) -> bool {
         let files = match op {
             DiskOp::Append { file, offset, .. } if failed == FailedSync::Data || *offset == 0 => {
-                std::slice::from_ref(file)
+                vec![*file]
             }
             DiskOp::Sync(files) => {
-                self.doubted.extend(files);
-                files
+                self.doubted.extend(files.names());
+                files.names()
             }
             _ => return false,
         };
         if failed == FailedSync::Data {
-            for file in files {
+            for file in &files {
                 let synced = self.durable.0.get(file).map_or(0, Vec::len);
                 self.lost_from.entry(*file).or_insert(synced);
             }

@@ -208,8 +208,7 @@ impl Rig {
                     }
                     _ => {}
                 }
-                disk.sync_for(&op);
-                program.instance.disk_done(lane, result);
+                program.instance.disk_done(lane, disk.sync_for(&op, result));
             }
         }
     }
