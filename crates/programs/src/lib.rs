@@ -19,7 +19,7 @@ pub type EntryPoint = fn() -> ExitCode;
 
 const SAMPLES: [(&str, EntryPoint); 4] = [
     ("kv", || serve::main(kv::answer)),
-    ("limiter", || serve::main(limiter::answer)),
+    ("limiter", || serve::main(limiter::program())),
     ("sql", || serve::main(sql::program())),
     ("vault", || serve::main(vault::answer)),
 ];

@@ -75,7 +75,7 @@ fn serve<R: DeserializeOwned>(
 
     let ((made, answers), (release, released)) = (mpsc::channel(), mpsc::channel());
     let made = Arc::new(Mutex::new(made));
-    report_recovery(&volume, Arc::downgrade(&made));
+    report_ending(&volume, Arc::downgrade(&made));
     let reader = std::thread::spawn(move || {
         make_calls(|request| program(&volume, request), &made, &released).map(|()| volume)
     });
@@ -88,11 +88,12 @@ fn serve<R: DeserializeOwned>(
     Ok(ended)
 }
 
-/// Ends a program that is idle when its cell is recovered, with a last line that says why.
-fn report_recovery(volume: &Volume, made: Weak<Mutex<Sender<PendingAnswer>>>) {
+/// Ends a program that is idle when its instance ends, with a last line that says why.
+fn report_ending(volume: &Volume, made: Weak<Mutex<Sender<PendingAnswer>>>) {
     let ending = volume.ended().without_asking();
     std::thread::spawn(move || {
-        if let (error @ Error::Recovered, Some(made)) = (ending.wait(), made.upgrade()) {
+        let error = ending.wait();
+        if let Some(made) = made.upgrade().filter(|_| error != Error::Closed) {
             // The writer may have ended already, on an answer with the same error.
             let _ = made.lock().map(|made| made.send(PendingAnswer::ready(Err(error))));
         }
@@ -172,4 +173,24 @@ pub fn write_line(output: &mut impl Write, ok: bool, fields: Value) -> io::Resul
     }
     serde_json::to_writer(&mut *output, &Line { ok, fields })?;
     output.write_all(b"\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Duration;
+    use tallyguard_sdk::testbed::{MemoryDisk, MemoryMesh};
+
+    #[test]
+    fn an_instance_that_finds_itself_fenced_ends_the_program_with_no_request() {
+        let (mesh, disk) = (MemoryMesh::new(0), MemoryDisk::default());
+        let (idle, (made, answers)) = (mesh.open("v", &disk).unwrap(), mpsc::channel());
+        let made = Arc::new(Mutex::new(made));
+        report_ending(idle.pipelined(), Arc::downgrade(&made));
+        let _successor = mesh.open("v", &disk).unwrap();
+        // It asks the mesh once, as it does on hearing of another cell's recovery.
+        drop(idle.pipelined().usage());
+        let last = answers.recv_timeout(Duration::from_secs(60)).unwrap();
+        assert_eq!(pollster::block_on(last.fields), Err(Error::Fenced));
+    }
 }

@@ -6,6 +6,7 @@ use rusqlite::limits::Limit;
 use rusqlite::types::{Value as SqlValue, ValueRef};
 use rusqlite::{Connection, Statement, params_from_iter};
 use serde::Deserialize;
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use tallyguard_sdk::{Error, Volume};
 use tallyguard_sqlite::{Error as SqlError, Pipelined};
@@ -16,15 +17,24 @@ const MAX_BYTES: usize = 16 << 20;
 /// What each value and each row counts for, beside its bytes.
 const OVERHEAD: usize = size_of::<Value>();
 
+/// Not a tagged enum, for which serde would parse the numbers before this program saw their text.
 #[derive(Deserialize)]
-#[serde(tag = "op", rename_all = "snake_case", deny_unknown_fields)]
-pub enum Request {
-    Execute { sql: String, params: Option<Vec<Value>> },
+#[serde(deny_unknown_fields)]
+pub struct Request {
+    op: Op,
+    sql: String,
+    params: Option<Vec<Box<RawValue>>>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Op {
+    Execute,
 }
 
 pub fn program() -> impl FnMut(&Volume, Request) -> PendingAnswer {
     let mut opened = None;
-    move |volume, Request::Execute { sql, params }| {
+    move |volume, Request { op: Op::Execute, sql, params }| {
         let db = match opened.take().map_or_else(|| open(volume), Ok) {
             Ok(db) => opened.insert(db),
             Err(error) => return PendingAnswer::ready(Err(as_failure(error))),
@@ -51,14 +61,14 @@ fn open(volume: &Volume) -> Result<Pipelined, SqlError> {
 fn execute(
     db: &Connection,
     sql: &str,
-    params: Vec<Value>,
+    params: Vec<Box<RawValue>>,
     bytes: &mut usize,
 ) -> Result<Vec<Value>, SqlError> {
     // SQLite would stop at the zero, and run only what comes before it.
     if sql.contains('\0') {
         return Err(Error::BadRequest("the statement has a zero byte".into()).into());
     }
-    let params = params.into_iter().map(to_sql).collect::<Result<Vec<_>, _>>()?;
+    let params = params.iter().map(|param| to_sql(param.get())).collect::<Result<Vec<_>, _>>()?;
     let mut statement = db.prepare_cached(sql)?;
     let may_write_and_overflow = !statement.readonly()
         && statement.column_count() > 0
@@ -100,18 +110,20 @@ fn collect(
     Ok(collected)
 }
 
-fn to_sql(param: Value) -> Result<SqlValue, Error> {
-    let value = match param {
-        Value::Null => Some(SqlValue::Null),
-        Value::Bool(truth) => Some(truth.into()),
-        Value::Number(number) if number.is_f64() => number.as_f64().map(SqlValue::Real),
-        Value::Number(number) => number.as_i64().map(SqlValue::Integer),
-        Value::String(text) => Some(text.into()),
-        Value::Object(blob) if blob.len() == 1 => {
+fn to_sql(param: &str) -> Result<SqlValue, Error> {
+    let value = match serde_json::from_str(param) {
+        Ok(Value::Null) => Some(SqlValue::Null),
+        Ok(Value::Bool(truth)) => Some(truth.into()),
+        Ok(Value::String(text)) => Some(text.into()),
+        Ok(Value::Object(blob)) if blob.len() == 1 => {
             let digits = blob.get("hex").and_then(Value::as_str);
             digits.and_then(|digits| hex::decode(digits).ok()).map(SqlValue::Blob)
         }
-        _ => None,
+        // `serde_json` would round a large integer, and miss the nearest double.
+        _ if param.contains(['.', 'e', 'E']) => {
+            param.parse().ok().filter(|real: &f64| real.is_finite()).map(SqlValue::Real)
+        }
+        _ => param.parse().ok().map(SqlValue::Integer),
     };
     let kinds = r#"null, a boolean, a 64-bit number, a string or {"hex": "00ff"}"#;
     value.ok_or_else(|| Error::BadRequest(format!("a parameter is {kinds}")))

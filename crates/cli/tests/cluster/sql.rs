@@ -76,6 +76,28 @@ fn values_keep_their_types_and_a_bad_request_changes_nothing() {
 }
 
 #[test]
+fn a_number_is_stored_as_it_was_sent_or_is_refused() {
+    let mesh = Dev::start(&["--nodes", "3"]);
+    let mut sql = launch(&mesh, &mesh.scratch("disk")).booted();
+    // As text, since the test's own parser would round them too.
+    let mut echo = |number: &str| {
+        let line = format!(r#"{{"op": "execute", "sql": "select ?", "params": [ {number} ]}}"#);
+        sql.process.write_line(&line);
+        sql.process.read_line().unwrap()
+    };
+    let mut dice = SmallRng::seed_from_u64(1);
+    let reals = (0..500).map(|_| dice.random::<f64>() * 1000.0);
+    for real in reals.chain([939_167_018_948.586_5, f64::MAX, 5e-324, 1e20]) {
+        let number = json!(real).to_string();
+        assert_eq!(echo(&number).trim(), format!(r#"{{"ok":true,"rows":[[{number}]]}}"#));
+    }
+    for number in ["18446744073709551617", "100000000000000000001", "-9223372036854775809", "1e999"]
+    {
+        assert!(echo(number).contains("bad_request"), "{number}");
+    }
+}
+
+#[test]
 fn a_replaced_instance_answers_nothing_even_inside_a_transaction_and_an_old_disk_is_refused() {
     let (mesh, disk) = (Dev::start(&["--nodes", "3"]), |mesh: &Dev| mesh.scratch("disk"));
     let mut first = launch(&mesh, &disk(&mesh)).booted();
