@@ -96,6 +96,11 @@ impl FailureDetector {
         self.me
     }
 
+    /// The time of the last review.
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
     pub fn link_up(&mut self, peer: Peer) {
         self.contacts.insert(peer.member, Contact { peer, is_insider: false, heartbeat: None });
     }

@@ -82,6 +82,15 @@ impl<T> Member<T> {
                 let why = "the cell cannot do that yet; upgrade every node, spares too";
                 return Some(AdminReply::Refused(why.into()));
             }
+            Ok((Body::Order(vetted), _))
+                if self.order_turns.must_wait(
+                    &vetted.signed,
+                    self.state_machine.state(),
+                    failure_detector.now(),
+                ) =>
+            {
+                return Some(AdminReply::NotLeader);
+            }
             Ok((body, pending_reply)) => {
                 self.admin_proposals.propose(&mut self.consensus, &body, ticket, pending_reply)
             }

@@ -20,23 +20,24 @@ impl HaltChallenge {
         Self { seed: entropy.derive("tallyguard halt seed", &[]), issued: 0, current: None }
     }
 
-    /// For the roots. It changes when the cell takes an order, which is how they withdraw theirs.
-    pub fn for_roots(&self, next_order: u64, host_time: Duration) -> Hash {
-        let situation = [next_order, host_time.as_secs() / HOUR.as_secs()].map(u64::to_le_bytes);
+    /// For the roots. It changes with each order of an unlimited key, which is how they withdraw theirs.
+    pub fn for_roots(&self, orders_mark: [u64; 2], host_time: Duration) -> Hash {
+        let hour = host_time.as_secs() / HOUR.as_secs();
+        let situation = [orders_mark[0], orders_mark[1], hour].map(u64::to_le_bytes);
         Hash(*self.seed.derive("tallyguard root halt challenge", situation.as_flattened()).expose())
     }
 
-    /// Whether any of `challenges` was issued to the roots within a day, and since the last order.
+    /// Whether any of `challenges` was issued to the roots within a day, and since the last such order.
     ///
     /// A host that stops its clock keeps an order alive only for its own node, which it could kill.
     pub fn is_fresh_for_roots(
         &self,
         challenges: &[Hash],
-        next_order: u64,
+        orders_mark: [u64; 2],
         host_time: Duration,
     ) -> bool {
         let mut times = (0..=HOURS_TO_SIGN).filter_map(|hours| host_time.checked_sub(hours * HOUR));
-        times.any(|then| challenges.contains(&self.for_roots(next_order, then)))
+        times.any(|then| challenges.contains(&self.for_roots(orders_mark, then)))
     }
 
     /// For a signing key. Every caller gets the same challenge until it expires, so none can void another's order.

@@ -16,21 +16,28 @@ impl<T> Node<T> {
     }
 
     pub(super) fn root_halt_challenge(&self) -> Option<Hash> {
+        Some(self.halt_challenge.for_roots(self.orders_mark()?, self.host_time))
+    }
+
+    fn orders_mark(&self) -> Option<[u64; 2]> {
         let (_, state) = self.stage.cell()?;
-        Some(self.halt_challenge.for_roots(state.next_order(), self.host_time))
+        Some(match &self.stage {
+            NodeStage::Member(me) => me.order_turns.mark_of_unlimited_orders(state),
+            _ => [state.next_order(), 0],
+        })
     }
 
     pub(super) fn vet_halt_by_roots(&self, order: &Signed<RootHalt>) -> Result<CellId, String> {
         let RootHalt { cell, challenges } =
             self.authority().verify(order).map_err(|why| why.to_string())?;
-        let is_fresh = self.stage.cell().is_some_and(|(_, state)| {
-            self.halt_challenge.is_fresh_for_roots(challenges, state.next_order(), self.host_time)
+        let is_fresh = self.orders_mark().is_some_and(|mark| {
+            self.halt_challenge.is_fresh_for_roots(challenges, mark, self.host_time)
         });
         if is_fresh || Bug::RootHaltNeverExpires.is_planted() {
             return Ok(*cell);
         }
         Err("the halt order has expired: since it was drafted, a day has passed, this node has \
-             restarted or the cell has taken an order"
+             restarted or the cell has taken an order from an unlimited key"
             .into())
     }
 
