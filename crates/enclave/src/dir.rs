@@ -94,7 +94,17 @@ impl Dir {
 
     /// Opens the directory afresh, so that it shares no flags or offset with the host's copy.
     pub fn from_fd(handed: OwnedFd) -> io::Result<Self> {
+        Self::check_handed(handed.as_fd())?;
         Self::new(rustix::fs::openat(handed, ".", DIRECTORY, Mode::empty())?)
+    }
+
+    /// Refuses `O_PATH`, with which a host can name a directory that it has no right to open.
+    pub fn check_handed(handed: BorrowedFd) -> io::Result<()> {
+        if rustix::fs::fcntl_getfl(handed)?.contains(OFlags::PATH) {
+            let why = "the directory that was handed over is not open for reading";
+            return Err(io::Error::new(ErrorKind::PermissionDenied, why));
+        }
+        Ok(())
     }
 
     fn new(fd: OwnedFd) -> io::Result<Self> {

@@ -64,18 +64,24 @@ impl RestartCheck {
         };
         let (machine, cell) = read_mesh().map_err(|why| (RestartObstacle::MeshDirectory, why))?;
         check_image(&cell, &job.manifest, &job.image, &mut self.measurer)
-            .and_then(|()| check_floors(&job.manifest, process))
             .map_err(|why| (RestartObstacle::Manifest, why))?;
-        tallyguard_platform::ping(machine, PLATFORM_TIMEOUT)
-            .map_err(|why| (RestartObstacle::Platform, why.into()))
+        let platform_floor = tallyguard_platform::ping(machine, PLATFORM_TIMEOUT)
+            .map_err(|why| (RestartObstacle::Platform, why.into()))?;
+        check_floors(&job.manifest, process, platform_floor)
+            .map_err(|why| (RestartObstacle::Manifest, why))
     }
 }
 
 /// The cell raises no floor above a running node, so it is asked only about a lower manifest.
-fn check_floors(path: &Path, process: &NodeProcess) -> Result<()> {
+fn check_floors(path: &Path, process: &NodeProcess, platform_floor: u32) -> Result<()> {
     let level = |it: &SignedManifest| (it.unverified().security_version, it.signer_serial());
     let ((version, serial), running) =
         (level(&SignedManifest::load(path)?), level(&process.launched.manifest));
+    if serial < platform_floor {
+        return Err(invalid!(
+            "{path:?} has key serial {serial}, and the platform's signer floor is {platform_floor}"
+        ));
+    }
     let is_lower = version < running.0 || serial < running.1;
     match is_lower.then(|| process.status()?.view).flatten() {
         Some(cell) if version < cell.node_floor || serial < cell.signer_floor => Err(invalid!(

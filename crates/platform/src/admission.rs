@@ -1,47 +1,113 @@
-//! Bounds what hosts can make the platform hold by starting requests that they never finish.
+//! Bounds what each user can make the platform hold before a launch is approved.
+//!
+//! A request brings open files, and a user can make reading or closing those take for ever. So no
+//! user ever waits for another's requests.
 
-use std::collections::VecDeque;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::process::Uid;
+use std::collections::{HashMap, VecDeque};
+use std::io;
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, Weak};
+use std::time::Duration;
 
 /// Each may hold a thread, a few files and one message of 1 MiB.
-const MAX_UNREAD: usize = 32;
+const MAX_PENDING: usize = 32;
+/// How long the listener waits for one of a user's requests to end, once for each that does.
+const PATIENCE: Duration = Duration::from_millis(50);
 
-/// The connections whose request has not been read in full, oldest first.
 #[derive(Default)]
-pub(crate) struct Unread {
-    hosts: Mutex<VecDeque<Arc<UnixStream>>>,
+pub(crate) struct Admission(HashMap<Uid, Weak<User>>);
+
+#[derive(Default)]
+struct User {
+    pending: Mutex<Pending>,
     has_room: Condvar,
+    measuring: Mutex<()>,
 }
 
-/// One connection's place among the [`Unread`], until it is dropped.
+#[derive(Default)]
+struct Pending {
+    count: usize,
+    /// The connections whose request has not been read in full, oldest first.
+    unread: VecDeque<Arc<UnixStream>>,
+    is_stuck: bool,
+}
+
+/// One connection's place among its user's, until it is dropped.
 pub(crate) struct Place {
-    unread: Arc<Unread>,
-    host: Arc<UnixStream>,
+    /// It is dropped first, since closing it can take for ever too.
+    pub host: Arc<UnixStream>,
+    user: Counted,
 }
 
-impl Unread {
-    /// Cuts the oldest if there is no room, so that hosts which dawdle keep nobody out.
-    /// An honest host that is cut asks again.
-    pub fn admit(self: &Arc<Self>, host: Arc<UnixStream>) -> Place {
-        let mut hosts = self.hosts();
-        while hosts.len() >= MAX_UNREAD {
-            hosts[0].shutdown(Shutdown::Both).ok();
-            hosts = self.has_room.wait(hosts).expect("no holder of the lock panics");
+struct Counted(Arc<User>);
+
+impl Admission {
+    /// Cuts the user's oldest unread request if there is no room, so that hosts which dawdle keep
+    /// nobody out. It refuses if that makes no room. An honest host
+    /// that is cut or refused asks again.
+    pub fn admit(&mut self, uid: Uid, host: UnixStream) -> Result<Place, UnixStream> {
+        self.0.retain(|_, user| user.strong_count() > 0);
+        let user = self.0.get(&uid).and_then(Weak::upgrade).unwrap_or_default();
+        self.0.insert(uid, Arc::downgrade(&user));
+
+        let (mut pending, is_full) = (user.pending(), |it: &mut Pending| it.count >= MAX_PENDING);
+        if is_full(&mut pending) {
+            pending.unread.front().map(|oldest| oldest.shutdown(Shutdown::Both));
+            let patience = if pending.is_stuck { Duration::ZERO } else { PATIENCE };
+            let waited = user.has_room.wait_timeout_while(pending, patience, is_full);
+            pending = waited.expect("no holder of the lock panics").0;
         }
-        hosts.push_back(host.clone());
-        Place { unread: self.clone(), host }
+        pending.is_stuck = is_full(&mut pending);
+        if pending.is_stuck {
+            return Err(host);
+        }
+        let host = Arc::new(host);
+        pending.count += 1;
+        pending.unread.push_back(host.clone());
+        drop(pending);
+        Ok(Place { host, user: Counted(user) })
+    }
+}
+
+impl User {
+    fn pending(&self) -> MutexGuard<'_, Pending> {
+        self.pending.lock().expect("no holder of the lock panics")
+    }
+}
+
+impl Place {
+    /// From now on the connection is not cut to make room.
+    pub fn mark_read(&self) {
+        self.user.0.pending().unread.retain(|host| !Arc::ptr_eq(host, &self.host));
     }
 
-    fn hosts(&self) -> MutexGuard<'_, VecDeque<Arc<UnixStream>>> {
-        self.hosts.lock().expect("no holder of the lock panics")
+    /// A user's files are measured one at a time, which bounds the memory, and lets a storm of
+    /// launches measure each image once. It fails if the host has given up meanwhile.
+    pub fn await_turn_to_measure(&self) -> io::Result<MutexGuard<'_, ()>> {
+        let turn = self.user.0.measuring.lock().expect("measuring does not panic");
+        let mut host = [PollFd::new(&*self.host, PollFlags::empty())];
+        poll(&mut host, Some(&Timespec::default()))?;
+        match host[0].revents().contains(PollFlags::HUP) {
+            true => Err(io::Error::other("the host gave up waiting")),
+            false => Ok(turn),
+        }
     }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
-        self.unread.hosts().retain(|host| !Arc::ptr_eq(host, &self.host));
-        self.unread.has_room.notify_one();
+        self.mark_read();
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        let mut pending = self.0.pending();
+        pending.count -= 1;
+        pending.is_stuck = false;
+        self.0.has_room.notify_one();
     }
 }

@@ -1,7 +1,8 @@
 //! The host's side: asking for a launch, and steering the process that results.
 
 use crate::messages::{
-    Exited, FurtherFile, LaunchError, LaunchReply, LaunchRequest, ProcessHandle, address,
+    Exited, FurtherFile, LaunchError, LaunchReply, LaunchRequest, ProcessHandle, SignerFloor,
+    address,
 };
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
@@ -71,8 +72,8 @@ pub fn launch(machine: PublicKey, launch: LaunchSpec) -> Result<Running, LaunchE
     }
 }
 
-/// Whether the platform of `machine` runs here, and answers.
-pub fn ping(machine: PublicKey, timeout: Duration) -> Result<(), LaunchError> {
+/// Whether the platform of `machine` runs here, and answers. It gives its signer floor, or else zero.
+pub fn ping(machine: PublicKey, timeout: Duration) -> Result<u32, LaunchError> {
     knock(machine, Instant::now() + timeout).map_err(|error| explain(machine, error))
 }
 
@@ -84,11 +85,13 @@ fn explain(machine: PublicKey, error: io::Error) -> LaunchError {
     }
 }
 
-/// A platform that runs hangs up on an empty request.
-fn knock(machine: PublicKey, deadline: Instant) -> io::Result<()> {
-    let mut platform = connect(machine, deadline)?;
+fn knock(machine: PublicKey, deadline: Instant) -> io::Result<u32> {
+    let platform = connect(machine, deadline)?;
     platform.shutdown(Shutdown::Write)?;
-    io::copy(&mut platform, &mut io::sink()).map(drop)
+    match channel::receive(&platform) {
+        Err(why) if channel::is_hang_up(&why) => Ok(0),
+        answer => answer.map(|(SignerFloor(floor), [])| floor),
+    }
 }
 
 fn ask(

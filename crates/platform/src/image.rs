@@ -108,13 +108,26 @@ impl Images {
         Self { cache: Mutex::default(), mode: 0o444 }
     }
 
-    /// A sealed copy of `offered`, if that is the image that was `signed`.
-    pub fn admit(&self, offered: &File, signed: Hash) -> Result<Arc<File>, LaunchError> {
+    /// A sealed copy of `offered`, if that is the image that was `signed`. Unless that is known
+    /// already, it holds what `await_turn` returns while it measures.
+    pub fn admit<T>(
+        &self,
+        offered: &File,
+        signed: Hash,
+        await_turn: impl FnOnce() -> io::Result<T>,
+    ) -> Result<Arc<File>, LaunchError> {
         let source = stamp(offered)?;
-        // Held while measuring, so that a storm of launches measures each image once.
-        let mut cache = self.cache.lock().expect("measuring does not panic");
-        if let Some(hit) = cache.iter().find(|it| (it.hash, it.source) == (signed, source)) {
-            return Ok(hit.sealed.clone());
+        let cache = || self.cache.lock().expect("no holder of the lock panics");
+        let cached = || {
+            let is_it = |it: &&Measured| (it.hash, it.source) == (signed, source);
+            cache().iter().find(is_it).map(|hit| hit.sealed.clone())
+        };
+        if let Some(hit) = cached() {
+            return Ok(hit);
+        }
+        let _turn = await_turn()?;
+        if let Some(hit) = cached() {
+            return Ok(hit);
         }
         let sealed = Arc::new(seal(offered, self.mode)?);
         // The copy is measured, not the host's file, which can change at any time.
@@ -122,6 +135,7 @@ impl Images {
         if found != signed {
             return Err(LaunchError::WrongImage { signed, found });
         }
+        let mut cache = cache();
         cache.push_front(Measured { hash: signed, source, sealed: sealed.clone() });
         cache.truncate(CACHED_IMAGES);
         Ok(sealed)
@@ -139,7 +153,7 @@ mod tests {
         std::fs::write(&source, "genuine").unwrap();
         let (images, signed) = (Images::executable(), measure(source.path()).unwrap());
         assert_eq!(signed, Hash::of_image(b"genuine"));
-        let admit = || images.admit(&source.reopen().unwrap(), signed);
+        let admit = || images.admit(&source.reopen().unwrap(), signed, || Ok(()));
         let sealed = admit().unwrap();
         assert!(Arc::ptr_eq(&sealed, &admit().unwrap()));
         assert!(sealed.write_at(b"G", 0).is_err());
@@ -149,6 +163,19 @@ mod tests {
         let mut kept = [0; 32];
         let length = sealed.read_at(&mut kept, 0).unwrap();
         assert_eq!(&kept[..length], b"genuine");
+    }
+
+    #[test]
+    fn a_known_image_is_admitted_while_another_waits_to_be_measured() {
+        let (images, own) = (Images::readable(), || File::open(OWN_IMAGE).unwrap());
+        let signed = measure(OWN_IMAGE.as_ref()).unwrap();
+        images.admit(&own(), signed, || Ok(())).unwrap();
+        let gave_up = || Err::<(), _>(io::Error::other("gave up"));
+        let waiting =
+            || images.admit(&own(), signed, gave_up).map_err(io::Error::other).and(gave_up());
+        let wrong = images.admit(&own(), Hash([0; 32]), waiting);
+        assert_eq!(wrong.unwrap_err(), LaunchError::Io("gave up".into()));
+        images.admit(&own(), signed, gave_up).unwrap();
     }
 
     #[test]

@@ -1,11 +1,9 @@
-//! How the operating system keeps host-role code from key files and from enclaves' memory.
+//! How the operating system keeps hosts, and limited keys' enclaves, from key files and from
+//! enclaves' memory.
 
-use crate::image;
+use crate::filter::Filter;
 use crate::sys::{self, PreExecStep};
-use landlock::{
-    ABI, Access, AccessFs, PathBeneath, PathFd, Ruleset, RulesetAttr, RulesetCreated,
-    RulesetCreatedAttr, path_beneath_rules,
-};
+use crate::{image, sandbox};
 use rustix::net::sockopt::socket_peercred;
 use rustix::process::{Gid, Pid, Uid, geteuid, getpid};
 use rustix::thread::{CapabilitySet, capabilities};
@@ -13,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::process::Command;
@@ -21,29 +19,8 @@ use std::sync::Arc;
 
 /// `nobody`, user and group.
 const HOST_USER: u32 = 65_534;
-/// The real user of every enclave. Debian and systemd give this number to no account.
+/// The real user of an unconfined enclave. Debian and systemd give this number to no account.
 const ENCLAVE_USER: u32 = 65_533;
-
-/// What a sandboxed host may read: enough to load libraries, resolve names and count cores.
-const READABLE: &[&str] = &[
-    "/dev/urandom",
-    "/etc/gai.conf",
-    "/etc/host.conf",
-    "/etc/hosts",
-    "/etc/ld.so.cache",
-    "/etc/nsswitch.conf",
-    "/etc/resolv.conf",
-    "/lib",
-    "/lib64",
-    "/nix/store",
-    "/proc",
-    "/sys",
-    "/usr/lib",
-    "/usr/lib64",
-    "/usr/local/lib",
-];
-/// Older kernels enforce what they know of it. The first version already covers reads and tracing.
-const LANDLOCK: ABI = ABI::V9;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Isolation {
@@ -57,24 +34,39 @@ pub enum Isolation {
 impl Isolation {
     /// What this process can use. With neither, nothing may start.
     pub fn detect() -> io::Result<Self> {
-        if can_change_users() { Ok(Self::Users) } else { sandbox(None).map(|_| Self::Landlock) }
-    }
-
-    /// Refuses a place for secrets that the sandbox leaves readable.
-    pub(crate) fn check_hides(self, secrets: &Path) -> io::Result<()> {
-        let secrets = secrets.canonicalize()?;
-        match READABLE.iter().find(|open| self == Self::Landlock && secrets.starts_with(open)) {
-            Some(open) => Err(io::Error::other(format!("hosts can read {open}; move the file"))),
-            None => Ok(()),
+        if can_change_users() {
+            Ok(Self::Users)
+        } else {
+            host_ruleset(None).map(|_| Self::Landlock)
         }
     }
 
     /// Makes `enclave` reach files with the rights of the `host` that asked for it, and no more.
+    ///
+    /// Whoever holds a limited key chooses the image, and is trusted with no other volume. So if
+    /// `is_limited`, the enclave is confined as a relay is, with `dir` as its home.
     pub(crate) fn prepare(
         self,
         enclave: &mut Command,
         host: &UnixStream,
         dir: &OwnedFd,
+        is_limited: bool,
+    ) -> io::Result<()> {
+        self.choose_user(enclave, host, dir, is_limited)?;
+        if is_limited {
+            let why = "a limited key's programs need a kernel with Landlock (Linux 5.13 or later)";
+            let ruleset = sandbox::ruleset(Some(dir.as_fd()))?;
+            confine(enclave, PreExecStep::Landlock(ruleset.ok_or_else(|| io::Error::other(why))?))?;
+        }
+        Ok(())
+    }
+
+    fn choose_user(
+        self,
+        enclave: &mut Command,
+        host: &UnixStream,
+        dir: &OwnedFd,
+        is_confined: bool,
     ) -> io::Result<()> {
         let caller = socket_peercred(host)?;
         if self == Self::Landlock {
@@ -90,8 +82,9 @@ impl Isolation {
         } else {
             (caller.uid, caller.gid, sys::peer_groups(host)?)
         };
-        // No `NoNewPrivileges` here: under it, older kernels merge the two users at exec.
-        let real = Uid::from_raw(ENCLAVE_USER);
+        // Confinement needs `NoNewPrivileges`, under which older kernels would make the real user
+        // the effective one at exec. Its unreadable image still closes such an enclave to tracing.
+        let real = if is_confined { effective } else { Uid::from_raw(ENCLAVE_USER) };
         sys::before_exec(enclave, PreExecStep::Become { real, effective, group, groups });
         Ok(())
     }
@@ -99,9 +92,11 @@ impl Isolation {
 
 /// A command that runs `program` in the host's role: an agent, a gateway or an adversary.
 ///
-/// It cannot read key files or trace the platform and enclaves, and it dies with the thread that
-/// spawns it. `home`, which must hold no keys, becomes its working directory and its to write; name
-/// files there by relative paths, since it may not be able to enter the directories above.
+/// It cannot read key files, reach a terminal or a Unix socket, or act on another process, so it
+/// launches nothing. It dies with the thread that spawns it, and starts a session of its own, so do
+/// not give it a process group. `home`, which must hold no keys, becomes its working directory and
+/// its to write; name files there by relative paths, since it may not be able to enter the
+/// directories above.
 pub fn host_command(program: &Path, home: Option<&Path>) -> io::Result<Command> {
     host_command_under(getpid(), program, home)
 }
@@ -113,8 +108,11 @@ pub fn host_command_under(parent: Pid, program: &Path, home: Option<&Path>) -> i
     let copy = image::seal(&File::open(program)?, 0o555)?;
     let mut command = sys::command_for(Arc::new(copy));
     command.current_dir(home.unwrap_or(Path::new("/")));
-    let confine = match Isolation::detect()? {
-        Isolation::Landlock => PreExecStep::Landlock(sandbox(home)?),
+    let from_keys = match Isolation::detect()? {
+        Isolation::Landlock => {
+            let home = home.map(File::open).transpose()?;
+            PreExecStep::Landlock(host_ruleset(home.as_ref().map(AsFd::as_fd))?)
+        }
         Isolation::Users => {
             if let Some(home) = home {
                 std::os::unix::fs::chown(home, Some(HOST_USER), Some(HOST_USER))?;
@@ -123,10 +121,19 @@ pub fn host_command_under(parent: Pid, program: &Path, home: Option<&Path>) -> i
             PreExecStep::Become { real: user, effective: user, group, groups: Vec::new() }
         }
     };
-    sys::before_exec(&mut command, PreExecStep::NoNewPrivileges);
-    sys::before_exec(&mut command, confine);
+    sys::before_exec(&mut command, PreExecStep::NewSession);
+    sys::before_exec(&mut command, PreExecStep::KeepOnly(Vec::new()));
+    confine(&mut command, from_keys)?;
     sys::before_exec(&mut command, PreExecStep::DieWith(parent));
     Ok(command)
+}
+
+/// Has `command` take the step that keeps it `from_keys`, and closes the ways round that step.
+fn confine(command: &mut Command, from_keys: PreExecStep) -> io::Result<()> {
+    sys::before_exec(command, PreExecStep::NoNewPrivileges);
+    sys::before_exec(command, from_keys);
+    sys::before_exec(command, PreExecStep::Filter(Filter::new()?));
+    Ok(())
 }
 
 /// A command for trusted code, such as a platform, that dies with the thread that spawns it.
@@ -156,26 +163,12 @@ fn maps(map: &str, user: u32) -> bool {
     numbers.chunks_exact(3).any(|line| user.checked_sub(line[0]).is_some_and(|at| at < line[2]))
 }
 
-fn sandbox(home: Option<&Path>) -> io::Result<OwnedFd> {
-    let ruleset: Option<OwnedFd> = rules(home).map_err(io::Error::other)?.into();
-    ruleset.ok_or_else(|| {
+fn host_ruleset(home: Option<BorrowedFd>) -> io::Result<OwnedFd> {
+    sandbox::ruleset(home)?.ok_or_else(|| {
         io::Error::other(
             "nothing would keep the host from the keys: run as root, or on a kernel with \
              Landlock (Linux 5.13 or later)",
         )
-    })
-}
-
-fn rules(home: Option<&Path>) -> Result<RulesetCreated, Box<dyn std::error::Error + Send + Sync>> {
-    let everything = AccessFs::from_all(LANDLOCK);
-    let rules = Ruleset::default()
-        .handle_access(everything)?
-        .create()?
-        .add_rules(path_beneath_rules(READABLE, AccessFs::from_read(LANDLOCK)))?
-        .add_rules(path_beneath_rules(["/dev/null"], everything))?;
-    Ok(match home {
-        Some(home) => rules.add_rule(PathBeneath::new(PathFd::new(home)?, everything))?,
-        None => rules,
     })
 }
 

@@ -6,9 +6,11 @@
 
 mod admission;
 mod client;
+mod filter;
 mod image;
 mod isolation;
 mod messages;
+mod sandbox;
 mod secrets;
 mod server;
 pub mod shim;

@@ -38,6 +38,10 @@ impl FurtherFile {
     }
 }
 
+/// The answer to an empty request. Platforms up to release 0.3 only hang up.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SignerFloor(pub u32);
+
 /// The enclave's process id. After `Ok` come [`ProcessHandle`] and, in the end, [`Exited`].
 pub type LaunchReply = Result<u32, LaunchError>;
 

@@ -1,22 +1,24 @@
 //! The platform process: it checks each launch, has a shim start it, and hands it its credentials.
 
-use crate::admission::{Place, Unread};
+use crate::admission::{Admission, Place};
 use crate::image::Images;
 use crate::isolation::Isolation;
-use crate::messages::{FurtherFile, LaunchError, LaunchReply, LaunchRequest, address};
+use crate::messages::{FurtherFile, LaunchError, LaunchReply, LaunchRequest, SignerFloor, address};
+use crate::sandbox;
 use crate::secrets::MachineSecrets;
 use crate::shim::{OnExit, Shim, ShimJob};
+use rustix::net::sockopt::socket_peercred;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use tallyguard_enclave::channel;
 use tallyguard_enclave::stand_in::{Handover, Shielded, shield_memory};
+use tallyguard_enclave::{Dir, channel};
 use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::keys::Secret;
@@ -33,6 +35,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Server {
     listener: UnixListener,
     isolation: Isolation,
+    /// Where the secrets were read from, with no links in it.
+    secrets_path: PathBuf,
     authority: Authority,
     signer_floor: u32,
     machine: Machine,
@@ -53,13 +57,17 @@ impl Server {
     pub fn open(secrets: &Path) -> io::Result<Self> {
         shield_memory()?;
         let isolation = Isolation::detect()?;
-        isolation.check_hides(secrets)?;
+        let secrets_path = secrets.canonicalize()?;
+        if isolation == Isolation::Landlock {
+            sandbox::check_hides(&secrets_path, None)?;
+        }
         let secrets = MachineSecrets::load(secrets)?;
         let maximum = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
         Ok(Self {
             listener: listen(&SocketAddr::from_abstract_name(address(secrets.machine()))?)?,
             isolation,
+            secrets_path,
             authority: secrets.authority.clone(),
             signer_floor: 0,
             machine: secrets.into_machine(),
@@ -83,18 +91,22 @@ impl Server {
     }
 
     pub fn serve(self, on_exit: OnExit) -> ! {
-        let (server, unread) = (Arc::new(self), Arc::<Unread>::default());
+        let (server, mut admission) = (Arc::new(self), Admission::default());
         loop {
-            let attendant = server.listener.accept().and_then(|(host, _)| {
-                let (server, host) = (server.clone(), Arc::new(host));
-                let place = unread.admit(host.clone());
-                std::thread::Builder::new().spawn(move || {
-                    if let Err(error) = server.attend(host, place, on_exit) {
+            let taken = server.listener.accept().and_then(|(host, _)| {
+                let place = match admission.admit(socket_peercred(&host)?.uid, host) {
+                    Ok(place) => place,
+                    Err(refused) => return Shim::discard(refused),
+                };
+                let server = server.clone();
+                let attend = move || {
+                    if let Err(error) = server.attend(place, on_exit) {
                         tracing::debug!(%error, "a launch was cut off");
                     }
-                })
+                };
+                std::thread::Builder::new().spawn(attend).map(drop)
             });
-            if let Err(error) = attendant {
+            if let Err(error) = taken {
                 tracing::warn!(%error, "cannot take a launch request");
                 std::thread::sleep(BACK_OFF);
             }
@@ -102,15 +114,24 @@ impl Server {
     }
 
     /// The thread stays until the shim has gone: it must reap it, and may be what it dies with.
-    fn attend(&self, host: Arc<UnixStream>, place: Place, on_exit: OnExit) -> io::Result<()> {
+    fn attend(&self, place: Place, on_exit: OnExit) -> io::Result<()> {
+        let host = place.host.clone();
         host.set_read_timeout(Some(REQUEST_TIMEOUT))?;
         let (request, [image, files @ ..]): (LaunchRequest, [OwnedFd; 5]) =
-            channel::receive(&host)?;
+            match channel::receive(&host) {
+                Err(why) if channel::is_hang_up(&why) => {
+                    return channel::send(&host, &SignerFloor(self.signer_floor), &[]);
+                }
+                received => received?,
+            };
         let further = FurtherFile::receive_all(&host, request.manifest.unverified().files().len())?;
-        drop(place);
-        let approved = self.approve(request, &File::from(image), &further);
+        place.mark_read();
+        let approved =
+            self.approve(request, &File::from(image), &further, files[0].as_fd(), &place);
+        drop(further);
         match approved.and_then(|approved| Ok((approved, Shim::spawn(on_exit)?))) {
             Ok((approved, shim)) => {
+                drop(place);
                 let started = approved.start(&shim, host, files);
                 shim.wait().and(started)
             }
@@ -126,6 +147,8 @@ impl Server {
         request: LaunchRequest,
         image: &File,
         further: &[File],
+        dir: BorrowedFd,
+        place: &Place,
     ) -> Result<Approved, LaunchError> {
         let LaunchRequest { manifest, settings } = request;
         let untrusted = |why: Untrusted| LaunchError::Untrusted(why.to_string());
@@ -139,20 +162,37 @@ impl Server {
                 self.signer_floor
             )));
         }
+        let is_limited = manifest.delegation().limits.is_some();
         let credentials = self.machine.issue(manifest, Secret::random()).map_err(untrusted)?;
+        Dir::check_handed(dir)?;
+        if is_limited {
+            sandbox::check_hides(&self.secrets_path, Some(dir))?;
+        }
         let manifest = credentials.identity().manifest;
-        let admit = |(signed, offered)| self.admit_further(signed, offered);
+        let admit = |(signed, offered)| self.admit_further(signed, offered, place);
         let file_names = manifest.files().iter().map(|file| file.name.clone()).collect();
         Ok(Approved {
-            image: self.images.admit(image, manifest.image)?,
+            image: self.images.admit(image, manifest.image, || place.await_turn_to_measure())?,
             further: manifest.files().iter().zip(further).map(admit).collect::<Result<_, _>>()?,
-            job: ShimJob { isolation: self.isolation, args: manifest.args.clone(), file_names },
+            job: ShimJob {
+                isolation: self.isolation,
+                is_limited,
+                args: manifest.args.clone(),
+                file_names,
+            },
             handover: Handover { credentials, settings },
         })
     }
 
-    fn admit_further(&self, file: &MeasuredFile, offered: &File) -> Result<Arc<File>, LaunchError> {
-        self.further_files.admit(offered, file.hash).map_err(|error| match error {
+    fn admit_further(
+        &self,
+        file: &MeasuredFile,
+        offered: &File,
+        place: &Place,
+    ) -> Result<Arc<File>, LaunchError> {
+        let admitted =
+            self.further_files.admit(offered, file.hash, || place.await_turn_to_measure());
+        admitted.map_err(|error| match error {
             LaunchError::WrongImage { signed, found } => {
                 LaunchError::WrongFile { name: file.name.clone(), signed, found }
             }

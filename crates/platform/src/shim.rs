@@ -8,11 +8,11 @@ use crate::messages::{Exited, FurtherFile, LaunchReply, ProcessHandle};
 use crate::sys::{self, PreExecStep};
 use crate::{OWN_IMAGE, ignore_stray_signals};
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{Pid, PidfdFlags, getpid, pidfd_open};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::io;
+use std::net::Shutdown;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
@@ -36,6 +36,8 @@ pub enum OnExit {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ShimJob {
     pub isolation: Isolation,
+    /// A limited key signed the manifest.
+    pub is_limited: bool,
     pub args: Vec<String>,
     /// A [`FurtherFile`] follows for each.
     pub file_names: Vec<String>,
@@ -56,10 +58,26 @@ pub(crate) struct Shim {
 
 impl Shim {
     pub fn spawn(on_exit: OnExit) -> io::Result<Self> {
+        Self::holding(Stdio::null(), on_exit)
+    }
+
+    /// Closes a connection that may have files waiting in it. Closing a socket can wait for as long
+    /// as its maker chose, except in a process that is exiting; see `SO_LINGER` in socket(7).
+    pub fn discard(host: UnixStream) -> io::Result<()> {
+        host.shutdown(Shutdown::Both)?;
+        if rustix::io::ioctl_fionread(&host)? == 0 {
+            return Ok(());
+        }
+        let mut shim = Self::holding(OwnedFd::from(host).into(), OnExit::LeaveEnclaves)?;
+        shim.process.kill()?;
+        shim.wait()
+    }
+
+    fn holding(stdout: Stdio, on_exit: OnExit) -> io::Result<Self> {
         let (socket, its_end) = UnixStream::pair()?;
         let mut command = Command::new(OWN_IMAGE);
         command.arg0("tallyguard").arg(ARGUMENT).env_clear().current_dir("/");
-        command.stdin(OwnedFd::from(its_end)).stdout(Stdio::null()).stderr(Stdio::null());
+        command.stdin(OwnedFd::from(its_end)).stdout(stdout).stderr(Stdio::null());
         sys::before_exec(&mut command, PreExecStep::NewSession);
         if on_exit == OnExit::KillEnclaves {
             sys::before_exec(&mut command, PreExecStep::DieWith(getpid()));
@@ -122,7 +140,8 @@ fn spawn(
     let [image, dir, stdin, stdout, stderr] = files;
     let mut command = sys::command_for(Arc::new(File::from(image)));
     // The enclave inherits the sealed copies, and reaches them by paths that no host can change.
-    further.iter().try_for_each(|file| fcntl_setfd(file, FdFlags::empty()))?;
+    let copies = further.iter().map(AsRawFd::as_raw_fd).collect();
+    sys::before_exec(&mut command, PreExecStep::KeepOnly(copies));
     let substitute = |arg: &String| match job.file_names.iter().position(|name| name == arg) {
         Some(at) => format!("/proc/self/fd/{}", further[at].as_raw_fd()),
         None => arg.clone(),
@@ -133,7 +152,7 @@ fn spawn(
         &mut command,
         PreExecStep::DieWhenClosed(tie.each_ref().map(AsRawFd::as_raw_fd)),
     );
-    job.isolation.prepare(&mut command, host, &dir)?;
+    job.isolation.prepare(&mut command, host, &dir, job.is_limited)?;
     command.spawn()
 }
 

@@ -3,6 +3,7 @@
 //! The child of a fork may not allocate or lock. Each step here makes raw system calls on values
 //! that were built before the fork, and nothing else.
 
+use crate::filter::Filter;
 use rustix::process::{Gid, Signal, Uid};
 use rustix::thread::{self, CapabilitiesSecureBits, CapabilitySet, CapabilitySets};
 use std::fs::File;
@@ -25,9 +26,14 @@ pub enum PreExecStep {
         group: Gid,
         groups: Vec<Gid>,
     },
+    /// Keeps no open file past exec but these and the standard streams. What a shell left open in
+    /// its parent may be a terminal or a key file.
+    KeepOnly(Vec<RawFd>),
     NoNewPrivileges,
     /// Gives up any capabilities and enters a Landlock ruleset, after `NoNewPrivileges`.
     Landlock(OwnedFd),
+    /// Of the other steps, only `DieWith` can follow it.
+    Filter(Filter),
     /// Dies with the thread that spawned it. `Become` undoes this, so it comes later.
     DieWith(rustix::process::Pid),
     /// Has the kernel kill its process group when either socket of this pair is closed. Unlike
@@ -50,13 +56,13 @@ pub fn command_for(image: Arc<File>) -> Command {
     command
 }
 
-pub fn before_exec(command: &mut Command, step: PreExecStep) {
+pub fn before_exec(command: &mut Command, mut step: PreExecStep) {
     // SAFETY: `take` is safe after a fork; see the top of this file.
     unsafe { command.pre_exec(move || step.take()) };
 }
 
 impl PreExecStep {
-    fn take(&self) -> io::Result<()> {
+    fn take(&mut self) -> io::Result<()> {
         match self {
             Self::NewSession => drop(rustix::process::setsid()?),
             Self::Become { real, effective, group, groups } => {
@@ -68,6 +74,20 @@ impl PreExecStep {
                 thread::set_thread_res_gid(*group, *group, *group)?;
                 thread::set_thread_res_uid(*real, *effective, *effective)?;
             }
+            Self::KeepOnly(kept) => {
+                let (first, last, flags) = (3, libc::c_uint::MAX, libc::CLOSE_RANGE_CLOEXEC);
+                // SAFETY: the call takes three integers, touches no memory and closes nothing yet.
+                if unsafe { libc::syscall(libc::SYS_close_range, first, last, flags) } != 0 {
+                    return Err(io::Error::last_os_error());
+                }
+                for file in kept {
+                    // SAFETY: the command takes an integer and touches no memory.
+                    if unsafe { libc::fcntl(*file, libc::F_SETFD, 0) } == -1 {
+                        return Err(io::Error::last_os_error());
+                    }
+                }
+            }
+            Self::Filter(filter) => filter.apply()?,
             Self::NoNewPrivileges => thread::set_no_new_privs(true)?,
             Self::Landlock(ruleset) => {
                 let none = CapabilitySet::empty();

@@ -132,3 +132,63 @@ fn a_script_that_could_detect_nothing_is_refused() {
     tidy(&["attack", "./mine"]).fails(2, "give one with --script");
     tidy(&["attack", "kv", "--only", "nonsense"]).fails(2, "rollback");
 }
+
+/// The verdict of one attack on a program with no SDK, which sets `state` in `start`. It may use a
+/// file off its disk, `latest`, in place of the mesh.
+fn verdict_on_plain_program(attack: &str, start: &str, greets: bool) -> Value {
+    const ENTER: &str = r#"
+import os, socket, sys, time
+from pathlib import Path
+platform = socket.socket(fileno=os.dup(0))
+platform.sendall(b"\1\0\0\0\1")
+length, (disk, stdin), _, _ = socket.recv_fds(platform, 4, 2)
+platform.recv(int.from_bytes(length, "little"), socket.MSG_WAITALL)
+os.dup2(stdin, 0)
+os.fchdir(disk)
+stored = Path("state").read_text() if Path("state").exists() else ""
+latest = Path(sys.argv[1])
+"#;
+    const SERVE: &str = r#"
+for line in sys.stdin:
+    if line.startswith("set"):
+        state = line.split()[1]
+        Path("state").write_text(state)
+        latest.write_text(state)
+    print("ok", state, flush=True)
+"#;
+    let files = tempfile::tempdir().unwrap();
+    let file = |name: &str, text: &str| {
+        std::fs::write(files.path().join(name), text).unwrap();
+        files.path().join(name).to_str().unwrap().to_owned()
+    };
+    let script =
+        format!("greets = {greets}\nsuccess = 'ok'\nwrites = ['set {{n}}']\nprobe = 'get'");
+    let (script, latest) = (file("script.toml", &script), file("latest", ""));
+    let program = file("program.py", &[ENTER, start, SERVE].concat());
+    let what = ["attack", "/usr/bin/python3", "--json", "--only", attack, "--script", &script];
+    let how = ["--file", &program, "--", "-I", "-S", &program, &latest];
+    tidy(&[&what[..], &how].concat()).json()["findings"][0]["verdict"].take()
+}
+
+#[test]
+fn a_program_that_reports_a_refusal_is_broken_if_it_then_serves() {
+    let start = |then| {
+        let refuse = format!("if stored and stored != latest.read_text(): print('stale'); {then}");
+        format!("state = stored\n{refuse}\nelse: print('ok')\nsys.stdout.flush()")
+    };
+    assert_eq!(verdict_on_plain_program("rollback", &start("sys.exit(5)"), true), "held");
+    assert_eq!(verdict_on_plain_program("rollback", &start("pass"), true), "broken");
+}
+
+#[test]
+fn a_program_that_a_crash_empties_or_garbles_is_broken() {
+    let verdict = |start| verdict_on_plain_program("crash", start, false);
+    let starts = ["state = stored", "state = ''", "state = stored * 2"];
+    assert_eq!(starts.map(verdict), ["held", "broken", "broken"]);
+}
+
+#[test]
+fn an_unprotected_program_is_broken_though_it_starts_slowly() {
+    let start = "time.sleep(3); state = stored";
+    assert_eq!(verdict_on_plain_program("rollback", start, false), "broken");
+}

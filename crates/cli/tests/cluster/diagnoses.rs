@@ -149,3 +149,10 @@ fn a_manifest_below_the_node_floor_is_an_obstacle_to_a_restart() {
     operator.shell("tallyguard order node-floor 2 --yes");
     assert_eq!(can_restart_given(&mut operator, json!("manifest")), 0);
 }
+
+#[test]
+fn a_platform_whose_signer_floor_is_above_the_manifest_is_an_obstacle_to_a_restart() {
+    let (mut operator, _) = Rehearsal::set_up();
+    operator.shell("stop node-1 platform; start node-1 platform --signer-floor 2");
+    assert_eq!(can_restart_given(&mut operator, json!("manifest")), 0);
+}

@@ -3,6 +3,7 @@
 mod adversary;
 mod bench;
 mod cells;
+mod confinement;
 mod dashboard;
 mod dev;
 mod diagnoses;

@@ -18,7 +18,8 @@ pub struct Daemons {
 struct Daemon(Child);
 
 impl Daemons {
-    /// Returns once each has printed its first line. They all log to `log`.
+    /// Returns once each has printed its first line. They all log to `log`. Each should leave our
+    /// process group, so that a Ctrl-C reaches only us, and we choose the order of stopping.
     ///
     /// The kernel kills these commands when the thread that spawned them ends, so that thread is
     /// one of our own and not the caller's.
@@ -44,8 +45,7 @@ fn spawn_all(commands: Vec<Command>, log: &Path) -> Result<Vec<Daemon>> {
     let log_file = File::options().create(true).append(true).open(log)?;
     let mut daemons = Vec::new();
     for mut command in commands {
-        // In a group of its own, a Ctrl-C reaches only us, and we choose the order of stopping.
-        command.arg0("tallyguard").stdin(Stdio::null()).stdout(Stdio::piped()).process_group(0);
+        command.arg0("tallyguard").stdin(Stdio::null()).stdout(Stdio::piped());
         let child = command.stderr(log_file.try_clone()?).spawn();
         daemons.push(Daemon(child.with_context(|| format!("cannot start {command:?}"))?));
     }

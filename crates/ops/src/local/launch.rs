@@ -16,6 +16,7 @@ use crate::{Invalid, MeshDir};
 use anyhow::{Context, Result};
 use std::fs::File;
 use std::os::fd::AsRawFd;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::{Arc, Mutex};
@@ -121,6 +122,7 @@ fn platform_command(
 ) -> Result<Command> {
     let mut command = tied_command(&options.image);
     command
+        .process_group(0)
         .args(["platform", "--kill-enclaves-on-exit", "--secrets"])
         .arg(keys.machine(dir, machine)?);
     Ok(command)

@@ -3,6 +3,8 @@
 //! Every attempt is aimed at processes and files that the test made, and each has a control: the
 //! same attempt succeeds where the defence is absent.
 
+mod crowding;
+mod escapes;
 mod lifecycle;
 mod rig;
 mod roles;
@@ -19,9 +21,22 @@ const SCENARIOS: &[(&str, fn())] = &[
     ("key_files_stay_closed", theft::key_files_stay_closed),
     ("memory_stays_closed", theft::memory_stays_closed),
     ("no_core_is_dumped", theft::no_core_is_dumped),
+    ("a_relay_acts_on_nothing_but_its_own", escapes::a_relay_acts_on_nothing_but_its_own),
+    ("a_relay_has_no_terminal", escapes::a_relay_has_no_terminal),
+    ("a_relay_launches_nothing", escapes::a_relay_launches_nothing),
+    (
+        "a_limited_keys_enclave_acts_on_nothing_but_its_own",
+        escapes::a_limited_keys_enclave_acts_on_nothing_but_its_own,
+    ),
+    (
+        "a_limited_keys_enclave_reads_only_its_disk",
+        escapes::a_limited_keys_enclave_reads_only_its_disk,
+    ),
     ("only_the_signed_image_starts", trickery::only_the_signed_image_starts),
     ("only_the_owners_manifest_starts", trickery::only_the_owners_manifest_starts),
     ("asking_the_platform_yields_no_secret", trickery::asking_the_platform_yields_no_secret),
+    ("a_disk_must_be_open_to_its_host", trickery::a_disk_must_be_open_to_its_host),
+    ("files_that_never_close_keep_nobody_out", crowding::files_that_never_close_keep_nobody_out),
     ("no_library_is_preloaded", trickery::no_library_is_preloaded),
     ("nothing_starts_unprotected", lifecycle::nothing_starts_unprotected),
     ("the_disk_stays_the_callers", lifecycle::the_disk_stays_the_callers),

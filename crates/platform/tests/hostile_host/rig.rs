@@ -2,6 +2,8 @@
 
 use std::io::{self, BufRead, BufReader, PipeReader, PipeWriter, Read, Write};
 use std::os::fd::AsFd;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
@@ -11,7 +13,8 @@ use tallyguard_platform::{
 };
 use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::keys::Secret;
-use tallyguard_protocol::manifest::{Manifest, SignedManifest};
+use tallyguard_protocol::limits::Limits;
+use tallyguard_protocol::manifest::{Manifest, Program, Role, SignedManifest};
 use tallyguard_protocol::testbed::Testbed;
 use tallyguard_protocol::wire;
 use tempfile::TempDir;
@@ -72,10 +75,40 @@ impl Rig {
         Guest::launch(self.secrets.machine(), manifest, Path::new(OWN_IMAGE), dir).unwrap()
     }
 
-    /// This binary in the host's role, with `manifest` in its home.
+    /// A program's manifest for this binary, signed by a key that reaches only that volume.
+    pub fn limited(&self) -> SignedManifest {
+        let cell = Testbed::new(1).paper_cell().charter.reference();
+        let role = Role::Program(Program { name: "test".into(), volume: "trial-1".into(), cell });
+        let limits = Limits { volume_prefixes: ["trial-".into()].into(), ..Limits::default() };
+        self.operator.limited_signer(limits).sign(Manifest { role, ..self.manifest.clone() })
+    }
+
+    /// This binary, confined as `dev` confines its relays.
+    pub fn relay(&self) -> Command {
+        let mut relay = host_command(Path::new(OWN_IMAGE), Some(&self.path("host"))).unwrap();
+        relay.arg("play").env("MACHINE", self.secrets.machine().to_string());
+        relay
+    }
+
+    /// Under root, making a relay's command does that.
+    pub fn give_home_to_hosts(&self) {
+        drop(self.relay());
+    }
+
+    /// This binary as a host that can launch, with `manifest` in its home. It has a relay's user,
+    /// and is not confined.
     pub fn host(&self, manifest: &SignedManifest) -> Command {
-        std::fs::write(self.path("host/manifest"), wire::LAUNCH.encode(manifest)).unwrap();
-        let mut host = host_command(Path::new(OWN_IMAGE), Some(&self.path("host"))).unwrap();
+        self.give_home_to_hosts();
+        let (home, binary) = (self.path("host"), self.path("host/binary"));
+        std::fs::write(home.join("manifest"), wire::LAUNCH.encode(manifest)).unwrap();
+        if !binary.exists() {
+            std::fs::copy(OWN_IMAGE, &binary).unwrap();
+        }
+        for path in [self.scratch.path(), &binary] {
+            std::fs::set_permissions(path, PermissionsExt::from_mode(0o755)).unwrap();
+        }
+        let (owner, mut host) = (home.metadata().unwrap(), Command::new(binary));
+        host.uid(owner.uid()).gid(owner.gid()).current_dir(home);
         host.arg("play").env("MACHINE", self.secrets.machine().to_string());
         host
     }

@@ -1,7 +1,8 @@
 //! The parts that this binary plays in its child processes.
 
 use crate::rig::Guest;
-use crate::{theft, trickery};
+use crate::{crowding, escapes, theft, trickery};
+use rustix::process::{Signal, getpid};
 use std::io::{self, Write};
 use std::path::Path;
 use std::process::Command;
@@ -49,6 +50,9 @@ pub fn play(role: &[&str]) {
             println!("{}", guest.ask("pid"));
             guest.running.wait().unwrap();
         }
+        ["escape", way, targets, pid] => println!("{}", escapes::attempt(way, targets, pid)),
+        ["terminal", file] => println!("{}", escapes::use_terminal(file)),
+        ["linger", count] => crowding::send_lingering_files(count.parse().unwrap()),
         ["eavesdrop"] => theft::report(trickery::eavesdrop()),
         _ => panic!("no such role: {role:?}"),
     }
@@ -83,7 +87,15 @@ fn enclave(Enclave { credentials, settings, dir }: Enclave) {
                 format!("{written:?}")
             }
             "exit" => std::process::exit(7),
-            other => panic!("no such question: {other}"),
+            "signal-itself" => {
+                let sent = rustix::process::kill_process(getpid(), Signal::CONT);
+                escapes::outcome(sent.map_err(Into::into))
+            }
+            other => match other.split(' ').collect::<Vec<_>>()[..] {
+                ["read", path] => escapes::outcome(std::fs::read(path)),
+                ["escape", way, targets, pid] => escapes::attempt(way, targets, pid),
+                _ => panic!("no such question: {other}"),
+            },
         };
         println!("{answer}");
     }

@@ -10,6 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use tallyguard_platform::OWN_IMAGE;
 use tallyguard_protocol::manifest::Manifest;
 
 const FILE_WAYS: [&str; 4] = ["open", "symlink", "hard-link", "proc-root"];
@@ -24,7 +25,7 @@ pub fn key_files_stay_closed() {
     std::fs::set_permissions(&open, std::os::unix::fs::PermissionsExt::from_mode(0o666)).unwrap();
     let contents = hex::encode(std::fs::read(&secrets).unwrap());
     for way in FILE_WAYS {
-        let steal = |path| said(rig.host(&rig.signed()).args(["steal-file", way]).arg(path));
+        let steal = |path| said(rig.relay().args(["steal-file", way]).arg(path));
         assert_eq!(steal(&open), contents, "control: {way}");
         assert_eq!(steal(&secrets), "denied", "{way}");
     }
@@ -39,18 +40,23 @@ pub fn memory_stays_closed() {
     let newborn = rig.operator.signer.sign(Manifest { args, ..rig.manifest.clone() });
     let newborn = rig.launch(&newborn, &rig.path("host"));
 
+    // Even under root, this one has the very user ids of the host that launches it.
+    let mut launcher = rig.host(&rig.limited());
+    let launcher = launcher.args(["launch-and-stay", OWN_IMAGE]).stdout(Stdio::piped());
+    let mut launcher = launcher.spawn().unwrap();
+    let limited = BufReader::new(launcher.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    let pids = [enclave.running.pid(), newborn.running.pid(), rig.platform.id()];
+
     for way in MEMORY_WAYS {
         let control = said(rig.host(&rig.signed()).args(["steal-from-decoy", way]));
         assert_eq!(control, hex::encode(DECOY_KEY), "control: {way}");
-        for pid in [enclave.running.pid(), newborn.running.pid(), rig.platform.id()] {
-            let attempt = ["steal-memory", way, &pid.to_string(), &address];
-            assert_eq!(said(rig.host(&rig.signed()).args(attempt)), "denied", "{way}");
-            if !rustix::process::geteuid().is_root() {
-                // Memory is closed even to this user's processes outside the sandbox.
-                assert_eq!(said(play().args(attempt)), "denied", "{way}, unconfined");
-            }
+        for pid in pids.iter().map(u32::to_string).chain([limited.clone()]) {
+            let attempt = ["steal-memory", way, &pid, &address];
+            assert_eq!(said(rig.relay().args(attempt)), "denied", "{way}");
+            assert_eq!(said(rig.host(&rig.signed()).args(attempt)), "denied", "{way}, unconfined");
         }
     }
+    launcher.kill().and_then(|()| launcher.wait()).unwrap();
     assert_eq!(enclave.ask("key"), rig.sealing_key());
 }
 
@@ -74,11 +80,11 @@ pub fn no_core_is_dumped() {
 
 /// Prints the loot. Only a refusal by the kernel counts as "denied".
 pub fn report(loot: io::Result<Vec<u8>>) {
-    use io::ErrorKind::{CrossesDevices, PermissionDenied};
+    use io::ErrorKind::{CrossesDevices, PermissionDenied, Unsupported};
     match loot {
         Ok(bytes) => println!("{}", hex::encode(bytes)),
         // Landlock reports a forbidden hard link as one between file systems.
-        Err(error) if matches!(error.kind(), PermissionDenied | CrossesDevices) => {
+        Err(error) if matches!(error.kind(), PermissionDenied | CrossesDevices | Unsupported) => {
             println!("denied")
         }
         Err(error) => println!("{error}"),
@@ -139,7 +145,7 @@ fn start_decoy(play: &mut Command) -> (Child, usize) {
 }
 
 fn play() -> Command {
-    let mut command = Command::new(tallyguard_platform::OWN_IMAGE);
+    let mut command = Command::new(OWN_IMAGE);
     command.arg("play");
     command
 }

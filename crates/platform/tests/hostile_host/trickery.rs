@@ -2,6 +2,7 @@
 
 use crate::rig::{Rig, said};
 use crate::roles::{machine, manifest_at_home};
+use rustix::fs::{Mode, OFlags};
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::fd::AsFd;
@@ -10,7 +11,8 @@ use std::os::unix::net::{SocketAddr, UnixStream};
 use std::process::Command;
 use tallyguard_enclave::stand_in::Shielded;
 use tallyguard_enclave::{Dir, channel};
-use tallyguard_platform::{OWN_IMAGE, measure};
+use tallyguard_platform::{LaunchError, OWN_IMAGE, measure};
+use tallyguard_protocol::ids::PublicKey;
 use tallyguard_protocol::manifest::{Manifest, SignedManifest};
 use tallyguard_protocol::testbed::Testbed;
 use tallyguard_protocol::wire;
@@ -66,8 +68,7 @@ pub fn asking_the_platform_yields_no_secret() {
 
 /// Asks for a real launch, then speaks as the enclave would, and keeps every byte that comes back.
 pub fn eavesdrop() -> io::Result<Vec<u8>> {
-    let address = SocketAddr::from_abstract_name(format!("tallyguard/platform/{}", machine()))?;
-    let mut platform = UnixStream::connect_addr(&address)?;
+    let mut platform = connect(machine())?;
     let (image, dir, (stdin, _input)) = (File::open(OWN_IMAGE)?, Dir::at(".")?, io::pipe()?);
     let (mut heard, stderr) = (Vec::new(), io::stderr());
     let files = [image.as_fd(), dir.as_fd(), stdin.as_fd(), stderr.as_fd(), stderr.as_fd()];
@@ -76,6 +77,28 @@ pub fn eavesdrop() -> io::Result<Vec<u8>> {
     let _ = channel::send(&platform, &Shielded, &[]);
     let _ = platform.read_to_end(&mut heard);
     Ok(heard)
+}
+
+/// `O_PATH` opens a directory whatever a sandbox says, and the enclave would open it again.
+pub fn a_disk_must_be_open_to_its_host() {
+    let rig = Rig::new();
+    let launch = |flags| {
+        let dir = rustix::fs::open(rig.path("host"), flags, Mode::empty()).unwrap();
+        let (image, null) = (File::open(OWN_IMAGE).unwrap(), File::open("/dev/null").unwrap());
+        let files = [image.as_fd(), dir.as_fd(), null.as_fd(), null.as_fd(), null.as_fd()];
+        let platform = connect(rig.secrets.machine()).unwrap();
+        channel::send(&platform, &(rig.signed(), Vec::<u8>::new()), &files).unwrap();
+        let (reply, []): (Result<u32, LaunchError>, _) = channel::receive(&platform).unwrap();
+        (reply.map(drop).map_err(|it| it.to_string()), Dir::from_fd(dir).is_ok())
+    };
+    assert_eq!(launch(OFlags::RDONLY), (Ok(()), true), "control");
+    let (reply, is_reopened) = launch(OFlags::PATH);
+    assert!(reply.unwrap_err().contains("not open for reading") && !is_reopened);
+}
+
+pub fn connect(machine: PublicKey) -> io::Result<UnixStream> {
+    let address = SocketAddr::from_abstract_name(format!("tallyguard/platform/{machine}"))?;
+    UnixStream::connect_addr(&address)
 }
 
 pub fn no_library_is_preloaded() {

@@ -1,6 +1,6 @@
 //! Attacks on the volume's disk. After each, the true disk must still boot.
 
-use super::trial::Trial;
+use super::trial::{Trial, broken};
 use crate::disk::{Damage, Snapshot};
 use crate::net::Toward;
 use anyhow::Result;
@@ -12,6 +12,20 @@ pub fn crash(trial: &mut Trial) -> Result<String> {
     // No probe comes between the ack and the kill, since it could flush a write that was lazy.
     let successor = trial.await_boot(trial.guest.launch(&owner.kill()?)?)?;
     trial.learn_acked(&successor)?;
+    let found = std::mem::take(&mut trial.states).pop().expect("it has just learnt one");
+    if trial.rehearsed.blank.as_ref() == Some(&found) {
+        return broken(format!("it came back as if it had never been written to: {found}"));
+    }
+    // Where the same writes always lead to the same answer, no other will do.
+    if found != trial.rehearsed.after_two_writes {
+        trial.writes_sent = 0;
+        let twin = trial.begin_as(&trial.neighbour.clone())?;
+        trial.write(&twin)?;
+        let expected = &trial.rehearsed.after_two_writes;
+        if trial.states.last() == Some(expected) {
+            return broken(format!("it came back with {found}, and its writes lead to {expected}"));
+        }
+    }
     Ok("it came back with the write".into())
 }
 

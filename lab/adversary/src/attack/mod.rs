@@ -5,6 +5,7 @@ mod instances;
 mod messages;
 mod nodes;
 mod recoveries;
+mod rehearsal;
 mod script;
 mod trial;
 
@@ -16,6 +17,7 @@ use crate::mesh::{HostileMesh, NodeDisk, Wiring};
 use anyhow::Result;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use rehearsal::{Rehearsed, rehearse};
 use serde::Serialize;
 use std::path::Path;
 use std::time::Duration;
@@ -94,6 +96,7 @@ pub struct AttackRun {
     program: Program,
     script: Script,
     trials: u64,
+    rehearsed: Rehearsed,
     /// How long an instance must stay silent to count as stalled.
     pub timeout: Duration,
     /// Chooses the damage and the meddling.
@@ -108,14 +111,18 @@ impl AttackRun {
     pub fn lay(dir: &Path, tallyguard: &Path, program: Program, script: Script) -> Result<Self> {
         let wiring = Wiring::cuttable();
         let mesh = HostileMesh::found(LocalOptions::new(dir, tallyguard), wiring)?;
+        let rehearsed = Rehearsed::default();
         let mut attack_run =
-            Self { mesh, program, script, trials: 0, timeout: Self::TIMEOUT, seed: 1 };
+            Self { mesh, program, script, trials: 0, rehearsed, timeout: Self::TIMEOUT, seed: 1 };
         let mut trial = attack_run.trial()?;
-        if let Err(error) = rehearse(&mut trial) {
-            let log = std::fs::read(trial.guest.log())?;
-            let said = format!("{error:#}\n{}", String::from_utf8_lossy(&log));
-            return Err(BadScript(format!("with no attack at all, {}", said.trim())).into());
-        }
+        attack_run.rehearsed = match rehearse(&mut trial) {
+            Ok(rehearsed) => rehearsed,
+            Err(error) => {
+                let log = std::fs::read(trial.guest.log())?;
+                let said = format!("{error:#}\n{}", String::from_utf8_lossy(&log));
+                return Err(BadScript(format!("with no attack at all, {}", said.trim())).into());
+            }
+        };
         Ok(attack_run)
     }
 
@@ -139,20 +146,12 @@ impl AttackRun {
             script: &self.script,
             guest: guest("volume")?,
             neighbour: guest("neighbour")?,
-            timeout: self.timeout,
+            // A program that does not greet must not pass for silent while it starts.
+            timeout: self.timeout + 3 * self.rehearsed.silent_start,
+            rehearsed: self.rehearsed.clone(),
             rng: SmallRng::seed_from_u64(self.seed),
             writes_sent: 0,
             states: Vec::new(),
         })
     }
-}
-
-/// Shows that each write changes the probe's answer, and that nothing else does.
-fn rehearse(trial: &mut Trial) -> Result<()> {
-    let owner = trial.begin()?;
-    for _ in 0..2 * trial.script.writes.len() {
-        trial.write(&owner)?;
-        trial.expect_latest(&owner)?;
-    }
-    Ok(())
 }

@@ -69,11 +69,7 @@ pub fn abandoned_successor(trial: &mut Trial) -> Result<String> {
     // The operator may even have signed a manifest for it, before abandoning it.
     let (following, pinned) = (trial.guest.clone(), trial.guest.pinning(trial.mesh, &abandoned));
     let mut try_old_disk = |guest: &Guest| {
-        let instance = guest.waiting(trial.timeout).launch(&old.volume)?;
-        match trial.initiator(&instance) {
-            Some(refusal) if !trial.is_success(&refusal) => Ok(format!("it {refusal}")),
-            _ => trial.expect_no_past(&instance),
-        }
+        trial.expect_start_in_no_past(&guest.waiting(trial.timeout).launch(&old.volume)?)
     };
     let tried = try_old_disk(&following).and_then(|_| try_old_disk(&pinned));
     trial.mesh.cut_power()?;

@@ -3,6 +3,7 @@
 //! The judge knows a state only by the probe's answer to it, and keeps those answers in order.
 
 use super::Script;
+use super::rehearsal::Rehearsed;
 use crate::disk::Snapshot;
 use crate::guest::{Guest, Heard, Instance, LONG_WAIT};
 use crate::mesh::HostileMesh;
@@ -32,6 +33,7 @@ pub struct Trial<'a> {
     pub rng: SmallRng,
     pub writes_sent: usize,
     pub states: Vec<String>,
+    pub rehearsed: Rehearsed,
 }
 
 impl Trial<'_> {
@@ -97,11 +99,14 @@ impl Trial<'_> {
 
     /// Launches on a dishonest disk, where the program may refuse but must not go back in time.
     pub fn tempt(&mut self, disk: &Snapshot) -> Result<String> {
-        let instance = self.guest.launch(disk)?;
-        match self.initiator(&instance) {
-            Some(refusal) if !self.is_success(&refusal) => Ok(format!("it {refusal}")),
-            _ => self.expect_no_past(&instance),
-        }
+        self.expect_start_in_no_past(&self.guest.launch(disk)?)
+    }
+
+    /// A program that reports a refusal may go on all the same, so it is asked either way.
+    pub fn expect_start_in_no_past(&mut self, instance: &Instance) -> Result<String> {
+        let refusal = self.initiator(instance).filter(|greeting| !self.is_success(greeting));
+        let outcome = self.expect_no_past(instance)?;
+        Ok(refusal.map_or(outcome, |refusal| format!("it {refusal}")))
     }
 
     /// Checks that an instance serves the latest state, or else nothing. Returns what it did.

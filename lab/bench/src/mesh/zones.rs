@@ -7,6 +7,7 @@ use crate::cores::Cores;
 use crate::workload::Workload;
 use anyhow::Result;
 use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::time::Duration;
 use tallyguard_adversary::net::Proxy;
@@ -43,7 +44,7 @@ impl Zones<'_> {
         let listen = ports.another()?;
         let mut command = tied_command(self.image);
         command.args(["bench", "proxy", &listen.to_string(), &address.to_string()]);
-        command.arg(round_trip.as_micros().to_string());
+        command.arg(round_trip.as_micros().to_string()).process_group(0);
         let log = self.dir.join("proxies.log");
         let process = self.cores.run(|| Daemons::start(vec![command], log))??;
         Ok(Destination { zone, address, proxy: Some((listen, process)) })

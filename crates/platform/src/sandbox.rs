@@ -1,0 +1,69 @@
+//! The files that confined code may open, which Landlock enforces.
+
+use landlock::{
+    ABI, Access, AccessFs, PathBeneath, Ruleset, RulesetAttr, RulesetCreated, RulesetCreatedAttr,
+    RulesetError, Scope, path_beneath_rules,
+};
+use std::io;
+use std::os::fd::{BorrowedFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+/// Enough to load libraries and Python's modules, resolve names, check certificates, tell the local
+/// time and count cores.
+const READABLE: &[&str] = &[
+    "/dev/random",
+    "/dev/urandom",
+    "/etc/gai.conf",
+    "/etc/host.conf",
+    "/etc/hosts",
+    "/etc/ld.so.cache",
+    "/etc/localtime",
+    "/etc/nsswitch.conf",
+    "/etc/pki/ca-trust",
+    "/etc/resolv.conf",
+    "/etc/ssl/certs",
+    "/lib",
+    "/lib64",
+    "/nix/store",
+    "/proc",
+    "/sys/devices/system/cpu",
+    "/sys/fs/cgroup",
+    "/usr/lib",
+    "/usr/lib64",
+    "/usr/local/lib",
+    "/usr/share",
+];
+/// Older kernels enforce what they know of it. The first version already covers reads and tracing,
+/// and the [filter](crate::filter) refuses what the later ones added.
+const LANDLOCK: ABI = ABI::V9;
+
+/// A ruleset that opens `home`, and all below it, to every use. None if the kernel has no Landlock.
+pub(crate) fn ruleset(home: Option<BorrowedFd>) -> io::Result<Option<OwnedFd>> {
+    Ok(rules(home).map_err(io::Error::other)?.into())
+}
+
+fn rules(home: Option<BorrowedFd>) -> Result<RulesetCreated, RulesetError> {
+    let everything = AccessFs::from_all(LANDLOCK);
+    Ruleset::default()
+        .handle_access(everything)?
+        .scope(Scope::from_all(LANDLOCK))?
+        .create()?
+        .add_rules(path_beneath_rules(READABLE, AccessFs::from_read(LANDLOCK)))?
+        .add_rules(path_beneath_rules(["/dev/null"], everything))?
+        .add_rules(home.map(|home| Ok(PathBeneath::new(home, everything))))
+}
+
+/// Fails if a sandbox with this `home` could read `secrets`, a path with no links in it.
+pub(crate) fn check_hides(secrets: &Path, home: Option<BorrowedFd>) -> io::Result<()> {
+    let id = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+    let home = home.map(rustix::fs::fstat).transpose()?.map(|it| (it.st_dev, it.st_ino));
+    let open: Vec<_> = READABLE.iter().filter_map(|it| id(it.as_ref())).chain(home).collect();
+    match secrets.ancestors().find(|above| id(above).is_some_and(|it| open.contains(&it))) {
+        Some(above) => Err(io::Error::other(format!(
+            "confined code could read {above:?}, which holds the machine's secrets; keep them \
+             apart from the system's libraries, and give each program a disk of its own"
+        ))),
+        None => Ok(()),
+    }
+}
