@@ -18,7 +18,8 @@ The review proposed to search the same segment only, because a power cut during 
 later frame. That misses a damaged last frame of a segment, and a missing segment. So the reader recognises the restart
 instead: one frame, whose number is skipped but whose place is not.
 
-**Tests.** `crates/node/src/log/tests/damage.rs`, and `a_log_with_a_file_that_cannot_be_read_is_not_offered_in_part`
+**Tests.** `crates/node/src/log/tests/damage.rs`, `a_log_with_a_flipped_bit_counts_only_on_the_signers_word`, and
+`a_log_with_a_file_that_cannot_be_read_is_not_offered_in_part`
 in `crates/cli/tests/cluster/recovery/disks.rs`.
 
 **Cost.** A recovery node tries up to 8 million frame numbers for each log, if its segments are full of old frames.

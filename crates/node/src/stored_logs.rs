@@ -165,7 +165,9 @@ impl MemberLog<'_> {
             None => Ok(log?),
             Some(why @ CutShort::Damaged(_)) => {
                 tracing::error!(%why, "only the first part of a log can be offered");
-                Ok(log?)
+                let mut log = log?;
+                log.iter_mut().for_each(ReplayedLog::mark_damaged);
+                Ok(log)
             }
             Some(why) => Err(why),
         }

@@ -109,8 +109,9 @@ pub const NODE_LOG: Target = Target {
         let mut whole = false;
         for (member, checkpoints) in log::members(&dir, FIXTURE.certificate()).unwrap() {
             let keys = log_keys(member);
-            let records: Vec<u64> =
-                log::read(&dir, &keys, &checkpoints, wire::NODE_LOG).map(Result::unwrap).collect();
+            let read = log::read(&dir, &keys, &checkpoints, wire::NODE_LOG);
+            let before_damage = read.take_while(|it| !matches!(it, Err(log::CutShort::Damaged(_))));
+            let records: Vec<u64> = before_damage.map(Result::unwrap).collect();
             assert!(
                 Vec::from_iter(0..=RECORDS).starts_with(&records),
                 "{records:?} was never held"
