@@ -22,8 +22,14 @@ class Python:
         self(*statements, "None")
         return self
 
+    def start(self, *statements: str) -> None:
+        self.guest.send(json.dumps([*statements, "None"]))
+
     def failure(self, *statements: str) -> dict[str, Any]:
-        answer = json.loads(self.guest.ask(json.dumps([*statements, "None"])))
+        """Without statements, that of those which were started."""
+        if statements:
+            self.start(*statements)
+        answer = json.loads(self.guest.receive())
         assert "error" in answer, statements
         return answer
 

@@ -12,9 +12,9 @@ static inline tg_function tg_linked_sqlite(const char *name) {
     if (strcmp(name, #function) == 0) return (tg_function)function
     TG_OFFER(sqlite3_auto_extension);
     TG_OFFER(sqlite3_column_count);
-    TG_OFFER(sqlite3_column_int64);
     TG_OFFER(sqlite3_column_text);
     TG_OFFER(sqlite3_create_collation_v2);
+    TG_OFFER(sqlite3_create_function);
     TG_OFFER(sqlite3_db_cacheflush);
     TG_OFFER(sqlite3_db_release_memory);
     TG_OFFER(sqlite3_db_status);
@@ -36,7 +36,6 @@ static inline tg_function tg_linked_sqlite(const char *name) {
     TG_OFFER(sqlite3_stmt_busy);
     TG_OFFER(sqlite3_stmt_readonly);
     TG_OFFER(sqlite3_stmt_status);
-    TG_OFFER(sqlite3_total_changes);
     TG_OFFER(sqlite3_trace);
     TG_OFFER(sqlite3_trace_v2);
     TG_OFFER(sqlite3_uri_boolean);

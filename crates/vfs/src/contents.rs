@@ -9,6 +9,7 @@
 
 use crate::block::{BLOCK, PlainBlock, blocks_in, pieces};
 use crate::draft::{BlockMap, UncommittedBlocks};
+use crate::file_header::{self, add_free_page, leave_wal_mode};
 use crate::shared::{Ack, SharedDatabase, Snapshot};
 use crate::stored::Header;
 use std::collections::VecDeque;
@@ -182,13 +183,21 @@ impl FileContents {
         if !self.has_changes() {
             return Ok(None);
         }
+        self.amend_file_header()?;
         let bytes = self.draft.bytes() + self.sent_ahead.len() * SEND_AHEAD_BYTES as usize;
-        let mut blocks = self.draft.split_off(0);
-        if let Some(Some(first)) = blocks.get_mut(&0) {
-            leave_wal_mode(first);
-        }
+        let blocks = self.draft.split_off(0);
         let ack = self.send(self.length, blocks_in(self.length), blocks, true)?;
         Ok(Some(SentCommit { ack, bytes }))
+    }
+
+    fn amend_file_header(&mut self) -> Result<(), Error> {
+        let Some(&written) = self.draft.get(0).and_then(<[u8]>::first_chunk) else { return Ok(()) };
+        let mut header: [u8; file_header::LENGTH] = written;
+        leave_wal_mode(&mut header);
+        if let Some((offset, pages)) = add_free_page(&mut header) {
+            self.write(offset, &pages)?;
+        }
+        if header == written { Ok(()) } else { self.stage_bytes(0, &header) }
     }
 
     /// Drops whatever was not committed.
@@ -228,17 +237,4 @@ impl FileContents {
 
 fn check(what: &'static str, found: usize, limit: usize) -> Result<(), Error> {
     if found > limit { Err(Error::TooLarge { what, found, limit }) } else { Ok(()) }
-}
-
-/// A backup from a database in WAL mode brings that mode along, and SQLite could not open it here.
-/// The offsets are those of SQLite's file header.
-fn leave_wal_mode(header: &mut [u8]) {
-    if header[18..20] == [2, 2] {
-        header[18..20].fill(1);
-        // A new change counter makes this connection drop its cached copy of the header.
-        let counter = u32::from_be_bytes([24, 25, 26, 27].map(|at| header[at])).wrapping_add(1);
-        for at in [24, 92] {
-            header[at..at + 4].copy_from_slice(&counter.to_be_bytes());
-        }
-    }
 }

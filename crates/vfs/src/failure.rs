@@ -84,6 +84,24 @@ pub fn keeping_cause(body: impl FnOnce()) {
     let _ = LAST.try_with(|last| last.replace(kept));
 }
 
+/// Whether `cause` says more than that the call did nothing.
+pub fn tells_outcome(cause: &Error) -> bool {
+    cause.in_doubt() || cause.rolled_back()
+}
+
+/// Changes the cause that [`cause_of`] would give for `code`, if there is one.
+pub fn amend_cause(code: c_int, amend: impl FnOnce(Error) -> Error) {
+    if let Some(cause) = cause_of(code) {
+        SqliteFailure::new(code, amend(cause));
+    }
+}
+
+/// A write starts. If the program interrupts it, SQLite rolls back, and gives the code of our own
+/// refusals. So a cause that nobody has asked for must not say then that nothing was done.
+pub fn forget_harmless_cause() {
+    let _ = LAST.try_with(|last| last.borrow_mut().take_if(|(_, cause)| !tells_outcome(cause)));
+}
+
 /// Why a SQLite call on this thread has just failed with `code`, if a sealed database made it fail.
 /// The code may be primary or extended. Each cause is given once.
 pub fn cause_of(code: c_int) -> Option<Error> {

@@ -21,7 +21,7 @@ impl Namespace {
             volume.read_unconfirmed(with_uncommitted_blocks).unwrap_or_default()
         {
             // Later writes are ordered after it. If it fails, that database's next writer tries again.
-            drop(volume.transact(|tx| keys.delete_uncommitted(tx, header)));
+            drop(volume.transact_reserved(|tx| keys.delete_uncommitted(tx, header)));
         }
         Self { volume, process: std::process::id(), open: Mutex::default() }
     }
@@ -54,8 +54,8 @@ impl Namespace {
         if all.get(name).is_some_and(|shared| shared.strong_count() > 0) {
             return Err(SqliteFailure::refusal(code::BUSY, "a connection has the database open"));
         }
-        let deleted = self.volume.transact(|tx| DatabaseKeys::new(name).delete_all(tx));
+        let deleted = self.volume.transact_reserved(|tx| DatabaseKeys::new(name).delete_all(tx));
         drop(all);
-        deleted.wait().map(drop).map_err(SqliteFailure::writing)
+        deleted.wait().map_err(SqliteFailure::writing)
     }
 }

@@ -84,6 +84,7 @@ class Volume:
         """
         handle = HANDLE()
         _open(handle)
+        _sqlite.prepare_connect()
         return cls(handle)
 
     @property

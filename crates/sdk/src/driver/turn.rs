@@ -19,16 +19,25 @@ pub(crate) struct HeldTurn<'a> {
     _guard: MutexGuard<'a, ()>,
 }
 
+fn this_thread() -> usize {
+    thread_local!(static MARK: u8 = const { 0 });
+    MARK.with(|mark| std::ptr::from_ref(mark).addr())
+}
+
 impl WriteTurn {
-    pub fn take(&self) -> Result<HeldTurn<'_>, Error> {
-        thread_local!(static MARK: u8 = const { 0 });
-        let this_thread = MARK.with(|mark| std::ptr::from_ref(mark).addr());
-        if self.holder.load(Ordering::SeqCst) == this_thread {
+    /// Fails inside the body of the transaction that has the turn.
+    pub fn check_outside(&self) -> Result<(), Error> {
+        if self.holder.load(Ordering::SeqCst) == this_thread() {
             let why = "a transaction's body can write only through its transaction";
             return Err(Error::BadRequest(why.into()));
         }
+        Ok(())
+    }
+
+    pub fn take(&self) -> Result<HeldTurn<'_>, Error> {
+        self.check_outside()?;
         let _guard = self.lock.lock().unwrap_or_else(PoisonError::into_inner);
-        self.holder.store(this_thread, Ordering::SeqCst);
+        self.holder.store(this_thread(), Ordering::SeqCst);
         Ok(HeldTurn { holder: &self.holder, _guard })
     }
 }

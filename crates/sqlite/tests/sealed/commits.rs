@@ -86,8 +86,8 @@ fn a_release_that_fails_to_commit_does_not_succeed_when_it_is_repeated() {
     let silent = launch.mesh.cell();
     assert!(failure(&launch.db, "RELEASE s").in_doubt());
     drop(silent);
-    assert!(failure(&launch.db, "RELEASE s").in_doubt());
-    launch.db.execute_batch("ROLLBACK").unwrap();
+    assert_refused(failure(&launch.db, "RELEASE s"), "no such savepoint");
+    assert!(launch.db.is_autocommit());
     assert_eq!(one::<i64>(&launch.db, "SELECT sum(v) FROM t"), 3);
 }
 

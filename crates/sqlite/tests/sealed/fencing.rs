@@ -85,6 +85,56 @@ fn a_backup_beside_an_unfinished_query_is_confirmed_whatever_the_mmap_size() {
     assert_eq!(Error::from(backup.step(-1).unwrap_err()).code(), Code::Fenced);
 }
 
+fn back_up(db: &Connection) -> Result<(), Error> {
+    let mut copy = Connection::open_in_memory().unwrap();
+    Ok(rusqlite::backup::Backup::new(db, &mut copy)?.step(-1).map(drop)?)
+}
+
+#[test]
+fn a_backup_of_a_database_without_tables_is_confirmed() {
+    for page_size in [512, 4096, 65536] {
+        for auto_vacuum in ["NONE", "FULL", "INCREMENTAL"] {
+            let launch = Launch::new();
+            let open = || tallyguard_sqlite::open(&launch.volume, "small.db").unwrap();
+            let db = open();
+            let settings =
+                format!("PRAGMA page_size = {page_size}; PRAGMA auto_vacuum = {auto_vacuum}");
+            db.execute_batch(&format!("{settings}; CREATE VIEW v AS VALUES (1), (2)")).unwrap();
+            // This connection keeps its lock, and so its own idea of the first page.
+            let pinned = open();
+            unfinished::leave_unfinished(&pinned, "SELECT * FROM v").unwrap();
+            for (db, sql) in [
+                (&pinned, "PRAGMA user_version = 1"),
+                (&pinned, "PRAGMA user_version = 2"),
+                (&pinned, "CREATE TABLE u AS SELECT zeroblob(100000)"),
+                (&db, "DROP TABLE u"),
+                (&db, "VACUUM"),
+                (&db, "CREATE TABLE u (v)"),
+                (&db, "DROP TABLE u; PRAGMA incremental_vacuum"),
+                (&db, "VACUUM"),
+            ] {
+                db.execute_batch(sql).unwrap();
+                [db, &open()].into_iter().for_each(assert_intact);
+                assert!(one::<i64>(&open(), "PRAGMA page_count") > 1, "{settings}; {sql}");
+            }
+            db.execute_batch("BEGIN; PRAGMA user_version").unwrap();
+            launch.take_over();
+            assert_eq!(back_up(&db).expect_err(&settings).code(), Code::Fenced);
+        }
+    }
+}
+
+/// Expected to fail: SQLite makes no call at all for it.
+#[test]
+#[should_panic = "a known issue"]
+fn a_backup_of_a_database_without_pages_is_confirmed() {
+    let launch = Launch::new();
+    let db = tallyguard_sqlite::open(&launch.volume, "new.db").unwrap();
+    db.execute_batch("BEGIN; PRAGMA user_version").unwrap();
+    launch.take_over();
+    back_up(&db).expect_err("a known issue");
+}
+
 #[test]
 fn exclusive_locking_is_refused_however_it_is_asked_for() {
     let launch = Launch::new();

@@ -30,6 +30,9 @@ const UTF8: c_int = 1;
 const DEFAULTS: &CStr = c"PRAGMA main.locking_mode = NORMAL; PRAGMA main.secure_delete = ON; \
     PRAGMA main.mmap_size = 1; PRAGMA temp_store = FILE";
 
+/// It shows an address in the enclave, and has SQLite call through one that a parameter gives.
+const POINTER_FUNCTION: &CStr = c"fts3_tokenizer";
+
 /// SQLite calls this at the end of opening any connection, whatever its VFS.
 pub(super) unsafe extern "C" fn on_open(
     db: RawConnection,
@@ -47,6 +50,15 @@ pub(super) unsafe extern "C" fn on_open(
     }
     if !unsafe { (*file).is_fetched_from } {
         return SqliteFailure::refusal(code::CANTOPEN, MMAP_REFUSED).0;
+    }
+    for arguments in [1, 2] {
+        // With no callbacks, this removes the function.
+        let (name, none) = (POINTER_FUNCTION.as_ptr(), null_mut());
+        let create = sqlite.sqlite3_create_function;
+        let result = unsafe { create(db, name, arguments, UTF8, none, none, none, none) };
+        if result != code::OK {
+            return result;
+        }
     }
     guard.attach(unsafe { Connection::new(db) });
 
@@ -71,7 +83,13 @@ unsafe fn set_trace(db: RawConnection, guard: *mut c_void) -> c_int {
     unsafe { (sqlite().sqlite3_trace_v2)(db, events, on_trace, guard) }
 }
 
-pub(super) const FFI_CALLS: FfiCalls = FfiCalls { restore_trace, is_unwatched, watch_file };
+pub(super) const FFI_CALLS: FfiCalls =
+    FfiCalls { restore_trace, renew_authorizer, is_unwatched, watch_file };
+
+fn renew_authorizer(connection: Connection, guard: &Guard) {
+    let guard = std::ptr::from_ref(guard).cast_mut().cast();
+    unsafe { (sqlite().sqlite3_set_authorizer)(connection.raw(), authorize, guard) };
+}
 
 /// Only the older call tells whose the trace was.
 fn restore_trace(connection: Connection, guard: &Guard) -> bool {
@@ -96,9 +114,11 @@ unsafe extern "C" fn authorize(
     _: Text,
     _: Text,
 ) -> c_int {
+    let guard = unsafe { &*guard.cast::<Guard>() };
     if ACTIONS_THAT_WRITE.contains(&action) {
-        return unsafe { &*guard.cast::<Guard>() }.on_preparing_write().map_or(DENY, |()| code::OK);
+        return guard.on_preparing_write().map_or(DENY, |()| code::OK);
     }
+    guard.on_preparing();
     let name = || unsafe { bytes_of(name) };
     if action == ACTION_PRAGMA && !value.is_null() && name().is_some_and(is_ignored_pragma) {
         return IGNORE;

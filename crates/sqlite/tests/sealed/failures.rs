@@ -1,0 +1,124 @@
+//! A failure says truly what is left, and the connection goes on as the manual says.
+
+use crate::unfinished::leave_unfinished;
+use crate::*;
+use rusqlite::functions::{Context, FunctionFlags};
+use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
+use std::sync::mpsc;
+use tallyguard_sqlite::{Pipelined, transact};
+
+const TIMEOUT: Duration = Duration::from_secs(1);
+
+#[test]
+fn a_refusal_outlasts_the_statements_whose_errors_a_virtual_table_drops() {
+    let schema = "CREATE VIRTUAL TABLE audit USING fts5 (line);
+        CREATE TRIGGER noted AFTER UPDATE ON t BEGIN INSERT INTO audit VALUES ('used'); END";
+    let mut launch = Launch::with_schema(TIMEOUT, schema);
+    let limit_pragmas = |context: AuthContext| match context.action {
+        AuthAction::Pragma { pragma_name, .. } if pragma_name != "data_version" => {
+            Authorization::Deny
+        }
+        _ => Authorization::Allow,
+    };
+    launch.db.authorizer(Some(limit_pragmas)).unwrap();
+    launch.db.execute_batch("BEGIN; UPDATE t SET v = v").unwrap();
+    let _silent = launch.mesh.cell();
+    assert!(failure(&launch.db, "UPDATE t SET v = v RETURNING v").rolled_back());
+}
+
+#[test]
+fn a_write_that_the_program_interrupts_is_never_said_to_have_left_its_transaction() {
+    let mut launch = Launch::waiting(TIMEOUT);
+    let interrupt = launch.db.get_interrupt_handle();
+    // The guard's probe is the last thing that it runs before it waits for the mesh.
+    let (probing, probed) = mpsc::channel();
+    let note = move |context: AuthContext| {
+        if context.action == AuthAction::Select {
+            let _ = probing.send(());
+        }
+        Authorization::Allow
+    };
+    launch.db.execute_batch("BEGIN; INSERT INTO t VALUES (2)").unwrap();
+    launch.db.authorizer(Some(note)).unwrap();
+    let _silent = launch.mesh.cell();
+    let deadline = std::thread::spawn(move || {
+        probed.recv().unwrap();
+        std::thread::sleep(TIMEOUT / 4);
+        interrupt.interrupt();
+    });
+    assert!(failure(&launch.db, "DELETE FROM t").rolled_back());
+    deadline.join().unwrap();
+}
+
+#[test]
+fn an_earlier_cause_is_not_given_for_a_write_that_the_program_interrupts() {
+    let launch = Launch::waiting(TIMEOUT);
+    let interrupt = launch.db.get_interrupt_handle();
+    let stop = move |_: &mut Context| Ok((interrupt.interrupt(), true).1);
+    launch.db.create_scalar_function("stop", 0, FunctionFlags::SQLITE_UTF8, stop).unwrap();
+    launch.db.execute_batch("BEGIN; INSERT INTO t VALUES (2)").unwrap();
+    let silent = launch.mesh.cell();
+    launch.db.execute_batch("SELECT v FROM t").unwrap_err();
+    drop(silent);
+    let error = failure(&launch.db, "UPDATE t SET v = v + 10 WHERE stop()");
+    assert!(launch.db.is_autocommit() && matches!(error, Error::Sql(_)), "{error}");
+}
+
+#[test]
+fn every_call_in_a_failed_transaction_says_so_while_the_mesh_is_away() {
+    let launch = Launch::waiting(TIMEOUT);
+    let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
+    let mut run = |sql: &str| db.run(|db| db.execute_batch(sql)).wait();
+    run("BEGIN; INSERT INTO t VALUES (2)").unwrap();
+    let _silent = launch.mesh.cell();
+    for sql in ["INSERT INTO t VALUES (3)", "INSERT INTO t VALUES (4)", "COMMIT"] {
+        assert!(run(sql).unwrap_err().rolled_back(), "{sql}");
+    }
+}
+
+#[test]
+fn a_withheld_call_is_in_doubt_if_a_closure_inside_it_has_committed() {
+    let launch = Launch::waiting(TIMEOUT);
+    let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
+    let mut silent = None;
+    let call = db.run(|db| {
+        transact(db, |db| db.execute_batch("DELETE FROM t")).wait()?;
+        silent = Some(launch.mesh.cell());
+        Ok::<_, Error>(())
+    });
+    assert!(call.wait().unwrap_err().in_doubt());
+}
+
+#[test]
+fn a_querys_later_rows_are_withheld_while_they_show_a_commit_in_doubt() {
+    let launch = Launch::with_schema(TIMEOUT, "INSERT INTO t VALUES (2), (3)");
+    let mut query = launch.db.prepare("SELECT v FROM t NOT INDEXED").unwrap();
+    let mut rows = query.raw_query();
+    rows.next().unwrap();
+    let _silent = launch.mesh.cell();
+    let update = |db: &Connection| db.execute_batch("UPDATE t SET v = v * 100");
+    assert!(transact(&launch.db, update).wait().unwrap_err().in_doubt());
+    let (_, confirmation) = tallyguard_vfs::withhold(|| rows.next().map(drop));
+    assert_eq!(confirmation.wait().unwrap_err().code(), Code::Unavailable);
+}
+
+#[test]
+fn a_connection_goes_on_after_a_commit_in_doubt() {
+    for (begin, end) in [("BEGIN", "COMMIT"), ("SAVEPOINT s", "RELEASE s")] {
+        for has_open_query in [false, true] {
+            let launch = Launch::with_schema(TIMEOUT, "INSERT INTO t VALUES (2)");
+            let mut query = launch.db.prepare("SELECT v FROM t").unwrap();
+            let mut rows = query.raw_query();
+            if has_open_query {
+                leave_unfinished(&launch.db, "SELECT v FROM t").unwrap();
+                rows.next().unwrap();
+            }
+            launch.db.execute_batch(&format!("{begin}; INSERT INTO t VALUES (4)")).unwrap();
+            let silent = launch.mesh.cell();
+            assert!(failure(&launch.db, end).in_doubt() && launch.db.is_autocommit(), "{end}");
+            assert_eq!(Error::from(rows.next().unwrap_err()).code(), Code::Unavailable);
+            drop(silent);
+            assert_eq!(one::<i64>(&launch.db, "SELECT sum(v) FROM t"), 7, "{end}");
+        }
+    }
+}
