@@ -61,7 +61,16 @@ impl RelayServer {
         let listener = listen(settings, &mut clients, poll.registry())?;
         listener.set_nonblocking(true)?;
         let (address, mut listener) = (listener.local_addr()?, TcpListener::from_std(listener));
-        let monitoring = settings.metrics.as_deref().map(net::listen).transpose()?;
+        let monitoring = match settings.metrics.as_deref().map(net::listen).transpose() {
+            // Several gateways on one machine may read one address from their config.
+            Err(RelayError::Listen { address, cause })
+                if cause.kind() == io::ErrorKind::AddrInUse =>
+            {
+                tracing::error!(address, "the address for metrics is taken; relaying without them");
+                None
+            }
+            listening => listening?,
+        };
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
         Ok(Self {
             poll,

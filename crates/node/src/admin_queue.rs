@@ -22,10 +22,20 @@ const CREDIT: Duration = Duration::from_millis(5);
 /// A cost that seems higher was the thread being descheduled.
 const MAX_COST: Duration = Duration::from_millis(20);
 
+/// A request that the core has held this long gives up its place, since its sender may have gone.
+/// Only proposals wait so long, and the core bounds those.
+const LONGEST_IN_A_PLACE: Duration = Duration::from_secs(1);
+
+struct Caller {
+    io_thread: u16,
+    from: ReturnAddress,
+    has_place_since: Option<Instant>,
+}
+
 /// The I/O threads' budgets bound what is held here.
 pub struct AdminQueue {
     queue: VecDeque<AdminCall>,
-    awaiting_reply: Slab<(u16, ReturnAddress)>,
+    awaiting_reply: Slab<Caller>,
     limit: RateLimit,
     /// A program's request has come since the last admin request was served.
     pub programs_are_active: bool,
@@ -47,12 +57,22 @@ impl AdminQueue {
     }
 
     pub fn serve(&mut self, node: &mut Node<Ticket>, io_threads: &mut IoThreads) {
+        for (_, caller) in &mut self.awaiting_reply {
+            if caller.has_place_since.take_if(|at| at.elapsed() >= LONGEST_IN_A_PLACE).is_some() {
+                io_threads.free_admin_place(caller.io_thread, caller.from);
+            }
+        }
         while !self.queue.is_empty() {
             let started = Instant::now();
             let Some(call) = self.queue.pop_front_if(|_| !self.limit.is_exceeded(started)) else {
                 return;
             };
-            let ticket = self.awaiting_reply.insert((call.io_thread, call.from)) as u64;
+            let caller = Caller {
+                io_thread: call.io_thread,
+                from: call.from,
+                has_place_since: Some(started),
+            };
+            let ticket = self.awaiting_reply.insert(caller) as u64;
             match wire::ADMIN.decode(&call.body) {
                 Ok(request) => node.admin(request, ticket),
                 Err(why) => self.reply(ticket, AdminReply::Refused(why.to_string()), io_threads),
@@ -65,7 +85,11 @@ impl AdminQueue {
     }
 
     pub fn reply(&mut self, ticket: u64, reply: AdminReply, io_threads: &mut IoThreads) {
-        let (io_thread, to) = self.awaiting_reply.remove(ticket as usize);
-        io_threads.reply_to_admin(io_thread, to, reply);
+        let Caller { io_thread, from, has_place_since } =
+            self.awaiting_reply.remove(ticket as usize);
+        if has_place_since.is_some() {
+            io_threads.free_admin_place(io_thread, from);
+        }
+        io_threads.reply_to_admin(io_thread, from, reply);
     }
 }

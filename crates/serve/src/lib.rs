@@ -6,6 +6,7 @@
 mod address;
 mod connect;
 mod contain;
+mod guests;
 mod listen;
 pub mod logging;
 mod monitor;
@@ -13,5 +14,6 @@ mod monitor;
 pub use address::{port_of, resolve};
 pub use connect::connect;
 pub use contain::{contain, is_contained};
-pub use listen::{accept, bind, raise_file_limit, send_at_once, serve_each};
+pub use guests::serve_each;
+pub use listen::{accept, bind, raise_file_limit, send_at_once};
 pub use monitor::{Monitored, serve_monitoring};

@@ -1,11 +1,9 @@
 //! Listeners that stay bounded whatever their callers do.
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use std::collections::VecDeque;
 use std::io;
-use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::fd::AsFd;
-use std::sync::{Arc, Weak};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -14,10 +12,6 @@ const BACKLOG: i32 = 4096;
 /// A predecessor that was just killed may hold the port for a moment.
 const BIND_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
-/// The most connections that [`serve_each`] serves at once.
-const MAX_GUESTS: usize = 32;
-/// Keeps a flood of connections to a share of one core.
-const GUEST_GAP: Duration = Duration::from_millis(1);
 
 /// Lifts the soft limit on open files, whose usual 1,024 is too few, and returns the new one.
 pub fn raise_file_limit() -> io::Result<u64> {
@@ -60,33 +54,4 @@ pub fn accept(listener: &TcpListener) -> TcpStream {
             Err(_) => sleep(RETRY_PAUSE),
         }
     }
-}
-
-/// Serves each connection on a short-lived thread of its own.
-///
-/// When too many are open the oldest is cut, so callers that dawdle cannot keep others out.
-pub fn serve_each(
-    name: &str,
-    listener: TcpListener,
-    serve: impl Fn(&TcpStream) + Send + Sync + 'static,
-) -> io::Result<()> {
-    let serve = Arc::new(serve);
-    let mut guests: VecDeque<Weak<TcpStream>> = VecDeque::new();
-    std::thread::Builder::new().name(name.into()).spawn(move || {
-        loop {
-            let stream = Arc::new(accept(&listener));
-            guests.retain(|guest| guest.strong_count() > 0);
-            if guests.len() >= MAX_GUESTS
-                && let Some(oldest) = guests.pop_front().and_then(|guest| guest.upgrade())
-            {
-                oldest.shutdown(Shutdown::Both).ok();
-            }
-            guests.push_back(Arc::downgrade(&stream));
-            let serve = serve.clone();
-            // With no thread to be had, the connection closes and its caller tries again.
-            std::thread::Builder::new().spawn(move || crate::contain(|| serve(&stream))).ok();
-            sleep(GUEST_GAP);
-        }
-    })?;
-    Ok(())
 }

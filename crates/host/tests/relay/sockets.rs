@@ -269,3 +269,12 @@ fn bad_settings_are_named() {
         assert!(error(&[vec![bad.into()]]).contains(bad));
     }
 }
+
+#[test]
+fn a_relay_starts_though_another_has_its_address_for_metrics() {
+    let (_first, taken) = monitored(node(FOLLOWS));
+    let (cells, metrics) = (vec![vec![node(FOLLOWS)]], Some(taken.to_string()));
+    let second =
+        RelaySettings { listen: "127.0.0.1:0".into(), cells, metrics, ..Default::default() };
+    assert_eq!(RelayServer::bind(&second).unwrap().metrics_addr(), None);
+}

@@ -1,4 +1,4 @@
-//! Cutting off the nodes on revoked machines.
+//! How far a node listens to a peer that has only attested, and cutting off revoked machines.
 //!
 //! A node below a floor keeps its links until it is replaced. One on a revoked machine may be in a
 //! thief's hands, so it loses them at once, and to the cell it has crashed. The order is refused if
@@ -7,8 +7,33 @@
 use super::{Node, NodeStage};
 use crate::output::Output;
 use crate::state::Peer;
+use tallyguard_protocol::ids::{MemberId, PublicKey};
+
+/// Enough for a heartbeat or an admission.
+const LONGEST_FROM_A_STRANGER: usize = 4 << 10;
 
 impl<T> Node<T> {
+    /// The longest encoded message from this peer that the node could act on. Decoding can take
+    /// hundreds of times a message's size in memory, so a longer one should be passed over.
+    pub fn longest_message_from(&self, peer: MemberId) -> usize {
+        let is_awaited = || match &self.stage {
+            NodeStage::Stranger(stranger) => {
+                stranger.bootstrap_node.iter().any(|it| it.awaited_nodes().contains(&peer))
+            }
+            _ => false,
+        };
+        match self.failure_detector.is_linked(peer) {
+            true if self.failure_detector.is_insider(peer) || is_awaited() => usize::MAX,
+            true => LONGEST_FROM_A_STRANGER,
+            false => 0,
+        }
+    }
+
+    /// Whether the machine has a seat, in the cell's state or else in its charter.
+    pub fn is_seated(&self, machine: PublicKey) -> bool {
+        self.stage.cell().is_some_and(|(_, state)| state.membership.seat_on(machine).is_some())
+    }
+
     /// Whether either end of the link to `peer` is on a revoked machine.
     pub(super) fn must_cut_off(&self, peer: &Peer) -> bool {
         let NodeStage::Member(me) = &self.stage else { return false };

@@ -87,6 +87,7 @@ enum IoMessage {
         to: ReturnAddress,
         reply: AdminReply,
     },
+    FreeAdminPlace(ReturnAddress),
     Link(TcpStream),
     RoutingHint(RoutingHint),
     Admitted(Authenticator),
@@ -187,6 +188,10 @@ impl IoThreads {
             outbox.push(IoMessage::Round(self.last_round));
         }
         outbox.push(IoMessage::Outcome(ticket, outcome));
+    }
+
+    pub fn free_admin_place(&mut self, io_thread: u16, of: ReturnAddress) {
+        self.outboxes[usize::from(io_thread)].push(IoMessage::FreeAdminPlace(of));
     }
 
     pub fn reply_to_admin(&mut self, io_thread: u16, to: ReturnAddress, reply: AdminReply) {

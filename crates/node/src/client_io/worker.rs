@@ -140,8 +140,8 @@ impl IoThread {
                     self.respond(done.to, Kind::Welcome, &welcome);
                 }
             }
+            IoMessage::FreeAdminPlace(of) => self.admission.finish_admin(of),
             IoMessage::AdminReply { to, reply } => {
-                self.admission.finish_admin(to);
                 self.respond(to, Kind::AdminReply, &wire::ADMIN.encode(&reply));
             }
             IoMessage::Link(stream) => {

@@ -29,6 +29,13 @@ const MAX_DECODING: usize = 4;
 /// Called when another thread has finished coding a message.
 pub type Wake = Arc<dyn Fn() + Send + Sync>;
 
+pub trait Recipient<M> {
+    /// A longer message is passed over as it arrives, and is neither kept nor decoded.
+    fn longest(&self) -> usize;
+
+    fn take(&mut self, message: M);
+}
+
 enum Outgoing {
     Small(Vec<u8>),
     Encoding(Receiver<Vec<u8>>),
@@ -48,13 +55,16 @@ pub struct MessageLink<M> {
     /// How much of the first of `outgoing` has been encrypted.
     taken: usize,
     incoming: Vec<u8>,
+    /// What is still to come of a message that is being passed over.
+    unwanted: usize,
     decoding: VecDeque<Decoding<M>>,
 }
 
 impl<M: Serialize + DeserializeOwned + Send + 'static> MessageLink<M> {
     pub fn new(channel: EncryptedChannel, wake_core: Wake) -> Self {
         let (outgoing, incoming) = Default::default();
-        Self { channel, wake_core, outgoing, taken: 0, incoming, decoding: VecDeque::new() }
+        let decoding = VecDeque::new();
+        Self { channel, wake_core, outgoing, taken: 0, incoming, unwanted: 0, decoding }
     }
 
     pub fn send(&mut self, message: &M) {
@@ -112,18 +122,18 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> MessageLink<M> {
     }
 
     /// Reads once, and delivers each message that is then complete.
-    pub fn receive(&mut self, now: Instant, mut deliver: impl FnMut(M)) -> io::Result<()> {
+    pub fn receive(&mut self, now: Instant, to: &mut impl Recipient<M>) -> io::Result<()> {
         while let Some(Ok(decoded)) = self.decoding.front().map(|first| first.decoded.try_recv()) {
-            deliver(decoded.map_err(io::Error::other)?);
+            to.take(decoded.map_err(io::Error::other)?);
             self.decoding
                 .pop_front()
                 .into_iter()
                 .flat_map(|it| it.followers)
-                .for_each(&mut deliver);
+                .for_each(|message| to.take(message));
         }
         if self.may_read() {
             self.channel.read(&mut self.incoming, now)?;
-            self.deliver_complete(&mut deliver)?;
+            self.deliver_complete(to)?;
         }
         Ok(())
     }
@@ -132,13 +142,19 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> MessageLink<M> {
         self.decoding.len() < MAX_DECODING
     }
 
-    fn deliver_complete(&mut self, deliver: &mut impl FnMut(M)) -> io::Result<()> {
-        let mut consumed = 0;
+    fn deliver_complete(&mut self, to: &mut impl Recipient<M>) -> io::Result<()> {
+        let mut consumed = self.unwanted.min(self.incoming.len());
+        self.unwanted -= consumed;
         while let Some((length, rest)) = self.incoming[consumed..].split_first_chunk() {
             let length = u32::from_le_bytes(*length) as usize;
             if length > MAX_MESSAGE {
                 let too_large = Malformed::TooLarge { found: length, limit: MAX_MESSAGE };
                 return Err(io::Error::other(too_large));
+            }
+            if length > to.longest() {
+                let arrived = length.min(rest.len());
+                (consumed, self.unwanted) = (consumed + LENGTH_LEN + arrived, length - arrived);
+                continue;
             }
             let Some(body) = rest.get(..length) else { break };
             let start = consumed + LENGTH_LEN;
@@ -154,7 +170,7 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> MessageLink<M> {
             let message = wire::PEER_LINK.decode(body).map_err(io::Error::other)?;
             match self.decoding.back_mut() {
                 Some(last) => last.followers.push(message),
-                None => deliver(message),
+                None => to.take(message),
             }
             consumed = start + length;
         }

@@ -12,7 +12,7 @@ mod tests;
 pub(crate) use connect::{Connector, NewLink};
 
 use channel::EncryptedChannel;
-use link::{MessageLink, Wake};
+use link::{MessageLink, Recipient, Wake};
 use mio::event::Event;
 use mio::{Registry, Token};
 use std::io;
@@ -23,8 +23,8 @@ use tallyguard_io::Socket;
 use tallyguard_mesh::{AttestedPeer, Node, Peer, PeerMessage};
 use tallyguard_protocol::ids::MemberId;
 
-/// Any host can launch nodes that attest. Links that this node dials are outside these limits, so
-/// a crowd of such strangers cannot keep it from the peers in its settings.
+/// Any host can launch nodes that attest. Machines with a seat are outside this limit, and links that
+/// this node dials are outside both, so a crowd of such strangers cannot keep it from its peers.
 const MAX_ACCEPTED: usize = 64;
 const MAX_ACCEPTED_FROM_A_MACHINE: usize = 12;
 /// A gap this long between two turns means that this node was not running.
@@ -35,6 +35,21 @@ struct PeerLink {
     peer: AttestedPeer,
     link: MessageLink<PeerMessage>,
     dialler: Option<Sender<()>>,
+}
+
+struct FromPeer<'a, T> {
+    peer: MemberId,
+    node: &'a mut Node<T>,
+}
+
+impl<T> Recipient<PeerMessage> for FromPeer<'_, T> {
+    fn longest(&self) -> usize {
+        self.node.longest_message_from(self.peer)
+    }
+
+    fn take(&mut self, message: PeerMessage) {
+        self.node.receive(self.peer, message);
+    }
 }
 
 pub(crate) struct Peers {
@@ -55,7 +70,11 @@ impl Peers {
 
     pub fn add<T>(&mut self, new: NewLink, registry: &Registry, node: &mut Node<T>) {
         let NewLink { stream, attested, dialler } = new;
-        if dialler.is_none() && !self.has_room_for(&attested.peer) {
+        // A member's id is short, so a thief could find a key that has it.
+        let is_impostor = self
+            .sending_link(attested.peer.member)
+            .is_some_and(|at| self.links[at].peer.machine != attested.peer.machine);
+        if is_impostor || (dialler.is_none() && !self.has_room_for(&attested.peer, node)) {
             return;
         }
         let token = Token(self.next_token);
@@ -72,10 +91,11 @@ impl Peers {
         self.links.push(PeerLink { token, peer, link, dialler });
     }
 
-    fn has_room_for(&self, peer: &Peer) -> bool {
+    fn has_room_for<T>(&self, peer: &Peer, node: &Node<T>) -> bool {
         let accepted = || self.links.iter().filter(|link| link.dialler.is_none());
         let from_its_machine = accepted().filter(|link| link.peer.machine == peer.machine);
-        accepted().count() < MAX_ACCEPTED && from_its_machine.count() < MAX_ACCEPTED_FROM_A_MACHINE
+        (accepted().count() < MAX_ACCEPTED || node.is_seated(peer.machine))
+            && from_its_machine.count() < MAX_ACCEPTED_FROM_A_MACHINE
     }
 
     fn sending_link(&self, member: MemberId) -> Option<usize> {
@@ -102,7 +122,7 @@ impl Peers {
             self.links.iter_mut().for_each(|it| it.link.channel.excuse(gap, now));
         }
         self.for_each(node, |PeerLink { peer, link, .. }, node| {
-            link.receive(now, |message| node.receive(peer.member, message))
+            link.receive(now, &mut FromPeer { peer: peer.member, node })
         });
         self.changed = false;
     }

@@ -1,7 +1,7 @@
 use super::attest::Attestor;
 use super::channel::EncryptedChannel;
 use super::connect::Connector;
-use super::link::MessageLink;
+use super::link::{MessageLink, Recipient};
 use crate::mailbox::{MailboxReceiver, Urgency};
 use mio::Token;
 use std::io;
@@ -16,6 +16,17 @@ struct Pair {
     inbox: MailboxReceiver<()>,
     ends: [MessageLink<String>; 2],
     now: Instant,
+}
+
+impl Recipient<String> for Vec<String> {
+    /// After the message "enough", it wants only short ones.
+    fn longest(&self) -> usize {
+        if self.iter().any(|it| it == "enough") { 100 } else { usize::MAX }
+    }
+
+    fn take(&mut self, message: String) {
+        self.push(message);
+    }
 }
 
 impl Pair {
@@ -57,7 +68,7 @@ impl Pair {
         while received.len() < count {
             self.ends[0].flush(self.now)?;
             self.note_events();
-            self.ends[1].receive(self.now, |message| received.push(message))?;
+            self.ends[1].receive(self.now, &mut received)?;
         }
         Ok(received)
     }
@@ -113,9 +124,11 @@ fn an_idle_link_lives_and_a_silent_one_is_given_up() {
         while !pair.ends[1].has_work() {
             pair.note_events();
         }
-        pair.ends[1].receive(pair.now, |_| panic!("nothing was sent")).unwrap();
+        let mut received = Vec::new();
+        pair.ends[1].receive(pair.now, &mut received).unwrap();
+        assert!(received.is_empty(), "nothing was sent");
     }
-    let silence = pair.ends[1].receive(pair.now + Duration::from_secs(2), drop);
+    let silence = pair.ends[1].receive(pair.now + Duration::from_secs(2), &mut Vec::new());
     assert!(silence.unwrap_err().to_string().contains("silent"));
 }
 
@@ -139,4 +152,13 @@ fn a_dial_that_is_misrouted_to_the_node_itself_is_tried_again() {
     connector.start(own_port, vec![address.to_string()]).unwrap();
     let link = linked.recv_timeout(Duration::from_secs(60)).expect("it dials again");
     assert_eq!(link.attested.peer.member, expected.member_id());
+}
+
+#[test]
+fn an_unwanted_message_is_passed_over_and_the_next_arrives() {
+    let mut pair = Pair::new();
+    for message in ["enough", &"m".repeat(200), "first", &"m".repeat(3 << 20), "second"] {
+        pair.ends[0].send(&message.to_owned());
+    }
+    assert_eq!(pair.deliver(3).unwrap(), ["enough", "first", "second"]);
 }

@@ -66,6 +66,8 @@ pub struct Era {
     retired: u64,
     writes: u64,
     next: Option<Succession>,
+    /// What the next instance booted with, while a late refusal could still contradict it.
+    next_content: Option<Content>,
 }
 
 #[derive(Debug, Default)]
@@ -135,6 +137,7 @@ impl Era {
             retired,
             writes,
             next,
+            next_content: None,
         }
     }
 
@@ -159,6 +162,7 @@ impl Era {
             (&Some((_, Answer::Read { tag })), Call::Read { key }) => {
                 self.judge_read(key, tag, entry.start)
             }
+            (Some((_, Answer::Refused(_))), Call::Write { .. }) => self.judge_refusal(),
             _ => {
                 self.doubts.extend(entry.change());
                 Ok(())
@@ -175,6 +179,15 @@ impl Era {
         settled.and(
             in_order.then_some(()).ok_or(Broken::WriteCounter { seq: change.seq, got: counter }),
         )
+    }
+
+    /// The next boot may have rested on this write, which has now turned out not to have landed.
+    fn judge_refusal(&mut self) -> Result<(), Broken> {
+        let (Some(next), Some(content)) = (self.next, self.next_content.take()) else {
+            return Ok(());
+        };
+        let still_fits = self.succeeded(next.counter, &content, next.known_at);
+        still_fits.then_some(()).ok_or(Broken::BootContent)
     }
 
     fn judge_read(&mut self, key: Key, tag: Option<Tag>, start: Duration) -> Result<(), Broken> {
@@ -217,6 +230,7 @@ impl Era {
         last_seq = (differences == 0).then_some(self.writes).or(last_seq);
         let known_at = self.next.map_or(now, |next| next.known_at);
         self.next = Some(Succession { counter, last_seq: last_seq.unwrap_or(u64::MAX), known_at });
+        self.next_content = (last_seq.is_some() && !self.open.is_empty()).then(|| content.clone());
         last_seq.is_some()
     }
 }

@@ -284,3 +284,18 @@ fn a_disk_mounted_over_a_log_that_can_be_neither_deleted_nor_recorded_as_old_tak
     eventually("it takes writes again", || fault(node).is_none().then_some(()));
     assert_eq!(checkpoints(&old), 0);
 }
+
+#[test]
+fn commands_that_time_out_on_stalled_disks_do_not_keep_the_leader_from_answering() {
+    use tallyguard_protocol::admin::AdminRequest;
+    let mesh = three_nodes();
+    let leader = &mesh.local.nodes()[mesh.leader()];
+    mesh.local.nodes().iter().for_each(|node| fs::remove_dir_all(&node.data_dir).unwrap());
+    mesh.status_when("the disks stall", |it| it["cells"][0]["condition"] == "disks_stalled");
+    for _ in 0..60 {
+        let (address, nonce) = (leader.addresses.client, tallyguard_protocol::ids::Hash::random());
+        let (review, patience) = (AdminRequest::Review { nonce }, Duration::from_millis(20));
+        tallyguard_control::admin_client::ask_at(&[address], &review, patience).ok();
+    }
+    assert!(fault(leader).is_some());
+}
