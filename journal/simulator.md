@@ -127,6 +127,6 @@ At "Say what is known of the misaimed strikes", 7 of 1,000,020 seeds failed, and
 
 In seed 598414 an order was carried out, and a repeat of it was then refused for its retired key. A used number is now reported first.
 
-In the other six a stolen signing key halted one node: 314721, 327603, 558775, 702815, 871387 and 925084. **That is not mended.** We read four of them, and in each the node had no vote and an old view.
+In the other six a stolen signing key halted one node: 314721, 327603, 558775, 702815, 871387 and 925084. [That was mended later](bugs/A39-a-signing-key-halts-a-linked-node.md). We read four of them, and in each the node had no vote and an old view.
 One was a lagging spare, whose voters had been replaced. Three had not joined, and the last heartbeats that they had from most peers showed no state. Each therefore took the cell's majority for restarted.
 Counting silent peers as members would mend only two of the four. The next thing to try is a roll call before the node obeys.

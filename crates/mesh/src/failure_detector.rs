@@ -40,7 +40,13 @@ pub(crate) struct Heartbeat {
     pub report: HealthReport,
 }
 
-/// The part of a heartbeat that only status reports use.
+impl Heartbeat {
+    pub fn has_voters_of(&self, membership: &Membership) -> bool {
+        self.report.configuration == configuration(membership)
+    }
+}
+
+/// The part of a heartbeat that only status reports and halts use.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct HealthReport {
     /// Equal at two nodes that have applied the same sets of voters.
@@ -119,13 +125,6 @@ impl FailureDetector {
 
     pub fn is_linked(&self, member: MemberId) -> bool {
         member == self.me || self.contacts.contains_key(&member)
-    }
-
-    /// How many machines run a linked node that may hold the cell's state, even a silent one.
-    pub fn machines_with_state(&self) -> usize {
-        let may_have_state = |it: &&Contact| it.heartbeat.is_none_or(|(last, _)| last.applied > 0);
-        let contacts = self.contacts.values().filter(may_have_state);
-        BTreeSet::from_iter(contacts.map(|contact| contact.peer.machine)).len()
     }
 
     pub fn is_insider(&self, member: MemberId) -> bool {
@@ -278,13 +277,12 @@ impl FailureDetector {
     /// During a change of voters that takes a majority of the old voters and of the new. A voter
     /// that has applied other sets than we have may need other votes, so it does not count.
     pub fn failures_tolerated(&self, membership: &Membership) -> usize {
-        let ours = configuration(membership);
         let counts = |&&voter: &&MemberId| {
             self.is_healthy(voter)
                 && self.is_established(voter)
                 && self
                     .heartbeat(voter)
-                    .is_some_and(|heartbeat| heartbeat.report.configuration == ours)
+                    .is_some_and(|heartbeat| heartbeat.has_voters_of(membership))
         };
         let margin = |voters: &BTreeSet<MemberId>| {
             voters.iter().filter(counts).count().saturating_sub(voters.len() / 2 + 1)

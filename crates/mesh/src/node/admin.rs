@@ -48,8 +48,8 @@ impl<T> Node<T> {
                 None => AdminReply::Refused(Condition::AwaitingCharter.to_string()),
             }),
             AdminRequest::RootHalt(order) => self.halt(self.vet_halt_by_roots(&order), ticket),
-            AdminRequest::HaltIfClosed(order) => self.halt(self.vet_halt_by_signer(&order), ticket),
-            AdminRequest::HaltChallenge => Some(match self.check_lost_majority() {
+            AdminRequest::HaltIfClosed(order) => self.take_halt_by_signer(order, ticket),
+            AdminRequest::HaltChallenge => Some(match self.check_lost_majority(None) {
                 Ok(()) => AdminReply::HaltChallenge(self.halt_challenge.issue()),
                 Err(refusal) => AdminReply::Refused(refusal),
             }),

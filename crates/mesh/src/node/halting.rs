@@ -1,7 +1,8 @@
 //! Who may halt a node: the roots, or a signing key once the node has lost its majority.
 
-use super::{Node, NodeStage};
-use crate::output::ExitReason;
+use super::majority_in_reach::may_reach_a_majority;
+use super::{Node, NodeStage, RollCall};
+use crate::output::{ExitReason, Output};
 use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::authority::{Authority, Delegated};
 use tallyguard_protocol::ids::{CellId, Hash};
@@ -9,6 +10,13 @@ use tallyguard_protocol::order::{OrderRefused, RootHalt, SurvivorHalt};
 use tallyguard_protocol::planted::Bug;
 use tallyguard_protocol::signed::{Signed, Untrusted};
 use tallyguard_protocol::status::Condition;
+
+/// A signing key's order, which waits for the roll call that began with it.
+pub(super) struct HaltBySigner {
+    order: Box<Delegated<SurvivorHalt>>,
+    ticket: u64,
+    roll_call: RollCall,
+}
 
 impl<T> Node<T> {
     fn authority(&self) -> &Authority {
@@ -41,16 +49,49 @@ impl<T> Node<T> {
             .into())
     }
 
-    pub(super) fn vet_halt_by_signer(
+    /// What the node last heard may be from before a pause, so it asks its peers again.
+    pub(super) fn take_halt_by_signer(
+        &mut self,
+        order: Box<Delegated<SurvivorHalt>>,
+        ticket: u64,
+    ) -> Option<AdminReply> {
+        if let Err(refusal) = self.vet_halt_by_signer(&order, None) {
+            return Some(AdminReply::Refused(refusal));
+        }
+        let roll_call = self.call_roll();
+        self.halts_by_signers.push_back(HaltBySigner { order, ticket, roll_call });
+        None
+    }
+
+    pub(super) fn review_halts_by_signers(&mut self) {
+        if self.halt_challenge.current().is_some() && self.check_lost_majority(None).is_err() {
+            self.halt_challenge.expire();
+        }
+        while let Some(HaltBySigner { order, ticket, roll_call }) =
+            self.halts_by_signers.pop_front_if(|HaltBySigner { roll_call, .. }| {
+                let has_answered =
+                    |peer| self.failure_detector.has_answered(peer, roll_call.number);
+                self.exited
+                    || self.now >= roll_call.deadline
+                    || self.failure_detector.linked().all(has_answered)
+            })
+        {
+            let reply = self.halt(self.vet_halt_by_signer(&order, Some(roll_call.number)), ticket);
+            self.out.extend(reply.map(|reply| Output::Admin { ticket, reply }));
+        }
+    }
+
+    fn vet_halt_by_signer(
         &self,
         order: &Delegated<SurvivorHalt>,
+        roll_call: Option<u64>,
     ) -> Result<CellId, String> {
         let SurvivorHalt { halt, challenges } =
             order.verify(self.authority()).map_err(|why| why.to_string())?;
         if self.stage.cell().is_some_and(|(_, state)| order.signer_serial() < state.floors.signer) {
             return Err(OrderRefused::SignerRetired.to_string());
         }
-        self.check_lost_majority()?;
+        self.check_lost_majority(roll_call)?;
         match self.halt_challenge.current() {
             Some(challenge) if challenges.contains(&challenge) => Ok(halt.cell),
             _ => Err("the halt order is not for this node's present outage; give it again".into()),
@@ -61,9 +102,8 @@ impl<T> Node<T> {
     ///
     /// A signing key can bring about moments without a leader, but it can break no link. So the node
     /// must lack links to a majority, however long it has had no leader.
-    pub(super) fn check_lost_majority(&self) -> Result<(), String> {
+    pub(super) fn check_lost_majority(&self, roll_call: Option<u64>) -> Result<(), String> {
         let status = self.status();
-        let is_linked = |voter| self.failure_detector.is_linked(voter);
         let has_lost_it = match (status.condition, self.stage.cell()) {
             (Condition::Halted, _) => true,
             // Any node that has just started has no links, and this one knows no voters.
@@ -71,13 +111,8 @@ impl<T> Node<T> {
                 return Err("the node has not joined, and has nothing to save; just stop it".into());
             }
             (Condition::NoMajority | Condition::MajorityRestarted, Some((_, state))) => {
-                // A node that has not joined does not know who votes, only how many do.
-                let has_links = if state.is_blank() {
-                    let voters = usize::from(state.membership.wanted_voters);
-                    2 * self.failure_detector.machines_with_state() > voters
-                } else {
-                    state.membership.has_majority(is_linked)
-                };
+                let has_links =
+                    may_reach_a_majority(&self.me, state, &self.failure_detector, roll_call);
                 status.leader.is_none()
                     && (!has_links || Bug::NoLeaderCountsAsLostMajority.is_planted())
             }

@@ -7,6 +7,7 @@ mod founding;
 mod halt_challenge;
 mod halting;
 mod level;
+mod majority_in_reach;
 mod revoked;
 mod stage;
 mod status;
@@ -82,6 +83,7 @@ pub struct Node<T> {
     /// Who is waiting to hear that the halt is complete.
     halt_tickets: Vec<u64>,
     halt_challenge: HaltChallenge,
+    halts_by_signers: VecDeque<halting::HaltBySigner>,
     /// What is wrong with the disk, and since when.
     disk_fault: Option<(DiskFault, Duration)>,
     forgot_dropped_launches: bool,
@@ -144,6 +146,7 @@ impl<T> Node<T> {
             hint: RoutingHint::default(),
             halt_tickets: Vec::new(),
             halt_challenge,
+            halts_by_signers: VecDeque::new(),
             disk_fault: None,
             forgot_dropped_launches: false,
             status_tickets: VecDeque::new(),
@@ -361,9 +364,7 @@ impl<T> Node<T> {
         {
             out.push(Output::RoutingHint(self.hint));
         }
-        if self.halt_challenge.current().is_some() && self.check_lost_majority().is_err() {
-            self.halt_challenge.expire();
-        }
+        self.review_halts_by_signers();
         self.send_heartbeats(out);
         out.append(&mut self.out);
         self.return_to_followers(out);

@@ -22,8 +22,8 @@ const LEAST_HEARTBEAT_GAP: Duration = Duration::from_millis(4);
 /// A request to every peer to show that it is still there.
 #[derive(Debug, Clone, Copy)]
 pub struct RollCall {
-    number: u64,
-    deadline: Duration,
+    pub(super) number: u64,
+    pub(super) deadline: Duration,
 }
 
 impl<T> Node<T> {
