@@ -9,8 +9,10 @@ use serde::{Deserialize, Serialize};
 
 /// The most volumes that one order may name.
 pub const MAX_ORDER_VOLUMES: usize = 1024;
-/// The most machines that a cell can revoke. Their list travels with each status and each move.
+/// The most machines that one key can revoke in a cell. All keys together have twice that.
 pub const MAX_REVOKED: usize = 4096;
+/// The most bytes of program floors that one key can add to a cell. All keys together have twice that.
+pub const PROGRAM_FLOOR_BYTES: usize = 16 << 10;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -43,7 +45,13 @@ impl OrderRefused {
 
     /// Whether the same order might have passed with another key's signature.
     pub fn depends_on_the_key(&self) -> bool {
-        matches!(self, Self::RetiresItself | Self::ShareOfRecordsUsed | Self::TooManyRevoked)
+        matches!(
+            self,
+            Self::RetiresItself
+                | Self::ShareOfRecordsUsed
+                | Self::TooManyRevoked
+                | Self::TooManyFloors
+        )
     }
 }
 
@@ -257,13 +265,21 @@ pub enum OrderRefused {
     NeedsVoter(SeatId),
     #[error("the seat's machine has been revoked; enrol it again under a new name")]
     MachineRevoked,
-    #[error("a cell can revoke at most {MAX_REVOKED} machines")]
+    #[error(
+        "the order's key has used up its share of the cell's revocations; use a new signing key, \
+         once every node is upgraded"
+    )]
     TooManyRevoked,
     #[error(
         "the order's key is limited, and this would add more than its share of the cell's records; \
          use a key with no limits, or see `order volume-limit`"
     )]
     ShareOfRecordsUsed,
+    #[error(
+        "a floor for another program would take more than this key's share of the cell's room for \
+         them; use a new signing key"
+    )]
+    TooManyFloors,
 }
 
 /// The order that a cell's nodes write out their memory and stop, before a recovery. Only nodes of

@@ -6,6 +6,7 @@
 //! are, byte for byte, those of the release that its level belongs to.
 
 use super::State;
+use super::floor_shares::Shares;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -26,6 +27,13 @@ pub(crate) struct Level3 {
     pub(super) event_details: super::event_details::EventDetails,
 }
 
+/// What level 4 adds to the state.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Level4 {
+    pub(super) revocations: Shares,
+    pub(super) program_floors: Shares,
+}
+
 impl State {
     /// The only way in which the level changes. A field that starts from the older state gets its
     /// value here.
@@ -35,6 +43,9 @@ impl State {
             self.level_3 = Some(Level3::default());
             self.end_returned_moves();
             self.stamp_events(None);
+        }
+        if self.level >= 4 {
+            self.level_4.get_or_insert_default();
         }
     }
 }
@@ -59,7 +70,9 @@ impl Serialize for State {
         let Some(level_3) = &self.level_3 else { return Base(self).serialize(to) };
         let mut parts = to.serialize_tuple(2)?;
         parts.serialize_element(&Base(self))?;
-        parts.serialize_element(&vec![ADDITIONS.encode(level_3)])?;
+        let mut additions = vec![ADDITIONS.encode(level_3)];
+        additions.extend(self.level_4.as_ref().map(|level_4| ADDITIONS.encode(level_4)));
+        parts.serialize_element(&additions)?;
         parts.end()
     }
 }
@@ -86,6 +99,10 @@ impl<'de> Visitor<'de> for StateVisitor {
             let additions: Vec<Vec<u8>> = parts.next_element()?.ok_or_else(cut_short)?;
             let level_3 = ADDITIONS.decode(additions.first().ok_or_else(cut_short)?);
             state.level_3 = Some(level_3.map_err(A::Error::custom)?);
+            if state.level >= 4 {
+                let level_4 = ADDITIONS.decode(additions.get(1).ok_or_else(cut_short)?);
+                state.level_4 = Some(level_4.map_err(A::Error::custom)?);
+            }
         }
         Ok(state)
     }
@@ -112,6 +129,7 @@ mod tests {
             let bytes = NODE_LOG.encode(&(State::blank_at(level), "next"));
             let (state, next): (State, &str) = NODE_LOG.decode(&bytes).unwrap();
             assert_eq!((state.level, state.level_3.is_some(), next), (level, level >= 3, "next"));
+            assert_eq!(state.level_4.is_some(), level >= 4);
         }
     }
 

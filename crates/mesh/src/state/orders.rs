@@ -136,13 +136,16 @@ impl StateMachine {
             Action::Skip => Ok(()),
             Action::NodeFloor(version) => raise(&mut floors.node, version),
             Action::ProgramFloor { ref program, version } => {
-                raise(floors.program_mut(program), version)
+                self.state.take_room_for_floor(signed.delegation(), program)?;
+                raise(self.state.floors.program_mut(program), version)
             }
             Action::SignerFloor(serial) if serial > signed.signer_serial() => {
                 Err(OrderRefused::RetiresItself)
             }
             Action::SignerFloor(serial) => raise(&mut floors.signer, serial),
-            Action::RevokeMachine(machine) => self.state.revoke(machine, *healthy),
+            Action::RevokeMachine(machine) => {
+                self.state.revoke(machine, signed.delegation(), *healthy)
+            }
             Action::VolumeLimit(limit) if limit > MAX_VOLUMES => Err(OrderRefused::LimitTooHigh),
             Action::VolumeLimit(limit) => {
                 self.state.volume_limit = limit;

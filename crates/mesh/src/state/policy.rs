@@ -6,6 +6,7 @@ use super::{Peer, State};
 use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashSet};
+use tallyguard_protocol::authority::Delegation;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::frame::{Answer, Caller};
 use tallyguard_protocol::ids::{MachineTag, ProgramId, PublicKey, SeatId};
@@ -84,13 +85,14 @@ impl State {
     pub(super) fn revoke(
         &mut self,
         machine: MachineTag,
+        signer: &Delegation,
         healthy: bool,
     ) -> Result<(), OrderRefused> {
-        let (membership, revoked) = (&self.membership, &mut self.floors.revoked);
+        let (membership, revoked) = (&self.membership, &self.floors.revoked);
         if revoked.contains(&machine) {
             return Ok(());
         }
-        if revoked.len() >= MAX_REVOKED {
+        if self.level_4.is_none() && revoked.len() >= MAX_REVOKED {
             return Err(OrderRefused::TooManyRevoked);
         }
         let stays = |voter| {
@@ -103,7 +105,8 @@ impl State {
         {
             return Err(OrderRefused::NeedsVoter(membership.members[&voter].seat));
         }
-        revoked.insert(machine);
+        self.take_room_for_revocation(signer)?;
+        self.floors.revoked.insert(machine);
         Ok(())
     }
 

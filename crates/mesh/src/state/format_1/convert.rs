@@ -43,6 +43,7 @@ pub fn state_machine(old: stored::State) -> StateMachine {
         volume_limit: MAX_VOLUMES,
         rows: Default::default(),
         level_3: None,
+        level_4: None,
     });
     for (volume, old) in old.rows {
         let exported = match old {
