@@ -26,7 +26,7 @@ const MAX_COST: Duration = Duration::from_millis(20);
 /// Only proposals wait so long, and the core bounds those.
 const LONGEST_IN_A_PLACE: Duration = Duration::from_secs(1);
 
-struct Caller {
+struct AdminCaller {
     io_thread: u16,
     from: ReturnAddress,
     has_place_since: Option<Instant>,
@@ -35,7 +35,7 @@ struct Caller {
 /// The I/O threads' budgets bound what is held here.
 pub struct AdminQueue {
     queue: VecDeque<AdminCall>,
-    awaiting_reply: Slab<Caller>,
+    awaiting_reply: Slab<AdminCaller>,
     limit: RateLimit,
     /// A program's request has come since the last admin request was served.
     pub programs_are_active: bool,
@@ -67,7 +67,7 @@ impl AdminQueue {
             let Some(call) = self.queue.pop_front_if(|_| !self.limit.is_exceeded(started)) else {
                 return;
             };
-            let caller = Caller {
+            let caller = AdminCaller {
                 io_thread: call.io_thread,
                 from: call.from,
                 has_place_since: Some(started),
@@ -85,7 +85,7 @@ impl AdminQueue {
     }
 
     pub fn reply(&mut self, ticket: u64, reply: AdminReply, io_threads: &mut IoThreads) {
-        let Caller { io_thread, from, has_place_since } =
+        let AdminCaller { io_thread, from, has_place_since } =
             self.awaiting_reply.remove(ticket as usize);
         if has_place_since.is_some() {
             io_threads.free_admin_place(io_thread, from);

@@ -18,17 +18,17 @@ const MAX_PENDING: usize = 32;
 const PATIENCE: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
-pub(crate) struct Admission(HashMap<Uid, Weak<User>>);
+pub(crate) struct Doorway(HashMap<Uid, Weak<User>>);
 
 #[derive(Default)]
 struct User {
-    pending: Mutex<Pending>,
+    pending: Mutex<UserRequests>,
     has_room: Condvar,
     measuring: Mutex<()>,
 }
 
 #[derive(Default)]
-struct Pending {
+struct UserRequests {
     count: usize,
     /// The connections whose request has not been read in full, oldest first.
     unread: VecDeque<Arc<UnixStream>>,
@@ -44,7 +44,7 @@ pub(crate) struct Place {
 
 struct Counted(Arc<User>);
 
-impl Admission {
+impl Doorway {
     /// Cuts the user's oldest unread request if there is no room, so that hosts which dawdle keep
     /// nobody out. It refuses if that makes no room. An honest host
     /// that is cut or refused asks again.
@@ -53,7 +53,8 @@ impl Admission {
         let user = self.0.get(&uid).and_then(Weak::upgrade).unwrap_or_default();
         self.0.insert(uid, Arc::downgrade(&user));
 
-        let (mut pending, is_full) = (user.pending(), |it: &mut Pending| it.count >= MAX_PENDING);
+        let (mut pending, is_full) =
+            (user.pending(), |it: &mut UserRequests| it.count >= MAX_PENDING);
         if is_full(&mut pending) {
             pending.unread.front().map(|oldest| oldest.shutdown(Shutdown::Both));
             let patience = if pending.is_stuck { Duration::ZERO } else { PATIENCE };
@@ -73,7 +74,7 @@ impl Admission {
 }
 
 impl User {
-    fn pending(&self) -> MutexGuard<'_, Pending> {
+    fn pending(&self) -> MutexGuard<'_, UserRequests> {
         self.pending.lock().expect("no holder of the lock panics")
     }
 }

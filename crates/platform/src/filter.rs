@@ -71,9 +71,9 @@ const ALSO_ALLOWED: &[c_long] = &[];
 const OWN_ID: c_int = 0x7a11_9a2d;
 
 /// A compiled filter.
-pub(crate) struct Filter(BpfProgram);
+pub(crate) struct CallFilter(BpfProgram);
 
-impl Filter {
+impl CallFilter {
     pub fn new() -> io::Result<Self> {
         compile().map(Self).map_err(io::Error::other)
     }

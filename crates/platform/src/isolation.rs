@@ -1,7 +1,7 @@
 //! How the operating system keeps hosts, and limited keys' enclaves, from key files and from
 //! enclaves' memory.
 
-use crate::filter::Filter;
+use crate::filter::CallFilter;
 use crate::sys::{self, PreExecStep};
 use crate::{image, sandbox};
 use rustix::net::sockopt::socket_peercred;
@@ -132,7 +132,7 @@ pub fn host_command_under(parent: Pid, program: &Path, home: Option<&Path>) -> i
 fn confine(command: &mut Command, from_keys: PreExecStep) -> io::Result<()> {
     sys::before_exec(command, PreExecStep::NoNewPrivileges);
     sys::before_exec(command, from_keys);
-    sys::before_exec(command, PreExecStep::Filter(Filter::new()?));
+    sys::before_exec(command, PreExecStep::Filter(CallFilter::new()?));
     Ok(())
 }
 

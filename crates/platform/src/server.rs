@@ -1,6 +1,6 @@
 //! The platform process: it checks each launch, has a shim start it, and hands it its credentials.
 
-use crate::admission::{Admission, Place};
+use crate::admission::{Doorway, Place};
 use crate::image::Images;
 use crate::isolation::Isolation;
 use crate::messages::{FurtherFile, LaunchError, LaunchReply, LaunchRequest, SignerFloor, address};
@@ -91,7 +91,7 @@ impl Server {
     }
 
     pub fn serve(self, on_exit: OnExit) -> ! {
-        let (server, mut admission) = (Arc::new(self), Admission::default());
+        let (server, mut admission) = (Arc::new(self), Doorway::default());
         loop {
             let taken = server.listener.accept().and_then(|(host, _)| {
                 let place = match admission.admit(socket_peercred(&host)?.uid, host) {

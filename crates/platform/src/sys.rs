@@ -3,7 +3,7 @@
 //! The child of a fork may not allocate or lock. Each step here makes raw system calls on values
 //! that were built before the fork, and nothing else.
 
-use crate::filter::Filter;
+use crate::filter::CallFilter;
 use rustix::process::{Gid, Signal, Uid};
 use rustix::thread::{self, CapabilitiesSecureBits, CapabilitySet, CapabilitySets};
 use std::fs::File;
@@ -33,7 +33,7 @@ pub enum PreExecStep {
     /// Gives up any capabilities and enters a Landlock ruleset, after `NoNewPrivileges`.
     Landlock(OwnedFd),
     /// Of the other steps, only `DieWith` can follow it.
-    Filter(Filter),
+    Filter(CallFilter),
     /// Dies with the thread that spawned it. `Become` undoes this, so it comes later.
     DieWith(rustix::process::Pid),
     /// Has the kernel kill its process group when either socket of this pair is closed. Unlike

@@ -2,9 +2,8 @@
 //! cut leaves a frame that opens after one that does not.
 
 use super::blocks::BLOCK;
-use super::format::{FileCipher, FoundFrame, FramePosition, LogKeys, NoFrame};
+use super::format::{CutShort, FileCipher, FoundFrame, FramePosition, LogKeys, NoFrame};
 use super::names::{LogFileKind, LogFileName};
-use super::reader::CutShort;
 use super::segments::SEGMENT_SIZE;
 use std::fs::File;
 use std::io::ErrorKind;

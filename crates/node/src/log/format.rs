@@ -106,6 +106,18 @@ pub enum NoFrame {
     Io(#[from] io::Error),
 }
 
+/// Why a reader stops before the log's end.
+#[derive(Debug, thiserror::Error)]
+pub enum CutShort {
+    /// The member did seal the frame.
+    #[error(transparent)]
+    Content(#[from] Malformed),
+    #[error("cannot read {0}: {1}")]
+    Io(LogFileName, io::Error),
+    #[error("{0} is damaged or missing: a frame does not open, and a later one does")]
+    Damaged(LogFileName),
+}
+
 /// One file's key. A member is one launch and seals each frame number once, so no nonce repeats.
 pub struct FileCipher(BlockCipher);
 

@@ -19,11 +19,11 @@ mod tests;
 mod thread;
 mod writer;
 
-pub use format::LogKeys;
+pub use format::{CutShort, LogKeys};
 pub use left_behind::OldDirectory;
 pub use markers::SeatMarker;
 pub use names::{CellLabel, LogFileKind, LogFileName};
-pub use reader::{CutShort, members, read};
+pub use reader::{members, read};
 pub use record_files::RecordSource;
 pub use segments::SEGMENT_SIZE;
 pub use thread::{LogEvent, LogHandle};

@@ -2,7 +2,7 @@
 //! the member really held at some time, or nothing.
 
 use super::damage::check_is_end;
-use super::format::{CheckpointPiece, FramePosition, LogKeys, NoFrame, RecordFile};
+use super::format::{CheckpointPiece, CutShort, FramePosition, LogKeys, NoFrame, RecordFile};
 use super::names::{CellLabel, LogFileKind, LogFileName};
 use serde::de::DeserializeOwned;
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,18 +23,6 @@ pub fn members(dir: &Dir, cell: &CellCertificate) -> io::Result<BTreeMap<MemberI
         }
     }
     Ok(members)
-}
-
-/// Why a reader stops before the log's end.
-#[derive(Debug, thiserror::Error)]
-pub enum CutShort {
-    /// The member did seal the frame.
-    #[error(transparent)]
-    Content(#[from] Malformed),
-    #[error("cannot read {0}: {1}")]
-    Io(LogFileName, io::Error),
-    #[error("{0} is damaged or missing: a frame does not open, and a later one does")]
-    Damaged(LogFileName),
 }
 
 /// The newest of `checkpoints` that is whole, after the pieces of its files of records, and then
