@@ -44,15 +44,22 @@ pub fn seconds(text: &str) -> Result<Duration, String> {
 pub struct CellArg {
     #[command(flatten)]
     pub mesh: MeshArg,
-    /// The cell's name in the config, if there are several.
-    #[arg(long, value_name = "NAME", env = "TALLYGUARD_CELL", global = true)]
-    pub cell: Option<String>,
+    /// The cell's name in the config, if there are several. TALLYGUARD_CELL stands in for it, but
+    /// never narrows a command that is for every cell.
+    #[arg(long = "cell", value_name = "NAME", global = true)]
+    pub flag: Option<String>,
 }
 
 impl CellArg {
+    /// For a command that concerns one cell.
+    pub fn name(&self) -> Option<String> {
+        let exported = || std::env::var_os("TALLYGUARD_CELL").map(|it| it.to_string_lossy().into());
+        self.flag.clone().or_else(exported)
+    }
+
     pub fn open(&self) -> anyhow::Result<(MeshDir, Cell)> {
         let mesh = self.mesh.open()?;
-        let cell = mesh.cell(self.cell.as_deref())?;
+        let cell = mesh.cell(self.name().as_deref())?;
         Ok((mesh, cell))
     }
 }

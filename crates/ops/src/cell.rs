@@ -1,7 +1,7 @@
 //! One cell of a mesh directory: its documents, and how to reach its nodes.
 
 use crate::config::{CellConfig, Name, SeatConfig};
-use crate::document::{Document, exists};
+use crate::document::{Document, exists, version_of};
 use crate::hearsay::Hearsay;
 use crate::invalid;
 use crate::waiting::in_parallel;
@@ -90,6 +90,11 @@ impl Cell {
 
     pub(crate) fn is_founded_in(dir: &Path) -> bool {
         exists(&dir.join(CHARTER)).unwrap_or(true)
+    }
+
+    /// Only release 0.1 wrote such a charter, and its cells are upgraded only by a recovery.
+    pub(crate) fn is_of_release_0_1(&self) -> Result<bool> {
+        Ok(version_of(&self.charter_path())? == 1)
     }
 
     pub fn rules(&self) -> Result<GenesisRules> {

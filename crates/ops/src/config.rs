@@ -173,6 +173,14 @@ impl Config {
         Self::parse(&text).map_err(|problem| invalid!("{path:?}: {problem}"))
     }
 
+    /// The text of the config at `path`, comments and all, with `cells` added.
+    pub(crate) fn text_with(path: &Path, cells: &[CellConfig]) -> Result<String> {
+        let own = toml_text::read(path).map_err(|why| unreadable(path, why))?;
+        let text = format!("{own}\n{}", toml::to_string(&HashMap::from([("cell", cells)]))?);
+        Self::parse(&text).map_err(|problem| invalid!("{path:?} with the new cells: {problem}"))?;
+        Ok(text)
+    }
+
     /// What is wrong with the addresses that machines dial each other by.
     pub fn undialable(&self) -> Vec<String> {
         let seats = || self.cells.iter().flat_map(|cell| &cell.seats);

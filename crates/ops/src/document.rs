@@ -86,6 +86,11 @@ pub fn format_of(path: &Path) -> Result<String> {
     Ok(parse::<IgnoredAny>(path, &read_text(path)?)?.format)
 }
 
+/// The version that a file was written as.
+pub(crate) fn version_of(path: &Path) -> Result<u32> {
+    Ok(parse::<IgnoredAny>(path, &read_text(path)?)?.version)
+}
+
 fn parse<T: DeserializeOwned>(path: &Path, text: &str) -> Result<Versioned<T>> {
     serde_json::from_str(text)
         .map_err(|error| invalid!("{path:?} is damaged, or is not a Tallyguard document: {error}"))

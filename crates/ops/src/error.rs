@@ -1,5 +1,6 @@
 //! The two kinds of error that a caller treats specially.
 
+use rustix::io::Errno;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
@@ -17,10 +18,14 @@ pub struct Unavailable(pub String);
 /// that exits for an [`Invalid`] is not started again.
 pub(crate) fn unreadable(path: &Path, error: io::Error) -> anyhow::Error {
     use ErrorKind::*;
-    match error.kind() {
+    let is_at_fault = match error.kind() {
         NotFound | PermissionDenied | IsADirectory | NotADirectory | InvalidFilename
-        | InvalidInput | InvalidData => Invalid(format!("cannot read {path:?}: {error}")).into(),
-        _ => anyhow::Error::from(error).context(format!("cannot read {path:?}")),
+        | InvalidInput | InvalidData => true,
+        _ => Errno::from_io_error(&error) == Some(Errno::LOOP),
+    };
+    match is_at_fault {
+        true => Invalid(format!("cannot read {path:?}: {error}")).into(),
+        false => anyhow::Error::from(error).context(format!("cannot read {path:?}")),
     }
 }
 

@@ -39,9 +39,15 @@ pub(crate) fn record(cell: &Cell, floors: &FloorLevels) -> Result<()> {
     sync_dir(&dir)
 }
 
-/// Gives each floor in release 0.2's one file a file of its own, before a merge can overwrite that.
+/// Gives each floor in release 0.2's one file a file of its own, before a copy can overwrite that.
 pub(crate) fn split_single_file(cell: &Cell) -> Result<()> {
-    in_single_file(&cell.dir)?.map_or(Ok(()), |floors| record(cell, &floors))
+    let Some(floors) = in_single_file(&cell.dir)? else { return Ok(()) };
+    for order in FloorLevels::default().orders_to_reach(&floors) {
+        if !file_for(cell, &order).map_or(Ok(true), |(_, path)| exists(&path))? {
+            return record(cell, &floors);
+        }
+    }
+    Ok(())
 }
 
 /// None if `order` sets no floor.

@@ -8,7 +8,7 @@ use crate::leader::Leader;
 use crate::names::Names;
 use crate::register::{Register, RegisterEntry};
 use crate::waiting::retry;
-use crate::{MeshDir, deciding, invalid};
+use crate::{MeshDir, deciding, gaps, invalid};
 use anyhow::{Context, Result};
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
@@ -66,42 +66,36 @@ fn check_signed(register: &Register, program: &str, floor: u32) -> Result<()> {
     }
 }
 
-/// Refuses a move that the destination would not take, which would leave its volumes waiting.
+/// Refuses a move to `to`, whose view is `there`, unless it has the floors that are `needed`.
 pub(crate) fn check_move(
     mesh: &MeshDir,
-    from: &CellView,
+    needed: &FloorLevels,
     to: &Cell,
-    timeout: Duration,
+    there: &CellView,
 ) -> Result<()> {
-    let needed = FloorLevels::from(from);
-    if needed == FloorLevels::default() {
-        return Ok(());
-    }
-    let view = Leader::of(to.clone(), timeout)?.review();
-    let view = view.context("the new cell's floors cannot be checked, so nothing was moved")?.view;
-    let missing = FloorLevels::from(&view).orders_to_reach(&needed);
+    let missing = FloorLevels::from(there).orders_to_reach(needed);
     if missing.is_empty() {
         return Ok(());
     }
     let names = Names::read(mesh)?;
-    let command = |floor: &Action| {
-        let words = match floor {
-            Action::NodeFloor(version) => format!("node-floor {version}"),
-            Action::SignerFloor(serial) => format!("signer-floor {serial}"),
-            Action::ProgramFloor { program, version } => {
-                format!("program-floor {program:?} {version}")
-            }
-            Action::RevokeMachine(machine) => format!("revoke-machine {}", names.machine(*machine)),
-            _ => unreachable!("only floors are missing"),
-        };
-        format!("\n  tallyguard order {words} --cell {}", to.name)
-    };
     Err(invalid!(
         "cell {} has lower floors than the volumes' old cell, and takes none of them until you \
-         raise them:{}",
+         raise them:\n  {}",
         to.name,
-        missing.iter().map(command).collect::<String>()
+        Vec::from_iter(missing.iter().map(|floor| command(floor, to, &names))).join("\n  ")
     ))
+}
+
+/// The command that gives `cell` this `floor`.
+pub(crate) fn command(floor: &Action, cell: &Cell, names: &Names) -> String {
+    let words = match floor {
+        Action::NodeFloor(version) => format!("node-floor {version}"),
+        Action::SignerFloor(serial) => format!("signer-floor {serial}"),
+        Action::ProgramFloor { program, version } => format!("program-floor {program:?} {version}"),
+        Action::RevokeMachine(machine) => format!("revoke-machine {}", names.machine(*machine)),
+        _ => unreachable!("the caller passes a floor"),
+    };
+    format!("tallyguard order {words} --cell {}", cell.name)
 }
 
 /// The highest floors of the other cells, which a new one starts with.
@@ -110,6 +104,7 @@ pub(crate) fn of_other_cells(
     cell: &Cell,
     timeout: Duration,
 ) -> Result<FloorLevels> {
+    gaps::check_lacks_no_cell_but(mesh, cell)?;
     let mut fleet = FloorLevels::default();
     for other in mesh.cells().iter().filter(|it| it.name != cell.name && it.is_founded()) {
         let recorded = recorded(other)?;

@@ -78,6 +78,16 @@ pub fn propose(mesh: &MeshDir, cell: &Cell, timeout: Duration) -> Result<Proposa
     })
 }
 
+/// Whether most of the cell's first voters attest, now, that they wait to found it.
+pub(crate) fn is_awaited(cell: &Cell) -> bool {
+    let Ok(rules) = cell.rules() else { return false };
+    let voters = &rules.seats[..rules.seats.len().min(rules.voters.into())];
+    let is_voters = |offer: &&EnclaveSigned<Offer>| {
+        voters.iter().any(|seat| seat.machine == offer.token.unverified().machine)
+    };
+    2 * collect_offers(cell, &rules).0.iter().filter(is_voters).count() > voters.len()
+}
+
 /// The fresh offers that seats made on their own machines, and a line for each seat that made none.
 fn collect_offers(cell: &Cell, rules: &GenesisRules) -> (Vec<EnclaveSigned<Offer>>, Vec<String>) {
     let (mut offers, mut absent, nonce) = (Vec::new(), Vec::new(), Hash::random());

@@ -12,14 +12,16 @@ use anyhow::Result;
 use std::path::Path;
 use std::time::Duration;
 use tallyguard_protocol::admin::AdminReply;
+use tallyguard_protocol::cell::CellCertificate;
+use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::{CellId, Hash};
 use tallyguard_succession::Challenge;
 
 /// Manifests can be signed with no network, so this is short.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub const HOW_TO_CATCH_UP: &str = "Merge in the directory from which the cell was last recovered. \
-    If that is lost, have the holders run `tallyguard root report`, and run `tallyguard recover`";
+pub const HOW_TO_CATCH_UP: &str = "With `tallyguard config merge`, merge in the directory from which \
+    the cell was last recovered. If that is lost, have the holders run `tallyguard root report`, and run `tallyguard recover`";
 
 /// Refuses to pin a `release`, which is a program and its security version, to any current charter
 /// that is not shown to be the latest.
@@ -54,9 +56,13 @@ pub fn check_before_pinning(
                 later.cell
             ));
         }
+        memory.check_is_related(charter)?;
         if serves || vouched.contains(&id) {
             // A key on a read-only disk still signs, whenever its cells answer.
-            _ = memory.remember(charter);
+            let forgotten = memory.remember(charter).err();
+            unconfirmed.extend(forgotten.map(|why| {
+                format!("this signing key cannot remember cell {}: {why:#}", cell.name)
+            }));
             continue;
         }
         let silence = format!("cell {} did not answer as {id:.16}", cell.name);
@@ -81,21 +87,32 @@ fn raises_security_version(mesh: &MeshDir, (program, new): (&str, u32)) -> Resul
     Ok(Register::read(&mesh.path)?.releases().any(is_lower))
 }
 
+/// Refuses to go on with a founding if the signing key or a seat shows that another was finished.
+pub fn check_before_founding(cell: &Cell, signing_key: &Path) -> Result<()> {
+    let directory = directory::read(cell)?;
+    let proposed = directory.proposal.as_ref().map(|proposal| &proposal.charter);
+    let charter = proposed.or(directory.current.as_deref());
+    let Some(founding) = charter.filter(|it| it.body.recovery.is_none()) else { return Ok(()) };
+    KeyMemory::of(signing_key, founding).check_is_related(founding)?;
+    check_answers(cell, founding).map(drop)
+}
+
 /// Refuses if the directory or the cell shows that the current charter is not the latest. Returns
 /// whether the cell has shown that it is.
 pub fn check(cell: &Cell) -> Result<bool> {
-    let (charter, nonce) = (cell.verified_charter()?, Hash::random());
-    let challenge = Challenge::new(nonce);
+    let charter = cell.verified_charter()?;
     directory::read_identities(cell)?.check_is_latest(&charter)?;
-    let mut serves = false;
-    for (_, reply) in cell.ask_all(&challenge.request(), ANSWER_TIMEOUT) {
-        let Some(AdminReply::Inspection(answer)) = reply.signed() else { continue };
-        let Ok((signer, seen)) = answer.verify(&cell.authority) else { continue };
-        // Only an identity that was activated signs such an answer, so a later one's need not be
-        // fresh. One of the same generation comes of founding the cell twice, and may be long dead.
-        let is_twin = signer.generation == charter.generation() && signer.id() != charter.id();
-        if signer.lineage == charter.certificate().lineage
-            && (signer.generation > charter.generation() || (is_twin && seen.nonce == nonce))
+    check_answers(cell, &charter)
+}
+
+fn check_answers(cell: &Cell, charter: &Charter) -> Result<bool> {
+    let (lineage, mut serves) = (charter.body.rules.lineage(), false);
+    for SignedAnswer { signer, is_fresh } in answers(cell) {
+        // A later identity's answer need not be fresh. Any other that is no predecessor comes of
+        // founding the cell twice, and may be long dead.
+        let is_twin = signer.id() != charter.id() && !charter.predecessors().contains(&signer.id());
+        if signer.lineage == lineage
+            && (signer.generation > charter.generation() || (is_twin && is_fresh))
         {
             return Err(invalid!(
                 "this mesh directory is out of date: it has cell {} as {:.16}, which is not the \
@@ -107,7 +124,25 @@ pub fn check(cell: &Cell) -> Result<bool> {
                 signer.generation
             ));
         }
-        serves |= challenge.verify(&charter, answer).is_ok();
+        serves |= is_fresh && signer.id() == charter.id();
     }
     Ok(serves)
+}
+
+/// A verified answer to a challenge. Only an identity that was activated signs one.
+pub(crate) struct SignedAnswer {
+    pub signer: CellCertificate,
+    pub is_fresh: bool,
+}
+
+/// Challenges whichever identities of this mesh are at the cell's seats.
+pub(crate) fn answers(cell: &Cell) -> Vec<SignedAnswer> {
+    let nonce = Hash::random();
+    let replies = cell.ask_all(&Challenge::new(nonce).request(), ANSWER_TIMEOUT);
+    let verified = replies.iter().filter_map(|(_, reply)| {
+        let Some(AdminReply::Inspection(answer)) = reply.signed() else { return None };
+        let (signer, seen) = answer.verify(&cell.authority).ok()?;
+        Some(SignedAnswer { signer: signer.clone(), is_fresh: seen.nonce == nonce })
+    });
+    verified.collect()
 }

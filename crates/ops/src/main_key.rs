@@ -25,7 +25,10 @@ impl Document for MainKey {
 
 /// Notes that the unlimited `signer` has signed for the cell's nodes.
 pub(crate) fn record(cell: &Cell, signer: &Signer) -> Result<()> {
-    let serial = signer.delegation.unverified().serial;
+    raise(cell, signer.delegation.unverified().serial)
+}
+
+pub(crate) fn raise(cell: &Cell, serial: u32) -> Result<()> {
     if recorded(cell)? < Some(serial) {
         MainKey { serial }.replace(&cell.dir.join(FILE))?;
     }
@@ -50,7 +53,7 @@ pub(crate) fn check_covers(cell: &Cell, signer: &Signer) -> Result<()> {
     }
 }
 
-fn recorded(cell: &Cell) -> Result<Option<u32>> {
+pub(crate) fn recorded(cell: &Cell) -> Result<Option<u32>> {
     let path = cell.dir.join(FILE);
     exists(&path)?.then(|| Ok(MainKey::load(&path)?.serial)).transpose()
 }

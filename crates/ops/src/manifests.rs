@@ -10,6 +10,7 @@ use crate::waiting::in_parallel;
 use crate::{MeshDir, first_program, invalid, main_key};
 use anyhow::{Context, Result};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use std::collections::HashSet;
 use std::collections::btree_map::{self, BTreeMap};
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -133,11 +134,12 @@ pub fn sign_programs(
         check_may_sign(signer, what, |limits| limits.allow_launch(&release.program, volume))?;
     }
     check_size(mesh, signer, release, volumes)?;
+    let mut put_off = HashSet::new();
     if claims(release, hints) {
         let unassigned = without_program(mesh, release, volumes, hints)?;
-        first_program::assign(mesh, signer, &unassigned, &release.program)?;
+        put_off = first_program::assign(mesh, signer, &unassigned, &release.program)?;
     }
-    let homes = register(mesh, signer, release, volumes, hints)?;
+    let homes = register(mesh, signer, release, volumes, &put_off, hints)?;
     let mut pins = BTreeMap::new();
     for &home in &homes {
         if let btree_map::Entry::Vacant(pin) = pins.entry(home) {
@@ -175,11 +177,13 @@ fn check_size(
     ))
 }
 
+/// The volumes in `put_off` get no program on record.
 fn register(
     mesh: &MeshDir,
     signer: &Signer,
     release: &Release,
     volumes: &[String],
+    put_off: &HashSet<String>,
     hints: Hints,
 ) -> Result<Vec<Home>> {
     let cells = mesh.founded_cells(hints.cell)?;
@@ -193,7 +197,7 @@ fn register(
             None if may_be_placed => RegisterEntry::new(register.emptiest(&lineages)),
             None => return Err(not_listed(volume)),
         };
-        if claims(release, hints) {
+        if claims(release, hints) && !put_off.contains(volume) {
             check_program(release, volume, entry.program, hints)?;
             entry.program = Some(release.program.clone());
             entry.security_version = entry.security_version.max(release.security_version);

@@ -10,8 +10,9 @@ use crate::cell::Cell;
 use crate::config::{Config, Name};
 use crate::document::{Document, create_dir, create_file, ensure_absent, exists};
 use crate::register::Register;
-use crate::{Invalid, invalid, keys};
+use crate::{Invalid, floor_records, invalid, keys};
 use anyhow::Result;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::authority::{Authority, Signer};
 use tallyguard_protocol::cell::check_roots;
@@ -19,6 +20,7 @@ use tallyguard_protocol::ids::{PublicKey, Route, SeatId};
 
 pub(crate) const CONFIG: &str = "tallyguard.toml";
 pub(crate) const AUTHORITY: &str = "authority.json";
+pub(crate) const CELLS: &str = "cells";
 pub(crate) const MACHINES: &str = "machines";
 
 #[derive(Debug, Clone)]
@@ -49,11 +51,19 @@ impl MeshDir {
                  make one with `tallyguard dev` or `tallyguard init`"
             ));
         }
-        Ok(Self {
+        let mesh = Self {
             path: std::path::absolute(path)?,
             config: Config::load(&path.join(CONFIG))?,
             authority: Authority::load(&path.join(AUTHORITY))?,
-        })
+        };
+        let user = rustix::process::geteuid().as_raw();
+        // Only as the owner, who must be able to add to the files. If it fails, the old one is read.
+        for cell in mesh.cells() {
+            if cell.dir.metadata().is_ok_and(|dir| dir.uid() == user) {
+                _ = floor_records::split_single_file(&cell);
+            }
+        }
+        Ok(mesh)
     }
 
     pub fn cells(&self) -> Vec<Cell> {
@@ -74,7 +84,8 @@ impl MeshDir {
         }
     }
 
-    /// The cell of that name, or else every one that has been founded.
+    /// The cell of that name, or else every one that has a charter here. See
+    /// [`crate::gaps::every_cell`] for the others.
     pub fn founded_cells(&self, name: Option<&str>) -> Result<Vec<Cell>> {
         let founded: Vec<Cell> = self.cells().into_iter().filter(Cell::is_founded).collect();
         if name.is_some() || founded.is_empty() { Ok(vec![self.cell(name)?]) } else { Ok(founded) }

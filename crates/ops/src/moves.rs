@@ -2,18 +2,24 @@
 
 use crate::cell::Cell;
 use crate::leader::Leader;
-use crate::volumes::{PER_ORDER, in_batches, inspect_each, registered};
+use crate::register::Register;
+use crate::volumes::{Located, PER_ORDER, follow, in_batches, inspect_each, registered};
 use crate::waiting::retry;
 use crate::{MeshDir, floors, invalid, unavailable};
 use anyhow::{Result, bail};
 use std::collections::{BTreeMap, HashSet};
+use std::sync::Mutex;
 use std::time::Duration;
-use tallyguard_protocol::admin::{AdminReply, AdminRequest, Inspection, OpenMove, Review};
+use tallyguard_protocol::admin::{AdminReply, AdminRequest, OpenMove, Review};
 use tallyguard_protocol::authority::Delegation;
+use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::limits::room_for_limited_keys;
 use tallyguard_protocol::order::{Action, Destination, MovingVolume};
 use tallyguard_protocol::record::VolumeState;
+
+/// How long a new cell is given to answer, where a move can do without that.
+pub(crate) const BRIEF_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The orders that bring these volumes to the cell `to`, each with the cell that it is for.
 pub fn drafts(mesh: &MeshDir, names: &[String], to: &Cell) -> Result<Vec<(Cell, Action)>> {
@@ -125,48 +131,85 @@ pub(crate) fn check(
 ) -> Result<()> {
     let Some((volumes, to)) = action.as_move() else { return Ok(()) };
     let to = mesh.cell_on(to.certificate.unverified().lineage.route())?;
-    floors::check_move(mesh, &from.review()?.view, &to, from.timeout())?;
-    // A cell that does not answer now makes the same check when the volumes arrive.
-    if signer.limits.is_some()
-        && let Ok(Review { view, .. }) = Leader::of(to.clone(), from.timeout())?.review()
+    let needed = FloorLevels::from(&from.review()?.view);
+    // Only a charter of 0.3 or later shows that the cell can check a key that names its mesh.
+    let may_be_too_old = signer.mesh.is_some() && to.charter()?.body.safeguards.is_none();
+    let must_answer = may_be_too_old || needed != FloorLevels::default();
+    let timeout = if must_answer { from.timeout() } else { from.timeout().min(BRIEF_TIMEOUT) };
+    let view = match Leader::of(to.clone(), timeout)?.review() {
+        Ok(review) => review.view,
+        // It makes the other checks itself when the volumes arrive, and a repeat mends the move.
+        Err(_) if !must_answer => return Ok(()),
+        Err(error) => {
+            return Err(error.context("the new cell cannot be checked, so nothing was moved"));
+        }
+    };
+    floors::check_move(mesh, &needed, &to, &view)?;
+    let objection = if may_be_too_old && view.level < 3 {
+        "still has nodes of release 0.2, which cannot check this signing key, so nothing was moved; \
+         upgrade them, or use a key that 0.2 made"
+    } else if signer.serial < view.signer_floor {
+        "has retired this signing key, so nothing was moved; use a newer one"
+    } else if signer.limits.is_some()
         && room_for_limited_keys(view.volumes, view.volume_limit) < volumes.len() as u64
     {
-        return Err(invalid!(
-            "cell {} keeps its last records for signing keys with no limits, so nothing was moved; \
-             use such a key, or see `order volume-limit`",
-            to.name
-        ));
-    }
-    Ok(())
+        "keeps its last records for signing keys with no limits, so nothing was moved; use such a \
+         key, or see `order volume-limit`"
+    } else {
+        return Ok(());
+    };
+    Err(invalid!("cell {} {objection}", to.name))
 }
 
-/// Checks that `cell` holds these volumes, as the register says. The register misses a move whose
-/// command was cut off.
+/// The old cell takes a move as a repeat if it once sent the volumes there, wherever they are now.
+pub(crate) fn check_arrived(mesh: &MeshDir, action: &Action, timeout: Duration) -> Result<()> {
+    let Action::Move { volumes, to } = action else { return Ok(()) };
+    let to = mesh.cell_on(to.certificate.unverified().lineage.route())?;
+    check_all_held(mesh, volumes, &to, timeout)
+}
+
+/// Checks that `cell` holds these volumes, as the register says. For those that it has sent on, the
+/// register is corrected: it misses a move that was cut off, or was given from another copy.
 pub(crate) fn check_all_held(
     mesh: &MeshDir,
     volumes: &[MovingVolume],
     cell: &Cell,
     timeout: Duration,
 ) -> Result<()> {
-    inspect_each(cell, volumes, timeout, |volume, seen| check_held(mesh, volume, cell, seen))
-}
-
-fn check_held(mesh: &MeshDir, volume: &MovingVolume, cell: &Cell, seen: &Inspection) -> Result<()> {
-    let missing = format!(
-        "the register has volume {:?} in cell {}, which does not hold it",
-        volume.name, cell.name
-    );
-    match seen.volume_state {
-        VolumeState::Live(_) | VolumeState::Destroyed => Ok(()),
-        VolumeState::Unknown if volume.born_in == cell.rules()?.lineage() => Ok(()),
-        VolumeState::Unknown => bail!(
-            "{missing}. Either this copy of the mesh directory is out of date, or the cell has \
-             lost the volume; then see `tallyguard order resend --help`"
-        ),
-        VolumeState::Moved { to, .. } => bail!(
-            "{missing}, and has sent it to cell {}. If that `order move` was cut off, run it \
-             again first. If the volume has moved back since, see `tallyguard order resend --help`",
-            mesh.cell_on(to.route)?.name
-        ),
-    }
+    let (lineage, sent_on) = (cell.rules()?.lineage(), Mutex::new(Vec::new()));
+    let missing =
+        |name| format!("volume {name:?} should be in cell {}, which does not hold it", cell.name);
+    inspect_each(cell, volumes, timeout, |volume, seen| {
+        match seen.volume_state {
+            VolumeState::Unknown if volume.born_in != lineage => bail!(
+                "{}. Either this copy of the mesh directory is out of date, or the cell has lost \
+                 the volume; then see `tallyguard order resend --help`",
+                missing(volume.name.clone())
+            ),
+            VolumeState::Moved { .. } => {
+                let found = follow(mesh, (volume.born_in, &volume.name), lineage, timeout)?;
+                sent_on.lock().expect("no holder panics").push((volume.name.clone(), found));
+            }
+            _ => {}
+        }
+        Ok(())
+    })?;
+    let sent_on = sent_on.into_inner().expect("no holder panics");
+    let Some((name, found)) = sent_on.first() else { return Ok(()) };
+    Register::update(&mesh.path, |register| {
+        for (name, Located { cell, sender, .. }) in &sent_on {
+            let Some(mut entry) = register.get(name)? else { continue };
+            entry.home.kept_by = cell.rules()?.lineage();
+            entry.came_from = sender.as_ref().map(Cell::rules).transpose()?.map(|it| it.lineage());
+            register.set(name, entry)?;
+        }
+        Ok(())
+    })?;
+    bail!(
+        "{}: its last move was to cell {}, as the register now says. Finish that with `order move \
+         --to {1}`, and then move it on. If that cell has lost it, see `tallyguard order resend \
+         --help`",
+        missing(name.clone()),
+        found.cell.name
+    )
 }

@@ -46,16 +46,16 @@ pub fn give(
     };
     let outcome = give_all();
     volumes::record(mesh, accepted.iter().map(|order| &order.action))?;
-    outcome.map(|()| accepted)
+    outcome?;
+    // After the register has been written, since this may correct it.
+    accepted.iter().try_for_each(|order| moves::check_arrived(mesh, &order.action, timeout))?;
+    Ok(accepted)
 }
 
 /// Gives a cell an order that was signed elsewhere, and waits for its effect.
 pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result<()> {
     let order = signed.verify(&mesh.authority).map_err(|error| invalid!("{error}"))?;
-    let is_addressed = |cell: &Cell| cell.charter().is_ok_and(|charter| charter.id() == order.cell);
-    let cell = mesh.cells().into_iter().find(is_addressed).ok_or_else(|| {
-        invalid!("the order is for {:.16}, which is no cell's current identity", order.cell)
-    })?;
+    let cell = addressee(mesh, order)?;
     let mut leader = Leader::of(cell.clone(), timeout)?;
     let mut is_news = unanswered::of_cell(&cell)?.contains(order);
     let outcome = pending::around(&cell, &order.action, || {
@@ -70,7 +70,15 @@ pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result
     settle_after(mesh, &cell, &mut leader, outcome)?;
     // A repeat of an old order must not undo what later ones have put in the register.
     volumes::record(mesh, is_news.then_some(&order.action).into_iter())?;
-    await_effect(&mut leader, &order.action)
+    await_effect(&mut leader, &order.action)?;
+    moves::check_arrived(mesh, &order.action, timeout)
+}
+
+pub fn addressee(mesh: &MeshDir, order: &Order) -> Result<Cell> {
+    let is_addressed = |cell: &Cell| cell.charter().is_ok_and(|charter| charter.id() == order.cell);
+    mesh.cells().into_iter().find(is_addressed).ok_or_else(|| {
+        invalid!("the order is for {:.16}, which is no cell's current identity", order.cell)
+    })
 }
 
 /// Waits until an accepted order has had its effect on the seats, or its volumes have arrived.

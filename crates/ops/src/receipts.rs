@@ -55,7 +55,7 @@ impl<'a> Receipts<'a> {
         }
         let sequence = order.sequence;
         let kept = OrderReceipt { sequence, receipt: receipt.clone() };
-        kept.replace(&self.dir.join(format!("order-{sequence}.json")))?;
+        kept.replace(&self.order_path(sequence))?;
         for (_, path) in self.orders()?.iter().filter(|(earlier, _)| *earlier < sequence) {
             // Another command may have removed it first, and one that stays does no harm.
             std::fs::remove_file(path).ok();
@@ -64,10 +64,18 @@ impl<'a> Receipts<'a> {
     }
 
     pub fn last_order(&self) -> Result<Option<LastOrder>> {
-        let Some((_, path)) = self.orders()?.into_iter().max() else { return Ok(None) };
+        let Some((_, path)) = self.last_order_file()? else { return Ok(None) };
         let OrderReceipt { sequence, receipt } = OrderReceipt::load(&path)?;
         let hash = self.verify(&receipt, &path)?.subject;
         Ok(Some(LastOrder { sequence, hash, is_carried_out: true }))
+    }
+
+    pub fn last_order_file(&self) -> Result<Option<(u64, PathBuf)>> {
+        Ok(self.orders()?.into_iter().max())
+    }
+
+    pub fn order_path(&self, sequence: u64) -> PathBuf {
+        self.dir.join(format!("order-{sequence}.json"))
     }
 
     pub fn keep_activation(&self, charter: &Charter, receipt: &FromCell<Receipt>) -> Result<()> {
@@ -76,9 +84,18 @@ impl<'a> Receipts<'a> {
     }
 
     pub fn has_activation(&self, charter: &Charter) -> Result<bool> {
+        Ok(self.activation(charter)?.is_some())
+    }
+
+    /// The word of `charter`'s own identity that it has been activated.
+    pub fn activation(&self, charter: &Charter) -> Result<Option<FromCell<Receipt>>> {
         let path = self.activation_path(charter);
-        let Some(receipt) = FromCell::load_if_there(&path)? else { return Ok(false) };
-        Ok(self.verify(&receipt, &path)?.subject == Activation::of(charter).hash())
+        let Some(signed) = FromCell::load_if_there(&path)? else { return Ok(None) };
+        let receipt = self.verify(&signed, &path)?;
+        let is_proof = signed.certificate.unverified().id() == charter.id()
+            && receipt.subject == Activation::of(charter).hash()
+            && receipt.outcome.is_ok();
+        Ok(is_proof.then_some(signed))
     }
 
     fn activation_path(&self, charter: &Charter) -> PathBuf {

@@ -1,9 +1,12 @@
 //! Shutting a machine out of every cell.
 
 use crate::cell::Cell;
+use crate::gaps::{self, HOW_TO_MERGE};
 use crate::leader::Leader;
+use crate::mesh_dir::CONFIG;
 use crate::waiting::in_parallel;
 use crate::{MeshDir, Unavailable, deciding, keys, pending};
+use crate::{founding, unavailable};
 use anyhow::{Result, anyhow};
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
@@ -56,5 +59,21 @@ pub fn carry_out(
         _ if done.len() == cells.len() => Ok(done),
         report if may_pass => Err(Unavailable(report).into()),
         report => Err(anyhow!(report)),
+    }
+}
+
+/// Fails if a cell may not have had the order. A cell with no charter here is taken for
+/// unfounded only if most of its nodes attest that they wait to found it.
+pub fn check_no_cell_was_missed(mesh: &MeshDir) -> Result<()> {
+    gaps::check_lacks_no_cell(mesh)?;
+    let unfounded = mesh.cells().into_iter().filter(|cell| !cell.is_founded());
+    let doubtful = unfounded.filter(|cell| !founding::is_awaited(cell));
+    match doubtful.map(|cell| cell.name.to_string()).collect::<Vec<_>>() {
+        names if names.is_empty() => Ok(()),
+        names => Err(unavailable!(
+            "the cells {names:?} are in {CONFIG}, but have no charter here, and do not show \
+             that they have yet to be founded. If they have not been, nothing is left to do. \
+             Otherwise: {HOW_TO_MERGE}"
+        )),
     }
 }

@@ -24,6 +24,8 @@ pub struct Located {
     pub id: VolumeId,
     pub born_in: Lineage,
     pub cell: Cell,
+    /// The cell whose move led to `cell`, if one was followed.
+    pub sender: Option<Cell>,
     pub volume_state: VolumeState,
     /// The cell's word on it, which has been verified.
     pub signed: FromCell<Inspection>,
@@ -39,27 +41,41 @@ pub fn locate(mesh: &MeshDir, name: &str, timeout: Duration) -> Result<Located> 
         }
         (None, Err(_)) => return Err(unregistered(name)),
     };
-    let found = follow(mesh, (home.born_in, name), home.kept_by, timeout)?;
-    if found.volume_state == VolumeState::Unknown && home.kept_by != home.born_in {
+    let mut found = follow(mesh, (home.born_in, name), home.kept_by, timeout)?;
+    let is_lost = found.volume_state == VolumeState::Unknown && found.sender.is_none();
+    if is_lost && home.kept_by != home.born_in {
         // A volume in transit is known only to its old cell.
-        return follow(mesh, (home.born_in, name), home.born_in, timeout);
+        found = follow(mesh, (home.born_in, name), home.born_in, timeout)?;
     }
-    Ok(found)
+    match (&found.sender, found.volume_state) {
+        (Some(sender), VolumeState::Unknown | VolumeState::Moved { .. }) => Err(unavailable!(
+            "volume {name:?} is in transit from cell {} to cell {}, and out of service; run its \
+             `order move` again. If that says it has arrived, see `tallyguard order resend --help`",
+            sender.name,
+            found.cell.name
+        )),
+        _ => Ok(found),
+    }
 }
 
-fn follow(
+/// Ends at the cell that has the volume, or that it is on its way to.
+pub(crate) fn follow(
     mesh: &MeshDir,
     (born_in, name): (Lineage, &str),
     from: Lineage,
     timeout: Duration,
 ) -> Result<Located> {
     let id = VolumeId::new(born_in, name);
-    let mut cell = mesh.cell_on(from.route())?;
+    let (mut cell, mut sender, mut moves_seen) = (mesh.cell_on(from.route())?, None, 0);
     for _ in 0..MAX_HOPS {
         let signed = Leader::of(cell.clone(), timeout)?.inspect(id)?;
         match signed.statement.unverified().volume_state {
-            VolumeState::Moved { to, .. } => cell = mesh.cell_on(to.route)?,
-            volume_state => return Ok(Located { id, born_in, cell, volume_state, signed }),
+            // A cell that a volume is returning to still shows its earlier move.
+            VolumeState::Moved { to, moves } if moves > moves_seen => {
+                sender = Some(std::mem::replace(&mut cell, mesh.cell_on(to.route)?));
+                moves_seen = moves;
+            }
+            volume_state => return Ok(Located { id, born_in, cell, sender, volume_state, signed }),
         }
     }
     Err(unavailable!(

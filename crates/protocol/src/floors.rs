@@ -57,7 +57,7 @@ impl FloorLevels {
         self.node = self.node.max(other.node);
         self.signer = self.signer.max(other.signer);
         self.revoked.extend(&other.revoked);
-        for (program, &version) in &other.programs {
+        for (program, &version) in other.programs.iter().filter(|(_, version)| **version > 0) {
             let floor = self.programs.entry(program.clone()).or_default();
             *floor = version.max(*floor);
         }
@@ -66,7 +66,8 @@ impl FloorLevels {
 
 impl From<&CellView> for FloorLevels {
     fn from(view: &CellView) -> Self {
-        let programs = view.program_floors.iter().cloned().collect();
+        let programs =
+            view.program_floors.iter().filter(|(_, version)| *version > 0).cloned().collect();
         let revoked = view.revoked_machines.clone();
         Self { node: view.node_floor, signer: view.signer_floor, programs, revoked }
     }

@@ -37,6 +37,11 @@ pub enum SuccessionError {
     )]
     GenerationUsed(u16),
     #[error(
+        "the plan's generation, {0}, is far above any that its logs or this holder's record show. \
+         Delete the cell's proposal.json and refusal files, which may be a host's, and plan again"
+    )]
+    Leap(u16),
+    #[error(
         "the plan does not start from the cell's latest identity: this holder's record has \
          {confirmed:.16}, of generation {generation}, and going back on that could lose what it \
          acked; plan again"

@@ -14,6 +14,9 @@ use tallyguard_protocol::founding::{Charter, Line};
 use tallyguard_protocol::ids::{CellId, Lineage};
 use tallyguard_protocol::planted::Bug;
 
+/// How many abandoned plans in a row a holder may have missed.
+const MAX_LEAP: u16 = 256;
+
 /// The records of one root key. The default is for a key whose past is unknown.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -64,8 +67,26 @@ impl HolderRecords {
             return Err(SuccessionError::EarlierRelease);
         }
         match &proposal.succeeds {
-            Some(source) => self.sign_plan(&proposal.charter, source),
+            Some(source) => {
+                self.check_generation(proposal, source)?;
+                self.sign_plan(&proposal.charter, source)
+            }
             None => self.sign_founding(&proposal.charter),
+        }
+    }
+
+    /// Generations are few, and a plan takes its own partly from files that a host may have made up.
+    fn check_generation(
+        &self,
+        proposal: &CheckedProposal,
+        source: &Charter,
+    ) -> Result<(), SuccessionError> {
+        let logs = proposal.offers.iter().flat_map(|offer| &offer.statement.unverified().logs);
+        let own = self.get(source.body.rules.lineage()).map(|record| record.generation);
+        let known = logs.map(|log| log.generation).chain(own).fold(source.generation(), u16::max);
+        match proposal.charter.generation() {
+            leap if leap.saturating_sub(known) > MAX_LEAP => Err(SuccessionError::Leap(leap)),
+            _ => Ok(()),
         }
     }
 
@@ -114,6 +135,11 @@ impl HolderRecords {
             && confirmed.predecessors().contains(&serving.id())
         {
             return Err(SuccessionError::AnswerFromPredecessor(confirmed.id()));
+        }
+        if let Some(confirmed) = earlier.and_then(|record| record.confirmed.as_ref())
+            && confirmed.is_twin_of(serving)
+        {
+            return Err(SuccessionError::AlreadyFounded(confirmed.id()));
         }
         let record = HolderRecord {
             covers: Some(serving.line()),

@@ -5,9 +5,10 @@ use serde_json::json;
 use std::path::Path;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::document::Document;
-use tallyguard_ops::{founding, install, signing};
+use tallyguard_ops::{founding, install, latest, siblings, signing};
 use tallyguard_protocol::cell::RecoveryRule;
 use tallyguard_protocol::founding::Charter;
+use tallyguard_serve::logging::say;
 use tallyguard_succession::Installed;
 
 /// Found a cell: define it, start its nodes, propose a charter, have it signed, and install it.
@@ -37,7 +38,8 @@ enum Verb {
     },
     /// Draft a charter for the roots to sign, from nodes started with `node --start found`.
     Propose,
-    /// Hand the signed charter to those nodes, make it current, and activate the cell.
+    /// Hand the signed charter to those nodes, make it current, activate the cell, and tell the
+    /// other cells of it.
     ///
     /// If it is cut off, run it again.
     Install {
@@ -72,8 +74,12 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             )?)
         }
         Verb::Install { signer } => {
-            let installed =
-                install::install(&mesh, &cell, &signer.path(&mesh)?, args.timeout.timeout)?;
+            let (key, timeout) = (signer.path(&mesh)?, args.timeout.timeout);
+            latest::check_before_founding(&cell, &key)?;
+            let installed = install::install(&mesh, &cell, &key, timeout)?;
+            for untold in siblings::introduce(&mesh, &cell, &signer.load(&mesh)?, timeout)? {
+                say(format_args!("warning: {untold}"));
+            }
             print_installed(&cell, &installed, output)
         }
     }

@@ -1,10 +1,12 @@
-use crate::args::{MachineArg, MeshArg, NodeFilesArg};
+use crate::args::{Confirm, MachineArg, MeshArg, NodeFilesArg};
 use crate::output::OutputMode;
 use serde_json::json;
+use std::path::{Path, PathBuf};
 use tallyguard_ops::checkup::{self, NodeFiles};
 use tallyguard_ops::local::Throwaway;
+use tallyguard_ops::{MeshDir, merge};
 
-/// Check tallyguard.toml and the documents beside it.
+/// Check tallyguard.toml and the documents beside it, or bring them up to date.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -24,11 +26,57 @@ enum Verb {
         #[command(flatten)]
         node: NodeFilesArg,
     },
+    /// Add what another copy of the mesh directory knows. Nothing here is lost.
+    ///
+    /// It takes the charters that were signed and activated, and asks before it takes new floors.
+    Merge {
+        copy: PathBuf,
+        /// No host can have written to the copy, so also take its machines, cells and register.
+        #[arg(long)]
+        trust: bool,
+        #[command(flatten)]
+        confirm: Confirm,
+    },
 }
 
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
-    let Verb::Check { machine, node } = args.verb;
     let mesh = args.mesh.open()?;
+    match args.verb {
+        Verb::Check { machine, node } => check(mesh, machine, node, output),
+        Verb::Merge { copy, trust, confirm } => merge(&mesh, &copy, trust, &confirm, output),
+    }
+}
+
+fn merge(
+    mesh: &MeshDir,
+    copy: &Path,
+    trust: bool,
+    confirm: &Confirm,
+    output: OutputMode,
+) -> anyhow::Result<()> {
+    let mut merge = merge::plan(mesh, copy, trust)?;
+    if !merge.unsigned_floors.is_empty() {
+        let meaning = format!(
+            "The copy says that these orders were given, and nothing proves it. The next recovery \
+             or new cell would have them for ever:\n  {}",
+            merge.unsigned_floors.join("\n  ")
+        );
+        confirm.ask(&meaning, "merge")?;
+    }
+    merge.apply()?;
+    let mut lines = Vec::from_iter(merge.taken.iter().map(|what| format!("took {what}")));
+    lines.extend(merge.taken.is_empty().then(|| "there was nothing to take".into()));
+    lines.extend(merge.left_out.iter().map(|what| format!("LEFT OUT {what}")));
+    let report = json!({"ok": true, "taken": merge.taken, "left_out": merge.left_out});
+    Ok(output.print(&report, lines.join("\n"))?)
+}
+
+fn check(
+    mesh: MeshDir,
+    machine: MachineArg,
+    node: NodeFilesArg,
+    output: OutputMode,
+) -> anyhow::Result<()> {
     let node = NodeFiles {
         machine: machine.machine.or_else(|| mesh.config.machine.clone()),
         runs_every_seat: Throwaway::is_in(&mesh.path),

@@ -6,6 +6,7 @@ use serde::Serialize;
 use std::fmt;
 use std::time::{Duration, UNIX_EPOCH};
 use tallyguard_ops::config::Name;
+use tallyguard_ops::gaps;
 use tallyguard_ops::names::{self, Names};
 use tallyguard_ops::{MeshDir, listing};
 use tallyguard_protocol::event::{DetailedEvent, RecordedEvent};
@@ -60,7 +61,7 @@ struct NamedEvent {
 
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let mesh = args.cell.mesh.open()?;
-    let cells = mesh.founded_cells(args.cell.cell.as_deref())?;
+    let cells = gaps::every_cell(&mesh, args.cell.flag.as_deref())?;
     let (mut report, mut listed) = (EventsReport::default(), Vec::new());
     for cell in &cells {
         let of_cell = listing::events(cell, args.timeout.timeout)?;
@@ -116,7 +117,7 @@ impl Filter {
         if let Some(text) = &self.volume {
             // The volume may have been signed for from another copy of the directory.
             let mut ids = Vec::from_iter(text.parse().ok());
-            for cell in mesh.founded_cells(None)? {
+            for cell in mesh.cells().iter().filter(|cell| cell.is_founded()) {
                 ids.push(VolumeId::new(cell.rules()?.lineage(), text));
             }
             let is_recorded = events.iter().any(|it| ids.contains(&it.recorded.event.volume));

@@ -5,7 +5,7 @@ use serde_json::json;
 use std::path::PathBuf;
 use tallyguard_ops::image::NODE_ARGS;
 use tallyguard_ops::manifests::{self, Hints, Release};
-use tallyguard_ops::{latest, old_sdk};
+use tallyguard_ops::{latest, new_names, old_sdk};
 use tallyguard_protocol::ids::CellId;
 use tallyguard_serve::logging;
 
@@ -78,7 +78,8 @@ struct Image {
 
 pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let mesh = args.cell.mesh.open()?;
-    let (cell, signer) = (args.cell.cell.as_deref(), args.signer.load(&mesh)?);
+    let (cell, signer) = (args.cell.name(), args.signer.load(&mesh)?);
+    let cell = cell.as_deref();
     let key = args.signer.path(&mesh)?;
     let (signed, image, out) = match args.verb {
         Verb::Node { image, out } => {
@@ -99,12 +100,12 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             let files = manifests::measure_files(&files, &args)?;
             let release = Release { program: name, image: hash, args, files, security_version };
             let signing = (release.program.as_str(), security_version);
-            for unconfirmed in latest::check_before_pinning(&mesh, &key, signing, &identities)? {
-                logging::say(format_args!("note: {unconfirmed}"));
-            }
             let hints = Hints { new, cell, only_verifies: verifier, earlier_manifests: Some(&out) };
-            let signed =
-                manifests::sign_programs(&mesh, &signer, &release, &volumes.read()?, hints)?;
+            let (volumes, mut doubts) = (volumes.read()?, Vec::new());
+            doubts.extend(latest::check_before_pinning(&mesh, &key, signing, &identities)?);
+            doubts.extend(new_names::check(&mesh, &key, &volumes, hints)?);
+            doubts.iter().for_each(|doubt| logging::say(format_args!("note: {doubt}")));
+            let signed = manifests::sign_programs(&mesh, &signer, &release, &volumes, hints)?;
             manifests::write_all(&out, &signed)?;
             (signed.len(), hash, out)
         }

@@ -129,7 +129,7 @@ impl StartUp {
 
 fn job(mesh: &MeshDir, args: Args) -> anyhow::Result<NodeJob> {
     let machine = mesh.this_machine(args.machine.machine)?;
-    let (cell, seat) = mesh.seat_on(&machine, args.cell.cell.as_deref())?;
+    let (cell, seat) = mesh.seat_on(&machine, args.cell.name().as_deref())?;
     let config = &mesh.config.node;
     let data_dir = mesh.choose_path(args.data_dir, &config.data_dir).ok_or_else(|| {
         Failure::usage("name the node's disk, with --data-dir or `data_dir` under [node]")

@@ -3,6 +3,7 @@ use crate::output::OutputMode;
 use serde_json::json;
 use std::path::PathBuf;
 use tallyguard_ops::document::{Document, ensure_absent};
+use tallyguard_ops::gaps;
 use tallyguard_ops::holder::RootHolder;
 use tallyguard_ops::keys::{self, RootKey};
 use tallyguard_ops::signing::RootDocument;
@@ -140,7 +141,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         Verb::Enrol { holder, cell, timeout } => {
             let (mesh, holder) = (cell.mesh.open()?, holder.open()?);
             let (mut lines, mut started) = (Vec::new(), Vec::new());
-            for cell in mesh.founded_cells(cell.cell.as_deref())? {
+            for cell in gaps::every_cell(&mesh, cell.flag.as_deref())? {
                 let charter = holder.start_record(&cell, timeout.timeout)?;
                 let (id, generation) = (charter.id(), charter.generation());
                 lines.push(format!("The record of cell {} now starts from {id}.", cell.name));

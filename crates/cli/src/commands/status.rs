@@ -70,7 +70,7 @@ fn facts(view: &CellView) -> String {
         format!("signer floor {}", view.signer_floor),
     ];
     let floor = |(program, floor): &(String, u32)| format!("floor of {program:?} {floor}");
-    facts.extend(view.program_floors.iter().map(floor));
+    facts.extend(view.program_floors.iter().filter(|(_, floor)| *floor > 0).map(floor));
     let revoked = view.revoked_machines.len();
     facts.extend((revoked > 0).then(|| format!("revoked machines {revoked}")));
     facts.extend((view.moving > 0).then(|| format!("moving out {}", view.moving)));

@@ -265,6 +265,86 @@ fn a_stuck_move_fails_no_other_and_is_cleared_without_its_name() {
 }
 
 #[test]
+fn a_volume_in_a_stuck_move_is_not_called_unknown() {
+    let cells = TwoCells::start();
+    cells.sign(&["stuck"], &["--cell", &cells.names[0]]);
+    Program::start(&mut cells.kv("stuck")).booted().put("key", "value");
+    cells.with_wrong_addresses(|| {
+        run(cells.move_all(1).args(["--timeout", "3"])).fails(3, "not yet confirmed 1 volumes");
+    });
+    run(&mut cells.operator("volume inspect stuck")).fails(3, "is in transit from cell");
+}
+
+#[test]
+fn a_move_succeeds_only_if_the_volume_is_then_in_that_cell() {
+    let mesh = Local::start(|options| options.cells = vec![CellPlan::new(3, 0); 3]);
+    let names = [1, 2].map(|cell| mesh.local.dir().cells()[cell].name.to_string());
+    let cells = TwoCells { mesh, names };
+    cells.sign(&["mover"], &["--cell", "main"]);
+    for copy in ["laptop", "offline"] {
+        run(Command::new("cp").arg("-r").arg(&cells.mesh.dir).arg(cells.mesh.scratch(copy))).ok();
+    }
+    let in_copy = |copy: &str, words: &str| {
+        let mut command = tallyguard();
+        run(command
+            .args(words.split(' '))
+            .args(["--mesh", copy])
+            .current_dir(cells.mesh.scratch("")))
+    };
+    for to in [0, 1] {
+        run(&mut cells.move_all(to)).ok();
+    }
+    let order = format!("order move --volume mover --to {}", cells.names[0]);
+    in_copy("offline", &format!("{order} --sequence 2 --out move.order")).ok();
+    in_copy("offline", "order submit move.order").fails(1, "does not hold it");
+    in_copy("laptop", &order).fails(1, "does not hold it");
+    cells.assert_live("mover", 1);
+}
+
+#[test]
+fn a_move_that_only_repeats_an_old_one_fails_and_leaves_the_register_right() {
+    let cells = TwoCells::start();
+    cells.sign(&["mover"], &["--cell", &cells.names[0]]);
+    run(cells.move_all(1).args(["--sequence=1", "--out=move.order"])).ok();
+    run(&mut cells.operator("order submit move.order")).ok();
+    run(&mut cells.move_all(0)).ok();
+    run(&mut cells.operator("order submit move.order")).fails(1, "does not hold it");
+
+    // It is bound for a cell that it has left before, and cannot be called back.
+    cells.with_wrong_addresses(|| {
+        run(cells.move_all(1).args(["--timeout", "3"])).fails(3, "not yet confirmed 1 volumes");
+    });
+    run(&mut cells.operator("volume inspect mover")).fails(3, "is in transit from cell main");
+    run(&mut cells.move_all(0)).fails(1, "does not hold it");
+    run(&mut cells.move_all(1)).ok();
+    run(&mut cells.operator("order retire --volume mover --yes")).ok();
+}
+
+#[test]
+fn a_move_asks_before_it_takes_a_program_to_a_cell_that_shuts_it_out() {
+    let (cells, volumes) = (TwoCells::start(), ["runs"]);
+    let order = |words: &str| {
+        run(&mut cells.operator(&format!("order {words} --yes --cell {}", cells.names[1]))).ok();
+    };
+    cells.sign(&volumes, &["--cell", &cells.names[0]]);
+    let load = cells.load(&volumes);
+    load.progress(1);
+    let release = "manifest program --name kv --security-version 2 --volume runs --out next";
+    run(cells.operator(release).args(["--image", BINARY])).ok();
+    run(cells.move_all(1).args(["--sequence=1", "--out=move.order"])).ok();
+    for floor in ["program-floor kv 2", "signer-floor 1", "revoke-machine host"] {
+        order(floor);
+        let kind = floor.split(' ').next().unwrap();
+        run(&mut cells.move_all(1)).fails(2, kind).fails(2, "add --yes");
+        run(&mut cells.operator("order submit move.order")).fails(2, kind);
+    }
+    cells.assert_kept(&volumes, &load.stop_unharmed());
+
+    cells.sign(&["idle"], &["--cell", &cells.names[0]]);
+    run(cells.move_all(1).arg("--yes")).ok();
+}
+
+#[test]
 fn a_limited_key_leaves_the_last_records_to_other_keys() {
     let (cells, trial_key) = (TwoCells::start(), ["--signing-key", "trial.key"]);
     let [first, second] = &cells.names;

@@ -188,6 +188,28 @@ fn a_program_changes_hosts() {
 }
 
 #[test]
+fn two_programs_change_hosts_from_one_shell() {
+    let (mut operator, _) = Rehearsal::set_up();
+    operator.enrol("host-2");
+    operator.shell(r#"echo '{"op": "put", "key": "a", "value": "1"}' | kv host-1 account-2"#);
+    let runbook = &blocks(RUNBOOKS, "Move a program to another host")[0];
+    for volume in ["account-1", "account-2"] {
+        assert_says(&operator.shell(&runbook.replace("account-1", volume)), &[r#""ok":true"#]);
+    }
+}
+
+#[test]
+fn with_no_gateways_a_program_follows_its_volume_to_a_new_cell() {
+    let (mut operator, _) = Rehearsal::set_up();
+    operator.shell("sed -i /^gateways/d mesh/tallyguard.toml; publish");
+    operator.shell("ssh host-1 systemctl restart tallyguard-agent");
+    operator.list_second_cell().turn_to(RUNBOOKS, "Add a cell").rest();
+    operator.turn_to(RUNBOOKS, "Move volumes between cells").next_block();
+    operator.skip_rest();
+    assert_says(&operator.shell(BALANCE), &[r#""value":"100""#]);
+}
+
+#[test]
 fn a_disk_is_verified_and_a_volume_retired() {
     under_load(|operator| {
         let mut printed = operator.shell(

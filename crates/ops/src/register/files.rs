@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tallyguard_protocol::ids::{Hash, Lineage};
 
-const SHARDS: &str = "volumes";
+pub const SHARDS: &str = "volumes";
 /// How many shards are read or written at once.
 const THREADS: usize = 8;
 

@@ -46,7 +46,21 @@ impl RegisterEntry {
 /// It reads only the files that the names asked about are in.
 pub struct Register(RegisterFiles);
 
+/// What [`Register::unite`] found.
+#[derive(Default)]
+pub(crate) struct United {
+    /// How many entries, of volumes or programs, it added or raised.
+    pub changed: usize,
+    /// How many volumes have another present cell or program in the other register.
+    pub differing: usize,
+    /// The names that have another birthplace there.
+    pub born_twice: Vec<String>,
+}
+
 impl Register {
+    /// What it consists of, in a mesh directory.
+    pub(crate) const PARTS: [&str; 2] = [REGISTER, files::SHARDS];
+
     /// Starts an empty register in a new mesh directory, unless it has one.
     pub(crate) fn create(mesh: &Path) -> Result<()> {
         RegisterFiles::create(mesh)
@@ -90,6 +104,35 @@ impl Register {
             ids.contains(&id).then(|| (id, name.to_owned()))
         })?;
         Ok(named.into_iter().collect())
+    }
+
+    /// Adds what `other` has and this lacks. Where the two disagree, this one stays as it is.
+    pub(crate) fn unite(&mut self, other: &Self) -> Result<United> {
+        let mut united = United::default();
+        for (name, theirs) in other.0.scan(|name, it| Some((name.to_owned(), it.clone())))? {
+            let own = self.get(&name)?;
+            let mut entry = own.clone().unwrap_or_else(|| theirs.clone());
+            if entry.home.born_in != theirs.home.born_in {
+                united.born_twice.push(name);
+                continue;
+            }
+            entry.program = entry.program.or_else(|| theirs.program.clone());
+            if entry.program == theirs.program {
+                entry.security_version = entry.security_version.max(theirs.security_version);
+                entry.signer_serial = entry.signer_serial.max(theirs.signer_serial);
+            }
+            let is_anothers = theirs.program.is_some() && theirs.program != entry.program;
+            united.differing += usize::from(is_anothers || entry.home != theirs.home);
+            if own.as_ref() != Some(&entry) {
+                united.changed += 1;
+                self.set(&name, entry)?;
+            }
+        }
+        for (program, version) in other.releases() {
+            united.changed += usize::from(self.0.index.programs.get(program) < Some(&version));
+            self.record_release(program, version);
+        }
+        Ok(united)
     }
 
     /// The home of a new volume: whichever of `cells` keeps the fewest.

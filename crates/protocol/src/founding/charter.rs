@@ -77,6 +77,13 @@ impl Charter {
         std::iter::once(&plan.from).chain(earlier).copied().collect()
     }
 
+    /// Whether the two come of different foundings, as far as their predecessors show.
+    pub fn is_twin_of(&self, other: &Self) -> bool {
+        let [ours, theirs] = [self, other].map(|it| [vec![it.id()], it.predecessors()].concat());
+        ours.len().max(theirs.len()) <= MAX_PREDECESSORS
+            && !ours.iter().any(|it| theirs.contains(it))
+    }
+
     /// The certificate, if it describes this body. A root signs only after this has passed.
     pub fn matching_certificate(&self) -> Result<&CellCertificate, Untrusted> {
         let certificate = self.certificate.unverified();

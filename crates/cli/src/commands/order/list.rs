@@ -41,7 +41,16 @@ pub fn run(
     let rows =
         table(["NUMBER", "KIND", "KEY", "SERIAL", "OUTCOME"], history.latest.iter().map(row));
     let orders = Vec::from_iter(history.latest.iter().map(fields));
-    Ok(output.print(&json!({"orders": orders, "next": history.next}), rows)?)
+    let unlisted = history.latest.first().map_or(history.next, |it| it.sequence).saturating_sub(1);
+    let text = match unlisted {
+        0 => rows,
+        _ => format!(
+            "{rows}\nThe cell has NO RECORD of orders 1 to {unlisted}. It lists only its latest, and \
+             none that it took while it had a node of release 0.2."
+        ),
+    };
+    Ok(output
+        .print(&json!({"orders": orders, "unlisted": unlisted, "next": history.next}), text)?)
 }
 
 fn outcome(order: &ListedOrder) -> &'static str {

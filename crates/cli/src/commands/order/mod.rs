@@ -3,6 +3,7 @@ mod list;
 use crate::args::{CellArg, Confirm, SignerArg, TimeoutArg, VolumesArg};
 use crate::failure::Failure;
 use crate::output::OutputMode;
+use anyhow::Context;
 use serde_json::json;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -12,7 +13,9 @@ use tallyguard_ops::document::Document;
 use tallyguard_ops::leader::Leader;
 use tallyguard_ops::order_checks::check_running_nodes;
 use tallyguard_ops::register::Register;
-use tallyguard_ops::{MeshDir, floors, founding, keys, moves, orders, revocation, volumes};
+use tallyguard_ops::{
+    MeshDir, floors, founding, keys, move_harm, moves, orders, revocation, volumes,
+};
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::ids::{MachineTag, SeatId};
 use tallyguard_protocol::order::{Action, Order, SignedOrder};
@@ -118,46 +121,57 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         if args.out.is_some() {
             return Err(Failure::usage("`submit` sends an order, so it takes no --out").into());
         }
-        return submit(&mesh, file, timeout, output);
+        return submit(&mesh, file, &args.confirm, timeout, output);
     }
     if let Verb::Next = args.verb {
-        let mut leader = Leader::of(mesh.cell(args.cell.cell.as_deref())?, timeout)?;
+        let mut leader = Leader::of(mesh.cell(args.cell.name().as_deref())?, timeout)?;
         let next = leader.review()?.view.next_order;
         return Ok(output.print(&json!({"sequence": next}), next)?);
     }
     if let Verb::List = args.verb {
-        return list::run(&mesh, &mesh.cell(args.cell.cell.as_deref())?, timeout, output);
+        return list::run(&mesh, &mesh.cell(args.cell.name().as_deref())?, timeout, output);
     }
     let signer = args.signer.load(&mesh)?;
     let drafts = match (args.verb, &args.out) {
         (Verb::Withdraw, None) => {
-            let cell = mesh.cell(args.cell.cell.as_deref())?;
+            let cell = mesh.cell(args.cell.name().as_deref())?;
             return print_done(&orders::withdraw(&mesh, &signer, cell, timeout)?, output);
         }
         (Verb::Move { volumes, to }, None) => {
             let (names, to) = (volumes.read()?, mesh.cell(Some(&to))?);
+            ask_if_harmful(&mesh, &moves::drafts(&mesh, &names, &to)?, &args.confirm, timeout)?;
             return print_done(
                 &orders::move_volumes(&mesh, &signer, &names, &to, timeout)?,
                 output,
             );
         }
         (Verb::ResendAll, _) => {
-            moves::resends_of_all(&mesh, &mesh.cell(args.cell.cell.as_deref())?, timeout)?
+            moves::resends_of_all(&mesh, &mesh.cell(args.cell.name().as_deref())?, timeout)?
         }
         (Verb::RevokeMachine { name }, out) => {
             let machine = MachineTag::new(mesh.machine(&name)?);
+            // An exported variable must not spare the machine in some cell.
+            let only = args.cell.flag.as_deref();
             let cells = match out {
-                Some(_) => vec![mesh.cell(args.cell.cell.as_deref())?],
-                None => mesh.founded_cells(args.cell.cell.as_deref())?,
+                Some(_) => vec![mesh.cell(only)?],
+                None => mesh.founded_cells(only)?,
             };
             args.confirm.ask(&revocation::describe(&mesh, &name, &cells)?, "revoke")?;
             if out.is_none() {
                 let done = revocation::carry_out(&signer, machine, &cells, timeout)?;
+                if only.is_none() {
+                    let names = Vec::from_iter(cells.iter().map(|cell| &*cell.name));
+                    revocation::check_no_cell_was_missed(&mesh).with_context(|| {
+                        format!(
+                            "the cells {names:?} have revoked it, but another MAY STILL SERVE it"
+                        )
+                    })?;
+                }
                 return print_done(&done, output);
             }
             cells.into_iter().map(|cell| (cell, Action::RevokeMachine(machine))).collect()
         }
-        (verb, _) => draft(&mesh, args.cell.cell.as_deref(), verb, &args.confirm)?,
+        (verb, _) => draft(&mesh, args.cell.name().as_deref(), verb, &args.confirm)?,
     };
     if let [(cell, floor)] = &drafts[..]
         && floor.raises_a_floor()
@@ -252,6 +266,15 @@ fn draft(
     Ok(vec![(mesh.cell(cell)?, action)])
 }
 
+fn ask_if_harmful(
+    mesh: &MeshDir,
+    drafts: &[(Cell, Action)],
+    confirm: &Confirm,
+    timeout: Duration,
+) -> anyhow::Result<()> {
+    move_harm::describe(mesh, drafts, timeout)?.map_or(Ok(()), |harm| confirm.ask(&harm, "move"))
+}
+
 fn listed(names: &[String]) -> String {
     let more = if names.len() > SHOWN_NAMES { " and more" } else { "" };
     format!("{} volumes ({:?}{more})", names.len(), &names[..names.len().min(SHOWN_NAMES)])
@@ -276,10 +299,13 @@ fn sign_offline(
 fn submit(
     mesh: &MeshDir,
     file: &Path,
+    confirm: &Confirm,
     timeout: Duration,
     output: OutputMode,
 ) -> anyhow::Result<()> {
     let order = SignedOrder::load(file)?;
+    let (cell, action) = (orders::addressee(mesh, order.unverified())?, &order.unverified().action);
+    ask_if_harmful(mesh, &[(cell, action.clone())], confirm, timeout)?;
     orders::submit(mesh, &order, timeout)?;
     print_done(&[order.unverified().clone()], output)
 }

@@ -7,6 +7,7 @@ use std::num::NonZeroUsize;
 use std::time::Duration;
 use tallyguard_ops::MeshDir;
 use tallyguard_ops::config::Name;
+use tallyguard_ops::gaps;
 use tallyguard_ops::listing::VolumePages;
 use tallyguard_ops::names::Names;
 use tallyguard_protocol::admin::{ListedState, ListedVolume};
@@ -19,7 +20,7 @@ const BATCH: usize = 1 << 20;
 #[derive(clap::Args)]
 pub struct Args {
     /// Only this cell's.
-    #[arg(long, value_name = "NAME", env = "TALLYGUARD_CELL")]
+    #[arg(long, value_name = "NAME")]
     cell: Option<String>,
     /// Stop after this many, and print a cursor if there are more.
     #[arg(long, value_name = "NUMBER")]
@@ -43,7 +44,7 @@ pub fn run(
     timeout: Duration,
     output: OutputMode,
 ) -> anyhow::Result<()> {
-    let mut cells = mesh.founded_cells(args.cell.as_deref())?;
+    let mut cells = gaps::every_cell(mesh, args.cell.as_deref())?;
     if let Some((name, _)) = &args.after {
         let unknown =
             || Failure::usage(format!("the cursor is for cell {name}, which is not listed"));

@@ -1,5 +1,8 @@
 //! Hosts keep every old log, and an operator has an old copy of the mesh directory.
 
+mod merges;
+mod second_cell;
+
 use super::abandoned::{OTHER, two_cells};
 use super::cut_off::Step;
 use super::{assert_kept, load, three_nodes};

@@ -6,3 +6,4 @@ mod running;
 mod stored;
 mod stored_by_0_1;
 mod stored_since_0_2;
+mod two_cells;

@@ -1,0 +1,162 @@
+//! A copy of the mesh directory that has missed a second cell, or a second founding of one.
+
+use crate::runbooks::{RUNBOOKS, assert_says};
+use crate::support::rehearsal::{Rehearsal, blocks};
+
+/// Flags for the directory `old`, with the workstation's key and with a copy that remembers nothing.
+const OLD: &str = "--mesh old";
+const LAPTOP: &str = "--mesh old --signing-key laptop.key";
+const PUT: &str = r#"echo '{"op": "put", "key": "attempts", "value": "0"}' | kv host-1 logins"#;
+
+fn set_up() -> Rehearsal {
+    let (mut operator, _) = Rehearsal::set_up();
+    operator.shell(
+        r#"cp signing-1.key laptop.key; cp signing-1.key.delegation laptop.key.delegation
+        sign() {
+          tallyguard manifest program --name kv --image "$(command -v tallyguard)" \
+            --security-version 1 --volume logins --out manifests "$@" -- enclave kv
+        }"#,
+    );
+    operator
+}
+
+#[track_caller]
+fn fails(operator: &mut Rehearsal, command: &str, code: u8, why: &str) {
+    let printed = operator.shell(&format!("{command} 2>&1 || echo exit $?"));
+    assert_says(&printed, &[why, &format!("exit {code}")]);
+}
+
+fn add_a_cell(operator: &mut Rehearsal) {
+    operator.list_second_cell().turn_to(RUNBOOKS, "Add a cell").rest();
+}
+
+#[test]
+fn a_directory_from_before_a_cell_signs_no_used_name_and_spares_no_machine() {
+    let mut operator = set_up();
+    operator.shell(&format!("cp -r mesh old; sign_kv 1 {LAPTOP}"));
+    add_a_cell(&mut operator);
+    operator.shell(&format!("sign --new --cell second; {PUT}; cp manifests/logins.manifest true"));
+    operator.enrol("host-2");
+    operator.shell("cp mesh/machines/host-2.pub old/machines");
+    for flags in ["", "--new"] {
+        fails(&mut operator, &format!("sign {LAPTOP} {flags}"), 2, "cell main knows of a cell");
+    }
+    let revoke = format!("tallyguard order revoke-machine host-2 --yes {LAPTOP}");
+    fails(&mut operator, &revoke, 2, "MAY STILL SERVE");
+    fails(&mut operator, &format!("tallyguard events {OLD}"), 2, "out of date");
+
+    // With the cell closed the key remembers, and the cell's record outlives a recovery.
+    operator.shell("for n in 1 2 3; do stop node-$n node; done; export TALLYGUARD_CELL=main");
+    fails(&mut operator, &format!("sign {OLD}"), 2, "this signing key knows of a cell");
+    operator.turn_to("recovery.md", "Read the logs").rest();
+    operator.shell(&format!("tallyguard recover plan {OLD}"));
+    operator.sign_and_apply("old");
+    fails(&mut operator, &format!("sign {LAPTOP}"), 2, "cell main knows of a cell");
+
+    operator.shell(&format!("tallyguard config merge node-1/mesh {OLD}"));
+    fails(&mut operator, &format!("sign {LAPTOP}"), 2, "holds the charter of a cell that");
+    operator.shell(&format!("tallyguard config merge mesh --trust {OLD}"));
+    operator.shell(&format!("sign {LAPTOP}; cmp manifests/logins.manifest true; {revoke}"));
+    let status = operator.shell(&format!("tallyguard status --json {OLD}"));
+    let status: serde_json::Value = serde_json::from_str(&status).unwrap();
+    assert_eq!(status["cells"][1]["view"]["revoked_machines"].as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn a_name_that_a_cell_holds_is_not_new_whatever_the_register_says() {
+    let mut operator = set_up();
+    add_a_cell(&mut operator);
+    operator.shell(&format!("cp -r mesh old; sign --new --cell second; {PUT}"));
+    operator.shell("cp manifests/logins.manifest true");
+    for _before_and_after_it_moves in 0..2 {
+        for flags in ["--new", "--new --cell main"] {
+            fails(
+                &mut operator,
+                &format!("sign {LAPTOP} {flags}"),
+                2,
+                "was created in cell second",
+            );
+        }
+        operator.shell("tallyguard order move --volume logins --to main");
+    }
+    operator
+        .shell(&format!("sign {LAPTOP} --new --cell second; cmp manifests/logins.manifest true"));
+}
+
+#[test]
+#[should_panic(expected = "two birthplaces")]
+fn known_issue_a_name_that_has_not_booted_is_taken_for_new_from_an_old_register() {
+    let mut operator = set_up();
+    add_a_cell(&mut operator);
+    operator.shell("cp -r mesh old; sign --new --cell second");
+    let said = operator.shell(&format!("sign {LAPTOP} --new --cell main 2>&1 || true"));
+    assert!(!said.contains("signed 1 manifest"), "two birthplaces");
+}
+
+#[test]
+fn a_revocation_passes_over_no_cell() {
+    let mut operator = set_up();
+    ["host-2", "host-3", "host-4"].into_iter().for_each(|machine| operator.enrol(machine));
+    let revoke = |host: u8| format!("tallyguard order revoke-machine host-{host} --yes");
+    operator.list_second_cell();
+    fails(&mut operator, &revoke(2), 3, "have no charter here");
+    let page = blocks(RUNBOOKS, "Add a cell");
+    let (start, finish) = page[0].split_at(page[0].find("tallyguard cell propose").unwrap());
+    operator.shell(&format!("{start}{}; cp -r mesh old\n{finish}", revoke(2)));
+
+    fails(&mut operator, &format!("{} {OLD}", revoke(3)), 2, "MAY STILL SERVE");
+    fails(&mut operator, &format!("tallyguard volume list {OLD}"), 2, "out of date");
+    let enrolled = operator.shell(&format!(
+        "export TALLYGUARD_CELL=main; {}; tallyguard root enrol --key offline/root-3.key.pub",
+        revoke(4)
+    ));
+    assert_says(&enrolled, &["record of cell main", "record of cell second"]);
+    let status = operator.status();
+    let revoked = [0, 1].map(|cell| &status["cells"][cell]["view"]["revoked_machines"]);
+    assert_eq!(revoked.map(|machines| machines.as_array().unwrap().len()), [3, 2]);
+}
+
+/// The directory `old` has a signed founding of `second`, whose nodes the hosts keep alive on other
+/// ports. The cell has since been founded again, and serves.
+fn abandon_a_founding() -> Rehearsal {
+    let mut operator = set_up();
+    let page = blocks(RUNBOOKS, "Add a cell");
+    let (start, finish) = page[0].split_at(page[0].find("tallyguard cell propose").unwrap());
+    operator.list_second_cell().shell(start);
+    operator.shell(&format!(
+        r#"cp -r mesh old; sed -i -E 's/(\.1[123]):74/\1:75/' old/tallyguard.toml
+        for n in 11 12 13; do
+          mkdir hidden-$n; cp -r old hidden-$n/mesh; cp node-$n/node.manifest hidden-$n
+          tallyguard node --start found --machine node-$n --mesh hidden-$n/mesh &> hidden-$n/node.log &
+        done
+        tallyguard cell propose --cell second {OLD}; roots_sign old/cells/second/proposal.json"#
+    ));
+    assert_says(&operator.shell(&format!("exec 3>&2 2>&1; {finish}exec 2>&3")), &["WARNING: this"]);
+    operator
+}
+
+#[test]
+fn an_abandoned_founding_is_not_finished_if_the_key_or_one_seat_knows_better() {
+    let mut operator = abandon_a_founding();
+    let install = |flags| format!("tallyguard cell install --cell second {flags}");
+    fails(&mut operator, &install(OLD), 2, "this signing key knows the cell as");
+    operator.shell("sed -i 's/.13:7501/.13:7401/' old/tallyguard.toml");
+    fails(&mut operator, &install(LAPTOP), 2, "serves, so stop no node");
+    assert!(!operator.path("old/cells/second/charter.json").exists());
+
+    // Once it has been finished all the same, whoever knows the other founding still refuses it.
+    operator.shell("sed -i 's/.13:7401/.13:7501/' old/tallyguard.toml");
+    operator.shell(&format!("tallyguard root enrol --key offline/root-1.key; {}", install(LAPTOP)));
+    fails(&mut operator, &format!("sign --new {OLD}"), 2, "this signing key knows the cell as");
+    let enrol = format!("tallyguard root enrol --key offline/root-1.key {OLD}");
+    fails(&mut operator, &enrol, 2, "the cell has been founded");
+    fails(&mut operator, "tallyguard config merge old", 2, "has been founded twice");
+}
+
+#[test]
+#[should_panic(expected = "two foundings")]
+fn known_issue_an_abandoned_founding_is_finished_by_another_key_if_every_host_hides_the_other() {
+    let install = format!("tallyguard cell install --cell second {LAPTOP} 2>&1 || true");
+    let said = abandon_a_founding().shell(&install);
+    assert!(!said.contains("cell second is now"), "two foundings");
+}

@@ -1,0 +1,74 @@
+//! A mesh of two cells, between the first one's upgrade and the second's.
+
+use super::running::{assert_says, binary_of, rehearse};
+use crate::runbooks::{BALANCE, RUNBOOKS};
+use crate::support::rehearsal::{Rehearsal, blocks};
+
+/// With the release's tools. Its nodes' image is `image`.
+fn set_up(release: &str, commands: &str, image: &str) -> Option<Rehearsal> {
+    let mut operator = rehearse(&binary_of(release)?, commands);
+    operator.shell(&format!(
+        r#"for n in 11 12 13; do enrol node-$n; done
+        printf '\n[[cell]]\nname = "second"\n' >> mesh/tallyguard.toml
+        for n in 11 12 13; do list_seat $n zone-$n; done
+        tallyguard cell define --cell second --voters 3
+        tallyguard manifest node --cell second --image "$(command -v {image})" --security-version 1 \
+          --out second.manifest
+        publish
+        for n in 11 12 13; do
+          cp second.manifest node-$n/node.manifest; start node-$n platform; start node-$n node --start found
+        done
+        tallyguard cell propose --cell second; roots_sign mesh/cells/second/proposal.json
+        tallyguard cell install --cell second; publish
+        for n in 1 2; do ssh node-$n systemctl restart tallyguard-gateway@7403; done
+        tallyguard status --wait; export TALLYGUARD_CELL=main"#
+    ));
+    Some(operator)
+}
+
+#[test]
+fn a_cell_of_0_2_says_that_it_lists_no_orders_and_is_sent_no_move_that_it_cannot_check() {
+    let commands = include_str!("release-0.2/set-up.sh");
+    let Some(mut operator) = set_up("0.2", commands, "tallyguard-node") else { return };
+    operator.shell("tallyguard order retire --volume account-9 --yes");
+    assert_says(&operator.shell("new/tallyguard order list"), "NO RECORD of orders 1 to 1", 1);
+
+    let upgrade = blocks("upgrading.md", "Upgrade the nodes");
+    operator.shell(&format!("{}{}", upgrade[0], upgrade[1]));
+    let refusal = operator.shell(
+        "tallyguard signer new mover.key --serial 1; roots_sign mover.key.delegation
+        tallyguard order move --to second --volume account-1 --signing-key mover.key --timeout 10 2>&1 || true",
+    );
+    assert_says(&refusal, "cannot check this signing key, so nothing was moved", 1);
+    assert_says(&operator.shell(&format!("sign_kv 1; {BALANCE}")), r#""value":"100""#, 1);
+    let moved = operator.shell(&blocks(RUNBOOKS, "Move volumes between cells")[0]);
+    assert_says(&moved, "is live in cell second", 1);
+}
+
+#[test]
+fn volumes_of_both_cells_boot_once_the_first_has_been_upgraded_from_0_1() {
+    let commands = include_str!("release-0.1/set-up.sh");
+    let Some(mut operator) = set_up("0.1", commands, "tallyguard") else { return };
+    let status = operator.shell("tallyguard order move --to second --volume account-1 > /dev/null; tallyguard status --json");
+    let second =
+        serde_json::from_str::<serde_json::Value>(&status).unwrap()["cells"][1]["id"].clone();
+    for heading in
+        ["Prepare", "Halt the cell", "Recover it with the new release", "Pin the new identity"]
+    {
+        let commands = Vec::from(blocks("upgrading-from-0.1.md", heading)).join("\n");
+        operator.shell(
+            &commands
+                .replace("tallyguard status --wait", "")
+                .replace("root enrol", "root enrol --cell main")
+                .replace("manifest program", &format!("manifest program --identity {second}")),
+        );
+    }
+    operator.shell("stop host-1 agent; start host-1 agent");
+    for volume in ["account-1", "account-2"] {
+        let put = format!(
+            r#"echo '{{"op": "put", "key": "a", "value": "1"}}' | host-1/tallyguard run kv --machine host-1 \
+              --mesh host-1/mesh --manifest manifests/{volume}.manifest --disk host-1/{volume}"#
+        );
+        assert_says(&operator.shell(&put), r#""ok":true"#, 2);
+    }
+}

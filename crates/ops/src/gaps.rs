@@ -1,0 +1,100 @@
+//! The cells that a mesh has and that this copy of its directory cannot speak to.
+//!
+//! A command that is meant for every cell must not pass over one in silence.
+
+use crate::cell::Cell;
+use crate::document::{exists, is_directory, list};
+use crate::latest::{self, ANSWER_TIMEOUT};
+use crate::leader::Leader;
+use crate::mesh_dir::{CELLS, CONFIG};
+use crate::waiting::in_parallel;
+use crate::{MeshDir, invalid, siblings};
+use anyhow::Result;
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use tallyguard_protocol::ids::Lineage;
+
+pub(crate) const HOW_TO_MERGE: &str =
+    "Merge a newer directory in, with `tallyguard config merge --trust`";
+
+/// The cell of that name, or else all of them. It fails if there is proof of another.
+pub fn every_cell(mesh: &MeshDir, only: Option<&str>) -> Result<Vec<Cell>> {
+    if only.is_none() {
+        check_lacks_no_cell(mesh)?;
+    }
+    mesh.founded_cells(only)
+}
+
+/// Fails if a charter, or what a cell has signed, shows a cell that cannot be used from here.
+pub(crate) fn check_lacks_no_cell(mesh: &MeshDir) -> Result<()> {
+    check_against(mesh, mesh.cells(), founded_lineages(mesh)?)
+}
+
+/// The same, while `new` is being founded.
+pub(crate) fn check_lacks_no_cell_but(mesh: &MeshDir, new: &Cell) -> Result<()> {
+    let mut known = founded_lineages(mesh)?;
+    known.insert(new.rules()?.lineage());
+    check_against(mesh, mesh.cells().into_iter().filter(|it| it.name != new.name).collect(), known)
+}
+
+fn check_against(mesh: &MeshDir, cells: Vec<Cell>, known: BTreeSet<Lineage>) -> Result<()> {
+    check_config_lacks_no_cell(mesh)?;
+    let check = |cell: Cell| {
+        if !cell.is_founded() {
+            return check_is_not_serving(&cell, &known);
+        }
+        let review = Leader::of(cell.clone(), ANSWER_TIMEOUT)?.review();
+        for other in review.iter().flat_map(|review| siblings::known_to(&review.view)) {
+            if !known.contains(&other) && !exists(&gone_path(mesh, other))? {
+                return Err(lacks_cell(mesh, &format!("cell {}", cell.name), other));
+            }
+        }
+        Ok(())
+    };
+    in_parallel(cells, check).into_iter().collect()
+}
+
+fn check_config_lacks_no_cell(mesh: &MeshDir) -> Result<()> {
+    let listed: Vec<PathBuf> = mesh.cells().into_iter().map(|cell| cell.dir).collect();
+    for dir in list(&mesh.path.join(CELLS))? {
+        if !listed.contains(&dir) && is_directory(&dir)? && Cell::is_founded_in(&dir) {
+            return Err(invalid!(
+                "{dir:?} holds the charter of a cell that {CONFIG} lacks; add its [[cell]], or \
+                 move that directory away if the cell is gone for good"
+            ));
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn founded_lineages(mesh: &MeshDir) -> Result<BTreeSet<Lineage>> {
+    let founded = mesh.cells().into_iter().filter(Cell::is_founded);
+    founded.map(|cell| Ok(cell.rules()?.lineage())).collect()
+}
+
+/// The operator makes this file to say that the cell of that lineage will never serve again.
+pub(crate) fn gone_path(mesh: &MeshDir, lineage: Lineage) -> PathBuf {
+    mesh.path.join(format!("gone-{lineage:.16}"))
+}
+
+pub(crate) fn lacks_cell(mesh: &MeshDir, witness: &str, lineage: Lineage) -> anyhow::Error {
+    invalid!(
+        "this mesh directory is out of date: {witness} knows of a cell with the lineage \
+         {lineage:.16}, which it lacks. {HOW_TO_MERGE}. If that cell is gone for good, create \
+         the empty file {:?}",
+        gone_path(mesh, lineage)
+    )
+}
+
+fn check_is_not_serving(cell: &Cell, known: &BTreeSet<Lineage>) -> Result<()> {
+    let serves = latest::answers(cell).iter().any(|it| !known.contains(&it.signer.lineage));
+    // Another command may have founded it meanwhile, and writes the charter before the cell answers.
+    if serves && !cell.is_founded() {
+        return Err(invalid!(
+            "this mesh directory is out of date: cell {} serves, and there is no {:?}. {HOW_TO_MERGE}",
+            cell.name,
+            cell.charter_path()
+        ));
+    }
+    Ok(())
+}

@@ -1,0 +1,337 @@
+//! Adding to a mesh directory what another copy of it knows. Nothing that it holds is lost.
+//!
+//! The copy may be a hostile host's. So from it come only charters that the roots signed, the word
+//! of a cell that it was activated, and floors, which bear no signature and which the operator
+//! approves. The rest is taken only from a copy that the operator trusts. Holders' refusals, notes
+//! of unanswered orders and half-signed documents are never taken.
+
+use crate::cell::Cell;
+use crate::config::{CellConfig, Config, Name};
+use crate::document::{Document, create_dir, exists, is_directory, list, parent, read_text};
+use crate::document::{create_file, replace_file};
+use crate::error::unreadable;
+use crate::file_lock::FileLock;
+use crate::mesh_dir::{AUTHORITY, CELLS, CONFIG, MACHINES};
+use crate::names::Names;
+use crate::receipts::Receipts;
+use crate::register::Register;
+use crate::{Invalid, MeshDir, directory, floor_records, floors, invalid, main_key};
+use anyhow::{Context, Result};
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use tallyguard_protocol::authority::Authority;
+use tallyguard_protocol::cell::GenesisRules;
+use tallyguard_protocol::floors::FloorLevels;
+use tallyguard_protocol::founding::{Charter, VerifiedCharter};
+use tallyguard_protocol::ids::PublicKey;
+use tallyguard_protocol::order::Receipt;
+use tallyguard_protocol::transfer::FromCell;
+use tallyguard_succession::DirectoryChange;
+
+/// A merge that has been checked, and of which nothing has been written yet.
+#[derive(Default)]
+pub struct Merge {
+    /// A line for each thing that it adds.
+    pub taken: Vec<String>,
+    /// A line for each thing that the copy has, and that it leaves out.
+    pub left_out: Vec<String>,
+    /// The new floors and revocations that no signature stands behind, as the orders that set them.
+    pub unsigned_floors: Vec<String>,
+    steps: Vec<Box<dyn FnOnce() -> Result<()>>>,
+    is_trusted: bool,
+}
+
+/// Works out what `copy` adds. It `is_trusted` if no host can have written to it.
+pub fn plan(mesh: &MeshDir, copy: &Path, is_trusted: bool) -> Result<Merge> {
+    for part in [CONFIG, AUTHORITY, MACHINES, CELLS].into_iter().chain(Register::PARTS) {
+        check_is_plain(&copy.join(part))?;
+    }
+    if Authority::load(&copy.join(AUTHORITY))? != mesh.authority {
+        return Err(invalid!("{copy:?} is the directory of another mesh"));
+    }
+    let mut merge = Merge { is_trusted, ..Merge::default() };
+    merge.machines(mesh, copy)?;
+    for dir in list(&copy.join(CELLS))? {
+        let name = dir.file_name().unwrap_or_default().to_string_lossy().parse::<Name>();
+        if is_directory(&dir)? {
+            let config = CellConfig { name: name.map_err(Invalid)?, seats: Vec::new() };
+            let [ours, theirs] =
+                [&mesh.path, copy].map(|dir| Cell::new(dir, &mesh.authority, &config));
+            merge.cell(mesh, &ours, &theirs)?;
+        }
+    }
+    merge.config(mesh, copy)?;
+    merge.register(mesh, copy)?;
+    Ok(merge)
+}
+
+impl Merge {
+    /// If it is cut off, the same merge finishes it.
+    pub fn apply(&mut self) -> Result<()> {
+        self.steps.drain(..).try_for_each(|step| step())
+    }
+
+    fn take(&mut self, what: String, step: impl FnOnce() -> Result<()> + 'static) {
+        self.taken.push(what);
+        self.steps.push(Box::new(step));
+    }
+
+    fn take_if_trusted(&mut self, what: String, step: impl FnOnce() -> Result<()> + 'static) {
+        match self.is_trusted {
+            true => self.take(what, step),
+            false => self.left_out.push(format!("{what}, which only --trust takes")),
+        }
+    }
+
+    /// For a file that the directory may lack. One that it has stays as it is.
+    fn take_file(&mut self, what: String, from: &Path, to: PathBuf) -> Result<()> {
+        if exists(from)? && !exists(&to)? {
+            let text = read_text(from)?;
+            self.take_if_trusted(what, move || {
+                create_dir(parent(&to))?;
+                create_file(&to, text.as_bytes(), false)
+            });
+        }
+        Ok(())
+    }
+
+    fn machines(&mut self, mesh: &MeshDir, copy: &Path) -> Result<()> {
+        for path in list(&copy.join(MACHINES))? {
+            let name = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".pub"));
+            let Some(name) = name else { continue };
+            let (key, own) = (PublicKey::load(&path)?, mesh.machine_path(name)?);
+            if PublicKey::load_if_there(&own)?.is_some_and(|own| own != key) {
+                self.left_out.push(format!("machine {name}, which has another key here"));
+            }
+            self.take_file(format!("machine {name}"), &path, own)?;
+        }
+        Ok(())
+    }
+
+    fn cell(&mut self, mesh: &MeshDir, ours: &Cell, theirs: &Cell) -> Result<()> {
+        if !exists(&theirs.rules_path())? {
+            return Ok(());
+        }
+        let (name, rules) = (&ours.name, theirs.rules()?);
+        let charter = theirs.is_founded().then(|| theirs.verified_charter()).transpose()?;
+        let receipt = charter.as_ref().map(|it| Receipts::of(theirs).activation(it)).transpose()?;
+        let receipt = receipt.flatten();
+        if !self.rules(mesh, ours, rules, receipt.is_some())? {
+            return Ok(());
+        }
+        let own = ours.is_founded().then(|| ours.verified_charter()).transpose()?;
+        let successor = match charter {
+            Some(charter) => self.successor(ours, own.as_ref(), charter, receipt.is_some())?,
+            None => None,
+        };
+        // Floors come first, so that a merge which is cut off leaves no newer charter without them.
+        self.floors(mesh, ours, theirs, successor.as_ref())?;
+        for generation in theirs.generations()? {
+            let path = ours.generation_path(generation);
+            let sent = theirs.load_charter(&theirs.generation_path(generation))?;
+            if sent.generation() == generation && !exists(&path)? {
+                let what = format!("the charter of generation {generation} of cell {name}");
+                self.take(what, move || sent.create(&path));
+            }
+        }
+        if let Some(charter) = successor {
+            let (cell, what) = (ours.clone(), format!("cell {name} as {:.16}", charter.id()));
+            self.take(what, move || make_current(&cell, own.as_ref(), &charter, receipt.as_ref()));
+        }
+        self.unsigned_files(ours, theirs)
+    }
+
+    /// Returns whether the directory will have these rules.
+    fn rules(
+        &mut self,
+        mesh: &MeshDir,
+        ours: &Cell,
+        rules: GenesisRules,
+        was_activated: bool,
+    ) -> Result<bool> {
+        let (name, path) = (&ours.name, ours.rules_path());
+        if exists(&path)? {
+            if ours.rules()? != rules {
+                return Err(invalid!("the copy's cell {name} has other rules: it is another cell"));
+            }
+            return Ok(true);
+        }
+        if let Ok(own) = mesh.cell_on(rules.lineage().route()) {
+            return Err(invalid!("the copy's cell {name} is called {} here", own.name));
+        }
+        let what = format!("the rules of cell {name}");
+        let step = move || create_dir(parent(&path)).and_then(|()| rules.create(&path));
+        match was_activated {
+            true => self.take(what, step),
+            false => self.take_if_trusted(what, step),
+        }
+        Ok(was_activated || self.is_trusted)
+    }
+
+    /// The copy's `charter`, if it is to become the current one.
+    fn successor(
+        &mut self,
+        ours: &Cell,
+        own: Option<&VerifiedCharter>,
+        charter: VerifiedCharter,
+        was_activated: bool,
+    ) -> Result<Option<VerifiedCharter>> {
+        let (name, id) = (&ours.name, charter.id());
+        if own.is_some_and(|own| own.id() == id || own.predecessors().contains(&id)) {
+            return Ok(None);
+        }
+        // The roots also sign charters that are then abandoned, and hosts keep those.
+        if !was_activated && !self.is_trusted {
+            self.left_out
+                .push(format!("cell {name} as {id:.16}, with no receipt of its activation"));
+            return Ok(None);
+        }
+        if let Some(own) = own {
+            if own.is_twin_of(&charter) {
+                return Err(invalid!(
+                    "cell {name} has been founded twice, as {:.16} here and as {id:.16} in the \
+                     copy; find out which of them the programs' manifests pin",
+                    own.id()
+                ));
+            }
+            let is_ruled_out = directory::read_identities(ours)?.check_is_latest(&charter).is_err();
+            if is_ruled_out || charter.generation() <= own.generation() {
+                self.left_out.push(format!("cell {name} as {id:.16}, which is not its latest"));
+                return Ok(None);
+            }
+        }
+        Ok(Some(charter))
+    }
+
+    fn floors(
+        &mut self,
+        mesh: &MeshDir,
+        ours: &Cell,
+        theirs: &Cell,
+        successor: Option<&VerifiedCharter>,
+    ) -> Result<()> {
+        let own = floor_records::recorded(ours)?.unwrap_or_default();
+        let mut signed = own.clone();
+        signed.raise_to(&successor.map(|charter| charter.floors()).unwrap_or_default());
+        let mut all: FloorLevels = signed.clone();
+        all.raise_to(&floor_records::recorded(theirs)?.unwrap_or_default());
+        let names = Names::read(mesh)?;
+        let commands = signed.orders_to_reach(&all);
+        self.unsigned_floors.extend(commands.iter().map(|it| floors::command(it, ours, &names)));
+        if let count @ 1.. = own.orders_to_reach(&all).len() {
+            let what = format!("{count} floors and revocations of cell {}", ours.name);
+            let cell = ours.clone();
+            self.take(what, move || floor_records::record(&cell, &all));
+        }
+        Ok(())
+    }
+
+    fn unsigned_files(&mut self, ours: &Cell, theirs: &Cell) -> Result<()> {
+        let (name, manifest) = (&ours.name, theirs.node_manifest_path());
+        let what = format!("the node manifest of cell {name}");
+        self.take_file(what, &manifest, ours.node_manifest_path())?;
+        // A receipt's signature does not cover its order's number.
+        let last = |cell| Receipts::of(cell).last_order_file();
+        if let Some((number, path)) = last(theirs)?
+            && last(ours)?.is_none_or(|(own, _)| own < number)
+        {
+            let what = format!("the receipt for order {number} of cell {name}");
+            self.take_file(what, &path, Receipts::of(ours).order_path(number))?;
+        }
+        if let Some(serial) = main_key::recorded(theirs)?
+            && main_key::recorded(ours)? < Some(serial)
+        {
+            let (cell, what) = (ours.clone(), format!("the main key's serial in cell {name}"));
+            self.take_if_trusted(what, move || main_key::raise(&cell, serial));
+        }
+        Ok(())
+    }
+
+    /// Nothing shows which of two lists of seats is the newer, so only whole cells are added.
+    fn config(&mut self, mesh: &MeshDir, copy: &Path) -> Result<()> {
+        let mut added = Vec::new();
+        for cell in Config::load(&copy.join(CONFIG))?.cells {
+            match mesh.config.cells.iter().find(|own| own.name == cell.name) {
+                Some(own) if *own == cell => {}
+                Some(own) => self.left_out.push(format!(
+                    "the seats of cell {}, which differ; correct {CONFIG} yourself",
+                    own.name
+                )),
+                None => added.push(cell),
+            }
+        }
+        if added.is_empty() {
+            return Ok(());
+        }
+        let (path, names) = (mesh.path.join(CONFIG), added.iter().map(|cell| &*cell.name));
+        let what = format!("the cells {:?} in {CONFIG}", Vec::from_iter(names));
+        let text = self.is_trusted.then(|| Config::text_with(&path, &added)).transpose()?;
+        self.take_if_trusted(what, move || {
+            replace_file(&path, text.unwrap_or_default().as_bytes(), false)
+        });
+        Ok(())
+    }
+
+    fn register(&mut self, mesh: &MeshDir, copy: &Path) -> Result<()> {
+        let (theirs, path) = (Register::read(copy)?, mesh.path.clone());
+        let united = Register::read(&path)?.unite(&theirs)?;
+        if let Some(name) = united.born_twice.first().filter(|_| self.is_trusted) {
+            return Err(invalid!(
+                "{} names, such as {name:?}, were created in one cell here and in another in the \
+                 copy, so each may be two volumes. See with `tallyguard volume inspect` in both \
+                 directories which of them serves, and go on in the directory that has that one",
+                united.born_twice.len()
+            ));
+        }
+        if united.differing > 0 {
+            self.left_out.push(format!(
+                "{} volumes' present cell or program, which differ; `order move` and `order \
+                 set-program` set them",
+                united.differing
+            ));
+        }
+        if united.changed > 0 {
+            self.take_if_trusted(
+                format!("{} entries of the register", united.changed),
+                move || Register::update(&path, |register| register.unite(&theirs).map(drop)),
+            );
+        }
+        Ok(())
+    }
+}
+
+/// The charter that it replaces stays, under the name of its generation.
+fn make_current(
+    cell: &Cell,
+    own: Option<&VerifiedCharter>,
+    charter: &VerifiedCharter,
+    receipt: Option<&FromCell<Receipt>>,
+) -> Result<()> {
+    let lock = File::open(&cell.dir).and_then(|dir| dir.lock().map(|()| FileLock(dir)));
+    let _lock = lock.with_context(|| format!("cannot lock {:?}", cell.dir))?;
+    if Charter::load_if_there(&cell.charter_path())?.map(|it| it.id()) != own.map(|it| it.id()) {
+        return Err(invalid!("cell {} has changed here meanwhile; merge again", cell.name));
+    }
+    if let Some(own) = own
+        && !exists(&cell.generation_path(own.generation()))?
+    {
+        directory::write(cell, DirectoryChange::Sent(own))?;
+    }
+    if let Some(receipt) = receipt {
+        directory::write(cell, DirectoryChange::Activated(charter, receipt))?;
+        directory::write(cell, DirectoryChange::Chosen(charter))?;
+    }
+    directory::write(cell, DirectoryChange::Current(charter))
+}
+
+/// A link could lead to any file of the workstation's, and a pipe or a device may never end.
+fn check_is_plain(path: &Path) -> Result<()> {
+    if !exists(path)? {
+        return Ok(());
+    }
+    match path.symlink_metadata().map_err(|error| unreadable(path, error))?.file_type() {
+        kind if kind.is_dir() => list(path)?.iter().try_for_each(|it| check_is_plain(it)),
+        kind if kind.is_file() => Ok(()),
+        _ => Err(invalid!("{path:?} is neither a plain file nor a directory")),
+    }
+}

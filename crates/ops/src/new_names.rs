@@ -1,0 +1,106 @@
+//! Whether the names that the register lacks are really new. In an old register a used name looks
+//! just the same, and a second birthplace would make it a second, empty volume.
+
+use crate::cell::Cell;
+use crate::document::exists;
+use crate::latest::ANSWER_TIMEOUT;
+use crate::leader::Leader;
+use crate::listing::VolumePages;
+use crate::local::Throwaway;
+use crate::manifests::Hints;
+use crate::register::{REGISTER, Register};
+use crate::volumes::inspect_each;
+use crate::waiting::in_parallel;
+use crate::{MeshDir, gaps, invalid, key_memory, siblings};
+use anyhow::Result;
+use std::collections::HashMap;
+use std::path::Path;
+use std::time::Duration;
+use tallyguard_protocol::admin::PAGE_ITEMS;
+use tallyguard_protocol::ids::Lineage;
+use tallyguard_protocol::order::MovingVolume;
+use tallyguard_protocol::record::VolumeState;
+
+/// For a cell that has just answered.
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Refuses if the signing key or a cell knows better than the register. Returns a line for each
+/// doubt that is left.
+pub fn check(
+    mesh: &MeshDir,
+    signing_key: &Path,
+    names: &[String],
+    hints: Hints,
+) -> Result<Vec<String>> {
+    let (mut register, mut unlisted) = (Register::read(&mesh.path)?, Vec::new());
+    for name in names {
+        unlisted.extend(register.get(name)?.is_none().then_some(name));
+    }
+    if unlisted.is_empty() {
+        return Ok(Vec::new());
+    }
+    gaps::check_lacks_no_cell(mesh)?;
+    let lineages = gaps::founded_lineages(mesh)?;
+    if !hints.new {
+        for &other in key_memory::lineages(signing_key)?.difference(&lineages) {
+            if !exists(&gaps::gone_path(mesh, other))? {
+                return Err(gaps::lacks_cell(mesh, "this signing key", other));
+            }
+        }
+    }
+    if !hints.new || lineages.len() < 2 {
+        return Ok(Vec::new());
+    }
+    // A second manifest for the same birthplace is for the same volume.
+    let chosen = hints.cell.map(|name| mesh.cell(Some(name))?.rules()).transpose()?;
+    let elsewhere = lineages.into_iter().filter(|&it| chosen.iter().all(|own| own.lineage() != it));
+    let born_in = |born_in: Lineage| {
+        unlisted.iter().map(move |&name| MovingVolume { born_in, name: name.clone() })
+    };
+    let (rivals, cells) = (Vec::from_iter(elsewhere.flat_map(born_in)), mesh.founded_cells(None)?);
+    let doubts = in_parallel(&cells, |cell| check_cell(mesh, cell, &cells, &rivals));
+    Ok(doubts.into_iter().collect::<Result<Vec<_>>>()?.concat())
+}
+
+fn check_cell(
+    mesh: &MeshDir,
+    cell: &Cell,
+    cells: &[Cell],
+    rivals: &[MovingVolume],
+) -> Result<Vec<String>> {
+    let Ok(review) = Leader::of(cell.clone(), ANSWER_TIMEOUT)?.review() else {
+        return Ok(vec![format!("cell {} could not be asked if it has the new names", cell.name)]);
+    };
+    if review.view.volumes / PAGE_ITEMS as u64 > rivals.len() as u64 {
+        inspect_each(cell, rivals, TIMEOUT, |volume, seen| match seen.volume_state {
+            VolumeState::Unknown => Ok(()),
+            _ => refuse(mesh, volume),
+        })?;
+    } else {
+        let by_id: HashMap<_, _> = rivals.iter().map(|volume| (volume.id(), volume)).collect();
+        let mut pages = VolumePages::open(cell, None, TIMEOUT)?;
+        while let Some(page) = pages.next_page()? {
+            let mut used = page.iter().filter_map(|listed| by_id.get(&listed.volume));
+            used.try_for_each(|volume| refuse(mesh, volume))?;
+        }
+    }
+    // Only a cell that is older than another can be in a directory that lacks it.
+    let mut doubts = Vec::new();
+    for later in cells.iter().skip_while(|it| it.name != cell.name).skip(1) {
+        let lineage = later.rules()?.lineage();
+        if siblings::known_to(&review.view).all(|it| it != lineage) && !Throwaway::is_in(&mesh.path)
+        {
+            doubts.push(siblings::not_told(cell, later));
+        }
+    }
+    Ok(doubts)
+}
+
+fn refuse(mesh: &MeshDir, MovingVolume { born_in, name }: &MovingVolume) -> Result<()> {
+    Err(invalid!(
+        "the volume {name:?} is not new: it was created in cell {0}, and {REGISTER} lacks it, so \
+         this mesh directory is out of date. Merge a newer one in, with `tallyguard config merge \
+         --trust`, or sign that volume with --new --cell {0}",
+        mesh.cell_on(born_in.route())?.name
+    ))
+}
