@@ -192,7 +192,7 @@ fn each_flaw_in_founding_is_caught() {
     assert_caught(&[
         (Flaw::FoundingStartsRecord, LOST_RECORD, ONE_LINE),
         (Flaw::LineIsUnchecked, FOUNDED_TWICE, STAYS_ABANDONED),
-        (Flaw::LineIsUnchecked, Bounds { plans: 3, losses: 0, ..FOUNDED_TWICE }, ONE_LINE),
+        (Flaw::LineIsUnchecked, Bounds { plans: 3, ..FOUNDED_TWICE }, ONE_LINE),
     ]);
 }
 
