@@ -5,6 +5,7 @@
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
 use std::time::{Duration, Instant};
+use tallyguard_protocol::activation;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::envelope::{Envelope, Kind, MAX_ADMIN};
 use tallyguard_protocol::ids::Route;
@@ -74,9 +75,26 @@ fn ask_in(
     if body.len() > MAX_ADMIN {
         return Err(Malformed::TooLarge { found: body.len(), limit: MAX_ADMIN }.into());
     }
-    // A node serves one cell, so it reads no route from an admin envelope.
+    Ok(format.decode(&exchange(addresses, Kind::Admin, &body, Kind::AdminReply, timeout)?)?)
+}
+
+/// The node's answer to [`activation::QUERY`], which is what it tells programs.
+pub fn ask_for_activation(address: &str, timeout: Duration) -> Result<Vec<u8>, AdminError> {
+    let addresses: Vec<_> = address.to_socket_addrs().map_err(AdminError::Unreachable)?.collect();
+    exchange(&addresses, Kind::Hello, activation::QUERY, Kind::Welcome, timeout)
+}
+
+/// Sends one envelope, and returns the body of the first that comes back of the `awaited` kind.
+fn exchange(
+    addresses: &[SocketAddr],
+    kind: Kind,
+    body: &[u8],
+    awaited: Kind,
+    timeout: Duration,
+) -> Result<Vec<u8>, AdminError> {
+    // A node serves one cell, so it reads no route from these envelopes.
     let mut envelope = Vec::new();
-    Envelope { kind: Kind::Admin, route: Route([0; 8]), tag: 0, body: &body }.write(&mut envelope);
+    Envelope { kind, route: Route([0; 8]), tag: 0, body }.write(&mut envelope);
 
     let deadline = Instant::now() + timeout;
     let mut stream = connect(addresses, timeout).map_err(AdminError::Unreachable)?;
@@ -84,7 +102,7 @@ fn ask_in(
     loop {
         stream.set_write_timeout(Some(time_until(deadline)?))?;
         stream.write_all(&envelope)?;
-        match await_reply(format, &mut stream, &mut received, deadline)? {
+        match await_reply(awaited, &mut stream, &mut received, deadline)? {
             Some(reply) => return Ok(reply),
             None => std::thread::sleep(BUSY_PAUSE),
         }
@@ -93,18 +111,18 @@ fn ask_in(
 
 /// The reply, or none if the node was too busy to take the request.
 fn await_reply(
-    format: Format,
+    awaited: Kind,
     stream: &mut TcpStream,
     received: &mut Vec<u8>,
     deadline: Instant,
-) -> Result<Option<AdminReply>, AdminError> {
+) -> Result<Option<Vec<u8>>, AdminError> {
     let mut chunk = [0; 16 << 10];
     loop {
         let mut unread = received.as_slice();
         if let Some(envelope) = Envelope::read(&mut unread)? {
             let kind = envelope.kind;
-            if kind == Kind::AdminReply {
-                return Ok(Some(format.decode(envelope.body)?));
+            if kind == awaited {
+                return Ok(Some(envelope.body.to_vec()));
             }
             received.drain(..received.len() - unread.len());
             if kind == Kind::Busy {

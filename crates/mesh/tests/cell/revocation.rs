@@ -5,6 +5,7 @@ use crate::moves::{abroad, deliver, move_to, two_cells};
 use crate::programs::{ask, claim, named};
 use crate::quorum::{next_write, write_to};
 use tallyguard_protocol::admin::AdminReply;
+use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::DraftError;
 use tallyguard_protocol::frame::{Answer, Caller};
 use tallyguard_protocol::ids::{MachineTag, MemberId};
@@ -171,4 +172,41 @@ fn a_full_list_of_revoked_machines_takes_no_more_and_still_fits_a_move() {
     a.order(move_to(b.charter(), named(&a, &Vec::from_iter(names.iter().map(String::as_str)))))
         .unwrap();
     deliver(&mut a, &mut b).unwrap();
+}
+
+/// Returns the leader, whose log alone has the order.
+fn give_to_a_leader_that_is_cut_off(cell: &mut Cell, action: Action) -> MemberId {
+    let leader = cell.leader().unwrap();
+    cell.node(leader).mute = true;
+    cell.give(action);
+    cell.run(5);
+    leader
+}
+
+#[test]
+fn a_floor_that_only_a_deposed_leader_logged_is_not_carried_out_by_a_recovery() {
+    let actions: [fn(&Cell) -> Action; 3] = [
+        |_| Action::RevokeMachine(MachineTag([7; 8])),
+        |_| Action::ProgramFloor { program: "kv".into(), version: 2 },
+        |cell| revoke_seat(cell, cell.nodes[&cell.followers()[0]].seat),
+    ];
+    for action in actions {
+        let mut cell = Cell::found(3, 0);
+        let action = action(&cell);
+        let deposed = give_to_a_leader_that_is_cut_off(&mut cell, action);
+        cell.kill(deposed);
+        cell.run(1000);
+        cell.order(Action::CancelPermit).unwrap();
+        cell.recover(&[0, 1, 2]).unwrap();
+        assert_eq!(cell.charter().floors(), FloorLevels::default());
+        assert_eq!(FloorLevels::from(&cell.view()), FloorLevels::default());
+    }
+}
+
+#[test]
+fn a_revocation_that_may_yet_have_committed_is_in_the_charter() {
+    let (mut cell, machine) = (Cell::found(3, 0), MachineTag([7; 8]));
+    give_to_a_leader_that_is_cut_off(&mut cell, Action::RevokeMachine(machine));
+    cell.recover(&[0, 1, 2]).unwrap();
+    assert!(cell.charter().floors().revoked.contains(&machine));
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallyguard_mesh::{ReplayedLog, Start};
 use tallyguard_protocol::founding::{Charter, LaterIdentity};
-use tallyguard_protocol::ids::{CellId, MemberId};
+use tallyguard_protocol::ids::{CellId, MemberId, SeatId};
 
 /// What a host shows in place of its disk.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -24,6 +24,8 @@ pub enum Lie {
 pub struct Attempt {
     /// For each seat that answers, the machine that its address leads to.
     pub answering: BTreeMap<usize, usize>,
+    /// The seats that the operator leaves out, though they answer.
+    pub named: Vec<SeatId>,
     /// By machine.
     pub lies: BTreeMap<usize, Lie>,
     /// The operator has copied every log to every machine.

@@ -86,6 +86,9 @@ impl World {
     ) -> Checked {
         let (charter, offers) = (Box::new(proposal.charter.clone()), proposal.offers.clone());
         self.ask(nodes, &AdminRequest::Install { charter, offers })?;
+        for part in &proposal.carried {
+            self.ask(nodes, &AdminRequest::TakeLogPart(Box::new(part.clone())))?;
+        }
         self.maybe_launch_intruders(cell, &proposal.charter);
         Ok(())
     }

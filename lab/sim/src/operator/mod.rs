@@ -15,6 +15,9 @@ mod office;
 mod orders;
 mod planning;
 mod recovery;
+// Planted bugs need debug assertions.
+#[cfg(all(test, debug_assertions))]
+mod sequences;
 mod shutting_out;
 mod signers;
 mod workstation;

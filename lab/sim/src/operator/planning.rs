@@ -15,8 +15,9 @@ impl World {
         &mut self,
         old: &VerifiedCharter,
         answering: &[(usize, NodeId)],
+        nonce: Hash,
     ) -> Checked<Vec<SeatOffer>> {
-        let (nonce, nodes) = (Hash([0; 32]), Vec::from_iter(answering.iter().map(|it| it.1)));
+        let nodes = Vec::from_iter(answering.iter().map(|it| it.1));
         let offers = self.ask(&nodes, &AdminRequest::Offer { nonce })?;
         let reports = self.ask(&nodes, &AdminRequest::LogReport)?;
         let verify = |(&(seat, _), replies)| match replies {
@@ -28,15 +29,30 @@ impl World {
         Ok(answering.iter().zip(offers.into_iter().zip(reports)).filter_map(verify).collect())
     }
 
-    /// Does without every seat that the tools complain of, with no second thought.
+    /// Has `node` hand over the logs that it offered, if it does so.
+    pub(super) fn fetch_logs(&mut self, offer: &mut SeatOffer, node: NodeId) -> Checked {
+        let mut checked = Ok(());
+        let _withheld = offer.fetch_logs(|cargo, number| {
+            let replies = self.ask(&[node], &AdminRequest::LogPart { cargo, number });
+            match replies.inspect_err(|violation| checked = Err(violation.clone()))?.pop() {
+                Some(Some(AdminReply::LogPart(part))) => Ok(*part),
+                _ => Err("no part came".into()),
+            }
+        });
+        checked
+    }
+
+    /// Does without the `named` seats, and every seat that the tools complain of, with no second thought.
     pub(super) fn draft_plan(
         &mut self,
         cell: usize,
         old: &VerifiedCharter,
         offers: &[SeatOffer],
+        named: &[SeatId],
     ) -> Result<Proposal, DraftError> {
         let mut options = PlanOptions {
             seats: self.places(cell).map(|place| TESTBED.seat(place.machine as SeatId)).collect(),
+            without: named.iter().copied().collect(),
             waiver: self.needs_waiver(cell, old),
             ..PlanOptions::default()
         };

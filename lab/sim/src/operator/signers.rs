@@ -29,7 +29,9 @@ impl World {
         };
         // One liar is never a majority, so reading all the others is enough, whatever is said.
         let lacks_only_the_liar = self.plan.liar.is_some_and(|liar| {
-            all_offered && plan.missing.iter().all(|voter| usize::from(voter.seat) == liar)
+            // The signers cannot tell which end of a dead link lies.
+            let is_blamed = |seat| usize::from(seat) == liar || attempt.named.contains(&seat);
+            all_offered && plan.missing.iter().all(|voter| is_blamed(voter.seat))
         });
         is_true || lacks_only_the_liar
     }

@@ -4,7 +4,7 @@
 #[cfg(debug_assertions)]
 mod planted;
 mod progress;
-mod scenarios;
+pub(crate) mod scenarios;
 mod seeds;
 #[cfg(debug_assertions)]
 mod shrunk;

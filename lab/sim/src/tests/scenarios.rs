@@ -14,12 +14,16 @@ use tallyguard_protocol::order::Action;
 use tallyguard_protocol::status::{Condition, SeatState};
 use tallyguard_sdk::instance::Output;
 
-/// Five voters and two busy volumes, where nothing goes wrong by itself.
 fn quiet_world(seed: u64, traffic: Duration) -> Checked<World> {
+    quiet_world_of(5, seed, traffic)
+}
+
+/// One cell and two busy volumes, where nothing goes wrong by itself.
+pub(crate) fn quiet_world_of(voters: u8, seed: u64, traffic: Duration) -> Checked<World> {
     let mut rng = SeededRng::new(seed);
     let plan = Plan {
         cells: 1,
-        voters: 5,
+        voters,
         spares: 0,
         volumes: 2,
         hop: ms(1),

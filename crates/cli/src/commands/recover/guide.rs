@@ -8,7 +8,7 @@ use anyhow::Result;
 use serde_json::json;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::progress::{self, NextStep};
-use tallyguard_ops::recovery::{self, Halting};
+use tallyguard_ops::recovery;
 use tallyguard_ops::{MeshDir, install, signing, unavailable};
 use tallyguard_protocol::founding::{Charter, DraftError};
 use tallyguard_serve::logging;
@@ -28,25 +28,15 @@ pub fn run(args: &Args, mesh: &MeshDir, cell: &Cell, output: OutputMode) -> Resu
                 cell.name
             );
             args.confirm.ask(&meaning, "halt")?;
-            for (seat, halting) in
-                recovery::halt_survivors(cell, &args.signer.load(mesh)?, timeout)?
-            {
-                match halting {
-                    _ if !seats.contains(&seat) => {}
-                    Halting::Done => {
-                        logging::say(format_args!("seat {seat} says that it has halted"))
-                    }
-                    Halting::InMemory(fault) => {
-                        return Err(unavailable!(
-                            "seat {seat} has halted, but its memory is not on its disk: {fault}. \
-                             Leave it running, mend the disk, and run this command again"
-                        ));
-                    }
-                    Halting::Unconfirmed(why) => {
-                        logging::say(format_args!("seat {seat} did not confirm: {why}"));
-                    }
-                }
+            let mut halted = recovery::halt_survivors(cell, &args.signer.load(mesh)?, timeout)?;
+            for (seat, halting) in halted.seats.iter().filter(|(seat, _)| seats.contains(seat)) {
+                logging::say(format_args!("seat {seat} {halting}"));
             }
+            logging::say(format_args!(
+                "If a seat goes on saying that it runs after its node has ended, name it with --without."
+            ));
+            halted.disregard(&args.plan.without);
+            halted.check_memory_is_saved()?;
             Err(ask_for_nodes(cell, &[]))
         }
         NextStep::Plan => {
@@ -78,9 +68,10 @@ pub fn run(args: &Args, mesh: &MeshDir, cell: &Cell, output: OutputMode) -> Resu
 
 fn ask_for_nodes(cell: &Cell, absent: &[String]) -> anyhow::Error {
     unavailable!(
-        "the recovery waits for nodes. Copy {:?} to the machine of each seat, spares too. There, \
-         make sure that the old node is dead, and start `tallyguard node --start recover`. Then run \
-         this command again, with --without for each seat whose machine is gone{}",
+        "the recovery waits for nodes. If a majority of the voters is only paused or out of reach, \
+         bring it back and restart no node. Otherwise copy {:?} to the machine of each seat, spares \
+         too. There, make sure that the old node is dead, and start `tallyguard node --start \
+         recover`. Then run this command again, with --without for each seat whose machine is gone{}",
         cell.charter_path(),
         absent.iter().map(|line| format!("\n  {line}")).collect::<String>()
     )

@@ -3,7 +3,7 @@ mod plan;
 
 use super::cell::print_installed;
 use crate::args::{CellArg, Confirm, SignerArg, TimeoutArg};
-use crate::failure::Exit;
+use crate::failure::{self, Exit};
 use crate::output::OutputMode;
 use plan::PlanArgs;
 use serde_json::json;
@@ -11,9 +11,7 @@ use std::path::PathBuf;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::install;
 use tallyguard_ops::keys::ForRoots;
-use tallyguard_ops::recovery::{self, Halting};
-use tallyguard_protocol::ids::SeatId;
-use tallyguard_sdk::Code;
+use tallyguard_ops::recovery::{self, Halted, Halting};
 use tallyguard_serve::logging;
 
 /// Reopen a cell whose majority has restarted, under a new identity.
@@ -45,7 +43,8 @@ enum Verb {
     DraftHalt { file: PathBuf },
     /// Have every running node save its memory and stop.
     ///
-    /// The signing key is enough once the cell has lost its majority.
+    /// The signing key is enough once the cell has lost its majority. It exits 0 only if every node
+    /// that answered has stopped, and the silent ones cannot be a majority.
     Halt {
         /// An order from `draft-halt` that the roots have signed.
         file: Option<PathBuf>,
@@ -100,32 +99,14 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     }
 }
 
-fn print_halted(seats: &[(SeatId, Halting)], output: OutputMode) -> anyhow::Result<()> {
-    let (mut lines, mut reports, mut in_memory) = (Vec::new(), Vec::new(), Vec::new());
-    for (seat, halting) in seats {
-        let (line, problem) = match halting {
-            Halting::Done => {
-                ("says that it has halted; its log in the plan is the proof".into(), None)
-            }
-            Halting::InMemory(fault) => {
-                in_memory.push(seat);
-                let line = format!(
-                    "has halted, but its memory is NOT on its disk: {fault}. Leave it running and \
-                     mend the disk; it then exits by itself"
-                );
-                (line.clone(), Some(line))
-            }
-            Halting::Unconfirmed(why) => {
-                (format!("did not confirm, so make sure it is off: {why}"), Some(why.clone()))
-            }
-        };
-        lines.push(format!("seat {seat} {line}"));
+fn print_halted(halted: &Halted, output: OutputMode) -> anyhow::Result<()> {
+    let (mut lines, mut reports) = (Vec::new(), Vec::new());
+    for (seat, halting) in &halted.seats {
+        let problem = (!matches!(halting, Halting::Done)).then(|| halting.to_string());
+        lines.push(format!("seat {seat} {halting}"));
         reports.push(json!({"seat": seat, "halted": problem.is_none(), "problem": problem}));
     }
     output.print(&json!({"seats": reports}), lines.join("\n"))?;
-    if in_memory.is_empty() {
-        return Ok(());
-    }
-    logging::say(format_args!("error: seats {in_memory:?} have yet to write out their memory"));
-    Err(Exit(Code::Unavailable.exit_code()).into())
+    // The seats are this command's one JSON value, so the error goes to standard error alone.
+    halted.check().map_err(|error| Exit(failure::report(&error, OutputMode { json: false })).into())
 }

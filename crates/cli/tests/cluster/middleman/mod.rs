@@ -7,7 +7,7 @@ use serde_json::json;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
-use tallyguard_control::admin_client::ask;
+use tallyguard_control::admin_client::{ask, ask_for_activation};
 use tallyguard_ops::document::Document;
 use tallyguard_ops::floor_records::highest_in_any_cell;
 use tallyguard_ops::local::CellPlan;
@@ -23,14 +23,14 @@ use tallyguard_protocol::wire;
 type Lie = dyn Fn(usize, &str, &AdminRequest) -> Option<AdminReply> + Send + Sync;
 
 /// Points the config's client addresses at relays that tell `lie`, until it is dropped.
-struct Middleman<'a> {
+pub struct Middleman<'a> {
     mesh: &'a Local,
     true_config: String,
 }
 
 impl<'a> Middleman<'a> {
     /// Passes each request on. `lie` also gets the node's true reply.
-    fn new(
+    pub fn new(
         mesh: &'a Local,
         lie: impl Fn(usize, &AdminRequest, AdminReply) -> AdminReply + Send + Sync + 'static,
     ) -> Self {
@@ -39,7 +39,7 @@ impl<'a> Middleman<'a> {
         })
     }
 
-    fn intercepting(
+    pub fn intercepting(
         mesh: &'a Local,
         lie: impl Fn(usize, &str, &AdminRequest) -> Option<AdminReply> + Send + Sync + 'static,
     ) -> Self {
@@ -72,10 +72,14 @@ fn pass(mut link: TcpStream, node: &str, seat: usize, lie: &Lie) -> Option<()> {
         received.extend_from_slice(&chunk[..length]);
     }
     let envelope = Envelope::read(&mut &received[..]).ok()??;
-    let request = wire::ADMIN.decode(envelope.body).ok()?;
-    let reply = wire::ADMIN.encode(&lie(seat, node, &request)?);
+    let (kind, reply) = if envelope.kind == Kind::Hello {
+        (Kind::Welcome, ask_for_activation(node, TIMEOUT).ok()?)
+    } else {
+        let request = wire::ADMIN.decode(envelope.body).ok()?;
+        (Kind::AdminReply, wire::ADMIN.encode(&lie(seat, node, &request)?))
+    };
     let mut bytes = Vec::new();
-    Envelope { kind: Kind::AdminReply, body: &reply, ..envelope }.write(&mut bytes);
+    Envelope { kind, body: &reply, ..envelope }.write(&mut bytes);
     link.write_all(&bytes).ok()
 }
 

@@ -221,8 +221,9 @@ fn the_signing_key_halts_the_survivor_of_frozen_nodes() {
     let mesh = three_nodes();
     mesh.nodes()[..2].iter().for_each(|node| signal(node.pid().unwrap(), Signal::STOP));
     eventually("the survivor gives up its links, and halts", || {
-        let halted = mesh.operator("recover halt --json --timeout 1").ok().json();
-        (halted["seats"][2]["halted"] == true).then_some(())
+        let halt = mesh.operator("recover halt --json --timeout 1");
+        assert_eq!(halt.code, Some(3), "the frozen nodes could resume");
+        (halt.json()["seats"][2]["halted"] == true).then_some(())
     });
 }
 

@@ -2,7 +2,7 @@
 
 use super::{assert_kept, load, three_nodes};
 use crate::support::rehearsal::Rehearsal;
-use crate::support::{Signal, signal};
+use crate::support::{Signal, freeze, signal};
 use tallyguard_adversary::disk::Snapshot;
 
 #[test]
@@ -42,7 +42,7 @@ fn the_log_of_a_seat_that_is_left_out_is_chosen_if_the_others_are_old() {
     let load = load(&mesh);
     mesh.healthy();
     // Only seats 1 and 2 ack from here on.
-    signal(mesh.node_pid(0), Signal::STOP);
+    freeze(mesh.node_pid(0));
     load.progress(50);
     let written = mesh.cut_power_under(load);
     mesh.restore_disks(&old, 0..2);
@@ -61,10 +61,10 @@ fn leaving_out_an_honest_seat_loses_no_write_that_it_shares_with_a_liar() {
     let load = load(&mesh);
     let leader = mesh.leader();
     let (lagging, liar) = ((leader + 1) % 3, (leader + 2) % 3);
-    signal(mesh.node_pid(lagging), Signal::STOP);
+    freeze(mesh.node_pid(lagging));
     load.progress(50);
     let pid = mesh.nodes()[liar].pid().unwrap();
-    signal(pid, Signal::STOP);
+    freeze(pid);
     let old = Snapshot::of_dir(&mesh.disk(liar)).unwrap();
     signal(pid, Signal::CONT);
     load.progress(200);

@@ -137,3 +137,20 @@ fn an_old_log_on_any_seat_loses_no_write_that_the_others_hold() {
         assert_kept(&mesh, &written);
     }
 }
+
+#[test]
+fn a_disk_can_be_lost_while_an_earlier_recovery_has_left_seats_vacant() {
+    let mesh = Local::start(|_| {});
+    mesh.cut_power();
+    mesh.read_logs_on(0..3);
+    mesh.plan_without(&[3, 4]).ok();
+    mesh.sign_and_apply();
+    let written = mesh.cut_power_under(load(&mesh));
+    fs::remove_dir_all(mesh.disk(2)).unwrap();
+
+    assert_eq!(missing_seats(&mesh.plan().ok()), [2, 3, 4]);
+    let shown = mesh.sign_plan(1).ok().stderr;
+    assert!(shown.contains("vacant") && shown.contains("can lose acked writes"), "{shown}");
+    mesh.sign_and_apply();
+    assert_kept(&mesh, &written);
+}

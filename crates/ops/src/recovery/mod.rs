@@ -1,21 +1,25 @@
 //! The start of a recovery: finding the identity to recover, and halting its nodes.
 
+mod halted;
+mod statuses;
+
+pub use halted::{Halted, Halting};
+pub(crate) use statuses::Statuses;
+
 use crate::cell::Cell;
-use crate::config::SeatConfig;
 use crate::document::Document;
 use crate::hearsay::Hearsay;
 use crate::keys::ForRoots;
 use crate::leader::Leader;
 use crate::{directory, invalid, keys, latest, unavailable};
-use anyhow::{Result, bail};
+use anyhow::Result;
 use std::time::Duration;
 use tallyguard_control::admin_client::AdminError;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::cell::RecoveryRule;
-use tallyguard_protocol::disk::DiskFault;
 use tallyguard_protocol::founding::{Charter, DraftError};
-use tallyguard_protocol::ids::{Hash, SeatId};
+use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::order::{Halt, RootHalt, SurvivorHalt};
 use tallyguard_protocol::signed::Signed;
 
@@ -58,47 +62,23 @@ fn challenge_in(reply: &Hearsay) -> Option<Hash> {
     }
 }
 
-/// What a seat says of a halt order. Its host can fake any of it.
-pub enum Halting {
-    Done,
-    /// It takes no more part, but its memory has yet to reach its disk.
-    InMemory(DiskFault),
-    Unconfirmed(String),
-}
-
 /// Sends a signed halt order to every seat.
-pub fn halt(
-    cell: &Cell,
-    order: Signed<RootHalt>,
-    timeout: Duration,
-) -> Result<Vec<(SeatId, Halting)>> {
+pub fn halt(cell: &Cell, order: Signed<RootHalt>, timeout: Duration) -> Result<Halted> {
     let verified = cell.authority.verify(&order);
     let halt = verified.map_err(|error| invalid!("{error}; run `tallyguard root sign` on it"))?;
-    if halt.cell != recoverable(cell)?.id() {
+    let charter = recoverable(cell)?;
+    if halt.cell != charter.id() {
         return Err(invalid!("the halt order is for another identity than cell {}'s", cell.name));
     }
     let request = order.as_bare().map_or(AdminRequest::RootHalt(order), AdminRequest::Halt);
-    let replies = cell.ask_all(&request, timeout);
-    let mut answers = replies
-        .iter()
-        .filter_map(|(_, reply)| reply.believe_because("no seat says otherwise").ok())
-        .peekable();
-    if let Some(AdminReply::Refused(why)) = answers.peek().copied()
-        && answers.all(|reply| matches!(reply, AdminReply::Refused(_)))
-    {
-        bail!("no node obeyed: {why:?}");
-    }
-    Ok(outcomes(replies))
+    let before = Statuses::ask(cell);
+    Ok(Halted::new(&charter, &before, cell.ask_all(&request, timeout)))
 }
 
 /// Halts the survivors of a cell that has lost its majority. This needs no root key.
-pub fn halt_survivors(
-    cell: &Cell,
-    signer: &Signer,
-    timeout: Duration,
-) -> Result<Vec<(SeatId, Halting)>> {
+pub fn halt_survivors(cell: &Cell, signer: &Signer, timeout: Duration) -> Result<Halted> {
     keys::check_may_sign(signer, "a halt order", |_| false)?;
-    let halt = Halt { cell: recoverable(cell)?.id() };
+    let charter = recoverable(cell)?;
     latest::check(cell)?;
     // A node that is merely cut off from a serving cell would obey.
     if Leader::of(cell.clone(), timeout.min(SIGN_OF_LIFE))?.review().is_ok() {
@@ -107,19 +87,13 @@ pub fn halt_survivors(
             cell.name
         ));
     }
+    let before = Statuses::ask(cell);
+    before.check_majority_is_lost(cell)?;
     let replies = cell.ask_all(&AdminRequest::HaltChallenge, timeout);
     let challenges = replies.iter().filter_map(|(_, reply)| challenge_in(reply)).collect();
-    let order = signer.sign(SurvivorHalt { halt, challenges });
-    Ok(outcomes(cell.ask_all(&AdminRequest::HaltIfClosed(Box::new(order)), timeout)))
-}
-
-fn outcomes(replies: Vec<(&SeatConfig, Hearsay)>) -> Vec<(SeatId, Halting)> {
-    let outcome = |reply: Hearsay| match reply.believe_because("each seat speaks of itself") {
-        Ok(AdminReply::Done) => Halting::Done,
-        Ok(AdminReply::HaltedInMemory(fault)) => Halting::InMemory(*fault),
-        _ => Halting::Unconfirmed(reply.note()),
-    };
-    replies.into_iter().map(|(seat, reply)| (seat.id, outcome(reply))).collect()
+    let order = signer.sign(SurvivorHalt { halt: Halt { cell: charter.id() }, challenges });
+    let replies = cell.ask_all(&AdminRequest::HaltIfClosed(Box::new(order)), timeout);
+    Ok(Halted::new(&charter, &before, replies))
 }
 
 /// The cell's charter, unless its rules forbid recovery or another identity has replaced it.

@@ -1,0 +1,72 @@
+//! What the seats say of their own nodes. Any one host can lie.
+
+use crate::cell::Cell;
+use crate::config::SeatConfig;
+use crate::hearsay::Hearsay;
+use anyhow::{Result, bail};
+use std::time::Duration;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::ids::{CellId, MemberId, SeatId};
+use tallyguard_protocol::status::{Condition, NodeStatus};
+
+/// How long a node is given to say what it is.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) struct Statuses(Vec<(SeatId, NodeStatus)>);
+
+impl Statuses {
+    pub fn ask(cell: &Cell) -> Self {
+        let status = |(seat, reply): (&SeatConfig, Hearsay)| match reply
+            .believe_because("one seat's word only suggests a step, or has a command run again")
+        {
+            Ok(AdminReply::Status(status)) => Some((seat.id, (**status).clone())),
+            _ => None,
+        };
+        let replies = cell.ask_all(&AdminRequest::Status, ANSWER_TIMEOUT);
+        Self(replies.into_iter().filter_map(status).collect())
+    }
+
+    fn seats_that(&self, test: impl Fn(&NodeStatus) -> bool) -> Vec<SeatId> {
+        self.0.iter().filter(|(_, node)| test(node)).map(|&(seat, _)| seat).collect()
+    }
+
+    pub fn runs(&self, member: MemberId) -> bool {
+        self.0.iter().any(|(_, node)| node.member == member)
+    }
+
+    /// The seats whose nodes hold the state of `identity`.
+    pub fn members_of(&self, identity: CellId) -> Vec<SeatId> {
+        self.seats_that(|node| node.cell == Some(identity) && node.view.is_some())
+    }
+
+    /// The seats whose nodes hold the state of no identity.
+    pub(super) fn without_state(&self) -> Vec<SeatId> {
+        self.seats_that(|node| node.view.is_none())
+    }
+
+    pub(super) fn linked_to_a_majority(&self) -> Vec<SeatId> {
+        use Condition::{AwaitingActivation, DisksStalled, Open};
+        self.seats_that(|node| {
+            node.view.is_some()
+                && matches!(node.condition, Open | DisksStalled | AwaitingActivation)
+        })
+    }
+
+    pub(super) fn fewest_voters(&self) -> Option<u8> {
+        self.0.iter().filter_map(|(_, node)| Some(node.view.as_ref()?.voters)).min()
+    }
+
+    /// A cell that is linked and commits nothing resumes by itself, and its disks may hold nothing.
+    pub fn check_majority_is_lost(&self, cell: &Cell) -> Result<()> {
+        let linked = self.linked_to_a_majority();
+        if 2 * linked.len() > cell.seats.len() {
+            bail!(
+                "cell {} has not lost its majority: seats {linked:?} say that they have links to \
+                 one. Stop no node, since its memory may be the only copy of the state. Mend what \
+                 `tallyguard status` names, such as the disks, and the cell resumes",
+                cell.name
+            );
+        }
+        Ok(())
+    }
+}

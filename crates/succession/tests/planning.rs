@@ -1,0 +1,138 @@
+//! Which logs a plan rests on, when a seat withholds its own or some are damaged.
+
+use tallyguard_protocol::founding::{
+    DraftError, LaterIdentity, LogDetail, LogEnd, LogPosition, LogReport, LogSummary, Offer,
+    VerifiedCharter, draft_genesis,
+};
+use tallyguard_protocol::ids::{Hash, SeatId};
+use tallyguard_protocol::keys::SigningKey;
+use tallyguard_protocol::testbed::Testbed;
+use tallyguard_protocol::token::Credentials;
+use tallyguard_succession::{CellDirectory, PlanOptions, Proposal, SeatOffer};
+
+const NONCE: Hash = Hash([0; 32]);
+
+/// A closed cell of three voters.
+struct Ruin {
+    bed: Testbed,
+    old: VerifiedCharter,
+    directory: CellDirectory,
+}
+
+/// What one seat's disk holds. Each pair is a term and an index.
+#[derive(Clone, Copy)]
+struct Disk {
+    last: (u64, u64),
+    committed: (u64, u64),
+    is_damaged: bool,
+    later: Option<LaterIdentity>,
+}
+
+const PLAIN: Disk = Disk { last: (5, 110), committed: (5, 100), is_damaged: false, later: None };
+
+impl Ruin {
+    fn new() -> Self {
+        let bed = Testbed::new(1);
+        let rules = bed.rules(3, 0);
+        let launch = |seat| bed.launch(seat, Testbed::node_manifest(rules.origin()));
+        let offers = Vec::from_iter((0..3).map(|seat| launch(seat).sign(empty_offer(&bed))));
+        let mut charter = draft_genesis(&rules, &offers).unwrap();
+        bed.sign_as_roots(&mut charter.certificate);
+        let old = charter.into_verified(&rules.origin()).unwrap();
+        Self { bed, old, directory: CellDirectory::new(rules) }
+    }
+
+    fn offer(&self, seat: SeatId, disk: Disk) -> SeatOffer {
+        let (body, at) = (&self.old.body, usize::from(seat));
+        let position = LogPosition {
+            member: body.founders[at].member,
+            last_term: disk.last.0,
+            last_index: disk.last.1,
+            committed: disk.committed.1,
+            halted: false,
+        };
+        let log = LogSummary {
+            position,
+            voter_sets: vec![body.founders.clone()],
+            seats: body.rules.seats.clone(),
+            generation: 0,
+            volumes: 0,
+            node_floor: 0,
+            signer_floor: 0,
+            detail: Some(LogDetail::default()),
+        };
+        let (committed_term, is_damaged) = (disk.committed.0, disk.is_damaged);
+        let end = LogEnd { committed_term, is_damaged, ..LogEnd::default() };
+        let node: Credentials =
+            self.bed.launch(seat.into(), Testbed::node_manifest(body.rules.origin()));
+        let offer = node.sign(Offer {
+            recovering: Some(self.old.id()),
+            logs: vec![log],
+            later: Vec::from_iter(disk.later),
+            ..empty_offer(&self.bed)
+        });
+        let report = node.sign(LogReport { logs: vec![end], ..LogReport::default() }).statement;
+        SeatOffer::verify(&self.old, &body.rules.seats[at], NONCE, offer, report).unwrap()
+    }
+
+    /// Seats 0, 1 and so on offer `disks`. None hands its logs over.
+    fn plan(&self, disks: &[Disk], options: PlanOptions) -> Result<Proposal, DraftError> {
+        let offers = Vec::from_iter((0..).zip(disks).map(|(seat, &disk)| self.offer(seat, disk)));
+        let options = PlanOptions { seats: self.old.body.rules.seats.clone(), ..options };
+        let plan = self.directory.plan(&self.old, &options, &offers).plan?;
+        plan.check().unwrap();
+        Ok(plan)
+    }
+}
+
+fn empty_offer(bed: &Testbed) -> Offer {
+    let cell_key = SigningKey::new(&bed.secret()).public();
+    Offer { nonce: NONCE, cell_key, recovering: None, logs: Vec::new(), later: Vec::new() }
+}
+
+fn without_the_last() -> PlanOptions {
+    PlanOptions { without: [2].into(), ..PlanOptions::default() }
+}
+
+#[test]
+fn a_withheld_log_stops_a_plan_only_with_what_it_saw_committed() {
+    let ruin = Ruin::new();
+    let plan = |last, committed| {
+        let disks = [PLAIN, PLAIN, Disk { last, committed, ..PLAIN }];
+        ruin.plan(&disks, without_the_last()).map(|plan| plan.withheld)
+    };
+    assert_eq!(plan((6, 111), (5, 110)), Ok(vec![2]), "a term in which nothing committed");
+    assert_eq!(plan((5, 120), (5, 110)), Ok(vec![2]));
+    assert_eq!(plan((5, 120), (5, 111)), Err(DraftError::LaterLogLeftOut(2)));
+    // The others end in a deposed leader's long tail.
+    assert_eq!(plan((6, 105), (6, 105)), Err(DraftError::LaterLogLeftOut(2)));
+}
+
+#[test]
+fn a_damaged_log_makes_a_majority_only_on_the_operators_word() {
+    let (ruin, damaged) = (Ruin::new(), Disk { is_damaged: true, ..PLAIN });
+    assert!(ruin.plan(&[damaged, PLAIN, PLAIN], PlanOptions::default()).is_ok());
+    let refusal = ruin.plan(&[damaged, damaged, PLAIN], PlanOptions::default());
+    assert_eq!(refusal, Err(DraftError::Damaged(vec![0, 1])));
+    assert_eq!(ruin.plan(&[damaged, PLAIN], without_the_last()), Err(DraftError::Damaged(vec![0])));
+    let agreed = PlanOptions { accept_damage: true, ..without_the_last() };
+    assert!(ruin.plan(&[damaged, PLAIN], agreed).is_ok());
+}
+
+#[test]
+fn a_successor_with_a_vacant_seat_is_abandoned_only_if_it_cannot_have_committed() {
+    let mut ruin = Ruin::new();
+    let waiver = || PlanOptions { waiver: true, ..without_the_last() };
+    let mut sent = ruin.plan(&[PLAIN, PLAIN], waiver()).unwrap().charter;
+    ruin.bed.sign_as_roots(&mut sent.certificate);
+    let id_prefix = u64::from_be_bytes(*sent.id().0.first_chunk().unwrap());
+    let begun = Disk { later: Some(LaterIdentity { generation: 1, id_prefix }), ..PLAIN };
+    ruin.directory.sent.push(sent.into_verified(&ruin.old.body.rules.origin()).unwrap());
+
+    let is_stopped = |plan| matches!(plan, Err(DraftError::Superseded { .. }));
+    let with_all = || PlanOptions { without: [].into(), ..waiver() };
+    assert!(ruin.plan(&[begun, PLAIN], waiver()).is_ok());
+    assert!(is_stopped(ruin.plan(&[begun, begun], waiver())));
+    assert!(is_stopped(ruin.plan(&[begun, begun, PLAIN], with_all())), "the seat counts once");
+    assert!(is_stopped(ruin.plan(&[begun, PLAIN, begun], with_all())), "it admitted a joiner");
+}

@@ -1,0 +1,24 @@
+# A vacant seat counted as a missing log
+
+Status: fixed
+
+Found by: the review of release 0.3, by reading
+
+**How it showed.** Five voters were recovered without two. Then one disk of the three died. Two logs held every acked
+write, and the plan said "too few logs", with no way on.
+
+**Cause.** An absent seat's vote goes to a member that never runs, and `choose_log` wanted that member's log.
+
+**Fix.** A member whose id is the vacant one for that seat of the source's charter counts as read. It never voted, so
+every majority that acked anything still meets a log that was really read. It stays in the plan's `missing`, so signed
+plans redraft alike and the signers get the strict assumption. Releases 0.1 and 0.2 made the same ids.
+
+**Rejected.** Also counting a real founder whose machine offers no log, as when it died between its offer and its first
+write. That looks exactly like a voter whose disk was wiped. If A and B acked a write, A is absent and B is empty, a
+refusal would become a silent rollback. No rule can tell the two apart, so that case is still refused.
+
+**Tests.** `a_disk_can_be_lost_while_an_earlier_recovery_has_left_seats_vacant` in
+`crates/cli/tests/cluster/recovery/logs.rs`. In the simulator, `a_disk_is_lost_while_two_seats_are_vacant`, which has no
+plan with `Bug::VacantSeatLacksItsLog`.
+
+**Cost.** None.
