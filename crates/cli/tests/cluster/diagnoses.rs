@@ -156,3 +156,13 @@ fn a_platform_whose_signer_floor_is_above_the_manifest_is_an_obstacle_to_a_resta
     operator.shell("stop node-1 platform; start node-1 platform --signer-floor 2");
     assert_eq!(can_restart_given(&mut operator, json!("manifest")), 0);
 }
+
+#[test]
+fn stopping_a_service_that_has_exited_kills_nothing_else() {
+    let (mut operator, _) = Rehearsal::set_up();
+    let mut stranger = crate::support::Process::spawn(&mut Command::new("cat"));
+    let pid = stranger.pid();
+    operator.shell(&format!("stop node-1 node; echo {pid} > node-1/node.pid; stop node-1 node"));
+    stranger.write_line("alive");
+    assert_eq!(stranger.read_line().as_deref(), Some("alive"));
+}

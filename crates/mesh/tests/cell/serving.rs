@@ -138,8 +138,11 @@ fn a_restarted_majority_stays_closed_until_a_recovery() {
     (0..3).for_each(|seat| _ = cell.join(seat, 1));
     cell.run(5000);
     assert_eq!(cell.leader(), None);
-    for running in cell.nodes.values() {
-        assert_eq!(running.node.status().condition, Condition::MajorityRestarted);
+    // A node with no state cannot know that the two survivors are no majority.
+    for status in cell.nodes.values().map(|running| running.node.status()) {
+        let knows = status.view.is_some();
+        let expected = if knows { Condition::MajorityRestarted } else { Condition::NoMajority };
+        assert_eq!((status.condition, knows), (expected, status.seat >= Some(3)));
     }
 
     assert!(matches!(cell.recover(&[0, 1]), Err(DraftError::TooFewLogs(_))));

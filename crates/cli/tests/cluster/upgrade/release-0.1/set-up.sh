@@ -59,7 +59,12 @@ start() { # MACHINE SERVICE [FLAGS]
   until [ -s "$1/$2.ready" ]; do kill -0 $! || return; sleep 0.05; done
   rm "$1/$2.ready"
 }
-stop() { kill "$(cat "$1/$2.pid")" || true; wait "$(cat "$1/$2.pid")" || true; }
+stop() { # MACHINE SERVICE. If it has exited, another process may have its id.
+  local job
+  for job in $(jobs -p); do
+    if [ "$job" = "$(cat "$1/$2.pid")" ]; then kill "$job" || true; wait "$job" || true; fi
+  done
+}
 
 tallyguard cell define --voters 3
 tallyguard manifest node --image "$(command -v tallyguard)" --security-version 1 --out node.manifest
