@@ -239,9 +239,11 @@ fn a_majority_restarts_on_its_true_disks_and_the_cell_stays_closed_and_says_why(
         (0..3).for_each(|id| world.end_node(id, Death::Kill));
         world.run_for(ms(3000))?;
         assert!(world.reached.contains(&Hard::ClosedCellAsked));
-        for (_, node) in world.live(0) {
-            assert_eq!(node.status().unwrap().condition, Condition::MajorityRestarted);
-        }
+        // A node with no state cannot know that the two survivors are no majority.
+        let said: Vec<_> =
+            world.live(0).map(|(_, node)| node.status().unwrap().condition).collect();
+        let saying = |condition| said.iter().filter(|&&it| it == condition).count();
+        assert_eq!([Condition::MajorityRestarted, Condition::NoMajority].map(saying), [2, 3]);
         world.plan.careful = false;
         world.finish()?;
         assert!(world.reached.contains(&Hard::Recovered));
