@@ -13,7 +13,7 @@ use crate::format::entry::{self, Entries, KeyChange};
 use page::{PAGE_BYTES, lead_of, paginate};
 use std::sync::atomic::{AtomicU32, Ordering};
 
-/// A page below this size is joined with the next, if both fit in one.
+/// A page below this size is joined with a neighbour, if both fit in one.
 const SPARSE_BYTES: usize = PAGE_BYTES / 4;
 
 #[derive(Default)]
@@ -94,17 +94,28 @@ impl Store {
 
     fn rebalance(&mut self, at: usize) {
         let page = self.pages[at].bytes();
-        let fits = |next: &&StorePage| page.len() + next.bytes().len() <= PAGE_BYTES;
         if page.is_empty() {
             self.pages.remove(at);
+            self.join_with_previous(at);
         } else if page.len() > PAGE_BYTES && Entries(page).nth(1).is_some() {
             let parts: Vec<_> = paginate(page, PAGE_BYTES * 2 / 3).collect();
+            let end = at + parts.len();
             self.pages.splice(at..=at, parts);
-        } else if page.len() < SPARSE_BYTES
-            && let Some(next) = self.pages.get(at + 1).filter(fits)
-        {
-            self.pages[at] = StorePage::new([page, next.bytes()].concat());
-            self.pages.remove(at + 1);
+            self.join_with_previous(end);
+            self.join_with_previous(at);
+        } else if page.len() < SPARSE_BYTES {
+            self.join_with_previous(at + 1);
+            self.join_with_previous(at);
+        }
+    }
+
+    fn join_with_previous(&mut self, at: usize) {
+        let Some([first, second]) = self.pages.get(at.saturating_sub(1)..=at) else { return };
+        let parts = [first.bytes(), second.bytes()];
+        let [first, second] = parts.map(<[u8]>::len);
+        if first.min(second) < SPARSE_BYTES && first + second <= PAGE_BYTES {
+            self.pages[at - 1] = StorePage::new(parts.concat());
+            self.pages.remove(at);
         }
     }
 
@@ -131,6 +142,35 @@ impl Store {
 mod tests {
     use super::*;
     use std::collections::BTreeMap;
+
+    #[test]
+    fn memory_follows_the_live_data_as_values_are_shortened_and_keys_deleted() {
+        const KEYS: u32 = 4000;
+        /// A page's pointer and its allocations' headers.
+        const PAGE_COST: usize = 96;
+        let set = |store: &mut Store, key: u32, length: Option<usize>| {
+            let value = length.map(|length| vec![0; length]);
+            store.apply(KeyChange { key: &key.to_be_bytes(), value: value.as_deref() });
+        };
+        let orders: [fn(u32) -> u32; 3] = [|n| n, |n| KEYS - 1 - n, |n| n * 1237 % KEYS];
+        for (order, long) in orders.iter().flat_map(|it| [100, 3000, 8000, 20_000].map(|n| (it, n)))
+        {
+            let mut stores: [Store; 3] = Default::default();
+            let [at_once, later, thinned] = &mut stores;
+            for key in (0..KEYS).map(order) {
+                [&mut *at_once, later, thinned].into_iter().for_each(|it| set(it, key, Some(long)));
+                set(at_once, key, Some(20));
+            }
+            for key in (0..KEYS).map(order) {
+                set(later, key, Some(20));
+                set(thinned, key, (key % 20 == 0).then_some(20));
+            }
+            for store in stores {
+                let held: usize = store.pages.iter().map(|page| page.capacity() + PAGE_COST).sum();
+                assert!(held < store.encoded_bytes() * 3 / 2, "{long}: {held} bytes");
+            }
+        }
+    }
 
     #[test]
     fn a_guessed_page_is_never_wrong_as_pages_come_and_go() {

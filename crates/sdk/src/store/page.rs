@@ -46,6 +46,11 @@ impl StorePage {
         &self.bytes
     }
 
+    #[cfg(test)]
+    pub(super) fn capacity(&self) -> usize {
+        self.bytes.capacity()
+    }
+
     pub fn entries(&self) -> Entries<'_> {
         Entries(&self.bytes)
     }
@@ -108,7 +113,8 @@ impl StorePage {
 fn resize(bytes: &mut Wiped, place: Range<usize>, length: usize) -> &mut [u8] {
     let before = bytes.len();
     let after = before - place.len() + length;
-    if after > bytes.capacity() || after + 2 * PAGE_BYTES < bytes.capacity() {
+    let spare = 2 * SLACK_BYTES + after / 8;
+    if after > bytes.capacity() || bytes.capacity() > after + spare {
         let mut moved = Vec::with_capacity(after + SLACK_BYTES);
         moved.extend_from_slice(&bytes[..place.start]);
         moved.resize(place.start + length, 0);
