@@ -94,6 +94,15 @@ static void fencing(void) {
     CHECK(!strcmp((char *)pairs.items[1].value.data, "2"));
     tg_pairs_free(&pairs);
     tg_pairs_free(&pairs);
+    /* The array is the program's to reorder and to shorten. */
+    for (size_t kept = 0; kept <= 2; kept++) {
+        OK(tg_scan(volume, "", 0, &pairs, &error));
+        tg_pair first = pairs.items[0];
+        pairs.items[0] = pairs.items[1];
+        pairs.items[1] = first;
+        pairs.count = kept;
+        tg_pairs_free(&pairs);
+    }
     OK(tg_delete(volume, "b", 1, NULL, &error));
     OK(tg_get(volume, "b", 1, &value, &error));
     CHECK(value.data == NULL);

@@ -26,7 +26,8 @@ pub struct tg_pairs {
 impl tg_pairs {
     pub(crate) const NONE: Self = Self { items: null_mut(), count: 0 };
 
-    /// All of the keys and values share one allocation, from the first key to the last value.
+    /// All of the keys and values share one allocation. The program may sort the items or lower their
+    /// count, so a hidden item before them has that allocation, and the true count.
     pub(crate) fn copy_of(page: &ScanPage) -> Self {
         let parts = || page.iter().flat_map(|(key, value)| [key, value]);
         let mut text = Vec::with_capacity(parts().map(|part| part.len() + 1).sum());
@@ -34,15 +35,18 @@ impl tg_pairs {
             text.extend_from_slice(part);
             text.push(0);
         }
+        let (length, count) = (text.len(), page.iter().count());
         let mut next: *mut u8 = Box::into_raw(text.into_boxed_slice()).cast();
+        let lend = |data, length| ManuallyDrop::new(tg_bytes { data, length });
+        let hidden = tg_pair { key: lend(next, length), value: lend(null_mut(), count) };
         let mut share = |part: &[u8]| {
             let data = next;
             next = data.wrapping_add(part.len() + 1);
-            ManuallyDrop::new(tg_bytes { data, length: part.len() })
+            lend(data, part.len())
         };
         let pair = |(key, value)| tg_pair { key: share(key), value: share(value) };
-        let items: Box<[_]> = page.iter().map(pair).collect();
-        Self { count: items.len(), items: Box::into_raw(items).cast() }
+        let items: Box<[_]> = std::iter::once(hidden).chain(page.iter().map(pair)).collect();
+        Self { count, items: Box::into_raw(items).cast::<tg_pair>().wrapping_add(1) }
     }
 }
 
@@ -52,10 +56,11 @@ impl Drop for tg_pairs {
             return;
         }
         // SAFETY: only `copy_of` makes one that is not null.
-        let items = unsafe { Box::from_raw(slice_from_raw_parts_mut(self.items, self.count)) };
-        if let Some((first, last)) = items.first().zip(items.last()) {
-            let length = last.value.data.addr() + last.value.length + 1 - first.key.data.addr();
-            wipe(&mut unsafe { Box::from_raw(slice_from_raw_parts_mut(first.key.data, length)) });
+        unsafe {
+            let hidden = self.items.sub(1);
+            let tg_pair { key: text, value: all } = hidden.read();
+            wipe(&mut Box::from_raw(slice_from_raw_parts_mut(text.data, text.length)));
+            drop(Box::from_raw(slice_from_raw_parts_mut(hidden, 1 + all.length)));
         }
     }
 }
