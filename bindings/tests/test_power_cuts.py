@@ -82,7 +82,9 @@ class Site:
         self.launch(puts=1)
         self.launch(puts=1)
         self.replace_with_a_copy()
-        return {path: path.read_bytes().rstrip(b"\0") for path in self.disk.root.iterdir()}
+        # Each launch that writes replaces the record of gaps.
+        kept = (path for path in self.disk.root.iterdir() if path.suffix != ".gaps")
+        return {path: path.read_bytes().rstrip(b"\0") for path in kept}
 
     def cut_power_and_check(self, copied: dict[Path, bytes]) -> None:
         self.disk.cut_power()

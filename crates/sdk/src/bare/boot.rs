@@ -28,6 +28,8 @@ pub struct Boot {
 #[derive(Clone)]
 pub struct Head {
     digest: Digest,
+    /// Some instance has claimed the volume before.
+    has_predecessor: bool,
     files: Arc<StateFiles>,
 }
 
@@ -109,7 +111,11 @@ impl Boot {
             }
             claimant
                 .note_listing(self.head.as_ref().is_some_and(|it| it.files() == files.keys()))?;
-            Ok(Head { digest: record.digest, files: Arc::new(files) })
+            Ok(Head {
+                digest: record.digest,
+                has_predecessor: record.epoch > 0,
+                files: Arc::new(files),
+            })
         })?;
         let synced = head.files.sync_through(counter_of(head.digest));
         self.with_claimant(|_| synced)?;
@@ -150,8 +156,11 @@ impl Boot {
         }
         let synced = head.files.sync_verified();
         self.with_claimant(|claimant| synced.map(|()| claimant.claim()))?;
-        let booted = self.driver.wait_for_boot_step().transpose()?;
-        Ok(booted.map(|booted| Owner::new(head.files.clone(), head.counter(), booted.counter)))
+        let Some(booted) = self.driver.wait_for_boot_step().transpose()? else { return Ok(None) };
+        if head.has_predecessor {
+            head.files.note_claim(counter_of(head.digest) + 1..booted.counter)?;
+        }
+        Ok(Some(Owner::new(head.files.clone(), head.counter(), booted.counter)))
     }
 
     /// An error from `input` ends the boot.

@@ -2,11 +2,13 @@
 
 use super::appendable::WatchedFile;
 use super::files::FileKey;
+use super::owner::DraftProgress;
 use super::{Owner, key};
-use crate::instance::CallKind;
+use crate::instance::{CallKind, Ticket};
 use crate::{Error, Pending, Stall};
 use std::fs::File;
 use std::io;
+use std::sync::MutexGuard;
 use tallyguard_enclave::FileId;
 use tallyguard_protocol::ids::Digest;
 use tallyguard_protocol::record::WINDOW;
@@ -40,7 +42,8 @@ pub struct Synced {
 }
 
 impl Owner {
-    /// Begins the next state. An earlier draft that has not been advanced to now never can be.
+    /// Begins the next state. An earlier draft that has not been advanced to now never can be, and
+    /// loses its files.
     ///
     /// Build it on the last state that was advanced to, even if that one is still in doubt.
     ///
@@ -51,11 +54,11 @@ impl Owner {
         self.remove_retired();
         self.files.appendable_files().forget_closed();
         let mut progress = self.progress();
-        let acked = self.files.driver.with_bare(|bare| {
+        let (acked, advanced) = self.files.driver.with_bare(|bare| {
             bare.check_serving()?;
             let ownership = &bare.ownership;
             if progress.drafted < ownership.window_end() {
-                Ok(ownership.acked())
+                Ok((ownership.acked(), ownership.taken))
             } else if ownership.taken > ownership.acked() {
                 Err(Error::Unavailable(Stall::Backlog))
             } else {
@@ -64,6 +67,7 @@ impl Owner {
             }
         })?;
         progress.drafted += 1;
+        self.files.discard(advanced + 1..progress.drafted);
         let acked_write = if acked > self.epoch() { acked } else { self.inherited.unwrap_or(0) };
         Ok(Draft::new(self.clone(), progress.drafted, acked_write))
     }
@@ -87,16 +91,24 @@ impl Draft {
     ///
     /// # Errors
     /// [`Error::BadRequest`] unless `label` is new to this draft and has 1 to 64 ASCII letters, digits,
-    /// dots, dashes and underscores. [`Error::TooManyFiles`] if the directory has
-    /// [`MAX_DIRECTORY`](crate::limits::MAX_DIRECTORY) entries. [`Error::Io`] ends the instance.
+    /// dots, dashes and underscores, or if a later draft has begun. [`Error::TooManyFiles`] if the
+    /// directory has [`MAX_DIRECTORY`](crate::limits::MAX_DIRECTORY) entries. [`Error::Io`] ends the instance.
     pub fn create(&mut self, label: &str) -> Result<File, Error> {
         let key = (self.counter, label.to_owned());
-        let [file, to_sync] =
-            self.owner.files.create(key.clone(), self.acked_write).map_err(|error| {
-                if error.io_kind().is_some() { self.owner.fail(error) } else { error }
-            })?;
+        let created = self
+            .while_latest()
+            .and_then(|_progress| self.owner.files.create(key.clone(), self.acked_write));
+        let [file, to_sync] = created.map_err(|error| {
+            if error.io_kind().is_some() { self.owner.fail(error) } else { error }
+        })?;
         self.created.push((key, to_sync.into()));
         Ok(file)
+    }
+
+    /// No later draft begins while the result is held.
+    fn while_latest(&self) -> Result<MutexGuard<'_, DraftProgress>, Error> {
+        let superseded = || Error::BadRequest("a later draft has taken this one's place".into());
+        Some(self.owner.progress()).filter(|it| it.drafted == self.counter).ok_or_else(superseded)
     }
 
     /// Like [`Self::create`], and retires every earlier file with this label.
@@ -182,25 +194,25 @@ impl Draft {
     }
 
     fn sync_files(&self) -> io::Result<()> {
-        if self.created.is_empty() && self.included.is_empty() {
-            return Ok(());
-        }
         let files = &self.owner.files;
+        if self.created.is_empty() && self.included.is_empty() {
+            return files.sync_names(false);
+        }
         self.included.iter().try_for_each(|(_, file)| file.sync_data())?;
         for (key, file) in &self.created {
             file.sync_data()?;
             files.note_in_use(key, file)?;
         }
-        if !self.created.is_empty() {
-            files.names.sync()?;
-        }
+        files.sync_names(!self.created.is_empty())?;
         files.check_in_place()
     }
 }
 
 impl Drop for Draft {
     fn drop(&mut self) {
-        self.owner.files.remove(self.created.drain(..).map(|(key, _)| key));
+        if !self.created.is_empty() {
+            self.owner.files.discard(self.counter..self.counter + 1);
+        }
     }
 }
 
@@ -220,22 +232,24 @@ impl Synced {
     /// Like [`Self::advance`], as a future, so that the next draft can begin at once. The retired files
     /// go at a later draft, or at the close.
     pub fn start_advance(self) -> Pending<u64> {
+        let driver = self.draft.owner.files.driver.clone();
+        Pending::counter(&driver, self.take())
+    }
+
+    fn take(self) -> Result<Ticket, Error> {
         let Self { mut draft, digest } = self;
-        let driver = &draft.owner.files.driver;
-        let mut progress = draft.owner.progress();
-        let taken = driver.with_bare(|bare| {
+        let files = &draft.owner.files;
+        files.driver.with_bare(|bare| bare.check_serving())?;
+        let mut progress = draft.while_latest()?;
+        let ticket = files.driver.with_bare(|bare| {
             bare.check_serving()?;
-            if progress.drafted != draft.counter {
-                return Err(Error::BadRequest("a later draft has taken this one's place".into()));
-            }
             bare.ownership.advance(digest);
             bare.take_call(CallKind::Write)
-        });
-        if taken.is_ok() {
-            let used = draft.created.drain(..).chain(draft.included.drain(..)).collect();
-            draft.owner.files.note_advance(used, &draft.retired);
-            progress.retired.push_back((draft.counter, std::mem::take(&mut draft.retired)));
-        }
-        Pending::counter(driver, taken)
+        })?;
+        files.note_advance([&draft.created[..], &draft.included].concat(), &draft.retired);
+        progress.retired.push_back((draft.counter, draft.retired.clone()));
+        drop(progress);
+        draft.created.clear();
+        Ok(ticket)
     }
 }

@@ -1,6 +1,8 @@
 //! The files of a volume on the bare API. The program chooses their contents, and this their names.
 
 use super::appendable::{Appendable, WatchedFile};
+use super::gaps::Gaps;
+use super::key::Key;
 use crate::Error;
 use crate::driver::Driver;
 use crate::format::bare_name::{self, BareName};
@@ -9,6 +11,7 @@ use crate::os::InheritedFiles;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use tallyguard_enclave::{Dir, DirSync, FileId};
 use tallyguard_protocol::keys::Secret;
@@ -38,10 +41,15 @@ struct SyncHistory {
 pub(super) struct StateFiles {
     pub driver: Arc<Driver>,
     dir: Dir,
-    pub names: DirSync,
+    names: DirSync,
     entries: Mutex<BTreeMap<FileKey, StateFile>>,
     appendable: Mutex<Appendable>,
     syncs: Mutex<SyncHistory>,
+    gaps: Mutex<Gaps>,
+    /// The files of this instance's abandoned drafts, until they are known to be gone for good.
+    discarded: Mutex<Vec<String>>,
+    /// Those of the listing that are in a gap.
+    strays: Vec<String>,
     /// Whether the listing had a well-formed name with a wrong tag, as another volume's files have.
     pub saw_foreign_file: bool,
     /// How many names of the listing are not among the entries.
@@ -52,25 +60,39 @@ impl StateFiles {
     pub fn list(driver: Arc<Driver>, dir: Dir) -> Result<Self, Error> {
         let listed = dir.check_in_place().and_then(|()| dir.list()).map_err(Error::disk)?;
         let names = dir.prepare_sync().map_err(Error::disk)?;
-        let (entries, appendable, syncs) = Default::default();
-        let (saw_foreign_file, other_names) = (false, listed.len());
-        let mut files =
-            Self { driver, dir, names, entries, appendable, syncs, saw_foreign_file, other_names };
+        let gaps = Gaps::read(&driver, &dir, &listed)?.into();
+        let mut files = Self {
+            driver,
+            dir,
+            names,
+            entries: Mutex::default(),
+            appendable: Mutex::default(),
+            syncs: Mutex::default(),
+            gaps,
+            discarded: Mutex::default(),
+            strays: Vec::new(),
+            saw_foreign_file: false,
+            other_names: listed.len(),
+        };
         for name in listed {
             let Some((key, acked)) = parse(&name) else { continue };
-            if files.name_of(&key, acked)? == name {
+            if files.name_of(&key, acked)? != name {
+                files.saw_foreign_file = true;
+                continue;
+            }
+            files.other_names -= 1;
+            if lock(&files.gaps).contains(key.0) {
+                files.strays.push(name);
+            } else {
                 let entry = StateFile { name, acked, in_use: None, is_in_last_state: true };
                 files.entries().insert(key, entry);
-                files.other_names -= 1;
-            } else {
-                files.saw_foreign_file = true;
             }
         }
         Ok(files)
     }
 
     pub fn entries(&self) -> MutexGuard<'_, BTreeMap<FileKey, StateFile>> {
-        self.entries.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.entries)
     }
 
     pub fn keys(&self) -> Vec<FileKey> {
@@ -114,7 +136,7 @@ impl StateFiles {
     }
 
     pub fn appendable_files(&self) -> MutexGuard<'_, Appendable> {
-        self.appendable.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.appendable)
     }
 
     /// Refuses a state that grows past the limit. An earlier release may have stored a larger one.
@@ -208,7 +230,7 @@ impl StateFiles {
     }
 
     fn syncs(&self) -> MutexGuard<'_, SyncHistory> {
-        self.syncs.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.syncs)
     }
 
     fn note_replacement(&self, name: &str, copy: &File) -> io::Result<()> {
@@ -228,6 +250,41 @@ impl StateFiles {
         })
     }
 
+    /// Takes the counters that the claim has jumped over, whose states will never be acked.
+    pub fn note_claim(&self, gap: Range<u64>) -> Result<(), Error> {
+        self.remove(self.keys().into_iter().filter(|key| gap.contains(&key.0)));
+        self.strays.iter().for_each(|name| drop(self.dir.remove(name)));
+        lock(&self.gaps).note_claim(&Key::for_gaps(&self.driver)?, gap);
+        Ok(())
+    }
+
+    /// Removes the files of the drafts with these counters, which will never be advanced to.
+    pub fn discard(&self, drafts: Range<u64>) {
+        let mut entries = self.entries();
+        let keys = (drafts.start, String::new())..(drafts.end, String::new());
+        for (_, StateFile { name, .. }) in entries.extract_if(keys, |_, _| true) {
+            // The next sync tries again.
+            let _ = self.dir.remove(&name);
+            lock(&self.discarded).push(name);
+        }
+    }
+
+    /// Syncs the directory if it has to be. No boot then lists a file that is below the next state
+    /// and was never acked.
+    pub fn sync_names(&self, has_new_names: bool) -> io::Result<()> {
+        if !self.entries().is_empty() {
+            lock(&self.gaps).write(&self.dir)?;
+        }
+        let discarded = std::mem::take(&mut *lock(&self.discarded));
+        discarded.iter().try_for_each(|name| self.dir.remove_if_present(name))?;
+        if has_new_names || !discarded.is_empty() { self.names.sync() } else { Ok(()) }
+    }
+
+    pub fn remove_all(&self) {
+        self.remove(self.keys());
+        lock(&self.gaps).remove_records(&self.dir);
+    }
+
     /// A file that cannot be removed only takes room, and a later launch lists it again.
     pub fn remove(&self, keys: impl IntoIterator<Item = FileKey>) {
         for key in keys {
@@ -235,6 +292,10 @@ impl StateFiles {
             let _ = entry.map(|entry| self.dir.remove(&entry.name));
         }
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 fn parse(name: &str) -> Option<(FileKey, u64)> {

@@ -32,6 +32,10 @@ impl Key {
         driver.derive("tallyguard bare key", purpose.as_bytes()).map(Self)
     }
 
+    pub(super) fn for_gaps(driver: &Driver) -> Result<Self, Error> {
+        driver.derive("tallyguard bare gaps", b"").map(Self)
+    }
+
     /// The key's bytes, for a cipher of the program's own.
     pub fn expose(&self) -> &[u8; 32] {
         self.0.expose()

@@ -48,6 +48,7 @@ mod appendable;
 mod boot;
 mod draft;
 mod files;
+mod gaps;
 mod key;
 mod owner;
 

@@ -28,9 +28,6 @@ pub(super) struct DraftProgress {
 
 impl Owner {
     pub(super) fn new(files: Arc<StateFiles>, inherited: Option<u64>, epoch: u64) -> Self {
-        // The claim has settled that these states will never be acked.
-        let never_acked = |key: &FileKey| Some(key.0) > inherited && key.0 < epoch;
-        files.remove(files.keys().into_iter().filter(never_acked));
         files.repair();
         let progress = DraftProgress { drafted: epoch, retired: VecDeque::new() };
         Self { files, progress: Arc::new(Mutex::new(progress)), epoch, inherited }
@@ -127,7 +124,7 @@ impl Owner {
     /// Those of [`Self::confirm`], inside [`Error::InDoubt`] if the request may have been sent.
     pub fn destroy(self) -> Result<(), Error> {
         self.files.driver.call(CallKind::Destroy).wait()?;
-        self.files.remove(self.files.keys());
+        self.files.remove_all();
         Ok(())
     }
 

@@ -2,6 +2,7 @@
 
 mod boots;
 mod bounds;
+mod strays;
 mod writes;
 
 use std::fs;

@@ -1,0 +1,24 @@
+# A fenced instance's file stopped its successor's loader
+
+Status: fixed
+
+Found by: the review of release 0.3, by reading.
+
+**How it showed.** A loader took the newest file of each label up to the head. An old instance tried one write in the shared
+directory, and was fenced. Once the successor had written, that file was below the head, and the boot was `corrupt`.
+
+**Cause.** A boot removed only the unacked files that it had listed before its claim, and nothing recorded which counters
+a claim had jumped over. A draft that was passed over but still referenced left its files in the same way.
+
+**Fix.** Before its first advance a launch syncs a sealed record of the gaps of its own claim and of earlier ones. A boot
+hides and removes the files in them. Beginning a draft removes the files of earlier ones that were not advanced to, those
+can create no more, and the next sync makes the removal durable.
+
+**Tests.** `crates/sdk/tests/bare/strays.rs`.
+
+**Cost.** One more file in a bare directory, of 16 bytes for each launch that wrote, and two more syncs in a launch's first
+write. Release 0.3 ignores the file. The record keeps 4,096 gaps, so an instance that outlives as many writing successors
+can still leave a file. Nothing shows the gaps of claims that 0.3 made and wrote past.
+
+**Rejected.** Having the fenced instance remove its files when it is refused: it may be killed first, or never get an answer.
+Recording the live files in place of the gaps: a boot on an incomplete copy would then condemn an acked file.
