@@ -181,6 +181,11 @@ impl Instance {
         self.with_bare(|bare| bare.handshake_done(cell, session));
     }
 
+    /// Takes the generation of the cell with which a handshake has just succeeded.
+    pub fn note_generation(&mut self, generation: u16) {
+        self.bare.ownership.is_in_a_successor = generation > 0;
+    }
+
     /// Takes any bytes that claim to be a reply frame.
     pub fn receive(&mut self, frame: &[u8]) {
         self.with_bare(|bare| bare.receive(frame));

@@ -88,3 +88,16 @@ fn another_identity_at_the_new_cell_refuses_a_boot_but_does_not_end_an_owner() {
     assert_eq!(rig.finish_boot(booting).unwrap_err().code(), Code::Moved);
     rig.wait(owner, write).unwrap();
 }
+
+#[test]
+fn an_owner_that_follows_a_move_straight_into_a_successor_is_not_told_that_it_is_fenced() {
+    for (generation, ending) in [(0, Code::Fenced), (1, Code::Unavailable)] {
+        let mut rig = Rig::new(0);
+        let owner = rig.boot(0).unwrap();
+        let VolumeState::Live(record) = export(&mut rig, 0) else { unreachable!() };
+        rig.cells[1].volumes.insert(VOLUME, VolumeState::Live(Record { owner: None, ..record }));
+        rig.instance(owner).note_generation(generation);
+        assert_eq!(rig.content(owner).unwrap_err().code(), ending);
+        assert!(rig.instance(owner).ended().is_some());
+    }
+}
