@@ -24,6 +24,10 @@ impl Appendable {
         let _ = programs.try_lock();
     }
 
+    pub fn get(&self, key: &FileKey) -> Option<&File> {
+        self.0.get(key).map(Arc::as_ref)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (&FileKey, &Arc<File>)> {
         self.0.iter()
     }

@@ -2,6 +2,7 @@
 
 use super::appendable::WatchedFile;
 use super::files::FileKey;
+use super::in_use::InUse;
 use super::owner::DraftProgress;
 use super::{Owner, key};
 use crate::instance::{CallKind, Ticket};
@@ -39,6 +40,7 @@ pub struct Draft {
 pub struct Synced {
     draft: Draft,
     digest: Digest,
+    measured: Vec<(FileKey, InUse)>,
 }
 
 impl Owner {
@@ -123,7 +125,8 @@ impl Draft {
     }
 
     /// Has [`Self::sync`] sync `file` too: a log that an earlier state of this instance created, and
-    /// that this one has appended to. Never change bytes that the last acked state needs.
+    /// that this one has appended to. Never change or cut off what an earlier advance covered, other
+    /// than the zeros at its end.
     ///
     /// # Errors
     /// [`Error::BadRequest`] unless the last state that was advanced to has `file`, and the program
@@ -175,9 +178,9 @@ impl Draft {
         let files = &self.owner.files;
         files.check_room(self.created.len(), &self.retired)?;
         let synced = files.sync_with(|| self.sync_files());
-        synced.map_err(|error| self.owner.fail(Error::disk(error)))?;
+        let measured = synced.map_err(|error| self.owner.fail(Error::disk(error)))?;
         let digest = key::digest(&files.driver, self.counter, state)?;
-        Ok(Synced { draft: self, digest })
+        Ok(Synced { draft: self, digest, measured })
     }
 
     /// The ack would remove a file that this state, or a later one, needs.
@@ -193,10 +196,10 @@ impl Draft {
         })
     }
 
-    fn sync_files(&self) -> io::Result<()> {
+    fn sync_files(&self) -> io::Result<Vec<(FileKey, InUse)>> {
         let files = &self.owner.files;
         if self.created.is_empty() && self.included.is_empty() {
-            return files.sync_names(false);
+            return files.sync_names(false).map(|()| Vec::new());
         }
         self.included.iter().try_for_each(|(_, file)| file.sync_data())?;
         for (key, file) in &self.created {
@@ -204,7 +207,9 @@ impl Draft {
             files.note_in_use(key, file)?;
         }
         files.sync_names(!self.created.is_empty())?;
-        files.check_in_place()
+        let written = self.created.iter().chain(&self.included);
+        let measured = written.map(|file| files.measure(file)).collect::<io::Result<_>>()?;
+        files.check_in_place().map(|()| measured)
     }
 }
 
@@ -237,16 +242,21 @@ impl Synced {
     }
 
     fn take(self) -> Result<Ticket, Error> {
-        let Self { mut draft, digest } = self;
+        let Self { mut draft, digest, measured } = self;
         let files = &draft.owner.files;
         files.driver.with_bare(|bare| bare.check_serving())?;
         let mut progress = draft.while_latest()?;
+        files.mark_retired(&draft.retired);
         let ticket = files.driver.with_bare(|bare| {
             bare.check_serving()?;
             bare.ownership.advance(digest);
             bare.take_call(CallKind::Write)
         })?;
-        files.note_advance([&draft.created[..], &draft.included].concat(), &draft.retired);
+        files.note_advance(
+            [&draft.created[..], &draft.included].concat(),
+            measured,
+            &draft.retired,
+        );
         progress.retired.push_back((draft.counter, draft.retired.clone()));
         drop(progress);
         draft.created.clear();

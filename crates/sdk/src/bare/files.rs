@@ -2,6 +2,7 @@
 
 use super::appendable::{Appendable, WatchedFile};
 use super::gaps::Gaps;
+use super::in_use::{self, InUse};
 use super::key::Key;
 use crate::Error;
 use crate::driver::Driver;
@@ -24,8 +25,8 @@ pub(super) type FileKey = (u64, String);
 pub(super) struct StateFile {
     name: String,
     pub acked: u64,
-    /// The identity and the least length of a file that the program has opened or synced.
-    in_use: Option<(FileId, u64)>,
+    /// Of a file that the program has opened or synced.
+    in_use: Option<InUse>,
     /// Otherwise it is a draft's or is retired, and may be removed at any time.
     is_in_last_state: bool,
 }
@@ -119,18 +120,39 @@ impl StateFiles {
         Ok(file)
     }
 
+    fn in_use(&self, key: &FileKey) -> Option<InUse> {
+        self.entries().get(key)?.in_use
+    }
+
+    /// A loader may open a file that its state does not need, and that a predecessor will remove.
     pub fn note_in_use(&self, key: &FileKey, file: &File) -> io::Result<()> {
-        let found = (FileId::of(file)?, file.metadata()?.len());
-        if let Some(entry) = self.entries().get_mut(key) {
-            entry.in_use.get_or_insert(found);
+        if self.in_use(key).is_none() && !in_use::is_retired(file)? {
+            let found = InUse::of(file, None)?;
+            self.entries()
+                .entry(key.clone())
+                .and_modify(|it| it.in_use = it.in_use.or(Some(found)));
         }
         Ok(())
+    }
+
+    /// What `file` must go on holding, if the state that is being synced is advanced to.
+    pub fn measure(&self, (key, file): &WatchedFile) -> io::Result<(FileKey, InUse)> {
+        Ok((key.clone(), InUse::of(file, self.in_use(key))?))
+    }
+
+    /// Call it before the advance that retires them. Without its mark, a file's removal can at worst
+    /// stop a successor.
+    pub fn mark_retired(&self, keys: &[FileKey]) {
+        for key in keys {
+            let name = self.entries().get(key).map(|entry| entry.name.clone());
+            let _ = name.map(|name| in_use::mark_retired(&self.dir.open(&name)?));
+        }
     }
 
     /// The file with this identity, if a draft may include it.
     pub fn appendable(&self, file: FileId) -> Option<WatchedFile> {
         let (entries, appendable) = (self.entries(), self.appendable_files());
-        let id_of = |key| Some(entries.get(key)?.in_use?.0);
+        let id_of = |key| Some(entries.get(key)?.in_use?.id);
         let (key, watched) = appendable.iter().find(|(key, _)| id_of(*key) == Some(file))?;
         Some((key.clone(), watched.clone()))
     }
@@ -151,12 +173,21 @@ impl StateFiles {
     }
 
     /// Notes that a state has been advanced to, which has written `used` and `retires` others.
-    pub fn note_advance(&self, used: Vec<WatchedFile>, retires: &[FileKey]) {
+    pub fn note_advance(
+        &self,
+        used: Vec<WatchedFile>,
+        measured: Vec<(FileKey, InUse)>,
+        retires: &[FileKey],
+    ) {
         let mut entries = self.entries();
-        self.appendable_files().note_advance(used.iter().cloned(), retires);
-        let changes = used.into_iter().map(|(key, _)| (key, true));
-        for (key, is_kept) in changes.chain(retires.iter().map(|key| (key.clone(), false))) {
-            entries.entry(key).and_modify(|entry| entry.is_in_last_state = is_kept);
+        self.appendable_files().note_advance(used.into_iter(), retires);
+        for (key, in_use) in measured {
+            entries
+                .entry(key)
+                .and_modify(|it| (it.is_in_last_state, it.in_use) = (true, Some(in_use)));
+        }
+        for key in retires {
+            entries.entry(key.clone()).and_modify(|entry| entry.is_in_last_state = false);
         }
     }
 
@@ -221,7 +252,7 @@ impl StateFiles {
 
     /// Runs `sync` alone, once the inherited files are durable, and only if no sync has failed:
     /// a later one could succeed without writing anything.
-    pub fn sync_with(&self, sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    pub fn sync_with<T>(&self, sync: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
         let mut syncs = self.syncs();
         if syncs.has_failed {
             return Err(io::Error::other("an earlier sync has failed"));
@@ -236,8 +267,8 @@ impl StateFiles {
     fn note_replacement(&self, name: &str, copy: &File) -> io::Result<()> {
         let (new_id, mut entries) = (FileId::of(copy)?, self.entries());
         let entry = parse(name).and_then(|(key, _)| entries.get_mut(&key));
-        if let Some(StateFile { in_use: Some((id, _)), .. }) = entry {
-            *id = new_id;
+        if let Some(StateFile { in_use: Some(in_use), .. }) = entry {
+            in_use.id = new_id;
         }
         Ok(())
     }
@@ -245,8 +276,9 @@ impl StateFiles {
     /// Fails with `NotFound` if the next boot would not find the files that are in use.
     pub fn check_in_place(&self) -> io::Result<()> {
         self.dir.check_in_place()?;
-        self.entries().values().try_for_each(|StateFile { name, in_use, .. }| {
-            in_use.map_or(Ok(()), |(id, length)| self.dir.check_holds(name, id, length))
+        let (entries, appendable) = (self.entries(), self.appendable_files());
+        entries.iter().try_for_each(|(key, StateFile { name, in_use, .. })| {
+            in_use.map_or(Ok(()), |in_use| in_use.check(&self.dir, name, appendable.get(key)))
         })
     }
 

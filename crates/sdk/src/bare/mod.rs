@@ -49,6 +49,7 @@ mod boot;
 mod draft;
 mod files;
 mod gaps;
+mod in_use;
 mod key;
 mod owner;
 

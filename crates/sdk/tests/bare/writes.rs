@@ -1,9 +1,10 @@
 use crate::{Site, files, load, save, stage};
 use std::fs;
 use std::io::Write;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 use tallyguard_protocol::record::WINDOW;
-use tallyguard_sdk::bare::{Boot, Draft};
+use tallyguard_sdk::bare::{Boot, Draft, Owner};
 use tallyguard_sdk::enclave::Dir;
 use tallyguard_sdk::{Code, Error, Options, Stall};
 
@@ -213,4 +214,69 @@ fn no_state_is_acked_with_a_file_that_is_about_to_be_removed() {
     assert_eq!(refusal(owner.draft().unwrap().include(&log)), Code::BadRequest);
     drop(silent_mesh);
     in_flight.wait().unwrap();
+}
+
+#[test]
+fn no_state_is_acked_once_a_backup_has_overwritten_its_log() {
+    #[derive(PartialEq)]
+    enum Next {
+        Append,
+        OtherFile,
+        OtherLaunch,
+    }
+    let cases = || [Next::Append, Next::OtherFile, Next::OtherLaunch];
+    for (padding, next) in [0, 20_000].into_iter().flat_map(|it| cases().map(|next| (it, next))) {
+        let site = Site::new();
+        let (mut owner, _) = site.open("disk").unwrap();
+        let mut first = owner.draft().unwrap();
+        let log = first.create("log").unwrap();
+        log.set_len(padding).unwrap();
+        let born = first.sync(b"").unwrap().advance().unwrap();
+        let append = |owner: &Owner, at| {
+            let mut draft = owner.draft()?;
+            log.write_all_at(b"x", at)?;
+            draft.include(&log)?;
+            draft.sync(b"")?.advance()
+        };
+        append(&owner, 0).unwrap();
+        site.copy("disk", "backup");
+        append(&owner, 1).unwrap();
+        if next == Next::OtherLaunch {
+            let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+            owner = boot.open(|head| Ok((head.verify(b"")?, head.open(born, "log")?))).unwrap().0;
+        }
+        site.copy("backup", "disk");
+        let written = if next == Next::Append { append(&owner, 2) } else { save(&owner, "") };
+        assert_eq!(written.unwrap_err().code(), Code::Io);
+    }
+}
+
+#[test]
+fn a_program_may_take_back_an_append_that_it_never_advanced_to() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    let mut first = owner.draft().unwrap();
+    let mut log = first.create("log").unwrap();
+    log.write_all(b"kept").unwrap();
+    first.sync(b"").unwrap().advance().unwrap();
+    let mut abandoned = owner.draft().unwrap();
+    log.write_all(b"taken back").unwrap();
+    abandoned.include(&log).unwrap();
+    drop(abandoned.sync(b"").unwrap());
+    log.set_len(4).unwrap();
+    save(&owner, "goes on").unwrap();
+}
+
+#[test]
+fn an_old_instance_that_removes_what_it_had_retired_does_not_stop_its_successor() {
+    let site = Site::new();
+    let (old, _) = site.open("disk").unwrap();
+    let retired = save(&old, "retired").unwrap();
+    stage(&old, "acked").unwrap().start_advance().wait().unwrap();
+    let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+    let (new, _) = boot.open(|head| head.open(retired, "note").and_then(|_| load(head))).unwrap();
+    assert_eq!(save(&old, "late").unwrap_err().code(), Code::Fenced);
+    let mut draft = new.draft().unwrap();
+    draft.create("other").unwrap();
+    draft.sync(b"").unwrap().advance().unwrap();
 }

@@ -1,0 +1,83 @@
+//! What a file of the bare API must still hold, if the next boot is to find its state.
+//!
+//! A backup that is copied over a log keeps the log's identity. The log's next append, or the zeros
+//! that it was filled with, may give it its length too. So the end of its data is compared as well.
+
+use crate::fingerprint::Tail;
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::time::{Duration, SystemTime};
+use tallyguard_enclave::{Dir, FileId};
+
+const CHUNK: usize = 4096;
+
+#[derive(Debug, Clone, Copy)]
+pub(super) struct InUse {
+    pub id: FileId,
+    least_length: u64,
+    /// Where its data ends. Only zeros follow, which the program may write over.
+    end: u64,
+    tail: Tail,
+}
+
+impl InUse {
+    /// `earlier` is what the file held before the program appended to it.
+    pub fn of(file: &File, earlier: Option<Self>) -> io::Result<Self> {
+        let length = file.metadata()?.len();
+        let end = end_of_data(file, earlier.map_or(0, |it| it.end), length)?;
+        let least_length = earlier.map_or(length, |it| it.least_length).max(end);
+        Ok(Self { id: FileId::of(file)?, least_length, end, tail: tail_before(file, end)? })
+    }
+
+    /// Fails with `NotFound`. `watched` is the file, if the program may have appended to it.
+    pub fn check(&self, dir: &Dir, name: &str, watched: Option<&File>) -> io::Result<()> {
+        dir.check_holds(name, self.id, self.least_length)?;
+        let is_padded = self.least_length - self.end >= size_of::<Tail>() as u64;
+        let tail = match watched {
+            Some(file) => tail_before(file, self.end)?,
+            None if is_padded => tail_before(&dir.open(name)?, self.end)?,
+            None => return Ok(()),
+        };
+        let why = || format!("the file {name} has been overwritten");
+        if tail == self.tail { Ok(()) } else { Err(io::Error::new(ErrorKind::NotFound, why())) }
+    }
+}
+
+/// After the last byte that is not zero, or else before the first long run of zeros past `known`.
+fn end_of_data(file: &File, known: u64, length: u64) -> io::Result<u64> {
+    let end_within = |start: u64| {
+        let mut chunk = [0; CHUNK];
+        file.read_at(&mut chunk, start)?;
+        let last = chunk.iter().rposition(|&byte| byte != 0);
+        io::Result::Ok(last.map(|at| start + at as u64 + 1))
+    };
+    if let Some(end) = end_within(length.saturating_sub(CHUNK as u64))? {
+        return Ok(end);
+    }
+    let mut end = known;
+    while let Some(further) = end_within(end)? {
+        end = further;
+    }
+    Ok(end)
+}
+
+fn tail_before(file: &File, end: u64) -> io::Result<Tail> {
+    let (mut tail, length) = (Tail::default(), end.min(size_of::<Tail>() as u64));
+    file.read_at(&mut tail[..length as usize], end - length)?;
+    Ok(tail)
+}
+
+/// A retired file's time of change. It is in 2038, so no cleaner takes the file for old. Unlike a
+/// marker beside the file, it goes when the file does.
+const RETIRED: Duration = Duration::from_secs(2_147_483_646);
+
+/// Tells a successor that this instance may yet remove `file`.
+pub(super) fn mark_retired(file: &File) -> io::Result<()> {
+    file.set_modified(SystemTime::UNIX_EPOCH + RETIRED)
+}
+
+/// The host can forge the mark, and so spare a file from the check that it is in place.
+pub(super) fn is_retired(file: &File) -> io::Result<bool> {
+    Ok(file.metadata()?.modified()? == SystemTime::UNIX_EPOCH + RETIRED)
+}
