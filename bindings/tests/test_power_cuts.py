@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -164,7 +165,15 @@ def test_a_launch_that_only_reads_writes_the_files_in_doubt_afresh(
     site = Site(mesh, program, volume)
     copied = site.start_from_a_copy()
     site.launch(puts=0, fail=0)
-    site.launch(puts=0)
+    guest, deadline = site.start(), time.monotonic() + 60
+    # Reads do not wait for the repair.
+    while json.loads(site.hear(guest))["ok"] and [*site.disk.root.glob("*.syncing")]:
+        assert time.monotonic() < deadline
+        guest.send('{"op":"get","key":"key-0"}')
+    # Every sync of the repair was printed before this answer.
+    guest.send('{"op":"get","key":"key-0"}')
+    assert json.loads(site.hear(guest))["ok"]
+    guest.finish()
     site.cut_power_and_check(copied)
 
 

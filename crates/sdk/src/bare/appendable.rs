@@ -6,7 +6,7 @@
 //! A state may have more files than a process has descriptors, so that one is kept only while the
 //! program keeps its own. The program's holds a lock, which goes when its last duplicate is closed.
 
-use super::files::FileKey;
+use super::FileKey;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::sync::Arc;

@@ -1,7 +1,7 @@
 //! One new state, from its first file to its ack.
 
+use super::FileKey;
 use super::appendable::WatchedFile;
-use super::files::FileKey;
 use super::in_use::InUse;
 use super::owner::DraftProgress;
 use super::{Owner, key};

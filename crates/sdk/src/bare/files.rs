@@ -1,5 +1,6 @@
 //! The files of a volume on the bare API. The program chooses their contents, and this their names.
 
+use super::FileKey;
 use super::appendable::{Appendable, WatchedFile};
 use super::gaps::Gaps;
 use super::in_use::{self, InUse};
@@ -18,9 +19,6 @@ use tallyguard_enclave::{Dir, DirSync, FileId};
 use tallyguard_protocol::keys::Secret;
 
 const MAX_LABEL: usize = 64;
-
-/// The counter of the state that made a file, and the program's label for it.
-pub(super) type FileKey = (u64, String);
 
 pub(super) struct StateFile {
     name: String,

@@ -57,3 +57,6 @@ pub use boot::{Boot, Head, Verified};
 pub use draft::{Draft, Synced};
 pub use key::Key;
 pub use owner::Owner;
+
+/// The counter of the state that made a file, and the program's label for it.
+type FileKey = (u64, String);

@@ -1,7 +1,7 @@
 //! The handle of a launch that has won its claim.
 
-use super::Key;
-use super::files::{FileKey, StateFiles, absent};
+use super::files::{StateFiles, absent};
+use super::{FileKey, Key};
 use crate::instance::CallKind;
 use crate::{Attestation, Ending, Error, Pending};
 use std::collections::VecDeque;
