@@ -9,7 +9,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use tallyguard_sdk::{Error, Volume};
-use tallyguard_sqlite::{Error as SqlError, Pipelined};
+use tallyguard_sqlite::{Error as SqlError, Pipelined, is_about_rows};
 
 const DATABASE: &str = "main.db";
 /// The most that one answer's rows, or any one value, may hold.
@@ -32,6 +32,14 @@ enum Op {
     Execute,
 }
 
+/// What a request has done, whether or not it has failed.
+#[derive(Default)]
+struct Effects {
+    /// Those of its rows.
+    bytes: usize,
+    is_own_transaction: bool,
+}
+
 pub fn program() -> impl FnMut(&Volume, Request) -> PendingAnswer {
     let mut opened = None;
     move |volume, Request { op: Op::Execute, sql, params }| {
@@ -40,11 +48,16 @@ pub fn program() -> impl FnMut(&Volume, Request) -> PendingAnswer {
             Err(error) => return PendingAnswer::ready(Err(as_failure(error))),
         };
         // Every answer waits for the mesh, even one from inside an open transaction.
-        let mut bytes = 0;
-        let rows = db.run(|db| execute(db, &sql, params.unwrap_or_default(), &mut bytes));
-        let bytes = bytes + rows.committed_bytes();
+        let mut effects = Effects::default();
+        let rows = db.run(|db| execute(db, &sql, params.unwrap_or_default(), &mut effects));
+        let bytes = effects.bytes + rows.committed_bytes();
+        let failure = move |error| match as_failure(error) {
+            // The client has no transaction to end.
+            Error::RolledBack(cause) if effects.is_own_transaction => *cause,
+            error => error,
+        };
         let fields = |rows| Ok(Value::from_iter([("rows", rows)]));
-        PendingAnswer::after(async { rows.await.map_err(as_failure) }, fields).holding(bytes)
+        PendingAnswer::after(async move { rows.await.map_err(failure) }, fields).holding(bytes)
     }
 }
 
@@ -62,7 +75,7 @@ fn execute(
     db: &Connection,
     sql: &str,
     params: Vec<Box<RawValue>>,
-    bytes: &mut usize,
+    effects: &mut Effects,
 ) -> Result<Vec<Value>, SqlError> {
     // SQLite would stop at the zero, and run only what comes before it.
     if sql.contains('\0') {
@@ -70,22 +83,40 @@ fn execute(
     }
     let params = params.iter().map(|param| to_sql(param.get())).collect::<Result<Vec<_>, _>>()?;
     let mut statement = db.prepare_cached(sql)?;
-    let may_write_and_overflow = !statement.readonly()
-        && statement.column_count() > 0
-        && sql.to_ascii_lowercase().contains("returning");
-    if !may_write_and_overflow {
-        return collect(&mut statement, params, bytes);
+    if statement.is_explain() == 1 {
+        let why = "EXPLAIN shows addresses in the enclave; use EXPLAIN QUERY PLAN";
+        return Err(Error::BadRequest(why.into()).into());
     }
-    // A statement that is abandoned at one of its rows keeps its changes, unless they are undone.
+    let was_in_transaction = !db.is_autocommit();
+    let is_write = !statement.readonly() && is_about_rows(sql);
+    let run = || collect(&mut statement, params, &mut effects.bytes);
+    let rows = if is_write { whole_or_not_at_all(db, run) } else { run() };
+    effects.is_own_transaction = is_write && !was_in_transaction;
+    // Some of SQLite's own errors end the transaction, which then refuses every statement.
+    let has_ended = || db.is_autocommit() || db.execute_batch("SELECT 1").is_err();
+    rows.map_err(|error| {
+        if was_in_transaction && !error.in_doubt() && !error.rolled_back() && has_ended() {
+            return Error::RolledBack(Box::new(as_failure(error))).into();
+        }
+        error
+    })
+}
+
+/// A write keeps its changes if it is abandoned at one of its rows, or meets `ON CONFLICT FAIL`.
+fn whole_or_not_at_all<T>(
+    db: &Connection,
+    write: impl FnOnce() -> Result<T, SqlError>,
+) -> Result<T, SqlError> {
+    let run = |sql| db.prepare_cached(sql)?.execute([]);
     let is_own_transaction = db.is_autocommit();
-    db.execute_batch("SAVEPOINT request")?;
-    let rows = collect(&mut statement, params, bytes);
-    let rows = rows.and_then(|rows| Ok(db.execute_batch("RELEASE request").map(|()| rows)?));
-    if rows.is_err() && !db.is_autocommit() {
+    run("SAVEPOINT request")?;
+    let outcome = write().and_then(|rows| Ok(run("RELEASE request").map(|_| rows)?));
+    if outcome.is_err() && !db.is_autocommit() {
+        // This is refused only if the whole transaction has failed.
         let undo = "ROLLBACK TO request; RELEASE request";
-        db.execute_batch(if is_own_transaction { "ROLLBACK" } else { undo })?;
+        let _ = db.execute_batch(if is_own_transaction { "ROLLBACK" } else { undo });
     }
-    rows
+    outcome
 }
 
 fn collect(

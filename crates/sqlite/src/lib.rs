@@ -25,7 +25,7 @@ mod withheld;
 
 pub use error::Error;
 pub use rusqlite;
-pub use tallyguard_vfs::Vfs;
+pub use tallyguard_vfs::{Vfs, is_about_rows};
 pub use withheld::{Pipelined, Withheld, transact};
 
 use rusqlite::{Connection, OpenFlags};

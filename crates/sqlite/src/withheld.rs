@@ -90,13 +90,15 @@ impl Pipelined {
     /// So `body` must let nothing out by another way. A transaction that it leaves open goes on in
     /// the next call, and is not saved until it is committed. If a call that changed it fails, it is
     /// [rolled back](Error::rolled_back), unless a later call has already sent its commit.
+    /// One that SQLite rolls back by itself, as for `ON CONFLICT ROLLBACK`, then refuses every
+    /// statement until it is ended too.
     pub fn run<T, E: Into<Error>>(
         &mut self,
         body: impl FnOnce(&Connection) -> Result<T, E>,
     ) -> Withheld<T> {
         Withheld::of(|| {
             // Even a body that runs no statement can tell of the schema.
-            tallyguard_vfs::await_volume(&self.volume);
+            tallyguard_vfs::pipeline_on(&self.volume);
             body(&self.connection).map_err(Into::into)
         })
     }

@@ -50,8 +50,8 @@ pub const OVERLAP_REFUSED: &str = "an earlier statement that writes has not fini
 pub const CLOSURE_END_REFUSED: &str = "a closure is one transaction, and cannot commit it or roll it \
     back by itself; return or fail instead, or use a savepoint";
 
-pub const CLOSURE_ENDED: &str =
-    "an earlier statement of this closure failed, and made SQLite roll back";
+pub const TRANSACTION_ENDED: &str =
+    "an earlier statement of this transaction failed, and made SQLite roll back";
 
 pub const OUTDATED_REFUSED: &str = "an unfinished query holds this connection on an old state, which \
     another connection has changed since; step that query to its end, or reset it";

@@ -4,11 +4,22 @@
 
 use crate::block::{BLOCK, PlainBlock, blocks_in, pieces};
 use crate::failure::SqliteFailure;
+use std::cell::Cell;
 use tallyguard_sdk::Error;
 use tallyguard_sdk::limits::MAX_LIVE;
 
 /// Enough to sort or journal the largest database, and a bound on a runaway query.
 const MAX_SCRATCH: usize = 4 * MAX_LIVE;
+
+thread_local! {
+    /// A file does not know its connection, so its failure waits here for the statement's end.
+    static OVERFLOW: Cell<Option<Error>> = const { Cell::new(None) };
+}
+
+/// Why a file on this thread has refused a write since this was last asked, if one has.
+pub fn take_overflow() -> Option<Error> {
+    OVERFLOW.try_with(Cell::take).ok().flatten()
+}
 
 #[derive(Default)]
 pub struct Scratch {
@@ -44,7 +55,9 @@ impl Scratch {
     pub fn resize(&mut self, length: u64) -> Result<(), SqliteFailure> {
         if length > MAX_SCRATCH as u64 {
             let (what, found, limit) = ("temporary file", length as usize, MAX_SCRATCH);
-            return Err(SqliteFailure::writing(Error::TooLarge { what, found, limit }));
+            let error = Error::TooLarge { what, found, limit };
+            let _ = OVERFLOW.try_with(|overflow| overflow.set(Some(error.clone())));
+            return Err(SqliteFailure::writing(error));
         }
         self.blocks.resize_with(blocks_in(length) as usize, PlainBlock::zeroed);
         if let Some(cut) = self.blocks.get_mut(length as usize / BLOCK)

@@ -45,6 +45,9 @@ fn values_keep_their_types_and_a_bad_request_changes_nothing() {
         (request("delete from t\0 where v = 9"), "bad_request"),
         (request("insert into t values (3), (1)"), "bad_request"),
         (request("insert into t values (3), (1) returning v"), "bad_request"),
+        (request("/* */ insert or fail into t values (3), (1)"), "bad_request"),
+        (request("insert or rollback into t values (3), (1)"), "bad_request"),
+        (request("explain select * from json_each('1')"), "bad_request"),
         (request("pragma locking_mode = exclusive"), "bad_request"),
         (
             request(&format!("vacuum into 'file:{}?vfs=unix'", mesh.scratch("leak").display())),
@@ -73,6 +76,31 @@ fn values_keep_their_types_and_a_bad_request_changes_nothing() {
     assert_eq!(sql.finish(), Some(0));
     let mut sql = launch(&mesh, &mesh.scratch("disk")).booted();
     assert_eq!(rows(&mut sql, "select v from t"), json!([[1], [2]]));
+}
+
+#[test]
+fn an_error_of_sqlites_own_says_if_it_has_ended_the_transaction() {
+    let mesh = Dev::start(&["--nodes", "3"]);
+    let mut sql = launch(&mesh, &mesh.scratch("disk")).booted();
+    for statement in ["create table t (v unique)", "pragma max_page_count = 10"] {
+        rows(&mut sql, statement);
+    }
+    for (failing, ends) in [
+        ("insert or fail into t values (2), (1)", false),
+        ("insert or rollback into t values (1)", true),
+        ("insert into t values (zeroblob(100000))", true),
+    ] {
+        for statement in ["delete from t", "begin", "insert into t values (1)"] {
+            rows(&mut sql, statement);
+        }
+        let answer = sql.call(request(failing));
+        assert_eq!(json!([answer["ok"], answer["rolled_back"] == true]), json!([false, ends]));
+        for later in ["insert into t values (3)", "commit"] {
+            assert_eq!(sql.call(request(later))["rolled_back"] == true, ends, "{failing}");
+        }
+        let kept = if ends { json!([]) } else { json!([[1], [3]]) };
+        assert_eq!(rows(&mut sql, "select v from t"), kept, "{failing}");
+    }
 }
 
 #[test]

@@ -90,6 +90,34 @@ fn a_withheld_call_is_in_doubt_if_a_closure_inside_it_has_committed() {
 }
 
 #[test]
+fn a_withheld_commit_of_temporary_tables_is_in_doubt() {
+    let launch = Launch::waiting(TIMEOUT);
+    let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
+    let create = |db: &Connection| db.execute_batch("CREATE TEMP TABLE staged (v)");
+    let insert = |db: &Connection| db.execute_batch("INSERT INTO staged VALUES (1)");
+    db.run(create).wait().unwrap();
+    create(&launch.db).unwrap();
+    let _silent = launch.mesh.cell();
+    let read = db.run(|db| db.execute_batch("SELECT * FROM staged ORDER BY v"));
+    let writes = [db.run(insert), transact(&launch.db, insert)];
+    assert!(!read.wait().unwrap_err().in_doubt());
+    assert!(writes.into_iter().all(|call| call.wait().unwrap_err().in_doubt()));
+}
+
+#[test]
+fn a_withheld_write_to_a_blob_rolls_back_if_it_is_not_confirmed() {
+    let launch = Launch::with_schema(TIMEOUT, "CREATE TABLE b AS SELECT x'00' AS v");
+    let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
+    db.run(|db| db.execute_batch("BEGIN")).wait().unwrap();
+    let silent = launch.mesh.cell();
+    let write = db.run(|db| db.blob_open("main", "b", "v", 1, false)?.write_at(b"x", 0));
+    assert!(write.wait().unwrap_err().rolled_back());
+    drop(silent);
+    assert!(db.run(|db| db.execute_batch("COMMIT")).wait().unwrap_err().rolled_back());
+    assert_eq!(one::<Vec<u8>>(&launch.db, "SELECT v FROM b"), [0]);
+}
+
+#[test]
 fn a_querys_later_rows_are_withheld_while_they_show_a_commit_in_doubt() {
     let launch = Launch::with_schema(TIMEOUT, "INSERT INTO t VALUES (2), (3)");
     let mut query = launch.db.prepare("SELECT v FROM t NOT INDEXED").unwrap();

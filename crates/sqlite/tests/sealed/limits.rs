@@ -36,3 +36,16 @@ fn a_transaction_or_a_database_that_is_too_large_is_refused_and_the_connection_g
     assert_eq!(one::<i64>(&clone, "SELECT count(*) FROM t"), 10);
     assert_intact(&clone);
 }
+
+#[test]
+fn a_query_whose_temporary_file_is_too_large_fails_its_transaction_and_says_so() {
+    let launch = Launch::new();
+    launch.db.execute_batch("BEGIN; DELETE FROM t").unwrap();
+    let sort = "WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 1200)
+        SELECT zeroblob(1000000 + i) FROM n, sqlite_schema WHERE name = 't' ORDER BY -i";
+    for sql in [sort, "INSERT INTO t VALUES (2)", "COMMIT"] {
+        let error = failure(&launch.db, sql);
+        assert!(error.code() == Code::TooLarge && error.rolled_back(), "{sql}: {error}");
+    }
+    assert_eq!(one::<i64>(&launch.db, "SELECT sum(v) FROM t"), 1);
+}
