@@ -48,6 +48,25 @@ def test_a_script_that_fails_at_a_query_leaves_none_of_its_writes_pending(
     assert python(STORED) == []
 
 
+def test_a_refusal_outlasts_the_statements_whose_errors_fts5_drops(
+    mesh: Mesh, launch: Launch
+) -> None:
+    """SQLite 3.40 runs one in the prologue of the write."""
+    schema = """INSERT INTO t VALUES ('secret'); CREATE VIRTUAL TABLE audit USING fts5 (line);
+        CREATE TRIGGER noted AFTER UPDATE ON t BEGIN INSERT INTO audit VALUES ('used'); END"""
+    python = launch(timeout=3).run(
+        *CONNECT,
+        f"db.executescript({schema!r})",
+        "def deny(action, name, *_):",
+        "    return int(action == sqlite3.SQLITE_PRAGMA and name != 'data_version')",
+        "db.set_authorizer(deny)",
+        "db.execute('BEGIN IMMEDIATE')",
+    )
+    with mesh.frozen():
+        assert python.failure("db.execute('UPDATE t SET v = v RETURNING v')")["rolled_back"]
+    mesh.wait_until_healthy()
+
+
 @pytest.mark.parametrize("ending", ["commit", "rollback"])
 def test_a_transaction_that_a_blob_has_failed_is_ended_like_any_other(
     mesh: Mesh, launch: Launch, ending: str

@@ -10,23 +10,6 @@ use tallyguard_sqlite::{Pipelined, transact};
 const TIMEOUT: Duration = Duration::from_secs(1);
 
 #[test]
-fn a_refusal_outlasts_the_statements_whose_errors_a_virtual_table_drops() {
-    let schema = "CREATE VIRTUAL TABLE audit USING fts5 (line);
-        CREATE TRIGGER noted AFTER UPDATE ON t BEGIN INSERT INTO audit VALUES ('used'); END";
-    let mut launch = Launch::with_schema(TIMEOUT, schema);
-    let limit_pragmas = |context: AuthContext| match context.action {
-        AuthAction::Pragma { pragma_name, .. } if pragma_name != "data_version" => {
-            Authorization::Deny
-        }
-        _ => Authorization::Allow,
-    };
-    launch.db.authorizer(Some(limit_pragmas)).unwrap();
-    launch.db.execute_batch("BEGIN; UPDATE t SET v = v").unwrap();
-    let _silent = launch.mesh.cell();
-    assert!(failure(&launch.db, "UPDATE t SET v = v RETURNING v").rolled_back());
-}
-
-#[test]
 fn a_write_that_the_program_interrupts_is_never_said_to_have_left_its_transaction() {
     let mut launch = Launch::waiting(TIMEOUT);
     let interrupt = launch.db.get_interrupt_handle();
