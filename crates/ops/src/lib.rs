@@ -6,6 +6,7 @@
 //! Errors are for people, but a caller can downcast to [`Invalid`] and [`Unavailable`].
 #![forbid(unsafe_code)]
 
+pub mod below_floors;
 pub mod cell;
 pub mod checkup;
 pub mod config;

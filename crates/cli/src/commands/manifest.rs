@@ -5,7 +5,7 @@ use serde_json::json;
 use std::path::PathBuf;
 use tallyguard_ops::image::NODE_ARGS;
 use tallyguard_ops::manifests::{self, Hints, Release};
-use tallyguard_ops::{latest, new_names, old_sdk};
+use tallyguard_ops::{below_floors, latest, new_names, old_sdk};
 use tallyguard_protocol::ids::CellId;
 use tallyguard_serve::logging;
 
@@ -84,6 +84,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
     let (signed, image, out) = match args.verb {
         Verb::Node { image, out } => {
             let (cell, hash) = (mesh.cell(cell)?, manifests::measure(&image.path)?);
+            below_floors::check_node(&cell, &signer, image.security_version)?;
             let manifest =
                 manifests::sign_node(&cell, &signer, (hash, NODE_ARGS), image.security_version)?;
             let out = out.unwrap_or_else(|| cell.node_manifest_path());
@@ -106,6 +107,11 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             doubts.extend(new_names::check(&mesh, &key, &volumes, hints)?);
             doubts.iter().for_each(|doubt| logging::say(format_args!("note: {doubt}")));
             let signed = manifests::sign_programs(&mesh, &signer, &release, &volumes, hints)?;
+            if let count @ 1.. = below_floors::check_programs(&mesh, &signed, &out)? {
+                logging::say(format_args!(
+                    "warning: {count} of these manifests are below their cell's floors, and will not boot"
+                ));
+            }
             manifests::write_all(&out, &signed)?;
             (signed.len(), hash, out)
         }

@@ -134,6 +134,21 @@ fn a_program_floor_is_checked_against_what_was_signed_and_asks_first() {
 }
 
 #[test]
+fn nothing_below_a_floor_is_signed_for_a_node_or_replaces_a_manifest_that_boots() {
+    let mesh = one_cell();
+    run(&mut sign(&mesh, "kv", "--volume a --security-version 2")).ok();
+    for floor in ["program-floor kv 2", "node-floor 1"] {
+        run(&mut operator(&mesh, &format!("order {floor} --yes"))).ok();
+    }
+    run(&mut sign(&mesh, "kv", "--volume a --security-version 1")).fails(2, "below the floors");
+    launch(&mesh, "kv", "a").booted();
+    let said = run(&mut sign(&mesh, "kv", "--volume b --security-version 1")).ok().stderr;
+    assert!(said.contains("will not boot"), "{said}");
+    let node = "manifest node --security-version 0 --out low.manifest";
+    run(operator(&mesh, node).args(["--image", BINARY])).fails(2, "could not start");
+}
+
+#[test]
 fn a_signing_key_is_not_retired_while_nodes_run_on_its_manifests() {
     let (mut operator, _) = Rehearsal::set_up();
     let printed = operator.shell(
