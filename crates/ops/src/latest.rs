@@ -88,7 +88,7 @@ fn raises_security_version(mesh: &MeshDir, (program, new): (&str, u32)) -> Resul
 }
 
 /// Refuses to go on with a founding if the signing key or a seat shows that another was finished.
-pub fn check_before_founding(cell: &Cell, signing_key: &Path) -> Result<()> {
+pub(crate) fn check_before_founding(cell: &Cell, signing_key: &Path) -> Result<()> {
     let directory = directory::read(cell)?;
     let proposed = directory.proposal.as_ref().map(|proposal| &proposal.charter);
     let charter = proposed.or(directory.current.as_deref());

@@ -206,7 +206,7 @@ pub(crate) fn check_all_held(
         Ok(())
     })?;
     bail!(
-        "{}: its last move was to cell {}, as the register now says. Finish that with `order move \
+        "{}, and has sent it to cell {}, perhaps through others. The register now says so. Finish that with `order move \
          --to {1}`, and then move it on. If that cell has lost it, see `tallyguard order resend \
          --help`",
         missing(name.clone()),

@@ -5,7 +5,7 @@ use serde_json::json;
 use std::path::Path;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::document::Document;
-use tallyguard_ops::{founding, install, latest, siblings, signing};
+use tallyguard_ops::{founding, install, siblings, signing};
 use tallyguard_protocol::cell::RecoveryRule;
 use tallyguard_protocol::founding::Charter;
 use tallyguard_serve::logging::say;
@@ -75,7 +75,6 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         }
         Verb::Install { signer } => {
             let (key, timeout) = (signer.path(&mesh)?, args.timeout.timeout);
-            latest::check_before_founding(&cell, &key)?;
             let installed = install::install(&mesh, &cell, &key, timeout)?;
             for untold in siblings::introduce(&mesh, &cell, &signer.load(&mesh)?, timeout)? {
                 say(format_args!("warning: {untold}"));
