@@ -17,8 +17,13 @@ plans redraft alike and the signers get the strict assumption. Releases 0.1 and 
 write. That looks exactly like a voter whose disk was wiped. If A and B acked a write, A is absent and B is empty, a
 refusal would become a silent rollback. No rule can tell the two apart, so that case is still refused.
 
+One host could bring that case about by itself below level 3, where only the leader sends the state: it cuts a founder
+off, and later withholds its own log. So there `apply` asks for no confirmation until a signed review shows that every
+real founder votes. One that never does can be left out, at no loss.
+
 **Tests.** `a_disk_can_be_lost_while_an_earlier_recovery_has_left_seats_vacant` in
 `crates/cli/tests/cluster/recovery/logs.rs`. In the simulator, `a_disk_is_lost_while_two_seats_are_vacant`, which has no
-plan with `Bug::VacantSeatLacksItsLog`.
+plan with `Bug::VacantSeatLacksItsLog`. `below_level_3_every_founder_that_offered_must_have_the_state` in
+`crates/succession/tests/planning.rs`.
 
-**Cost.** None.
+**Cost.** A successor of 0.1 or 0.2 that loses a founder while it opens must be planned again.
