@@ -73,6 +73,8 @@ pub(crate) struct FailureDetector {
     /// The highest level of entry that this node reads.
     pub level: u8,
     pub clients: ClientTraffic,
+    /// Pairs of other members, of which the first has long found its link to the second poor.
+    pub cut_links: BTreeSet<(MemberId, MemberId)>,
     own: Heartbeat,
     now: Duration,
     contacts: BTreeMap<MemberId, Contact>,
@@ -89,6 +91,7 @@ impl FailureDetector {
             me,
             level: LEVEL,
             clients: ClientTraffic::default(),
+            cut_links: BTreeSet::new(),
             own: Heartbeat::default(),
             now: Duration::ZERO,
             contacts,
@@ -232,6 +235,12 @@ impl FailureDetector {
             .filter_map(|contact| Some((&contact.peer, self.heartbeat(contact.peer.member)?)))
     }
 
+    /// This reads no clock, so no host can make it false by running one fast.
+    pub fn last_said_it_syncs(&self, member: MemberId) -> bool {
+        let heard = self.contacts.get(&member).and_then(|contact| contact.heartbeat);
+        if member == self.me { self.own.syncing } else { heard.is_some_and(|(it, _)| it.syncing) }
+    }
+
     pub fn keeps_up(&self, member: MemberId) -> bool {
         self.heartbeat(member).is_some_and(|it| it.syncing && it.applied >= self.bar.0.max(1))
     }
@@ -277,17 +286,14 @@ impl FailureDetector {
     /// During a change of voters that takes a majority of the old voters and of the new. A voter
     /// that has applied other sets than we have may need other votes, so it does not count.
     pub fn failures_tolerated(&self, membership: &Membership) -> usize {
-        let counts = |&&voter: &&MemberId| {
+        let counts = |voter| {
             self.is_healthy(voter)
                 && self.is_established(voter)
                 && self
                     .heartbeat(voter)
                     .is_some_and(|heartbeat| heartbeat.has_voters_of(membership))
         };
-        let margin = |voters: &BTreeSet<MemberId>| {
-            voters.iter().filter(counts).count().saturating_sub(voters.len() / 2 + 1)
-        };
-        membership.voter_sets().map(margin).min().unwrap_or(0)
+        membership.failures_tolerated(counts, |from, to| self.cut_links.contains(&(from, to)))
     }
 }
 

@@ -40,6 +40,8 @@ struct LinkState {
     /// Our newest time that has come back, or else when the peer became a member.
     echoed: Duration,
     looks_poor_since: Option<Duration>,
+    /// Since when its reports have called each of these poor.
+    blames_since: BTreeMap<MemberId, Duration>,
 }
 
 #[derive(Clone, Default)]
@@ -53,6 +55,8 @@ impl Links {
         if let Some(link) = self.links.get_mut(&from) {
             link.echoed = link.echoed.max(report.echo);
             link.heard = self.now;
+            let since = |it: &MemberId| (*it, *link.blames_since.get(it).unwrap_or(&self.now));
+            link.blames_since = report.poor.iter().map(since).collect();
             link.report = report;
         }
     }
@@ -108,6 +112,15 @@ impl Links {
     /// Whether `peer` says that its link to `member` is poor.
     pub fn blames(&self, peer: MemberId, member: MemberId) -> bool {
         self.report_of(peer).is_some_and(|report| report.poor.contains(&member))
+    }
+
+    /// Each peer with each member that it has long blamed.
+    pub fn lasting_blames(&self) -> impl Iterator<Item = (MemberId, MemberId)> {
+        self.links.iter().flat_map(move |(&peer, link)| {
+            let lasting =
+                link.blames_since.iter().filter(|(_, since)| self.now - **since >= REPORTED_AFTER);
+            lasting.map(move |(&member, _)| (peer, member))
+        })
     }
 
     /// Whether `peer` would replace the leader of `term`.

@@ -99,7 +99,7 @@ pub(crate) fn cell_view(state: &State, failure_detector: &FailureDetector) -> Ce
         .filter(|seat| !membership.retired.contains(&seat.id) || membership.is_held(seat.id));
     CellView {
         healthy: failure_detector.cell_is_healthy(membership)
-            && failures_tolerated == membership.voters.len().saturating_sub(1) / 2,
+            && failures_tolerated == membership.full_margin(),
         failures_tolerated: failures_tolerated as u8,
         voters: membership.voters.len() as u8,
         swap_is_open: membership.is_swapping(),

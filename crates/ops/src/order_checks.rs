@@ -21,26 +21,34 @@ pub(crate) fn check(action: &Action, signer: &Delegation, view: &CellView) -> Re
     check_running_nodes(action, view).context(NotSent)
 }
 
-/// The cell would accept such a floor, and then turn these seats away at their next restart.
+/// Refuses a floor that would turn most voters away at their next restart. A few cannot stop it, or
+/// one host could keep a key or a release in use by running it.
 pub fn check_running_nodes(action: &Action, view: &CellView) -> Result<()> {
+    match stranded_by(action, view) {
+        Some((voters, words)) if 2 * voters > usize::from(view.voters) => {
+            Err(invalid!("{words}; upgrade or stop them first"))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// How many voters run below that floor, and words for all the seats that do.
+pub(crate) fn stranded_by(action: &Action, view: &CellView) -> Option<(usize, String)> {
     let (level, floor, fault): (fn(&SeatView) -> Option<u32>, _, _) = match *action {
         Action::NodeFloor(floor) => (|seat| seat.security_version, floor, "a version"),
         Action::SignerFloor(floor) => {
             (|seat| seat.signer_serial, floor, "a manifest from a key with a serial")
         }
-        _ => return Ok(()),
+        _ => return None,
     };
     let runs_below = |seen: &SeatView| {
         let runs = seen.state != SeatState::Down && !seen.retired;
         runs && level(seen).is_some_and(|level| level < floor)
     };
-    match seats_that(view, runs_below) {
-        seats if seats.is_empty() => Ok(()),
-        seats => Err(invalid!(
-            "seats {seats:?} run {fault} below {floor}, and could never rejoin; upgrade or stop \
-             them first"
-        )),
-    }
+    let voters = seats_that(view, |seen| runs_below(seen) && seen.state != SeatState::Spare).len();
+    let seats = seats_that(view, runs_below);
+    let words = format!("seats {seats:?} run {fault} below {floor}, and could never rejoin");
+    (!seats.is_empty()).then_some((voters, words))
 }
 
 /// Saves a sequence number where the cell would refuse for now.
@@ -76,4 +84,32 @@ pub(crate) fn pending_effect(action: &Action, review: &Review) -> Option<String>
 
 fn seats_that(view: &CellView, wanted: impl Fn(&SeatView) -> bool) -> Vec<SeatId> {
     view.seats.iter().filter(|seen| wanted(seen)).map(|seen| seen.seat.id).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tallyguard_protocol::testbed::Testbed;
+
+    #[test]
+    fn only_a_majority_of_the_voters_keeps_a_floor_from_rising() {
+        let keys = Testbed::new(1);
+        for (outdated, is_refused) in
+            [(&[4][..], false), (&[3, 4, 5, 6], false), (&[2, 3, 4], true)]
+        {
+            let seat = |id| SeatView {
+                seat: keys.seat(id),
+                retired: false,
+                state: if id < 5 { SeatState::Voter } else { SeatState::Spare },
+                member: None,
+                security_version: Some(if outdated.contains(&id) { 1 } else { 2 }),
+                signer_serial: Some(if outdated.contains(&id) { 1 } else { 2 }),
+            };
+            let view = CellView { voters: 5, seats: (0..7).map(seat).collect(), ..<_>::default() };
+            for floor in [Action::NodeFloor(2), Action::SignerFloor(2)] {
+                assert_eq!(check_running_nodes(&floor, &view).is_err(), is_refused);
+                assert!(stranded_by(&floor, &view).unwrap().1.contains(&format!("{outdated:?}")));
+            }
+        }
+    }
 }

@@ -3,7 +3,7 @@
 use crate::cell::Cell;
 use crate::document::Document;
 use crate::leader::Leader;
-use crate::order_checks::pending_effect;
+use crate::order_checks::{pending_effect, stranded_by};
 use crate::unanswered::{self, Fate};
 use crate::{MeshDir, deciding, floor_records, invalid, keys, latest, moves, pending, volumes};
 use anyhow::{Context, Result, anyhow};
@@ -87,6 +87,9 @@ fn await_effect(leader: &mut Leader, action: &Action) -> Result<()> {
         return moves::await_arrival(leader, volumes).context(STILL_WORKING);
     }
     let view = leader.view_when(|review| pending_effect(action, review)).context(STILL_WORKING)?;
+    if let Some((_, words)) = stranded_by(action, &view) {
+        say(format_args!("warning: {words}; upgrade them, or remove their seats"));
+    }
     match *action {
         // A receipt stays true for ever, but a permit does not.
         Action::Permit(seat) if view.permit != Some(seat) => {

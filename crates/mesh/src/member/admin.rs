@@ -31,7 +31,7 @@ impl<T> Member<T> {
         &mut self,
         admin_proposal: AdminProposal,
         ticket: u64,
-        failure_detector: &FailureDetector,
+        failure_detector: &mut FailureDetector,
     ) -> Option<AdminReply> {
         if !self.admin_proposals.has_room(&self.consensus) || self.halted {
             return Some(AdminReply::NotLeader);
@@ -90,6 +90,9 @@ impl<T> Member<T> {
                 ) =>
             {
                 return Some(AdminReply::NotLeader);
+            }
+            Ok((Body::Order(vetted), _)) if self.needs_a_roll_call(&vetted) => {
+                self.hold_for_a_roll_call(vetted, ticket, failure_detector)
             }
             Ok((body, pending_reply)) => {
                 self.admin_proposals.propose(&mut self.consensus, &body, ticket, pending_reply)

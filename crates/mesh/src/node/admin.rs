@@ -121,7 +121,11 @@ impl<T> Node<T> {
     fn admin_proposal(&mut self, admin_proposal: AdminProposal, ticket: u64) -> Option<AdminReply> {
         match &mut self.stage {
             NodeStage::Member(me) => {
-                me.admin_proposal(admin_proposal, ticket, &self.failure_detector)
+                let reply = me.admin_proposal(admin_proposal, ticket, &mut self.failure_detector);
+                if me.awaits_a_roll_call() {
+                    self.heartbeat_soon();
+                }
+                reply
             }
             _ => Some(AdminReply::NotLeader),
         }

@@ -19,7 +19,7 @@ pub(super) struct HaltBySigner {
 }
 
 impl<T> Node<T> {
-    fn authority(&self) -> &Authority {
+    pub(super) fn authority(&self) -> &Authority {
         &self.credentials.identity().manifest.origin.authority
     }
 

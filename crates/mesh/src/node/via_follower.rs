@@ -2,14 +2,18 @@
 //!
 //! Otherwise the leader's host could block every order, even the one that revokes its machine, by
 //! closing one port. If it holds up its links to the followers instead, they replace it.
+//!
+//! Nor can it crowd an order out with requests that need no key. Each signing key has an allowance
+//! of its own, and a follower has one review answer all who have asked it for one.
 
 use super::{Node, NodeStage};
 use crate::message::Message;
 use crate::output::Output;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tallyguard_protocol::admin::{AdminReply, AdminRequest};
-use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest, Review};
+use tallyguard_protocol::ids::{Hash, MemberId, PublicKey};
+use tallyguard_protocol::order::SignedOrder;
 
 /// A follower then sends the caller elsewhere. The request may still take effect.
 const TIMEOUT: Duration = Duration::from_millis(1500);
@@ -17,6 +21,8 @@ const TIMEOUT: Duration = Duration::from_millis(1500);
 /// a row. Callers that ask more often are sent on, and so find the leader itself.
 const LEADERS_PACE: Duration = Duration::from_millis(100);
 const BURST: u32 = 5;
+/// A follower asks for reviews a little less often, so that the leader takes them all.
+const FOLLOWERS_PACE: Duration = Duration::from_millis(125);
 /// The tickets that a leader gives its followers' requests. Its caller's stay far below.
 const FIRST_TICKET: u64 = 1 << 63;
 
@@ -27,14 +33,38 @@ pub(super) struct ViaFollower {
     passed_on: BTreeMap<u64, PassedOn>,
     /// What followers have passed to this node: by ticket, the follower and its number.
     taken: BTreeMap<u64, (MemberId, u64)>,
-    /// When each follower's allowance is whole again.
-    rested_at: BTreeMap<MemberId, Duration>,
+    /// When each allowance is whole again.
+    rested_at: BTreeMap<PacedKind, Duration>,
+    /// Those whose review has yet to be asked for, by ticket and nonce.
+    reviewers: Vec<(u64, Hash)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum PacedKind {
+    /// For a follower's reviews. It keeps one for itself too.
+    Reviews(MemberId),
+    /// For this key's orders that have the next number.
+    Orders(PublicKey),
+    Other(MemberId),
 }
 
 struct PassedOn {
-    ticket: u64,
+    /// Their tickets, and the nonce of each that wants a review.
+    callers: Vec<(u64, Option<Hash>)>,
     leader: MemberId,
     deadline: Duration,
+}
+
+impl ViaFollower {
+    fn spend(&mut self, allowance: PacedKind, pace: Duration, burst: u32, now: Duration) -> bool {
+        self.rested_at.retain(|_, rested_at| now < *rested_at);
+        let rested_at = self.rested_at.entry(allowance).or_insert(now);
+        let has_some = *rested_at < now + pace * burst;
+        if has_some {
+            *rested_at += pace;
+        }
+        has_some
+    }
 }
 
 impl<T> Node<T> {
@@ -44,21 +74,59 @@ impl<T> Node<T> {
         request: AdminRequest,
         ticket: u64,
     ) -> Option<AdminRequest> {
-        let leader = match &self.stage {
-            NodeStage::Member(me) if me.has_peer_help() && !me.halted => me.consensus.leader(),
-            _ => None,
+        let is_for_the_leader = request.needs_the_leader() && ticket < FIRST_TICKET;
+        let Some(leader) = self.other_leader().filter(|_| is_for_the_leader) else {
+            return Some(request);
         };
-        let is_for_another = |&leader: &MemberId| {
-            leader != self.me.member && request.needs_the_leader() && ticket < FIRST_TICKET
-        };
-        let Some(leader) = leader.filter(is_for_another) else { return Some(request) };
+        match &request {
+            AdminRequest::Review { nonce } => self.via_follower.reviewers.push((ticket, *nonce)),
+            // The leader checks orders beyond our allowance, and must not be sent junk to check.
+            AdminRequest::Order(order) if let Err(why) = order.verify(self.authority()) => {
+                self.out
+                    .push(Output::Admin { ticket, reply: AdminReply::Refused(why.to_string()) });
+            }
+            _ => {
+                let message = self.pass_on(request, vec![(ticket, None)], leader);
+                self.out.push(message);
+            }
+        }
+        None
+    }
+
+    fn other_leader(&self) -> Option<MemberId> {
+        let NodeStage::Member(me) = &self.stage else { return None };
+        let leader = me.consensus.leader().filter(|_| me.has_peer_help() && !me.halted);
+        leader.filter(|&leader| leader != self.me.member)
+    }
+
+    fn pass_on(
+        &mut self,
+        request: AdminRequest,
+        callers: Vec<(u64, Option<Hash>)>,
+        leader: MemberId,
+    ) -> Output<T> {
         let via = &mut self.via_follower;
         via.last_number += 1;
         via.passed_on
-            .insert(via.last_number, PassedOn { ticket, leader, deadline: self.now + TIMEOUT });
-        let message = Message::AdminRequest { number: via.last_number, request: Box::new(request) };
-        self.out.push(message.to(leader));
-        None
+            .insert(via.last_number, PassedOn { callers, leader, deadline: self.now + TIMEOUT });
+        Message::AdminRequest { number: via.last_number, request: Box::new(request) }.to(leader)
+    }
+
+    /// The review begins after each of its callers has asked, so it is fresh for them all.
+    fn ask_for_a_review(&mut self, out: &mut Vec<Output<T>>) {
+        let Some(&(_, nonce)) = self.via_follower.reviewers.first() else { return };
+        let (leader, via) = (self.other_leader(), &mut self.via_follower);
+        let Some(leader) = leader else {
+            let tickets = via.reviewers.drain(..).map(|(ticket, _)| ticket);
+            return out.extend(
+                tickets.map(|ticket| Output::Admin { ticket, reply: AdminReply::NotLeader }),
+            );
+        };
+        if via.spend(PacedKind::Reviews(self.me.member), FOLLOWERS_PACE, BURST - 1, self.now) {
+            let callers =
+                via.reviewers.drain(..).map(|(ticket, nonce)| (ticket, Some(nonce))).collect();
+            out.push(self.pass_on(AdminRequest::Review { nonce }, callers, leader));
+        }
     }
 
     pub(super) fn take_from_follower(
@@ -67,28 +135,50 @@ impl<T> Node<T> {
         number: u64,
         request: AdminRequest,
     ) {
+        let allowance = match &request {
+            AdminRequest::Review { .. } => PacedKind::Reviews(from),
+            AdminRequest::Order(it) if self.is_next_order(it) => {
+                PacedKind::Orders(it.delegation().key)
+            }
+            _ => PacedKind::Other(from),
+        };
         let via = &mut self.via_follower;
         via.last_number += 1;
         let ticket = FIRST_TICKET + via.last_number;
         via.taken.insert(ticket, (from, number));
-        via.rested_at.retain(|_, rested_at| self.now < *rested_at);
-        let rested_at = via.rested_at.entry(from).or_insert(self.now);
-        if request.needs_the_leader() && *rested_at < self.now + LEADERS_PACE * BURST {
-            *rested_at += LEADERS_PACE;
+        if request.needs_the_leader() && via.spend(allowance, LEADERS_PACE, BURST, self.now) {
             self.admin(request, ticket);
         } else {
             self.out.push(Output::Admin { ticket, reply: AdminReply::NotLeader });
         }
     }
 
+    fn is_next_order(&self, signed: &SignedOrder) -> bool {
+        let order = signed.unverified();
+        self.stage.cell().is_some_and(|(charter, state)| {
+            (order.sequence, order.cell) == (state.next_order(), charter.id())
+                && signed.verify(self.authority()).is_ok()
+        })
+    }
+
     pub(super) fn take_from_leader(&mut self, number: u64, reply: AdminReply) {
-        let passed_on = self.via_follower.passed_on.remove(&number);
-        self.out.extend(passed_on.map(|PassedOn { ticket, .. }| Output::Admin { ticket, reply }));
+        let Some(passed_on) = self.via_follower.passed_on.remove(&number) else { return };
+        for (ticket, nonce) in passed_on.callers {
+            let reply = match (&reply, nonce, &self.stage) {
+                (AdminReply::Review(signed), Some(nonce), NodeStage::Member(me)) => {
+                    let review = Review { nonce, ..signed.statement.unverified().clone() };
+                    AdminReply::Review(me.cell.sign(review))
+                }
+                _ => reply.clone(),
+            };
+            self.out.push(Output::Admin { ticket, reply });
+        }
     }
 
     /// Call last in each poll. It sends followers their replies, and gives up on a leader that has
     /// gone or is late.
     pub(super) fn return_to_followers(&mut self, out: &mut Vec<Output<T>>) {
+        self.ask_for_a_review(out);
         let ViaFollower { passed_on, taken, .. } = &mut self.via_follower;
         if !taken.is_empty() {
             for output in out.iter_mut() {
@@ -104,10 +194,9 @@ impl<T> Node<T> {
         let is_over = |_: &u64, it: &mut PassedOn| {
             self.now >= it.deadline || me.consensus.leader() != Some(it.leader)
         };
-        let refusal = |(_, it): (_, PassedOn)| Output::Admin {
-            ticket: it.ticket,
-            reply: AdminReply::NotLeader,
-        };
-        out.extend(passed_on.extract_if(.., is_over).map(refusal));
+        let callers = passed_on.extract_if(.., is_over).flat_map(|(_, it)| it.callers);
+        out.extend(
+            callers.map(|(ticket, _)| Output::Admin { ticket, reply: AdminReply::NotLeader }),
+        );
     }
 }

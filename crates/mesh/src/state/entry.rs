@@ -55,7 +55,7 @@ impl Entry {
 }
 
 /// An order whose signatures and cell the leader has checked.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Vetted {
     /// It keeps its signatures, which the destination of a move checks again.
     pub signed: SignedOrder,

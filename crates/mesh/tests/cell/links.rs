@@ -5,7 +5,7 @@ use crate::moves::{migration, move_to, offer, two_cells};
 use tallyguard_mesh::Output;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::frame::{Answer, Request};
-use tallyguard_protocol::ids::{Digest, Hash};
+use tallyguard_protocol::ids::{Digest, Hash, VolumeId};
 use tallyguard_protocol::order::{Action, MovingVolume, Order};
 use tallyguard_protocol::record::{Command, Record, VolumeState};
 use tallyguard_protocol::status::SeatState;
@@ -28,7 +28,8 @@ fn a_follower_answers_every_request_but_passes_only_a_few_of_a_flood_to_the_lead
     let (leader, follower) = (cell.leader().unwrap(), cell.followers()[0]);
     let flood = |cell: &mut Cell| {
         for ticket in 0..100 {
-            cell.node(follower).node.admin(AdminRequest::Review { nonce: Hash([1; 32]) }, ticket);
+            let request = AdminRequest::Inspect { volume: VolumeId([1; 16]), nonce: Hash([1; 32]) };
+            cell.node(follower).node.admin(request, ticket);
         }
         cell.run(2000);
         let replies = std::mem::take(&mut cell.replies);

@@ -118,10 +118,14 @@ fn the_order_is_refused_if_it_would_close_the_cell() {
     cell.node(first).paused = true;
     cell.run(400);
     let refused = Err(OrderRefused::NeedsVoter(second_seat));
-    assert_eq!(cell.order(revoke_seat(&cell, second_seat)), refused);
+    let waiting = cell.give(revoke_seat(&cell, second_seat));
+    cell.run(1100);
+    let unsigned = AdminReply::Refused(OrderRefused::NeedsVoter(second_seat).to_string());
+    assert_eq!((cell.replies.pop(), cell.view().next_order), (Some(unsigned), waiting.sequence));
     assert_eq!(cell.order(revoke_seat(&cell, first_seat)), Ok(()));
     assert_eq!(cell.order(revoke_seat(&cell, first_seat)), Ok(()));
     assert_eq!(cell.order(revoke_seat(&cell, second_seat)), refused);
+    assert_eq!(cell.view().revoked_machines.len(), 1);
 
     cell.order(revoke_seat(&cell, 9)).unwrap();
     assert_eq!(cell.order(Action::AddSeat(cell.keys.seat(9))), Err(OrderRefused::MachineRevoked));

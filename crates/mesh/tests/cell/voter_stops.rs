@@ -1,0 +1,101 @@
+//! A permit or a revocation takes a voter away only if the others can do without it.
+
+use crate::harness::Cell;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::ids::{MachineTag, MemberId};
+use tallyguard_protocol::order::{Action, Order, OrderRefused};
+
+fn revoke(cell: &mut Cell, member: MemberId) -> Action {
+    Action::RevokeMachine(MachineTag::new(cell.node(member).peer.machine))
+}
+
+/// None if the cell signs nothing.
+fn outcome(cell: &mut Cell, action: Action) -> Option<Result<(), OrderRefused>> {
+    cell.give(action);
+    cell.run(1100);
+    match cell.replies.pop().unwrap() {
+        AdminReply::Receipt(receipt) => Some(receipt.statement.unverified().outcome.clone()),
+        _ => None,
+    }
+}
+
+fn cut(cell: &mut Cell, ends: [MemberId; 2]) {
+    let [a, b] = ends.map(|end| cell.node(end).seat);
+    cell.held.extend([(a, b), (b, a)].map(|way| (way, Default::default())));
+}
+
+#[test]
+fn no_voter_is_taken_away_just_after_another_has_fallen_silent() {
+    for is_permit in [true, false] {
+        let mut cell = Cell::found(3, 0);
+        let [silent, other] = [0, 1].map(|at| cell.followers()[at]);
+        cell.node(silent).paused = true;
+        let (action, expected) = match is_permit {
+            true => (Action::Permit(cell.node(other).seat), Some(Err(OrderRefused::Unhealthy))),
+            false => (revoke(&mut cell, other), None),
+        };
+        assert_eq!(outcome(&mut cell, action), expected);
+        assert_eq!((cell.view().permit, cell.view().revoked_machines.len()), (None, 0));
+    }
+}
+
+#[test]
+fn the_only_voter_with_links_to_a_majority_is_not_taken_away_or_called_spare() {
+    let mut cell = Cell::found(3, 0);
+    let (hub, followers) = (cell.leader().unwrap(), cell.followers());
+    cut(&mut cell, [followers[0], followers[1]]);
+    cell.run(200);
+    let permit = Action::Permit(cell.node(hub).seat);
+    assert_eq!(outcome(&mut cell, permit), Some(Err(OrderRefused::Unhealthy)));
+    assert_eq!((cell.view().failures_tolerated, cell.view().healthy), (0, false));
+    assert!(cell.node(hub).node.status().readiness().is_err());
+    let revocation = revoke(&mut cell, hub);
+    assert_eq!(outcome(&mut cell, revocation), None);
+
+    cell.held.clear();
+    cell.run(500);
+    assert_eq!(cell.node(followers[0]).node.status().view.unwrap().revoked_machines.len(), 1);
+}
+
+#[test]
+fn cut_links_lower_the_margin_only_as_far_as_they_must() {
+    for (cuts, margin) in [(&[[0, 1]][..], 2), (&[[0, 1], [0, 2]], 1), (&[[0, 1], [2, 3]], 2)] {
+        let mut cell = Cell::found(5, 0);
+        let followers = cell.followers();
+        cuts.iter().for_each(|ends| cut(&mut cell, ends.map(|end| followers[end])));
+        cell.run(1500);
+        assert_eq!(cell.view().failures_tolerated, margin, "{cuts:?}");
+        let permit = Action::Permit(cell.node(followers[3]).seat);
+        assert_eq!(outcome(&mut cell, permit).unwrap().is_ok(), margin == 2);
+    }
+}
+
+/// The order that revokes the leader's machine comes through a follower. The host holds what its
+/// node is sent, runs the clock fast, and then delivers it all in order.
+#[test]
+fn a_leader_cannot_have_its_own_revocation_refused_in_a_healthy_cell() {
+    for held_after_the_order in [0, 40] {
+        let mut cell = Cell::found(5, 0);
+        let (hostile, followers) = (cell.leader().unwrap(), cell.followers());
+        let seat = cell.node(hostile).seat;
+        let ways =
+            Vec::from_iter(followers.iter().map(|&from| ((cell.node(from).seat, seat), from)));
+        let (sequence, action) = (cell.view().next_order, revoke(&mut cell, hostile));
+        let order = cell.keys.signer.sign(Order { cell: cell.charter().id(), sequence, action });
+        cell.held.extend(ways.iter().map(|&(way, _)| (way, Default::default())));
+        cell.node(followers[0]).node.admin(AdminRequest::Order(Box::new(order)), 0);
+        for millis in [20, held_after_the_order] {
+            cell.node(hostile).clock_rate = 20;
+            cell.run(millis);
+            cell.node(hostile).clock_rate = 1;
+            for &(way, from) in &ways {
+                for message in std::mem::take(cell.held.get_mut(&way).unwrap()) {
+                    cell.node(hostile).node.receive(from, message);
+                }
+            }
+        }
+        cell.held.clear();
+        cell.run(2000);
+        assert_eq!(cell.node(followers[0]).node.status().view.unwrap().revoked_machines.len(), 1);
+    }
+}
