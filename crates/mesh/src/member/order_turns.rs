@@ -27,10 +27,10 @@ pub(crate) struct OrderTurns {
     /// The latest number that each key has used or lost, so that a replay earns no turn.
     last_of: BTreeMap<PublicKey, u64>,
     /// The earliest first.
-    waiting: Vec<Waiter>,
+    waiting: Vec<OwedTurn>,
 }
 
-struct Waiter {
+struct OwedTurn {
     signer: Delegation,
     until: Duration,
 }
@@ -67,7 +67,7 @@ impl OrderTurns {
         self.forget_the_absent(state, now);
         match self.next == before {
             true => _ = self.place_of(signer, now),
-            false => self.waiting.retain(|waiter| waiter.signer.key != signer.key),
+            false => self.waiting.retain(|owed| owed.signer.key != signer.key),
         }
     }
 
@@ -75,8 +75,8 @@ impl OrderTurns {
     pub fn must_wait(&mut self, signed: &SignedOrder, state: &State, now: Duration) -> bool {
         self.forget_the_absent(state, now);
         let signer = signed.delegation();
-        let place = self.waiting.iter().position(|waiter| waiter.signer.key == signer.key);
-        let goes_first = |(at, other): (usize, &Waiter)| {
+        let place = self.waiting.iter().position(|owed| owed.signer.key == signer.key);
+        let goes_first = |(at, other): (usize, &OwedTurn)| {
             let (theirs, ours) = (strength(&other.signer), strength(signer));
             theirs > ours || (theirs == ours && place.is_none_or(|place| at < place))
         };
@@ -88,10 +88,10 @@ impl OrderTurns {
         must_wait
     }
 
-    fn place_of(&mut self, signer: &Delegation, now: Duration) -> &mut Waiter {
-        let place = self.waiting.iter().position(|waiter| waiter.signer.key == signer.key);
+    fn place_of(&mut self, signer: &Delegation, now: Duration) -> &mut OwedTurn {
+        let place = self.waiting.iter().position(|owed| owed.signer.key == signer.key);
         let place = place.unwrap_or_else(|| {
-            self.waiting.push(Waiter { signer: signer.clone(), until: now + PATIENCE });
+            self.waiting.push(OwedTurn { signer: signer.clone(), until: now + PATIENCE });
             self.waiting.len() - 1
         });
         &mut self.waiting[place]

@@ -6,7 +6,7 @@
 //! are, byte for byte, those of the release that its level belongs to.
 
 use super::State;
-use super::floor_shares::Shares;
+use super::floor_shares::TakenByKeys;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -30,8 +30,8 @@ pub(crate) struct Level3 {
 /// What level 4 adds to the state.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Level4 {
-    pub(super) revocations: Shares,
-    pub(super) program_floors: Shares,
+    pub(super) revocations: TakenByKeys,
+    pub(super) program_floors: TakenByKeys,
 }
 
 impl State {

@@ -15,9 +15,9 @@ const BESIDE_A_NAME: usize = 8;
 
 /// How much of one room each key has taken.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Shares(BTreeMap<PublicKey, u64>);
+pub(crate) struct TakenByKeys(BTreeMap<PublicKey, u64>);
 
-impl Shares {
+impl TakenByKeys {
     /// Charges `signer` for `new`, if that is within its share of a `room` of which `used` is gone.
     fn take(&mut self, signer: &Delegation, new: usize, used: usize, room: usize) -> bool {
         let room = if signer.limits.is_some() { room - room / 4 } else { room };
