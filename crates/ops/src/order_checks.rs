@@ -55,7 +55,7 @@ pub(crate) fn stranded_by(action: &Action, view: &CellView) -> Option<(usize, St
 pub(crate) fn reason_to_wait(action: &Action, view: &CellView) -> Option<String> {
     (matches!(action, Action::Permit(_)) && !view.healthy).then(|| {
         let trouble = match seats_that(view, |seen| seen.state == SeatState::Down) {
-            down if down.is_empty() => "one is joining or falling behind".into(),
+            down if down.is_empty() => "one is joining or falling behind, or has a cut link".into(),
             down => format!("seats {down:?} are down"),
         };
         format!("a permit needs every voter healthy, and {trouble}")

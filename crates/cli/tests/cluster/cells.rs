@@ -90,11 +90,15 @@ impl TwoCells {
 
     /// Makes `trial.key`, which reaches only the volumes whose names start with `trial-`.
     fn limit_a_key(&self) {
-        let new = "signer new trial.key --serial 1 --volume-prefix trial- --order move,retire";
-        run(&mut self.operator(new)).ok();
+        self.limit_a_key_to("trial");
+    }
+
+    fn limit_a_key_to(&self, name: &str) {
+        let limits = format!("--volume-prefix {name}- --order move,retire");
+        run(&mut self.operator(&format!("signer new {name}.key --serial 1 {limits}"))).ok();
         for holder in 1..=2 {
             let key = self.mesh.local.keys().dir.join(format!("root-{holder}.key"));
-            let delegation = self.mesh.scratch("trial.key.delegation");
+            let delegation = self.mesh.scratch(&format!("{name}.key.delegation"));
             run(tallyguard().args(["root", "sign", "--yes", "--key"]).arg(key).arg(delegation))
                 .ok();
         }
@@ -363,4 +367,19 @@ fn a_limited_key_leaves_the_last_records_to_other_keys() {
     run(cells.move_all(0).args(trial_key)).fails(2, "nothing was moved");
     cells.sign(&["ledger"], &["--cell", first]);
     Program::start(&mut cells.kv("ledger")).booted().put("key", "value");
+}
+
+#[test]
+#[should_panic(expected = "crowded out")]
+fn known_issue_one_limited_keys_boots_use_up_the_records_of_another() {
+    let cells = TwoCells::start();
+    let cell = &cells.names[0];
+    ["trial", "paid"].into_iter().for_each(|name| cells.limit_a_key_to(name));
+    run(&mut cells.operator(&format!("order volume-limit 32 --cell {cell}"))).ok();
+    let boots = |volume: &str, key| {
+        cells.sign(&[volume], &["--cell", cell, "--signing-key", key]);
+        Program::start(&mut cells.kv(volume)).boot["error"] != "cell_full"
+    };
+    assert!((0..33).any(|number| !boots(&format!("trial-{number}"), "trial.key")));
+    assert!(boots("paid-1", "paid.key"), "a key that has made no volume is crowded out");
 }
