@@ -24,5 +24,5 @@ in `crates/cli/tests/cluster/recovery/disks.rs`.
 
 **Cost.** A recovery node tries up to 8 million frame numbers for each log, if its segments are full of old frames.
 
-**What cannot be told.** Damage to the very last frame looks like a torn write, and a copy without its last segments
-looks like a shorter log. The other logs of a majority cover both.
+**What cannot be told.** Damage to the very last frame looks like a torn write, and a copy that lacks both its live
+segment and the spare after it looks like a shorter log. The signers vouch for those. F24 has a missing or cut segment.

@@ -1,5 +1,6 @@
 //! Tells a log's end from a hole in it. Each frame is synced before the next is written, so no power
-//! cut leaves a frame that opens after one that does not.
+//! cut leaves a frame that opens after one that does not. And each segment is whole on the disk before
+//! it gets a frame, and before the next one is made.
 
 use super::blocks::BLOCK;
 use super::format::{CutShort, FileCipher, FoundFrame, FramePosition, LogKeys, NoFrame};
@@ -20,6 +21,20 @@ const MAX_MISSING: u64 = 1024;
 pub fn check_is_end(dir: &Dir, keys: &LogKeys, at: FramePosition) -> Result<(), CutShort> {
     let open = |number| SegmentFile::open(dir, keys, keys.name(LogFileKind::Segment, number));
     let (this, next) = (open(at.segment)?, open(at.segment + 1)?);
+    let files = LogFileName::list(dir).map_err(|why| CutShort::Io(next.name, why))?;
+    let is_later = |file: &LogFileName| {
+        *file == keys.name(LogFileKind::Segment, file.number) && file.number > next.name.number
+    };
+    let has_later = files.iter().any(is_later);
+    let has_begun =
+        |segment: &SegmentFile| segment.find(0, at.frame..=at.frame).map(|it| it.is_some());
+    if !this.is_whole()? && (at.offset > 0 || has_begun(&this)? || next.file.is_some() || has_later)
+    {
+        return Err(CutShort::Damaged(this.name));
+    }
+    if !next.is_whole()? && (has_begun(&next)? || has_later) {
+        return Err(CutShort::Damaged(next.name));
+    }
     if ends_at_a_restart(&this, &next, at)? {
         return Ok(());
     }
@@ -35,11 +50,6 @@ pub fn check_is_end(dir: &Dir, keys: &LogKeys, at: FramePosition) -> Result<(), 
             passed += 1;
         }
     }
-
-    let files = LogFileName::list(dir).map_err(|why| CutShort::Io(next.name, why))?;
-    let is_later = |file: &LogFileName| {
-        *file == keys.name(LogFileKind::Segment, file.number) && file.number > next.name.number
-    };
     let Some(later) = files.into_iter().filter(is_later).map(|file| file.number).min() else {
         return Ok(());
     };
@@ -91,6 +101,11 @@ impl SegmentFile {
             Err(NoFrame::Io(why)) => Err(CutShort::Io(self.name, why)),
             found => Ok(found.ok()),
         }
+    }
+
+    fn is_whole(&self) -> Result<bool, CutShort> {
+        let length = self.file.as_ref().map_or(Ok(0), |file| file.metadata().map(|it| it.len()));
+        Ok(length.map_err(|why| CutShort::Io(self.name, why))? >= SEGMENT_SIZE)
     }
 
     fn is_last(&self, found: FoundFrame, offset: u64) -> Result<bool, CutShort> {

@@ -114,7 +114,7 @@ pub enum CutShort {
     Content(#[from] Malformed),
     #[error("cannot read {0}: {1}")]
     Io(LogFileName, io::Error),
-    #[error("{0} is damaged or missing: a frame does not open, and a later one does")]
+    #[error("{0} is damaged, cut short or missing, though the log went on")]
     Damaged(LogFileName),
 }
 

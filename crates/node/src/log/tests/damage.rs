@@ -68,3 +68,32 @@ fn a_segment_that_cannot_be_opened_is_an_error_that_names_it() {
     let expected = log.keys.name(LogFileKind::Segment, 1);
     assert!(matches!(cut_short, Some(CutShort::Io(name, _)) if name == expected), "{cut_short:?}");
 }
+
+#[test]
+fn the_last_segment_is_damaged_if_it_is_missing_or_short() {
+    for (frames, segment) in [(3, 0), (9, 1)] {
+        for (length, kept) in [(None, 0), (Some(0), 0), (Some(LARGE_FRAME + 100), 1)] {
+            let mut log = Written::honest();
+            log.append(frames, LARGE);
+            while !log.path(LogFileKind::Segment, segment + 1).exists() {
+                std::thread::yield_now();
+            }
+            match length {
+                Some(length) => log.edit(LogFileKind::Segment, segment).set_len(length).unwrap(),
+                None => fs::remove_file(log.path(LogFileKind::Segment, segment)).unwrap(),
+            }
+            assert_eq!(log.read_damaged(), numbers(0..=7 * segment + kept));
+        }
+    }
+}
+
+#[test]
+fn a_segment_that_a_power_cut_left_half_made_is_no_damage() {
+    let mut log = Written::honest();
+    log.append(3, LARGE);
+    while !log.path(LogFileKind::Segment, 1).exists() {
+        std::thread::yield_now();
+    }
+    log.edit(LogFileKind::Segment, 1).set_len(100).unwrap();
+    assert_eq!(log.read(), numbers(0..=3));
+}
