@@ -14,6 +14,7 @@ use tallyguard_protocol::cell::GenesisRules;
 use tallyguard_protocol::founding::{Charter, VerifiedCharter};
 use tallyguard_protocol::ids::SeatId;
 
+pub(crate) const RULES: &str = "rules.json";
 const CHARTER: &str = "charter.json";
 /// How long one node may take over an offer or a charter.
 pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -47,7 +48,7 @@ impl Cell {
     }
 
     pub fn rules_path(&self) -> PathBuf {
-        self.dir.join("rules.json")
+        self.dir.join(RULES)
     }
 
     pub fn charter_path(&self) -> PathBuf {

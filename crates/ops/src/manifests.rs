@@ -143,7 +143,7 @@ pub fn sign_programs(
     let mut pins = BTreeMap::new();
     for &home in &homes {
         if let btree_map::Entry::Vacant(pin) = pins.entry(home) {
-            let born_in = mesh.cell_on(home.born_in.route())?.rules()?.origin();
+            let born_in = mesh.birthplace(home.born_in)?;
             let bootstrap_node = mesh.cell_on(home.kept_by.route())?;
             main_key::check_covers(&bootstrap_node, signer)?;
             pin.insert((born_in, bootstrap_node.charter()?.reference()));

@@ -6,17 +6,20 @@
 //!                   confirmation.json  refusal-KEY.json  floors/  receipts/  succession/
 //! ```
 
-use crate::cell::Cell;
+use crate::cell::{Cell, RULES};
 use crate::config::{Config, Name};
-use crate::document::{Document, create_dir, create_file, ensure_absent, exists};
+use crate::document::{
+    Document, create_dir, create_file, ensure_absent, exists, is_directory, list,
+};
 use crate::register::Register;
 use crate::{Invalid, floor_records, invalid, keys};
 use anyhow::Result;
+use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::authority::{Authority, Signer};
-use tallyguard_protocol::cell::check_roots;
-use tallyguard_protocol::ids::{PublicKey, Route, SeatId};
+use tallyguard_protocol::cell::{GenesisRules, Origin, check_roots};
+use tallyguard_protocol::ids::{Lineage, PublicKey, Route, SeatId};
 
 pub(crate) const CONFIG: &str = "tallyguard.toml";
 pub(crate) const AUTHORITY: &str = "authority.json";
@@ -105,6 +108,30 @@ impl MeshDir {
             }
         }
         Err(problem)
+    }
+
+    /// Each cell in which volumes may have been created, also one that has since been given up.
+    pub(crate) fn birthplaces(&self) -> Result<BTreeMap<Lineage, Origin>> {
+        let mut origins = BTreeMap::new();
+        for dir in list(&self.path.join(CELLS))? {
+            if is_directory(&dir)?
+                && let Some(rules) = GenesisRules::load_if_there(&dir.join(RULES))?
+                && rules.authority == self.authority
+            {
+                origins.insert(rules.lineage(), rules.origin());
+            }
+        }
+        Ok(origins)
+    }
+
+    /// What the manifest of a volume that was created in that cell must name.
+    pub fn birthplace(&self, lineage: Lineage) -> Result<Origin> {
+        self.birthplaces()?.remove(&lineage).ok_or_else(|| {
+            invalid!(
+                "no {CELLS}/NAME/{RULES} has the lineage {lineage:.16}, in which the volume was \
+                 created; put that file back, even if the cell is gone"
+            )
+        })
     }
 
     /// The seat on `machine`, in the cell of that name or in the only one where it has a seat.

@@ -187,7 +187,7 @@ pub(crate) fn check_all_held(
                 missing(volume.name.clone())
             ),
             VolumeState::Moved { .. } => {
-                let found = follow(mesh, (volume.born_in, &volume.name), lineage, timeout)?;
+                let found = follow(mesh, volume.id(), lineage, timeout)?;
                 sent_on.lock().expect("no holder panics").push((volume.name.clone(), found));
             }
             _ => {}
@@ -195,7 +195,9 @@ pub(crate) fn check_all_held(
         Ok(())
     })?;
     let sent_on = sent_on.into_inner().expect("no holder panics");
-    let Some((name, found)) = sent_on.first() else { return Ok(()) };
+    if sent_on.is_empty() {
+        return Ok(());
+    }
     Register::update(&mesh.path, |register| {
         for (name, Located { cell, sender, .. }) in &sent_on {
             let Some(mut entry) = register.get(name)? else { continue };
@@ -205,10 +207,13 @@ pub(crate) fn check_all_held(
         }
         Ok(())
     })?;
+    // A cell keeps its redirect for a volume that was retired further on.
+    let astray = sent_on.iter().find(|(_, it)| it.volume_state != VolumeState::Destroyed);
+    let Some((name, found)) = astray else { return Ok(()) };
     bail!(
-        "{}, and has sent it to cell {}, perhaps through others. The register now says so. Finish that with `order move \
-         --to {1}`, and then move it on. If that cell has lost it, see `tallyguard order resend \
-         --help`",
+        "{}, and has sent it to cell {}, perhaps through others. The register now says so. Finish \
+         that with `order move --to {1}`, and then move it on. If that cell has lost it, see \
+         `tallyguard order resend --help`",
         missing(name.clone()),
         found.cell.name
     )

@@ -48,16 +48,22 @@ pub fn check(
             }
         }
     }
-    if !hints.new || lineages.len() < 2 {
+    let birthplaces = mesh.birthplaces()?;
+    // Without --new, a directory of several cells refuses the names anyway.
+    if birthplaces.len() < 2 || (!hints.new && mesh.config.cells.len() > 1) {
         return Ok(Vec::new());
     }
+    let cells = mesh.founded_cells(None)?;
     // A second manifest for the same birthplace is for the same volume.
-    let chosen = hints.cell.map(|name| mesh.cell(Some(name))?.rules()).transpose()?;
-    let elsewhere = lineages.into_iter().filter(|&it| chosen.iter().all(|own| own.lineage() != it));
+    let chosen = match &mesh.founded_cells(hints.cell)?[..] {
+        [only] => Some(only.rules()?.lineage()),
+        _ => None,
+    };
+    let elsewhere = birthplaces.into_keys().filter(|&it| Some(it) != chosen);
     let born_in = |born_in: Lineage| {
         unlisted.iter().map(move |&name| MovingVolume { born_in, name: name.clone() })
     };
-    let (rivals, cells) = (Vec::from_iter(elsewhere.flat_map(born_in)), mesh.founded_cells(None)?);
+    let rivals = Vec::from_iter(elsewhere.flat_map(born_in));
     let doubts = in_parallel(&cells, |cell| check_cell(mesh, cell, &cells, &rivals));
     Ok(doubts.into_iter().collect::<Result<Vec<_>>>()?.concat())
 }
@@ -97,10 +103,16 @@ fn check_cell(
 }
 
 fn refuse(mesh: &MeshDir, MovingVolume { born_in, name }: &MovingVolume) -> Result<()> {
+    let (place, other_way) = match mesh.cell_on(born_in.route()) {
+        Ok(cell) => (
+            format!("cell {}", cell.name),
+            format!(", or sign that volume with --new --cell {}", cell.name),
+        ),
+        Err(_) => ("a cell that has been given up".into(), String::new()),
+    };
     Err(invalid!(
-        "the volume {name:?} is not new: it was created in cell {0}, and {REGISTER} lacks it, so \
+        "the volume {name:?} is not new: it was created in {place}, and {REGISTER} lacks it, so \
          this mesh directory is out of date. Merge a newer one in, with `tallyguard config merge \
-         --trust`, or sign that volume with --new --cell {0}",
-        mesh.cell_on(born_in.route())?.name
+         --trust`{other_way}"
     ))
 }

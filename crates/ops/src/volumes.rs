@@ -5,7 +5,7 @@ use crate::keys::check_name;
 use crate::leader::Leader;
 use crate::register::{Home, Register, RegisterEntry};
 use crate::waiting::in_parallel;
-use crate::{MeshDir, invalid, unavailable};
+use crate::{MeshDir, gaps, invalid, unavailable};
 use anyhow::Result;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,7 +22,6 @@ const MAX_HOPS: usize = 64;
 
 pub struct Located {
     pub id: VolumeId,
-    pub born_in: Lineage,
     pub cell: Cell,
     /// The cell whose move led to `cell`, if one was followed.
     pub sender: Option<Cell>,
@@ -31,41 +30,67 @@ pub struct Located {
     pub signed: FromCell<Inspection>,
 }
 
-/// Asks the cell that the register names, and follows any moves that the register has missed.
-pub fn locate(mesh: &MeshDir, name: &str, timeout: Duration) -> Result<Located> {
-    let home = match (Register::read(&mesh.path)?.get(name)?, mesh.cell(None)) {
-        (Some(entry), _) => entry.home,
+/// Where the register has the volume, or else the only cell.
+pub fn home(mesh: &MeshDir, name: &str) -> Result<Home> {
+    match (Register::read(&mesh.path)?.get(name)?, mesh.cell(None)) {
+        (Some(entry), _) => Ok(entry.home),
         (None, Ok(only)) => {
             let lineage = only.rules()?.lineage();
-            Home { born_in: lineage, kept_by: lineage }
+            Ok(Home { born_in: lineage, kept_by: lineage })
         }
-        (None, Err(_)) => return Err(unregistered(name)),
-    };
-    let mut found = follow(mesh, (home.born_in, name), home.kept_by, timeout)?;
-    let is_lost = found.volume_state == VolumeState::Unknown && found.sender.is_none();
-    if is_lost && home.kept_by != home.born_in {
-        // A volume in transit is known only to its old cell.
-        found = follow(mesh, (home.born_in, name), home.born_in, timeout)?;
+        (None, Err(_)) => Err(unregistered(name)),
     }
-    match (&found.sender, found.volume_state) {
-        (Some(sender), VolumeState::Unknown | VolumeState::Moved { .. }) => Err(unavailable!(
-            "volume {name:?} is in transit from cell {} to cell {}, and out of service; run its \
-             `order move` again. If that says it has arrived, see `tallyguard order resend --help`",
-            sender.name,
-            found.cell.name
-        )),
-        _ => Ok(found),
+}
+
+/// Asks the cell that the register names, and follows any moves that the register has missed.
+pub fn locate(mesh: &MeshDir, name: &str, timeout: Duration) -> Result<Located> {
+    let home = home(mesh, name)?;
+    let id = VolumeId::new(home.born_in, name);
+    let mut found = follow(mesh, id, home.kept_by, timeout)?;
+    if found.is_unheard_of() && home.kept_by != home.born_in {
+        // A volume in transit is known only to its old cell.
+        found = follow(mesh, id, home.born_in, timeout)?;
+    }
+    found.unless_in_transit(name)
+}
+
+/// For a volume that the register lacks. None if no cell has it.
+pub fn locate_by_id(mesh: &MeshDir, id: VolumeId, timeout: Duration) -> Result<Option<Located>> {
+    for cell in gaps::every_cell(mesh, None)? {
+        let found = follow(mesh, id, cell.rules()?.lineage(), timeout)?;
+        if !found.is_unheard_of() {
+            return found.unless_in_transit(&id.to_string()).map(Some);
+        }
+    }
+    Ok(None)
+}
+
+impl Located {
+    fn is_unheard_of(&self) -> bool {
+        self.volume_state == VolumeState::Unknown && self.sender.is_none()
+    }
+
+    fn unless_in_transit(self, name: &str) -> Result<Self> {
+        match (&self.sender, self.volume_state) {
+            (Some(sender), VolumeState::Unknown | VolumeState::Moved { .. }) => Err(unavailable!(
+                "volume {name:?} is in transit from cell {} to cell {}, and out of service; run \
+                 its `order move` again. If that says it has arrived, see `tallyguard order resend \
+                 --help`",
+                sender.name,
+                self.cell.name
+            )),
+            _ => Ok(self),
+        }
     }
 }
 
 /// Ends at the cell that has the volume, or that it is on its way to.
 pub(crate) fn follow(
     mesh: &MeshDir,
-    (born_in, name): (Lineage, &str),
+    id: VolumeId,
     from: Lineage,
     timeout: Duration,
 ) -> Result<Located> {
-    let id = VolumeId::new(born_in, name);
     let (mut cell, mut sender, mut moves_seen) = (mesh.cell_on(from.route())?, None, 0);
     for _ in 0..MAX_HOPS {
         let signed = Leader::of(cell.clone(), timeout)?.inspect(id)?;
@@ -75,7 +100,7 @@ pub(crate) fn follow(
                 sender = Some(std::mem::replace(&mut cell, mesh.cell_on(to.route)?));
                 moves_seen = moves;
             }
-            volume_state => return Ok(Located { id, born_in, cell, sender, volume_state, signed }),
+            volume_state => return Ok(Located { id, cell, sender, volume_state, signed }),
         }
     }
     Err(unavailable!(

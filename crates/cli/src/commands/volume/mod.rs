@@ -68,7 +68,10 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         Verb::Inspect { name } => {
             let registered = Names::read(&mesh)?.find_volume(&name)?;
             let name = registered.as_ref().unwrap_or(&name);
-            let found = volumes::locate(&mesh, name, timeout)?;
+            let id = name.parse().ok().filter(|_| registered.is_none());
+            let by_id = id.map(|id| volumes::locate_by_id(&mesh, id, timeout)).transpose()?;
+            let found =
+                by_id.flatten().map_or_else(|| volumes::locate(&mesh, name, timeout), Ok)?;
             if registered.is_none() && found.volume_state == VolumeState::Unknown {
                 say(format_args!("warning: this mesh directory has no volume {name:?} either"));
             }
@@ -153,7 +156,7 @@ fn verifier(mesh: &MeshDir, args: &Verify, timeout: Duration) -> anyhow::Result<
         VolumeState::Live(record) => record.security_version,
         _ => release.security_version,
     };
-    let born_in = mesh.cell_on(found.born_in.route())?.rules()?.origin();
+    let born_in = mesh.birthplace(volumes::home(mesh, &args.name)?.born_in)?;
     let release = Release { security_version, ..release };
     Ok(signer.sign(release.manifest(&args.name, born_in, found.cell.charter()?.reference())))
 }

@@ -135,6 +135,20 @@ fn a_move_that_was_cut_off_is_not_reported_as_undone() {
 }
 
 #[test]
+fn a_move_may_name_a_volume_that_was_retired_two_cells_further_on() {
+    let mesh = crate::support::Local::start(|options| {
+        options.cells = vec![tallyguard_ops::local::CellPlan::new(3, 0); 3];
+    });
+    mesh.sign_volume(&["--new", "--cell=main"]);
+    for order in ["move --to cell1", "move --to cell2", "retire --yes"] {
+        mesh.operator(&format!("order {order} --volume v")).ok();
+    }
+    for _first_and_repeated in 0..2 {
+        mesh.operator("order move --to main --volume v").ok();
+    }
+}
+
+#[test]
 fn a_plan_is_void_once_a_machine_that_offered_has_been_revoked() {
     let mesh = three_nodes();
     mesh.kv("v", &mesh.scratch("v")).booted().put("key", "value");

@@ -84,6 +84,37 @@ fn a_name_that_a_cell_holds_is_not_new_whatever_the_register_says() {
 }
 
 #[test]
+fn a_volume_that_the_register_lacks_is_inspected_by_its_id() {
+    let mut operator = set_up();
+    add_a_cell(&mut operator);
+    operator.shell(&format!("cp -r mesh old; sign --new --cell second; {PUT}"));
+    let seen = operator.shell("tallyguard volume inspect logins --json");
+    let id = serde_json::from_str::<serde_json::Value>(&seen).unwrap()["id"].clone();
+    let seen = operator.shell(&format!("tallyguard volume inspect {id} {OLD}"));
+    assert_says(&seen, &["is live in cell second"]);
+}
+
+#[test]
+fn a_volume_outlives_the_cell_that_it_was_created_in() {
+    let mut operator = set_up();
+    operator.shell("cp -r mesh old");
+    add_a_cell(&mut operator);
+    operator.shell(&format!(
+        "sign --new --cell second; {PUT}; tallyguard order move --volume logins --to main
+        for n in 11 12 13; do stop node-$n node; done; cp old/tallyguard.toml mesh"
+    ));
+    fails(&mut operator, "tallyguard volume list", 2, "but its rules.json");
+    operator.shell("find mesh/cells/second -mindepth 1 ! -name rules.json -delete");
+    let refusal = operator.shell("tallyguard volume list 2>&1 || true");
+    operator.shell(&format!("touch {}", refusal.split_once("the empty file").unwrap().1));
+    operator.shell(&format!(
+        "sign; {PUT}; tallyguard volume verify logins --machine host-1 --disk host-1/logins
+        cp -r mesh/gone-* mesh/cells old"
+    ));
+    fails(&mut operator, &format!("sign {OLD}"), 2, "a cell that has been given up");
+}
+
+#[test]
 #[should_panic(expected = "two birthplaces")]
 fn known_issue_a_name_that_has_not_booted_is_taken_for_new_from_an_old_register() {
     let mut operator = set_up();
