@@ -92,8 +92,8 @@ impl Message {
             | Self::Submit(_)
             | Self::WantTips
             | Self::Tips(_) => 1,
-            Self::HeartbeatAndLinks(..)
-            | Self::WantOutline(_)
+            Self::HeartbeatAndLinks(_, links) => links.level(),
+            Self::WantOutline(_)
             | Self::SnapshotOutline(_)
             | Self::SnapshotHints(_)
             | Self::SnapshotPatch(_)
@@ -108,6 +108,21 @@ impl Message {
 }
 
 impl PeerMessage {
+    /// The level that a node must read to decode it.
+    pub fn level(&self) -> u8 {
+        self.0.level()
+    }
+
+    /// A host can tell these by their timing. Tests let nothing else through.
+    pub fn is_heartbeat(&self) -> bool {
+        matches!(self.0, Message::Heartbeat(_) | Message::HeartbeatAndLinks(..))
+    }
+
+    /// It keeps a follower from campaigning, and brings it no entry.
+    pub fn is_raft_without_entries(&self) -> bool {
+        matches!(&self.0, Message::Raft(it) if it.entries.is_empty())
+    }
+
     /// It goes round the leader's own links. Tests drop these to keep a voter behind.
     pub fn is_peer_help(&self) -> bool {
         matches!(self.0, Message::Committed(_) | Message::LateSubmission(_))

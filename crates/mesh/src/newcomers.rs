@@ -31,6 +31,21 @@ pub(crate) enum Opinion {
     /// It has caught up, and its seat has no healthy voter.
     IsReady(Holder),
     IsUseless(Holder),
+    /// A voter that should give its vote to a spare.
+    Fails(MemberId),
+}
+
+impl Opinion {
+    /// The level from which a spare needs a majority's [`Self::Fails`].
+    pub const FAILS_LEVEL: u8 = 4;
+
+    /// The level that a node must read to decode it.
+    pub fn level(&self) -> u8 {
+        match self {
+            Self::Asks { .. } | Self::IsReady(_) | Self::IsUseless(_) => 3,
+            Self::Fails(_) => Self::FAILS_LEVEL,
+        }
+    }
 }
 
 pub(crate) struct Newcomers<'a> {
