@@ -16,9 +16,14 @@ pub struct Args {
     /// The file that enrolling this machine wrote.
     #[arg(long, value_name = "FILE", env = "TALLYGUARD_SECRETS")]
     secrets: PathBuf,
+    // Gains keeping a retired key from the sealing keys; nothing to measure. Off, since a platform
+    // cannot know the serial. Set it once you have retired a key. See
+    // journal/reading-the-manual.md.
     /// Launch nothing that a signing key with a lower serial signed.
     #[arg(long, value_name = "SERIAL", env = "TALLYGUARD_SIGNER_FLOOR", default_value_t = 0)]
     signer_floor: u32,
+    // Gains leaving no process behind; nothing to measure. Off, since restarting three platforms
+    // then closed a cell. Turn it on only for throwaway meshes. See journal/platform-restart.md.
     /// Kill every enclave when the platform ends. `dev` stops in this way, like a power cut.
     #[arg(long, hide = true)]
     kill_enclaves_on_exit: bool,

@@ -68,6 +68,8 @@ enum BenchVerb {
     Merge {
         #[arg(required = true)]
         parts: Vec<PathBuf>,
+        // Gains a report from a run that lost a machine; nothing to measure. Off, since the missing
+        // parts go unchecked. Turn it on only to look at such a run. It has no journal entry.
         /// Report even if some parts are missing.
         #[arg(long)]
         partial: bool,
@@ -91,6 +93,8 @@ struct MachineArgs {
     /// Multiply every count of programs and hosts, and every rate.
     #[arg(long, value_name = "F", default_value = "1")]
     scale: f64,
+    // `none` gains load: twelve machines offered 4,000,000 writes a second. It is not the default,
+    // since it runs no real volume. Use it to saturate a cell. See journal/two-million.md.
     /// Whether the hosts' disks are modelled in memory, or real. With none, programs are only
     /// sessions, which costs far less.
     #[arg(long, value_name = "modelled|real|none", default_value = "modelled")]
@@ -104,9 +108,13 @@ struct MachineArgs {
     /// Leave the run's files in that folder, the nodes' logs among them.
     #[arg(long)]
     keep: bool,
+    // Gains each sync's time beside the history; its cost was not measured. Off, since it records
+    // every sync. Turn it on to trace an ack to its sync. See journal/acks-behind-sync.md.
     /// Have each node note when it synced what, on the history's clock.
     #[arg(long, requires = "keep")]
     trace_syncs: bool,
+    // Gains where the slow writes waited. Off, since it costs CPU: one such run had a p99 of 12.4
+    // ms, between two of about 10. Turn it on to explain a tail. See journal/benchmark-fleet.md.
     /// Report where the slowest writes spent their time. This costs relays and nodes some CPU.
     #[arg(long)]
     breakdown: bool,

@@ -29,9 +29,15 @@ enum Verb {
         /// 3, 5 or 7. That many seats vote, from the top of the list, and the rest are spares.
         #[arg(long, default_value_t = 5, value_name = "COUNT")]
         voters: u8,
+        // Gains a cell whose promises have no exception; nothing to measure. Off, since one power
+        // cut would then lose every volume. Turn it on where that loss beats any rollback. See
+        // journal/recovery.md.
         /// If a majority ever restarts at once, the cell and its volumes are then lost for good.
         #[arg(long)]
         forbid_recovery: bool,
+        // Gains shutting every old release out at a recovery; that gain was not measured. Off,
+        // since 40,000 manifests then had to be signed and shipped before programs came back. Turn
+        // it on for a small fleet that wants this. See journal/following.md.
         /// After a recovery, programs refuse the cell until they have been signed for it again.
         #[arg(long, conflicts_with = "forbid_recovery")]
         require_resigning: bool,

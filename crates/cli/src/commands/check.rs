@@ -11,6 +11,8 @@ pub struct Args {
     /// JSON lines, one for each call. Several files are read as one.
     #[arg(required = true)]
     history: Vec<PathBuf>,
+    // Gains the checks of progress; nothing to measure. Off, since a history does not show whether
+    // faults remained. Turn it on if none did. See journal/independent-check.md.
     /// The run ended with every fault undone, so each volume's last boot must have succeeded.
     #[arg(long)]
     healed: bool,

@@ -31,6 +31,8 @@ enum Verb {
     /// It takes the charters that were signed and activated, and asks before it takes new floors.
     Merge {
         copy: PathBuf,
+        // Gains a whole merge; nothing to measure. Off, since a host could forge those files. Turn
+        // it on for a colleague's copy. See journal/bugs/A19-the-merge-believed-a-host.md.
         /// No host can have written to the copy, so also take its machines, cells and register.
         #[arg(long)]
         trust: bool,

@@ -21,6 +21,8 @@ pub struct Args {
     #[arg(long, default_value_t = 5)]
     #[arg(value_parser = clap::value_parser!(u8).range(3..=MAX_SEATS as i64))]
     nodes: u8,
+    // Gains seeing a cell degrade and close; nothing to measure. Off, since real nodes are
+    // restarted. Turn it on to rehearse failures. It has no journal entry.
     /// Leave a node that dies dead.
     #[arg(long)]
     no_restart: bool,

@@ -48,9 +48,14 @@ enum Verb {
         name: String,
         #[command(flatten)]
         volumes: VolumesArg,
+        // Gains signing names that the register lacks; nothing to measure. Off, since an old
+        // register would give a used name an empty volume. Turn it on to create volumes. See
+        // journal/volume-register.md.
         /// Some of the volumes have never had a manifest. A mesh of several cells needs to be told.
         #[arg(long)]
         new: bool,
+        // Gains a second program for a volume; nothing to measure. Off, so that a wrong name is
+        // caught at signing. Turn it on for a checker of your own. See journal/shutting-out.md.
         /// The program only verifies disks and never claims, so the volumes may be another's.
         #[arg(long)]
         verifier: bool,

@@ -19,6 +19,8 @@ pub struct Args {
     /// Gateways that lead to every other cell, with commas between.
     #[arg(long = "gateway", value_name = "ADDRESSES", value_delimiter = ',')]
     gateways: Vec<String>,
+    // Gains probes and figures; its cost was not measured. Off, since it opens a port that takes no
+    // credentials. Turn it on wherever relays are monitored. It has no journal entry.
     /// Where to serve /metrics, /livez and /readyz, as host:port.
     #[arg(long, value_name = "ADDRESS", env = "TALLYGUARD_METRICS")]
     metrics: Option<String>,

@@ -11,6 +11,9 @@ pub struct Args {
     /// From A up to but not including B, or a single seed.
     #[arg(long, value_name = "A..B", value_parser = parse_seeds, default_value = "0..1000")]
     seeds: Range<u64>,
+    // Gains the code for large cells, where seed 17977 found a lost event. Off, since it does not
+    // play the shipped sizes. Turn it on for a second sweep before a release. See
+    // journal/dormant-records.md.
     /// Shrink every size limit, so that a few volumes reach the code for large and busy cells.
     #[arg(long)]
     shrunk: bool,

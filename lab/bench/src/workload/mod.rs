@@ -54,8 +54,12 @@ pub struct Fleet {
     pub hosts: usize,
     pub keys_per_volume: u32,
     pub value_bytes: [usize; 2],
+    // Gains reads that find their keys; not measured. Off, since it lengthens the start. Turn it on
+    // for a workload of reads. It has no journal entry.
     #[serde(default)]
     pub prefill: bool,
+    // Gains hosts that each use one cell; not measured. Off, since real volumes are spread over the
+    // cells. Turn it on to tell cells' faults apart by host. It has no journal entry.
     #[serde(default)]
     pub one_cell_per_host: bool,
     #[serde(default = "default_timeout")]

@@ -19,9 +19,13 @@ pub struct PlanArgs {
     /// told. Repeat it for more.
     #[arg(long, value_name = "SEAT")]
     pub without: Vec<SeatId>,
+    // Gains a recovery that the holders' records cannot allow; nothing to measure. Off, since only
+    // those records rule out a fork. Turn it on when they are lost. See journal/succession.md.
     /// Too few holders have their records, so the signers vouch that there is no rival successor.
     #[arg(long)]
     pub waiver: bool,
+    // Gains a plan where there would be none; nothing to measure. Off, since it can roll volumes
+    // back. Turn it on once no sound copy can be had. See journal/bugs/A08-log-cut-short.md.
     /// Plan from the first part of a damaged log, though acked writes may be lost. The roots are told.
     #[arg(long)]
     pub accept_damage: bool,
