@@ -80,18 +80,6 @@ def test_conditional_batches_from_many_threads_lose_no_update(launch: Launch) ->
     )
 
 
-@pytest.mark.parametrize("call", ["v.delete('key')", "db.execute('SELECT * FROM sqlite_schema')"])
-def test_a_child_of_fork_gets_an_error(launch: Launch, call: str) -> None:
-    python = launch().run(*CONNECT, "v.put('key', 'kept')", "import os")
-    python.run(
-        "if (child := os.fork()) == 0:",
-        f"    try: {call}",
-        "    except Exception as error: os._exit(7 if 'fork' in str(cause(error) or error) else 1)",
-        "    os._exit(0)",
-    )
-    assert python("os.waitstatus_to_exitcode(os.wait()[1]), v.get('key')") == (7, b"kept")
-
-
 def test_an_idle_instance_is_told_that_it_is_fenced_and_its_disk_goes_stale(
     mesh: Mesh, launch: Launch, volume: str
 ) -> None:

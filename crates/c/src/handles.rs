@@ -3,29 +3,16 @@
 use crate::memory::bad_argument;
 use std::any::Any;
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use tallyguard_sdk::Error;
+use tallyguard_sdk::{Error, check_process};
 
 static TABLE: Mutex<BTreeMap<usize, Arc<dyn Any + Send + Sync>>> = Mutex::new(BTreeMap::new());
 static ISSUED: AtomicUsize = AtomicUsize::new(0);
-/// The process that the handles belong to, or zero.
-static PROCESS: AtomicU32 = AtomicU32::new(0);
 
 /// What C may hold a handle to.
 pub(crate) trait Object: Any + Send + Sync {
     const WHAT: &str;
-}
-
-/// A child of `fork` has none of the volume's threads, and may have any lock in a held state.
-pub(crate) fn check_process() -> Result<(), Error> {
-    let this = std::process::id();
-    match PROCESS.compare_exchange(0, this, Ordering::Relaxed, Ordering::Relaxed) {
-        Err(first) if first != this => {
-            Err(bad_argument("a child of fork() cannot use the volume of its parent"))
-        }
-        _ => Ok(()),
-    }
 }
 
 /// A panic has been reported to the caller already, and is no reason to fail every later call.

@@ -1,13 +1,13 @@
 //! What the platform hands to this launch. It is collected once, by whichever call needs it first.
 
 use crate::error::{report, tg_code, tg_error};
-use crate::handles::{check_process, lock};
+use crate::handles::lock;
 use crate::memory::{place, text, tg_bytes};
 use std::collections::BTreeMap;
 use std::ffi::c_char;
 use std::sync::Mutex;
 use tallyguard_sdk::enclave::Enclave;
-use tallyguard_sdk::{Error, HostSettings};
+use tallyguard_sdk::{Error, HostSettings, check_process};
 
 struct EnteredEnclave {
     /// Copied out, because opening the volume uses the enclave up.

@@ -11,9 +11,11 @@
 
 pub mod channel;
 mod dir;
+mod process;
 pub mod stand_in;
 
 pub use dir::{Dir, DirLock, DirSync, FileId};
+pub use process::is_launched_process;
 pub use stand_in::StandIn;
 
 use tallyguard_protocol::token::Credentials;
@@ -27,7 +29,7 @@ pub type DefaultPlatform = stand_in::StandIn;
 /// `docs/understand/porting.md` explains.
 pub trait Platform {
     /// Collects this launch's credentials. Call it once, from the main thread, before anything
-    /// reads standard input.
+    /// reads standard input. It must call [`is_launched_process`], which binds them to this process.
     fn enter(self) -> Result<Enclave, NotAttested>;
 }
 

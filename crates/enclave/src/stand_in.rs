@@ -4,7 +4,7 @@
 //! shields itself and says [`Shielded`]. Only then does the platform send the [`Handover`], with
 //! the directory and the real standard input attached.
 
-use crate::{Dir, Enclave, NotAttested, Platform, channel};
+use crate::{Dir, Enclave, NotAttested, Platform, channel, is_launched_process};
 use rustix::process::{
     DumpableBehavior, Resource, Rlimit, Signal, getpid, kill_process, set_dumpable_behavior,
     set_parent_process_death_signal, setrlimit,
@@ -30,6 +30,9 @@ pub struct Handover {
 
 impl Platform for StandIn {
     fn enter(self) -> Result<Enclave, NotAttested> {
+        if !is_launched_process() {
+            return Err(NotAttested::EnteredBefore);
+        }
         // After the handover, standard input is the host's again, and must be left alone.
         static HAS_ENTERED: Mutex<bool> = Mutex::new(false);
         let mut has_entered = HAS_ENTERED.lock().unwrap_or_else(PoisonError::into_inner);

@@ -4,6 +4,7 @@ use crate::Error;
 use crate::driver::Driver;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll};
 
 /// The future of [`Volume::ended`](crate::Volume::ended). It resolves to the error that ended the instance.
@@ -19,11 +20,9 @@ pub struct Ending {
 
 impl Ending {
     pub(crate) fn new(driver: &Arc<Driver>) -> Self {
-        Self {
-            driver: driver.clone(),
-            watcher: driver.step(|state| state.new_watcher()),
-            asks: true,
-        }
+        static WATCHERS: AtomicU64 = AtomicU64::new(0);
+        let watcher = WATCHERS.fetch_add(1, Ordering::Relaxed);
+        Self { driver: driver.clone(), watcher, asks: true }
     }
 
     /// Sends nothing while the instance is idle. It still learns of a recovery from its relay, but
@@ -43,16 +42,17 @@ impl Future for Ending {
     type Output = Error;
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Error> {
-        self.driver.step(|state| {
+        let serving = self.driver.step(|state| {
             state.set_watcher(self.watcher, Some((context.waker().clone(), self.asks)));
-            state.instance.ended().cloned().map_or(Poll::Pending, Poll::Ready)
-        })
+            state.instance.ended().cloned().map_or(Ok(()), Err)
+        });
+        serving.err().map_or(Poll::Pending, Poll::Ready)
     }
 }
 
 impl Drop for Ending {
     fn drop(&mut self) {
-        self.driver.step(|state| state.set_watcher(self.watcher, None));
+        self.driver.tell(|state| state.set_watcher(self.watcher, None));
     }
 }
 

@@ -69,6 +69,10 @@ pub enum Error {
     /// Mend the caller, which has used the volume after closing it.
     #[error("the volume is closed")]
     Closed,
+    /// Mend the caller, and launch again. The volume refused a write whose future was dropped unseen.
+    /// This instance has ended, since any later success would say that the write was acked.
+    #[error("a write was refused and its result was dropped unseen, so this instance has ended")]
+    DroppedWrite,
     /// Mend the caller or the host's settings, and launch again. No volume was opened.
     #[error("{0}")]
     BadLaunch(String),
@@ -147,7 +151,7 @@ pub enum Code {
     Io,
     /// [`Error::TooLarge`] or [`Error::TooManyFiles`].
     TooLarge,
-    /// [`Error::BadRequest`], [`Error::Closed`] or [`Error::BadLaunch`].
+    /// [`Error::BadRequest`], [`Error::Closed`], [`Error::DroppedWrite`] or [`Error::BadLaunch`].
     BadRequest,
     /// [`Error::Unavailable`].
     Unavailable,
@@ -190,7 +194,9 @@ impl Error {
             Self::Fenced => Code::Fenced,
             Self::Alarm { reason, .. } => (*reason).into(),
             Self::TooLarge { .. } | Self::TooManyFiles { .. } => Code::TooLarge,
-            Self::BadRequest(_) | Self::Closed | Self::BadLaunch(_) => Code::BadRequest,
+            Self::BadRequest(_) | Self::Closed | Self::DroppedWrite | Self::BadLaunch(_) => {
+                Code::BadRequest
+            }
             Self::Io(_) => Code::Io,
         }
     }

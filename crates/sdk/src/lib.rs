@@ -43,6 +43,7 @@ pub mod limits;
 mod options;
 mod os;
 mod pending;
+mod process;
 mod recovery_watch;
 mod scan;
 mod store;
@@ -50,6 +51,7 @@ mod store;
 pub mod testbed;
 mod transaction;
 mod unlocked;
+mod unseen;
 mod volume;
 mod wiped;
 
@@ -66,6 +68,7 @@ pub use os::{
     setting, verify_in, with_signals_blocked,
 };
 pub use pending::Pending;
+pub use process::check_process;
 pub use scan::{KeyRange, ScanPage};
 pub use transaction::{Committed, Transaction, View};
 pub use unlocked::UnlockedTransaction;
@@ -73,6 +76,7 @@ pub use volume::{Pairs, Volume, verify};
 
 /// What a program gets from the machine that it runs on.
 pub mod enclave {
+    pub use tallyguard_enclave::is_launched_process;
     pub use tallyguard_enclave::{DefaultPlatform, Dir, Enclave, NotAttested, Platform, StandIn};
 }
 

@@ -2,6 +2,7 @@
 
 use crate::driver::Driver;
 use crate::instance::{CallKind, Ticket};
+use crate::unseen::UnseenRefusal;
 use crate::{Attestation, Error, Proof};
 use std::pin::Pin;
 use std::sync::Arc;
@@ -12,13 +13,15 @@ use tallyguard_protocol::token::{Credentials, EnclaveSigned};
 ///
 /// The call was made when the method returned, so calls take effect in the order in which they
 /// were made, however their futures are polled. Dropping this cancels nothing: a write goes on,
-/// and is in doubt until a later call succeeds.
+/// and is in doubt until a later call succeeds. If the volume refuses a write that is dropped
+/// unseen, no later call does: see [`Error::DroppedWrite`].
 #[must_use = "a write is not saved, and a read is not true, until this resolves to Ok"]
 pub struct Pending<T, E = Error> {
     /// None if the call was turned away.
     call: Option<(Arc<Driver>, Ticket)>,
     result: Option<Result<T, E>>,
     stamp: fn(&mut T, u64),
+    refusal: Option<UnseenRefusal>,
 }
 
 impl<T, E: From<Error>> Pending<T, E> {
@@ -32,7 +35,22 @@ impl<T, E: From<Error>> Pending<T, E> {
             Ok((result, ticket)) => (Some((driver.clone(), ticket)), result),
             Err(error) => (None, Err(error.into())),
         };
-        Self { call, result: Some(result), stamp }
+        Self { call, result: Some(result), stamp, refusal: None }
+    }
+
+    /// Like [`Self::new`]. If the result is an error, `is_declined` says that it is the body's own.
+    pub(crate) fn write(
+        driver: &Arc<Driver>,
+        taken: Result<(Result<T, E>, Ticket), Error>,
+        is_declined: bool,
+        stamp: fn(&mut T, u64),
+    ) -> Self {
+        let is_refused = match &taken {
+            Ok((result, _)) => result.is_err() && !is_declined,
+            Err(error) => !error.is_fatal(),
+        };
+        let refusal = is_refused.then(|| UnseenRefusal::new(driver));
+        Self { refusal, ..Self::new(driver, taken, stamp) }
     }
 
     /// Blocks this thread until the call ends.
@@ -48,14 +66,23 @@ impl<T> Pending<T> {
     /// Converts a read's result now, outside the volume's lock.
     pub(crate) fn map<U>(self, convert: impl FnOnce(T) -> U) -> Pending<U> {
         let result = self.result.map(|result| result.map(convert));
-        Pending { call: self.call, result, stamp: |_, _| () }
+        Pending { call: self.call, result, stamp: |_, _| (), refusal: None }
     }
 }
 
 impl Pending<u64> {
     /// A call that resolves to its counter.
-    pub(crate) fn counter(driver: &Arc<Driver>, taken: Result<Ticket, Error>) -> Self {
-        Self::new(driver, taken.map(|ticket| (Ok(0), ticket)), |result, counter| *result = counter)
+    pub(crate) fn counter(
+        driver: &Arc<Driver>,
+        taken: Result<Ticket, Error>,
+        kind: CallKind,
+    ) -> Self {
+        let (taken, stamp) =
+            (taken.map(|ticket| (Ok(0), ticket)), |it: &mut _, counter| *it = counter);
+        match kind {
+            CallKind::Write => Self::write(driver, taken, false, stamp),
+            _ => Self::new(driver, taken, stamp),
+        }
     }
 }
 
@@ -65,10 +92,15 @@ impl<T, E: From<Error>> Future for Pending<T, E> {
     type Output = Result<T, E>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let counter = match &self.call {
-            Some((driver, ticket)) => ready!(driver.poll_call(*ticket, context.waker()))?,
-            None => 0,
+        let outcome = match &self.call {
+            Some((driver, ticket)) => ready!(driver.poll_call(*ticket, context.waker())),
+            None => Ok(0),
         };
+        if outcome.is_err() || self.refusal.is_some() {
+            UnseenRefusal::note_failure_given();
+            self.refusal = None;
+        }
+        let counter = outcome?;
         let mut result = self.result.take().expect("a call is not polled after it has ended");
         if let Ok(value) = &mut result {
             (self.stamp)(value, counter);
@@ -80,7 +112,7 @@ impl<T, E: From<Error>> Future for Pending<T, E> {
 impl Driver {
     /// Makes a call that needs nothing of the storage.
     pub fn call(self: &Arc<Self>, kind: CallKind) -> Pending<u64> {
-        Pending::counter(self, self.step(|state| state.instance.take_call(kind)))
+        Pending::counter(self, self.step(|state| state.instance.take_call(kind)), kind)
     }
 
     pub fn attest(self: &Arc<Self>, challenge: Vec<u8>) -> Pending<EnclaveSigned<Attestation>> {

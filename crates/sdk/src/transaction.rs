@@ -19,7 +19,11 @@ pub struct Transaction<'a>(View<'a>);
 
 /// The writes of one transaction, the last for each key.
 #[derive(Default)]
-pub(crate) struct Changes(BTreeMap<Vec<u8>, Option<Wiped>>);
+pub(crate) struct Changes {
+    writes: BTreeMap<Vec<u8>, Option<Wiped>>,
+    /// One was over a limit.
+    pub has_refusal: bool,
+}
 
 /// What a transaction returned, and the counter of the state that it left.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -35,7 +39,7 @@ impl Changes {
         &'a self,
         key: &[u8],
     ) -> impl Iterator<Item = KeyChange<'a>> + Clone + use<'a> {
-        let range = self.0.range::<[u8], _>((Bound::Included(key), Bound::Unbounded));
+        let range = self.writes.range::<[u8], _>((Bound::Included(key), Bound::Unbounded));
         range.map(|(key, value)| KeyChange { key, value: value.as_ref().map(|value| &value[..]) })
     }
 
@@ -45,19 +49,19 @@ impl Changes {
 
     /// Each value is freed as soon as the store has it, so that the next can use its memory.
     pub fn apply_to(self, store: &mut Store) {
-        for (key, value) in self.0 {
+        for (key, value) in self.writes {
             store.apply(KeyChange { key: &key, value: value.as_ref().map(|it| &it[..]) });
         }
     }
 
     /// The write to `key`, if there is one.
     pub fn get<'a>(&'a self, key: &'a [u8]) -> Option<KeyChange<'a>> {
-        self.0.get(key).map(|value| KeyChange { key, value: value.as_ref().map(|it| &it[..]) })
+        self.writes.get(key).map(|value| KeyChange { key, value: value.as_ref().map(|it| &it[..]) })
     }
 
     pub fn set(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), Error> {
-        limits::check_entry(key, value)?;
-        self.0.insert(key.to_vec(), value.map(|value| Wiped(value.to_vec())));
+        limits::check_entry(key, value).inspect_err(|_| self.has_refusal = true)?;
+        self.writes.insert(key.to_vec(), value.map(|value| Wiped(value.to_vec())));
         Ok(())
     }
 }
@@ -69,7 +73,7 @@ impl<'a> View<'a> {
 
     /// The value of `key`, if it has one.
     pub fn get(&self, key: impl AsRef<[u8]>) -> Option<&[u8]> {
-        match self.changes.0.get(key.as_ref()) {
+        match self.changes.writes.get(key.as_ref()) {
             Some(changed) => changed.as_ref().map(|value| &value[..]),
             None => self.store.get(key.as_ref()),
         }
@@ -109,7 +113,7 @@ impl<'a> Transaction<'a> {
     pub fn put_owned(&mut self, key: &[u8], value: Vec<u8>) -> Result<(), Error> {
         let value = Wiped(value);
         limits::check_entry(key, Some(&value))?;
-        self.0.changes.0.insert(key.to_vec(), Some(value));
+        self.0.changes.writes.insert(key.to_vec(), Some(value));
         Ok(())
     }
 
@@ -123,6 +127,10 @@ impl<'a> Transaction<'a> {
 
     pub(crate) fn set(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), Error> {
         self.0.changes.set(key, value)
+    }
+
+    pub(crate) fn has_refusal(&self) -> bool {
+        self.0.changes.has_refusal
     }
 
     /// Takes writes that were gathered elsewhere, in place of its own.

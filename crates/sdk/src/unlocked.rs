@@ -22,7 +22,7 @@ pub struct UnlockedTransaction<'a> {
 
 impl<'a> UnlockedTransaction<'a> {
     pub(crate) fn begin(driver: &'a Arc<Driver>) -> Result<Self, Error> {
-        let _turn = driver.turn.take()?;
+        let _turn = driver.take_turn()?;
         Ok(Self { driver, changes: Changes::default(), read: Vec::new(), _turn })
     }
 
@@ -38,7 +38,7 @@ impl<'a> UnlockedTransaction<'a> {
             Some(change) => Some(StorePage::of(change)),
             None => {
                 let share = |view: &View<'_>| view.store.pages_from(key).first().cloned();
-                self.driver.lock().instance.read_unconfirmed(share)?
+                self.driver.lock()?.instance.read_unconfirmed(share)?
             }
         };
         Ok(page.and_then(|page| self.read.push_mut(page).get(key)))
@@ -63,6 +63,10 @@ impl<'a> UnlockedTransaction<'a> {
     /// Takes back every write so far.
     pub fn drop_writes(&mut self) {
         self.changes = Changes::default();
+    }
+
+    pub(crate) fn has_refusal(&self) -> bool {
+        self.changes.has_refusal
     }
 
     /// Ends as [`crate::instance::Instance::transact`] does for a body that returned `result`.

@@ -10,7 +10,6 @@ use tallyguard_sdk::{Error, Volume};
 
 pub struct Namespace {
     pub volume: Volume,
-    process: u32,
     open: Mutex<HashMap<Vec<u8>, Weak<SharedDatabase>>>,
 }
 
@@ -23,14 +22,12 @@ impl Namespace {
             // Later writes are ordered after it. If it fails, that database's next writer tries again.
             drop(volume.transact_reserved(|tx| keys.delete_uncommitted(tx, header)));
         }
-        Self { volume, process: std::process::id(), open: Mutex::default() }
+        Self { volume, open: Mutex::default() }
     }
 
-    /// A child of `fork` would wait for threads that it lacks, and repeat its parent's requests.
+    /// The VFS has locks of its own, which a child of `fork` may have in a held state.
     pub fn check_process(&self) -> Result<(), Error> {
-        let forked =
-            || Error::BadRequest("a child of fork() cannot use its parent's volume".into());
-        (self.process == std::process::id()).then_some(()).ok_or_else(forked)
+        tallyguard_sdk::check_process()
     }
 
     pub fn open(&self, name: &[u8]) -> Arc<SharedDatabase> {

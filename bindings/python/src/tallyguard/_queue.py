@@ -1,15 +1,18 @@
 """Calls that start without blocking, and end later."""
 
 import ctypes
+import os
 import threading
 import weakref
+from collections.abc import Callable
 from ctypes import POINTER, c_int, c_size_t, c_uint64, c_void_p, py_object
 
 from ._batch import Step
+from ._callbacks import Outcome, gates
 from ._errors import Conflict, Error
 from ._library import DATA, ERROR, HANDLE, Bytes, RawError, function, raw_function, releaser
 from ._scan import Pairs, Range
-from ._transaction import RUN_BODY, Body, Transaction
+from ._transaction import Body, Transaction, as_body
 
 
 class Completion(ctypes.Structure):
@@ -39,11 +42,22 @@ _wait = raw_function("tg_queue_wait_in_turn", HANDLE, POINTER(Completion), ERROR
 _start_transact = raw_function("tg_start_transact", HANDLE, Body, py_object, ERROR)
 _start_batch = raw_function("tg_start_batch", HANDLE, POINTER(Step), c_size_t, py_object, ERROR)
 _start_get = raw_function("tg_start_get", HANDLE, *DATA, py_object, ERROR)
+_start_scan = raw_function("tg_start_scan", HANDLE, *DATA, py_object, ERROR)
+_start_usage = raw_function("tg_start_get_usage", HANDLE, py_object, ERROR)
 _start_page = raw_function("tg_start_scan_page", HANDLE, POINTER(Range), c_size_t, py_object, ERROR)
 
 _turn = threading.RLock()
 """The library has a write wait for a running body, which needs the GIL. So a write that keeps the
 GIL waits here first. A write from inside a body passes, and the library refuses it."""
+
+
+def _forget_turn() -> None:
+    """A child of `fork` must reach the library, which refuses it."""
+    global _turn
+    _turn = threading.RLock()
+
+
+os.register_at_fork(after_in_child=_forget_turn)
 
 
 class Queue:
@@ -58,10 +72,10 @@ class Queue:
         self._completions: list[Completion] = self._array[:]
         self._first_error: RawError = self._completions[0].error
 
-    def start_transact(self, tx: Transaction) -> None:
-        with _turn:
-            if _start_transact(self._handle, RUN_BODY, tx, self.error):
-                raise self.error.exception()
+    def start_transact(self, outcome: Outcome, body: Callable[[Transaction], object]) -> None:
+        with gates.own(), _turn:
+            run = as_body(body, self.error, outcome)
+            self._check(_start_transact(self._handle, run, outcome, self.error))
 
     def start_batch(self, context: object, steps: "ctypes.Array[Step]", count: int) -> None:
         with _turn:
@@ -69,6 +83,12 @@ class Queue:
 
     def start_get(self, context: object, key: bytes, length: int) -> None:
         self._check(_start_get(self._handle, key, length, context, self.error))
+
+    def start_scan(self, context: object, prefix: bytes, length: int) -> None:
+        self._check(_start_scan(self._handle, prefix, length, context, self.error))
+
+    def start_usage(self, context: object) -> None:
+        self._check(_start_usage(self._handle, context, self.error))
 
     def start_page(self, context: object, keys: Range, limit: int) -> None:
         self._check(_start_page(self._handle, keys, limit, context, self.error))

@@ -3,16 +3,18 @@
 `sqlite3` gives up the interpreter's lock a dozen times in a small transaction, and every thread
 that wants that lock then delays the holder of the database's. So threads that share a connection
 do not each run their own closure: one of them runs all that are waiting, and waits once for them.
+The main thread runs only its own, since a signal's handler can raise anywhere in that thread.
 """
 
 from __future__ import annotations
 
+import os
 from collections.abc import Callable
 from copy import copy
-from threading import Lock, get_ident
+from threading import Lock, get_ident, main_thread
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
-from ._errors import Error
+from ._errors import Error, Unavailable
 from ._sqlite import cause, withhold
 from ._transaction import refuse_coroutine
 
@@ -30,6 +32,9 @@ class _Call(Generic[T]):
     def __init__(self, body: Callable[[sqlite3.Connection], T]) -> None:
         self.body = body
         self.failure: BaseException | None = None
+        self.is_confirmed = False
+        self.refusal: Error | None = None
+        """Why the mesh did not confirm the batch."""
         self.is_taken = False
         self.wake = Lock()
         """Released when the call has ended, or when its thread is to run the next batch."""
@@ -53,11 +58,39 @@ class _Call(Generic[T]):
             # The value may be the unfinished write that failed the commit, and would fail the next.
             vars(self).pop("value", None)
 
+    def release(self) -> T:
+        try:
+            if not self.is_confirmed:
+                raise self.refusal or _interrupted()
+            if self.failure is not None:
+                raise self.failure
+            return self.value
+        finally:
+            # The failure's traceback holds the call. A cycle would keep the body's cursors open,
+            # and the connection on their old snapshot.
+            self.failure = self.refusal = None
+
+
+def _interrupted() -> Error:
+    error = Unavailable("the thread that ran this transaction was interrupted, so it is in doubt")
+    error.code, error.exit_code, error.in_doubt = "unavailable", 3, True
+    return error
+
 
 _lock = Lock()
 _queues: dict[sqlite3.Connection, list[_Call[Any]]] = {}
 """The calls that wait for each connection. The thread of the first one runs them."""
 _running: set[tuple[int, sqlite3.Connection]] = set()
+
+
+def _forget_calls() -> None:
+    """A child of `fork` has none of the threads that it would wait for."""
+    global _lock
+    _lock = Lock()
+    _queues.clear()
+
+
+os.register_at_fork(after_in_child=_forget_calls)
 
 
 def _leave(connection: sqlite3.Connection, calls: list[_Call[Any]]) -> None:
@@ -75,26 +108,29 @@ def _leave(connection: sqlite3.Connection, calls: list[_Call[Any]]) -> None:
 
 def _run_batch(connection: sqlite3.Connection) -> None:
     with _lock:
-        batch = list(_queues[connection])
+        batch = _queues[connection][: 1 if get_ident() == main_thread().ident else None]
         for call in batch:
             call.is_taken = True
 
     def run() -> None:
-        _running.add((get_ident(), connection))
         try:
+            _running.add((get_ident(), connection))
             for call in batch:
                 call.run(connection)
         finally:
-            _running.remove((get_ident(), connection))
+            _running.discard((get_ident(), connection))
             _leave(connection, batch)
 
     try:
         withhold(run)
-    except BaseException as failure:
-        _leave(connection, batch)
         for call in batch:
-            call.failure = copy(failure)
+            call.is_confirmed = True
+    except Error as refusal:
+        for call in batch:
+            call.refusal = copy(refusal)
     finally:
+        _running.discard((get_ident(), connection))
+        _leave(connection, batch)
         for call in batch[1:]:
             call.wake.release()
 
@@ -109,24 +145,18 @@ def transact(connection: sqlite3.Connection, body: Callable[[sqlite3.Connection]
     if (get_ident(), connection) in _running:
         raise Error("a transaction cannot be started inside another on the same connection")
     call = _Call(body)
-    with _lock:
-        queue = _queues.setdefault(connection, [])
-        queue.append(call)
-        is_first = len(queue) == 1
     try:
+        with _lock:
+            queue = _queues.setdefault(connection, [])
+            queue.append(call)
+            is_first = len(queue) == 1
         if not is_first:
             call.wake.acquire()
-    except BaseException:
         if not call.is_taken:
-            _leave(connection, [call])
-        raise
-    if not call.is_taken:
-        _run_batch(connection)
-    try:
-        if call.failure:
-            raise call.failure
-        return call.value
-    finally:
-        # The failure's traceback holds the call. A cycle would keep the body's cursors open,
-        # and the connection on their old snapshot.
+            _run_batch(connection)
+    except BaseException:
+        # If another thread has taken the call, that thread is first in the queue and stays so.
+        _leave(connection, [call])
         call.failure = None
+        raise
+    return call.release()

@@ -2,10 +2,10 @@
 
 import ctypes
 from collections.abc import Callable
-from ctypes import POINTER, c_bool, c_size_t, c_void_p, py_object
+from ctypes import POINTER, c_bool, c_size_t, c_void_p
 from types import CoroutineType
-from typing import Any
 
+from ._callbacks import Outcome, guarded
 from ._library import DATA, ERROR, HANDLE, Data, RawError, as_bytes, new_bytes, raw_function
 
 
@@ -21,16 +21,12 @@ _delete = raw_function("tg_tx_delete", HANDLE, *DATA, ERROR)
 class Transaction:
     """The volume as the body of one `transact` sees it, with its own writes."""
 
-    __slots__ = ("_body", "_error", "_handle", "_raised", "_returned")
+    __slots__ = ("_error", "_handle")
 
-    def __init__(self, body: Callable[["Transaction"], object], error: RawError) -> None:
+    def __init__(self, handle: int, error: RawError) -> None:
         """Use `Volume.transact`."""
-        self._body = body
         self._error = error
-        self._handle: int | None = None
-        self._raised: BaseException | type[BaseException] | None = KeyboardInterrupt
-        """Only a signal's handler can keep `_run` from setting this."""
-        self._returned: Any = None
+        self._handle = handle
 
     def get(self, key: Data) -> bytes | None:
         key, value = as_bytes(key), _View()
@@ -57,25 +53,14 @@ def refuse_coroutine(returned: object) -> None:
         raise TypeError("a transaction's body must be a plain function, and await nothing")
 
 
-def _run(handle: int, tx: Transaction) -> bool:
-    # An exception cannot pass through C, and must not come out before the mesh has confirmed it.
-    try:
-        tx._handle = handle
-        tx._returned = returned = tx._body(tx)
-        refuse_coroutine(returned)
-    except BaseException as error:
-        tx._raised = error
-        return False
-    tx._raised = None
-    return True
+Body = ctypes.PYFUNCTYPE(c_bool, c_void_p)
+"""A `tg_body` that leaves its last argument, the context, unread."""
 
 
-def outcome_of(tx: Transaction) -> Any:
-    """Returns or raises what the body did. Call it only after the mesh has confirmed it."""
-    if tx._raised is not None:
-        raise tx._raised
-    return tx._returned
+def as_body(body: Callable[[Transaction], object], error: RawError, outcome: Outcome) -> object:
+    def run(handle: int) -> object:
+        tx = Transaction(handle, error)
+        refuse_coroutine(returned := body(tx))
+        return returned
 
-
-Body = ctypes.PYFUNCTYPE(c_bool, c_void_p, py_object)
-RUN_BODY = Body(_run)
+    return Body(guarded(run, outcome).send)

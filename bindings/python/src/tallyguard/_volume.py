@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, Self, TypeVar
 
 from . import _sqlite
 from ._batch import Batch, Step, steps_of
+from ._callbacks import Outcome
 from ._errors import Conflict, Error
 from ._library import (
     COUNTER,
@@ -22,7 +23,7 @@ from ._library import (
 )
 from ._queue import Queue
 from ._scan import PAGE_KEYS, Page, Pairs, Range, page_arguments
-from ._transaction import Transaction, outcome_of
+from ._transaction import Transaction
 
 if TYPE_CHECKING:
     import sqlite3
@@ -163,12 +164,11 @@ class Volume:
             queue = self._idle_queues.pop()
         except IndexError:
             queue = Queue(self._handle, room=1)
-        tx = Transaction(body, queue.error)
-        queue.start_transact(tx)
+        queue.start_transact(outcome := Outcome(), body)
         queue.wait()
         # A queue that an exception leaves may still hold its call, so only this one is used again.
         self._idle_queues.append(queue)
-        result: Result = outcome_of(tx)
+        result: Result = outcome.release()
         return result
 
     def apply(self, batch: Batch) -> int:
@@ -232,5 +232,10 @@ class Volume:
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self.close()
+    def __exit__(self, kind: object = None, *_: object) -> None:
+        try:
+            self.close()
+        except Error:
+            # The block's own exception says more, such as that its write is in doubt.
+            if kind is None:
+                raise

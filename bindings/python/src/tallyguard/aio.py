@@ -5,19 +5,22 @@ disk or the mesh. Cancelling a call does not take back its write, which is then 
 """
 
 import asyncio
+import struct
 import threading
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import Future
 from ctypes import c_void_p
 from typing import Any, Self, TypeVar
+from weakref import WeakKeyDictionary
 
 from . import _volume
 from ._batch import Batch, steps_of
+from ._callbacks import Outcome
 from ._errors import Error
 from ._library import Data, sized
 from ._queue import Completion, Queue
 from ._scan import PAGE_KEYS, Page, page_arguments
-from ._transaction import Transaction, outcome_of
+from ._transaction import Transaction
 from ._volume import Usage
 
 __all__ = ["Volume"]
@@ -35,6 +38,11 @@ def _value(completion: Completion) -> object:
 
 def _page(completion: Completion) -> object:
     return Page(completion.pairs.take(), completion.value.take_if_any())
+
+
+def _usage(completion: Completion) -> object:
+    fields = completion.value.take_if_any()
+    return fields and Usage(*struct.unpack("3Q", fields))
 
 
 class _Calls:
@@ -65,6 +73,42 @@ class _Calls:
                 future.set_result(result)
 
 
+class _Shared:
+    """What all the wrappers of one blocking volume have in common."""
+
+    def __init__(self) -> None:
+        self.thread = threading.local()
+        self.is_closing = False
+        self._lock = threading.Lock()
+        self._watcher: threading.Thread | None = None
+        self._waiters: set[Future[Error]] = set()
+
+    async def wait_ended(self, volume: _volume.Volume) -> Error:
+        ended: Future[Error] = Future()
+        try:
+            with self._lock:
+                self._waiters.add(ended)
+                if self._watcher is None:
+                    # The loop's own threads are joined when it stops, and this may never return.
+                    watcher = threading.Thread(target=self._watch, args=[volume], daemon=True)
+                    watcher.start()
+                    self._watcher = watcher
+            return await asyncio.wrap_future(ended)
+        finally:
+            self._waiters.discard(ended)
+
+    def _watch(self, volume: _volume.Volume) -> None:
+        error = volume.wait_ended()
+        with self._lock:
+            waiters, self._waiters, self._watcher = self._waiters.copy(), set(), None
+        for waiter in waiters:
+            if waiter.set_running_or_notify_cancel():
+                waiter.set_result(error)
+
+
+_shared: WeakKeyDictionary[_volume.Volume, _Shared] = WeakKeyDictionary()
+
+
 class Volume:
     """A sorted key-value store in the enclave's memory, sealed on its host's disk."""
 
@@ -72,7 +116,7 @@ class Volume:
         """Gives an open volume to `asyncio`. Threads may go on using it too."""
         self.blocking = volume
         """The same instance, for threads and for SQLite."""
-        self._thread = threading.local()
+        self._shared = _shared.setdefault(volume, _Shared())
 
     @classmethod
     async def open(cls) -> Self:
@@ -88,12 +132,11 @@ class Volume:
 
     async def transact(self, body: Callable[[Transaction], Result]) -> Result:
         """See `tallyguard.Volume.transact`. `body` is a plain function, and runs on the loop."""
-        calls = self._calls()
-        tx = Transaction(body, calls.queue.error)
-        future = calls.expect(tx, _counter)
-        calls.queue.start_transact(tx)
+        calls, outcome = self._calls(), Outcome()
+        future = calls.expect(outcome, _counter)
+        calls.queue.start_transact(outcome, body)
         await future
-        result: Result = outcome_of(tx)
+        result: Result = outcome.release()
         return result
 
     async def put(self, key: Data, value: Data) -> int:
@@ -116,7 +159,8 @@ class Volume:
 
     async def scan(self, prefix: Data = b"") -> dict[bytes, bytes]:
         """See `tallyguard.Volume.scan`."""
-        return await asyncio.to_thread(self.blocking.scan, prefix)
+        page: Page = await self._start(Queue.start_scan, sized(prefix), _page)
+        return page.items
 
     async def scan_page(
         self,
@@ -143,7 +187,8 @@ class Volume:
 
     async def usage(self) -> Usage:
         """How full the volume is."""
-        return await asyncio.to_thread(self.blocking.usage)
+        usage: Usage = await self._start(Queue.start_usage, (), _usage)
+        return usage
 
     async def attest(self, challenge: Data) -> str:
         """See `tallyguard.Volume.attest`."""
@@ -155,38 +200,41 @@ class Volume:
 
     async def wait_ended(self) -> Error:
         """Waits until the instance ends, and returns why: `Fenced` if a newer one took over."""
-        # The loop's own threads are joined when it stops, and this one may never return.
-        ended: Future[Error] = Future()
-        ended.set_running_or_notify_cancel()
-        wait = self.blocking.wait_ended
-        threading.Thread(target=lambda: ended.set_result(wait()), daemon=True).start()
-        return await asyncio.wrap_future(ended)
+        return await self._shared.wait_ended(self.blocking)
 
     async def close(self) -> None:
         """Waits for the calls in flight, then erases the library's keys and state."""
+        self._shared.is_closing = True
         await asyncio.to_thread(self.blocking.close)
 
     async def destroy(self) -> None:
         """Retires the volume for ever, and removes its files. No copy will boot again."""
+        self._shared.is_closing = True
         await asyncio.to_thread(self.blocking.destroy)
 
     async def __aenter__(self) -> Self:
         return self
 
-    async def __aexit__(self, *_: object) -> None:
-        await self.close()
+    async def __aexit__(self, kind: object = None, *_: object) -> None:
+        self._shared.is_closing = True
+        await asyncio.to_thread(self.blocking.__exit__, kind)
 
     def _calls(self) -> _Calls:
+        # A close runs on a thread, and a later call must not overtake it.
+        if self._shared.is_closing:
+            closed = Error("the volume is closed")
+            closed.fatal = True
+            raise closed
         loop = asyncio.get_running_loop()
-        calls: _Calls | None = getattr(self._thread, "calls", None)
+        calls: _Calls | None = getattr(self._shared.thread, "calls", None)
         if calls is None or calls.loop is not loop:
-            calls = self._thread.calls = _Calls(self.blocking._handle, loop)
+            calls = self._shared.thread.calls = _Calls(self.blocking._handle, loop)
         return calls
 
     def _start(
         self,
         start: Callable[..., None],
-        arguments: tuple[object, int],
+        arguments: tuple[object, ...],
         read: Callable[[Completion], object],
     ) -> asyncio.Future[Any]:
         calls, context = self._calls(), object()

@@ -6,11 +6,12 @@ new one goes from `Owner.draft` through `Draft.sync` to `Synced.advance`.
 """
 
 import ctypes
+import io
 import os
 import weakref
 from collections.abc import Callable
 from ctypes import POINTER, c_char, c_char_p, c_int, c_size_t, c_uint64, c_void_p
-from typing import BinaryIO, Self, TypeVar
+from typing import Any, BinaryIO, Self, TypeVar
 
 from ._errors import Error
 from ._library import (
@@ -62,6 +63,17 @@ _retire = function("tg_draft_retire", HANDLE, c_uint64, c_char_p)
 _sync = function("tg_draft_sync", HANDLE, *DATA, POINTER(HANDLE))
 _assume_durable = function("tg_draft_assume_durable", HANDLE, *DATA, POINTER(HANDLE))
 _advance = function("tg_advance", HANDLE, COUNTER)
+
+
+class _Unbuffered(io.FileIO):
+    """Writes all that it is given. A child of `fork` would write a buffer again as it exits."""
+
+    def write(self, data: Any, /) -> int:
+        whole = memoryview(data)
+        rest = whole.cast("B") if whole.nbytes else memoryview(b"")
+        while rest:
+            rest = rest[super().write(rest) :]
+        return whole.nbytes
 
 
 class Key:
@@ -198,7 +210,7 @@ class Draft:
     def _make(self, make: Callable[..., None], label: str) -> BinaryIO:
         descriptor = c_int()
         make(self._handle, as_c_string(label), descriptor)
-        self._files.append(os.fdopen(descriptor.value, "wb"))
+        self._files.append(_Unbuffered(descriptor.value, "wb"))
         return self._files[-1]
 
     def _finish(self, finish: Callable[..., None], state: Data) -> Synced:

@@ -90,7 +90,8 @@ pub unsafe extern "C" fn tg_draft_replace(
 }
 
 /// Has the sync cover a log that an earlier state of this instance created, and that this one has
-/// appended to. Never change bytes that the last acked state needs.
+/// appended to. Keep it open from its creation, and leave its flock alone. Never change or cut off
+/// what an earlier advance covered, other than the zeros at its end.
 #[must_use]
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tg_draft_include(

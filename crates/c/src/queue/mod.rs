@@ -177,6 +177,7 @@ fn check_not_null(completion: *mut tg_completion) -> Result<(), Error> {
 }
 
 /// Frees the queue and its descriptor. Its writes go on, and nothing will say how they ended.
+/// Take their completions first: freeing one that the volume has refused can end the instance.
 #[unsafe(no_mangle)]
 pub extern "C" fn tg_queue_free(queue: *mut tg_queue) {
     handles::free(queue);

@@ -9,7 +9,8 @@ use crate::memory::bytes;
 use crate::scan::{read_range, tg_range};
 use crate::transaction::{self, tg_body};
 use std::ffi::c_void;
-use tallyguard_sdk::{Error, Volume};
+use tallyguard_sdk::limits::MAX_LIVE;
+use tallyguard_sdk::{Error, KeyRange, Volume};
 
 fn start<F: Future<Output = CallResult> + Send + 'static>(
     queue: *mut tg_queue,
@@ -81,6 +82,50 @@ pub unsafe extern "C" fn tg_start_get(
             start(queue, context, |volume| {
                 let pending = volume.get(bytes("key", key, key_length)?);
                 Ok(async { Ok(CallValue::Value(pending.await?)) })
+            })
+        })
+    }
+}
+
+/// Starts a tg_scan.
+#[must_use]
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tg_start_scan(
+    queue: *mut tg_queue,
+    prefix: *const c_void,
+    prefix_length: usize,
+    context: *mut c_void,
+    error: *mut tg_error,
+) -> tg_code {
+    unsafe {
+        report(error, || {
+            start(queue, context, |volume| {
+                let pending =
+                    volume.scan_whole(KeyRange::prefix(bytes("prefix", prefix, prefix_length)?));
+                Ok(async { Ok(CallValue::Page(pending.await?)) })
+            })
+        })
+    }
+}
+
+/// Starts a tg_get_usage. The completion's `value` has the bytes of a tg_usage.
+#[must_use]
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tg_start_get_usage(
+    queue: *mut tg_queue,
+    context: *mut c_void,
+    error: *mut tg_error,
+) -> tg_code {
+    unsafe {
+        report(error, || {
+            start(queue, context, |volume| {
+                let pending = volume.usage();
+                Ok(async {
+                    let usage = pending.await?;
+                    let fields =
+                        [usage.keys, usage.bytes, MAX_LIVE].map(|it| (it as u64).to_ne_bytes());
+                    Ok(CallValue::Value(Some(fields.concat())))
+                })
             })
         })
     }

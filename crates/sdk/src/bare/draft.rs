@@ -6,7 +6,7 @@ use super::in_use::InUse;
 use super::owner::DraftProgress;
 use super::{Owner, key};
 use crate::instance::{CallKind, Ticket};
-use crate::{Error, Pending, Stall};
+use crate::{Error, Pending, Stall, check_process};
 use std::fs::File;
 use std::io;
 use std::sync::MutexGuard;
@@ -53,6 +53,7 @@ impl Owner {
     /// [`Stall::Backlog`] while 16,384 states wait for their acks, [`Error::BadRequest`] once that many
     /// drafts in a row were never advanced to, or the error that ended the instance.
     pub fn draft(&self) -> Result<Draft, Error> {
+        check_process()?;
         self.remove_retired();
         self.files.appendable_files().forget_closed();
         let mut progress = self.progress();
@@ -109,6 +110,7 @@ impl Draft {
 
     /// No later draft begins while the result is held.
     fn while_latest(&self) -> Result<MutexGuard<'_, DraftProgress>, Error> {
+        check_process()?;
         let superseded = || Error::BadRequest("a later draft has taken this one's place".into());
         Some(self.owner.progress()).filter(|it| it.drafted == self.counter).ok_or_else(superseded)
     }
@@ -132,6 +134,7 @@ impl Draft {
     /// [`Error::BadRequest`] unless the last state that was advanced to has `file`, and the program
     /// has kept it open since [`Self::create`]. [`Error::Io`] ends the instance.
     pub fn include(&mut self, file: &File) -> Result<(), Error> {
+        check_process()?;
         let id = FileId::of(file).map_err(|error| self.owner.fail(Error::disk(error)))?;
         let watched = self.owner.files.appendable(id).ok_or_else(|| {
             let why = "the file is not part of the last state that was advanced to, or has not \
@@ -174,6 +177,7 @@ impl Draft {
     /// # Errors
     /// Those of [`Self::sync`], but that the draft may have no file.
     pub fn assume_durable(self, state: &[u8]) -> Result<Synced, Error> {
+        check_process()?;
         self.check_retired()?;
         let files = &self.owner.files;
         files.check_room(self.created.len(), &self.retired)?;
@@ -215,7 +219,7 @@ impl Draft {
 
 impl Drop for Draft {
     fn drop(&mut self) {
-        if !self.created.is_empty() {
+        if !self.created.is_empty() && check_process().is_ok() {
             self.owner.files.discard(self.counter..self.counter + 1);
         }
     }
@@ -238,7 +242,7 @@ impl Synced {
     /// go at a later draft, or at the close.
     pub fn start_advance(self) -> Pending<u64> {
         let driver = self.draft.owner.files.driver.clone();
-        Pending::counter(&driver, self.take())
+        Pending::counter(&driver, self.take(), CallKind::Write)
     }
 
     fn take(self) -> Result<Ticket, Error> {

@@ -109,6 +109,7 @@ impl StateFiles {
 
     /// None if there is no such file, or something other than a regular file has its name.
     pub fn open(&self, key: &FileKey) -> Result<Option<File>, Error> {
+        crate::check_process()?;
         let Some(name) = self.entries().get(key).map(|entry| entry.name.clone()) else {
             return Ok(None);
         };

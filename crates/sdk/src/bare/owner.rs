@@ -134,7 +134,9 @@ impl Owner {
 
     /// Every later head descends from an acked state, so no instance can need what that retired.
     pub(super) fn remove_retired(&self) {
-        let acked = self.files.driver.with_bare(|bare| bare.ownership.acked());
+        let Ok(acked) = self.files.driver.with_bare(|bare| Ok(bare.ownership.acked())) else {
+            return;
+        };
         let next = || self.progress().retired.pop_front_if(|(counter, _)| *counter <= acked);
         std::iter::from_fn(next).for_each(|(_, files)| self.files.remove(files));
     }
@@ -142,7 +144,7 @@ impl Owner {
     /// Ends the instance over a failed disk, and returns what it ended with. If the mesh must first
     /// say whether a successor was the cause, and does not answer, it returns that timeout.
     pub(super) fn fail(&self, error: Error) -> Error {
-        self.files.driver.with_bare(|bare| bare.storage_failed(error));
+        self.files.driver.tell(|state| state.instance.with_bare(|bare| bare.storage_failed(error)));
         self.confirm().err().unwrap_or_else(|| self.ended().wait())
     }
 }

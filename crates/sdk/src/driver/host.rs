@@ -82,6 +82,6 @@ impl Completion {
 
 fn step(driver: &Weak<Driver>, input: impl FnOnce(&mut DriverState)) {
     if let Some(driver) = driver.upgrade() {
-        driver.step(input);
+        driver.tell(input);
     }
 }

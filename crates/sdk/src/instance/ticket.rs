@@ -15,6 +15,12 @@ pub struct Ticket {
     pub(super) deadline: u64,
 }
 
+impl Ticket {
+    pub(crate) fn changes_volume(&self) -> bool {
+        matches!(self.kind, CallKind::Write | CallKind::Destroy)
+    }
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum CallKind {
     Read,

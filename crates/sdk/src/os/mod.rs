@@ -78,6 +78,7 @@ fn start(enclave: Enclave, purpose: Purpose) -> Result<Arc<Driver>, Error> {
 
 /// Connects to the agent that the host's settings name.
 pub(crate) fn connect(enclave: &Enclave) -> Result<(TcpLink, Options), Error> {
+    crate::check_process()?;
     let (agent, options) = HostSettings::read(&enclave.settings)?;
     Ok((TcpLink::connect(agent).map_err(no_threads)?, options))
 }

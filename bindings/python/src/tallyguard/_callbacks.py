@@ -1,0 +1,88 @@
+"""Running the program's code from inside the library."""
+
+import atexit
+import os
+import threading
+import time
+from collections.abc import Callable, Generator
+from typing import Any
+from weakref import WeakSet
+
+_PATIENCE_S = 10
+"""How long an exit waits for other threads' bodies. One that is stuck must not keep it for ever."""
+
+
+class Outcome:
+    """What a body did. It must not come out before the mesh has confirmed it."""
+
+    __slots__ = ("raised", "returned")
+
+    def __init__(self) -> None:
+        self.raised: BaseException | None = None
+        self.returned: Any
+
+    def release(self) -> Any:
+        try:
+            if self.raised is not None:
+                raise self.raised
+            return self.returned
+        finally:
+            # Its traceback holds this. A cycle would keep the body's cursors open.
+            self.raised = None
+
+
+def guarded(body: Callable[[Any], object], outcome: Outcome) -> Generator[bool, Any, None]:
+    """A generator whose `send` calls `body`, and gives whether that returned.
+
+    An exception cannot pass through C, and ctypes would drop it. A signal's handler can raise one
+    on the way into a function, but this generator is resumed inside its `try`.
+    """
+
+    def steps() -> Generator[bool, Any, None]:
+        try:
+            try:
+                argument = yield False
+            except GeneratorExit:
+                return
+            outcome.returned = body(argument)
+        except BaseException as error:
+            outcome.raised = error
+        yield outcome.raised is None
+
+    waiting = steps()
+    next(waiting)
+    return waiting
+
+
+class _Gates:
+    """At its exit, Python ends a daemon thread in a way that aborts if the library is beneath it.
+
+    So each thread holds its gate while it runs a body, and the exit takes them all.
+    """
+
+    def __init__(self) -> None:
+        self.reset()
+
+    def reset(self) -> None:
+        self._own = threading.local()
+        self._all: WeakSet[threading.RLock] = WeakSet()
+        self._joining = threading.RLock()
+
+    def own(self) -> "threading.RLock":
+        gate: threading.RLock | None = getattr(self._own, "gate", None)
+        if gate is None:
+            with self._joining:
+                self._all.add(gate := threading.RLock())
+                self._own.gate = gate
+        return gate
+
+    def close(self) -> None:
+        deadline = time.monotonic() + _PATIENCE_S
+        self._joining.acquire()
+        for gate in list(self._all):
+            gate.acquire(timeout=max(deadline - time.monotonic(), 0))
+
+
+gates = _Gates()
+atexit.register(gates.close)
+os.register_at_fork(after_in_child=gates.reset)

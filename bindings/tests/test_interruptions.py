@@ -1,0 +1,180 @@
+"""Forks, signals, exits and cancellations, in the middle of the Python package's calls."""
+
+import json
+
+import pytest
+from evaluated import Launch
+from harness import Mesh
+from test_python import BARE, OPEN, OPEN_BARE
+
+SHARED = (
+    OPEN,
+    "db = v.connect('app.db', check_same_thread=False, isolation_level=None)",
+    "import os, signal, sys, threading, time",
+    "from tallyguard._sql_transactions import _queues",
+    "def start(call, *arguments):",
+    "    thread = threading.Thread(target=call, args=arguments, daemon=True)",
+    "    return thread.start() or thread",
+    "def until(is_so):",
+    "    while not is_so(): time.sleep(0.001)",
+)
+IN_CHILD = (
+    "def in_child(call):",
+    "    if os.fork() == 0:",
+    "        signal.signal(signal.SIGALRM, signal.SIG_DFL); signal.alarm(30)",
+    "        try: call()",
+    "        except Exception as error:",
+    "            os._exit(7 if 'fork' in str(cause(error) or error) else 1)",
+    "        os._exit(0)",
+    "    return os.waitstatus_to_exitcode(os.wait()[1])",
+)
+TRANSACTIONS = ["v.transact({})", "transact(db, {})"]
+
+
+@pytest.mark.parametrize("call", ["v.delete('key')", "db.execute('SELECT * FROM sqlite_schema')"])
+def test_a_child_of_fork_gets_an_error(launch: Launch, call: str) -> None:
+    python = launch().run(*SHARED, *IN_CHILD, "v.put('key', 'kept')")
+    assert python(f"in_child(lambda: {call}), v.get('key')") == (7, b"kept")
+
+
+@pytest.mark.parametrize("call", TRANSACTIONS)
+def test_a_childs_transaction_is_refused_even_while_its_parent_is_in_one(
+    launch: Launch, call: str
+) -> None:
+    python = launch().run(
+        *SHARED, *IN_CHILD, "inside, leave = threading.Event(), threading.Event()"
+    )
+    attempt = f"in_child(lambda: {call.format('lambda _: None')})"
+    assert python(attempt) == 7
+    python.run(f"start(lambda: {call.format('lambda _: (inside.set(), leave.wait())')})")
+    assert python("inside.wait()", attempt) == 7
+
+
+def test_a_child_that_only_exits_writes_nothing_to_a_draft(launch: Launch) -> None:
+    python = launch().run(*BARE, OPEN_BARE, "import os", "draft = owner.draft()")
+    python.run("draft.replace('state').write(owner.key('state').seal(b'kept'))")
+    python.run("if os.fork() == 0: raise SystemExit", "os.wait()", "draft.sync(b'kept').advance()")
+    assert launch().run(*BARE, OPEN_BARE)("state") == b"kept"
+
+
+@pytest.mark.parametrize("exception", ["Deadline", "TimeoutError"])
+def test_a_signal_in_the_main_thread_releases_no_other_threads_transaction(
+    mesh: Mesh, launch: Launch, exception: str
+) -> None:
+    python = launch(timeout=3).run(*SHARED, "db.execute('CREATE TABLE t (v)')", "said = []")
+    python.run(
+        "class Deadline(Exception):",
+        "    def __init__(self): super().__init__('too long')",
+        f"def on_signal(*_): raise {exception}",
+        "signal.signal(signal.SIGUSR1, on_signal)",
+        "def ask(body):",
+        "    try: transact(db, body)",
+        "    except Exception as error: return type(error).__name__, vars(error).get('in_doubt')",
+        "def insert(db):",
+        "    db.execute('INSERT INTO t VALUES (1)')",
+        "    threading.Timer(0.5, os.kill, [os.getpid(), signal.SIGUSR1]).start()",
+        "def waiting(count): until(lambda: len(_queues.get(db, ())) == count)",
+        "def worker(): waiting(2); said.append(ask(insert))",
+    )
+    with mesh.frozen():
+        # The main thread is next in line when the first closure ends, with the worker behind it.
+        python.run("start(ask, lambda _: waiting(3))", "waiting(1)", "last = start(worker)")
+        python.run("own = ask(lambda _: None)", "last.join()")
+    mesh.wait_until_healthy()
+    assert python("own, said") == ((exception, None), [("Unavailable", True)])
+
+
+@pytest.mark.parametrize("call", ["v.transact({})", "withhold({})"])
+def test_what_a_handler_raises_on_the_way_into_a_body_comes_out_as_itself(
+    launch: Launch, call: str
+) -> None:
+    python = launch().run(
+        *SHARED,
+        "def at_each_step(step):",
+        "    entries = iter(range(1000)); v.transact(id)",
+        # A tracer runs where a signal's handler can: at each entry to a frame.
+        "    def tracer(frame, *_):",
+        "        if frame.f_code.co_name != '__exit__' and next(entries) == step:",
+        "            raise TimeoutError",
+        "    try: sys.settrace(tracer); return " + call.format("lambda *_: 'done'"),
+        "    except BaseException as error: return type(error).__name__",
+        "    finally: sys.settrace(None)",
+    )
+    assert python("{at_each_step(step) for step in range(40)}") == {"TimeoutError", "done"}
+
+
+@pytest.mark.parametrize("call", TRANSACTIONS)
+def test_an_exit_keeps_its_code_though_a_daemon_thread_is_in_a_body(
+    launch: Launch, call: str
+) -> None:
+    python = launch().run(
+        *SHARED,
+        "inside = threading.Event()",
+        "def slow(_):",
+        "    inside.set()",
+        "    for _ in range(300): time.sleep(0.001)",
+        # The thread wakes while the interpreter is being taken down.
+        "class Late:",
+        "    def __del__(self, sleep=time.sleep): sleep(0.5)",
+        "sys.modules['late'] = Late()",
+        f"start(lambda: {call.format('slow')})",
+    )
+    python.guest.send(json.dumps(["inside.wait()", "sys.exit(4)"]))
+    assert python.guest.process.wait() == 4
+
+
+@pytest.mark.parametrize(
+    "block",
+    [
+        "def block():\n with v: v.put('key', '')",
+        "async def put():\n async with aio.Volume(v) as a: await a.put('key', '')\n"
+        "def block(): asyncio.run(put())",
+    ],
+    ids=["with", "async-with"],
+)
+def test_a_failed_close_does_not_replace_the_error_of_its_block(
+    mesh: Mesh, launch: Launch, block: str
+) -> None:
+    python = launch(timeout=2).run(OPEN, "import asyncio; from tallyguard import aio", block)
+    with mesh.frozen():
+        python.run("try: block()", "except Error as error: caught = error")
+    mesh.wait_until_healthy()
+    assert python("caught.in_doubt, isinstance(caught.__context__, Error)") == (True, False)
+
+
+def test_asyncio_keeps_no_thread_or_descriptor_for_a_request(launch: Launch) -> None:
+    python = launch().run(
+        OPEN,
+        "import asyncio, os, threading; from tallyguard import aio",
+        "async def request():",
+        "    ended = asyncio.create_task(aio.Volume(v).wait_ended())",
+        "    await aio.Volume(v).get('key')",
+        "    ended.cancel()",
+        "    os.close(lowest_free := os.dup(1))",
+        "    return threading.active_count(), lowest_free",
+        "async def main(): return {await request() for _ in range(50)}",
+    )
+    assert python("len(asyncio.run(main()))") == 1
+
+
+def test_asyncio_makes_its_calls_in_the_order_in_which_they_start(launch: Launch) -> None:
+    python = launch().run(
+        OPEN,
+        "import asyncio; from tallyguard import aio",
+        "from concurrent.futures import ThreadPoolExecutor; from threading import Event",
+        "async def main(a):",
+        # No call can run on a thread until all have started.
+        "    loop, pool, started = asyncio.get_running_loop(), ThreadPoolExecutor(1), Event()",
+        "    loop.set_default_executor(pool); pool.submit(started.wait)",
+        "    calls = a.put('k', 'v'), a.scan(), a.usage(), a.delete('k')",
+        "    calls += a.close(), a.put('k', '')",
+        "    ends = asyncio.gather(*calls, return_exceptions=True)",
+        "    loop.call_soon(started.set)",
+        "    return await ends",
+        "_, pairs, usage, _, _, late = asyncio.run(main(aio.Volume(v)))",
+    )
+    assert python("pairs, tuple(usage), late.code") == (
+        {b"k": b"v"},
+        (1, 2, 256 << 20),
+        "bad_request",
+    )
