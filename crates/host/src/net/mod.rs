@@ -1,6 +1,7 @@
 //! Sockets that never block, for both sides of a relay.
 
 mod allowance;
+mod chatter;
 mod clients;
 mod datagrams;
 mod uplinks;

@@ -1,11 +1,12 @@
 //! A relay together with its sockets to nodes and gateways. The caller supplies the other side.
 
+use super::chatter::Chatter;
 use super::datagrams::{DatagramLane, MAX_DATAGRAM};
 use super::{Broken, check_flush, register};
 use crate::Upstreams;
 use crate::address::UpstreamAddress;
 use crate::error::MAX_UPSTREAMS;
-use crate::relay::{ClientId, LinkId, Relay, RelayKind, RelayLinks, UpstreamRole};
+use crate::relay::{ClientId, LinkId, Relay, RelayKind, RelayLinks, UpstreamRole, Violation};
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Registry, Token};
@@ -39,6 +40,7 @@ struct Uplink {
     stream: Option<Box<Stream>>,
     lane: Option<Box<DatagramLane>>,
     attempts: usize,
+    chatter: Chatter,
     /// Its last failure has been logged, and it has not spoken since.
     reported: bool,
 }
@@ -94,7 +96,9 @@ pub(crate) struct Wiring<'a, D> {
 
 impl<D: Downlinks> RelayLinks for Wiring<'_, D> {
     fn dial(&mut self, link: LinkId) {
-        if let Err(error) = self.sockets.connect(link, self.registry) {
+        if self.sockets.links[link].chatter.is_barred(Instant::now()) {
+            self.sockets.broken.push((link, Violation::Flood.into()));
+        } else if let Err(error) = self.sockets.connect(link, self.registry) {
             self.sockets.broken.push((link, error.into()));
         }
     }
@@ -104,9 +108,11 @@ impl<D: Downlinks> RelayLinks for Wiring<'_, D> {
     }
 
     fn send_up(&mut self, link: LinkId, envelope: Envelope) {
-        let Uplink { stream: Some(stream), lane, .. } = &mut self.sockets.links[link] else {
+        let Uplink { stream: Some(stream), lane, chatter, .. } = &mut self.sockets.links[link]
+        else {
             return;
         };
+        chatter.asked(envelope.kind);
         let lane_is_waiting = lane.as_ref().is_some_and(|lane| lane.has_unsent());
         let is_first = stream.backlog() == 0 && !lane_is_waiting;
         // A packet that is going anyway has room for this envelope too.
@@ -150,6 +156,7 @@ impl Uplinked {
             stream: None,
             lane: None,
             attempts: 0,
+            chatter: Chatter::new(*role, Instant::now()),
             reported: false,
         };
         let sockets = Sockets {
@@ -312,6 +319,9 @@ impl Uplinked {
         down: &mut impl Downlinks,
     ) -> Result<(), Broken> {
         let link = &mut self.sockets.links[id];
+        if !link.chatter.allows(now) {
+            return Err(Violation::Flood.into());
+        }
         if let (Kind::DatagramKey, Ok(key), Some(gateway)) =
             (envelope.kind, envelope.body.try_into(), link.dialled)
         {

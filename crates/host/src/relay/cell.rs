@@ -1,6 +1,7 @@
 //! One cell as a relay sees it: the links that lead there, and which one an envelope should take.
 
 use super::LinkId;
+use super::backlog::HeldRequests;
 use super::budget::HedgeBudget;
 use super::distance::is_near;
 use super::distrust::Distrust;
@@ -13,15 +14,24 @@ use std::time::{Duration, Instant};
 use tallyguard_protocol::envelope::RoutingHint;
 use tallyguard_protocol::ids::Route;
 
+/// Each change of a cell's hint goes to every client, and puts off the next by this much. A cell that
+/// only a minority names may be one host's invention.
+const BETWEEN_HINTS: Duration = Duration::from_millis(50);
+const BETWEEN_DOUBTFUL_HINTS: Duration = Duration::from_secs(1);
+/// So the first few are not put off.
+const HINTS_AHEAD: Duration = Duration::from_secs(2);
+
 #[derive(Debug)]
 pub(super) struct CellRoute {
     pub route: Route,
     /// What clients were last told.
     pub hint: RoutingHint,
-    /// One for each link that has ever named the cell.
+    hints_paid_at: Instant,
+    /// One for each link that has named the cell.
     pub paths: Vec<Path>,
     pub budget: HedgeBudget,
     pub hellos: HelloWindow,
+    pub backlog: HeldRequests,
     /// Equally near nodes take turns, a packet at a time. The first from this link on has its turn.
     turn: LinkId,
     /// The node that was last given a new request.
@@ -36,7 +46,9 @@ impl CellRoute {
         Self {
             route,
             hint: RoutingHint::default(),
+            hints_paid_at: now,
             paths: Vec::new(),
+            backlog: HeldRequests::default(),
             budget: HedgeBudget::new(now),
             hellos: HelloWindow::new(now),
             turn,
@@ -50,15 +62,54 @@ impl CellRoute {
         self.paths.iter_mut().find(|path| path.link == link)
     }
 
-    /// What the relay can offer its clients, through any of `links`.
-    pub fn best_offer(&self, links: &[Upstream]) -> RoutingHint {
-        let offers = || self.paths.iter().map(|path| links[path.link].offer(self.route));
-        let mut terms = Vec::from_iter(offers().filter(|it| it.serves).map(|offer| offer.term));
+    pub fn has_room(&self, path: &Path, now: Instant) -> bool {
+        path.window.has_room(self.backlog.is_behind, now)
+    }
+
+    /// Brings the hint up to date, or says when it may next change.
+    pub fn review_hint(&mut self, links: &[Upstream], now: Instant) -> Result<(), Instant> {
+        let backers = self.backers(links);
+        let hint = self.best_offer(links, &backers);
+        if hint != self.hint {
+            if self.hints_paid_at > now + HINTS_AHEAD {
+                return Err(self.hints_paid_at - HINTS_AHEAD);
+            }
+            let pause = if backers.is_empty() { BETWEEN_DOUBTFUL_HINTS } else { BETWEEN_HINTS };
+            (self.hint, self.hints_paid_at) = (hint, self.hints_paid_at.max(now) + pause);
+        }
+        Ok(())
+    }
+
+    /// The groups of links, which are the gateways and each cell in the settings, in which this cell
+    /// is named by at least half of those that name any.
+    fn backers(&self, links: &[Upstream]) -> Vec<UpstreamRole> {
+        let mut roles = Vec::new();
+        for role in self.paths.iter().map(|path| links[path.link].role) {
+            if !roles.contains(&role) {
+                roles.push(role);
+            }
+        }
+        roles.retain(|&role| {
+            let alike = || links.iter().filter(|it| it.role == role && !it.offers().is_empty());
+            2 * alike().filter(|link| link.names(self.route)).count() >= alike().count()
+        });
+        roles
+    }
+
+    /// What the relay can offer its clients, through any of `links`. The relay does not know which
+    /// nodes are voters, so any link's offer counts. But a term has every program ask about a
+    /// recovery, so it is the middle one of the `backers`.
+    fn best_offer(&self, links: &[Upstream], backers: &[UpstreamRole]) -> RoutingHint {
+        let ways = || self.paths.iter().map(|path| &links[path.link]);
+        let servers = || ways().filter(|link| self.is_served_by(link));
+        let believed = servers().filter(|link| backers.contains(&link.role));
+        let mut terms = Vec::from_iter(believed.map(|link| link.offer(self.route).term));
         terms.sort_unstable();
-        // A minority could forge the highest, and have every program ask about a recovery.
-        let term = terms.get(terms.len() / 2).copied();
-        let answers_hellos = offers().any(|offer| offer.answers_hellos);
-        RoutingHint { answers_hellos, serves: term.is_some(), term: term.unwrap_or(0) }
+        RoutingHint {
+            answers_hellos: ways().any(|link| link.offer(self.route).answers_hellos),
+            serves: servers().next().is_some(),
+            term: terms.get(terms.len() / 2).copied().unwrap_or(0),
+        }
     }
 
     pub fn is_served_by(&self, link: &Upstream) -> bool {

@@ -4,10 +4,12 @@
 //! host can complain of real ones. So a complaint changes only where its own host's envelopes go.
 //! An agent serves one host, and a gateway one for each client.
 
+use super::busy::BusySpell;
 use super::{ClientId, LinkId, RelayKind};
 use foldhash::HashMap;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::envelope::Kind;
+use tallyguard_protocol::ids::Route;
 
 /// How long a link is avoided, at first and at most. A sound node is sometimes busy or slow, but
 /// forges nothing.
@@ -19,8 +21,6 @@ const GROWTH: u32 = 4;
 /// which is as many as five voters can have hostile.
 const GATEWAYS_CHANCES: u8 = 2;
 const CHANCES_RENEWED_AFTER: Duration = Duration::from_secs(1);
-/// Once a majority has said "busy", a host's envelopes are not taken round the cell for this long.
-const BUSY_BELIEVED_FOR: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Clone, Copy)]
 pub(super) enum Offence {
@@ -31,39 +31,46 @@ pub(super) enum Offence {
     RelayedForgery,
 }
 
+/// A link's forgeries, or its refusals. They are kept apart, so that a small offence hides no large one.
 #[derive(Debug)]
 struct LinkRecord {
     link: LinkId,
+    is_of_forgeries: bool,
     last_offence: Instant,
     chances: u8,
     avoided_until: Option<Instant>,
     avoided_for: Duration,
-    /// The end of its last spell for a forgery.
-    forger_until: Option<Instant>,
 }
 
 /// What one host has against the links.
 #[derive(Debug, Default)]
 pub(super) struct Distrust {
     records: Vec<LinkRecord>,
-    /// For requests, and for hellos.
-    busy_until: [Option<Instant>; 2],
+    /// For each cell's requests, and for its hellos.
+    busy: Vec<((Kind, Route), BusySpell)>,
 }
 
 impl Distrust {
     /// When a link that is now avoided last offended. If all are avoided, they are tried in that order.
     pub fn of(&self, link: LinkId, now: Instant) -> Option<Instant> {
-        let record = self.records.iter().find(|record| record.link == link)?;
-        record.avoided_until.filter(|&until| now < until).map(|_| record.last_offence)
+        self.in_force(link, now).map(|record| record.last_offence).max()
     }
 
     pub fn is_forger(&self, link: LinkId, now: Instant) -> bool {
-        self.records.iter().any(|it| it.link == link && Some(now) < it.forger_until)
+        self.in_force(link, now).any(|record| record.is_of_forgeries)
+    }
+
+    fn in_force(&self, link: LinkId, now: Instant) -> impl Iterator<Item = &LinkRecord> {
+        self.records.iter().filter(move |it| it.link == link && Some(now) < it.avoided_until)
     }
 
     /// The link's response to an envelope that it was `sent` has turned out to be bad.
     pub fn blame(&mut self, link: LinkId, offence: Offence, sent: Instant, now: Instant) {
-        let known = self.records.iter().position(|record| record.link == link);
+        let is_of_forgeries = !matches!(offence, Offence::Refusal);
+        let known = self
+            .records
+            .iter()
+            .position(|it| (it.link, it.is_of_forgeries) == (link, is_of_forgeries));
         // Envelopes that were under way together show one offence.
         if known.is_some_and(|at| sent < self.records[at].last_offence) {
             return;
@@ -71,11 +78,11 @@ impl Distrust {
         let at = known.unwrap_or_else(|| {
             self.records.push(LinkRecord {
                 link,
+                is_of_forgeries,
                 last_offence: now,
                 chances: GATEWAYS_CHANCES,
                 avoided_until: None,
                 avoided_for: Duration::ZERO,
-                forger_until: None,
             });
             self.records.len() - 1
         });
@@ -93,17 +100,18 @@ impl Distrust {
         let grown = record.avoided_for * GROWTH * u32::from(has_relapsed);
         record.avoided_for = grown.clamp(first, longest);
         record.avoided_until = record.avoided_until.max(Some(now + record.avoided_for));
-        if !matches!(offence, Offence::Refusal) {
-            record.forger_until = record.avoided_until;
-        }
     }
 
-    pub fn believes_busy(&self, kind: Kind, now: Instant) -> bool {
-        self.busy_until[usize::from(kind == Kind::Hello)].is_some_and(|until| now < until)
+    pub fn busy(&self, kind: Kind, route: Route) -> Option<&BusySpell> {
+        self.busy.iter().find(|it| it.0 == (kind, route)).map(|it| &it.1)
     }
 
-    pub fn believe_busy(&mut self, kind: Kind, now: Instant) {
-        self.busy_until[usize::from(kind == Kind::Hello)] = Some(now + BUSY_BELIEVED_FOR);
+    pub fn busy_mut(&mut self, kind: Kind, route: Route) -> &mut BusySpell {
+        let at = self.busy.iter().position(|it| it.0 == (kind, route)).unwrap_or_else(|| {
+            self.busy.push(((kind, route), BusySpell::default()));
+            self.busy.len() - 1
+        });
+        &mut self.busy[at].1
     }
 }
 
@@ -122,6 +130,11 @@ impl DistrustByHost {
 
     pub fn of(&self, client: ClientId) -> &Distrust {
         self.hosts.get(&self.host(client)).unwrap_or(&self.none)
+    }
+
+    /// An agent's. A gateway has none, since no one host may choose its links.
+    pub fn of_own_host(&self) -> &Distrust {
+        self.hosts.get(&None).unwrap_or(&self.none)
     }
 
     pub fn of_mut(&mut self, client: ClientId) -> &mut Distrust {

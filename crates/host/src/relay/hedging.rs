@@ -134,7 +134,7 @@ impl Relay {
                 // A link that is late is still better than one that has stalled.
                 Cost::Free => !links[path.link].is_overdue(now),
             };
-            is_fit && !entry.has_tried(path.link)
+            is_fit && !entry.has_tried(path.link) && cell.has_room(path, now)
         });
         let is_allowed = entry.has_room_for_an_attempt() && self.table.may_copy(slot);
         let mut pay = || match cost {
@@ -166,6 +166,7 @@ impl Relay {
                 && links[path.link].overdue_at().is_none()
                 && cell.is_served_by(&links[path.link])
                 && !entry.has_tried(path.link)
+                && cell.has_room(path, now)
                 && self.distrust.of(entry.client).of(path.link, now).is_none()
         });
         // Junk is never answered, so it would fail every trial.
@@ -175,6 +176,7 @@ impl Relay {
         };
         let path = &mut cell.paths[at];
         path.start_trial(SentRequest { tag, at: now });
+        path.window.sent(tag, now);
         self.counts.hedged += 1;
         links[path.link].pace.hurry();
         out.send_up(path.link, Envelope { kind: Kind::Request, route, tag, body: &entry.body });

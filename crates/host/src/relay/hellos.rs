@@ -98,6 +98,6 @@ impl Relay {
             hellos.partition_point(|&slot| window.is_too_late(now - table.get(slot).arrived));
         hellos[..too_late].reverse();
         hellos.rotate_left(too_late);
-        hellos.into_iter().take(room).for_each(|slot| self.dispatch(slot, &[], now, out));
+        hellos.into_iter().take(room).for_each(|slot| _ = self.dispatch(slot, &[], now, out));
     }
 }

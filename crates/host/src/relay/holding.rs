@@ -2,6 +2,7 @@
 
 use super::LinkId;
 use super::distance::is_near;
+use super::distrust::Distrust;
 use super::upstream::{Upstream, UpstreamRole};
 use std::time::{Duration, Instant};
 
@@ -16,30 +17,62 @@ const SURVEY_LASTS: Duration = Duration::from_millis(300);
 /// The gap between surveys starts at up to twice this, and grows fourfold each time.
 const FIRST_GAP: Duration = Duration::from_secs(1);
 const LONGEST_GAP: Duration = Duration::from_secs(1000);
+/// While the held gateways are no way to some cell, the others are tried one at a time, for this long.
+const SCOUT_FOR: Duration = Duration::from_millis(300);
 
 #[derive(Debug)]
 pub(super) struct Holding {
     survey_at: Instant,
     gap: Duration,
+    /// Until then, some envelope is taken to have no way to its cell.
+    lacking_until: Instant,
+    /// When the next gateway is tried.
+    scout_at: Option<Instant>,
+    /// The gateway that was tried last, and whether it still is being.
+    scout: (LinkId, bool),
+}
+
+/// Whether nothing speaks against the link, if it offers a cell.
+pub(super) fn is_sure(links: &[Upstream], id: LinkId, distrust: &Distrust, now: Instant) -> bool {
+    !links[id].is_shunned() && !distrust.is_forger(id, now)
 }
 
 impl Holding {
     /// `seed` keeps a fleet that starts together from surveying together.
     pub fn new(seed: u64, now: Instant) -> Self {
         let thousandths = (seed.wrapping_mul(0x9e37_79b9) % 1000) as u32;
-        Self { survey_at: now, gap: FIRST_GAP + FIRST_GAP * thousandths / 1000 }
+        let gap = FIRST_GAP + FIRST_GAP * thousandths / 1000;
+        Self { survey_at: now, gap, lacking_until: now, scout_at: None, scout: (0, false) }
     }
 
-    /// When the next survey starts, or this one ends.
+    /// The held gateways are no way to some cell, which is taken to be so for a `time`.
+    pub fn look_further(&mut self, time: Duration, now: Instant) {
+        self.lacking_until = self.lacking_until.max(now + time);
+        self.scout_at.get_or_insert(now + SCOUT_FOR);
+    }
+
+    fn review_scout(&mut self, links: &[Upstream], now: Instant) {
+        if self.scout_at.take_if(|at| *at <= now).is_some() {
+            let in_turn = (1..=links.len()).map(|step| (self.scout.0 + step) % links.len());
+            let is_lacking = now < self.lacking_until;
+            let next = in_turn.filter(|_| is_lacking).find(|&id| links[id].is_unused());
+            self.scout = (next.unwrap_or(self.scout.0), next.is_some());
+            self.scout_at = is_lacking.then_some(now + SCOUT_FOR);
+        }
+    }
+
+    /// When the next survey starts or this one ends, or the next gateway is tried.
     pub fn deadline(&self, now: Instant) -> Instant {
-        if now < self.survey_at { self.survey_at } else { self.survey_at + SURVEY_LASTS }
+        let at = if now < self.survey_at { self.survey_at } else { self.survey_at + SURVEY_LASTS };
+        self.scout_at.map_or(at, |scout_at| scout_at.min(at))
     }
 
     /// Whether each link should be open.
     ///
     /// Gateways are held in the order of preference, near before far, down to the third sound one.
     /// So agents return to a gateway that has recovered, and the load evens out again.
-    pub fn wanted(&mut self, links: &[Upstream], now: Instant) -> Vec<bool> {
+    pub fn wanted(&mut self, links: &[Upstream], distrust: &Distrust, now: Instant) -> Vec<bool> {
+        self.review_scout(links, now);
         if now >= self.survey_at + SURVEY_LASTS {
             self.survey_at = now + self.gap;
             self.gap = LONGEST_GAP.min(4 * self.gap);
@@ -66,11 +99,21 @@ impl Holding {
         // While one gateway serves, the next is given time to answer before another is dialled.
         // Otherwise each failure would have a fleet dial all of its gateways at once.
         let can_wait = gateways.iter().any(|&id| links[id].is_sound(now));
-        for id in gateways {
+        for &id in &gateways {
             wanted[id] |= sound < GATEWAYS_HELD && responsive < MOST_GATEWAYS_HELD;
             sound += usize::from(links[id].is_sound(now) || can_wait && links[id].is_unused());
             responsive += usize::from(links[id].is_responsive());
         }
+        // One that was found to serve a cell is kept until a gateway that is wanted anyway does so.
+        let serves =
+            |id: LinkId, route| links[id].offer(route).serves && is_sure(links, id, distrust, now);
+        for &id in &gateways {
+            let is_the_only_way = |route| {
+                serves(id, route) && !(0..links.len()).any(|it| wanted[it] && serves(it, route))
+            };
+            wanted[id] = wanted[id] || links[id].offers().iter().any(|it| is_the_only_way(it.0));
+        }
+        wanted[self.scout.0] |= self.scout.1;
         wanted
     }
 }

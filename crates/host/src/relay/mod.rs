@@ -3,9 +3,12 @@
 //!
 //! A request stays in a bounded table until it is answered. It is sent again at once when its
 //! link fails or stops serving its cell, and on a slow timer in case it was simply lost. When its
-//! link is late it is hedged: sent on another link as well.
+//! link is late it is hedged: sent on another link as well. Each link has a window, and a request
+//! that finds no room waits in the table.
 
+mod backlog;
 mod budget;
+mod busy;
 mod cell;
 mod complaints;
 mod distance;
@@ -24,8 +27,10 @@ mod sweep;
 mod table;
 mod timings;
 mod upstream;
+mod window;
 
 pub(crate) use latency::Latency;
+pub(crate) use routes::MAX_CELLS;
 pub use sweep::LIFETIME;
 pub(crate) use table::weight;
 pub use table::{CELL_ROOM, CLIENT_HELLOS, CLIENT_ROOM};
@@ -54,6 +59,8 @@ pub type LinkId = usize;
 const GRACE: Duration = Duration::from_millis(10);
 /// A busy relay reviews its timers this early. Most are for requests that have been answered since.
 const LOOK_AHEAD: Duration = Duration::from_millis(1);
+/// A program that is shown the wrong cell tries again sooner than this.
+const BETWEEN_HELLOS: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum RelayKind {
@@ -82,6 +89,8 @@ pub enum Violation {
     Malformed(#[from] Malformed),
     #[error("a relay does not take an envelope of kind {0:?} from that side")]
     Unexpected(Kind),
+    #[error("it sends too much that answers nothing")]
+    Flood,
 }
 
 /// Totals since the relay started.
@@ -250,7 +259,10 @@ impl Relay {
                 self.routes.links[link].timing =
                     Some((envelope.tag, wire::ENVELOPE.decode(envelope.body)?));
             }
-            Kind::Reply | Kind::Welcome => self.take_answer(slot, link, envelope, now, out),
+            Kind::Reply | Kind::Welcome => {
+                self.take_answer(slot, link, envelope, now, out);
+                self.release_backlog(envelope.route, now, out);
+            }
             Kind::Busy | Kind::Redirect => {
                 // Without a slot, the envelope has been answered meanwhile.
                 if let Some(slot) = slot {
@@ -286,7 +298,7 @@ impl Relay {
             out.hang_up(link);
             self.upstream_lost(link, now);
         }
-        self.routes.hold_links(now, out);
+        self.routes.hold_links(self.distrust.of_own_host(), now, out);
         if self.routes.settle(now, out) || self.sweep_at.is_some_and(|at| at <= now) {
             self.sweep(now, out);
         }
@@ -310,6 +322,10 @@ impl Relay {
         out: &mut impl RelayLinks,
     ) {
         let account = if self.routes.knows(envelope.route) { envelope.route } else { NO_CELL };
+        if account == NO_CELL {
+            self.routes.holding.look_further(BETWEEN_HELLOS, now);
+            self.wake_at = self.wake_at.min(self.routes.holding.deadline(now));
+        }
         match self.table.insert(client, envelope, account, now) {
             Ok(slot) => {
                 if self.is_paced(self.table.get(slot)) {
@@ -330,24 +346,31 @@ impl Relay {
         }
     }
 
-    /// Sends an envelope on its way, if there is one. Otherwise it stays where it is. A link that
-    /// `failed` to answer in time may yet do so, and its work is then not wasted.
+    /// Sends an envelope on its way, and returns whether there was one. Otherwise it stays where it
+    /// is. A link that `failed` to answer in time may yet do so, and its work is then not wasted.
     fn dispatch(
         &mut self,
         slot: usize,
         failed: &[LinkId],
         now: Instant,
         out: &mut impl RelayLinks,
-    ) {
+    ) -> bool {
         let PendingRequest { kind, route, client, .. } = *self.table.get(slot);
-        let chosen = self.routes.choose(kind, route, failed, self.distrust.of(client), now);
-        let Some((link, route)) = chosen else { return };
+        let last_resorts = self.with_refusers(slot, failed);
+        let chosen = self.routes.choose(kind, route, &last_resorts, self.distrust.of(client), now);
+        let Some((link, route)) = chosen else { return false };
+        let link = if kind == Kind::Request { self.find_room(slot, link, now) } else { Some(link) };
+        let Some(link) = link else {
+            self.hold_back(slot);
+            return false;
+        };
         let overdue = self.recall(slot).filter(|_| !failed.is_empty());
         let entry = self.table.entry(slot);
         entry.earlier.extend(overdue);
         entry.earlier.retain(|attempt| attempt.link != link && failed.contains(&attempt.link));
         self.counts.resent += u64::from(std::mem::replace(&mut entry.was_sent, true));
         self.send(slot, link, route, now, out);
+        true
     }
 
     /// Makes `link` the one that owes the answer to an envelope that none owes.
@@ -364,13 +387,14 @@ impl Relay {
         let (tag, entry) = (self.table.tag(slot), self.table.get(slot));
         self.wake_at = self.wake_at.min(now + QUIET_WHILE_OWING);
         // A boot is slow on every link, and its races would spend the hedges that writes need.
-        let is_watched = entry.kind == Kind::Request
-            && !self.table.is_booting(entry.client)
-            && self.table.may_copy(slot);
-        if let Some(path) = self.routes.path(route, link).filter(|_| is_watched) {
-            path.sent(SentRequest { tag, at: now });
-            let late = now + path.timeout(now).min(path.probe_after());
-            self.hedge_at = Some(self.hedge_at.map_or(late, |at| at.min(late)));
+        let is_watched = !self.table.is_booting(entry.client) && self.table.may_copy(slot);
+        if let Some(path) = self.routes.path(route, link).filter(|_| entry.kind == Kind::Request) {
+            path.window.sent(tag, now);
+            if is_watched {
+                path.sent(SentRequest { tag, at: now });
+                let late = now + path.timeout(now).min(path.probe_after());
+                self.hedge_at = Some(self.hedge_at.map_or(late, |at| at.min(late)));
+            }
         }
         out.send_up(link, Envelope { kind: entry.kind, route, tag, body: &entry.body });
     }
@@ -384,10 +408,14 @@ impl Relay {
         now: Instant,
         out: &mut impl RelayLinks,
     ) {
-        self.routes.links[from].served();
+        let mut was_asked = slot.is_some();
         if let Some(path) = self.routes.path(envelope.route, from) {
             path.hedged_at = None;
             path.end_trial(envelope.tag, now);
+            was_asked |= envelope.kind == Kind::Reply && path.window.replied(envelope.tag, now);
+        }
+        if was_asked {
+            self.routes.links[from].served();
         }
         let Some(slot) = slot.filter(|&slot| self.accepts(slot, from, envelope.kind, now)) else {
             return;

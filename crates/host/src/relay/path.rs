@@ -5,6 +5,7 @@
 //! keeps losing is ejected, as is one that has stalled. It returns once it has answered the copy of a request in good time.
 
 use super::latency::Latency;
+use super::window::RequestWindow;
 use super::{LinkId, UpstreamRole};
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -65,6 +66,7 @@ struct Ejection {
 #[derive(Debug)]
 pub(super) struct Path {
     pub link: LinkId,
+    pub window: RequestWindow,
     /// What the quickest other link's recent answers suggest that this one's should take.
     pub rival: Option<Duration>,
     /// Added to the time after which a request is late, if the far end does its own hedging.
@@ -104,6 +106,7 @@ impl Path {
     pub fn new(link: LinkId, role: UpstreamRole) -> Self {
         Self {
             link,
+            window: RequestWindow::new(role),
             rival: None,
             head_start: GATEWAYS_HEAD_START * u32::from(role == UpstreamRole::Gateway),
             probe_margin: match role {

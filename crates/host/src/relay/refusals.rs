@@ -46,14 +46,28 @@ impl Relay {
                 self.sweep_by(now + GRACE);
             }
             self.routes.path(route, from).into_iter().for_each(|path| path.suspect(now));
-        } else if self.distrust.of(client).believes_busy(kind, now) {
-            self.back_off(slot, now, out);
-        } else if has_another && refusers.len() < self.routes.refusals_to_believe(route, from) {
+        } else if has_another
+            && refusers.len() < self.routes.refusals_to_believe(route, from)
+            && !self.distrust.of(client).busy(kind, route).is_some_and(|it| it.is_believed(now))
+        {
             self.dispatch(slot, &refusers, now, out);
         } else {
-            self.distrust.of_mut(client).believe_busy(kind, now);
             self.back_off(slot, now, out);
         }
+    }
+
+    /// The links that have `failed` an envelope, and those that have lately told its host "busy" if
+    /// that leaves any.
+    pub(super) fn with_refusers(&self, slot: usize, failed: &[LinkId]) -> Vec<LinkId> {
+        let PendingRequest { kind, route, client, .. } = *self.table.get(slot);
+        let mut links = failed.to_vec();
+        if let Some(spell) = self.distrust.of(client).busy(kind, route) {
+            links.extend(spell.refusers());
+        }
+        if links.len() > failed.len() && !self.routes.has_other_than(&links, kind, route) {
+            links.truncate(failed.len());
+        }
+        links
     }
 
     /// An envelope has its answer `from` one link, so the others need not have turned it away, or
@@ -64,18 +78,32 @@ impl Relay {
         from: LinkId,
         now: Instant,
     ) {
-        let refusers = answered.refusals.iter().filter(|_| answered.kind == Kind::Request);
+        let PendingRequest { kind, route, client, .. } = *answered;
+        let attempt = answered.attempts().find(|attempt| attempt.link == from);
+        let earlier = match attempt.zip(self.distrust.of(client).busy(kind, route)) {
+            Some((attempt, _)) => self.distrust.of_mut(client).busy_mut(kind, route).end(attempt),
+            None => Vec::new(),
+        };
+        let refusers = answered.refusals.iter().chain(&earlier).filter(|_| kind == Kind::Request);
         let has_timed_out = answered.timeouts > 0 && answered.link() == Some(from);
         for attempt in refusers.chain(answered.earlier.iter().filter(|_| has_timed_out)) {
-            let distrust = self.distrust.of_mut(answered.client);
+            let distrust = self.distrust.of_mut(client);
             distrust.blame(attempt.link, Offence::Refusal, attempt.sent, now);
         }
     }
 
     /// A request goes back to its client, and a hello keeps its place in the agent's queue.
     fn back_off(&mut self, slot: usize, now: Instant, out: &mut impl RelayLinks) {
-        self.table.entry(slot).refusals.clear();
+        let refusals = std::mem::take(&mut self.table.entry(slot).refusals);
         let entry = self.table.get(slot);
+        if self.routes.knows(entry.route) {
+            let spell = self.distrust.of_mut(entry.client).busy_mut(entry.kind, entry.route);
+            spell.believe(&refusals, now);
+            let refusers = Vec::from_iter(spell.refusers());
+            if !self.routes.has_other_than(&refusers, entry.kind, entry.route) {
+                spell.confirm();
+            }
+        }
         let is_paced = self.is_paced(entry);
         match self.routes.cell_mut(entry.route).filter(|_| is_paced) {
             Some(cell) => {

@@ -2,17 +2,21 @@
 
 use super::cell::CellRoute;
 use super::distrust::Distrust;
-use super::holding::Holding;
+use super::holding::{Holding, is_sure};
 use super::path::Path;
 use super::upstream::{Due, Upstream, UpstreamRole};
 use super::{LinkId, RelayLinks};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use tallyguard_protocol::envelope::{Envelope, Kind, RoutingHint};
 use tallyguard_protocol::ids::Route;
 
 /// Stands in a probe or hint that concerns no cell in particular.
 pub(super) const NO_CELL: Route = Route([0; 8]);
-const MAX_CELLS: usize = 256;
+/// Each link has its own share of the cells, so none can keep another's out. This is a gateway's.
+pub(crate) const MAX_CELLS: usize = 256;
+const CELLS_OF_A_NODE: usize = 32;
+/// A link whose share is full may name a new cell this often, in place of one that it no longer names.
+const BETWEEN_NEW_CELLS: Duration = Duration::from_secs(1);
 /// A node has one cell, though its address may pass to another. Its host could invent any number.
 const DOUBTFUL_CELLS_OF_A_NODE: usize = 7;
 /// A gateway that says "busy" has asked a majority of the nodes, unless it lies.
@@ -22,13 +26,17 @@ const BUSY_GATEWAYS_BELIEVED: usize = 2;
 pub(super) struct Routes {
     /// Nodes, then gateways in order of preference.
     pub links: Vec<Upstream>,
-    /// Every cell that an upstream has ever named.
+    /// The cells that upstreams have named. One that is down stays known.
     pub cells: Vec<CellRoute>,
     /// What probes carry as their route, which says whether timings are wanted.
     pub probe_route: Route,
     /// The cells in the settings that no node has named yet.
     unnamed: Vec<usize>,
-    holding: Holding,
+    pub holding: Holding,
+    /// For each link, when it may next replace a cell.
+    replace_at: Vec<Instant>,
+    /// When a hint that was held back may be announced.
+    announce_at: Option<Instant>,
     next_responder: usize,
     changed: bool,
 }
@@ -45,6 +53,8 @@ impl Routes {
             probe_route: NO_CELL,
             unnamed: roles.iter().filter_map(cell_of).collect(),
             holding: Holding::new(seed, now),
+            replace_at: vec![now; roles.len()],
+            announce_at: None,
             next_responder: seed as usize,
             changed: true,
         }
@@ -104,7 +114,23 @@ impl Routes {
         paths.any(|path| !links.contains(&path.link) && self.suits(path.link, kind, route))
     }
 
-    /// How many links like this one must say "busy" before one of them is surely honest.
+    pub fn has_gateways(&self) -> bool {
+        self.links.last().is_some_and(|link| link.role == UpstreamRole::Gateway)
+    }
+
+    /// Whether a link that has done no wrong would take such an envelope.
+    pub fn has_a_sure_way(
+        &self,
+        kind: Kind,
+        route: Route,
+        distrust: &Distrust,
+        now: Instant,
+    ) -> bool {
+        let mut links = self.cell(route).into_iter().flat_map(|it| &it.paths).map(|it| it.link);
+        links.any(|id| self.suits(id, kind, route) && is_sure(&self.links, id, distrust, now))
+    }
+
+    /// How many links like this one must say "busy" before the client is told so.
     pub fn refusals_to_believe(&self, route: Route, link: LinkId) -> usize {
         match self.links[link].role {
             UpstreamRole::Gateway => BUSY_GATEWAYS_BELIEVED,
@@ -190,27 +216,43 @@ impl Routes {
 
     pub fn note(&mut self, link: LinkId, route: Route, hint: RoutingHint, now: Instant) {
         let role = self.links[link].role;
-        if !self.knows(route) {
-            let most =
-                if role == UpstreamRole::Gateway { MAX_CELLS } else { DOUBTFUL_CELLS_OF_A_NODE };
-            if route == NO_CELL
-                || self.cells.len() == MAX_CELLS
-                || self.doubtful_cells_of(link) >= most
-            {
+        if self.path(route, link).is_none() {
+            if route == NO_CELL || !self.make_room(link, route, now) {
                 return;
             }
-            self.cells.push(CellRoute::new(route, self.next_responder % self.links.len(), now));
-        }
-        if let Some(cell) = self.cell_mut(route)
-            && cell.path(link).is_none()
-        {
-            cell.paths.push(Path::new(link, role));
+            if !self.knows(route) {
+                self.cells.push(CellRoute::new(route, self.next_responder % self.links.len(), now));
+            }
+            self.cell_mut(route).expect("it is known").paths.push(Path::new(link, role));
         }
         if !hint.serves {
             self.path(route, link).into_iter().for_each(Path::stopped_serving);
         }
         self.unnamed.retain(|&cell| role != UpstreamRole::Node { cell });
         self.changed |= self.links[link].note(route, hint, now);
+    }
+
+    /// Whether `link` may name one more cell.
+    fn make_room(&mut self, link: LinkId, route: Route, now: Instant) -> bool {
+        let is_its = |cell: &CellRoute| cell.paths.iter().any(|path| path.link == link);
+        let named = self.cells.iter().filter(|cell| is_its(cell)).count();
+        let has_room = match self.links[link].role {
+            UpstreamRole::Gateway => named < MAX_CELLS,
+            UpstreamRole::Node { .. } => {
+                named < CELLS_OF_A_NODE
+                    && (self.knows(route)
+                        || self.doubtful_cells_of(link) < DOUBTFUL_CELLS_OF_A_NODE)
+            }
+        };
+        if has_room || now < self.replace_at[link] {
+            return has_room;
+        }
+        self.replace_at[link] = now + BETWEEN_NEW_CELLS;
+        let is_stale = |cell: &CellRoute| is_its(cell) && !self.links[link].names(cell.route);
+        let Some(stale) = self.cells.iter().position(is_stale) else { return false };
+        self.cells[stale].paths.retain(|path| path.link != link);
+        self.cells.retain(|cell| !cell.paths.is_empty());
+        true
     }
 
     /// How many cells `link` has named that most links like it have not.
@@ -227,6 +269,11 @@ impl Routes {
     pub fn lost(&mut self, link: LinkId, now: Instant) {
         self.changed |= self.links[link].is_responsive();
         self.links[link].lost(now);
+        self.reset_windows(link);
+    }
+
+    fn reset_windows(&mut self, link: LinkId) {
+        self.cells.iter_mut().filter_map(|cell| cell.path(link)).for_each(|it| it.window.reset());
     }
 
     pub fn has_changed(&self) -> bool {
@@ -237,6 +284,7 @@ impl Routes {
         self.links
             .iter()
             .filter_map(Upstream::deadline)
+            .chain(self.announce_at)
             .fold(self.holding.deadline(now), Instant::min)
     }
 
@@ -268,14 +316,16 @@ impl Routes {
     }
 
     /// Dials the links that are wanted, and hangs up the others once they owe nothing.
-    pub fn hold_links(&mut self, now: Instant, out: &mut impl RelayLinks) {
-        let wanted = self.holding.wanted(&self.links, now);
-        for ((id, link), wanted) in self.links.iter_mut().enumerate().zip(wanted) {
+    pub fn hold_links(&mut self, distrust: &Distrust, now: Instant, out: &mut impl RelayLinks) {
+        for (id, wanted) in self.holding.wanted(&self.links, distrust, now).into_iter().enumerate()
+        {
+            let link = &mut self.links[id];
             if wanted && link.is_unused() {
                 dial(id, link, self.probe_route, now, out);
             } else if !wanted && !link.is_unused() && link.owed == 0 {
                 out.hang_up(id);
                 link.release();
+                self.reset_windows(id);
                 self.changed = true;
             }
         }
@@ -283,13 +333,16 @@ impl Routes {
 
     /// If anything has changed, works out each cell's hint anew and tells the clients of any news.
     pub fn settle(&mut self, now: Instant, out: &mut impl RelayLinks) -> bool {
-        if !std::mem::take(&mut self.changed) {
+        if !std::mem::take(&mut self.changed) && self.announce_at.is_none_or(|at| now < at) {
             return false;
         }
+        self.announce_at = None;
         for at in 0..self.cells.len() {
             let cell = &mut self.cells[at];
-            let hint = cell.best_offer(&self.links);
-            let old = std::mem::replace(&mut cell.hint, hint);
+            let old = cell.hint;
+            let later = cell.review_hint(&self.links, now).err();
+            self.announce_at = self.announce_at.into_iter().chain(later).min();
+            let hint = cell.hint;
             if old != hint {
                 out.announce(cell.route, hint);
             }

@@ -1,6 +1,8 @@
 //! The slow timer, for envelopes that nothing quicker has moved on.
 
-use super::table::PendingRequest;
+use super::backlog::HeldRequests;
+use super::table::{Attempt, PendingRequest};
+use super::window::BEHIND_AFTER;
 use super::{LinkId, Relay, RelayKind, RelayLinks, UpstreamRole};
 use std::time::{Duration, Instant};
 use tallyguard_protocol::envelope::Kind;
@@ -9,6 +11,8 @@ pub(super) const SWEEP_EVERY: Duration = Duration::from_millis(100);
 /// An envelope that its client has not sent again for this long is answered with "busy". Its sender
 /// may have stopped waiting long ago.
 pub const LIFETIME: Duration = Duration::from_secs(5);
+/// A request that a slow link is working towards is kept longer, so that its reply is not wasted.
+const LONGEST_LIFETIME: Duration = Duration::from_secs(30);
 /// The wait before an envelope on a sound link is sent again. It doubles each time.
 const FIRST_TIMEOUT: Duration = Duration::from_millis(500);
 /// Likewise, if a node has it and another could take it. A node that acks writes may yet be unable
@@ -30,11 +34,16 @@ impl Relay {
     /// Moves on every envelope that is too old, on no link, on the wrong link, or overdue.
     pub(super) fn sweep(&mut self, now: Instant, out: &mut impl RelayLinks) {
         for slot in self.table.select(|entry| entry.repeated + LIFETIME <= now) {
-            self.shed(slot, out);
+            if !self.is_about_to_be_answered(slot, now) {
+                self.shed(slot, out);
+            }
         }
-        let patient = now < self.patient_until;
-        for slot in self.table.select(|entry| self.is_stranded(entry, patient, now)) {
-            self.dispatch(slot, &[], now, out);
+        self.move_stranded(now, out);
+        let (routes, distrust) = (&self.routes, self.distrust.of_own_host());
+        let is_lost =
+            |it: &PendingRequest| !routes.has_a_sure_way(it.kind, it.route, distrust, now);
+        if routes.has_gateways() && self.table.entries().any(is_lost) {
+            self.routes.holding.look_further(2 * SWEEP_EVERY, now);
         }
         self.resend_overdue(now, out);
         if self.kind == RelayKind::Agent {
@@ -43,11 +52,39 @@ impl Relay {
             }
         }
         self.table.shrink();
-        let next = if patient { self.patient_until } else { now + SWEEP_EVERY };
+        let next = if now < self.patient_until { self.patient_until } else { now + SWEEP_EVERY };
         self.sweep_at = (self.table.len() > 0).then_some(next);
     }
 
-    fn is_stranded(&self, entry: &PendingRequest, patient: bool, now: Instant) -> bool {
+    fn is_about_to_be_answered(&self, slot: usize, now: Instant) -> bool {
+        let (entry, tag) = (self.table.get(slot), self.table.tag(slot));
+        let is_near = |Attempt { link, sent }| {
+            let mut paths = self.routes.cell(entry.route).into_iter().flat_map(|cell| &cell.paths);
+            paths.any(|it| it.link == link && it.window.is_nearing(tag, sent))
+        };
+        now < entry.repeated + LONGEST_LIFETIME && entry.attempts().any(is_near)
+    }
+
+    fn move_stranded(&mut self, now: Instant, out: &mut impl RelayLinks) {
+        self.routes.cells.iter_mut().for_each(|cell| cell.backlog = HeldRequests::default());
+        // The oldest come first, and so decide whether their cell is behind.
+        for slot in self.table.select(|entry| self.is_stranded(entry, now)) {
+            let PendingRequest { kind, route, arrived, .. } = *self.table.get(slot);
+            match self.routes.cell_mut(route).filter(|_| kind == Kind::Request) {
+                Some(cell) if cell.backlog.is_behind || arrived + BEHIND_AFTER <= now => {
+                    cell.backlog.is_behind = true;
+                    self.hold_back(slot);
+                }
+                _ => _ = self.dispatch(slot, &[], now, out),
+            }
+        }
+        for cell in 0..self.routes.cells.len() {
+            self.release_backlog(self.routes.cells[cell].route, now, out);
+        }
+    }
+
+    pub(super) fn is_stranded(&self, entry: &PendingRequest, now: Instant) -> bool {
+        let patient = now < self.patient_until;
         let Some(link) = entry.link() else { return !self.is_paced(entry) };
         let upstream = &self.routes.links[link];
         let excused = patient && upstream.role == UpstreamRole::Gateway && upstream.is_responsive();

@@ -238,6 +238,13 @@ impl RequestTable {
         entry.was_copied || copied < MOST_COPIES.min(FIRST_COPIES + answers / ANSWERS_PER_COPY)
     }
 
+    /// How much room in this envelope's cell its client has taken for others.
+    pub fn room_taken_beside(&self, slot: usize) -> usize {
+        let entry = &self.entries[slot];
+        let usage = self.clients[entry.client].usage.0.iter().find(|it| it.0 == entry.account);
+        usage.map_or(0, |it| it.1 - weight(&entry.body))
+    }
+
     pub fn has_unanswered_copies(&self, client: ClientId) -> bool {
         self.clients[client].copied > 0
     }
@@ -276,6 +283,10 @@ impl RequestTable {
             self.clients.get(client).iter().flat_map(|it| it.slots.values().copied()).collect();
         slots.sort_unstable();
         slots
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = &PendingRequest> {
+        self.entries.iter().map(|(_, entry)| entry)
     }
 
     /// The slots of the entries that `wanted` picks, oldest first.

@@ -144,6 +144,11 @@ impl Upstream {
         found.map_or_else(RoutingHint::default, |&(_, hint)| hint)
     }
 
+    /// Whether it has named the cell since it was dialled.
+    pub fn names(&self, route: Route) -> bool {
+        self.hints.iter().any(|(named, _)| *named == route)
+    }
+
     /// Returns whether the hint is news.
     pub fn note(&mut self, route: Route, hint: RoutingHint, now: Instant) -> bool {
         if self.hints.contains(&(route, hint)) {
@@ -164,6 +169,9 @@ impl Upstream {
         }
         self.state = UpstreamState::Open { quiet_since: now };
         self.heard_at = Some(now);
+        if self.hints.is_empty() {
+            self.astray_since.get_or_insert(now);
+        }
         self.failures = 0;
         self.doubted_at = None;
         self.has_stalled = false;

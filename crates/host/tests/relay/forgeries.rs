@@ -2,10 +2,10 @@
 
 use crate::hedging::NODE;
 use crate::rig::Rig;
-use crate::{NORTH, leads};
+use crate::{NORTH, SOUTH, leads};
 use tallyguard_host::relay::{ClientId, LinkId, UpstreamRole};
-use tallyguard_protocol::envelope::Kind::{Busy, Probe, Redirect, Reply, Request, Welcome};
-use tallyguard_protocol::envelope::{COMPLAINT, Envelope};
+use tallyguard_protocol::envelope::Kind::{Busy, Hello, Probe, Redirect, Reply, Request, Welcome};
+use tallyguard_protocol::envelope::{COMPLAINT, Envelope, Kind};
 use tallyguard_protocol::ids::Route;
 
 fn relay(role: UpstreamRole, upstreams: usize) -> Rig {
@@ -191,4 +191,67 @@ fn a_link_that_was_wrongly_blamed_takes_over_from_one_that_is_silent_or_answers_
             assert_eq!(rig.delivered(), [(0, Reply, 1000)], "{role:?} {is_silent}");
         }
     }
+}
+
+#[test]
+fn a_refusal_hides_no_forgery() {
+    let mut rig = relay(NODE, 3);
+    rig.send(0, Request, NORTH, 1);
+    let forger = holder(&rig);
+    let held = rig.far(forger).inbox.remove(0);
+    rig.wait(1);
+    rig.send(0, Request, NORTH, 2);
+    rig.respond(forger, |_| Busy);
+    rig.respond(holder(&rig), |_| Reply);
+    rig.upstream_sends(forger, Envelope { kind: Reply, ..held.envelope() });
+    assert_eq!(rig.delivered(), [(0, Reply, 2), (0, Reply, 1)]);
+    complain(&mut rig, 0, 1);
+    rig.wait(1000);
+    assert!(!links_used(&mut rig, 0).contains(&forger));
+}
+
+/// How often a program that waits 100 ms after each "busy" must try, if only `honest` answers.
+fn tries(rig: &mut Rig, kind: Kind, honest: LinkId) -> Option<u64> {
+    let answer = if kind == Request { Reply } else { Welcome };
+    (1..10).find(|&tag| {
+        rig.send(0, kind, NORTH, tag);
+        for link in (0..rig.held().len()).cycle().take(100) {
+            rig.respond(link, |_| if link == honest { answer } else { Busy });
+            // It answers no request, and must not pass for a sign of use.
+            rig.upstream_sends(link, Envelope { kind: Reply, route: NORTH, tag: 0, body: &[] });
+            rig.wait(1);
+        }
+        rig.delivered().iter().any(|it| it.1 == answer)
+    })
+}
+
+#[test]
+fn one_honest_link_is_found_however_many_say_busy() {
+    let (liar, honest) = (&[(NORTH, leads(9))][..], &[(NORTH, leads(0))][..]);
+    let (of_another_cell, gateway) = (UpstreamRole::Node { cell: 1 }, UpstreamRole::Gateway);
+    for upstreams in [
+        vec![(NODE, liar), (NODE, liar), (NODE, honest)],
+        [vec![(of_another_cell, liar); 2], vec![(NODE, liar); 4], vec![(NODE, honest)]].concat(),
+        vec![(gateway, liar), (gateway, liar), (gateway, honest)],
+    ] {
+        for kind in [Request, Hello] {
+            let mut rig = Rig::new(&upstreams);
+            for _ in 0..20 {
+                let tries = tries(&mut rig, kind, upstreams.len() - 1);
+                assert!(tries.is_some_and(|it| it <= 4), "{tries:?} of {kind:?}: {upstreams:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn one_cells_being_busy_is_not_believed_of_another() {
+    let (north, south) = (&[(NORTH, leads(0))][..], &[(SOUTH, leads(0))][..]);
+    let south = (UpstreamRole::Node { cell: 1 }, south);
+    let mut rig = Rig::new(&[(NODE, north), south, south, south]);
+    for (tag, route) in [(1, NORTH), (2, SOUTH)] {
+        rig.send(0, Request, route, tag);
+        rig.respond(holder(&rig), |_| Busy);
+    }
+    assert_eq!(rig.delivered(), [(0, Busy, 1)]);
 }

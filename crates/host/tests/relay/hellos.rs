@@ -123,7 +123,7 @@ fn a_hello_that_is_shed_keeps_its_place() {
     rig.wait(10);
     assert_eq!((rig.held(), rig.delivered()), (vec![0; 3], vec![]));
     rig.wait(50);
-    rig.respond(0, |_| Welcome);
+    rig.respond(2, |_| Welcome);
     assert_eq!(rig.delivered(), [(0, Welcome, 0)]);
 }
 

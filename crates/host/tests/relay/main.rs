@@ -3,10 +3,13 @@
 mod chaos;
 mod datagrams;
 mod forgeries;
+mod gateways;
 mod half_working;
 mod hedging;
 mod hellos;
+mod hints;
 mod network;
+mod overload;
 mod rig;
 mod rules;
 mod sockets;

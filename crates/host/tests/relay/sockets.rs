@@ -98,6 +98,19 @@ pub fn node(hint: RoutingHint) -> String {
     })
 }
 
+#[test]
+fn a_node_that_floods_a_gateway_with_hints_is_hung_up_on() {
+    let (hung_up, has_hung_up) = std::sync::mpsc::channel();
+    let flooder = listen(move |mut link| {
+        let flood = packed(Kind::RoutingHint, 0, &wire::ENVELOPE.encode(&FOLLOWS)).repeat(1000);
+        // This is more than the sockets' buffers hold.
+        hung_up.send((0..4000).any(|_| link.socket.write_all(&flood).is_err())).ok();
+    });
+    let gateway = gateway(&[flooder, node(leads(1))]);
+    assert_eq!(has_hung_up.recv_timeout(TIMEOUT), Ok(true));
+    Link::to(&gateway).assert_echoes(1);
+}
+
 pub fn relay(cells: Vec<Vec<String>>, gateways: Vec<String>) -> RunningRelay {
     let kind = if gateways.is_empty() { RelayKind::Gateway } else { RelayKind::Agent };
     let settings =

@@ -3,7 +3,7 @@
 use super::handshake_pool::HandshakeDone;
 use super::hello_queue::HelloQueue;
 use super::links::{LINK_NUMBERS, link_number};
-use super::machine_rates::{HANDSHAKE_PRICE, MachineRates};
+use super::machine_rates::{HANDSHAKE_PRICE, MachineRates, RateAccount};
 use super::quotas::{Admitted, QuotaLimits, Quotas, Rejection};
 use super::shares::Shares;
 use super::slots::Slots;
@@ -195,7 +195,7 @@ impl Admission {
     pub fn finish_handshake(&mut self, done: &HandshakeDone, now: Instant) {
         self.hellos.finish(done);
         if let Some(machine) = done.launched_on {
-            self.quotas.rates.charge(machine, HANDSHAKE_PRICE, now);
+            self.quotas.rates.charge(machine, RateAccount::Boots, HANDSHAKE_PRICE, now);
         }
     }
 

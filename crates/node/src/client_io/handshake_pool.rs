@@ -10,6 +10,7 @@ use crate::input::ReturnAddress;
 use crate::mailbox::Mailbox;
 use crate::monitor::Metrics;
 use crate::threads::lock;
+use std::collections::HashSet;
 use std::io;
 use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::{Duration, Instant};
@@ -19,8 +20,8 @@ use tallyguard_protocol::ids::{MachineTag, OwnerId};
 use tallyguard_serve::contain;
 
 const PAUSE_AFTER_WASTE: Duration = Duration::from_millis(1);
-/// Launches that are remembered as having shaken hands. Of two in one slot, the later is kept.
-const REMEMBERED: usize = 1 << 14;
+/// At least this many launches are remembered as having shaken hands, so that a replay is no new one.
+const REMEMBERED: usize = 100_000;
 /// Handshake threads yield a busy core to the threads that serve writes.
 const NICENESS: i32 = 5;
 
@@ -56,18 +57,32 @@ pub struct HandshakePool {
 
 struct PoolState {
     responder: OnceLock<Responder>,
-    seen_launches: Mutex<Vec<OwnerId>>,
+    seen_launches: Mutex<SeenLaunches>,
     pace: Mutex<LaunchPace>,
     metrics: Arc<Metrics>,
+}
+
+/// The latest, and those before them.
+#[derive(Default)]
+struct SeenLaunches([HashSet<OwnerId>; 2]);
+
+impl SeenLaunches {
+    /// Returns whether the launch is new.
+    fn note(&mut self, launch: OwnerId) -> bool {
+        let [latest, earlier] = &mut self.0;
+        if latest.len() == REMEMBERED {
+            *earlier = std::mem::take(latest);
+        }
+        latest.insert(launch) && !earlier.contains(&launch)
+    }
 }
 
 impl HandshakePool {
     /// The threads start with the node, while a failure costs no state.
     pub fn start(fast_threads: usize, metrics: Arc<Metrics>) -> io::Result<Self> {
-        let seen_launches = Mutex::new(vec![OwnerId([0; 16]); REMEMBERED]);
         let pool_state = Arc::new(PoolState {
             responder: OnceLock::new(),
-            seen_launches,
+            seen_launches: Mutex::default(),
             pace: Mutex::new(LaunchPace::new(Instant::now())),
             metrics,
         });
@@ -126,7 +141,19 @@ impl PoolState {
     }
 
     fn is_new(&self, launch: OwnerId) -> bool {
-        let slot = u128::from_le_bytes(launch.0) as usize % REMEMBERED;
-        std::mem::replace(&mut lock(&self.seen_launches)[slot], launch) != launch
+        lock(&self.seen_launches).note(launch)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_choice_among_the_remembered_launches_makes_a_replay_new() {
+        let mut seen = SeenLaunches::default();
+        let launches = || (0..REMEMBERED as u128).map(|n| OwnerId((n << 20).to_le_bytes()));
+        assert!(seen.note(OwnerId([1; 16])) && launches().all(|launch| seen.note(launch)));
+        assert!(!launches().any(|launch| seen.note(launch)));
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! An owner's write or read shares a round with thousands. All else takes a handshake or an entry
 //! in the log, which every voter syncs and applies. A machine has a rate for that work, far above
-//! what a real host needs. Only what it has proved with a MAC or a new token is charged to it.
+//! what a real host needs. Only what it has proved with a MAC or a new token is charged to it. But
+//! a MAC does not say who sent the copy, so what could be a replay has an account of its own.
 
 use crate::threads::lock;
 use std::collections::HashMap;
@@ -25,6 +26,17 @@ const ALONE_AFTER: Duration = Duration::from_secs(1);
 
 /// How often an I/O thread that serves owners says so. Their writes must not queue for a lock.
 const NOTICE_PERIOD: Duration = Duration::from_millis(50);
+
+/// Each of a machine's accounts has the whole rate.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum RateAccount {
+    /// Handshakes, and each launch's first few requests.
+    Boots,
+    /// Launches that go on asking and own nothing: their volumes are in a move, or they have been
+    /// fenced, or they ended long ago and somebody kept their frames.
+    Stragglers,
+    Repeats,
+}
 
 /// Clones share their accounts, since a flooder picks its I/O threads by opening more links.
 #[derive(Clone)]
@@ -55,31 +67,32 @@ impl MachineRates {
         accounts.serves_owners(now) && accounts.serving_since + ALONE_AFTER <= now
     }
 
-    pub fn allows_request(&self, machine: MachineTag, now: Instant) -> bool {
-        self.owed_by(machine, now) <= BURST
+    pub fn allows_request(&self, machine: MachineTag, account: RateAccount, now: Instant) -> bool {
+        self.owed((machine, account), now) <= BURST
     }
 
     /// A hello that names another machine than its own is refused later, and charges nobody.
     pub fn allows_hello(&self, hello: &[u8], now: Instant) -> bool {
-        stated_machine(hello).is_none_or(|it| self.owed_by(it, now) + KEPT_FOR_REQUESTS <= BURST)
+        stated_machine(hello)
+            .is_none_or(|it| self.owed((it, RateAccount::Boots), now) + KEPT_FOR_REQUESTS <= BURST)
     }
 
-    pub fn charge(&self, machine: MachineTag, price: Duration, now: Instant) {
-        lock(&self.accounts).charge(machine, price, now);
+    pub fn charge(&self, machine: MachineTag, account: RateAccount, price: Duration, now: Instant) {
+        lock(&self.accounts).charge(machine, account, price, now);
     }
 
-    pub fn refund(&self, machine: MachineTag, price: Duration) {
-        lock(&self.accounts).debts.entry(machine).and_modify(|debt| debt.refund(price));
+    pub fn refund(&self, machine: MachineTag, account: RateAccount, price: Duration) {
+        lock(&self.accounts).debts.entry((machine, account)).and_modify(|debt| debt.refund(price));
     }
 
-    fn owed_by(&self, machine: MachineTag, now: Instant) -> Duration {
-        lock(&self.accounts).debts.get(&machine).map_or(Duration::ZERO, |debt| debt.owed(now))
+    fn owed(&self, debtor: (MachineTag, RateAccount), now: Instant) -> Duration {
+        lock(&self.accounts).debts.get(&debtor).map_or(Duration::ZERO, |debt| debt.owed(now))
     }
 }
 
 struct Accounts {
     /// Only the machines that have lately been charged.
-    debts: HashMap<MachineTag, RateLimit>,
+    debts: HashMap<(MachineTag, RateAccount), RateLimit>,
     pruned: Instant,
     /// The last two machines whose owners were served, and when. The latest is first.
     served: [Option<(MachineTag, Instant)>; 2],
@@ -102,14 +115,14 @@ impl Accounts {
         self.served[0].is_some_and(|(_, at)| now < at + ALONE_AFTER)
     }
 
-    fn charge(&mut self, machine: MachineTag, price: Duration, now: Instant) {
+    fn charge(&mut self, machine: MachineTag, account: RateAccount, price: Duration, now: Instant) {
         if now >= self.pruned + BURST {
             self.debts.retain(|_, debt| !debt.owed(now).is_zero());
             self.pruned = now;
         }
         let mut served = self.served.iter().flatten();
         if served.any(|&(other, at)| other != machine && now < at + ALONE_AFTER) {
-            let debt = self.debts.entry(machine).or_insert(RateLimit::new(BURST, now));
+            let debt = self.debts.entry((machine, account)).or_insert(RateLimit::new(BURST, now));
             // Refused writes are charged late and so all at once. They must not cost minutes.
             debt.charge(price.min((2 * BURST).saturating_sub(debt.owed(now))), now);
         }

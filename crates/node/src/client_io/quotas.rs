@@ -2,7 +2,7 @@
 //! simulator runs it too.
 
 use super::links::LINK_NUMBERS;
-use super::machine_rates::{ALARM_PRICE, LOG_PRICE, MachineRates};
+use super::machine_rates::{ALARM_PRICE, LOG_PRICE, MachineRates, RateAccount};
 use super::repeats::{Repeats, Sighting};
 use super::shares::Shares;
 use super::{MACHINE_NUMBERS, machine_number};
@@ -39,6 +39,7 @@ pub struct Admitted {
     link: usize,
     /// It is a write or a read, and its launch was known to be an owner.
     is_routine: bool,
+    account: RateAccount,
     charged: bool,
 }
 
@@ -99,17 +100,30 @@ impl Quotas {
             return Err(Rejection::NoRoom);
         }
         let sighting = self.repeats.note(&request);
-        if sighting == Sighting::Later && !self.repeats.allow(&request, now) {
+        if sighting == Sighting::Later
+            && !self.repeats.allow(&request, now)
+            && !self.repeats.allow_link(link)
+        {
             return Err(Rejection::TooManyRepeats);
         }
         let is_routine = may_be_routine(request.command) && self.repeats.is_from_an_owner(&request);
-        if !is_routine && !self.rates.allows_request(request.caller.machine, now) {
+        let account = match sighting {
+            Sighting::First if self.repeats.is_from_a_straggler(&request) => {
+                RateAccount::Stragglers
+            }
+            Sighting::First => RateAccount::Boots,
+            Sighting::Second | Sighting::Later => RateAccount::Repeats,
+        };
+        if !is_routine && !self.rates.allows_request(request.caller.machine, account, now) {
             return Err(Rejection::OverRate);
+        }
+        if account == RateAccount::Boots {
+            self.repeats.note_try(&request);
         }
         // Nearly every write is an owner's, so it is charged only once it has been refused.
         let charged = !is_routine && !matches!(request.command, Command::Advance { .. });
         if charged {
-            self.rates.charge(request.caller.machine, price(request.command), now);
+            self.rates.charge(request.caller.machine, account, price(request.command), now);
         }
         self.by_link.take(link);
         self.by_machine.take(machine);
@@ -119,26 +133,36 @@ impl Quotas {
             is_new: sighting == Sighting::First,
             link,
             is_routine,
+            account,
             charged,
         })
     }
 
     /// Learns from the core's answer whether the request was an owner's, and what it has cost.
     pub fn note_answer(&mut self, admitted: &Admitted, answer: &Answer, now: Instant) {
-        let &Admitted { ref request, is_routine, charged, .. } = admitted;
+        let &Admitted { ref request, is_routine, account, charged, .. } = admitted;
         let (machine, sender) = (request.caller.machine, Some(request.caller.sender.owner));
         let is_owner =
             matches!(answer, Answer::VolumeState(VolumeState::Live(it)) if it.owner == sender);
         if is_owner != is_routine {
             self.repeats.note_ownership(request, is_owner);
         }
+        let is_in_a_move = match answer {
+            Answer::VolumeState(VolumeState::Unknown) => !request.caller.sender.native,
+            answer => matches!(answer, Answer::VolumeState(VolumeState::Moved { .. })),
+        };
+        if is_in_a_move {
+            self.repeats.note_straggler(request);
+        }
         if is_owner && may_be_routine(request.command) {
             self.rates.note_served(machine, now);
             if charged {
-                self.rates.refund(machine, LOG_PRICE);
+                self.rates.refund(machine, account, LOG_PRICE);
             }
         } else if !charged {
-            self.rates.charge(machine, LOG_PRICE, now);
+            let account =
+                if account == RateAccount::Boots { RateAccount::Stragglers } else { account };
+            self.rates.charge(machine, account, LOG_PRICE, now);
         }
     }
 

@@ -5,23 +5,29 @@
 //! request passes twice. Honest hosts send few other repeats, so those get a small ration. Only
 //! speed depends on what is kept here.
 
+use super::links::LINK_NUMBERS;
 use super::machine_number;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::frame::Request;
 use tallyguard_protocol::ids::OwnerId;
 
 const PERIOD: Duration = Duration::from_millis(100);
-/// In each period, this many repeats pass whoever sends them, and then a few for each machine.
+/// In each period, this many repeats pass whoever sends them, and then a few for each machine and
+/// for each link. So one link's replays do not shut out the copy that another brings.
 /// Every I/O thread of every voter has this ration, and each repeat that passes costs all voters a
 /// round.
 const COMMON_RATION: u32 = 64;
-const MACHINE_RATION: u8 = 4;
+const OWN_RATION: u8 = 4;
+/// A boot needs fewer requests than this.
+const MANY_TRIES: u8 = 16;
+const IS_OWNER: u8 = u8::MAX;
 
 #[derive(Clone, Copy, Default)]
 struct Seen {
     launch: [u8; 3],
-    /// The last answer named it as its volume's owner.
-    is_owner: bool,
+    /// How many requests it has made while it owned nothing, up to [`MANY_TRIES`]. Or [`IS_OWNER`], if
+    /// the last answer named it as its volume's owner.
+    tries: u8,
     /// The low bits of the highest serial.
     serial: u32,
     /// Bit `n` is set if the serial `n` below the highest has come once, or twice.
@@ -43,6 +49,7 @@ pub struct Repeats {
     period_start: Instant,
     passed: u32,
     passed_by_machine: Vec<u8>,
+    passed_by_link: Vec<u8>,
 }
 
 impl Repeats {
@@ -52,6 +59,7 @@ impl Repeats {
             period_start: now,
             passed: 0,
             passed_by_machine: vec![0; super::MACHINE_NUMBERS],
+            passed_by_link: vec![0; LINK_NUMBERS],
         }
     }
 
@@ -59,7 +67,7 @@ impl Repeats {
     pub fn prefetch(&self, launches: impl Iterator<Item = OwnerId>) {
         let slots: Vec<_> = launches.map(|launch| self.locate(launch).0).collect();
         let touch =
-            |sum, slot: usize| sum ^ self.seen[slot].once ^ u64::from(self.seen[slot].is_owner);
+            |sum, slot: usize| sum ^ self.seen[slot].once ^ u64::from(self.seen[slot].tries);
         std::hint::black_box(slots.into_iter().fold(0, touch));
     }
 
@@ -68,7 +76,9 @@ impl Repeats {
             (self.locate(request.caller.sender.owner), request.serial as u32);
         let seen = &mut self.seen[slot];
         if seen.launch != launch || seen.once == 0 {
-            *seen = Seen { launch, serial, ..Seen::default() };
+            // Or two old launches that share a slot would each be new whenever they were replayed.
+            let tries = if seen.tries == IS_OWNER { 0 } else { seen.tries };
+            *seen = Seen { launch, serial, tries, ..Seen::default() };
         }
         let ahead = serial.wrapping_sub(seen.serial);
         if ahead as i32 > 0 {
@@ -89,13 +99,30 @@ impl Repeats {
 
     /// Whether the launch that was last noted in this one's slot is known to be an owner.
     pub fn is_from_an_owner(&self, request: &Request) -> bool {
-        self.seen[self.locate(request.caller.sender.owner).0].is_owner
+        self.seen[self.locate(request.caller.sender.owner).0].tries == IS_OWNER
+    }
+
+    /// Likewise, whether it is known to ask in vain.
+    pub fn is_from_a_straggler(&self, request: &Request) -> bool {
+        self.seen[self.locate(request.caller.sender.owner).0].tries == MANY_TRIES
     }
 
     pub fn note_ownership(&mut self, request: &Request, is_owner: bool) {
+        self.set_tries(request, |_| if is_owner { IS_OWNER } else { 0 });
+    }
+
+    pub fn note_try(&mut self, request: &Request) {
+        self.set_tries(request, |tries| tries + u8::from(tries < MANY_TRIES));
+    }
+
+    pub fn note_straggler(&mut self, request: &Request) {
+        self.set_tries(request, |_| MANY_TRIES);
+    }
+
+    fn set_tries(&mut self, request: &Request, change: impl Fn(u8) -> u8) {
         let (slot, launch) = self.locate(request.caller.sender.owner);
         if self.seen[slot].launch == launch {
-            self.seen[slot].is_owner = is_owner;
+            self.seen[slot].tries = change(self.seen[slot].tries);
         }
     }
 
@@ -111,13 +138,20 @@ impl Repeats {
             self.period_start = now;
             self.passed = 0;
             self.passed_by_machine.fill(0);
+            self.passed_by_link.fill(0);
         }
         let by_machine = &mut self.passed_by_machine[machine_number(request.caller.machine)];
-        let allowed = self.passed < COMMON_RATION || *by_machine < MACHINE_RATION;
+        let allowed = self.passed < COMMON_RATION || *by_machine < OWN_RATION;
         if allowed {
             self.passed += 1;
             *by_machine = by_machine.saturating_add(1);
         }
         allowed
+    }
+
+    /// Likewise for the ration of the link with this number, once [`Self::allow`] has refused.
+    pub fn allow_link(&mut self, link: usize) -> bool {
+        let passed = &mut self.passed_by_link[link];
+        std::mem::replace(passed, passed.saturating_add(1)) < OWN_RATION
     }
 }

@@ -283,6 +283,88 @@ fn a_machine_has_a_rate_for_costly_requests_and_its_owners_writes_need_none() {
     }
 }
 
+/// An I/O thread's quotas beside an owner on another machine, on a clock that the test moves.
+struct Metered {
+    quotas: quotas::Quotas,
+    sessions: SessionRoot,
+    victim: Caller,
+    now: Instant,
+}
+
+impl Metered {
+    fn new() -> Self {
+        let (rig, now) = (Rig::leading(), Instant::now());
+        let quotas = quotas::Quotas::new(Default::default(), now);
+        let sessions = SessionRoot::new(&rig.cell.secret);
+        Self { quotas, sessions, victim: *rig.session(1).caller(), now }
+    }
+
+    /// Whether a request from this launch on the victim's machine gets its `answer`.
+    fn passes(
+        &mut self,
+        link: usize,
+        launch: u128,
+        request: (u64, Command),
+        answer: Answer,
+    ) -> bool {
+        self.quotas.rates.note_served(MachineTag([2; 8]), self.now);
+        let (mut caller, mut frame) = (self.victim, Vec::new());
+        caller.sender.owner = OwnerId(launch.to_le_bytes());
+        self.sessions.session(caller).seal_request(request.0, request.1, &mut frame);
+        let admitted = self.quotas.admit(&frame, link, &self.sessions, self.now);
+        let finish = |admitted| {
+            self.quotas.note_answer(&admitted, &answer, self.now);
+            self.quotas.release(&admitted);
+        };
+        admitted.map(finish).is_ok()
+    }
+}
+
+#[test]
+fn neither_replays_nor_a_stuck_move_keep_a_machine_from_booting() {
+    let Record { epoch, digest, .. } = Record::UNBORN;
+    let (claim, write) =
+        (Command::Claim { epoch, digest }, Command::Advance { counter: 1, digest });
+    let to = Rig::leading().cell.charter.reference();
+    let moved = Answer::VolumeState(VolumeState::Moved { to, moves: 1 });
+    type Flood<'a> = &'a dyn Fn(u64) -> (u128, (u64, Command), Answer);
+    let floods: [(&str, Flood); 4] = [
+        ("one claim", &|_| (1, (1, claim), UNKNOWN)),
+        ("an old launch's writes", &|n| (1, (n, write), UNKNOWN)),
+        ("two launches in one slot", &|n| (1 | u128::from(n % 2) << 120, (1, claim), UNKNOWN)),
+        ("a stuck move", &|n| (u128::from(n % 100), (n, Command::Head), moved)),
+    ];
+    for (name, flood) in floods {
+        let mut node = Metered::new();
+        for n in 0..10_000 {
+            let (launch, request, answer) = flood(n);
+            node.passes(0, launch, request, answer);
+            node.now += Duration::from_millis(1);
+        }
+        let mut boots = |launch| node.passes(1, launch, (1, Command::Head), UNKNOWN);
+        assert!((1000..1100).all(&mut boots), "{name}");
+    }
+}
+
+/// A known issue: a node cannot tell an old frame that it has never seen from a new one.
+#[test]
+#[should_panic = "the machine cannot boot"]
+fn a_recording_of_many_launches_does_not_hold_up_their_machines_boots() {
+    let mut node = Metered::new();
+    (0..2000).for_each(|launch| _ = node.passes(0, launch, (1, Command::Head), UNKNOWN));
+    assert!(node.passes(1, 2000, (1, Command::Head), UNKNOWN), "the machine cannot boot");
+}
+
+#[test]
+fn one_links_replays_do_not_shut_out_the_copy_that_another_brings() {
+    let mut node = Metered::new();
+    let record = Record { owner: Some(OwnerId(1_u128.to_le_bytes())), ..Record::UNBORN };
+    let owned = Answer::VolumeState(VolumeState::Live(record));
+    let mut passes = |link| node.passes(link, 1, (1, Command::Head), owned);
+    assert!((0..1000).filter(|_| passes(0)).count() < 100);
+    assert!(passes(1));
+}
+
 /// An I/O thread's admission with real handshake threads, on a clock that the test moves.
 struct Storm {
     rig: Rig,

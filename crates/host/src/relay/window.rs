@@ -1,0 +1,134 @@
+//! How many of one cell's requests a link may have queued.
+//!
+//! What a relay has sent cannot be called back. If the far end's queue outlasted the callers, it
+//! would do only work that nobody waits for, and their resends would keep it so. So a link that has
+//! fallen behind is given about as much as it has lately answered in good time, and the rest waits
+//! in the table.
+
+use super::UpstreamRole;
+use foldhash::HashSet;
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+/// A link whose oldest request has waited this long has fallen behind, and so has such a cell.
+pub(super) const BEHIND_AFTER: Duration = Duration::from_secs(1);
+/// The window of a link that has answered nothing lately, while it keeps up and once it does not.
+const WIDE: usize = 4096;
+const NARROW: usize = 16;
+/// A reply is prompt if it has queued for less than this, and half of what a request takes anyway.
+/// That is less than a program waits before it resends.
+const SHORT_QUEUE: Duration = Duration::from_millis(200);
+/// Each prompt reply widens the window for about this long.
+const EARNED_FOR: Duration = Duration::from_secs(2);
+/// A gateway mutes a whole link that sends much in vain. One cell may use under half of what it allows.
+const IN_VAIN_AT_ONCE: f64 = 512.0;
+const IN_VAIN_A_SECOND: f64 = 200.0;
+/// A full window still lets one request through this often, since all that it holds may be lost.
+/// Agents are many, so they try less often.
+const NODES_TRICKLE: Duration = Duration::from_millis(100);
+const GATEWAYS_TRICKLE: Duration = Duration::from_millis(500);
+/// No queue is this long, so an older request has been lost.
+const LOST_AFTER: Duration = Duration::from_secs(60);
+
+#[derive(Debug)]
+struct QueuedRequest {
+    tag: u64,
+    at: Instant,
+    had_few_ahead: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct RequestWindow {
+    role: UpstreamRole,
+    /// Oldest first, whether or not the table still has them. A reply takes out its request and all
+    /// before it, which are no longer in the way. A "busy" takes out nothing, so it slows the sender.
+    queued: VecDeque<QueuedRequest>,
+    tags: HashSet<u64>,
+    /// What a request takes with no queue, and when that was last raised.
+    unqueued: (Duration, Option<Instant>),
+    /// Whether the last reply that could be timed was.
+    is_prompt: bool,
+    /// The number of prompt replies lately, as it stood at the last reply.
+    earned: f64,
+    replied_at: Option<Instant>,
+    /// Requests less replies, as it stood at the last request.
+    in_vain: f64,
+    sent_at: Option<Instant>,
+}
+
+impl RequestWindow {
+    pub fn new(role: UpstreamRole) -> Self {
+        let (queued, tags, unqueued, is_prompt, earned, replied_at, in_vain, sent_at) =
+            Default::default();
+        Self { role, queued, tags, unqueued, is_prompt, earned, replied_at, in_vain, sent_at }
+    }
+
+    pub fn has_room(&self, cell_is_behind: bool, now: Instant) -> bool {
+        let is_behind =
+            cell_is_behind || self.queued.front().is_some_and(|it| it.at + BEHIND_AFTER <= now);
+        let (least, earned) = (if is_behind { NARROW } else { WIDE }, self.earned(now));
+        let (trickle, would_be_muted) = match self.role {
+            UpstreamRole::Node { .. } => (NODES_TRICKLE, false),
+            UpstreamRole::Gateway => {
+                (GATEWAYS_TRICKLE, self.in_vain(now) >= IN_VAIN_AT_ONCE + earned)
+            }
+        };
+        self.queued.len() < least + earned as usize && !would_be_muted
+            || self.sent_at.is_none_or(|at| at + trickle <= now)
+    }
+
+    pub fn sent(&mut self, tag: u64, at: Instant) {
+        while let Some(lost) = self.queued.pop_front_if(|it| it.at + LOST_AFTER <= at) {
+            self.tags.remove(&lost.tag);
+        }
+        (self.in_vain, self.sent_at) = (self.in_vain(at) + 1.0, Some(at));
+        self.queued.push_back(QueuedRequest { tag, at, had_few_ahead: self.queued.len() < NARROW });
+        self.tags.insert(tag);
+    }
+
+    /// Returns whether the reply is to a request that was queued.
+    pub fn replied(&mut self, tag: u64, now: Instant) -> bool {
+        self.in_vain = (self.in_vain - 1.0).max(0.0);
+        let was_queued = self.tags.contains(&tag);
+        while was_queued && let Some(oldest) = self.queued.pop_front() {
+            self.tags.remove(&oldest.tag);
+            if oldest.tag == tag {
+                self.time(&oldest, now);
+                break;
+            }
+        }
+        (self.earned, self.replied_at) = (self.earned(now) + f64::from(self.is_prompt), Some(now));
+        was_queued
+    }
+
+    /// A cell may have become slow for good, and keeps its throughput only if many requests wait
+    /// together. That is believed by steps, so one stall does not pass for it.
+    fn time(&mut self, request: &QueuedRequest, now: Instant) {
+        let (took, (usual, raised_at)) = (now - request.at, &mut self.unqueued);
+        if took > *usual && request.had_few_ahead && *raised_at < Some(request.at) {
+            (*usual, *raised_at) = (2 * *usual + SHORT_QUEUE / 2, Some(now));
+        }
+        *usual = took.min(*usual);
+        self.is_prompt = took < *usual + *usual / 2 + SHORT_QUEUE;
+    }
+
+    /// Whether the link has answered since a request was `sent`, and has yet to come to it.
+    pub fn is_nearing(&self, tag: u64, sent: Instant) -> bool {
+        self.replied_at > Some(sent) && self.tags.contains(&tag)
+    }
+
+    /// The link has closed, and its queue has gone with it.
+    pub fn reset(&mut self) {
+        *self = Self::new(self.role);
+    }
+
+    fn earned(&self, now: Instant) -> f64 {
+        let age = self.replied_at.map_or(EARNED_FOR, |at| now - at);
+        self.earned * EARNED_FOR.saturating_sub(age).div_duration_f64(EARNED_FOR)
+    }
+
+    fn in_vain(&self, now: Instant) -> f64 {
+        let age = self.sent_at.map_or(0.0, |at| (now - at).as_secs_f64());
+        (self.in_vain - IN_VAIN_A_SECOND * age).max(0.0)
+    }
+}

@@ -1,0 +1,153 @@
+//! More requests than the far end can answer. Its capacity is fixed, and the times are the made-up
+//! clock's.
+
+use crate::hedging::NODE;
+use crate::rig::{Owned, Rig};
+use crate::{NORTH, SOUTH, leads};
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+use tallyguard_host::relay::{LIFETIME, UpstreamRole};
+use tallyguard_protocol::envelope::Envelope;
+use tallyguard_protocol::envelope::Kind::{Busy, Reply, Request};
+
+const GATEWAY: UpstreamRole = UpstreamRole::Gateway;
+/// Each link answers one request in a step, so 100 a second.
+const STEP_MS: u64 = 10;
+const PROGRAMS: usize = 120;
+/// Each program writes this often, so they need a fifth of one link.
+const STEPS_BETWEEN_WRITES: u64 = 600;
+/// They never back off, like those of release 0.3.
+const STEPS_BETWEEN_RESENDS: u64 = 30;
+
+fn relay(role: UpstreamRole, links: usize) -> Rig {
+    Rig::new(&vec![(role, &[(NORTH, leads(0))][..]); links])
+}
+
+fn reply(rig: &mut Rig, link: usize, request: &Owned) {
+    rig.upstream_sends(link, Envelope { kind: Reply, ..request.envelope() });
+}
+
+struct Fleet {
+    rig: Rig,
+    step: u64,
+    /// When each program's unanswered write began. A request's tag is its step.
+    waiting_since: [Option<u64>; PROGRAMS],
+}
+
+impl Fleet {
+    /// Returns how many writes were acked within a second.
+    fn run(&mut self, seconds: u64, is_answered: bool) -> u64 {
+        let mut prompt = 0;
+        for _ in 0..seconds * 1000 / STEP_MS {
+            self.step += 1;
+            for (program, since) in self.waiting_since.iter_mut().enumerate() {
+                if self.step % STEPS_BETWEEN_WRITES == 5 * program as u64 {
+                    since.get_or_insert(self.step);
+                }
+                if since.is_some_and(|it| (self.step - it).is_multiple_of(STEPS_BETWEEN_RESENDS)) {
+                    self.rig.send(program, Request, NORTH, self.step);
+                }
+            }
+            self.rig.wait(STEP_MS);
+            for link in 0..self.rig.held().len() {
+                if is_answered && self.rig.held()[link] > 0 {
+                    let oldest = self.rig.far(link).inbox.remove(0);
+                    reply(&mut self.rig, link, &oldest);
+                }
+            }
+            for (program, kind, tag) in self.rig.delivered() {
+                let acked = self.waiting_since[program].take_if(|it| kind == Reply && tag >= *it);
+                prompt += u64::from(acked.is_some_and(|it| (self.step - it) * STEP_MS < 1000));
+            }
+        }
+        prompt
+    }
+}
+
+#[test]
+fn writes_are_acked_again_after_an_outage_or_a_stall_at_a_narrow_capacity() {
+    for (role, links) in [(GATEWAY, 1), (GATEWAY, 2), (NODE, 1), (NODE, 2)] {
+        for is_cut_off in [true, false] {
+            let mut fleet =
+                Fleet { rig: relay(role, links), step: 0, waiting_since: [None; PROGRAMS] };
+            assert!(fleet.run(6, true) >= 119);
+            fleet.rig.world.far.iter_mut().for_each(|far| far.dead = is_cut_off);
+            fleet.run(20, false);
+            fleet.rig.world.far.iter_mut().for_each(|far| far.dead = false);
+            fleet.run(24, true);
+            let prompt = fleet.run(6, true);
+            assert!(prompt >= 119, "{prompt} with {links} of {role:?}, cut off: {is_cut_off}");
+        }
+    }
+}
+
+/// How many of half a minute's requests are answered, by a node that `takes` this long for each.
+fn replies_of_a_slow_node(takes: Duration, requests: u64) -> usize {
+    let (mut rig, mut under_way) = (relay(NODE, 1), VecDeque::<(Instant, Owned)>::new());
+    for tag in 0..requests {
+        rig.send(0, Request, NORTH, tag);
+        rig.wait(30_000 / requests);
+        let due = rig.now + takes;
+        under_way.extend(rig.far(0).inbox.drain(..).map(|it| (due, it)));
+        while let Some((_, request)) = under_way.pop_front_if(|it| it.0 <= rig.now) {
+            reply(&mut rig, 0, &request);
+        }
+    }
+    rig.delivered().iter().filter(|it| it.1 == Reply).count()
+}
+
+#[test]
+fn replies_that_all_come_after_a_requests_lifetime_are_not_wasted() {
+    let replies = replies_of_a_slow_node(LIFETIME + Duration::from_secs(1), 30);
+    assert!(replies >= 15, "{replies}");
+}
+
+#[test]
+fn a_slow_cell_that_is_not_overloaded_gets_a_wide_window() {
+    let replies = replies_of_a_slow_node(Duration::from_millis(1200), 6000);
+    assert!(replies >= 4000, "{replies}");
+}
+
+#[test]
+fn an_agent_sends_a_stalled_or_busy_cell_too_little_to_be_muted() {
+    for says_busy in [false, true] {
+        let mut rig = Rig::new(&[(GATEWAY, &[(NORTH, leads(0)), (SOUTH, leads(0))])]);
+        let mut in_vain = 0;
+        for tag in 0..10_000 {
+            (0..2).for_each(|n| rig.send((2 * tag as usize + n) % 1000, Request, NORTH, tag));
+            in_vain += rig.held()[0] as u64;
+            if says_busy {
+                rig.respond(0, |_| Busy);
+            }
+            // Reads need no disk, so a cell may answer some of what it is sent.
+            if let Some(last) = rig.far(0).inbox.pop().filter(|_| tag % 100 == 0) {
+                reply(&mut rig, 0, &last);
+            }
+            rig.far(0).inbox.clear();
+            assert!(in_vain < 1024 + tag / 2, "{in_vain} in {tag} ms");
+            rig.wait(1);
+        }
+        rig.far(0).inbox.clear();
+        rig.delivered();
+        rig.send(0, Request, SOUTH, 1);
+        rig.respond(0, |_| Reply);
+        assert_eq!(rig.delivered(), [(0, Reply, 1)]);
+    }
+}
+
+#[test]
+fn junk_that_fills_a_gateways_window_holds_up_no_other_host() {
+    let mut rig = relay(NODE, 1);
+    for tag in 0..6000 {
+        rig.send(1, Request, NORTH, tag);
+        rig.wait(1);
+    }
+    rig.far(0).inbox.clear();
+    rig.delivered();
+    (0..10).for_each(|tag| rig.send(0, Request, NORTH, tag));
+    for _ in 0..2 {
+        let sent = std::mem::take(&mut rig.far(0).inbox);
+        sent.iter().filter(|it| it.body[1] == 0).for_each(|it| reply(&mut rig, 0, it));
+    }
+    assert_eq!(rig.delivered().iter().filter(|it| (it.0, it.1) == (0, Reply)).count(), 10);
+}

@@ -1,0 +1,19 @@
+# A stalled cell muted a host's way to the others
+
+Status: fixed
+
+Found by: a tester of the core
+
+**How it showed.** Two of a cell's three disks failed. On a host with 250 of its programs, writes to another, healthy
+cell took seconds and then timed out.
+
+**Cause.** The agent passed on all the stalled programs' resends. A gateway lets 500 envelopes a second go unanswered on
+a link, whatever their cell, and then reads it at a trickle.
+
+**Fix.** The agent's window for each cell also counts requests less replies, and allows 512 and then 200 a second. That
+holds when the cell says "busy", and when it answers reads but no writes.
+
+**Test.** `an_agent_sends_a_stalled_or_busy_cell_too_little_to_be_muted`, in `crates/host/tests/relay/overload.rs`.
+
+**Cost.** An agent that has been idle sends a gateway 512 requests of a burst at once, and the rest as replies come.
+Three cells that each answer only some requests, of thousands of programs on one host, could still reach the limit.
