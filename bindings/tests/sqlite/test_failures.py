@@ -146,3 +146,83 @@ def test_a_commit_does_not_wait_for_the_body_of_a_transaction_on_other_keys(laun
     inside = python.failure("v.transact(lambda tx: db.execute('INSERT INTO t VALUES (2)'))")
     assert inside["code"] == "bad_request"
     assert python(STORED) == [1]
+
+
+def test_a_write_by_a_withheld_querys_function_is_rolled_back(mesh: Mesh, launch: Launch) -> None:
+    python = launch(timeout=3).run(*CONNECT, "db.execute('BEGIN')")
+    python.run("def spend(): db.execute('INSERT INTO t VALUES (1)')")
+    python.run("db.create_function('spend', 0, spend)")
+    with mesh.frozen():
+        assert python.failure("withhold(lambda: db.execute('SELECT spend()'))")["rolled_back"]
+    mesh.wait_until_healthy()
+    assert python.failure("db.commit()")["rolled_back"]
+    assert python(STORED) == []
+
+
+def test_a_read_settles_a_script_that_has_committed_and_then_failed_inside_begin(
+    mesh: Mesh, launch: Launch
+) -> None:
+    python = launch(timeout=3).run(*CONNECT, PAUSE, "db.create_function('pause', 0, pause)")
+    script = "INSERT INTO t VALUES (1); BEGIN; INSERT INTO t VALUES (2); SELECT pause(); "
+    for ending in ("DELETE FROM t", "SELECT * FROM t"):
+        call = f"db.executescript({script + ending!r})"
+        assert fail_after_pause(mesh, python, call) == (True, False)
+        assert python("db.execute('SELECT v FROM t').fetchall()") == [(1,)]
+        assert python.failure("db.execute('INSERT INTO t VALUES (3)')")["rolled_back"]
+        python.run("db.rollback()", "db.execute('DELETE FROM t')")
+
+
+@pytest.mark.parametrize(
+    "call", ["db.execute('INSERT INTO t VALUES (3) RETURNING v')", "transact(db, id)"]
+)
+def test_no_hidden_rollback_ends_a_transaction_that_a_blob_has_failed(
+    mesh: Mesh, launch: Launch, call: str
+) -> None:
+    python = launch(timeout=3).run(*CONNECT, "db.execute('CREATE TABLE b AS SELECT zeroblob(4) v')")
+    python.run("db.execute('BEGIN')", "db.execute('INSERT INTO t VALUES (2)')")
+    with mesh.frozen():
+        assert python.failure("db.blobopen('b', 'v', 1)")["rolled_back"]
+    mesh.wait_until_healthy()
+    for rest in (call, "db.execute('INSERT INTO t VALUES (4)')", "db.commit()"):
+        assert python.failure(rest)["rolled_back"], rest
+    assert python(STORED) == []
+
+
+@pytest.mark.parametrize("level", [None, "DEFERRED"])
+def test_returning_works_in_a_script_and_after_marks_that_sqlite_skips(
+    launch: Launch, level: str | None
+) -> None:
+    python = launch().run(*CONNECT, f"db.isolation_level = {level!r}")
+    script = """INSERT INTO t VALUES ('a;') RETURNING v; -- it's; a comment
+        CREATE TRIGGER g AFTER DELETE ON t BEGIN SELECT 1; SELECT 2; END;
+        BEGIN; DELETE FROM t RETURNING v; ROLLBACK;; INSERT INTO t VALUES (1), (2) RETURNING v"""
+    assert python(f"db.executescript({script!r}).fetchall(), db.isolation_level") == ([], level)
+    for number, mark in ((3, ";"), (4, "\ufeff")):
+        insert = f"{mark} INSERT INTO t VALUES ({number}) RETURNING v"
+        assert python(f"db.execute({insert!r}).fetchall()") == [(number,)]
+    clash = "INSERT INTO t VALUES (5); INSERT INTO t VALUES (6), (1) RETURNING v; DELETE FROM t"
+    assert python.failure(f"db.executescript({clash!r})")["error"] == "IntegrityError"
+    assert python(f"db.in_transaction, {STORED}") == (False, ["a;", 1, 2, 3, 4, 5])
+
+
+def test_a_generators_own_error_tells_of_the_rows_before_it(mesh: Mesh, launch: Launch) -> None:
+    python = launch(timeout=3).run(*CONNECT, PAUSE)
+    python.run("def rows(n): yield [n]; pause(); v.get('key')")
+    many = "db.executemany('INSERT INTO t VALUES (?)', rows({}))"
+    assert fail_after_pause(mesh, python, many.format(1)) == (True, False)
+    python.run("db.execute('BEGIN')")
+    assert fail_after_pause(mesh, python, many.format(2)) == (False, True)
+    assert python.failure("db.commit()")["rolled_back"]
+    assert python(STORED) == [1]
+
+
+def test_a_withheld_bodys_own_error_tells_of_its_earlier_commits(launch: Launch) -> None:
+    python = launch().run(
+        *CONNECT,
+        "def body():",
+        "    db.execute('INSERT INTO t VALUES (1)')",
+        "    db.execute('CREATE TABLE u AS SELECT randomblob(270000000) AS v')",
+    )
+    failure = python.failure("withhold(body)")
+    assert (failure["code"], failure["in_doubt"]) == ("too_large", True)
+    assert python(STORED) == [1]

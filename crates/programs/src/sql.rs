@@ -1,6 +1,7 @@
 //! SQLite on a sealed volume, one statement a request.
 
 use crate::serve::PendingAnswer;
+use crate::sql_changes;
 use rusqlite::config::DbConfig;
 use rusqlite::limits::Limit;
 use rusqlite::types::{Value as SqlValue, ValueRef};
@@ -49,7 +50,9 @@ pub fn program() -> impl FnMut(&Volume, Request) -> PendingAnswer {
         };
         // Every answer waits for the mesh, even one from inside an open transaction.
         let mut effects = Effects::default();
-        let rows = db.run(|db| execute(db, &sql, params.unwrap_or_default(), &mut effects));
+        // A request undoes its own failure, which must not fail the client's transaction as well.
+        let run = |db: &Connection| execute(db, &sql, params.unwrap_or_default(), &mut effects);
+        let rows = db.run(|db| Ok::<_, Error>(sql_changes::serving(db, || run(db))));
         let bytes = effects.bytes + rows.committed_bytes();
         let failure = move |error| match as_failure(error) {
             // The client has no transaction to end.
@@ -57,7 +60,8 @@ pub fn program() -> impl FnMut(&Volume, Request) -> PendingAnswer {
             error => error,
         };
         let fields = |rows| Ok(Value::from_iter([("rows", rows)]));
-        PendingAnswer::after(async move { rows.await.map_err(failure) }, fields).holding(bytes)
+        PendingAnswer::after(async move { rows.await.flatten().map_err(failure) }, fields)
+            .holding(bytes)
     }
 }
 
@@ -66,6 +70,7 @@ fn open(volume: &Volume) -> Result<Pipelined, SqlError> {
     let configured = db.run(|db| {
         // Without this, `PRAGMA writable_schema` would let a request corrupt the database.
         db.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, true)?;
+        sql_changes::install(db)?;
         db.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_BYTES as i32)
     });
     configured.wait().map(|_| db)
@@ -107,14 +112,19 @@ fn whole_or_not_at_all<T>(
     db: &Connection,
     write: impl FnOnce() -> Result<T, SqlError>,
 ) -> Result<T, SqlError> {
-    let run = |sql| db.prepare_cached(sql)?.execute([]);
+    let run = |sql, count| {
+        let outcome = db.prepare_cached(sql)?.execute([]);
+        sql_changes::set_count(db, count);
+        outcome
+    };
     let is_own_transaction = db.is_autocommit();
-    run("SAVEPOINT request")?;
-    let outcome = write().and_then(|rows| Ok(run("RELEASE request").map(|_| rows)?));
+    run("SAVEPOINT request", sql_changes::count(db))?;
+    let outcome = write().and_then(|rows| Ok(run("RELEASE request", db.changes()).map(|_| rows)?));
     if outcome.is_err() && !db.is_autocommit() {
         // This is refused only if the whole transaction has failed.
         let undo = "ROLLBACK TO request; RELEASE request";
         let _ = db.execute_batch(if is_own_transaction { "ROLLBACK" } else { undo });
+        sql_changes::set_count(db, 0);
     }
     outcome
 }

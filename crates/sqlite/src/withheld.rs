@@ -5,7 +5,7 @@ use rusqlite::Connection;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use tallyguard_sdk::Volume;
-use tallyguard_vfs::{CLOSURE_MARK, Confirmation, withhold};
+use tallyguard_vfs::{CLOSURE_MARK, Confirmation, error_of_batch, start_batch, withhold};
 
 /// Runs `body` now as one transaction, which is committed if it returns `Ok`. If anything ends that
 /// transaction sooner, such as a `COMMIT` in `body`, the call fails and nothing is written.
@@ -90,7 +90,8 @@ impl Pipelined {
     /// So `body` must let nothing out by another way. A transaction that it leaves open goes on in
     /// the next call, and is not saved until it is committed. If a call that changed it fails, it is
     /// [rolled back](Error::rolled_back), unless a later call has already sent its commit.
-    /// One that SQLite rolls back by itself, as for `ON CONFLICT ROLLBACK`, then refuses every
+    /// A volume's error from `body` is [in doubt](Error::in_doubt) if `body` has committed anything.
+    /// A transaction that SQLite rolls back by itself, as for `ON CONFLICT ROLLBACK`, then refuses every
     /// statement until it is ended too.
     pub fn run<T, E: Into<Error>>(
         &mut self,
@@ -113,7 +114,13 @@ pub struct Withheld<T> {
 
 impl<T> Withheld<T> {
     fn of(body: impl FnOnce() -> Result<T, Error>) -> Self {
-        let (result, confirmation) = withhold(body);
+        let batch = start_batch();
+        let (result, confirmation) = withhold(|| {
+            body().map_err(|error| match error {
+                Error::Volume(cause) => error_of_batch(batch, cause).into(),
+                error => error,
+            })
+        });
         Self { result: Some(result), confirmation }
     }
 

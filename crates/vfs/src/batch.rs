@@ -1,9 +1,10 @@
 //! Calls that run many statements, whose error must cover those before the one that failed.
 
-use crate::failure::{amend_cause, tells_outcome};
-use crate::withheld::CommitDecision;
+use crate::decision::{CommitDecision, OpenTransactions};
+use crate::failure::amend_cause;
 use std::cell::RefCell;
 use std::ffi::c_int;
+use std::sync::Arc;
 use tallyguard_sdk::Error;
 
 thread_local! {
@@ -15,7 +16,7 @@ thread_local! {
 struct History {
     batches: u64,
     commit: u64,
-    write: Option<(u64, CommitDecision)>,
+    writes: OpenTransactions<u64>,
 }
 
 /// SQLite may be called while the thread's locals are being destroyed.
@@ -27,8 +28,8 @@ pub(crate) fn note_commit() {
     note(|history| history.commit = history.batches);
 }
 
-pub(crate) fn note_write(transaction: &CommitDecision) {
-    note(|history| history.write = Some((history.batches, transaction.clone())));
+pub(crate) fn note_write(transaction: &Arc<CommitDecision>) {
+    note(|history| history.writes.insert(transaction, history.batches));
 }
 
 /// Starts a batch of statements on this thread, and gives its number. A batch needs no end.
@@ -39,21 +40,32 @@ pub fn start_batch() -> u64 {
     })
 }
 
-/// Makes the cause of the failure with `code` tell of the whole batch. It is in doubt if the batch
-/// has committed anything. An open transaction that the batch has changed is rolled back.
+/// Makes the cause of the failure with `code` tell of the whole batch, as [`error_of_batch`] does.
 pub fn fail_batch(batch: u64, code: c_int) {
-    amend_cause(code, |mut cause| {
-        let (commit, write) = HISTORY.with_borrow(|it| (it.commit, it.write.clone()));
-        if let Some((_, transaction)) =
-            write.filter(|(at, _)| *at >= batch && !tells_outcome(&cause))
-        {
-            cause = Error::RolledBack(Box::new(cause));
-            transaction.get_or_init(|| Err(cause.clone()));
-        }
-        match cause {
-            cause if commit < batch || cause.in_doubt() => cause,
-            Error::RolledBack(cause) => Error::InDoubt(cause),
-            cause => Error::InDoubt(Box::new(cause)),
+    amend_cause(code, |cause| error_of_batch(batch, cause));
+}
+
+/// The error of a batch that `cause` has stopped. It is in doubt if the batch has committed
+/// anything. Each open transaction that the batch has changed is rolled back.
+pub fn error_of_batch(batch: u64, cause: Error) -> Error {
+    let was_rolled_back = cause.rolled_back();
+    let mut in_doubt = cause.in_doubt();
+    let cause = match cause {
+        Error::InDoubt(cause) | Error::RolledBack(cause) => cause,
+        cause => Box::new(cause),
+    };
+    let (rolled_back, mut has_changed) = (Error::RolledBack(cause.clone()), false);
+    HISTORY.with_borrow(|history| {
+        in_doubt |= history.commit >= batch;
+        for (transaction, _) in history.writes.iter().filter(|(_, at)| *at >= batch) {
+            transaction.forbid(&rolled_back);
+            transaction.allows_reads.set(in_doubt);
+            has_changed = true;
         }
     });
+    match (in_doubt, was_rolled_back || has_changed) {
+        (true, _) => Error::InDoubt(cause),
+        (false, true) => rolled_back,
+        (false, false) => *cause,
+    }
 }

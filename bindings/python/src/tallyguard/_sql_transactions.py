@@ -44,7 +44,12 @@ class _Call(Generic[T]):
         try:
             was_open = connection.in_transaction
             try:
-                connection.execute(f"BEGIN IMMEDIATE {_MARK}")
+                try:
+                    connection.execute(f"BEGIN IMMEDIATE {_MARK}")
+                except connection.Error:
+                    # One that a blob has failed shows only now, and is the program's to end.
+                    was_open = True
+                    raise
                 self.value = self.body(connection)
                 refuse_coroutine(self.value)
                 # `connection.commit()` does nothing if it was opened with `autocommit=True`.

@@ -104,6 +104,39 @@ fn an_error_of_sqlites_own_says_if_it_has_ended_the_transaction() {
 }
 
 #[test]
+fn changes_counts_the_clients_last_write_even_if_that_reaches_an_fts_table() {
+    let mesh = Dev::start(&["--nodes", "3"]);
+    let mut sql = launch(&mesh, &mesh.scratch("disk")).booted();
+    for (version, begin) in [(4, "select 1"), (5, "select 1"), (4, "begin"), (5, "select 1")] {
+        for statement in [
+            begin,
+            "create table docs (line)",
+            "create table counts (n)",
+            &format!("create virtual table f using fts{version} (line)"),
+            "create trigger feed after insert on docs begin insert into f values (new.line); end",
+            "create trigger twice after delete on docs begin
+                insert into counts values (0), (0); insert into counts values (changes()); end",
+        ] {
+            rows(&mut sql, statement);
+        }
+        for (write, count) in [
+            ("insert into docs values ('a'), ('b'), ('c')", 3),
+            ("insert into counts values (changes())", 1),
+            ("delete from f", 3),
+            ("delete from docs where line = 'a'", 1),
+            ("delete from docs where 0", 0),
+        ] {
+            rows(&mut sql, write);
+            assert_eq!(rows(&mut sql, "select changes()"), json!([[count]]), "{write}");
+        }
+        assert_eq!(rows(&mut sql, "select n from counts"), json!([[3], [0], [0], [2]]));
+        for table in ["docs", "counts", "f"] {
+            rows(&mut sql, &format!("drop table {table}"));
+        }
+    }
+}
+
+#[test]
 fn a_number_is_stored_as_it_was_sent_or_is_refused() {
     let mesh = Dev::start(&["--nodes", "3"]);
     let mut sql = launch(&mesh, &mesh.scratch("disk")).booted();

@@ -133,3 +133,103 @@ fn a_connection_goes_on_after_a_commit_in_doubt() {
         }
     }
 }
+
+#[test]
+fn a_pipelined_transaction_that_a_savepoint_rolls_back_refuses_its_rest() {
+    let words: String = (0..700).map(|n| format!("w{n} ")).collect();
+    for (begin, flush) in [
+        ("BEGIN", "SAVEPOINT s"),
+        ("BEGIN; SAVEPOINT s", "RELEASE s"),
+        ("SAVEPOINT outermost; SAVEPOINT s", "RELEASE s"),
+        ("SAVEPOINT s; SAVEPOINT 'S'", "RELEASE SAVEPOINT s"),
+    ] {
+        let launch = Launch::new();
+        launch.db.execute_batch("CREATE VIRTUAL TABLE f USING fts5 (line)").unwrap();
+        let pages: i64 = one(&launch.db, "PRAGMA page_count");
+        let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
+        let mut run = |sql: &str| db.run(|db| db.execute_batch(sql)).wait();
+        run(&format!("PRAGMA max_page_count = {pages}; {begin}; SAVEPOINT deeper; DELETE FROM t"))
+            .unwrap();
+        run(&format!("INSERT INTO f VALUES ('{words}')")).unwrap();
+        assert_eq!(run(flush).unwrap_err().code(), Code::TooLarge);
+        assert!(run("INSERT INTO t VALUES (2)").unwrap_err().rolled_back(), "{begin}");
+        run("ROLLBACK").unwrap();
+        for end in ["SAVEPOINT b; SAVEPOINT a; ROLLBACK TO b", "SAVEPOINT a; RELEASE a"] {
+            run(&format!("SAVEPOINT [A]; {end}; RELEASE a; SELECT v FROM t")).unwrap();
+        }
+        assert_eq!(one::<i64>(&launch.db, "SELECT sum(v) FROM t"), 1);
+    }
+}
+
+#[test]
+fn a_failed_batch_rolls_back_each_transaction_that_it_has_changed() {
+    let launch = Launch::waiting(TIMEOUT);
+    let other = tallyguard_sqlite::open(&launch.volume, "other.db").unwrap();
+    let batch = tallyguard_vfs::start_batch();
+    launch.db.execute_batch("BEGIN; DELETE FROM t").unwrap();
+    other.execute_batch("BEGIN; CREATE TABLE u (v)").unwrap();
+    let silent = launch.mesh.cell();
+    let cause = launch.volume.get("key").wait().unwrap_err();
+    assert!(tallyguard_vfs::error_of_batch(batch, cause).rolled_back());
+    drop(silent);
+    assert!([&launch.db, &other].iter().all(|db| failure(db, "COMMIT").rolled_back()));
+}
+
+#[test]
+fn a_read_settles_a_call_in_doubt_that_has_left_a_transaction_open() {
+    for rest in ["", "INSERT INTO t VALUES (4)", "CREATE TABLE u (v); INSERT INTO t VALUES (4)"] {
+        let launch = Launch::waiting(TIMEOUT);
+        let silent = launch.mesh.cell();
+        let script = format!("INSERT INTO t VALUES (2); BEGIN; {rest}");
+        let (_, confirmation) = tallyguard_vfs::withhold(|| launch.db.execute_batch(&script));
+        assert!(confirmation.wait().unwrap_err().in_doubt());
+        drop(silent);
+        for _ in 0..2 {
+            assert_eq!(one::<i64>(&launch.db, "SELECT sum(v) FROM t"), 3, "{rest}");
+        }
+        for sql in ["INSERT INTO t VALUES (8)", "COMMIT"] {
+            let outcome = launch.db.execute_batch(sql).map_err(|it| Error::from(it).rolled_back());
+            assert_eq!(outcome, if rest.is_empty() { Ok(()) } else { Err(true) }, "{rest}");
+        }
+    }
+}
+
+#[test]
+fn a_withheld_attach_or_detach_is_in_doubt() {
+    let launch = Launch::waiting(TIMEOUT);
+    let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
+    db.run(|db| db.execute_batch("SELECT v FROM t")).wait().unwrap();
+    let _silent = launch.mesh.cell();
+    for sql in ["ATTACH '' AS side", "DETACH side"] {
+        assert!(db.run(|db| db.execute_batch(sql)).wait().unwrap_err().in_doubt(), "{sql}");
+    }
+}
+
+#[test]
+fn a_withheld_write_to_a_blob_that_was_already_open_rolls_back() {
+    let launch = Launch::with_schema(TIMEOUT, "CREATE TABLE b AS SELECT x'00' AS v");
+    let other = launch.connect();
+    launch.db.execute_batch("BEGIN").unwrap();
+    let mut blob = launch.db.blob_open("main", "b", "v", 1, false).unwrap();
+    let silent = launch.mesh.cell();
+    let (_, confirmation) = tallyguard_vfs::withhold(|| {
+        blob.write_at(b"x", 0).unwrap();
+        one::<i64>(&other, "SELECT v FROM t")
+    });
+    assert!(confirmation.wait().unwrap_err().rolled_back());
+    drop((silent, blob));
+    assert!(failure(&launch.db, "COMMIT").rolled_back());
+    assert_eq!(one::<Vec<u8>>(&launch.db, "SELECT v FROM b"), [0]);
+}
+
+#[test]
+fn a_pipelined_calls_own_error_tells_of_its_earlier_statements() {
+    let launch = Launch::new();
+    let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
+    let mut run = |sql: &str| db.run(|db| db.execute_batch(sql)).wait().unwrap_err();
+    let error = run(&format!("INSERT INTO t VALUES (2); {}", fill(300, 1 << 20)));
+    assert!(error.code() == Code::TooLarge && error.in_doubt(), "{error}");
+    assert!(run("BEGIN; DELETE FROM t; ATTACH 'file' AS side").rolled_back());
+    assert!(run("COMMIT").rolled_back());
+    assert_eq!(one::<i64>(&launch.db, "SELECT sum(v) FROM t"), 3);
+}
