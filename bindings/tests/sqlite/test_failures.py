@@ -226,3 +226,17 @@ def test_a_withheld_bodys_own_error_tells_of_its_earlier_commits(launch: Launch)
     failure = python.failure("withhold(body)")
     assert (failure["code"], failure["in_doubt"]) == ("too_large", True)
     assert python(STORED) == [1]
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue: nothing tells this thread of that blob")
+def test_a_withheld_write_to_another_threads_blob_is_rolled_back(
+    mesh: Mesh, launch: Launch
+) -> None:
+    python = launch(timeout=3).run(*CONNECT, "db.execute('CREATE TABLE b AS SELECT zeroblob(1) v')")
+    python.run("from concurrent.futures import ThreadPoolExecutor", "db.execute('BEGIN')")
+    python.run("blob = ThreadPoolExecutor().submit(db.blobopen, 'b', 'v', 1).result()")
+    python.run("other = v.connect('db')")
+    with mesh.frozen():
+        failure = python.failure("withhold(lambda: (blob.write(b'x'), other.execute('SELECT 1')))")
+    mesh.wait_until_healthy()
+    assert failure["rolled_back"]
