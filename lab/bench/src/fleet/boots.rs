@@ -191,10 +191,17 @@ impl Program {
         self.owner_index().is_some_and(|owner| self.instances[owner].restraint.is_some())
     }
 
-    /// A clone may claim the volume and then give up before it hears so.
+    /// A clone may claim the volume and then give up before it hears so. One that is still booting
+    /// may yet write, and the last owner's disk is then no longer the true one.
     pub fn relaunch_if_ownerless(&mut self, cx: &mut Context) {
-        if self.owner.is_none() && self.launches == 0 && self.rivals > 0 && self.trouble.is_none() {
-            self.launch(Reason::Return { outage_end: None }, self.disk.clone(), cx);
+        if self.launches > 0 && self.rivals > 0 {
+            return;
+        }
+        let was_outbid = self.launches == 0 && self.rivals > 0 && self.trouble.is_none();
+        let reason =
+            self.deferred_boot.take().or(was_outbid.then_some(Reason::Return { outage_end: None }));
+        if let Some(reason) = reason.filter(|_| self.owner.is_none()) {
+            self.launch(reason, self.disk.clone(), cx);
         }
     }
 

@@ -161,7 +161,8 @@ impl Program {
         if error.code() == Code::Unavailable {
             if was_owner {
                 let outage_end = *cx.setup.signals.recovery_applied();
-                self.launch(Reason::Recovered { outage_end }, self.disk.clone(), cx);
+                self.deferred_boot = Some(Reason::Recovered { outage_end });
+                self.relaunch_if_ownerless(cx);
             }
             return;
         }

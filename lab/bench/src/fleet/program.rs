@@ -1,6 +1,6 @@
 //! One program: its volume's true disk, and every instance of it that is alive.
 
-use super::boots::Booting;
+use super::boots::{Booting, Reason};
 use super::calls::OpenCall;
 use super::disks::Disk;
 use super::network::Client;
@@ -35,6 +35,8 @@ pub struct Program {
     pub launches: usize,
     /// Clones that may have claimed the volume, for all that their host has heard.
     pub rivals: usize,
+    /// Its owner has stopped for a recovery, and the next boot waits for the clones' to end.
+    pub deferred_boot: Option<Reason>,
     pub script: VecDeque<Step>,
     /// A fault has it, so arrivals are skipped.
     pub held: bool,
@@ -87,6 +89,7 @@ impl Program {
             epoch: 0,
             launches: 0,
             rivals: 0,
+            deferred_boot: None,
             script: VecDeque::new(),
             held: false,
             untimed_call_failed: false,

@@ -153,6 +153,8 @@ impl Program {
                 owner().is_some_and(|it| it.calls.iter().any(|call| call.is_untimed_call()))
             }
             Step::Sent => owner().is_some_and(|it| it.withheld.is_empty()),
+            // The clone could write before that boot has claimed, which would rightly be refused.
+            Step::Clone(_) => self.owner.is_none() && self.launches > 0,
             Step::Claimed => {
                 self.launches > 0 && (self.owner.is_none() || self.owner_is_restrained())
             }

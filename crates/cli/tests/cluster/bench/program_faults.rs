@@ -1,6 +1,7 @@
 //! Faults of programs and hosts.
 
 use super::{ARRIVALS, Bench, Report, with_faults};
+use crate::support::run;
 
 #[track_caller]
 fn play(faults: &[&str], flags: &[&str]) -> (Report, Bench) {
@@ -91,4 +92,24 @@ fn a_flood_of_valid_boots_or_alarms_fails_no_other_hosts_call_or_boot() {
     assert_eq!(report.boots(), [10, 0, 0]);
     assert!(report.get("boots.storm_s") >= 0.45);
     assert!(report.get("mesh.volumes") > 24.0, "the flood's boots claimed volumes");
+}
+
+#[test]
+fn a_clone_that_boots_while_its_owner_learns_of_a_recovery_raises_no_alarm() {
+    // The news takes 300 ms to fetch, and every 100 ms an owner is gagged and cloned.
+    let mut faults = vec![
+        r#"at_s = 0, kind = "host-network", hosts = 6, for_s = 6, delay_ms = 150"#.to_owned(),
+        r#"at_s = 0.3, kind = "cell-recovery", for_s = 0.2"#.to_owned(),
+    ];
+    faults.extend((5..55).map(|tenths| {
+        let at = f64::from(tenths) / 10.0;
+        format!(r#"at_s = {at}, kind = "program-clone", programs = 1, clones = 1"#)
+    }));
+    let workload = with_faults(&Vec::from_iter(faults.iter().map(String::as_str)))
+        .replace("duration_s = 2", "duration_s = 6")
+        .replace("programs = 24", "programs = 60");
+    let bench = Bench::new(&workload);
+    let report = Report(run(&mut bench.command(&["--history", "history"])).ok().json());
+    assert_eq!([report.get("violations"), report.get("unbootable")], [0.0; 2]);
+    bench.check(&["history"]);
 }
