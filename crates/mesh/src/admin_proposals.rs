@@ -27,6 +27,10 @@ pub(crate) enum PendingReply {
         subject: Hash,
         sequence: u64,
     },
+    /// The entry is empty, since the order's number was used before it came.
+    UsedNumber {
+        subject: Hash,
+    },
     /// The entry holds only a part of what was asked for.
     Refusal(String),
 }
@@ -66,6 +70,21 @@ impl AdminProposals {
         });
     }
 
+    /// Has `ticket` wait for an entry of this `term` that will answer for `subject`, if there is one.
+    pub fn join(&mut self, subject: Hash, term: u64, ticket: u64) -> bool {
+        let is_same = |flight: &&ProposalInFlight| {
+            matches!(flight.pending_reply, PendingReply::Receipt { subject: it } if it == subject)
+                && flight.term == term
+                && flight.outcome.is_none()
+        };
+        let Some(index) = self.0.iter().find(is_same).map(|flight| flight.index) else {
+            return false;
+        };
+        let pending_reply = PendingReply::Receipt { subject };
+        self.0.push_back(ProposalInFlight { index, term, ticket, pending_reply, outcome: None });
+        true
+    }
+
     /// Answers whoever can be answered, now that `state` has applied `entry` with this outcome.
     pub fn applied<T>(
         &mut self,
@@ -77,9 +96,18 @@ impl AdminProposals {
         out: &mut Vec<Output<T>>,
     ) {
         self.0.retain_mut(|flight| {
-            // Another leader's entry at the same index has another term.
+            // A snapshot may have come with the later term, and hidden how a frozen order ended.
+            if flight.term < entry.term {
+                out.push(Output::Admin { ticket: flight.ticket, reply: AdminReply::NotLeader });
+                return false;
+            }
             if (flight.index, flight.term) == (entry.index, entry.term) {
-                flight.outcome = Some(outcome.clone());
+                flight.outcome = Some(match flight.pending_reply {
+                    PendingReply::UsedNumber { .. } => {
+                        Err(OrderRefused::Sequence { next: state.next_order() })
+                    }
+                    _ => outcome.clone(),
+                });
             }
             let reply = flight.outcome.as_mut().and_then(|outcome| match flight.pending_reply {
                 PendingReply::Review { nonce } => {
@@ -111,7 +139,9 @@ impl AdminProposals {
                         Err(refusal) => refusal.to_string(),
                     }))
                 }
-                PendingReply::Receipt { subject } | PendingReply::OrderReceipt { subject, .. } => {
+                PendingReply::Receipt { subject }
+                | PendingReply::OrderReceipt { subject, .. }
+                | PendingReply::UsedNumber { subject } => {
                     let outcome = state.final_outcome(subject, outcome)?;
                     Some(AdminReply::Receipt(cell.sign(Receipt { subject, outcome })))
                 }
@@ -125,5 +155,36 @@ impl AdminProposals {
         while let Some(flight) = self.0.pop_front_if(|flight| Some(flight.term) != leading_term) {
             out.push(Output::Admin { ticket: flight.ticket, reply: AdminReply::NotLeader });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tallyguard_protocol::ids::MemberId;
+    use tallyguard_protocol::testbed::Testbed;
+
+    #[test]
+    fn a_deposed_leader_signs_no_outcome_that_it_saw_before_a_snapshot() {
+        let paper = Testbed::new(1).paper_cell();
+        let rules = paper.charter.body.rules.clone();
+        let charter = paper.charter.into_verified(&rules.origin()).unwrap();
+        let cell = CellIdentity::new(&charter, paper.secret).unwrap();
+        let pending_reply = PendingReply::Receipt { subject: Hash([1; 32]) };
+        let frozen =
+            ProposalInFlight { index: 5, term: 1, ticket: 0, pending_reply, outcome: Some(Ok(())) };
+        let next =
+            Entry { term: 2, index: 90, changes_members: false, payload: Default::default() };
+        let (detector, mut out) =
+            (FailureDetector::new(MemberId([0; 8])), Vec::<Output<()>>::new());
+        AdminProposals([frozen].into()).applied(
+            &next,
+            Ok(()),
+            &State::blank(&rules),
+            &cell,
+            &detector,
+            &mut out,
+        );
+        assert!(matches!(out[..], [Output::Admin { reply: AdminReply::NotLeader, .. }]));
     }
 }

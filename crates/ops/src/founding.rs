@@ -97,9 +97,9 @@ fn collect_offers(cell: &Cell, rules: &GenesisRules) -> (Vec<EnclaveSigned<Offer
             Some(AdminReply::Offer(offer)) if offer.statement.unverified().nonce != nonce => {
                 Err(BadOffer::Replayed.to_string())
             }
-            Some(AdminReply::Offer(offer)) => check_offer(rules, None, seat, offer)
-                .map(|()| (**offer).clone())
-                .map_err(|why| why.to_string()),
+            Some(AdminReply::Offer(offer)) => {
+                check_offer(rules, None, seat, (**offer).clone()).map_err(|why| why.to_string())
+            }
             _ => Err(reply.note()),
         };
         match offer {

@@ -68,7 +68,7 @@ impl Leader {
             AdminReply::Review(signed) => this
                 .believe(signed)
                 .filter(|review| review.nonce == nonce)
-                .map(|_| (**signed).clone()),
+                .map(|_| this.trimmed(signed)),
             _ => None,
         });
         review.map_err(|error| match status::of_identity(&self.cell, self.id) {
@@ -86,7 +86,7 @@ impl Leader {
             AdminReply::Inspection(signed) => this
                 .believe(signed)
                 .filter(|seen| (seen.volume, seen.nonce) == (volume, nonce))
-                .map(|_| (**signed).clone()),
+                .map(|_| this.trimmed(signed)),
             _ => None,
         })
     }
@@ -169,10 +169,16 @@ impl Leader {
                 .believe(signed)
                 .filter(|receipt| receipt.subject == subject)
                 .filter(|receipt| receipt.outcome.as_ref().err().is_none_or(&is_final))
-                .map(|_| (**signed).clone()),
+                .map(|_| this.trimmed(signed)),
             _ => None,
         });
         receipt.map_err(|error| unavailable!("{error}"))
+    }
+
+    fn trimmed<T: Statement + Clone>(&self, signed: &FromCell<T>) -> FromCell<T> {
+        let mut signed = signed.clone();
+        signed.trim(&self.cell.authority);
+        signed
     }
 
     fn believe<'a, T: Statement>(&self, signed: &'a FromCell<T>) -> Option<&'a T> {

@@ -3,7 +3,7 @@
 use crate::cell::Cell;
 use crate::leader::Leader;
 use crate::register::Register;
-use crate::volumes::{Located, PER_ORDER, follow, in_batches, inspect_each, registered};
+use crate::volumes::{Located, follow, in_batches, inspect_each, registered};
 use crate::waiting::retry;
 use crate::{MeshDir, floors, invalid, unavailable};
 use anyhow::{Result, bail};
@@ -15,7 +15,7 @@ use tallyguard_protocol::authority::Delegation;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::limits::room_for_limited_keys;
-use tallyguard_protocol::order::{Action, Destination, MovingVolume};
+use tallyguard_protocol::order::{Action, Destination, MovingVolume, in_orders};
 use tallyguard_protocol::record::VolumeState;
 
 /// How long a new cell is given to answer, where a move can do without that.
@@ -112,7 +112,7 @@ pub(crate) fn resends_of(
     let resend = |batch: &[MovingVolume]| {
         (from.clone(), Action::Resend { volumes: batch.to_vec(), to: to.clone(), delivered_too })
     };
-    Ok(volumes.chunks(PER_ORDER).map(resend).collect())
+    Ok(in_orders(volumes).map(resend).collect())
 }
 
 fn destination(to: &Cell) -> Result<Box<Destination>> {

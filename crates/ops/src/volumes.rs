@@ -11,12 +11,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tallyguard_protocol::admin::Inspection;
 use tallyguard_protocol::ids::{Lineage, VolumeId};
-use tallyguard_protocol::order::{Action, MovingVolume};
+use tallyguard_protocol::order::{Action, MovingVolume, in_orders};
 use tallyguard_protocol::record::VolumeState;
 use tallyguard_protocol::transfer::FromCell;
 
-/// An order for this many volumes fits one admin request, even with the longest names.
-pub const PER_ORDER: usize = 512;
 /// Only a volume that moves as fast as it is followed takes more.
 const MAX_HOPS: usize = 64;
 
@@ -208,7 +206,7 @@ pub(crate) fn in_batches(
     let mut orders = Vec::new();
     for (lineage, volumes) in kept.into_iter().filter(|&(lineage, _)| Some(lineage) != except) {
         let cell = mesh.cell_on(lineage.route())?;
-        orders.extend(volumes.chunks(PER_ORDER).map(|batch| (cell.clone(), action(batch))));
+        orders.extend(in_orders(&volumes).map(|batch| (cell.clone(), action(batch))));
     }
     Ok(orders)
 }

@@ -1,17 +1,21 @@
 //! What operators and other cells ask of a node. Each request only reads, or is signed.
 
 use crate::activation::{RootConfirmation, SignedActivation};
-use crate::authority::Delegated;
+use crate::authority::{Authority, Delegated};
 use crate::disk::DiskFault;
+use crate::envelope::MAX_ADMIN;
 use crate::event::{DetailedEvent, RecordedEvent};
-use crate::founding::{Cargo, Charter, LogPart, LogReport, LoggedFloors, Offer};
-use crate::ids::{Hash, Lineage, MachineTag, MemberId, ProgramId, VolumeId};
+use crate::founding::{
+    Cargo, Charter, DraftError, LogPart, LogReport, LoggedFloors, Offer, OperatorRecords,
+};
+use crate::ids::{Hash, Lineage, MachineTag, MemberId, ProgramId, Signature, VolumeId};
 use crate::order::{Halt, ListedOrder, MovingVolume, Receipt, RootHalt, SignedOrder, SurvivorHalt};
 use crate::record::VolumeState;
 use crate::signed::{Signed, Statement};
 use crate::status::{CellView, NodeStatus};
 use crate::token::EnclaveSigned;
 use crate::transfer::{FromCell, MigrationBatch};
+use crate::wire;
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -198,7 +202,41 @@ impl AdminRequest {
         )
     }
 
+    /// Trims what a node may pass on to its leader, and so to its log. See [`Signed::trim`].
+    pub fn trim(&mut self, authority: &Authority) {
+        match self {
+            Self::Order(order) => order.trim(authority),
+            Self::Import(batch) => batch.trim(authority),
+            Self::Activate(activation) => activation.trim(authority),
+            Self::ActivateSuccessor(activation, confirmation) => {
+                activation.trim(authority);
+                authority.trim(confirmation);
+            }
+            _ => {}
+        }
+    }
+
     pub fn hash(&self) -> Hash {
         Hash::of("tallyguard admin request", self)
+    }
+}
+
+/// Checks that the nodes can be sent `plan` with its `offers`, however many roots sign it.
+pub fn check_fits(
+    plan: &Charter,
+    operator: &OperatorRecords,
+    offers: &[EnclaveSigned<Offer>],
+) -> Result<(), DraftError> {
+    let mut charter = Box::new(plan.clone());
+    let roots = plan.body.rules.authority.roots.iter();
+    charter.certificate.signatures = roots.map(|&root| (root, Signature([0; 64]))).collect();
+    let request = AdminRequest::Install { charter, offers: offers.to_vec() };
+    let longest = offers.iter().max_by_key(|offer| wire::ADMIN.encode(offer).len());
+    let machine = longest.map(|offer| offer.token.unverified().machine);
+    match operator.seats.iter().find(|seat| Some(seat.machine) == machine) {
+        Some(seat) if wire::ADMIN.encode(&request).len() > MAX_ADMIN => {
+            Err(DraftError::TooLong(seat.id))
+        }
+        _ => Ok(()),
     }
 }

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 
 /// The most volumes that one order may name.
 pub const MAX_ORDER_VOLUMES: usize = 1024;
+/// The most that [`in_orders`] puts in one.
+pub const PER_ORDER: usize = 512;
 /// The most machines that one key can revoke in a cell. All keys together have twice that.
 pub const MAX_REVOKED: usize = 4096;
 /// The most bytes of program floors that one key can add to a cell. All keys together have twice that.
@@ -192,6 +194,15 @@ impl Limits {
 pub struct MovingVolume {
     pub born_in: Lineage,
     pub name: String,
+}
+
+/// Splits `volumes` into orders whose moves each fit one message, beside a cell's fullest floors.
+pub fn in_orders(volumes: &[MovingVolume]) -> impl Iterator<Item = &[MovingVolume]> {
+    const ROOM: usize = 128 << 10;
+    /// The lineage, the id, the record and its binding.
+    const BESIDE_A_NAME: usize = 160;
+    let longest = volumes.iter().map(|volume| volume.name.len()).max().unwrap_or(0);
+    volumes.chunks((ROOM / (longest + BESIDE_A_NAME)).clamp(1, PER_ORDER))
 }
 
 impl MovingVolume {

@@ -99,15 +99,28 @@ impl<T: Statement> Signed<T> {
         }
     }
 
-    /// How many of `keys` signed. Each is tried once, so padding the list costs a verifier nothing.
+    /// How many of `keys` signed.
     pub fn count_signers(&self, keys: &[PublicKey]) -> usize {
-        let hash = self.body.hash();
-        let signed = |key: &PublicKey| {
-            self.signature_by(*key).is_some_and(|signature| key.signed(&hash, &signature))
+        self.good_signatures(keys, self.body.hash()).len()
+    }
+
+    /// Drops all but the good signatures of `keys`. Nothing covers the list, so any host can pad it:
+    /// call this before keeping a statement or passing it on, unless it is inside a signed body.
+    pub fn trim(&mut self, keys: &[PublicKey]) {
+        self.signatures = self.good_signatures(keys, self.body.hash());
+    }
+
+    /// Each key is tried once, so padding the list costs a verifier nothing.
+    pub(crate) fn good_signatures(
+        &self,
+        keys: &[PublicKey],
+        hash: Hash,
+    ) -> Vec<(PublicKey, Signature)> {
+        let mut untried = keys.to_vec();
+        let is_good = |&(key, signature): &(PublicKey, Signature)| {
+            untried.extract_if(.., |other| *other == key).count() > 0
+                && key.signed(&hash, &signature)
         };
-        keys.iter()
-            .enumerate()
-            .filter(|&(at, key)| !keys[..at].contains(key) && signed(key))
-            .count()
+        self.signatures.iter().copied().filter(is_good).collect()
     }
 }

@@ -97,6 +97,14 @@ impl Token {
         self.launch.unverified().manifest.delegation().limits.is_some()
     }
 
+    /// Whether the platform signed a manifest that its host had padded, as release 0.3 would.
+    pub(crate) fn has_padded_manifest(&self, authority: &Authority) -> bool {
+        let manifest = &self.launch.unverified().manifest;
+        let mut trimmed = manifest.clone();
+        trimmed.trim(authority);
+        trimmed != *manifest
+    }
+
     /// Checks both chains: platform root to machine to launch, and root keys to signer to manifest.
     pub fn verify(&self, authority: &Authority) -> Result<VerifiedToken<'_>, Untrusted> {
         if self.unverified().manifest.origin.authority != *authority {
@@ -186,6 +194,15 @@ impl<T: Statement> EnclaveSigned<T> {
         let identity = self.token.verify(authority)?;
         Ok((identity, self.statement.verify(identity.key.signing)?))
     }
+
+    /// See [`Signed::trim`].
+    pub fn trim(&mut self, authority: &Authority) {
+        let Token { enrolment, launch } = &mut self.token;
+        let hash = enrolment.body.hash_in(authority);
+        enrolment.signatures = enrolment.good_signatures(&[authority.platform_root], hash);
+        launch.trim(&[enrolment.body.machine]);
+        self.statement.trim(&[launch.body.key.signing]);
+    }
 }
 
 /// The secrets that a processor would hold.
@@ -201,13 +218,18 @@ pub struct Machine {
 impl Machine {
     /// Checks a manifest's signatures and makes the credentials for one launch of it.
     /// The caller must have measured the image, and `seed` must be fresh.
-    pub fn issue(&self, signed: SignedManifest, seed: Secret) -> Result<Credentials, Untrusted> {
-        let authority = &signed.unverified().origin.authority;
+    pub fn issue(
+        &self,
+        mut signed: SignedManifest,
+        seed: Secret,
+    ) -> Result<Credentials, Untrusted> {
+        let authority = &signed.unverified().origin.authority.clone();
         if authority.platform_root != self.platform_root {
             return Err(Untrusted::ForeignAuthority);
         }
         // A stranger may name their own roots here, but those hash to another lineage and key.
         signed.verify(authority)?;
+        signed.trim(authority);
         Ok(self.issue_unchecked(signed, seed))
     }
 

@@ -118,6 +118,12 @@ impl<T: Statement> FromCell<T> {
         let certificate = authority.verify(&self.certificate)?;
         Ok((certificate, self.statement.verify(certificate.key)?))
     }
+
+    /// See [`Signed::trim`].
+    pub fn trim(&mut self, authority: &Authority) {
+        authority.trim(&mut self.certificate);
+        self.statement.trim(&[self.certificate.unverified().key]);
+    }
 }
 
 impl FromCell<MigrationBatch> {
@@ -138,12 +144,13 @@ impl FromCell<MigrationBatch> {
         if !batch.is_for(receiver) {
             return Err(Untrusted::OtherCell(MigrationBatch::NAME).into());
         }
-        let highest = match &batch.highest_generation {
+        let mut highest = match &batch.highest_generation {
             Some(certificate) if authority.verify(certificate)?.generation > sender.generation => {
-                certificate
+                certificate.clone()
             }
-            _ => &self.certificate,
+            _ => self.certificate.clone(),
         };
+        authority.trim(&mut highest);
         let mut named: BTreeSet<VolumeId> = named.iter().map(MovingVolume::id).collect();
         let (mut volumes, mut left_out) = (Vec::new(), None);
         for &(volume, export) in &batch.volumes {
@@ -167,7 +174,7 @@ impl FromCell<MigrationBatch> {
             signer_serial: move_order.signed.signer_serial(),
             oldest_open: batch.oldest_open.min(move_order.number()),
             floors: batch.floors.clone(),
-            highest_generation: highest.clone(),
+            highest_generation: highest,
             volumes,
         };
         let has_limited_signer = move_order.signed.delegation().limits.is_some();
@@ -176,6 +183,15 @@ impl FromCell<MigrationBatch> {
 }
 
 impl MigrationBatch {
+    /// For the sender, before it signs. See [`Signed::trim`].
+    pub fn trim(&mut self, authority: &Authority) {
+        if let Some(MoveOrder { signed, given_to }) = &mut self.order {
+            signed.trim(authority);
+            authority.trim(given_to);
+        }
+        self.highest_generation.iter_mut().for_each(|it| authority.trim(it));
+    }
+
     /// The identity that the order names as the destination.
     pub fn destination(&self) -> Option<&CellCertificate> {
         let (_, to) = self.order.as_ref()?.signed.unverified().action.as_move()?;

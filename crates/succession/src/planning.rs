@@ -4,6 +4,7 @@ use crate::directory::CellDirectory;
 use crate::proposal::{Proposal, is_whole, parts_of};
 use crate::seat_offer::SeatOffer;
 use std::collections::BTreeSet;
+use tallyguard_protocol::admin::check_fits;
 use tallyguard_protocol::cell::{Seat, Seated};
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::{
@@ -157,6 +158,7 @@ impl CellDirectory {
             Some(old),
             &offers,
         )?;
+        check_fits(&charter, operator, &offers)?;
         let mut proposal = Proposal::new(charter, offers, Some(old.clone()));
         proposal.reports = used.iter().map(|it| it.report.clone()).collect();
         for (offer, cargo) in proposal.charter.cargoes(&proposal.offers) {

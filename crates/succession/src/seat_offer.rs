@@ -34,13 +34,15 @@ impl SeatOffer {
         seat: &Seat,
         nonce: Hash,
         quote: EnclaveSigned<Offer>,
-        report: Signed<LogReport>,
+        mut report: Signed<LogReport>,
     ) -> Result<Self, BadOffer> {
         if quote.statement.unverified().nonce != nonce {
             return Err(BadOffer::Replayed);
         }
-        check_offer(&old.body.rules, Some(old.id()), seat, &quote)?;
-        report.verify(quote.token.unverified().key.signing).map_err(DraftError::from)?;
+        let quote = check_offer(&old.body.rules, Some(old.id()), seat, quote)?;
+        let key = quote.token.unverified().key.signing;
+        report.trim(&[key]);
+        report.verify(key).map_err(DraftError::from)?;
         Ok(Self { seat: seat.id, quote, report, parts: Vec::new() })
     }
 
@@ -54,7 +56,8 @@ impl SeatOffer {
         for cargo in [Cargo::Tips, Cargo::State] {
             let (mut number, mut count) = (0, 1);
             while number < count {
-                let signed = ask(cargo, number)?;
+                let mut signed = ask(cargo, number)?;
+                signed.trim(&[key]);
                 let part = signed.verify(key).map_err(|why| why.to_string())?;
                 if (part.cargo, part.number) != (cargo, number) {
                     return Err("it gave another part than was asked for".into());

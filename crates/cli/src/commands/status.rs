@@ -32,7 +32,11 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
 }
 
 fn describe(cell: &CellStatus) -> String {
-    let id = cell.id.map_or("not founded".into(), |id| format!("{id:.16}"));
+    let id = match (cell.id, &cell.verdict) {
+        (Some(id), _) => format!("{id:.16}"),
+        (None, CellVerdict::Superseded) => "another identity".into(),
+        (None, _) => "not founded".into(),
+    };
     let margin = match cell.failures_tolerated {
         0 => "it cannot take another failure".into(),
         1 => "it can take 1 more failure".into(),

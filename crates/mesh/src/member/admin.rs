@@ -3,7 +3,6 @@
 use super::Member;
 use crate::admin_proposals::PendingReply;
 use crate::failure_detector::FailureDetector;
-use crate::migration_scheduler::signed_for;
 use crate::quorum::Waiter;
 use crate::state::{Body, Vetted};
 use std::sync::Arc;
@@ -82,6 +81,15 @@ impl<T> Member<T> {
                 let why = "the cell cannot do that yet; upgrade every node, spares too";
                 return Some(AdminReply::Refused(why.into()));
             }
+            Ok((Body::Order(vetted), PendingReply::OrderReceipt { subject, .. }))
+                if self.state().is_active()
+                    && self.order_turns.is_replay(&vetted.signed, self.state()) =>
+            {
+                let owed = PendingReply::UsedNumber { subject };
+                self.admin_proposals.propose(&mut self.consensus, &Body::Empty, ticket, owed)
+            }
+            Ok((Body::Import(_), PendingReply::Receipt { subject }))
+                if self.admin_proposals.join(subject, self.consensus.term(), ticket) => {}
             Ok((Body::Order(vetted), _))
                 if self.order_turns.must_wait(
                     &vetted.signed,
@@ -112,7 +120,10 @@ impl<T> Member<T> {
         if *signed.verify(self.cell.authority())? != activation {
             return Err(Untrusted::OtherCell("activation"));
         }
-        Ok((Body::Activate(signed), activation.hash()))
+        // It is public, so anyone can replay it.
+        let is_news =
+            self.state().activation().is_none_or(|it| it.signer_serial() < signed.signer_serial());
+        Ok((if is_news { Body::Activate(signed) } else { Body::Empty }, activation.hash()))
     }
 
     fn vet_order(
@@ -156,12 +167,32 @@ impl<T> Member<T> {
         Ok((Body::Import(Box::new(batch.import)), reply))
     }
 
-    pub fn delivered(&mut self, receipt: &FromCell<Receipt>) {
-        if self.consensus.can_propose()
-            && !self.halted
-            && let Some(sequence) = signed_for(receipt, self.state_machine.state(), &self.cell)
-        {
+    /// The answer to a batch that needs no entry, since it is refused or has been imported already.
+    ///
+    /// What a member has applied is committed, so any may sign for it. A repeat therefore gets its
+    /// receipt however slow the log is, and whatever the leader's host does.
+    pub fn settled_answer_to(&self, signed: &FromCell<MigrationBatch>) -> Option<AdminReply> {
+        if self.halted || !self.state().is_active() {
+            return None;
+        }
+        match self.vet_import(signed) {
+            Err(refusal) => Some(AdminReply::Refused(refusal)),
+            Ok((Body::Import(import), PendingReply::Receipt { subject }))
+                if self.state().imports.has_used(&import) =>
+            {
+                let outcome = self.state().final_outcome(subject, &mut Ok(()))?;
+                Some(AdminReply::Receipt(self.cell.sign(Receipt { subject, outcome })))
+            }
+            Ok(_) => None,
+        }
+    }
+
+    /// Whether `receipt` ends one of this cell's moves. A leader then proposes that.
+    pub fn delivered(&mut self, receipt: &FromCell<Receipt>) -> bool {
+        let sequence = self.migration_scheduler.signed_for(receipt, self.state(), &self.cell);
+        if let Some(sequence) = sequence.filter(|_| self.consensus.can_propose() && !self.halted) {
             self.consensus.propose(&Body::Delivered(sequence));
         }
+        sequence.is_some()
     }
 }

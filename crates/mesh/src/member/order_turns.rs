@@ -71,6 +71,16 @@ impl OrderTurns {
         }
     }
 
+    /// Whether this verified order's number is used, and an entry for it would tell nobody anything.
+    pub fn is_replay(&self, signed: &SignedOrder, state: &State) -> bool {
+        let (signer, sequence, next) =
+            (signed.delegation(), signed.unverified().sequence, state.next_order());
+        let [seen_from, _] = self.mark_of_unlimited_orders(state);
+        let is_known = self.last_of.get(&signer.key).is_some_and(|&last| sequence <= last);
+        let is_old = sequence < seen_from.min(next - 1);
+        sequence < next && (is_known || is_old || signer.serial < state.floors.signer)
+    }
+
     /// Whether the leader must hold this verified order back. If so, its key waits its turn too.
     pub fn must_wait(&mut self, signed: &SignedOrder, state: &State, now: Duration) -> bool {
         self.forget_the_absent(state, now);

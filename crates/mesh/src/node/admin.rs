@@ -20,7 +20,13 @@ impl<T> Node<T> {
     }
 
     /// This checks signatures, so the caller must limit its rate.
-    pub fn admin(&mut self, request: AdminRequest, ticket: u64) {
+    pub fn admin(&mut self, mut request: AdminRequest, ticket: u64) {
+        request.trim(self.authority());
+        if let (AdminRequest::Import(batch), NodeStage::Member(me)) = (&request, &self.stage)
+            && let Some(reply) = me.settled_answer_to(batch)
+        {
+            return self.out.push(Output::Admin { ticket, reply });
+        }
         let Some(request) = self.pass_to_leader(request, ticket) else { return };
         let reply = match request {
             AdminRequest::Status => {

@@ -262,7 +262,7 @@ impl<T> Node<T> {
             Message::Dismiss { admitted } if admitted == me.admitted => {
                 self.exit(ExitReason::Replaced)
             }
-            Message::Round(round) => me.vote(from, &round, self.now, &mut self.out),
+            Message::Round(round) => me.take_round(from, &round, self.now, &mut self.out),
             Message::Vote(vote) => me.coordinator.count(from, vote),
             Message::Submit(submission) if submission.member == from => {
                 me.propose_submission(submission)
@@ -306,8 +306,11 @@ impl<T> Node<T> {
 
     /// The answer to an [`Output::SendMigration`].
     pub fn delivered(&mut self, receipt: FromCell<Receipt>) {
-        if let NodeStage::Member(me) = &mut self.stage {
-            me.delivered(&receipt);
+        if let NodeStage::Member(me) = &mut self.stage
+            && me.delivered(&receipt)
+            && me.state().level >= 4
+        {
+            self.pass_receipt_to_leader(receipt);
         }
     }
 

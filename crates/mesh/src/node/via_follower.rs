@@ -3,8 +3,8 @@
 //! Otherwise the leader's host could block every order, even the one that revokes its machine, by
 //! closing one port. If it holds up its links to the followers instead, they replace it.
 //!
-//! Nor can it crowd an order out with requests that need no key. Each signing key has an allowance
-//! of its own, and a follower has one review answer all who have asked it for one.
+//! Nor can it crowd an order out with requests that need no key. Each signing key and each batch
+//! of volumes has an allowance of its own, and a follower has one review answer all who have asked it for one.
 
 use super::{Node, NodeStage};
 use crate::message::Message;
@@ -13,7 +13,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest, Review};
 use tallyguard_protocol::ids::{Hash, MemberId, PublicKey};
-use tallyguard_protocol::order::SignedOrder;
+use tallyguard_protocol::order::{Receipt, SignedOrder};
+use tallyguard_protocol::signed::Statement;
+use tallyguard_protocol::transfer::FromCell;
 
 /// A follower then sends the caller elsewhere. The request may still take effect.
 const TIMEOUT: Duration = Duration::from_millis(1500);
@@ -25,6 +27,8 @@ const BURST: u32 = 5;
 const FOLLOWERS_PACE: Duration = Duration::from_millis(125);
 /// The tickets that a leader gives its followers' requests. Its caller's stay far below.
 const FIRST_TICKET: u64 = 1 << 63;
+/// No request has this number. From level 4 it marks the receipt for a batch that a follower sent.
+const FROM_ANOTHER_CELL: u64 = 0;
 
 #[derive(Default)]
 pub(super) struct ViaFollower {
@@ -45,6 +49,8 @@ enum PacedKind {
     Reviews(MemberId),
     /// For this key's orders that have the next number.
     Orders(PublicKey),
+    /// For one batch of volumes that the cell has yet to import.
+    Import(Hash),
     Other(MemberId),
 }
 
@@ -140,6 +146,9 @@ impl<T> Node<T> {
             AdminRequest::Order(it) if self.is_next_order(it) => {
                 PacedKind::Orders(it.delegation().key)
             }
+            AdminRequest::Import(it) if it.verify(self.authority()).is_ok() => {
+                PacedKind::Import(it.statement.unverified().hash())
+            }
             _ => PacedKind::Other(from),
         };
         let via = &mut self.via_follower;
@@ -161,7 +170,19 @@ impl<T> Node<T> {
         })
     }
 
+    pub(super) fn pass_receipt_to_leader(&mut self, mut receipt: FromCell<Receipt>) {
+        receipt.trim(self.authority());
+        let reply = Box::new(AdminReply::Receipt(Box::new(receipt)));
+        let message = Message::AdminReply { number: FROM_ANOTHER_CELL, reply };
+        self.out.extend(self.other_leader().map(|leader| message.to(leader)));
+    }
+
     pub(super) fn take_from_leader(&mut self, number: u64, reply: AdminReply) {
+        if let (FROM_ANOTHER_CELL, AdminReply::Receipt(receipt), NodeStage::Member(me)) =
+            (number, &reply, &mut self.stage)
+        {
+            me.delivered(receipt);
+        }
         let Some(passed_on) = self.via_follower.passed_on.remove(&number) else { return };
         for (ticket, nonce) in passed_on.callers {
             let reply = match (&reply, nonce, &self.stage) {

@@ -30,7 +30,7 @@ struct UsedOrders {
 }
 
 impl Imports {
-    fn has_used(&self, import: &Import) -> bool {
+    pub fn has_used(&self, import: &Import) -> bool {
         let used = self.used.get(&import.source);
         used.is_some_and(|it| import.order < it.all_below || it.others.contains(&import.order))
     }

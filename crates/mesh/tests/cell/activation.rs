@@ -58,6 +58,8 @@ fn an_inactive_identity_neither_exports_nor_signs_for_an_import() {
     from.recover_inactive(&SEATS).unwrap();
     to.recover_inactive(&SEATS).unwrap();
     assert_eq!((from.shipped.len(), from.view().moving), (0, 1));
+    from.run(1100);
+    assert_eq!(from.shipped_by_followers.len(), 0);
     assert!(offer(&mut to, sent).unwrap_err().contains("until it is activated"));
 
     from.activate().unwrap();

@@ -7,6 +7,7 @@ use tallyguard_protocol::frame::{Answer, Caller, Request};
 use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::record::{Command, Record};
 use tallyguard_protocol::testbed::authenticated;
+use tallyguard_protocol::wire;
 
 struct BusyCell {
     cell: Cell,
@@ -96,4 +97,31 @@ fn a_recovery_with_one_holder_among_its_logs_keeps_a_large_round() {
         let found = busy.cell.record(busy.cell.caller(&number.to_string()), Command::Head);
         assert_eq!((found.counter, found.digest), (written.counter, written.digest));
     }
+}
+
+#[test]
+fn a_coordinator_that_repeats_a_round_without_end_stops_no_voter_from_serving() {
+    let BusyCell { mut cell, coordinator, volumes } = BusyCell::new();
+    let others = Vec::from_iter(cell.members().into_iter().filter(|&it| it != coordinator));
+    let from = cell.node(coordinator).seat;
+    let ways = Vec::from_iter(others.iter().map(|it| (from, cell.nodes[it].seat)));
+    cell.held.extend(ways.into_iter().map(|way| (way, Default::default())));
+    for &(caller, record) in &volumes {
+        let request = Request { caller, serial: 0, command: next_write(record).0 };
+        cell.node(coordinator).node.request(authenticated(request), ());
+    }
+    cell.run(3);
+    let sent = std::mem::take(&mut cell.held).into_values().flatten();
+    let round = sent.max_by_key(|message| wire::PEER_LINK.encode(message).len()).unwrap();
+
+    // They all come during one slow sync.
+    let victim = others.into_iter().find(|&it| Some(it) != cell.leader()).unwrap();
+    cell.node(victim).disk_stalled = true;
+    for _ in 0..1_000_000 / LARGE_ROUND.usual {
+        cell.node(victim).node.receive(coordinator, round.clone());
+    }
+    cell.run(30);
+    let (caller, record) = cell.written_volume("another");
+    let (command, written) = next_write(record);
+    assert_eq!(cell.ask(victim, caller, command), live(written));
 }

@@ -1,11 +1,13 @@
 //! Moves between two cells, and what a cell's key can do to another cell without the operator.
 
+mod padding;
+
 use crate::harness::Cell;
 use crate::programs::{ask, claim, launch_of, named};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::frame::{Answer, Caller};
-use tallyguard_protocol::ids::{Digest, VolumeId};
+use tallyguard_protocol::ids::{Digest, Hash, VolumeId};
 use tallyguard_protocol::order::{Action, Destination, MovingVolume, Order, OrderRefused};
 use tallyguard_protocol::record::{Command, GENERATION_SHIFT, Record, Sender, VolumeState};
 use tallyguard_protocol::signed::Signed;
@@ -325,4 +327,65 @@ fn an_upgrade_or_a_recovery_ends_such_a_move_of_level_2() {
         }
         assert_eq!(a.view().moving, 1);
     }
+}
+
+#[test]
+fn a_move_ends_though_the_leader_cannot_reach_the_new_cell() {
+    let (mut a, mut b) = two_cells();
+    let (owner, _) = a.written_volume("v");
+    a.order(move_to(b.charter(), named(&a, &["v"]))).unwrap();
+    let leader = a.leader();
+    a.run(1100);
+    let (follower, batch) = a.shipped_by_followers.pop().unwrap();
+    let AdminReply::Receipt(receipt) = offer(&mut b, batch).unwrap() else { panic!() };
+    a.node(follower).node.delivered(*receipt);
+    a.run(20);
+    assert_eq!((a.view().moving, a.leader()), (0, leader));
+    assert_eq!(b.record(abroad(owner), Command::Head).moves, 1);
+}
+
+#[test]
+fn a_batch_that_every_node_is_sent_is_logged_once_and_then_any_signs_for_it_alone() {
+    let (mut a, mut b) = two_cells();
+    a.order(move_to(b.charter(), named(&a, &["v"]))).unwrap();
+    let (batch, follower) = (migration(&mut a).1, b.followers()[0]);
+    let applied = |b: &mut Cell| b.node(follower).node.status().applied;
+    let before = applied(&mut b);
+    b.nodes.values_mut().for_each(|it| it.disk_stalled = true);
+    b.nodes.values_mut().for_each(|it| it.node.admin(batch.clone(), 0));
+    b.run(20);
+    assert!(b.replies.is_empty(), "nobody signs for what has not committed");
+    b.nodes.values_mut().for_each(|it| it.disk_stalled = false);
+    b.run(20);
+    assert_eq!((applied(&mut b), b.replies.len()), (before + 1, b.nodes.len()));
+
+    b.nodes.retain(|&member, _| member == follower);
+    let AdminReply::Receipt(receipt) = b.admin(follower, batch) else { panic!() };
+    a.node(a.leader().unwrap()).node.delivered(*receipt);
+    a.run(20);
+    assert_eq!(a.view().moving, 0);
+}
+
+#[test]
+fn a_successor_signs_for_no_earlier_import_until_it_is_activated() {
+    let (mut a, mut b) = two_cells();
+    a.order(move_to(b.charter(), named(&a, &["v"]))).unwrap();
+    let batch = migration(&mut a).1;
+    offer(&mut b, batch.clone()).unwrap();
+    b.recover_inactive(&[0, 1, 2]).unwrap();
+    for member in b.members() {
+        assert!(matches!(b.admin(member, batch.clone()), AdminReply::Refused(_)));
+    }
+}
+
+#[test]
+fn no_flood_at_a_follower_crowds_out_an_import() {
+    let (mut a, mut b) = two_cells();
+    a.order(move_to(b.charter(), named(&a, &["v"]))).unwrap();
+    let (batch, follower) = (migration(&mut a).1, b.followers()[0]);
+    let flood = AdminRequest::Inspect { volume: VolumeId([0; 16]), nonce: Hash([0; 32]) };
+    (1..50).for_each(|ticket| b.node(follower).node.admin(flood.clone(), ticket));
+    b.node(follower).node.admin(batch, 0);
+    b.run(20);
+    assert!(b.replies.iter().any(|reply| matches!(reply, AdminReply::Receipt(_))));
 }

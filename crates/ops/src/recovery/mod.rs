@@ -22,6 +22,7 @@ use tallyguard_protocol::founding::{Charter, DraftError};
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::order::{Halt, RootHalt, SurvivorHalt};
 use tallyguard_protocol::signed::Signed;
+use tallyguard_protocol::wire::Malformed;
 
 /// How long a cell is given to show that it still has a majority. In that time its survivors also
 /// give up their links to peers that are frozen or unplugged.
@@ -38,11 +39,17 @@ pub fn draft_halt(cell: &Cell, timeout: Duration) -> Result<(ForRoots<RootHalt>,
     let id = recoverable(cell)?.id();
     latest::check(cell)?;
     let replies = cell.ask_all(&AdminRequest::RootHaltChallenge, timeout);
-    let challenges = Vec::from_iter(replies.iter().filter_map(|(_, reply)| challenge_in(reply)));
-    // A node of 0.1 or 0.2 cannot read the request, and obeys only an order without challenges.
-    let will_obey = |reply: &Hearsay| match reply.believe_because("it only names seats") {
-        Ok(AdminReply::Refused(_)) | Err(AdminError::Malformed(_)) => challenges.is_empty(),
-        _ => challenge_in(reply).is_some(),
+    let mut challenges =
+        Vec::from_iter(replies.iter().filter_map(|(_, reply)| challenge_in(reply)));
+    // The order is for the larger group, or one forged challenge would spoil it for a whole old cell.
+    if replies.iter().filter(|(_, reply)| is_too_old_for_challenges(reply)).count()
+        > challenges.len()
+    {
+        challenges.clear();
+    }
+    let will_obey = |reply: &Hearsay| match challenges.is_empty() {
+        true => is_too_old_for_challenges(reply),
+        false => challenge_in(reply).is_some(),
     };
     let left_out = replies.iter().filter(|(_, reply)| !will_obey(reply));
     let left_out = left_out.map(|(seat, reply)| format!("seat {}: {}", seat.id, reply.note()));
@@ -53,6 +60,14 @@ pub fn draft_halt(cell: &Cell, timeout: Duration) -> Result<(ForRoots<RootHalt>,
     }
     let statement = Signed::draft(RootHalt { cell: id, challenges });
     Ok((ForRoots { authority: cell.authority.clone(), statement }, left_out))
+}
+
+/// A node of 0.1 or 0.2 cannot read the request, and obeys only an order without challenges.
+fn is_too_old_for_challenges(reply: &Hearsay) -> bool {
+    match reply.believe_because("later nodes refuse an order without challenges") {
+        Ok(AdminReply::Refused(why)) => *why == Malformed::Encoding.to_string(),
+        reply => matches!(reply, Err(AdminError::Malformed(_))),
+    }
 }
 
 fn challenge_in(reply: &Hearsay) -> Option<Hash> {

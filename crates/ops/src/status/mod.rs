@@ -144,7 +144,10 @@ pub fn when_healthy(mesh: &MeshDir, timeout: Duration) -> Result<MeshStatus> {
 fn of_cell(cell: &Cell) -> Result<CellStatus> {
     let id = if cell.is_founded() { Some(cell.charter()?.id()) } else { None };
     let unanswered_orders = unanswered::of_cell(cell)?.iter().map(|it| it.sequence).collect();
-    Ok(CellStatus { unanswered_orders, ..survey(cell, id) })
+    let status = survey(cell, id);
+    // Operators copy it to `--identity`, as their word that it is the latest.
+    let id = id.filter(|_| !matches!(status.verdict, CellVerdict::Superseded));
+    Ok(CellStatus { id, unanswered_orders, ..status })
 }
 
 pub(crate) fn of_identity(cell: &Cell, id: CellId) -> CellStatus {

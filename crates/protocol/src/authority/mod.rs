@@ -51,6 +51,15 @@ impl Authority {
         self.verify_signed_by(self.threshold.into(), signed)
     }
 
+    /// Keeps only the roots' signatures. See [`Signed::trim`].
+    pub fn trim<T: Statement>(&self, signed: &mut Signed<T>) {
+        signed.trim(self.counted_roots());
+    }
+
+    fn counted_roots(&self) -> &[PublicKey] {
+        &self.roots[..self.roots.len().min(MAX_ROOTS)]
+    }
+
     /// So many roots that any two such sets share one, and never fewer than the threshold.
     pub fn quorum(&self) -> usize {
         (self.roots.len() / 2 + 1).max(self.threshold.into())
@@ -62,7 +71,7 @@ impl Authority {
         needed: usize,
         signed: &'a Signed<T>,
     ) -> Result<&'a T, Untrusted> {
-        let found = signed.count_signers(&self.roots[..self.roots.len().min(MAX_ROOTS)]);
+        let found = signed.count_signers(self.counted_roots());
         let needed = needed.max(self.threshold.into()).max(1);
         if found < needed {
             return Err(Untrusted::Threshold { kind: T::NAME, found, needed });
@@ -131,6 +140,12 @@ impl<T: Statement> Delegated<T> {
             return Err(Untrusted::OutsideLimits(T::NAME));
         }
         Ok(statement)
+    }
+
+    /// See [`Signed::trim`].
+    pub fn trim(&mut self, authority: &Authority) {
+        authority.trim(&mut self.delegation);
+        self.statement.trim(&[self.delegation.unverified().key]);
     }
 }
 

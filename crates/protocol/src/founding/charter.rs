@@ -104,13 +104,14 @@ impl Charter {
     }
 
     /// Like [`Self::verify`], for a charter that is kept.
-    pub fn into_verified(self, origin: &Origin) -> Result<VerifiedCharter, Untrusted> {
+    pub fn into_verified(mut self, origin: &Origin) -> Result<VerifiedCharter, Untrusted> {
         self.verify(origin)?;
+        origin.authority.trim(&mut self.certificate);
         Ok(VerifiedCharter(self))
     }
 }
 
-/// A charter that has passed [`Charter::verify`].
+/// A charter that has passed [`Charter::verify`], with no signatures but the roots'.
 #[derive(Debug, Clone)]
 pub struct VerifiedCharter(Charter);
 

@@ -33,6 +33,9 @@ use crate::signed::{Signed, Untrusted};
 use crate::token::EnclaveSigned;
 use serde::{Deserialize, Serialize};
 
+/// The most later identities in an offer. They come from file names, which a host can make up.
+pub const MAX_LATER: usize = 64;
+
 /// A fresh node's offer to found a cell.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -145,6 +148,18 @@ pub enum DraftError {
         later.generation
     )]
     Superseded { seat: SeatId, later: LaterIdentity },
+    #[error("its manifest has signatures that do not belong; give its machine the true file")]
+    PaddedManifest,
+    #[error(
+        "its disk has files of over {MAX_LATER} later identities; move those of abandoned plans off it"
+    )]
+    TooManyLater,
+    #[error(
+        "the offers would not fit one message, and that of seat {0} is the longest; move the logs \
+         of its oldest launches off its disk and start it again, or take it out of reach and name \
+         it with --without"
+    )]
+    TooLong(SeatId),
     #[error("a recovery node runs release 0.1; start it again with this release")]
     OldRelease,
 }
@@ -202,16 +217,24 @@ pub fn redraft(
 }
 
 /// Checks that `offer` was made on `seat`'s own machine, to recover `old` or else to found a cell.
+/// Returns it without what a host may have added, since all offers must fit one message.
 pub fn check_offer(
     rules: &GenesisRules,
     old: Option<CellId>,
     seat: &Seat,
-    offer: &EnclaveSigned<Offer>,
-) -> Result<(), DraftError> {
-    let nodes = verify_offers(rules, old, std::slice::from_ref(offer))?;
-    let elsewhere = nodes.iter().find(|node| node.machine != seat.machine);
-    let elsewhere = elsewhere.filter(|_| !Bug::PlanTrustsAnyMachine.is_planted());
-    elsewhere.map_or(Ok(()), |node| Err(DraftError::WrongMachine(node.member)))
+    mut offer: EnclaveSigned<Offer>,
+) -> Result<EnclaveSigned<Offer>, DraftError> {
+    offer.trim(&rules.authority);
+    let node = verify_offers(rules, old, std::slice::from_ref(&offer))?[0];
+    if node.machine != seat.machine && !Bug::PlanTrustsAnyMachine.is_planted() {
+        Err(DraftError::WrongMachine(node.member))
+    } else if offer.token.has_padded_manifest(&rules.authority) {
+        Err(DraftError::PaddedManifest)
+    } else if node.offer.later.len() > MAX_LATER {
+        Err(DraftError::TooManyLater)
+    } else {
+        Ok(offer)
+    }
 }
 
 fn verify_offers<'a>(

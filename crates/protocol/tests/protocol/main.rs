@@ -9,6 +9,7 @@ mod operator_records;
 mod record;
 mod recovery;
 mod signatures;
+mod sizes;
 
 /// The same cases at every run.
 fn seeded() -> proptest::test_runner::Config {

@@ -96,9 +96,14 @@ fn a_machine_that_has_been_replaced_has_no_part_in_a_plan() {
     let ruin = Ruin::new();
     let (offers, mut operator) = (ruin.all_offers(|_| {}), ruin.operator_without(&[]));
     let check = |operator: &OperatorRecords| {
-        check_offer(&ruin.old.body.rules, Some(ruin.old.id()), &operator.seats[0], &offers[0])
+        check_offer(
+            &ruin.old.body.rules,
+            Some(ruin.old.id()),
+            &operator.seats[0],
+            offers[0].clone(),
+        )
     };
-    assert_eq!(check(&operator), Ok(()));
+    assert_eq!(check(&operator), Ok(offers[0].clone()));
     operator.seats[0].machine = ruin.bed.seat(20).machine;
     assert!(matches!(check(&operator), Err(DraftError::WrongMachine(_))));
     assert!(matches!(ruin.plan(&operator, &offers), Err(DraftError::WrongMachine(_))));

@@ -287,9 +287,10 @@ fn sign_offline(
 ) -> anyhow::Result<SignedOrder> {
     let [(cell, action)] = <[_; 1]>::try_from(drafts).map_err(|drafts| {
         Failure::usage(format!(
-            "--out writes one order, and this takes {}; name up to {} volumes of one cell",
+            "--out writes one order, and this takes {}; name up to {} volumes of one cell, or \
+             fewer if their names are long",
             drafts.len(),
-            volumes::PER_ORDER
+            tallyguard_protocol::order::PER_ORDER
         ))
     })?;
     keys::check_may_order(signer, &action)?;

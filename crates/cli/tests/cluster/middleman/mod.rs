@@ -1,5 +1,6 @@
 //! Operator commands, with a hostile network between them and the nodes.
 
+mod moves;
 mod verdicts;
 
 use crate::support::{Local, Outcome, TIMEOUT, eventually, run};

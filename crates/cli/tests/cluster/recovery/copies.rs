@@ -244,6 +244,8 @@ fn an_old_copy_of_the_directory_pins_nothing_to_the_replaced_identity() {
     for command in [&sign, "order move --volume v --to main"] {
         mesh.in_copy(command).fails(2, "this mesh directory is out of date");
     }
+    let status = mesh.in_copy("status --json").json();
+    assert!(status["cells"][0]["id"].is_null(), "it would be given to --identity: {status}");
     assert_eq!(mesh.operator(&sign).ok().stderr, "");
 }
 

@@ -5,8 +5,12 @@ use crate::middleman::Middleman;
 use crate::support::{Local, TIMEOUT, eventually};
 use std::fs;
 use tallyguard_control::admin_client::ask;
+use tallyguard_ops::document::Document;
+use tallyguard_ops::keys::ForRoots;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::order::RootHalt;
 use tallyguard_protocol::status::Condition;
+use tallyguard_protocol::wire::Malformed;
 
 impl Local {
     fn sign_a_halt(&self) {
@@ -77,4 +81,21 @@ fn the_refusal_of_one_host_is_not_final() {
         _ => ask(node, request, TIMEOUT).ok(),
     });
     mesh.operator("recover halt halt.json").fails(3, "seats [0] still run");
+}
+
+#[test]
+fn one_host_does_not_choose_the_form_of_a_halt_order() {
+    let mesh = three_nodes();
+    for (old_seats, challenges) in [(2, 0), (1, 2)] {
+        let _middleman = Middleman::new(&mesh, move |seat, request, reply| match request {
+            AdminRequest::RootHaltChallenge if seat < old_seats => {
+                AdminReply::Refused(Malformed::Encoding.to_string())
+            }
+            _ => reply,
+        });
+        let file = format!("halt-{old_seats}.json");
+        mesh.operator(&format!("recover draft-halt {file}")).ok();
+        let order = ForRoots::<RootHalt>::load(&mesh.scratch(&file)).unwrap();
+        assert_eq!(order.statement.unverified().challenges.len(), challenges);
+    }
 }
