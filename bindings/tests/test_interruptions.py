@@ -178,3 +178,9 @@ def test_asyncio_makes_its_calls_in_the_order_in_which_they_start(launch: Launch
         (1, 2, 256 << 20),
         "bad_request",
     )
+
+
+def test_a_write_needs_no_free_descriptor(launch: Launch) -> None:
+    launch().run(OPEN, "v.put('inherited', '')")
+    python = launch().run(OPEN, "v.put('own', '')", "from resource import RLIMIT_NOFILE, setrlimit")
+    assert python("setrlimit(RLIMIT_NOFILE, (3, 3))", "v.put('key', '') - v.epoch") == 2

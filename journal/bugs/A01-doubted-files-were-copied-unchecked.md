@@ -26,3 +26,7 @@ carries fingerprints. No stored format changes.
 
 **Not built.** A checkpoint from memory in place of the copies. It would let the store go on after an eviction, but the bare
 API has no state in memory, so there would be two repairs. After an eviction the operator copies the volume again.
+
+**What is left.** The bare API's hash covers a file as it was before the loader ran. Bytes that a copy still in progress adds
+after that rest on the boot's second sync alone, so a concurrent launch that takes their error could hide it. And bytes that were
+evicted before the boot are for the loader to find, as in any damaged copy.

@@ -18,4 +18,7 @@ checkpoint that the boot found unfinished excuses a lost file.
 `a_checkpoint_that_is_partial_or_that_no_record_names_excuses_no_lost_file` and
 `nothing_rests_on_a_file_that_changed_between_the_boots_read_and_its_sync`.
 
-**Cost.** Each append opens each needed file, at most 16, and reads 16 bytes of it.
+**Cost.** A volume holds each needed file open, at most 16, and each append reads 16 bytes of each.
+
+**What failed.** Opening the files at each append. A server that had run out of descriptors then lost its instance at its next
+write, which `test_a_write_needs_no_free_descriptor` in `bindings/tests/test_interruptions.py` now covers.

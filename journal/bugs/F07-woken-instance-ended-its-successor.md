@@ -9,15 +9,14 @@ and the successor's first write failed with `io`.
 
 **Cause.** Every opened file counted as needed, and nothing on the disk said which were retired.
 
-**Fix.** Before an advance, the files that it retires get a fixed time of change. A successor that has read that head sees the
-mark, and does not check those files.
+**Fix.** Before an advance, the files that it retires get its counter in an extended attribute. A successor does not check
+a file whose mark names an acked state.
 
 **Test.** `an_old_instance_that_removes_what_it_had_retired_does_not_stop_its_successor` in
 `crates/sdk/tests/bare/writes.rs`.
 
-**Cost.** One `futimens` for each retired file. If that advance is never acked the mark stays, and later launches do not
-notice this file's removal before their next boot. Setting the time needs the file's owner, so a restored file of another
-user goes unmarked.
+**Cost.** One `fsetxattr` for each retired file. A read-only file, or one on a file system with no such attributes, goes
+unmarked, and its removal can still stop a successor.
 
 **Rejected.** Removing only just after a confirmation, which a pause defeats. A marker file for each state, which needs its
 own clean-up after crashes.

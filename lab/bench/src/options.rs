@@ -237,7 +237,8 @@ impl Options {
             // One more is for datagrams.
             site.gateways.len().min(LINKS_OF_AN_AGENT) + 1
         };
-        let files = if self.host_disk == HostDisk::Real { 2 } else { 0 };
+        // Its directory, a checkpoint, its log and that of an earlier launch.
+        let files = if self.host_disk == HostDisk::Real { 4 } else { 0 };
         let fleet = workload.fleet.hosts * links + workload.fleet.programs * files;
         let needed = SPARE_FILES
             + match self.host_disk {

@@ -103,7 +103,8 @@ impl Boot {
         let Some(record) = self.with_claimant(|claimant| Ok(claimant.begin_check()))? else {
             return Ok(self.head.clone().expect("a check has begun"));
         };
-        let listed = StateFiles::list(self.driver.clone(), self.dir.clone());
+        let listed =
+            StateFiles::list(self.driver.clone(), self.dir.clone(), counter_of(record.digest));
         let head = self.with_claimant(|claimant| {
             let files = listed?;
             for (&(counter, _), entry) in files.entries().iter() {
@@ -117,7 +118,7 @@ impl Boot {
                 files: Arc::new(files),
             })
         })?;
-        let synced = head.files.sync_through(counter_of(head.digest));
+        let synced = head.files.sync_through_head();
         self.with_claimant(|_| synced)?;
         Ok(self.head.insert(head).clone())
     }

@@ -250,7 +250,7 @@ impl Synced {
         let files = &draft.owner.files;
         files.driver.with_bare(|bare| bare.check_serving())?;
         let mut progress = draft.while_latest()?;
-        files.mark_retired(&draft.retired);
+        files.mark_retired(&draft.retired, draft.counter);
         let ticket = files.driver.with_bare(|bare| {
             bare.check_serving()?;
             bare.ownership.advance(digest);

@@ -40,6 +40,8 @@ struct SyncHistory {
 pub(super) struct StateFiles {
     pub driver: Arc<Driver>,
     dir: Dir,
+    /// The counter of the state that the listing was made for.
+    head: u64,
     names: DirSync,
     entries: Mutex<BTreeMap<FileKey, StateFile>>,
     appendable: Mutex<Appendable>,
@@ -56,13 +58,14 @@ pub(super) struct StateFiles {
 }
 
 impl StateFiles {
-    pub fn list(driver: Arc<Driver>, dir: Dir) -> Result<Self, Error> {
+    pub fn list(driver: Arc<Driver>, dir: Dir, head: u64) -> Result<Self, Error> {
         let listed = dir.check_in_place().and_then(|()| dir.list()).map_err(Error::disk)?;
         let names = dir.prepare_sync().map_err(Error::disk)?;
         let gaps = Gaps::read(&driver, &dir, &listed)?.into();
         let mut files = Self {
             driver,
             dir,
+            head,
             names,
             entries: Mutex::default(),
             appendable: Mutex::default(),
@@ -125,7 +128,8 @@ impl StateFiles {
 
     /// A loader may open a file that its state does not need, and that a predecessor will remove.
     pub fn note_in_use(&self, key: &FileKey, file: &File) -> io::Result<()> {
-        if self.in_use(key).is_none() && !in_use::is_retired(file)? {
+        let is_acked = |state| state <= self.head && !lock(&self.gaps).contains(state);
+        if self.in_use(key).is_none() && !in_use::retired_by(file).is_some_and(is_acked) {
             let found = InUse::of(file, None)?;
             self.entries()
                 .entry(key.clone())
@@ -141,10 +145,10 @@ impl StateFiles {
 
     /// Call it before the advance that retires them. Without its mark, a file's removal can at worst
     /// stop a successor.
-    pub fn mark_retired(&self, keys: &[FileKey]) {
+    pub fn mark_retired(&self, keys: &[FileKey], counter: u64) {
         for key in keys {
             let name = self.entries().get(key).map(|entry| entry.name.clone());
-            let _ = name.map(|name| in_use::mark_retired(&self.dir.open(&name)?));
+            let _ = name.map(|name| in_use::mark_retired(&self.dir.open(&name)?, counter));
         }
     }
 
@@ -215,11 +219,11 @@ impl StateFiles {
         Ok([file, second.map_err(Error::disk)?])
     }
 
-    /// Syncs every file up to state `counter`, before the program reads them. They may be a copy that
+    /// Syncs every file up to the head, before the program reads them. They may be a copy that
     /// was never synced.
-    pub fn sync_through(&self, counter: u64) -> Result<(), Error> {
+    pub fn sync_through_head(&self) -> Result<(), Error> {
         let earlier =
-            |(key, entry): (&FileKey, &StateFile)| (key.0 <= counter).then(|| entry.name.clone());
+            |(key, entry): (&FileKey, &StateFile)| (key.0 <= self.head).then(|| entry.name.clone());
         let names: Vec<_> = self.entries().iter().filter_map(earlier).collect();
         let tag = bare_name::tag(&self.mac("")?);
         let synced = InheritedFiles::sync_before_reading(&self.dir, &tag, names.into_iter());

@@ -4,10 +4,10 @@
 //! that it was filled with, may give it its length too. So the end of its data is compared as well.
 
 use crate::fingerprint::Tail;
+use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
-use std::time::{Duration, SystemTime};
 use tallyguard_enclave::{Dir, FileId};
 
 const CHUNK: usize = 4096;
@@ -68,16 +68,17 @@ fn tail_before(file: &File, end: u64) -> io::Result<Tail> {
     Ok(tail)
 }
 
-/// A retired file's time of change. It is in 2038, so no cleaner takes the file for old. Unlike a
-/// marker beside the file, it goes when the file does.
-const RETIRED: Duration = Duration::from_secs(2_147_483_646);
+/// An extended attribute. Unlike a marker beside the file, it goes when the file does.
+const RETIRED_BY: &str = "user.tallyguard.retired-by";
 
-/// Tells a successor that this instance may yet remove `file`.
-pub(super) fn mark_retired(file: &File) -> io::Result<()> {
-    file.set_modified(SystemTime::UNIX_EPOCH + RETIRED)
+/// Tells a successor that this instance may yet remove `file`, once state `counter` is acked.
+pub(super) fn mark_retired(file: &File, counter: u64) -> io::Result<()> {
+    Ok(fsetxattr(file, RETIRED_BY, &counter.to_le_bytes(), XattrFlags::empty())?)
 }
 
 /// The host can forge the mark, and so spare a file from the check that it is in place.
-pub(super) fn is_retired(file: &File) -> io::Result<bool> {
-    Ok(file.metadata()?.modified()? == SystemTime::UNIX_EPOCH + RETIRED)
+pub(super) fn retired_by(file: &File) -> Option<u64> {
+    let mut counter = [0; 8];
+    let is_whole = fgetxattr(file, RETIRED_BY, &mut counter[..]) == Ok(8);
+    is_whole.then_some(u64::from_le_bytes(counter))
 }

@@ -36,7 +36,7 @@ impl DiskThreads {
     }
 }
 
-/// One volume's directory. It holds that and its log open, and a checkpoint while one is written.
+/// One volume's directory. It holds that open, and each file that the next boot needs.
 pub struct DirDisk {
     files: Arc<Directory>,
     main: DiskThreads,

@@ -6,7 +6,7 @@ use crate::{BootFiles, DiskOp, DiskReply, DiskResult, FileKind, FileName};
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use tallyguard_enclave::Dir;
 
 /// A log is filled with zeros this far ahead, more as it grows. A sync then has no size or
@@ -27,7 +27,7 @@ pub struct Directory {
 /// A file that this instance created. It appends to no other.
 struct Growing {
     name: FileName,
-    file: File,
+    file: Arc<File>,
     /// With the zeros.
     length: u64,
 }
@@ -102,7 +102,7 @@ impl Directory {
         let mut slot = self.slot(name.kind);
         let directory = (offset == 0).then(|| self.dir.prepare_sync()).transpose()?;
         if offset == 0 {
-            *slot = Some(Growing { name, file: self.create(name)?, length: 0 });
+            *slot = Some(Growing { name, file: self.create(name)?.into(), length: 0 });
         }
         let growing = slot.as_mut().filter(|open| open.name == name).ok_or(ErrorKind::NotFound)?;
         let synced = growing.write(offset, bytes).and_then(|()| growing.file.sync_data());

@@ -9,13 +9,15 @@ use crate::{BootFiles, FileName};
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 use tallyguard_enclave::{Dir, FileId};
 
 struct Needed {
     name: FileName,
     text: String,
-    /// None if it had gone by the time of the boot's sync.
-    id: Option<FileId>,
+    /// None if it had gone by the time of the boot's sync. It is held open so that a write needs no
+    /// free descriptor.
+    held: Option<(FileId, Arc<File>)>,
     /// How much of it is needed.
     length: u64,
     /// What that part ends with.
@@ -32,8 +34,8 @@ impl NeededFiles {
     pub fn inherit(dir: &Dir, boot: BootFiles) -> io::Result<Self> {
         let files = boot.verified.into_iter().map(|(name, read)| {
             let text = name.to_string();
-            let id = dir.open_if_regular(&text)?.map(FileId::of).transpose()?;
-            Ok(Needed { name, text, id, length: read.length(), tail: Some(read.tail) })
+            let held = dir.open_if_regular(&text)?.map(hold).transpose()?;
+            Ok(Needed { name, text, held, length: read.length(), tail: Some(read.tail) })
         });
         Ok(Self { files: files.collect::<io::Result<_>>()?, unfinished: boot.unfinished })
     }
@@ -42,7 +44,7 @@ impl NeededFiles {
     pub fn note_append(
         &mut self,
         name: FileName,
-        file: &File,
+        file: &Arc<File>,
         length: u64,
         bytes: &[u8],
     ) -> io::Result<()> {
@@ -51,22 +53,23 @@ impl NeededFiles {
             needed.check_tail(file)?;
             (needed.length, needed.tail) = (length, tail);
         } else {
-            let (text, id) = (name.to_string(), Some(FileId::of(file)?));
-            self.files.push(Needed { name, text, id, length, tail });
+            let (text, held) = (name.to_string(), Some(hold(file.clone())?));
+            self.files.push(Needed { name, text, held, length, tail });
         }
         Ok(())
     }
 
     /// Takes `copy` in place of the inherited file that had its name.
     pub fn note_replacement(&mut self, name: &str, copy: &File) -> io::Result<()> {
-        let id = FileId::of(copy)?;
         let named = self.files.iter_mut().filter(|needed| needed.text == name);
-        named.flat_map(|needed| &mut needed.id).for_each(|known| *known = id);
+        for held in named.flat_map(|needed| &mut needed.held) {
+            *held = hold(copy.try_clone()?)?;
+        }
         Ok(())
     }
 
     pub fn id_of(&self, name: FileName) -> Option<FileId> {
-        self.files.iter().find(|needed| needed.name == name)?.id
+        self.files.iter().find(|needed| needed.name == name)?.held.as_ref().map(|(id, _)| *id)
     }
 
     pub fn forget(&mut self, names: &[FileName]) {
@@ -94,9 +97,9 @@ impl NeededFiles {
             let (length, mut last) = (file.metadata()?.len(), LastBlock::default());
             file.read_at(&mut last, length.saturating_sub(size_of::<LastBlock>() as u64))?;
             if is_empty_block(&last) {
-                let (id, tail) = (Some(FileId::of(&file)?), last.last_chunk().copied());
+                let (held, tail) = (Some(hold(file)?), last.last_chunk().copied());
                 self.files.retain(|needed| needed.name > name);
-                self.files.push(Needed { name, text, id, length, tail });
+                self.files.push(Needed { name, text, held, length, tail });
                 return Ok(true);
             }
         }
@@ -104,10 +107,16 @@ impl NeededFiles {
     }
 }
 
+fn hold(file: impl Into<Arc<File>>) -> io::Result<(FileId, Arc<File>)> {
+    let file = file.into();
+    Ok((FileId::of(&file)?, file))
+}
+
 impl Needed {
     fn check(&self, dir: &Dir) -> io::Result<()> {
-        dir.check_holds(&self.text, self.id.ok_or_else(|| self.gone("deleted"))?, self.length)?;
-        self.check_tail(&dir.open(&self.text)?)
+        let (id, file) = self.held.as_ref().ok_or_else(|| self.gone("deleted"))?;
+        dir.check_holds(&self.text, *id, self.length)?;
+        self.check_tail(file)
     }
 
     /// Copying a backup over a file keeps its identity, and with the zeros perhaps its length.

@@ -280,3 +280,33 @@ fn an_old_instance_that_removes_what_it_had_retired_does_not_stop_its_successor(
     draft.create("other").unwrap();
     draft.sync(b"").unwrap().advance().unwrap();
 }
+
+#[test]
+fn a_file_is_still_checked_if_the_state_that_retired_it_never_landed() {
+    for launches in [1, 2] {
+        let site = Site::new();
+        let (old, _) = site.open("disk").unwrap();
+        let born = save(&old, "needed").unwrap();
+        let never_lands = stage(&old, "lost").unwrap();
+        let open = || {
+            let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+            boot.open(|head| Ok((head.verify(b"needed")?, head.open(born, "note")?))).unwrap().0
+        };
+        let add = |owner: &Owner| {
+            let mut draft = owner.draft()?;
+            draft.create("other")?;
+            draft.sync(b"needed")?.advance()
+        };
+        let mut owner = open();
+        assert_eq!(never_lands.advance().unwrap_err().code(), Code::Fenced);
+        // The mark's state is past the head at the first of these boots, and in a gap at the second.
+        for launch in 1..=launches {
+            if launch == 2 {
+                add(&owner).unwrap();
+            }
+            owner = open();
+        }
+        fs::remove_file(&files(&site.dir("disk"))[0]).unwrap();
+        assert_eq!(add(&owner).unwrap_err().code(), Code::Io);
+    }
+}
