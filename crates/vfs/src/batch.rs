@@ -59,7 +59,9 @@ pub fn error_of_batch(batch: u64, cause: Error) -> Error {
         in_doubt |= history.commit >= batch;
         for (transaction, _) in history.writes.iter().filter(|(_, at)| *at >= batch) {
             transaction.forbid(&rolled_back);
-            transaction.allows_reads.set(in_doubt);
+            if in_doubt {
+                transaction.allows_reads.set(true);
+            }
             has_changed = true;
         }
     });

@@ -185,6 +185,11 @@ fn a_read_settles_a_call_in_doubt_that_has_left_a_transaction_open() {
         assert!(confirmation.wait().unwrap_err().in_doubt());
         drop(silent);
         for _ in 0..2 {
+            if !rest.is_empty() {
+                let batch = tallyguard_vfs::start_batch();
+                let Error::Volume(cause) = failure(&launch.db, "DELETE FROM t") else { panic!() };
+                assert!(tallyguard_vfs::error_of_batch(batch, cause).rolled_back());
+            }
             assert_eq!(one::<i64>(&launch.db, "SELECT sum(v) FROM t"), 3, "{rest}");
         }
         for sql in ["INSERT INTO t VALUES (8)", "COMMIT"] {
