@@ -16,7 +16,8 @@ cache, even while it is open. Statements expire only if pages may really be ther
 **Tests.** `a_query_expires_no_prepared_statement` and `an_open_query_follows_the_writes_and_rollbacks_beside_it`, in
 `crates/sqlite/tests/sealed/callbacks.rs`.
 
-**Cost.** Such a query copies a page each time that it uses it. Closures still use the cache.
+**Cost.** Such a query copies a page each time that it uses it. Closures still use the cache. On 200,000 rows, on a
+loaded machine, a scan took as long as before, and a join with random lookups took 0.56 s of CPU in place of 0.30 s.
 
 **Still open.** Under the write lock or beside temporary tables, statements still expire after a write with `RETURNING`, a
 blob that is opened for writing, a query whose function writes, and beside an open query that began before the transaction,
