@@ -359,6 +359,7 @@ fn a_batch_that_every_node_is_sent_is_logged_once_and_then_any_signs_for_it_alon
     b.run(20);
     assert_eq!((applied(&mut b), b.replies.len()), (before + 1, b.nodes.len()));
 
+    b.replies.clear();
     b.nodes.retain(|&member, _| member == follower);
     let AdminReply::Receipt(receipt) = b.admin(follower, batch) else { panic!() };
     a.node(a.leader().unwrap()).node.delivered(*receipt);

@@ -3,9 +3,16 @@
 
 use crate::rig::{Rig, VOLUME, content};
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use std::sync::mpsc;
+use tallyguard_protocol::activation::{Activation, encode_answer};
+use tallyguard_protocol::envelope::{Envelope, Kind};
+use tallyguard_protocol::ids::CellId;
 use tallyguard_protocol::ids::Digest;
+use tallyguard_sdk::blocking::Volume;
 use tallyguard_sdk::testbed::Files;
+use tallyguard_sdk::testbed::{MemoryDisk, MemoryLink, MemoryMesh};
 use tallyguard_sdk::{Code, FileKind, FileName};
+use tallyguard_sdk::{Inbox, Link, Options};
 
 /// Seals a file as `src/format/volume-format.md` describes, with the true key.
 pub fn seal(rig: &Rig, file: FileName, digest: Digest, blocks: &[&[u8]]) -> Vec<u8> {
@@ -77,4 +84,45 @@ fn a_log_sealed_with_the_true_key_cannot_skip_to_the_head() {
     assert_eq!(boot(Digest::EMPTY, "acked", &[]), Ok(content(&[("key", "acked")])));
     assert_eq!(boot(Digest::EMPTY, "forged", &[]), Err(Code::Forked));
     assert_eq!(boot(head.digest, "acked", &[&entry("key", "forged"), &[]]), Err(Code::Corrupt));
+}
+
+/// Lets the test deliver envelopes too.
+struct SharedInbox(MemoryLink, mpsc::Sender<Inbox>);
+
+impl Link for SharedInbox {
+    fn attach(&mut self, inbox: Inbox) {
+        self.1.send(inbox.clone()).unwrap();
+        self.0.attach(inbox);
+    }
+
+    fn send(&self, envelope: Envelope<'_>) {
+        self.0.send(envelope);
+    }
+
+    fn request_tick(&self) {
+        self.0.request_tick();
+    }
+}
+
+#[test]
+#[should_panic = "a retired key stopped it"]
+fn a_running_program_takes_no_older_keys_word_for_a_recovery() {
+    let (mesh, (sender, inboxes)) = (MemoryMesh::new(0), mpsc::channel());
+    let link = SharedInbox(mesh.link(), sender);
+    let volume = Volume::open(mesh.launch("v"), MemoryDisk::default(), link, Options::default());
+    let (volume, inbox, cell) =
+        (volume.unwrap(), inboxes.recv().unwrap(), mesh.cell().charter.reference());
+    let tell = |serial| {
+        let successor = Activation {
+            cell: CellId([1; 32]),
+            generation: 1,
+            predecessors: vec![cell.id],
+            manifests_follow: true,
+        };
+        let body = &encode_answer(Some(&mesh.testbed.signer(serial).sign(successor)));
+        inbox.receive(Envelope { kind: Kind::Welcome, route: cell.route, tag: 0, body });
+        volume.put("key", serial.to_string()).map(drop).map_err(|error| error.code())
+    };
+    assert_eq!(tell(0), Ok(()), "a retired key stopped it");
+    assert_eq!(tell(1), Err(Code::Unavailable));
 }
