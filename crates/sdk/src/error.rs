@@ -108,6 +108,31 @@ pub enum Stall {
     /// Too many earlier writes still wait for the disk or the mesh.
     #[error("too many earlier writes still wait for the disk or the mesh")]
     Backlog,
+    /// A boot timed out, and was last answered by another cell. Any node's host can bring that
+    /// about, so this and the next three prove nothing.
+    #[error(
+        "the manifest's cell did not answer in time, and another did; if that goes on, the agent \
+         leads to the wrong mesh, or the manifest must be signed again for the volume's present cell"
+    )]
+    OtherCell,
+    /// A boot timed out, and was last answered by a node that is not attested.
+    #[error(
+        "no attested node answered in time; if that goes on, the manifest was signed under other \
+         root keys than the cell's"
+    )]
+    NodeNotAttested,
+    /// A boot timed out, and was last shown a recovery that its manifest does not follow.
+    #[error(
+        "the cell that answered was activated by an older key than signed this manifest; if that \
+         goes on, have the operator run `tallyguard recover apply` with the newest signing key"
+    )]
+    OlderKey,
+    /// A boot timed out, since nodes would not let it create its volume.
+    #[error(
+        "nodes say that the cell keeps its last records for signing keys with no limits; if that \
+         goes on, have the operator sign with one, or run `tallyguard order volume-limit`"
+    )]
+    NoRoom,
 }
 
 /// Why an instance may not have its volume.

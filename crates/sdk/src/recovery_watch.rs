@@ -3,7 +3,8 @@
 //! The old identity can say nothing, so the instance asks any node for its activation. It asks when
 //! a relay names a later generation, and when the mesh has been silent for a while. An idle
 //! instance of a healthy cell sends nothing, and so may not know that its volume has moved. It looks
-//! once whenever a relay tells of another cell's recovery.
+//! when a relay tells of another cell's recovery. Anyone may have written a hint, so hints bring
+//! only a few requests, however often they change.
 
 use std::collections::BTreeMap;
 use tallyguard_protocol::activation;
@@ -16,19 +17,53 @@ use tallyguard_protocol::ids::Route;
 const HINTED_TICKS: u32 = 5;
 /// Ticks without a reply before a query, for links that deliver no routing hints.
 const SILENT_TICKS: u32 = 20;
-/// More cells than any mesh has. A host that invents further ones only hides recoveries from itself.
+/// More cells than any mesh has.
 const MAX_CELLS: usize = 256;
+/// Ticks after a look before the next. They double while news keeps coming.
+const FIRST_REST: u32 = 30;
+const LONGEST_REST: u32 = 600;
 
-/// The last generation that a relay has named for each recovered cell.
+/// Says when to look for a move, by the generations that a relay names for other cells.
 #[derive(Default)]
-pub(crate) struct HintedGenerations(BTreeMap<Route, u16>);
+pub(crate) struct HintedGenerations {
+    /// The last for each recovered cell.
+    named: BTreeMap<Route, u16>,
+    has_news: bool,
+    rest: u32,
+    rest_left: u32,
+}
 
 impl HintedGenerations {
     /// Whether `hint` tells of a recovery for the first time.
     pub fn is_news(&mut self, route: Route, hint: RoutingHint) -> bool {
-        let has_room = self.0.len() < MAX_CELLS || self.0.contains_key(&route);
+        if self.named.len() > MAX_CELLS {
+            self.named.clear();
+        }
         let generation = hint.generation();
-        generation > 0 && has_room && self.0.insert(route, generation) != Some(generation)
+        generation > 0 && self.named.insert(route, generation) != Some(generation)
+    }
+
+    pub fn look_soon(&mut self) {
+        self.has_news = true;
+    }
+
+    /// Whether to look now.
+    pub fn take_look(&mut self) -> bool {
+        if self.rest_left > 0 {
+            return false;
+        }
+        let has_news = std::mem::take(&mut self.has_news);
+        self.rest = if has_news { (2 * self.rest).clamp(FIRST_REST, LONGEST_REST) } else { 0 };
+        self.rest_left = self.rest;
+        has_news
+    }
+
+    pub fn wants_tick(&self) -> bool {
+        self.rest_left > 0
+    }
+
+    pub fn tick(&mut self) {
+        self.rest_left = self.rest_left.saturating_sub(1);
     }
 }
 
@@ -38,12 +73,14 @@ pub(crate) struct RecoveryWatch {
     /// The last hint named a later generation. Anyone may have written it.
     is_hinted: bool,
     ticks_since_news: u32,
+    /// Ticks until another query may be sent.
+    rest_left: u32,
 }
 
 impl RecoveryWatch {
     pub fn new(certificate: &CellCertificate) -> Self {
         let (cell, generation) = (certificate.reference(), certificate.generation);
-        Self { cell, generation, is_hinted: false, ticks_since_news: 0 }
+        Self { cell, generation, is_hinted: false, ticks_since_news: 0, rest_left: 0 }
     }
 
     pub fn route(&self) -> Route {
@@ -66,18 +103,20 @@ impl RecoveryWatch {
     }
 
     pub fn wants_tick(&self) -> bool {
-        self.is_hinted
+        self.is_hinted || self.rest_left > 0
     }
 
-    pub fn tick(&mut self) {
-        self.ticks_since_news += 1;
+    /// Silence says something only while the instance `is_waiting`.
+    pub fn tick(&mut self, is_waiting: bool) {
+        self.ticks_since_news += u32::from(is_waiting || self.is_hinted);
+        self.rest_left = self.rest_left.saturating_sub(1);
     }
 
     /// Where to send a query now, if one is due.
     pub fn take_query(&mut self) -> Option<Route> {
         let interval = if self.is_hinted { HINTED_TICKS } else { SILENT_TICKS };
-        (self.ticks_since_news >= interval).then(|| {
-            self.ticks_since_news = 0;
+        (self.ticks_since_news >= interval && self.rest_left == 0).then(|| {
+            (self.ticks_since_news, self.rest_left) = (0, HINTED_TICKS);
             self.cell.route
         })
     }

@@ -28,8 +28,19 @@ fn kv_manifest(mesh: &Local) -> Manifest {
 
 #[track_caller]
 fn start(mesh: &Mesh, program: &str, signer: &Signer, manifest: Manifest) -> Program {
+    start_for("60", mesh, program, signer, manifest)
+}
+
+#[track_caller]
+fn start_for(
+    timeout: &str,
+    mesh: &Mesh,
+    program: &str,
+    signer: &Signer,
+    manifest: Manifest,
+) -> Program {
     signer.sign(manifest).replace(&mesh.scratch("manifest")).unwrap();
-    let flags = ["--manifest", "manifest", "--disk", "disk", "--timeout", "60"];
+    let flags = ["--manifest", "manifest", "--disk", "disk", "--timeout", timeout];
     Program::start(mesh.command(&["run", program]).args(flags))
 }
 
@@ -57,7 +68,9 @@ fn a_program_with_a_wrong_image_signer_or_mesh_is_refused_and_the_owner_goes_on(
     let mut elsewhere = manifest.clone();
     let Role::Program(program) = &mut elsewhere.role else { unreachable!() };
     program.cell.id.0[0] ^= 1;
-    start(&mesh, "kv", signer, elsewhere).refused("wrong_mesh", 5);
+    let refused = start_for("5", &mesh, "kv", signer, elsewhere);
+    assert!(refused.boot["message"].as_str().unwrap().contains("wrong mesh"), "{}", refused.boot);
+    refused.refused("unavailable", 3);
     start(&mesh, "vault", signer, manifest).refused("bad_request", 2);
     assert_eq!(operator.get("a").unwrap(), "1");
 }

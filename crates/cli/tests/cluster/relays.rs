@@ -162,7 +162,10 @@ fn a_program_whose_agent_serves_another_mesh_is_told_so() {
     let text = std::fs::read_to_string(&config).unwrap();
     let agent = |mesh: &Local| format!("\"{}\"", mesh.local.agent());
     std::fs::write(&config, text.replace(&agent(&home), &agent(&other))).unwrap();
-    home.kv("orders", &home.scratch("disk")).refused("wrong_mesh", 5);
+    let mut command = home.run_command("kv", "orders", &home.scratch("disk"));
+    let refused = Program::start(command.args(["--timeout", "5"]));
+    assert!(refused.boot["message"].as_str().unwrap().contains("wrong mesh"), "{}", refused.boot);
+    refused.refused("unavailable", 3);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use crate::harness::Cell;
 use tallyguard_protocol::frame::{Answer, Caller};
 use tallyguard_protocol::ids::ProgramId;
 use tallyguard_protocol::order::{Action, MovingVolume, OrderRefused};
-use tallyguard_protocol::record::{Command, Record};
+use tallyguard_protocol::record::{Command, Record, VolumeState};
 
 pub fn launch_of(cell: &Cell, program: &str, volume: &str) -> Caller {
     Caller { program: ProgramId::new(program), ..cell.caller(volume) }
@@ -58,4 +58,18 @@ fn an_order_gives_volumes_to_another_program_and_fences_the_old_one() {
     let stranger = MovingVolume { born_in: cell.keys.rules(3, 0).lineage(), name: "a".into() };
     let refused = Err(OrderRefused::NotHere(stranger.id()));
     assert_eq!(cell.order(give(vec![stranger], "other")), refused);
+}
+
+#[test]
+fn a_session_that_may_create_nothing_learns_from_the_log_whether_the_cell_is_still_full() {
+    let mut cell = Cell::found(3, 0);
+    let mut limited = cell.caller("new");
+    limited.sender.native = false;
+    for (limit, answer) in
+        [(1, Answer::CellFull), (1000, Answer::VolumeState(VolumeState::Unknown))]
+    {
+        cell.order(Action::VolumeLimit(limit)).unwrap();
+        assert_eq!(ask(&mut cell, limited, Command::Fence { epoch: u64::MAX }), answer);
+    }
+    assert_eq!(cell.view().volumes, 0);
 }

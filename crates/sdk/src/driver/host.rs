@@ -54,14 +54,16 @@ impl Inbox {
 
     /// Says that what was sent may have been lost, as when a connection breaks.
     pub fn envelopes_lost(&self) {
-        step(&self.0, |state| state.instance.shed());
+        step(&self.0, |state| state.instance.envelopes_lost());
     }
 
     /// Answers [`Link::request_tick`].
     pub fn tick(&self) {
         step(&self.0, |state| {
             state.tick_requested = false;
-            state.recovery.iter_mut().for_each(RecoveryWatch::tick);
+            let is_waiting = state.instance.wants_tick();
+            state.recovery.iter_mut().for_each(|watch| watch.tick(is_waiting));
+            state.hinted.tick();
             state.instance.tick();
         });
     }

@@ -2,8 +2,10 @@
 //!
 //! It numbers requests, drops what is not an answer to one, follows moves, and says when to resend.
 
+use super::backoff::Backoff;
 use super::{Output, Outputs};
-use crate::{Error, Refusal};
+use crate::{Error, Refusal, Stall};
+use tallyguard_protocol::activation::NotFollowed;
 use tallyguard_protocol::cell::CellRef;
 use tallyguard_protocol::frame::{Answer, MAX_FRAME, Session};
 use tallyguard_protocol::handshake::HandshakeError;
@@ -13,13 +15,11 @@ use tallyguard_protocol::record::{AlarmReason, Command, Record, Sender, VolumeSt
 
 /// More requests than this are not sent ahead of an answer. A later one says all they would have.
 const MAX_UNANSWERED: u64 = 16;
-/// Ticks of silence before a resend. The agent resends sooner; this is for hosts that do not.
-const FIRST_TIMEOUT: u32 = 4;
-const LONGEST_TIMEOUT: u32 = 16;
-/// This many bad answers between two ticks are each followed by a resend at once.
+/// After each pause, this many bad answers are each followed by a resend at once.
 const PROMPT_RESENDS: u8 = 8;
-/// Any node's host can forge a welcome that would end a boot, so this many are passed over first.
-const DOUBTED_WELCOMES: u8 = 6;
+const HELLO_TAG: u64 = 0;
+/// It changes nothing, since no record has that epoch. The cell says from its log whether it is full.
+const ASK_FOR_ROOM: Command = Command::Fence { epoch: u64::MAX };
 
 /// What the volume's cell said.
 pub(super) struct Heard {
@@ -38,14 +38,19 @@ pub(super) struct MeshChannel {
     next_serial: u64,
     /// Every request before this one has been answered or overtaken.
     first_unanswered: u64,
-    silent_ticks: u32,
-    timeout: u32,
+    backoff: Backoff,
     resend_due: bool,
     /// A request has come to nothing, and none has been sent since.
     turned_away: bool,
-    /// The last welcome was no good, and the relay has yet to be told.
+    /// The last answer to a hello or a query was no good, and the relay has yet to be told.
     has_bad_welcome: bool,
-    doubted_welcomes: u8,
+    /// Likewise, the last answer speaks against the welcome before it.
+    suspects_the_hello: bool,
+    /// What was wrong with the last handshake. Any node's host can forge or replay that, so it only
+    /// explains a timeout.
+    doubt: Option<Stall>,
+    /// The session may not create the volume, but the node that said so may be out of date.
+    asks_for_room: bool,
     prompt_resends: u8,
 }
 
@@ -59,18 +64,24 @@ impl MeshChannel {
             moves: 0,
             next_serial: first,
             first_unanswered: first,
-            silent_ticks: 0,
-            timeout: FIRST_TIMEOUT,
+            backoff: Backoff::default(),
             resend_due: true,
             turned_away: false,
             has_bad_welcome: false,
-            doubted_welcomes: 0,
+            suspects_the_hello: false,
+            doubt: None,
+            asks_for_room: false,
             prompt_resends: 0,
         }
     }
 
     pub fn next_serial(&self) -> u64 {
         self.next_serial
+    }
+
+    /// Why a boot that has run out of time got no answer.
+    pub fn stall(&self) -> Stall {
+        self.doubt.unwrap_or(Stall::Timeout)
     }
 
     pub fn sender(&self) -> Option<Sender> {
@@ -88,6 +99,7 @@ impl MeshChannel {
         let resend = std::mem::take(&mut self.resend_due);
         let Some(session) = &self.session else {
             out.extend(resend.then_some(Output::Handshake(self.cell)));
+            self.turned_away &= !resend;
             return false;
         };
         let unanswered = self.next_serial - self.first_unanswered;
@@ -95,6 +107,7 @@ impl MeshChannel {
             return false;
         }
         let (serial, mut frame) = (self.next_serial, Vec::with_capacity(MAX_FRAME));
+        let command = if self.asks_for_room { ASK_FOR_ROOM } else { command };
         session.seal_request(serial, command, &mut frame);
         out.push_back(Output::Request { route: self.cell.route, serial, frame });
         self.next_serial += 1;
@@ -119,7 +132,8 @@ impl MeshChannel {
         self.ask(Command::Alarm(why), true, out);
     }
 
-    /// Takes the end of a handshake. After a failure it starts another, when a resend is due.
+    /// Takes the end of a handshake. After a failure it starts another, unless every node would say
+    /// the same and this one has proved it.
     pub fn handshake_done(
         &mut self,
         cell: CellRef,
@@ -128,68 +142,92 @@ impl MeshChannel {
         if cell != self.cell || self.session.is_some() {
             return Ok(());
         }
-        match result {
+        let doubt = match result {
             Ok(session) => {
+                // One more node that may be out of date is no reason to hurry.
+                if !(session.lacks_room && self.doubt == Some(Stall::NoRoom)) {
+                    (self.backoff, self.doubt) = (Backoff::default(), None);
+                }
                 self.session = Some(session);
                 self.start_over();
-                Ok(())
+                return Ok(());
             }
             Err(HandshakeError::NeedsActivation) => {
                 self.start_over();
-                Ok(())
+                return Ok(());
             }
-            Err(HandshakeError::OtherActivated) => Ok(()),
-            Err(HandshakeError::Unreadable) => {
-                self.has_bad_welcome = true;
-                Ok(())
+            Err(error @ HandshakeError::Refused(_)) => {
+                return Err(Refusal::NotAttested.because(error));
             }
-            Err(
-                HandshakeError::Malformed(_)
-                | HandshakeError::NodeNotAttested(_)
-                | HandshakeError::WrongCell { .. },
-            ) if self.doubted_welcomes < DOUBTED_WELCOMES => {
-                self.doubted_welcomes += 1;
-                self.has_bad_welcome = true;
-                Ok(())
+            Err(error @ HandshakeError::NotFollowed { pinned, found, why }) => {
+                self.suspects_the_hello = true;
+                Some(match why {
+                    NotFollowed::NeedsNewManifest if self.moves > 0 => {
+                        return Err(Refusal::Moved.because(format_args!(
+                            "the volume moved to cell {pinned}, but cell {found} answers there; \
+                             sign a manifest that pins the volume's present cell"
+                        )));
+                    }
+                    NotFollowed::NeedsNewManifest => return Err(Refusal::WrongMesh.because(error)),
+                    NotFollowed::NotASuccessor => Stall::OtherCell,
+                    NotFollowed::OlderKey => Stall::OlderKey,
+                })
             }
-            Err(
-                HandshakeError::WrongCell { pinned, found }
-                | HandshakeError::NotFollowed { pinned, found, .. },
-            ) if self.moves > 0 => Err(Refusal::Moved.because(format_args!(
-                "the volume moved to cell {pinned}, but cell {found} answers there; \
-                 sign a manifest that pins the volume's present cell"
-            ))),
-            Err(
-                error @ (HandshakeError::WrongCell { .. } | HandshakeError::NotFollowed { .. }),
-            ) => Err(Refusal::WrongMesh.because(error)),
-            Err(error) => Err(Refusal::NotAttested.because(error)),
-        }
+            Err(HandshakeError::OtherActivated) => {
+                self.suspects_the_hello = true;
+                None
+            }
+            Err(HandshakeError::Unreadable) => None,
+            Err(HandshakeError::WrongCell { .. }) => Some(Stall::OtherCell),
+            Err(HandshakeError::Malformed(_) | HandshakeError::NodeNotAttested(_)) => {
+                Some(Stall::NodeNotAttested)
+            }
+        };
+        self.doubt = doubt.or(self.doubt);
+        self.has_bad_welcome = true;
+        Ok(())
     }
 
     /// What a reply frame says of the volume, if it is genuine and the volume is in that cell.
     pub fn hear(&mut self, frame: &[u8]) -> Option<Heard> {
         let session = self.session.as_ref()?;
         let born_here = session.caller().sender.native && self.moves == 0;
+        let lacks_room = session.lacks_room && self.moves == 0;
         let reply = session.open_reply(frame).ok()?;
         let latest = self.next_serial.checked_sub(1)?;
         let serial = if Bug::ReplayedReplyAccepted.is_planted() { latest } else { reply.serial };
         if !(self.first_unanswered..=latest).contains(&serial) {
             return None;
         }
+        let asked_for_room = std::mem::take(&mut self.asks_for_room);
         let record = match reply.answer {
+            // The answer to a fence is no head.
+            Answer::VolumeState(VolumeState::Live(_)) if asked_for_room => {
+                self.start_over();
+                return None;
+            }
             Answer::VolumeState(VolumeState::Live(record)) => Ok(record),
             Answer::VolumeState(VolumeState::Unknown) if born_here => Ok(Record::UNBORN),
-            Answer::VolumeState(VolumeState::Unknown) if session.lacks_room && self.moves == 0 => {
-                Err(Refusal::CellFull.because(
-                    "the volume is new, and its cell keeps its last records for signing keys with \
-                     no limits; have the operator sign it with one, or run `tallyguard order \
-                     volume-limit`",
-                ))
+            Answer::VolumeState(VolumeState::Unknown) if lacks_room && !asked_for_room => {
+                self.asks_for_room = true;
+                self.start_over();
+                return None;
             }
+            Answer::VolumeState(VolumeState::Unknown) if lacks_room => {
+                (self.session, self.doubt) = (None, Some(Stall::NoRoom));
+                self.first_unanswered = self.next_serial;
+                self.suspects_the_hello = true;
+                return None;
+            }
+            Answer::CellFull if asked_for_room => Err(Refusal::CellFull.because(
+                "the volume is new, and its cell keeps its last records for signing keys with no \
+                 limits; have the operator sign it with one, or run `tallyguard order volume-limit`",
+            )),
             Answer::VolumeState(VolumeState::Moved { to, moves }) if moves > self.moves => {
                 self.cell = to;
                 self.moves = moves;
                 self.session = None;
+                self.backoff = Backoff::default();
                 self.start_over();
                 return None;
             }
@@ -215,8 +253,7 @@ impl MeshChannel {
         };
         self.first_unanswered = serial + 1;
         self.prompt_resends = 0;
-        self.silent_ticks = 0;
-        self.timeout = FIRST_TIMEOUT;
+        (self.backoff, self.doubt) = (Backoff::default(), None);
         // The timer has just been reset, but no answer will come for what was turned away.
         self.resend_due |= self.turned_away && serial < latest;
         Some(Heard { serial, record })
@@ -228,10 +265,12 @@ impl MeshChannel {
         let is_bad_welcome = std::mem::take(&mut self.has_bad_welcome);
         let is_bad_reply =
             !self.turned_away && (self.first_unanswered..self.next_serial).contains(&tag);
-        if !(is_bad_welcome || is_bad_reply) {
+        let suspects_the_hello = std::mem::take(&mut self.suspects_the_hello);
+        if !(is_bad_welcome || is_bad_reply || suspects_the_hello) {
             return;
         }
-        out.push_back(Output::Complaint { tag });
+        out.extend((is_bad_welcome || is_bad_reply).then_some(Output::Complaint { tag }));
+        out.extend(suspects_the_hello.then_some(Output::Complaint { tag: HELLO_TAG }));
         // A later request says all that this one did.
         if is_bad_reply && tag + 1 < self.next_serial {
             return;
@@ -247,28 +286,25 @@ impl MeshChannel {
     /// Forgets what is unanswered, and sends at the next chance.
     fn start_over(&mut self) {
         self.first_unanswered = self.next_serial;
-        self.silent_ticks = 0;
-        self.timeout = FIRST_TIMEOUT;
         self.resend_due = true;
     }
 
-    /// Resends at the next tick, or when an earlier request is answered.
+    /// Resends after a short pause, or when an earlier request is answered.
     pub fn resend_soon(&mut self) {
         self.turned_away = true;
-        self.silent_ticks = FIRST_TIMEOUT;
-        self.timeout = FIRST_TIMEOUT;
+    }
+
+    /// Resends at the next tick. An agent that has restarted says nothing of the cell's load.
+    pub fn envelopes_lost(&mut self) {
+        self.backoff = Backoff::default();
+        self.resend_soon();
     }
 
     pub fn tick(&mut self) {
-        self.prompt_resends = 0;
-        if self.session.is_some() && self.first_unanswered == self.next_serial {
-            return;
-        }
-        self.silent_ticks += 1;
-        if self.silent_ticks >= self.timeout {
-            self.silent_ticks = 0;
+        let is_waiting = self.session.is_none() || self.first_unanswered < self.next_serial;
+        if is_waiting && self.backoff.tick(self.turned_away, self.next_serial) {
+            self.prompt_resends = 0;
             self.resend_due = true;
-            self.timeout = (2 * self.timeout).min(LONGEST_TIMEOUT);
         }
     }
 

@@ -136,17 +136,13 @@ impl Claimant {
         }
     }
 
-    pub(super) fn tick(&mut self, timeout_ticks: u64) -> Result<(), Error> {
+    pub(super) fn tick(&mut self, timeout_ticks: u64, stall: Stall) -> Result<(), Error> {
         if let ClaimStage::Pausing { ticks } = &mut self.stage {
             *ticks = ticks.saturating_sub(1);
             return Ok(());
         }
         self.idle_ticks += u64::from(!std::mem::take(&mut self.storage_worked));
-        if self.idle_ticks < timeout_ticks.max(1) {
-            Ok(())
-        } else {
-            Err(Error::Unavailable(Stall::Timeout))
-        }
+        if self.idle_ticks < timeout_ticks.max(1) { Ok(()) } else { Err(Error::Unavailable(stall)) }
     }
 
     /// Returns the record once it shows that this launch has won its claim.

@@ -4,6 +4,7 @@
 //! After any call that takes `&mut self`, carry out what [`Instance::next_output`] yields.
 
 // The conversation with the mesh, which is the same for any storage.
+mod backoff;
 mod bare;
 mod channel;
 mod claimant;
@@ -211,7 +212,12 @@ impl Instance {
         });
     }
 
-    /// A relay shed a request. It is sent again at the next tick.
+    /// The way to the agent broke, and with it what was under way. That is sent again at the next tick.
+    pub fn envelopes_lost(&mut self) {
+        self.bare.envelopes_lost();
+    }
+
+    /// A relay shed a request. It is sent again at the next tick, or later if that keeps happening.
     pub fn shed(&mut self) {
         self.bare.shed();
     }

@@ -1,12 +1,18 @@
 //! A host can answer a hello itself, with a welcome that decrypts and holds anything.
 
+use crate::rig::{Event, Rig};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use tallyguard_protocol::activation::NotFollowed;
 use tallyguard_protocol::envelope::{Envelope, Kind};
-use tallyguard_protocol::record::VolumeState;
+use tallyguard_protocol::frame::Answer;
+use tallyguard_protocol::handshake::HandshakeError;
+use tallyguard_protocol::record::{Command, VolumeState};
+use tallyguard_protocol::signed::Untrusted;
 use tallyguard_sdk::blocking::Volume;
-use tallyguard_sdk::testbed::{MemoryDisk, MemoryLink, MemoryMesh};
-use tallyguard_sdk::{Code, Error, Inbox, Link, Options};
+use tallyguard_sdk::instance::{Output, Purpose};
+use tallyguard_sdk::testbed::{Files, MemoryDisk, MemoryLink, MemoryMesh};
+use tallyguard_sdk::{Code, Error, Inbox, Link, Options, Stall};
 
 /// Answers as many hellos with noise as `armed` says.
 struct Meddler {
@@ -48,11 +54,98 @@ fn open(mesh: &MemoryMesh, armed: &Arc<AtomicU32>) -> Result<Volume, Error> {
 }
 
 #[test]
-fn welcomes_that_do_not_decode_refuse_a_boot_only_if_they_keep_coming() {
-    open(&MemoryMesh::new(0), &Arc::new(6.into())).unwrap();
-    let refused = open(&MemoryMesh::new(0), &Arc::new(7.into())).unwrap_err();
-    assert_eq!(refused.code(), Code::NotAttested);
-    assert!(refused.to_string().contains("does not decode"), "{refused}");
+fn welcomes_that_do_not_decode_only_delay_a_boot() {
+    open(&MemoryMesh::new(0), &Arc::new(12.into())).unwrap();
+}
+
+/// Meets each of the next `count` hellos with a failure. Returns how many of them drew a complaint.
+fn fail_handshakes(rig: &mut Rig, program: usize, error: &HandshakeError, count: usize) -> usize {
+    let (cell, instance) = (rig.cells[0].charter.reference(), rig.instance(program));
+    let (mut failed, mut complaints) = (0, 0);
+    while instance.ended().is_none() {
+        match instance.next_output() {
+            Some(Output::Handshake(_)) if failed == count => {
+                rig.programs[program].events.push(Event::Handshake(cell));
+                break;
+            }
+            Some(Output::Handshake(_)) => {
+                failed += 1;
+                instance.handshake_done(cell, Err(error.clone()));
+                instance.close_exchange(1);
+            }
+            Some(Output::Complaint { tag: 1 }) => complaints += 1,
+            Some(Output::Disk(lane, op)) => instance.disk_done(lane, Files::default().perform(op)),
+            Some(_) => {}
+            None => instance.tick(),
+        }
+    }
+    complaints
+}
+
+#[test]
+fn no_welcome_that_a_host_can_forge_or_replay_ends_a_boot_with_an_alarm() {
+    let [pinned, found] = Rig::new(0).cells.map(|cell| cell.charter.id());
+    let not_followed = |why| HandshakeError::NotFollowed { pinned, found, why };
+    for (error, stall) in [
+        (HandshakeError::Malformed(String::new()), Stall::NodeNotAttested),
+        (Untrusted::BorrowedToken.into(), Stall::NodeNotAttested),
+        (HandshakeError::WrongCell { pinned, found }, Stall::OtherCell),
+        (not_followed(NotFollowed::NotASuccessor), Stall::OtherCell),
+        (not_followed(NotFollowed::OlderKey), Stall::OlderKey),
+        (HandshakeError::OtherActivated, Stall::Timeout),
+    ] {
+        let mut rig = Rig::new(0);
+        let lucky = rig.launch(0, Purpose::Serve);
+        assert_eq!(fail_handshakes(&mut rig, lucky, &error, 50), 50, "{error}");
+        rig.finish_boot(lucky).unwrap();
+
+        let unlucky = rig.launch(0, Purpose::Serve);
+        assert!(fail_handshakes(&mut rig, unlucky, &error, usize::MAX) < 500, "it backs off");
+        assert_eq!(rig.instance(unlucky).booted(), Some(Err(Error::Unavailable(stall))));
+    }
+}
+
+#[test]
+fn only_the_cells_log_ends_a_boot_for_want_of_room() {
+    for (is_full, stale_welcomes, outcome) in [
+        (true, 1, Err(Code::CellFull)),
+        (false, 20, Ok(())),
+        (false, usize::MAX, Err(Code::Unavailable)),
+    ] {
+        let mut rig = Rig::new(0);
+        let (cell, sessions) = (rig.cells[0].charter.reference(), rig.cells[0].sessions.clone());
+        let program = rig.launch(0, Purpose::Serve);
+        let caller = rig.programs[program].caller(1);
+        let (instance, mut welcomes, mut complaints) = (rig.instance(program), 0, 0);
+        while instance.ended().is_none() && complaints < stale_welcomes {
+            match instance.next_output() {
+                Some(Output::Handshake(_)) => {
+                    let mut session = sessions.session(caller);
+                    (session.lacks_room, welcomes) = (true, welcomes + 1);
+                    instance.handshake_done(cell, Ok(session));
+                }
+                Some(Output::Request { frame, serial, .. }) => {
+                    let ((request, reply_to), mut reply) =
+                        (sessions.open_request(&frame).unwrap(), Vec::new());
+                    let answer = match request.command {
+                        Command::Fence { .. } if is_full => Answer::CellFull,
+                        _ => Answer::VolumeState(VolumeState::Unknown),
+                    };
+                    reply_to.seal(answer, &mut reply);
+                    instance.receive(&reply);
+                    instance.close_exchange(serial);
+                }
+                Some(Output::Complaint { tag: 0 }) => complaints += 1,
+                Some(Output::Disk(lane, op)) => {
+                    instance.disk_done(lane, Files::default().perform(op))
+                }
+                Some(output) => panic!("{output:?}"),
+                None => instance.tick(),
+            }
+        }
+        assert!(welcomes < 500, "it backs off");
+        assert_eq!(rig.finish_boot(program).map(drop).map_err(|it| it.code()), outcome);
+    }
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod failed_syncs;
 mod forgery;
 mod handles;
 mod handshakes;
+mod hints;
 mod moves;
 mod quorum_replies;
 mod real_io;

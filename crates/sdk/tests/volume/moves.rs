@@ -2,6 +2,7 @@
 
 use crate::rig::{Content, Event, Life, Rig, VOLUME, content};
 use rand::Rng;
+use tallyguard_protocol::activation::NotFollowed;
 use tallyguard_protocol::handshake::HandshakeError;
 use tallyguard_protocol::record::{Record, VolumeState};
 use tallyguard_sdk::Code;
@@ -79,10 +80,10 @@ fn another_identity_at_the_new_cell_refuses_a_boot_but_does_not_end_an_owner() {
     let (write, booting) = (rig.start_put(owner, "a", "1"), rig.launch(0, Purpose::Serve));
     let [from, to] = rig.cells.each_ref().map(|cell| cell.charter.reference());
     while rig.step_where(|it| !matches!(it, Event::Handshake(cell) if *cell == to)) {}
-    // A host may have forged the first few.
-    for program in [owner, booting].repeat(7) {
+    for program in [owner, booting] {
         rig.programs[program].events.clear();
-        let wrong = HandshakeError::WrongCell { pinned: to.id, found: from.id };
+        let why = NotFollowed::NeedsNewManifest;
+        let wrong = HandshakeError::NotFollowed { pinned: to.id, found: from.id, why };
         rig.instance(program).handshake_done(to, Err(wrong));
     }
     assert_eq!(rig.finish_boot(booting).unwrap_err().code(), Code::Moved);

@@ -5,7 +5,7 @@ use crate::hard::Hard;
 use crate::world::{World, log};
 use tallyguard_check::{Call, Content, Op, Outcome};
 use tallyguard_sdk::instance::Ticket;
-use tallyguard_sdk::{Code, Error, View};
+use tallyguard_sdk::{Code, Error, Stall, View};
 
 const KEYS: [&str; 4] = ["a", "b", "c", "d"];
 
@@ -127,7 +127,12 @@ impl World {
     /// An alarm needs a cause, since a product that always refuses would keep every other promise.
     fn judge_end(&mut self, id: ProgramId, error: &Error) {
         let Program { volume, release, has_true_disk, has_booted, .. } = self.programs[id];
-        let has_cause = match error.code() {
+        // Their messages tell the operator the same.
+        let code = match error {
+            Error::Unavailable(Stall::OtherCell | Stall::OlderKey) => Code::WrongMesh,
+            error => error.code(),
+        };
+        let has_cause = match code {
             // A launch is never used twice here, so it must not find itself the owner already.
             _ if matches!(error, Error::BadLaunch(_)) => false,
             Code::Unavailable | Code::Io | Code::BadRequest => true,

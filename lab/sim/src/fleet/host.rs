@@ -89,7 +89,9 @@ impl World {
     pub(super) fn tell_programs_of_loss(&mut self, agent: RelayId) {
         for volume in 0..self.volumes.len() {
             if self.volumes[volume].agent == agent {
-                self.running(volume).into_iter().for_each(|id| self.deliver(id, Instance::shed));
+                self.running(volume)
+                    .into_iter()
+                    .for_each(|id| self.deliver(id, Instance::envelopes_lost));
             }
         }
     }

@@ -126,9 +126,9 @@ fn a_manifest_follows_no_older_key_until_a_newer_one_activates_again() {
     mesh.launch("first", "kv", "60").booted().put("key", "value");
     mesh.recover();
 
-    let refused = mesh.launch("first", "kv", "60");
+    let refused = mesh.launch("first", "kv", "5");
     assert!(refused.boot["message"].as_str().unwrap().contains("an older key"));
-    refused.refused("wrong_mesh", 5);
+    refused.refused("unavailable", 3);
     mesh.operator("recover apply --signing-key new.key").ok();
     // The receipt is the leader's, and a follower may show the older activation for a moment.
     let mut kv = crate::support::eventually("it boots", || {

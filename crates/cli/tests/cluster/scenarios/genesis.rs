@@ -1,7 +1,7 @@
 //! Ways to get a cell that has forgotten: restart its majority, or found it again.
 
 use super::wiretap::Wiretap;
-use super::{Scene, VIGIL, assert_unserved, create, get, get_line, put, refusal, status_of};
+use super::{Scene, VIGIL, assert_unserved, create, get, get_line, put, status_of};
 use crate::support::{Program, run};
 use tallyguard_adversary::disk::Snapshot;
 use tallyguard_adversary::mesh::NodeDisk;
@@ -48,7 +48,10 @@ fn a_second_genesis_is_rejected_by_programs_and_peers() {
 
     // The twin has never heard of the volume, so it would let an empty disk boot.
     for disk in [Snapshot::default(), owner.snapshot().unwrap()] {
-        assert_eq!(refusal(&guest.via(twin.agent()), &disk), "wrong_mesh");
+        let misled = guest.via(twin.agent()).waiting(std::time::Duration::from_secs(5));
+        let boot = misled.launch(&disk).unwrap().answer().unwrap();
+        assert_eq!(boot["error"], "unavailable");
+        assert!(boot["message"].as_str().unwrap().contains("wrong mesh"), "{boot}");
     }
 
     first.kill(0);

@@ -48,6 +48,19 @@ pub struct Program {
     sender: Sender,
 }
 
+impl Program {
+    /// Who it is to the cell with this number.
+    pub fn caller(&self, cell: usize) -> Caller {
+        Caller {
+            volume: VOLUME,
+            sender: Sender { native: cell == 0, ..self.sender },
+            machine: MachineTag([0; 8]),
+            program: ProgramId([0; 8]),
+            signer_serial: 1,
+        }
+    }
+}
+
 pub struct Rig {
     pub rng: StdRng,
     /// The volume is native to the first.
@@ -166,13 +179,7 @@ impl Rig {
             Event::Request(..) | Event::Reply(_) if self.rng.random_bool(self.loss) => {}
             Event::Handshake(cell) => {
                 let at = cell_at(cell.route).unwrap();
-                let caller = Caller {
-                    volume: VOLUME,
-                    sender: Sender { native: at == 0, ..program.sender },
-                    machine: MachineTag([0; 8]),
-                    program: ProgramId([0; 8]),
-                    signer_serial: 1,
-                };
+                let caller = program.caller(at);
                 program.instance.handshake_done(cell, Ok(self.cells[at].sessions.session(caller)));
             }
             Event::Request(route, frame) => {
