@@ -8,10 +8,10 @@
 
 use std::collections::BTreeMap;
 use tallyguard_protocol::activation;
-use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::cell::{CellCertificate, CellRef};
 use tallyguard_protocol::envelope::RoutingHint;
 use tallyguard_protocol::ids::Route;
+use tallyguard_protocol::token::Identity;
 
 /// Ticks between queries while a relay names a later generation.
 const HINTED_TICKS: u32 = 5;
@@ -121,9 +121,11 @@ impl RecoveryWatch {
         })
     }
 
-    /// Whether `answer` is the operator's word that a successor has been activated.
-    pub fn shows_recovery(&self, answer: &[u8], authority: &Authority) -> bool {
-        activation::verify_answer(answer, authority)
+    /// Whether `answer` is the operator's word that a successor has been activated. An older key than
+    /// signed `launch`'s manifest may have been retired, and no boot would follow its word either.
+    pub fn shows_recovery(&self, answer: &[u8], launch: Identity<'_>) -> bool {
+        activation::verify_answer(answer, &launch.manifest.origin.authority)
+            .filter(|signed| signed.signer_serial() >= launch.signer_serial)
             .is_some_and(|signed| signed.unverified().predecessors.contains(&self.cell.id))
     }
 }

@@ -105,7 +105,6 @@ impl Link for SharedInbox {
 }
 
 #[test]
-#[should_panic = "a retired key stopped it"]
 fn a_running_program_takes_no_older_keys_word_for_a_recovery() {
     let (mesh, (sender, inboxes)) = (MemoryMesh::new(0), mpsc::channel());
     let link = SharedInbox(mesh.link(), sender);
