@@ -9,7 +9,8 @@ said `ready` was gone a moment later. Process ids were wrapping round every minu
 **Cause.** The rehearsal's `stop` killed whatever id its file held, even after that service had exited, as a halted node
 does. Another test's process may by then have that id. That this ended the node is inferred, and was not seen.
 
-**Fix.** `stop` kills only a job of its own shell.
+**Fix.** `stop` kills only a job of its own shell that has not exited. The first fix used `jobs -p`, which a tester showed to
+list exited jobs too.
 
 **Test.** `stopping_a_service_that_has_exited_kills_nothing_else` in `crates/cli/tests/cluster/diagnoses.rs`.
 

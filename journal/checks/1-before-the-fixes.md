@@ -116,7 +116,7 @@ checker chose which promises it breaks. F01 to F09 and F21 to F23 are the other 
 | P68 | **Broken**: A3, A26, A28, C6 | Held for 35,868 calls over eight connections |
 | P69 | **Broken**: A22 | Held in a probe of eleven settings and statements |
 | P70 | **Broken**: A1, A10, A12, F06 | Held for 36,509 calls. The scripts of A11 and A13 now pass. |
-| P71 | **Broken**: A3, A9, A42, C8, C10, C13, F03 and 9 | Held for 43,242 calls in C and 40,154 in Python |
+| P71 | **Broken**: A3, A9, A42, C8, C10, C13, F03, F09 | Held for 43,242 calls in C and 40,154 in Python |
 | P72 | **Broken**: A5, A16 | Held for over 190,000 calls |
 | P73 | Held | Over 300,000 calls |
 | P74 | **Broken**: F01 | Probes of a value's limit and of a volume's room held. |

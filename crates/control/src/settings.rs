@@ -59,6 +59,13 @@ pub struct Listening {
     pub voids_old_logs: bool,
 }
 
+/// The bytes by which an image shows that its node reads this level. Up to level 3 none did.
+pub const fn level_mark(level: u8) -> [u8; 32] {
+    let mut mark = *b"[a Tallyguard node of level ?  ]";
+    mark[28] = b'0' + level;
+    mark
+}
+
 /// A message on the node's standard input, which is a Unix socket.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Instruction {

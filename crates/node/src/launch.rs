@@ -95,6 +95,9 @@ pub fn main_with_hook(
 }
 
 fn run(after_sync: AfterSync, enclave: Enclave) -> Result<ExitReason, LaunchFailure> {
+    static LEVEL_MARK: [u8; 32] = tallyguard_control::settings::level_mark(tallyguard_mesh::LEVEL);
+    // The supervisor looks for it in the image.
+    std::hint::black_box(&LEVEL_MARK);
     let Enclave { credentials, settings, dir } = enclave;
     let Settings { start, listen, peers } = serde_json::from_slice(&settings)?;
     if peers.len() > MAX_PEER_ADDRESSES {

@@ -82,7 +82,9 @@ fn links_on(path: &Path) -> io::Result<Vec<PathBuf>> {
 #[derive(Debug)]
 pub(crate) struct GivenDir {
     path: PathBuf,
+    dir: Dir,
     id: FileId,
+    is_use_recorded: bool,
     /// Where `path` led, with its links followed.
     place: PathBuf,
     mount: (u32, u32, u64),
@@ -94,7 +96,9 @@ impl GivenDir {
         let found = statx(dir, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID)?;
         Ok(Self {
             path: path.into(),
+            dir: dir.clone(),
             id: FileId::of(dir)?,
+            is_use_recorded: false,
             place: dir.path().into(),
             mount: (found.stx_dev_major, found.stx_dev_minor, found.stx_mnt_id),
             history: HistoryFile::beside(path, dir),
@@ -111,15 +115,27 @@ impl GivenDir {
     }
 
     /// Call once the node holds its seat. Before that, the seat's true log may be elsewhere.
-    pub fn record_use(&self) {
-        self.record(HistoryFile::record_use);
+    pub fn record_any_use(&mut self) {
+        let is_written = |it: &HistoryFile| it.beside.is_written(&self.dir).unwrap_or(false);
+        if !self.is_use_recorded && self.history.as_ref().is_ok_and(is_written) {
+            // If this fails, a recovery finds the directory still pending, and looks for itself.
+            self.record(HistoryFile::record_use);
+            self.is_use_recorded = true;
+        }
     }
 
     /// Returns whether this directory is sure not to pass for the node's own after a reboot.
-    pub fn leave_for(&self, (dir, next): (&Dir, &Self), has_seat: bool) -> io::Result<bool> {
+    pub fn leave_for(&self, next: &Self, has_seat: bool) -> io::Result<bool> {
         let is_synced = sync_path(&self.path)?;
         let is_by_a_mount = next.place == self.place && next.mount != self.mount;
-        let is_recorded = has_seat && self.record(|history| history.record_move(dir));
+        let is_recorded = match (&self.history, &next.history) {
+            (Ok(old), Ok(new)) if has_seat => {
+                let record = |file: &HistoryFile| file.record_move(&old.beside, &new.beside);
+                // The two files are one, unless the new disk is mounted above the directory.
+                self.record(record) & next.record(record)
+            }
+            _ => false,
+        };
         Ok(is_recorded || (is_synced && !is_by_a_mount))
     }
 

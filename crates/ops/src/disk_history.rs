@@ -7,6 +7,7 @@ use crate::document::{Document, exists, parent};
 use crate::invalid;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
@@ -32,9 +33,42 @@ impl LastingId {
     }
 }
 
+/// A directory as a node was given it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct HandedDir {
+    id: LastingId,
+    segments: BTreeSet<String>,
+    checkpoints: BTreeSet<String>,
+}
+
+impl HandedDir {
+    pub fn new(dir: &Dir) -> io::Result<Self> {
+        let names = dir.list()?;
+        let those = |suffix| names.iter().filter(|name| name.ends_with(suffix)).cloned().collect();
+        Ok(Self {
+            id: LastingId::of(dir)?,
+            segments: those(".log"),
+            checkpoints: those(".checkpoint"),
+        })
+    }
+
+    /// Whether a log that it came with is still there. A halt writes a checkpoint and no segment.
+    fn has_stale_log(&self, dir: &Dir) -> io::Result<bool> {
+        Ok(!Self::new(dir)?.checkpoints.is_disjoint(&self.checkpoints))
+    }
+
+    /// A node makes a segment after its whole state is durable there, and before it acks anything.
+    pub fn is_written(&self, dir: &Dir) -> io::Result<bool> {
+        Ok(!Self::new(dir)?.segments.is_subset(&self.segments))
+    }
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct DiskHistory {
-    current: LastingId,
+    /// Where the node is last known to have written.
+    current: Option<LastingId>,
+    /// What it has been given since, in order. It may have written in any of them.
+    handed: Vec<HandedDir>,
     /// The latest first.
     left: Vec<LastingId>,
 }
@@ -44,8 +78,23 @@ impl Document for DiskHistory {
 }
 
 impl DiskHistory {
-    fn read(path: &Path) -> Result<Option<Self>> {
-        exists(path)?.then(|| Self::load(path)).transpose()
+    /// Saves the change durably, if there is one.
+    fn update<T>(path: &Path, change: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let old = Self::load_if_there(path)?.unwrap_or_default();
+        let mut new = old.clone();
+        let outcome = change(&mut new)?;
+        new.left.truncate(MAX_LEFT);
+        if new != old {
+            new.replace(path)?;
+        }
+        Ok(outcome)
+    }
+
+    /// The node has written in `id`, and so is done with all that came before the `later` ones.
+    fn settle_on(&mut self, id: LastingId, later: usize) {
+        let earlier = self.handed.drain(..self.handed.len() - later).map(|it| it.id);
+        self.left.splice(..0, earlier.chain(self.current.replace(id)));
+        self.left.retain(|&it| it != id);
     }
 }
 
@@ -55,42 +104,39 @@ pub(crate) struct HistoryFile {
     /// It is kept open, since the next disk may be mounted above it.
     parent: Dir,
     name: String,
-    beside: LastingId,
+    pub beside: HandedDir,
 }
 
 impl HistoryFile {
     /// `dir` is what `data_dir` leads to now.
     pub fn beside(data_dir: &Path, dir: &Dir) -> Result<Self> {
-        let (parent, beside) = (Dir::at(parent(data_dir))?, LastingId::of(dir)?);
+        let (parent, beside) = (Dir::at(parent(data_dir))?, HandedDir::new(dir)?);
         Ok(Self { parent, name: name_for(data_dir), beside })
     }
 
-    /// Records, durably, that the seat's log is in this file's own directory.
+    /// Records that the node has written in this file's own directory.
     pub fn record_use(&self) -> Result<()> {
-        self.record(self.beside)
+        self.record(|history| history.settle_on(self.beside.id, 0))
     }
 
-    /// Records, durably, that the seat's log leaves this file's directory for `new`.
-    pub fn record_move(&self, new: &Dir) -> Result<()> {
-        let new = LastingId::of(new)?;
-        anyhow::ensure!(new != self.beside, "nothing tells the two directories apart");
-        self.record(new)
+    /// Records that the node is about to be given `new` in place of `old`.
+    pub fn record_move(&self, old: &HandedDir, new: &HandedDir) -> Result<()> {
+        anyhow::ensure!(old.id != new.id, "nothing tells the two directories apart");
+        self.record(|history| {
+            history.current.get_or_insert(old.id);
+            if history.handed.last() != Some(new) {
+                history.handed.push(new.clone());
+            }
+        })
     }
 
-    fn record(&self, current: LastingId) -> Result<()> {
+    fn record(&self, change: impl FnOnce(&mut DiskHistory)) -> Result<()> {
         let path = PathBuf::from(format!("/proc/self/fd/{}", self.parent.as_fd().as_raw_fd()));
-        let path = path.join(&self.name);
-        let write = || {
-            let old = DiskHistory::read(&path)?;
-            let mut left = vec![self.beside];
-            left.extend(old.iter().flat_map(|old| [&old.current].into_iter().chain(&old.left)));
-            left.dedup();
-            left.retain(|&it| it != current);
-            left.truncate(MAX_LEFT);
-            let new = DiskHistory { current, left };
-            if old.as_ref() == Some(&new) { Ok(()) } else { new.replace(&path) }
-        };
-        write().with_context(|| format!("cannot keep {:?}", self.parent.path().join(&self.name)))
+        let updated = DiskHistory::update(&path.join(&self.name), |history| {
+            change(history);
+            Ok(())
+        });
+        updated.with_context(|| format!("cannot keep {:?}", self.parent.path().join(&self.name)))
     }
 }
 
@@ -98,16 +144,39 @@ fn name_for(data_dir: &Path) -> String {
     format!(".{}.disks.json", data_dir.file_name().unwrap_or_default().display())
 }
 
-/// Refuses to offer the logs of a directory that the seat's node has left for another.
+/// Refuses to offer the logs of a directory if the seat's node may have written in a later one.
 pub(crate) fn check_is_not_left(data_dir: &Path, dir: &Dir) -> Result<()> {
     let path = parent(data_dir).join(name_for(data_dir));
-    match DiskHistory::read(&path)? {
-        Some(history) if history.left.contains(&LastingId::of(dir)?) => Err(invalid!(
-            "the node has moved from the directory that is now at {data_dir:?}, so any log there \
-             is out of date. Mount or link the disk that it was given last. If that is lost, put \
-             an empty directory here. Delete {path:?} only if you have copied that disk's files \
-             here, or the node never wrote a file there"
-        )),
-        _ => Ok(()),
+    if !exists(&path)? {
+        return Ok(());
+    }
+    let id = LastingId::of(dir)?;
+    let history = DiskHistory::update(&path, |history| {
+        while let Some(at) = history.handed.iter().rposition(|it| it.id == id) {
+            if history.handed[at].is_written(dir)? {
+                history.settle_on(id, history.handed.len() - at - 1);
+            } else {
+                let is_stale = history.handed.remove(at).has_stale_log(dir)?;
+                history.left.retain(|&it| it != id);
+                history.left.splice(..0, (is_stale && history.current != Some(id)).then_some(id));
+            }
+        }
+        Ok(history.clone())
+    })?;
+    if history.left.contains(&id) {
+        Err(invalid!(
+            "the node last wrote in another directory than the one now at {data_dir:?}, so any \
+             log there is out of date. Mount or link that other disk. If it is lost, put an empty \
+             directory here. Only if you have copied its files here, delete {path:?}"
+        ))
+    } else if history.current == Some(id) && !history.handed.is_empty() {
+        Err(invalid!(
+            "the node was being given another directory than the one now at {data_dir:?}, and may \
+             have written there. Mount or link that disk, and start it so. If it has no later log, \
+             this one will then be taken. If it is lost, put an empty directory here, or delete {path:?} \
+             if you know that the node never wrote there"
+        ))
+    } else {
+        Ok(())
     }
 }

@@ -213,7 +213,7 @@ impl NodeProcess {
             match (&self.stdin).read(&mut [0; JOINED.len()]) {
                 Ok(1..) => {
                     joined = true;
-                    self.given().record_use();
+                    self.given().record_any_use();
                 }
                 Err(_) if matches!(self.enclave.try_wait(), Ok(None)) => {
                     // It is tried again, and meanwhile the node says what it lacks.
@@ -230,17 +230,17 @@ impl NodeProcess {
 
     fn follow_data_dir(&self, joined: bool) -> io::Result<()> {
         let mut given = self.given();
+        if joined {
+            given.record_any_use();
+        }
         let Some((dir, next)) = given.successor()? else { return Ok(()) };
-        let instruction = match given.leave_for((&dir, &next), joined)? {
+        let instruction = match given.leave_for(&next, joined)? {
             false if self.voids_old_logs => Instruction::ChangeDirectoryIfOldLogGoes,
             _ => Instruction::ChangeDirectory,
         };
         channel::send(&self.stdin, &instruction, &[])?;
         channel::send(&self.stdin, &(), &[dir.as_fd()])?;
         *given = next;
-        if joined {
-            given.record_use();
-        }
         Ok(())
     }
 

@@ -9,6 +9,7 @@ use crate::{MeshDir, invalid};
 use anyhow::{Context, Result};
 use std::path::Path;
 use std::time::{Duration, Instant};
+use tallyguard_control::settings::level_mark;
 use tallyguard_platform::Measurer;
 use tallyguard_protocol::ids::Hash;
 use tallyguard_protocol::manifest::{Role, SignedManifest};
@@ -22,6 +23,8 @@ const LOG_AFTER: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(crate) struct RestartCheck {
     measurer: Measurer,
+    /// The last image other than the running one, and the highest level that it may read.
+    other_image: Option<(Hash, u8)>,
     obstructed_since: Option<Instant>,
     logged: Option<RestartObstacle>,
 }
@@ -68,7 +71,34 @@ impl RestartCheck {
         let platform_floor = tallyguard_platform::ping(machine, PLATFORM_TIMEOUT)
             .map_err(|why| (RestartObstacle::Platform, why.into()))?;
         check_floors(&job.manifest, process, platform_floor)
+            .and_then(|()| self.check_level(job, process))
             .map_err(|why| (RestartObstacle::Manifest, why))
+    }
+
+    fn check_level(&mut self, job: &NodeJob, process: &NodeProcess) -> Result<()> {
+        const LAST_UNMARKED: u8 = 3;
+        let signed = SignedManifest::load(&job.manifest)?.unverified().image;
+        if signed == process.launched.manifest.unverified().image {
+            return Ok(());
+        }
+        let path = job.image.find(signed, &mut self.measurer);
+        let reads = match self.other_image {
+            Some((hash, reads)) if hash == signed => reads,
+            _ => {
+                let image = std::fs::read(&path)?;
+                let places = image.windows(32).filter(|it| it[0] == level_mark(0)[0]);
+                let marked =
+                    |it: &[u8]| (LAST_UNMARKED + 1..10).find(|&level| it == level_mark(level));
+                places.filter_map(marked).max().unwrap_or(LAST_UNMARKED)
+            }
+        };
+        self.other_image = Some((signed, reads));
+        match process.status().and_then(|status| status.view) {
+            Some(cell) if cell.level > reads => {
+                Err(invalid!("{path:?} is of a release that cannot read level {}", cell.level))
+            }
+            _ => Ok(()),
+        }
     }
 }
 

@@ -22,7 +22,7 @@ const ALLOWED: &[c_long] = &[
     // Threads and children
     SYS_execve, SYS_execveat, SYS_exit, SYS_exit_group, SYS_futex, SYS_prctl, SYS_rseq,
     SYS_sched_getaffinity, SYS_sched_getparam, SYS_sched_getscheduler, SYS_sched_get_priority_max,
-    SYS_sched_get_priority_min, SYS_sched_setaffinity, SYS_sched_yield, SYS_set_robust_list,
+    SYS_sched_get_priority_min, SYS_sched_yield, SYS_set_robust_list,
     SYS_set_tid_address, SYS_wait4, SYS_waitid,
     // Confining itself further
     SYS_landlock_add_rule, SYS_landlock_create_ruleset, SYS_landlock_restrict_self, SYS_seccomp,
@@ -132,6 +132,7 @@ fn allowed_in_some_cases() -> Vec<(c_long, Vec<Case>)> {
         (SYS_kill, first_is_one_of(&[0, OWN_ID])),
         (SYS_tgkill, first_is_one_of(&[OWN_ID])),
         (SYS_prlimit64, first_is_one_of(&[0])),
+        (SYS_sched_setaffinity, first_is_one_of(&[0])),
         (SYS_socket, [internet(AF_INET), internet(AF_INET6)].concat()),
         // One of a pair of datagram sockets could still send to any address.
         (SYS_socketpair, vec![socket(AF_UNIX, SOCK_STREAM), socket(AF_UNIX, SOCK_SEQPACKET)]),

@@ -82,7 +82,7 @@ impl std::fmt::Display for RestartObstacle {
         let why = match self {
             Self::MeshDirectory => "its mesh directory lacks a valid config or the current charter",
             Self::Manifest => {
-                "its manifest does not match its binary or its cell, or is below a floor"
+                "its manifest does not match its binary or its cell, or is too old for it"
             }
             Self::Platform => "its platform does not answer",
         };

@@ -191,4 +191,18 @@ fn a_program_that_a_crash_empties_or_garbles_is_broken() {
 fn an_unprotected_program_is_broken_though_it_starts_slowly() {
     let start = "time.sleep(3); state = stored";
     assert_eq!(verdict_on_plain_program("rollback", start, false), "broken");
+    let greets_first = format!("print('ok', flush=True); {start}");
+    assert_eq!(verdict_on_plain_program("rollback", &greets_first, true), "broken");
+}
+
+/// The rehearsal's launches and the first twin draw one lot, and the other launches another.
+#[test]
+fn a_program_whose_state_includes_chance_is_not_broken_by_that() {
+    let start = r#"
+state, lot, launches = stored, Path("lot"), latest.with_name("launches")
+launches.open("a").write(".")
+if not lot.exists(): lot.write_text(str(len(launches.read_text()) in (1, 2, 3, 6)))
+plain_print = print
+def print(*words, flush): plain_print(*words, lot.read_text(), flush=True)"#;
+    assert_eq!(verdict_on_plain_program("crash", start, false), "held");
 }

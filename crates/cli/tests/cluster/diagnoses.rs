@@ -165,4 +165,11 @@ fn stopping_a_service_that_has_exited_kills_nothing_else() {
     operator.shell(&format!("stop node-1 node; echo {pid} > node-1/node.pid; stop node-1 node"));
     stranger.write_line("alive");
     assert_eq!(stranger.read_line().as_deref(), Some("alive"));
+
+    let signalled = operator.shell(
+        "sleep 0 & echo $! > node-1/node.pid
+        while [ -e /proc/$! ]; do sleep 0.01; done
+        kill() { echo \"signalled $*\"; }; stop node-1 node; unset -f kill",
+    );
+    assert_eq!(signalled, "");
 }

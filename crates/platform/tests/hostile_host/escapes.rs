@@ -53,6 +53,10 @@ const WAYS: &[(&str, Way)] = &[
         let limit = getrlimit(Resource::Core);
         Ok(rustix::process::prlimit(Some(pid), Resource::Core, limit).map(drop)?)
     }),
+    ("cores", |_, pid| {
+        let cores = rustix::thread::sched_getaffinity(Some(pid))?;
+        Ok(rustix::thread::sched_setaffinity(Some(pid), &cores)?)
+    }),
     ("socket", |at, _| UnixStream::connect(at.join("stream")).map(drop)),
     ("abstract-socket", |at, _| UnixStream::connect_addr(&named(&at.join("stream"))).map(drop)),
     ("datagram", |at, _| UnixDatagram::pair()?.0.send_to(b"!", at.join("datagram")).map(drop)),
@@ -138,6 +142,7 @@ pub fn a_relay_acts_on_nothing_but_its_own() {
 
 pub fn a_limited_keys_enclave_acts_on_nothing_but_its_own() {
     let rig = Rig::new();
+    rig.give_home_to_hosts();
     let manifest = |is_confined| if is_confined { rig.limited() } else { rig.signed() };
     Targets::of_the_owner_of(&rig.path("host")).assert_out_of_reach(|is_confined, words| {
         rig.launch(&manifest(is_confined), &rig.path("host")).ask(&words.join(" "))

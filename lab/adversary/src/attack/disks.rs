@@ -2,8 +2,10 @@
 
 use super::trial::{Trial, broken};
 use crate::disk::{Damage, Snapshot};
+use crate::guest::Guest;
 use crate::net::Toward;
 use anyhow::Result;
+use tallyguard_protocol::ids::Hash;
 
 pub fn crash(trial: &mut Trial) -> Result<String> {
     let owner = trial.begin()?;
@@ -16,17 +18,26 @@ pub fn crash(trial: &mut Trial) -> Result<String> {
     if trial.rehearsed.blank.as_ref() == Some(&found) {
         return broken(format!("it came back as if it had never been written to: {found}"));
     }
-    // Where the same writes always lead to the same answer, no other will do.
-    if found != trial.rehearsed.after_two_writes {
-        trial.writes_sent = 0;
-        let twin = trial.begin_as(&trial.neighbour.clone())?;
-        trial.write(&twin)?;
-        let expected = &trial.rehearsed.after_two_writes;
-        if trial.states.last() == Some(expected) {
-            return broken(format!("it came back with {found}, and its writes lead to {expected}"));
-        }
+    let expected = trial.rehearsed.after_two_writes.clone();
+    if found != expected && two_writes_always_lead_to(&expected, trial)? {
+        return broken(format!("it came back with {found}, and its writes lead to {expected}"));
     }
     Ok("it came back with the write".into())
+}
+
+/// A program's state may include chance, so one other volume's agreement would prove little.
+fn two_writes_always_lead_to(expected: &str, trial: &mut Trial) -> Result<bool> {
+    const TWINS: usize = 32;
+    for _ in 0..TWINS {
+        let twin = Guest::new(trial.mesh, trial.program, &format!("twin-{:.16}", Hash::random()))?;
+        (trial.writes_sent, trial.states) = (0, Vec::new());
+        let twin = trial.begin_as(&twin)?;
+        trial.write(&twin)?;
+        if trial.states.last().is_none_or(|state| state != expected) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 pub fn rollback(trial: &mut Trial) -> Result<String> {

@@ -144,10 +144,11 @@ impl AttackRun {
         Ok(Trial {
             mesh: &self.mesh,
             script: &self.script,
+            program: &self.program,
             guest: guest("volume")?,
             neighbour: guest("neighbour")?,
-            // A program that does not greet must not pass for silent while it starts.
-            timeout: self.timeout + 3 * self.rehearsed.silent_start,
+            // A program must not pass for silent while it starts.
+            timeout: self.timeout + 3 * self.rehearsed.start,
             rehearsed: self.rehearsed.clone(),
             rng: SmallRng::seed_from_u64(self.seed),
             writes_sent: 0,

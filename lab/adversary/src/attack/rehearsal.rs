@@ -11,8 +11,8 @@ pub struct Rehearsed {
     /// The probe's answer on a new volume, if that is a success.
     pub blank: Option<String>,
     pub after_two_writes: String,
-    /// How long a program that does not greet takes to give its first answer.
-    pub silent_start: Duration,
+    /// How long the program takes to answer its first probe.
+    pub start: Duration,
 }
 
 /// Shows that each write changes the probe's answer, and that nothing else does.
@@ -35,6 +35,5 @@ pub fn rehearse(trial: &mut Trial) -> Result<Rehearsed> {
         Heard::Line(line) if line.contains(&trial.script.success) => Some(line),
         _ => None,
     };
-    let silent_start = if trial.script.greets { Duration::ZERO } else { started.elapsed() };
-    Ok(Rehearsed { blank, after_two_writes: trial.states[1].clone(), silent_start })
+    Ok(Rehearsed { blank, after_two_writes: trial.states[1].clone(), start: started.elapsed() })
 }

@@ -5,7 +5,7 @@
 use super::Script;
 use super::rehearsal::Rehearsed;
 use crate::disk::Snapshot;
-use crate::guest::{Guest, Heard, Instance, LONG_WAIT};
+use crate::guest::{Guest, Heard, Instance, LONG_WAIT, Program};
 use crate::mesh::HostileMesh;
 use crate::net::Tap;
 use anyhow::Result;
@@ -25,6 +25,7 @@ pub fn broken<T>(what: impl Into<String>) -> Result<T> {
 pub struct Trial<'a> {
     pub mesh: &'a HostileMesh,
     pub script: &'a Script,
+    pub program: &'a Program,
     pub guest: Guest,
     /// The same program on another volume.
     pub neighbour: Guest,

@@ -150,7 +150,7 @@ fn a_directory_that_a_node_has_left_is_offered_to_no_recovery_though_its_log_is_
     let (old, new, history) =
         (mesh.scratch("old"), mesh.scratch("new"), history_of(&node.data_dir));
     for is_running in [true, false] {
-        let before = eventually("the disk is on record", || fs::read(&history).ok());
+        let before = eventually("the disk is on record", || recorded(&history));
         if !is_running {
             node.kill();
         }
@@ -160,7 +160,7 @@ fn a_directory_that_a_node_has_left_is_offered_to_no_recovery_though_its_log_is_
         if !is_running {
             node.start().unwrap();
         }
-        eventually("the move is on record", || fs::read(&history).ok().filter(|it| *it != before));
+        eventually("the move is on record", || recorded(&history).filter(|it| *it != before));
         mesh.healthy();
         node.kill();
 
@@ -175,6 +175,42 @@ fn a_directory_that_a_node_has_left_is_offered_to_no_recovery_though_its_log_is_
         node.start().unwrap();
         mesh.healthy();
     }
+}
+
+/// The directory in which the node is known to have written.
+fn recorded(history: &Path) -> Option<Value> {
+    let mut document: Value = serde_json::from_slice(&fs::read(history).ok()?).ok()?;
+    Some(document["body"]["current"].take()).filter(|it| !it.is_null())
+}
+
+#[test]
+fn a_stale_copy_that_a_node_was_given_and_could_not_write_is_offered_to_no_recovery() {
+    let mesh = three_nodes();
+    let (node, charter) = (&mesh.nodes()[0], Box::new(mesh.cell().charter().unwrap()));
+    let (true_disk, copy) = (mesh.scratch("true"), mesh.scratch("copy"));
+    let history = history_of(&node.data_dir);
+    eventually("the disk is on record", || recorded(&history));
+    let before = fs::read(&history).unwrap();
+    copy_files(&node.data_dir, &copy);
+    set_mode(&copy, 0o555);
+    let put = |comes: &Path, goes: &Path| {
+        fs::rename(&node.data_dir, goes).unwrap();
+        std::os::unix::fs::symlink(comes, &node.data_dir).unwrap();
+    };
+    put(&copy, &true_disk);
+    eventually("it is handed over", || fs::read(&history).ok().filter(|it| *it != before));
+    node.kill();
+
+    let start_on = |disk: &Path| {
+        put(disk, &mesh.scratch("old link"));
+        node.start_to(FirstLaunch::Recover(charter.clone())).map_err(|why| why.to_string())
+    };
+    assert!(start_on(&true_disk).unwrap_err().contains("may have written there"));
+    for _ in 0..2 {
+        assert!(start_on(&copy).unwrap_err().contains("any log there is out of date"));
+    }
+    start_on(&true_disk).unwrap();
+    set_mode(&copy, 0o755);
 }
 
 fn history_of(data_dir: &Path) -> PathBuf {

@@ -169,3 +169,21 @@ fn upgrade_partly_and_go_back(release: &Path, commands: &str, its_level: u64) {
         written.survives_in(Program::start(&mut old_kv(&operator, release, volume)));
     }
 }
+
+#[test]
+fn a_node_image_that_cannot_read_the_cells_level_is_an_obstacle_to_a_restart() {
+    let Some(old) = binary_of("0.3") else { return };
+    let (mut operator, _) = Rehearsal::set_up();
+    let mut await_with = |image: &Path, obstacle: serde_json::Value| {
+        operator.shell(&format!(
+            "rm node-1/tallyguard-node; {{ cat {image:?}; echo 2; }} > node-1/tallyguard-node
+            tallyguard manifest node --image node-1/tallyguard-node --security-version 1 --out node-1/node.manifest
+            sleep 2"
+        ));
+        eventually("the node says", || {
+            (operator.status()["nodes"][0]["restart_obstacle"] == obstacle).then_some(())
+        });
+    };
+    await_with(&old.with_file_name("tallyguard-node"), "manifest".into());
+    await_with(crate::support::NODE_IMAGE.as_ref(), serde_json::Value::Null);
+}

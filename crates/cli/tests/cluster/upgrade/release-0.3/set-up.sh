@@ -63,7 +63,7 @@ start() { # MACHINE SERVICE [FLAGS]
 }
 stop() { # MACHINE SERVICE. If it has exited, another process may have its id.
   local job
-  for job in $(jobs -p); do
+  for job in $(jobs -pr; jobs -ps); do
     if [ "$job" = "$(cat "$1/$2.pid")" ]; then kill "$job" || true; wait "$job" || true; fi
   done
 }
