@@ -289,8 +289,17 @@ fn why_closed(id: Option<CellId>, answers: &[Option<NodeStatus>], silent: usize)
             && !matches!(node.condition, Condition::MajorityRestarted | Condition::Halted)
     };
     let is_lost = silent + answers.iter().flatten().filter(may_resume).count() < LEAST_MAJORITY;
+    // Such a node cannot tell a stopped seat from one that it does not reach, and the tool can.
+    let has_restarted = |node: &&NodeStatus| {
+        id.is_some()
+            && node.cell == id
+            && node.view.is_none()
+            && node.condition == Condition::NoMajority
+    };
+    let restarted = answers.iter().flatten().filter(has_restarted).count();
     let holds = |&condition: &Condition| match condition {
         Condition::Halted | Condition::MajorityRestarted if !is_lost => false,
+        Condition::MajorityRestarted if 2 * restarted > answers.len() => true,
         Condition::AwaitingActivation => is_opening,
         _ => saying(condition) > 0,
     };

@@ -179,3 +179,10 @@ fn no_recovery_is_called_for_while_two_voters_may_resume() {
         assert_eq!(summary_with_silent([None, None, blank(2, claim)], 1).condition, claim);
     }
 }
+
+#[test]
+fn most_seats_with_no_state_beside_stopped_ones_have_restarted_whatever_they_know() {
+    let unsure = |seat| blank(seat, Condition::NoMajority);
+    assert_eq!(summary_of([None, unsure(1), unsure(2)]).condition, Condition::MajorityRestarted);
+    assert_eq!(summary_of([None, None, unsure(2)]).condition, Condition::NoMajority);
+}
