@@ -16,15 +16,13 @@ const BLOCKS: usize = 260;
 /// Builds one of the SDK's examples, and returns its path.
 pub fn example(name: &str) -> String {
     let mut cargo = Command::new(env!("CARGO"));
-    cargo.args([
-        "build",
-        "--locked",
-        "--message-format=json",
-        "-p",
-        "tallyguard-sdk",
-        "--example",
-        name,
-    ]);
+    // `ring` is rebuilt when these change, which would take libraries from under other tests.
+    for (variable, _) in std::env::vars() {
+        if ["CARGO_PKG_", "CARGO_MANIFEST_", "OUT_DIR"].iter().any(|it| variable.starts_with(it)) {
+            cargo.env_remove(variable);
+        }
+    }
+    cargo.args(["build", "--locked", "--message-format=json", "--workspace", "--example", name]);
     let messages = run(&mut cargo).ok().stdout;
     let executable = |line| {
         let message: serde_json::Value = serde_json::from_str(line).unwrap();
