@@ -28,7 +28,7 @@ pub(crate) fn order(leader: &mut Leader, signer: &Signer, action: &Action) -> Re
         let view = leader.view_when(|review| reason_to_wait(action, &review.view))?;
         let signed = sign_next(leader, signer, action, &view)?;
         let order = signed.unverified().clone();
-        match decide(leader, &signed, leader.timeout()) {
+        match decide(leader, &signed, &view, leader.timeout()) {
             Ok(Fate::CarriedOut) => Ok(Ok(order)),
             Ok(Fate::Refused(passing @ (OrderRefused::Unhealthy | OrderRefused::TooManyMoves))) => {
                 Err(unavailable!("{passing}"))
@@ -62,7 +62,7 @@ pub(crate) fn raise_floor(leader: &mut Leader, signer: &Signer, floor: &Action) 
             return Ok(());
         }
         let signed = sign_next(leader, signer, floor, &view)?;
-        let fate = match decide(leader, &signed, Duration::ZERO) {
+        let fate = match decide(leader, &signed, &view, Duration::ZERO) {
             Err(error) if error.is::<Unavailable>() => fate_in_history(leader, &signed)?,
             fate => fate?,
         };
@@ -85,8 +85,11 @@ pub(crate) fn submit(leader: &mut Leader, signed: &SignedOrder, view: &CellView)
     // With its number used it can change nothing, and only its fate is asked for.
     if order.sequence == view.next_order {
         order_checks::check(&order.action, signed.delegation(), view)?;
+        if let Some(why) = order_checks::permit_in_the_way(&order.action, view) {
+            return Err(unavailable!("{why}"));
+        }
     }
-    match decide(leader, signed, leader.timeout())? {
+    match decide(leader, signed, view, leader.timeout())? {
         Fate::CarriedOut => Ok(()),
         Fate::Refused(refusal) => Err(refusal.into()),
         Fate::Void => {
@@ -109,15 +112,24 @@ fn sign_next(
 }
 
 /// Sends the order until a receipt comes, and notes in the mesh directory what became of it.
-fn decide(leader: &mut Leader, signed: &SignedOrder, patience: Duration) -> Result<Fate> {
+fn decide(
+    leader: &mut Leader,
+    signed: &SignedOrder,
+    view: &CellView,
+    patience: Duration,
+) -> Result<Fate> {
     let (cell, order) = (leader.cell().clone(), signed.unverified());
     Receipts::of(&cell).prepare()?;
-    unanswered::note(&cell, order)?;
+    // The note of an old order would have its effect put in the register, over those of later ones.
+    let unanswered = if order.sequence < view.next_order { Fate::Forgotten } else { Fate::Open };
+    if unanswered == Fate::Open {
+        unanswered::note(&cell, order)?;
+    }
     let request = AdminRequest::Order(Box::new(signed.clone()));
     // Nodes of earlier releases also sign refusals that leave the order's number free.
     let is_final = |refusal: &OrderRefused| refusal.is_final_for(order.sequence);
     let receipt = leader.receipt(&request, order.hash(), is_final, patience);
-    let receipt = receipt.with_context(|| Fate::Open.describe(order))?;
+    let receipt = receipt.with_context(|| unanswered.describe(order))?;
     let fate = match receipt.statement.unverified().outcome.clone() {
         Ok(()) => Fate::CarriedOut,
         // Its own receipt may have been lost. The cell signs this one only once no floor is closing.

@@ -86,7 +86,7 @@ pub(crate) fn warn_if_still_pending(
         && !FloorLevels::from(&review()?.view).cover(&floor)
     {
         say(format_args!(
-            "cell {} does not enforce that order, but it is still pending in this directory, so a \
+            "cell {} does not enforce an order that is still pending in this directory, so a \
              recovery or a new cell will. Give it again, or if it was a mistake, delete {path:?}",
             cell.name
         ));

@@ -8,16 +8,13 @@ use crate::leader::Leader;
 use crate::names::Names;
 use crate::register::{Register, RegisterEntry};
 use crate::waiting::retry;
-use crate::{MeshDir, deciding, gaps, invalid};
+use crate::{MeshDir, gaps, invalid};
 use anyhow::{Context, Result};
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::order::{Action, OrderRefused};
 use tallyguard_protocol::status::CellView;
-
-/// How long another cell is given to answer before its recorded floors are taken in its place.
-const BRIEF_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Refuses a floor that no signed manifest meets. Otherwise says what it will do, for a question.
 pub fn describe(mesh: &MeshDir, signer: &Signer, cell: &Cell, floor: &Action) -> Result<String> {
@@ -104,31 +101,17 @@ pub(crate) fn of_other_cells(
     cell: &Cell,
     timeout: Duration,
 ) -> Result<FloorLevels> {
-    gaps::check_lacks_no_cell_but(mesh, cell)?;
+    gaps::check_lacks_no_cell_but(mesh, cell, timeout)?;
     let mut fleet = FloorLevels::default();
     for other in mesh.cells().iter().filter(|it| it.name != cell.name && it.is_founded()) {
         let recorded = recorded(other)?;
-        let ask = || Leader::of(other.clone(), BRIEF_TIMEOUT)?.review();
+        let ask = || Leader::of(other.clone(), timeout)?.review();
         let review = match recorded {
-            Some(_) => ask().ok(),
+            Some(_) => gaps::review_unless_down(other, timeout)?,
             None => Some(retry(timeout, ask).context("a new cell needs every cell's floors")?),
         };
         fleet.raise_to(&recorded.unwrap_or_default());
         fleet.raise_to(&review.map(|review| FloorLevels::from(&review.view)).unwrap_or_default());
     }
     Ok(fleet)
-}
-
-/// Raises each of the cell's floors that is below `wanted`, and returns all that it then has.
-pub(crate) fn raise(
-    leader: &mut Leader,
-    signer: &Signer,
-    wanted: &FloorLevels,
-) -> Result<FloorLevels> {
-    let mut floors = FloorLevels::from(&leader.review()?.view);
-    for floor in floors.orders_to_reach(wanted) {
-        deciding::raise_floor(leader, signer, &floor)?;
-    }
-    floors.raise_to(wanted);
-    Ok(floors)
 }

@@ -7,43 +7,64 @@ use crate::document::{exists, is_directory, list};
 use crate::latest::{self, ANSWER_TIMEOUT};
 use crate::leader::Leader;
 use crate::mesh_dir::{CELLS, CONFIG};
+use crate::recovery::Statuses;
 use crate::waiting::in_parallel;
 use crate::{MeshDir, invalid, siblings};
 use anyhow::Result;
 use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::time::Duration;
+use tallyguard_protocol::admin::Review;
 use tallyguard_protocol::ids::Lineage;
 
 pub(crate) const HOW_TO_MERGE: &str =
     "Merge a newer directory in, with `tallyguard config merge --trust`";
 
-/// The cell of that name, or else all of them. It fails if there is proof of another.
-pub fn every_cell(mesh: &MeshDir, only: Option<&str>) -> Result<Vec<Cell>> {
+/// The cell of that name, or else all of them. Each must then sign that it knows of no other.
+pub fn every_cell(mesh: &MeshDir, only: Option<&str>, timeout: Duration) -> Result<Vec<Cell>> {
     if only.is_none() {
-        check_lacks_no_cell(mesh)?;
+        let ask = |cell: &Cell| Leader::of(cell.clone(), timeout)?.review().map(Some);
+        check_against(mesh, mesh.cells(), founded_lineages(mesh)?, ask)?;
     }
     mesh.founded_cells(only)
 }
 
-/// Fails if a charter, or what a cell has signed, shows a cell that cannot be used from here.
-pub(crate) fn check_lacks_no_cell(mesh: &MeshDir) -> Result<()> {
-    check_against(mesh, mesh.cells(), founded_lineages(mesh)?)
+/// For a command that must work while a cell is down. A cell that is only slow gets `timeout`.
+pub(crate) fn review_unless_down(cell: &Cell, timeout: Duration) -> Result<Option<Review>> {
+    let ask = |timeout| anyhow::Ok(Leader::of(cell.clone(), timeout)?.review().ok());
+    match ask(ANSWER_TIMEOUT)? {
+        None if !Statuses::ask(cell).linked_to_a_majority().is_empty() => ask(timeout),
+        review => Ok(review),
+    }
+}
+
+/// Fails if a charter, or what a cell has signed, shows a cell that cannot be used from here. It
+/// passes over a cell that is down.
+pub(crate) fn check_lacks_no_cell(mesh: &MeshDir, timeout: Duration) -> Result<()> {
+    let ask = |cell: &Cell| review_unless_down(cell, timeout);
+    check_against(mesh, mesh.cells(), founded_lineages(mesh)?, ask)
 }
 
 /// The same, while `new` is being founded.
-pub(crate) fn check_lacks_no_cell_but(mesh: &MeshDir, new: &Cell) -> Result<()> {
+pub(crate) fn check_lacks_no_cell_but(mesh: &MeshDir, new: &Cell, timeout: Duration) -> Result<()> {
     let mut known = founded_lineages(mesh)?;
     known.insert(new.rules()?.lineage());
-    check_against(mesh, mesh.cells().into_iter().filter(|it| it.name != new.name).collect(), known)
+    let others = mesh.cells().into_iter().filter(|it| it.name != new.name).collect();
+    check_against(mesh, others, known, |cell| review_unless_down(cell, timeout))
 }
 
-fn check_against(mesh: &MeshDir, cells: Vec<Cell>, known: BTreeSet<Lineage>) -> Result<()> {
+fn check_against(
+    mesh: &MeshDir,
+    cells: Vec<Cell>,
+    known: BTreeSet<Lineage>,
+    ask: impl Fn(&Cell) -> Result<Option<Review>> + Sync,
+) -> Result<()> {
     check_config_lacks_no_cell(mesh)?;
     let check = |cell: Cell| {
         if !cell.is_founded() {
             return check_is_not_serving(&cell, &known);
         }
-        let review = Leader::of(cell.clone(), ANSWER_TIMEOUT)?.review();
+        let review = ask(&cell)?;
         for other in review.iter().flat_map(|review| siblings::known_to(&review.view)) {
             if !known.contains(&other) && !exists(&gone_path(mesh, other))? {
                 return Err(lacks_cell(mesh, &format!("cell {}", cell.name), other));

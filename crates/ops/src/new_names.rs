@@ -3,8 +3,6 @@
 
 use crate::cell::Cell;
 use crate::document::exists;
-use crate::latest::ANSWER_TIMEOUT;
-use crate::leader::Leader;
 use crate::listing::VolumePages;
 use crate::local::Throwaway;
 use crate::manifests::Hints;
@@ -39,7 +37,7 @@ pub fn check(
     if unlisted.is_empty() {
         return Ok(Vec::new());
     }
-    gaps::check_lacks_no_cell(mesh)?;
+    gaps::check_lacks_no_cell(mesh, TIMEOUT)?;
     let lineages = gaps::founded_lineages(mesh)?;
     if !hints.new {
         for &other in key_memory::lineages(signing_key)?.difference(&lineages) {
@@ -74,7 +72,7 @@ fn check_cell(
     cells: &[Cell],
     rivals: &[MovingVolume],
 ) -> Result<Vec<String>> {
-    let Ok(review) = Leader::of(cell.clone(), ANSWER_TIMEOUT)?.review() else {
+    let Some(review) = gaps::review_unless_down(cell, TIMEOUT)? else {
         return Ok(vec![format!("cell {} could not be asked if it has the new names", cell.name)]);
     };
     if review.view.volumes / PAGE_ITEMS as u64 > rivals.len() as u64 {

@@ -4,7 +4,7 @@ use crate::invalid;
 use anyhow::{Context, Result};
 use tallyguard_protocol::admin::Review;
 use tallyguard_protocol::authority::Delegation;
-use tallyguard_protocol::ids::SeatId;
+use tallyguard_protocol::ids::{MachineTag, SeatId};
 use tallyguard_protocol::order::{Action, OrderRefused};
 use tallyguard_protocol::status::{CellView, SeatState, SeatView};
 
@@ -53,13 +53,34 @@ pub(crate) fn stranded_by(action: &Action, view: &CellView) -> Option<(usize, St
 
 /// Saves a sequence number where the cell would refuse for now.
 pub(crate) fn reason_to_wait(action: &Action, view: &CellView) -> Option<String> {
-    (matches!(action, Action::Permit(_)) && !view.healthy).then(|| {
-        let trouble = match seats_that(view, |seen| seen.state == SeatState::Down) {
-            down if down.is_empty() => "one is joining or falling behind, or has a cut link".into(),
-            down => format!("seats {down:?} are down"),
-        };
-        format!("a permit needs every voter healthy, and {trouble}")
-    })
+    (matches!(action, Action::Permit(_)) && !view.healthy)
+        .then(|| {
+            let trouble = match seats_that(view, |seen| seen.state == SeatState::Down) {
+                down if down.is_empty() => {
+                    "one is joining or falling behind, or has a cut link".into()
+                }
+                down => format!("seats {down:?} are down"),
+            };
+            format!("a permit needs every voter healthy, and {trouble}")
+        })
+        .or_else(|| permit_in_the_way(action, view))
+}
+
+/// A leader of an earlier release revokes a voter's machine though the rest then depend on a voter
+/// that may stop. Later ones hold the order back themselves.
+pub(crate) fn permit_in_the_way(action: &Action, view: &CellView) -> Option<String> {
+    let (&Action::RevokeMachine(revoked), Some(permit), ..4) = (action, view.permit, view.level)
+    else {
+        return None;
+    };
+    let others = |is_revoked: bool| {
+        seats_that(view, |seen| {
+            let is_on_it = MachineTag::new(seen.seat.machine) == revoked;
+            seen.state == SeatState::Voter && seen.seat.id != permit && is_on_it == is_revoked
+        })
+    };
+    (!others(true).is_empty() && 2 * others(false).len() <= view.voters.into())
+        .then(|| format!("the cell needs that voter while {}", OrderRefused::PermitOpen(permit)))
 }
 
 /// What an accepted order has yet to bring about.
@@ -78,6 +99,9 @@ pub(crate) fn pending_effect(action: &Action, review: &Review) -> Option<String>
         Action::SetVoters(wanted) if view.voters != wanted => {
             Some(format!("{} seats vote; more can once their nodes are running", view.voters))
         }
+        Action::SetVoters(_) | Action::RemoveSeat(_) if view.swap_is_open => {
+            Some("the change of voters is still open, so the cell needs the old ones too".into())
+        }
         _ => None,
     }
 }
@@ -89,7 +113,41 @@ fn seats_that(view: &CellView, wanted: impl Fn(&SeatView) -> bool) -> Vec<SeatId
 #[cfg(test)]
 mod tests {
     use super::*;
+    use tallyguard_protocol::ids::{Hash, MemberId};
     use tallyguard_protocol::testbed::Testbed;
+
+    fn view_of(voters: u8) -> CellView {
+        let keys = Testbed::new(1);
+        let seat = |id| SeatView {
+            seat: keys.seat(id),
+            retired: false,
+            state: SeatState::Voter,
+            member: None,
+            security_version: None,
+            signer_serial: None,
+        };
+        CellView { voters, seats: (0..voters.into()).map(seat).collect(), ..<_>::default() }
+    }
+
+    #[test]
+    fn a_change_of_voters_is_not_done_while_the_old_ones_are_needed() {
+        for swap_is_open in [true, false] {
+            let view = CellView { swap_is_open, ..view_of(3) };
+            let review = Review { nonce: Hash::random(), leader: MemberId([1; 8]), index: 1, view };
+            for action in [Action::SetVoters(3), Action::RemoveSeat(4)] {
+                assert_eq!(pending_effect(&action, &review).is_some(), swap_is_open);
+            }
+        }
+    }
+
+    #[test]
+    fn an_old_leader_is_sent_no_revocation_that_leaves_it_depending_on_a_permitted_voter() {
+        for (voters, seat, waits) in [(3, 1, true), (3, 0, false), (3, 9, false), (5, 1, false)] {
+            let view = CellView { permit: Some(0), level: 3, ..view_of(voters) };
+            let action = Action::RevokeMachine(MachineTag::new(Testbed::new(1).seat(seat).machine));
+            assert_eq!(reason_to_wait(&action, &view).is_some(), waits, "{voters} {seat}");
+        }
+    }
 
     #[test]
     fn only_a_majority_of_the_voters_keeps_a_floor_from_rising() {

@@ -9,6 +9,7 @@ use crate::{MeshDir, deciding, floor_records, invalid, keys, latest, moves, pend
 use anyhow::{Context, Result, anyhow};
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
+use tallyguard_protocol::limits::OrderKind;
 use tallyguard_protocol::order::{Action, MovingVolume, Order, OrderRefused, SignedOrder};
 use tallyguard_serve::logging::say;
 
@@ -26,7 +27,7 @@ pub fn give(
     timeout: Duration,
 ) -> Result<Vec<Order>> {
     drafts.iter().try_for_each(|(_, action)| keys::check_may_order(signer, action))?;
-    let mut accepted = Vec::new();
+    let (mut accepted, count) = (Vec::new(), drafts.len());
     let give_all = || {
         let mut resends = Vec::new();
         for (cell, action) in drafts {
@@ -45,11 +46,36 @@ pub fn give(
         resends.into_iter().try_for_each(|(mut leader, action)| await_effect(&mut leader, &action))
     };
     let outcome = give_all();
-    volumes::record(mesh, accepted.iter().map(|order| &order.action))?;
-    outcome?;
+    let outcome = volumes::record(mesh, accepted.iter().map(|order| &order.action)).and(outcome);
     // After the register has been written, since this may correct it.
-    accepted.iter().try_for_each(|order| moves::check_arrived(mesh, &order.action, timeout))?;
-    Ok(accepted)
+    let check = |order: &Order| moves::check_arrived(mesh, &order.action, timeout);
+    match outcome.and_then(|()| accepted.iter().try_for_each(check)) {
+        Ok(()) => Ok(accepted),
+        Err(error) if accepted.is_empty() => Err(error),
+        Err(error) => Err(error.context(describe_accepted(&accepted, count))),
+    }
+}
+
+/// The error of a later step speaks only of that step, and may say that nothing was done.
+fn describe_accepted(accepted: &[Order], count: usize) -> String {
+    let line = |Order { cell, sequence, action }: &Order| {
+        let volumes = match action {
+            Action::DestroyNamed(volumes) | Action::SetProgram { volumes, .. } => volumes,
+            _ => action.as_move().map_or(&[][..], |(volumes, _)| volumes),
+        };
+        let kind = OrderKind::name(OrderKind::of(action));
+        let names = Vec::from_iter(volumes.iter().map(|volume| &volume.name));
+        let names = if names.is_empty() { String::new() } else { format!(", for {names:?}") };
+        // Seats and moves take their time.
+        let is_whole = matches!(action, Action::DestroyNamed(_) | Action::SetProgram { .. });
+        let verb = if is_whole { "carried out" } else { "accepted" };
+        format!("\n  cell {cell:.16} has {verb} order {sequence} ({kind}){names}")
+    };
+    let lines = String::from_iter(accepted.iter().map(line));
+    format!(
+        "{} of this command's {count} orders WERE ACCEPTED, and stand:{lines}\nafter that",
+        accepted.len()
+    )
 }
 
 /// Gives a cell an order that was signed elsewhere, and waits for its effect.

@@ -8,10 +8,13 @@ use crate::waiting::{in_parallel, retry};
 use crate::{MeshDir, directory, floor_records, latest, unavailable};
 use anyhow::Result;
 use serde::Serialize;
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::cell::Seat;
-use tallyguard_protocol::founding::{DraftError, LogPosition, LogSummary, VerifiedCharter};
+use tallyguard_protocol::founding::{
+    DraftError, LogPosition, LogSummary, PlanDetail, VerifiedCharter,
+};
 use tallyguard_protocol::ids::{Hash, SeatId};
 use tallyguard_succession::{CellDirectory, DirectoryChange, PlanOptions, Proposal, SeatOffer};
 
@@ -22,6 +25,8 @@ pub struct Survey {
     pub absent: Vec<String>,
     pub warnings: Vec<String>,
     pub plan: Result<Proposal, DraftError>,
+    /// What the plan's error leaves unsaid.
+    pub advice: Option<String>,
     /// The identity to recover instead, if the logs show one.
     pub opened: Option<VerifiedCharter>,
 }
@@ -79,6 +84,40 @@ pub fn draft(
         make_current(cell, opened)?;
     }
     Ok(survey)
+}
+
+/// Drafts again if the saved plan, which no node has had, lacks the logs of a seat that it leaves
+/// out and that now offers them. The result has all the old seats' logs, so no host can keep the
+/// holders signing anew.
+pub fn redraft_with_more_logs(
+    mesh: &MeshDir,
+    cell: &Cell,
+    accept_damage: bool,
+    timeout: Duration,
+) -> Result<Option<Survey>> {
+    let (directory, old) = (directory::read(cell)?, cell.verified_charter()?);
+    let Some(saved) = &directory.proposal else { return Ok(None) };
+    let detail = saved.charter.body.recovery.as_ref().and_then(|plan| plan.detail.as_ref());
+    let is_unsent = directory.sent.iter().all(|sent| sent.id() != saved.charter.id());
+    let Some(PlanDetail { operator, .. }) = detail.filter(|_| is_unsent) else { return Ok(None) };
+    let machines = |plan: &Proposal| {
+        BTreeSet::from_iter(plan.offers.iter().map(|offer| offer.token.unverified().machine))
+    };
+    let (read, without) = (machines(saved), Vec::from_iter(operator.without.iter().copied()));
+    let unread = operator.seats.iter().filter(|seat| !read.contains(&seat.machine));
+    let offers_logs = |seat| offer_of(cell, &old, seat).is_ok_and(|it| !it.offer().logs.is_empty());
+    if !in_parallel(unread, offers_logs).contains(&true) {
+        return Ok(None);
+    }
+    let options = options(mesh, cell, &without, saved.charter.has_waiver())?;
+    let survey = survey(cell, &directory, &old, &PlanOptions { accept_damage, ..options }, timeout);
+    match &survey.plan {
+        Ok(plan) if machines(plan).is_superset(&read) && machines(plan) != read => {
+            plan.replace(&cell.proposal_path()).map(|()| Some(survey))
+        }
+        Err(DraftError::LaterLogLeftOut(_)) => Ok(Some(survey)),
+        _ => Ok(None),
+    }
 }
 
 pub fn options(
@@ -141,7 +180,19 @@ pub fn survey(
         offer.offer().logs.iter().map(found)
     });
     let warnings = drafted.later.iter().map(warning).collect();
-    Survey { logs: logs.collect(), absent, warnings, plan: drafted.plan, opened: drafted.opened }
+    let (plan, opened) = (drafted.plan, drafted.opened);
+    let advice = drafted.doubted.map(advise_on_a_doubted_revocation);
+    Survey { logs: logs.collect(), absent, warnings, plan, advice, opened }
+}
+
+/// Only the operator knows if the order was meant: whatever says that it is void, a thief can forge.
+fn advise_on_a_doubted_revocation(seat: SeatId) -> String {
+    format!(
+        "No log knows that revocation to be committed, and this directory does not have it. Bring \
+         in another seat's log, which may show that it is void. Failing that, and only if you \
+         withdrew it and still trust the machine of seat {seat}, copy that seat's files into \
+         another's data directory, start that node again, and plan as before."
+    )
 }
 
 fn offer_of(cell: &Cell, old: &VerifiedCharter, seat: &Seat) -> Result<SeatOffer, String> {

@@ -64,8 +64,8 @@ pub fn carry_out(
 
 /// Fails if a cell may not have had the order. A cell with no charter here is taken for
 /// unfounded only if most of its nodes attest that they wait to found it.
-pub fn check_no_cell_was_missed(mesh: &MeshDir) -> Result<()> {
-    gaps::check_lacks_no_cell(mesh)?;
+pub fn check_no_cell_was_missed(mesh: &MeshDir, timeout: Duration) -> Result<()> {
+    gaps::every_cell(mesh, None, timeout)?;
     let unfounded = mesh.cells().into_iter().filter(|cell| !cell.is_founded());
     let doubtful = unfounded.filter(|cell| !founding::is_awaited(cell));
     match doubtful.map(|cell| cell.name.to_string()).collect::<Vec<_>>() {

@@ -54,13 +54,13 @@ pub fn locate(mesh: &MeshDir, name: &str, timeout: Duration) -> Result<Located> 
 
 /// For a volume that the register lacks. None if no cell has it.
 pub fn locate_by_id(mesh: &MeshDir, id: VolumeId, timeout: Duration) -> Result<Option<Located>> {
-    for cell in gaps::every_cell(mesh, None)? {
+    for cell in mesh.founded_cells(None)? {
         let found = follow(mesh, id, cell.rules()?.lineage(), timeout)?;
         if !found.is_unheard_of() {
             return found.unless_in_transit(&id.to_string()).map(Some);
         }
     }
-    Ok(None)
+    gaps::every_cell(mesh, None, timeout).map(|_| None)
 }
 
 impl Located {

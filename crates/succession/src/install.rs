@@ -31,7 +31,8 @@ pub trait Workstation {
     /// Hands the proposal to the nodes that offered, and waits for a review by its identity.
     fn open(&mut self, proposal: &Proposal) -> Result<FromCell<Review>, Self::Error>;
 
-    /// Orders the identity to raise each floor that is below `floors`. Returns all that it then has.
+    /// Orders the identity to raise each floor that is below `floors`. One that has been activated
+    /// gets no order. Returns floors that it has, for the directory to keep.
     fn raise_floors(
         &mut self,
         charter: &Charter,

@@ -44,6 +44,8 @@ pub struct Drafted {
     /// Later identities that have files on a seat's disk, and that may have served.
     pub later: Vec<(SeatId, LaterIdentity)>,
     pub plan: Result<Proposal, DraftError>,
+    /// The seat whose revocation stops the plan, if only the uncommitted end of a log has that.
+    pub doubted: Option<SeatId>,
     /// A successor from this directory that a majority of its founders have logs of. It stops a
     /// plan with a waiver, so it is the identity to recover, though no file shows that it opened.
     pub opened: Option<VerifiedCharter>,
@@ -108,7 +110,14 @@ impl CellDirectory {
                 && self.check_is_latest(sent).is_ok()
                 && most_founders(sent, &used, true)
         };
+        let is_doubted = |it: &&SeatOffer| {
+            matches!(plan, Err(DraftError::Revoked(seat)) if seat == it.seat)
+                && offers
+                    .iter()
+                    .all(|any| !any.reported().report.floors.revoked.contains(&it.machine()))
+        };
         Drafted {
+            doubted: used.iter().copied().find(is_doubted).map(|it| it.seat),
             opened: self.sent.iter().filter(has_opened).max_by_key(|it| it.generation()).cloned(),
             set_aside,
             later: used.iter().chain(&named).filter_map(later).collect(),

@@ -4,7 +4,7 @@ use tallyguard_protocol::founding::{
     DraftError, LaterIdentity, LogDetail, LogEnd, LogPosition, LogReport, LogSummary, Offer,
     VerifiedCharter, draft_genesis,
 };
-use tallyguard_protocol::ids::{Hash, SeatId};
+use tallyguard_protocol::ids::{Hash, MachineTag, SeatId};
 use tallyguard_protocol::keys::SigningKey;
 use tallyguard_protocol::status::{CellView, SeatState, SeatView};
 use tallyguard_protocol::testbed::Testbed;
@@ -27,9 +27,12 @@ struct Disk {
     committed: (u64, u64),
     is_damaged: bool,
     later: Option<LaterIdentity>,
+    /// Its uncommitted end revokes this seat's machine.
+    revokes: Option<SeatId>,
 }
 
-const PLAIN: Disk = Disk { last: (5, 110), committed: (5, 100), is_damaged: false, later: None };
+const PLAIN: Disk =
+    Disk { last: (5, 110), committed: (5, 100), is_damaged: false, later: None, revokes: None };
 
 impl Ruin {
     fn new() -> Self {
@@ -63,7 +66,9 @@ impl Ruin {
             detail: Some(LogDetail::default()),
         };
         let (committed_term, is_damaged) = (disk.committed.0, disk.is_damaged);
-        let end = LogEnd { committed_term, is_damaged, ..LogEnd::default() };
+        let mut end = LogEnd { committed_term, is_damaged, ..LogEnd::default() };
+        let tag = |seat| MachineTag::new(body.rules.seats[usize::from(seat)].machine);
+        end.tail_floors.revoked.extend(disk.revokes.map(tag));
         let node: Credentials =
             self.bed.launch(seat.into(), Testbed::node_manifest(body.rules.origin()));
         let offer = node.sign(Offer {
@@ -158,4 +163,24 @@ fn below_level_3_every_founder_that_offered_must_have_the_state() {
     assert!(with_all.awaited_founders(&view(3)).is_empty());
     let with_a_vacancy = ruin.plan(&[PLAIN; 2], without_the_last()).unwrap();
     assert!(with_a_vacancy.awaited_founders(&view(2)).is_empty());
+}
+
+/// A deposed leader's, with the revocation of seat 1, and one that went on in a later term.
+const DEPOSED: Disk = Disk { revokes: Some(1), ..PLAIN };
+const WENT_ON: Disk = Disk { last: (6, 120), committed: (6, 120), ..PLAIN };
+
+#[test]
+fn a_machines_own_log_does_not_void_its_revocation_but_the_doubt_is_named() {
+    let ruin = Ruin::new();
+    let options = PlanOptions { seats: ruin.old.body.rules.seats.clone(), ..without_the_last() };
+    let offers = [ruin.offer(0, DEPOSED), ruin.offer(1, WENT_ON)];
+    let drafted = ruin.directory.plan(&ruin.old, &options, &offers);
+    assert_eq!((drafted.plan.err(), drafted.doubted), (Some(DraftError::Revoked(1)), Some(1)));
+    ruin.plan(&[DEPOSED, WENT_ON, WENT_ON], PlanOptions::default()).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "Revoked(1)")]
+fn known_issue_a_void_revocation_stops_a_plan_if_its_machine_is_the_only_witness() {
+    Ruin::new().plan(&[DEPOSED, WENT_ON], without_the_last()).unwrap();
 }

@@ -1,5 +1,6 @@
 use crate::args::{CellArg, Confirm, TimeoutArg};
 use crate::output::OutputMode;
+use anyhow::Context;
 use serde_json::json;
 use std::path::PathBuf;
 use tallyguard_ops::document::{Document, ensure_absent};
@@ -141,7 +142,8 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         Verb::Enrol { holder, cell, timeout } => {
             let (mesh, holder) = (cell.mesh.open()?, holder.open()?);
             let (mut lines, mut started) = (Vec::new(), Vec::new());
-            for cell in gaps::every_cell(&mesh, cell.flag.as_deref())? {
+            let cells = gaps::every_cell(&mesh, cell.flag.as_deref(), timeout.timeout);
+            for cell in cells.context("a record starts only from a cell that serves and is known here, so none was started")? {
                 let charter = holder.start_record(&cell, timeout.timeout)?;
                 let (id, generation) = (charter.id(), charter.generation());
                 lines.push(format!("The record of cell {} now starts from {id}.", cell.name));

@@ -2,7 +2,8 @@
 //!
 //! The leader calls the roll first, since what it last heard may count a voter that has just stopped.
 //! A revocation is never refused for what the leader fails to hear, which its host controls. It waits
-//! until the other voters have shown that they can do without that machine.
+//! until the other voters have shown that they can do without that machine. A voter that has the
+//! permit may stop at any moment, so it does not count.
 
 use super::Member;
 use crate::admin_proposals::PendingReply;
@@ -93,7 +94,12 @@ impl<T> Member<T> {
                 }
                 StopRuling::Propose { .. } | StopRuling::Wait => self.voter_stops.push(stop),
                 StopRuling::WaitWithoutCaller(seat) => {
-                    let why = OrderRefused::NeedsVoter(seat).to_string();
+                    let mut why = OrderRefused::NeedsVoter(seat).to_string();
+                    let membership = &self.state().membership;
+                    let permit = membership.permit.map(|it| membership.members[&it].seat);
+                    if let Some(permit) = permit.filter(|&permit| permit != seat) {
+                        why += &format!(" ({})", OrderRefused::PermitOpen(permit));
+                    }
                     reply(stop.ticket.take(), AdminReply::Refused(why));
                     let (signed, next) = (&stop.vetted.signed, self.state().next_order());
                     let is_same = |other: &VoterStop| {
@@ -137,7 +143,10 @@ impl<T> Member<T> {
             its != machine && !state.floors.revoked.contains(&its)
         };
         let can_serve = |voter| {
-            stays(voter) && has_answered(voter) && failure_detector.last_said_it_syncs(voter)
+            stays(voter)
+                && membership.permit != Some(voter)
+                && has_answered(voter)
+                && failure_detector.last_said_it_syncs(voter)
         };
         let healthy = membership.has_linked_majority(can_serve, is_cut);
         // Otherwise the state decides, whatever the leader has heard.

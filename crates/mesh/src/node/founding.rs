@@ -10,6 +10,10 @@ use tallyguard_protocol::ids::MemberId;
 use tallyguard_protocol::signed::Signed;
 use tallyguard_protocol::token::EnclaveSigned;
 
+/// An offer does not say what its node reads, so a new cell starts where release 0.3 starts one, and
+/// rises once every member has said that it reads more.
+const FIRST_LEVEL: u8 = 3;
+
 impl<T> Node<T> {
     pub(super) fn as_founder(
         &mut self,
@@ -101,7 +105,7 @@ impl<T> Node<T> {
             let (secret, mut state) = bootstrap_node.first_state();
             // A recovered cell keeps its level, since its founders may be halfway through an upgrade.
             if stranger.charter.body.recovery.is_none() {
-                state.raise_level(self.failure_detector.level);
+                state.raise_level(self.failure_detector.level.min(FIRST_LEVEL));
             }
             self.enter(secret, FIRST_INDEX, Some(state));
         }

@@ -112,3 +112,12 @@ fn an_identity_that_was_never_activated_can_be_recovered_in_turn() {
     }
     assert_eq!(cell.record(caller, Command::Head).digest, record.digest);
 }
+
+#[test]
+fn a_cell_that_two_releases_found_opens_with_every_founder() {
+    for levels in [[4, 3, 3], [3, 4, 3], [3, 3, 4], [4, 4, 3], [4, 3, 4], [3, 4, 4], [4, 4, 4]] {
+        let cell = Cell::found_mixed(&levels, Default::default(), 3);
+        let lowest = levels.into_iter().min().unwrap();
+        assert_eq!((cell.view().level, cell.view().healthy), (lowest, true), "{levels:?}");
+    }
+}

@@ -99,3 +99,20 @@ fn a_leader_cannot_have_its_own_revocation_refused_in_a_healthy_cell() {
         assert_eq!(cell.node(followers[0]).node.status().view.unwrap().revoked_machines.len(), 1);
     }
 }
+
+#[test]
+fn a_revocation_waits_until_the_cell_no_longer_depends_on_a_permitted_voter() {
+    for voters in [3, 5] {
+        let mut cell = Cell::found(voters, 0);
+        let followers = cell.followers();
+        let seat = cell.node(followers[0]).seat;
+        assert_eq!(outcome(&mut cell, Action::Permit(seat)), Some(Ok(())));
+        let revocation = revoke(&mut cell, followers[1]);
+        assert_eq!(outcome(&mut cell, revocation), (voters == 5).then_some(Ok(())));
+        cell.kill(followers[0]);
+        cell.join(seat, 1);
+        cell.run(3000);
+        assert_eq!((cell.view().permit, cell.view().revoked_machines.len()), (None, 1));
+        cell.written_volume("a");
+    }
+}

@@ -44,7 +44,7 @@ impl Statuses {
         self.seats_that(|node| node.view.is_none())
     }
 
-    pub(super) fn linked_to_a_majority(&self) -> Vec<SeatId> {
+    pub fn linked_to_a_majority(&self) -> Vec<SeatId> {
         use Condition::{AwaitingActivation, DisksStalled, Open};
         self.seats_that(|node| {
             node.view.is_some()

@@ -161,7 +161,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
                 let done = revocation::carry_out(&signer, machine, &cells, timeout)?;
                 if only.is_none() {
                     let names = Vec::from_iter(cells.iter().map(|cell| &*cell.name));
-                    revocation::check_no_cell_was_missed(&mesh).with_context(|| {
+                    revocation::check_no_cell_was_missed(&mesh, timeout).with_context(|| {
                         format!(
                             "the cells {names:?} have revoked it, but another MAY STILL SERVE it"
                         )

@@ -7,6 +7,7 @@ use crate::output::OutputMode;
 use anyhow::Result;
 use serde_json::json;
 use tallyguard_ops::cell::Cell;
+use tallyguard_ops::planning::{self, Survey};
 use tallyguard_ops::progress::{self, NextStep};
 use tallyguard_ops::recovery;
 use tallyguard_ops::{MeshDir, install, signing, unavailable};
@@ -15,7 +16,15 @@ use tallyguard_serve::logging;
 
 pub fn run(args: &Args, mesh: &MeshDir, cell: &Cell, output: OutputMode) -> Result<()> {
     let timeout = args.timeout.timeout;
-    match progress::next_step(cell, &args.plan.without, args.plan.waiver)? {
+    let step = progress::next_step(cell, &args.plan.without, args.plan.waiver)?;
+    if matches!(step, NextStep::SignPlan(_) | NextStep::Apply)
+        && let Some(survey) =
+            planning::redraft_with_more_logs(mesh, cell, args.plan.accept_damage, timeout)?
+    {
+        logging::say(format_args!("The saved plan lacks the logs of a seat that now offers them."));
+        return present(cell, &survey, output);
+    }
+    match step {
         NextStep::Nothing(id) => {
             let text = format!("cell {} serves as {id}, and needs no recovery", cell.name);
             Ok(output.print(&json!({"id": id}), text)?)
@@ -44,25 +53,28 @@ pub fn run(args: &Args, mesh: &MeshDir, cell: &Cell, output: OutputMode) -> Resu
             if plan::take_up_source(cell, &args.plan, false)? {
                 return run(args, mesh, cell, output);
             }
-            let survey = plan::draft(mesh, cell, &args.plan, false, timeout)?;
-            match &survey.plan {
-                Ok(plan) => {
-                    for absent in &survey.absent {
-                        logging::say(format_args!("no offer from {absent}"));
-                    }
-                    logging::say(format_args!("{}", signing::describe_proposal(plan)));
-                    ask_for_signatures(cell, &plan.charter, output)
-                }
-                Err(_) if survey.opened.is_some() => Err(ask_for_nodes(cell, &[])),
-                Err(DraftError::NoOffer(_)) => Err(ask_for_nodes(cell, &survey.absent)),
-                Err(_) => plan::print(cell, &survey, false, output),
-            }
+            present(cell, &plan::draft(mesh, cell, &args.plan, false, timeout)?, output)
         }
         NextStep::SignPlan(charter) => ask_for_signatures(cell, &charter, output),
         NextStep::Apply => {
             let installed = install::install(mesh, cell, &args.signer.path(mesh)?, timeout)?;
             print_installed(cell, &installed, output)
         }
+    }
+}
+
+fn present(cell: &Cell, survey: &Survey, output: OutputMode) -> Result<()> {
+    match &survey.plan {
+        Ok(plan) => {
+            for absent in &survey.absent {
+                logging::say(format_args!("no offer from {absent}"));
+            }
+            logging::say(format_args!("{}", signing::describe_proposal(plan)));
+            ask_for_signatures(cell, &plan.charter, output)
+        }
+        Err(_) if survey.opened.is_some() => Err(ask_for_nodes(cell, &[])),
+        Err(DraftError::NoOffer(_)) => Err(ask_for_nodes(cell, &survey.absent)),
+        Err(_) => plan::print(cell, survey, false, output),
     }
 }
 

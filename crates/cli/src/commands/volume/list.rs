@@ -44,7 +44,7 @@ pub fn run(
     timeout: Duration,
     output: OutputMode,
 ) -> anyhow::Result<()> {
-    let mut cells = gaps::every_cell(mesh, args.cell.as_deref())?;
+    let mut cells = gaps::every_cell(mesh, args.cell.as_deref(), timeout)?;
     if let Some((name, _)) = &args.after {
         let unknown =
             || Failure::usage(format!("the cursor is for cell {name}, which is not listed"));

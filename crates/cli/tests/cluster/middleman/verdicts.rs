@@ -184,3 +184,22 @@ fn a_key_cannot_have_its_retirement_refused_by_signing_that_order_itself() {
     assert_eq!(done["orders"][0]["sequence"], 2);
     assert_eq!(deliver(&mesh, &first), Err(OrderRefused::Sequence { next: 3 }));
 }
+
+#[test]
+fn a_repeat_of_an_old_order_that_gets_no_answer_leaves_the_register_alone() {
+    let mesh = three_nodes();
+    mesh.kv("ledger", &mesh.scratch("disk")).booted();
+    command(&mesh, "order set-program old --volume ledger --yes --sequence 1 --out old").ok();
+    command(&mesh, "order submit old").ok();
+    command(&mesh, "order set-program new --volume ledger --yes").ok();
+    let middleman = Middleman::intercepting(&mesh, |_, node, request| match request {
+        AdminRequest::Order(_) => None,
+        _ => ask(node, request, TIMEOUT).ok(),
+    });
+    let repeat = command(&mesh, "order submit old --timeout 2");
+    drop(middleman);
+    command(&mesh, "order cancel-permit").ok();
+    let entry = Register::read(&mesh.dir).unwrap().get("ledger").unwrap().unwrap();
+    assert_eq!(entry.program.as_deref(), Some("new"));
+    repeat.fails(3, "can no longer take effect");
+}

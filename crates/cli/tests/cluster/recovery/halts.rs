@@ -99,3 +99,11 @@ fn one_host_does_not_choose_the_form_of_a_halt_order() {
         assert_eq!(order.statement.unverified().challenges.len(), challenges);
     }
 }
+
+#[test]
+fn a_halt_of_every_voter_succeeds_though_the_spares_are_silent() {
+    let mesh = Local::start(|it| it.cells = vec![tallyguard_ops::local::CellPlan::new(3, 2)]);
+    mesh.sign_a_halt();
+    mesh.nodes()[3..].iter().for_each(|node| node.kill());
+    mesh.operator("recover halt halt.json").ok();
+}

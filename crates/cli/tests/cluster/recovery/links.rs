@@ -76,3 +76,25 @@ fn leaving_out_an_honest_seat_loses_no_write_that_it_shares_with_a_liar() {
     mesh.sign_and_apply();
     assert_kept(&mesh, &written);
 }
+
+#[test]
+fn the_guide_plans_again_once_a_seat_that_was_left_out_offers_its_logs() {
+    let mesh = three_nodes();
+    let load = load(&mesh);
+    let written = mesh.cut_power_under(load);
+    mesh.read_logs_on(0..2);
+    mesh.plan_without(&[2]).ok();
+    mesh.sign_plan(1).ok();
+    let guide = || {
+        let step = mesh.operator("recover --without 2 --json");
+        assert_eq!(step.code, Some(6), "{}", step.stderr);
+        (step.json()["signatures"].as_u64().unwrap(), step.stderr.contains("its logs are used"))
+    };
+    assert_eq!(guide(), (1, false));
+    mesh.read_logs_on([2]);
+    assert_eq!(guide(), (0, true));
+    mesh.sign_plan(1).ok();
+    assert_eq!(guide(), (1, false));
+    mesh.sign_and_apply();
+    assert_kept(&mesh, &written);
+}

@@ -2,7 +2,10 @@
 
 use super::abandoned::{OTHER, two_cells};
 use super::three_nodes;
-use crate::support::{BINARY, Local, Program, Signal, delay_syncs, run, signal, tallyguard};
+use crate::middleman::Middleman;
+use crate::support::{
+    BINARY, Local, Program, Signal, TIMEOUT, delay_syncs, run, signal, tallyguard,
+};
 use std::time::Duration;
 use tallyguard_adversary::disk::Snapshot;
 use tallyguard_adversary::test_node;
@@ -10,7 +13,7 @@ use tallyguard_control::admin_client::ask;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::local::CellPlan;
 use tallyguard_protocol::admin::AdminRequest;
-use tallyguard_protocol::order::SignedOrder;
+use tallyguard_protocol::order::{Action, Order, SignedOrder};
 
 const SYNC_MS: u64 = 200;
 
@@ -205,4 +208,61 @@ fn an_order_gets_its_receipt_though_the_whole_cell_is_paused_past_every_timeout(
             std::thread::sleep(Duration::from_millis(SYNC_MS / 2));
         }
     });
+}
+
+#[test]
+fn a_command_that_fails_halfway_says_which_volumes_it_has_destroyed() {
+    let mesh = two_cells();
+    mesh.sign_volume(&["--new", "--cell=main", "--volume=w"]);
+    mesh.operator(&format!("order move --volume w --to {OTHER}")).ok();
+    let mut said = String::new();
+    // The cells are asked in the order of their lineages, so each in turn is out of reach.
+    for (silent, destroyed) in [(0..3, "w"), (3..6, "v")] {
+        let _middleman = Middleman::intercepting(&mesh, move |seat, node, request| {
+            ask((!silent.contains(&seat)).then_some(node)?, request, TIMEOUT).ok()
+        });
+        let failed = mesh.operator("order retire --volume v --volume w --yes --timeout 3");
+        let failed = failed.fails(3, "cell");
+        if failed.stderr.contains(&format!("for [{destroyed:?}]")) {
+            said += &failed.stderr;
+        }
+    }
+    assert!(said.contains("1 of this command's 2 orders WERE ACCEPTED"), "{said}");
+}
+
+#[test]
+fn an_install_on_a_serving_cell_carries_out_no_withdrawn_revocation() {
+    let mesh = three_nodes();
+    mesh.kv("v", &mesh.scratch("v")).booted().put("key", "value");
+    let middleman = Middleman::intercepting(&mesh, |_, _, _| None);
+    mesh.operator("order revoke-machine host --yes --timeout 0.1").fails(3, "only pending");
+    drop(middleman);
+    mesh.operator("order withdraw").ok();
+    for _with_and_without_the_receipt in 0..2 {
+        let said = mesh.operator("cell install").ok().stderr;
+        assert_eq!(mesh.kv("v", &mesh.scratch("v")).booted().get("key").unwrap(), "value");
+        assert!(said.contains("still pending"), "{said}");
+        std::fs::remove_dir_all(mesh.cell().dir.join("receipts")).unwrap();
+    }
+}
+
+#[test]
+fn a_slow_cell_still_shows_that_the_directory_lacks_another() {
+    let mesh = three_nodes();
+    // A cell's record of another is a floor of 0 with this name.
+    let cell = mesh.cell().charter().unwrap().id();
+    let program = format!("tallyguard cell {}", "07".repeat(32));
+    let order = Order { cell, sequence: 1, action: Action::ProgramFloor { program, version: 0 } };
+    mesh.local.keys().signer.sign(order).create(&mesh.scratch("record")).unwrap();
+    mesh.operator("order submit record").ok();
+    let _middleman = Middleman::new(&mesh, |_, request, reply| {
+        if matches!(request, AdminRequest::Review { .. }) {
+            std::thread::sleep(Duration::from_millis(1200));
+        }
+        reply
+    });
+    mesh.try_sign_volume(&["--new"]).fails(2, "knows of a cell");
+    for command in ["order revoke-machine host --yes", "volume list", "events"] {
+        mesh.operator(command).fails(2, "knows of a cell");
+    }
 }
