@@ -94,6 +94,19 @@ impl Halted {
         self.seats.iter().filter(|(_, halting)| test(halting)).map(|&(seat, _)| seat).collect()
     }
 
+    pub(super) fn has_refusals(&self) -> bool {
+        !self.those(|it| matches!(it, Halting::Refused(_))).is_empty()
+    }
+
+    /// Adds the seats that a repeat of the order has halted. Silence does not end a refusal.
+    pub(super) fn update(&mut self, repeat: Self) {
+        for ((_, known), (_, latest)) in self.seats.iter_mut().zip(repeat.seats) {
+            if matches!(latest, Halting::Done | Halting::InMemory(_)) {
+                *known = latest;
+            }
+        }
+    }
+
     /// Takes the word of none of these seats.
     pub fn disregard(&mut self, named: &[SeatId]) {
         for (_, halting) in self.seats.iter_mut().filter(|(seat, _)| named.contains(seat)) {

@@ -11,6 +11,7 @@ use crate::document::Document;
 use crate::hearsay::Hearsay;
 use crate::keys::ForRoots;
 use crate::leader::Leader;
+use crate::waiting::retry;
 use crate::{directory, invalid, keys, latest, unavailable};
 use anyhow::Result;
 use std::time::Duration;
@@ -27,6 +28,8 @@ use tallyguard_protocol::wire::Malformed;
 /// How long a cell is given to show that it still has a majority. In that time its survivors also
 /// give up their links to peers that are frozen or unplugged.
 const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
+/// How long a halt by the signing key is given again to nodes that refuse it.
+const DOUBTS_PASS: Duration = Duration::from_secs(5);
 
 impl Document for ForRoots<RootHalt> {
     const FORMAT: &'static str = "halt order";
@@ -98,7 +101,9 @@ pub fn halt_survivors(cell: &Cell, signer: &Signer, timeout: Duration) -> Result
     let charter = recoverable(cell)?;
     latest::check(cell)?;
     // A node that is merely cut off from a serving cell would obey.
-    if Leader::of(cell.clone(), timeout.min(SIGN_OF_LIFE))?.review().is_ok() {
+    let serves =
+        || Leader::of(cell.clone(), timeout.min(SIGN_OF_LIFE)).map(|mut it| it.review().is_ok());
+    if serves()? {
         return Err(invalid!(
             "cell {} has its majority, so only the roots can halt it; see `recover draft-halt`",
             cell.name
@@ -106,11 +111,25 @@ pub fn halt_survivors(cell: &Cell, signer: &Signer, timeout: Duration) -> Result
     }
     let before = Statuses::ask(cell);
     before.check_majority_is_lost(cell)?;
-    let replies = cell.ask_all(&AdminRequest::HaltChallenge, timeout);
-    let challenges = replies.iter().filter_map(|(_, reply)| challenge_in(reply)).collect();
-    let order = signer.sign(SurvivorHalt { halt: Halt { cell: charter.id() }, challenges });
-    let replies = cell.ask_all(&AdminRequest::HaltIfClosed(Box::new(order)), timeout);
-    Ok(Halted::new(&charter, &before, None, replies))
+    let give = || {
+        let replies = cell.ask_all(&AdminRequest::HaltChallenge, timeout);
+        let challenges = replies.iter().filter_map(|(_, reply)| challenge_in(reply)).collect();
+        let order = signer.sign(SurvivorHalt { halt: Halt { cell: charter.id() }, challenges });
+        let replies = cell.ask_all(&AdminRequest::HaltIfClosed(Box::new(order)), timeout);
+        Halted::new(&charter, &before, None, replies)
+    };
+    let mut halted = give();
+    // A node drops its challenge whenever it doubts its outage, as when a restarted peer links to it.
+    let _ = retry(timeout.min(DOUBTS_PASS), || {
+        if halted.has_refusals() && !serves()? {
+            halted.update(give());
+        }
+        match halted.has_refusals() {
+            true => Err(unavailable!("some still run")),
+            false => Ok(()),
+        }
+    });
+    Ok(halted)
 }
 
 /// The cell's charter, unless its rules forbid recovery or another identity has replaced it.

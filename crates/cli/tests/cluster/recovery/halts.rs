@@ -107,3 +107,21 @@ fn a_halt_of_every_voter_succeeds_though_the_spares_are_silent() {
     mesh.nodes()[3..].iter().for_each(|node| node.kill());
     mesh.operator("recover halt halt.json").ok();
 }
+
+#[test]
+fn a_survivor_that_doubts_its_outage_for_a_moment_is_halted_by_the_same_command() {
+    let mesh = three_nodes();
+    mesh.healthy();
+    mesh.nodes()[..2].iter().for_each(|node| node.kill());
+    let has_doubted = std::sync::atomic::AtomicBool::new(false);
+    let _middleman = Middleman::new(&mesh, move |_, request, reply| match request {
+        AdminRequest::HaltChallenge
+            if !has_doubted.swap(true, std::sync::atomic::Ordering::SeqCst) =>
+        {
+            AdminReply::Refused("the node has not lost its majority".into())
+        }
+        _ => reply,
+    });
+    let said = mesh.operator("recover halt").stdout;
+    assert!(said.contains("seat 2 says that it has halted"), "{said}");
+}
