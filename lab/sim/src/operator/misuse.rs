@@ -13,6 +13,8 @@ use tallyguard_protocol::signed::Signed;
 
 const OVER_A_DAY: Duration = Duration::from_secs(26 * 60 * 60);
 const UNTIL_PEERS_ARE_SILENT: Duration = ms(400);
+/// A node asks its peers again before it obeys, and one that woke would answer.
+const UNTIL_A_ROLL_CALL_ENDS: Duration = ms(600);
 
 impl World {
     pub(super) fn misuse_papers(&mut self, cell: usize) -> Checked {
@@ -60,6 +62,7 @@ impl World {
         self.run_for(UNTIL_PEERS_ARE_SILENT)?;
         if self.is_linked_to_all(id, nodes) {
             self.try_to_halt(id, nodes)?;
+            self.run_for(UNTIL_A_ROLL_CALL_ENDS)?;
         }
         peers.into_iter().for_each(|peer| self.resume_node(peer));
         Ok(())
