@@ -5,19 +5,33 @@ use crate::harness::Cell;
 use crate::moves::{abroad, deliver, migration, move_to, offer};
 use crate::programs::{ask, claim, launch_of, named};
 use crate::quorum::write_to;
+use tallyguard_mesh::Retention;
 use tallyguard_protocol::frame::{Answer, Caller};
 use tallyguard_protocol::order::Action;
 use tallyguard_protocol::record::{Command, Record, Sender};
 use tallyguard_protocol::wire::NODE_LOG;
 
-/// Whether the honest voters write a checkpoint before the recovery reads their logs.
-const CHECKPOINTS: [bool; 2] = [false, true];
+/// What becomes of the honest voters' logs before the recovery reads them.
+#[derive(Clone, Copy)]
+enum Checkpoints {
+    Never,
+    Rewrite,
+    Compaction,
+}
+
+const CHECKPOINTS: [Checkpoints; 3] =
+    [Checkpoints::Never, Checkpoints::Rewrite, Checkpoints::Compaction];
+
+/// Its voters compact their logs after every write.
+fn compacting_cell() -> Cell {
+    Cell::found_with(Retention { on_disk: 0, ..Retention::default() }, 5)
+}
 
 /// Of five voters, two hear no entry while `begin` gives the volume an owner, and then help to ack
 /// that owner's write. The other three wind their disks back. Returns the recovered head.
 fn recover_without(
     cell: &mut Cell,
-    checkpoints: bool,
+    checkpoints: Checkpoints,
     begin: impl FnOnce(&mut Cell) -> (Caller, Record),
 ) -> Record {
     cell.run(200);
@@ -29,10 +43,19 @@ fn recover_without(
     let written = write_to(cell, &[hostile[0], honest[0], honest[1]], owner, record);
 
     for member in honest {
-        if checkpoints {
-            cell.node(member).node.rewrite_log();
-            cell.run(1);
-            assert!(cell.disk_of(member).last().unwrap().is_checkpoint());
+        match checkpoints {
+            Checkpoints::Never => {}
+            Checkpoints::Rewrite => {
+                cell.node(member).node.rewrite_log();
+                cell.run(1);
+                assert!(cell.disk_of(member).last().unwrap().is_checkpoint());
+            }
+            Checkpoints::Compaction => {
+                let node = cell.node(member);
+                let checkpoint = node.checkpoint.take().unwrap();
+                let log = node.record_files.iter().cloned().chain([checkpoint]).collect();
+                *cell.disk_of(member) = log;
+            }
         }
         *cell.disk_of(member) = NODE_LOG.decode(&NODE_LOG.encode(cell.disk_of(member))).unwrap();
     }
@@ -54,7 +77,7 @@ fn claims(cell: &mut Cell, caller: Caller, head: Record) -> bool {
 #[test]
 fn an_upgrades_write_is_kept_from_the_version_before_it() {
     for checkpoints in CHECKPOINTS {
-        let mut cell = Cell::found(5, 0);
+        let mut cell = compacting_cell();
         let (_, record) = cell.written_volume("v");
         let [upgraded, older, same] = [3, 2, 3].map(|it| at_version(cell.caller("v"), it));
         let head = recover_without(&mut cell, checkpoints, |cell| {
@@ -67,7 +90,7 @@ fn an_upgrades_write_is_kept_from_the_version_before_it() {
 #[test]
 fn a_new_volumes_write_is_kept_from_other_programs() {
     for checkpoints in CHECKPOINTS {
-        let mut cell = Cell::found(5, 0);
+        let mut cell = compacting_cell();
         let (first, next, other) = (cell.caller("v"), cell.caller("v"), launch_of(&cell, "b", "v"));
         let head = recover_without(&mut cell, checkpoints, |cell| {
             (first, cell.record(first, claim(Record::UNBORN)))
@@ -82,7 +105,7 @@ fn a_write_by_a_volumes_new_program_is_kept_from_its_old_one() {
     let mut cell = Cell::found(5, 0);
     let (_, record) = cell.written_volume("v");
     let [first, next, old] = ["new", "new", "test"].map(|it| launch_of(&cell, it, "v"));
-    let head = recover_without(&mut cell, false, |cell| {
+    let head = recover_without(&mut cell, Checkpoints::Never, |cell| {
         let volumes = named(cell, &["v"]);
         cell.order(Action::SetProgram { volumes, program: "new".into() }).unwrap();
         (first, cell.record(first, claim(record)))
@@ -99,7 +122,7 @@ fn an_imported_volume_keeps_its_guards_and_its_generation_and_can_move_on() {
     let record = source.record(first, claim(Record::UNBORN));
     source.order(move_to(cell.charter(), named(&source, &["v"]))).unwrap();
     let request = migration(&mut source).1;
-    let head = recover_without(&mut cell, false, |cell| {
+    let head = recover_without(&mut cell, Checkpoints::Never, |cell| {
         offer(cell, request).unwrap();
         (abroad(first), Record { moves: 1, ..record })
     });

@@ -3,7 +3,7 @@
 use crate::harness::Cell;
 use crate::moves::{deliver, move_to, two_cells};
 use crate::programs::{ask, claim, named};
-use crate::quorum::{live, next_write};
+use crate::quorum::{live, next_write, write_to};
 use std::time::Duration;
 use tallyguard_mesh::{APPEND_WINDOW, Retention, SNAPSHOT_WINDOW};
 use tallyguard_protocol::cell::MAX_VOLUMES;
@@ -204,4 +204,26 @@ fn a_change_of_voters_drains_tips_over_several_entries_and_acks_writes_between_t
         owners.iter().all(|owner| log.volume_state(owner.volume) == VolumeState::Live(written))
     );
     assert_eq!(cell.record(busy, Command::Head), next);
+}
+
+#[test]
+fn a_voter_that_takes_a_snapshot_keeps_on_its_disk_the_writes_that_it_acked() {
+    let mut cell = Cell::found_with(Retention { in_memory: 0, ..Retention::default() }, 3);
+    let (owner, record) = cell.written_volume("a");
+    let (leader, holders) = (cell.leader().unwrap(), cell.followers());
+    let written = write_to(&mut cell, &holders, owner, record);
+    let (voter, peer) = (holders[0], cell.node(holders[0]).peer);
+    cell.node(voter).deaf = true;
+    cell.node(leader).node.link_down(voter);
+    (0..3).for_each(|_| grow(&mut cell, 1));
+    cell.node(voter).deaf = false;
+    cell.node(voter).parts_sent = 0;
+    cell.node(leader).node.link_up(peer);
+    cell.run(500);
+
+    assert!(cell.node(voter).parts_sent > 0, "it was sent a snapshot");
+    let log = cell.log_of(voter).unwrap().unwrap();
+    assert_eq!(log.summary().volumes, cell.view().volumes);
+    assert_ne!(log.logged_volume_state(owner.volume), VolumeState::Live(written));
+    assert_eq!(log.volume_state(owner.volume), VolumeState::Live(written));
 }
