@@ -75,6 +75,10 @@ impl CatchUp {
         }
     }
 
+    pub fn is_behind(&self) -> bool {
+        self.gap.is_some()
+    }
+
     pub fn is_stuck(&self, now: Duration) -> bool {
         self.gap.as_ref().is_some_and(|gap| now - gap.last_gain >= STUCK_AFTER)
     }

@@ -11,6 +11,8 @@ pub(crate) const HEARTBEAT: Duration = Duration::from_millis(20);
 const SILENT: Duration = Duration::from_millis(300);
 /// A healthy member has applied what we had applied at least this long ago.
 const BEHIND: Duration = Duration::from_millis(500);
+/// A change of voters waits this long for a voter that says that it syncs, and yet lacks the change.
+const UNSETTLED: Duration = Duration::from_secs(3);
 
 /// How often a node's client port hears from relays or operators.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,13 +82,15 @@ pub(crate) struct FailureDetector {
     contacts: BTreeMap<MemberId, Contact>,
     unhealthy_since: BTreeMap<MemberId, Duration>,
     member_since: BTreeMap<MemberId, Duration>,
+    /// Since when each of these voters has not been heard to have the last change on its disk.
+    unsettled_since: BTreeMap<MemberId, Duration>,
     /// What healthy members must have applied, what they must have next, and from when.
     bar: (u64, u64, Duration),
 }
 
 impl FailureDetector {
     pub fn new(me: MemberId) -> Self {
-        let (contacts, unhealthy_since, member_since) = Default::default();
+        let (contacts, unhealthy_since, member_since, unsettled_since) = Default::default();
         Self {
             me,
             level: LEVEL,
@@ -97,6 +101,7 @@ impl FailureDetector {
             contacts,
             unhealthy_since,
             member_since,
+            unsettled_since,
             bar: (0, 0, Duration::ZERO),
         }
     }
@@ -206,6 +211,8 @@ impl FailureDetector {
         let unhealthy = members().filter(|&&member| own.leader.is_some() && !is_well(member));
         self.unhealthy_since = unhealthy.map(|it| since(&self.unhealthy_since, it)).collect();
         self.member_since = members().map(|it| since(&self.member_since, it)).collect();
+        let unsettled = membership.voters.iter().filter(|&&it| !self.has_settled(it, membership));
+        self.unsettled_since = unsettled.map(|it| since(&self.unsettled_since, it)).collect();
     }
 
     /// The heartbeat of a node that has been heard lately.
@@ -257,24 +264,27 @@ impl FailureDetector {
         self.unhealthy_since.get(&member).map_or(Duration::ZERO, |&since| self.now - since)
     }
 
+    fn has_settled(&self, voter: MemberId, membership: &Membership) -> bool {
+        self.heartbeat(voter).is_some_and(|it| it.settled >= membership.changed)
+    }
+
     /// Whether no change of voters is open and the last one's end is on the disk of every working
-    /// voter.
+    /// voter, and so of a majority. One that has long lacked it does not work, whatever it says.
     pub fn voter_change_is_complete(&self, membership: &Membership) -> bool {
-        let heartbeats = || {
-            membership
-                .voters
-                .iter()
-                .filter_map(|&voter| self.heartbeat(voter))
-                .filter(|heartbeat| heartbeat.syncing)
+        let syncs = |&voter: &MemberId| self.heartbeat(voter).is_some_and(|it| it.syncing);
+        let syncing = || membership.voters.iter().copied().filter(syncs);
+        let has_settled = |&voter: &MemberId| self.has_settled(voter, membership);
+        let is_overdue = |voter: &MemberId| {
+            self.unsettled_since.get(voter).is_some_and(|&since| self.now - since >= UNSETTLED)
         };
         !membership.is_swapping()
-            && 2 * heartbeats().count() > membership.voters.len()
-            && heartbeats().all(|heartbeat| heartbeat.settled >= membership.changed)
+            && 2 * syncing().filter(has_settled).count() > membership.voters.len()
+            && syncing().all(|voter| has_settled(&voter) || is_overdue(&voter))
     }
 
     pub fn cell_is_healthy(&self, membership: &Membership) -> bool {
-        self.voter_change_is_complete(membership)
-            && membership.voters.iter().all(|&voter| self.is_healthy(voter))
+        let is_well = |&voter| self.is_healthy(voter) && self.has_settled(voter, membership);
+        self.voter_change_is_complete(membership) && membership.voters.iter().all(is_well)
     }
 
     pub fn is_established(&self, member: MemberId) -> bool {

@@ -6,6 +6,9 @@
 //! leader's work itself, and *doubts* the leader. If the whole cell is slow, so are those rounds,
 //! and nobody doubts. Each voter goes by its own sending and its own clock, so a hostile one can
 //! add only its own doubt, and it takes a majority's to replace a leader.
+//!
+//! A leader could hold up all else while nobody submits. So a voter that waits for it in an idle
+//! cell makes an empty submission, which no leader can commit without all that came before.
 
 use crate::state::{State, Submission};
 use std::collections::BTreeMap;
@@ -22,6 +25,8 @@ const ROUNDS_TO_WIN: u32 = 7;
 const ROUNDS_TO_WIN_IF_BUSY: u32 = 14;
 /// A leader mends no seat while it tries to hand over, and its host can make every try fail.
 const HANDOVER_TICKS: usize = 100;
+/// How long a voter waits for an entry that is owed, before it makes an empty submission.
+const PROBE_TICKS: usize = 20;
 const RESEND: Duration = Duration::from_millis(50);
 /// Long enough for the voters' doubts to overlap.
 const DOUBT_LASTS: Duration = Duration::from_millis(300);
@@ -48,6 +53,8 @@ pub(crate) struct LeaderWatch {
     recent_weight: usize,
     filling_ticks: usize,
     handover_ticks: usize,
+    /// The ticks since the last entry in which another was owed.
+    owed_ticks: usize,
     /// What the leader had last said of its disk, at the last tick.
     settled: u64,
 }
@@ -74,6 +81,7 @@ impl LeaderWatch {
     }
 
     pub fn applied(&mut self, weight: usize) {
+        self.owed_ticks = 0;
         self.recent_weight = (self.recent_weight + weight).min(BUSY_TICKS * BUSY_WEIGHT);
     }
 
@@ -89,6 +97,13 @@ impl LeaderWatch {
     /// Call once a tick, with whether the leader should be handing over.
     pub fn note_handover(&mut self, is_due: bool) {
         self.handover_ticks = if is_due { self.handover_ticks + 1 } else { 0 };
+    }
+
+    /// Call once a tick, with whether the leader owes us an entry. The count never starts afresh
+    /// without one, since the leader's host can hide what it owes now and then.
+    pub fn is_probe_due(&mut self, is_owed: bool) -> bool {
+        self.owed_ticks += usize::from(is_owed);
+        is_owed && self.owed_ticks >= PROBE_TICKS
     }
 
     /// Whether the leader is getting through so much that its heartbeats may be late. That alone

@@ -12,9 +12,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 use tallyguard_protocol::cell::{Seat, survives_a_zone};
 use tallyguard_protocol::ids::MemberId;
+use tallyguard_protocol::planted::Bug;
 
-/// A seat that is unhealthy for this long gives its vote to a spare. A restart takes much less.
-const SPARE_AFTER: Duration = Duration::from_secs(3);
 /// A change of voters waits this long for other joiners, so that they go in together.
 const GATHER: Duration = Duration::from_millis(250);
 
@@ -94,12 +93,22 @@ impl Reconciler<'_> {
         self.hand_over(&reached.map(|(peer, _)| peer.member).collect())
     }
 
-    /// A member is one launch, so what it has once said of its level stays true.
+    /// A member is one launch, so what it has once said of its level stays true. A seat with no
+    /// member may come back on the old release, which a rise would shut out.
     fn higher_level(&self) -> Option<ReconcileStep> {
+        let membership = &self.state.membership;
+        let is_awaited = |seat: &Seat| {
+            !membership.is_held(seat.id)
+                && !membership.retired.contains(&seat.id)
+                && !self.state.floors.has_revoked(seat.machine)
+        };
+        if membership.seats.values().any(is_awaited) {
+            return None;
+        }
         let level_of = |&member| {
             self.failure_detector.heartbeat(member).map_or(0, |heartbeat| heartbeat.level)
         };
-        let level = self.state.membership.members.keys().map(level_of).min()?;
+        let level = membership.members.keys().map(level_of).min()?;
         (level > self.state.level).then_some(ReconcileStep::RaiseLevel(level))
     }
 
@@ -184,7 +193,12 @@ impl Reconciler<'_> {
         }
         // Zones could force the dead into a smaller set, where they might be its majority.
         let shrinks = usize::from(membership.wanted_voters) < membership.voters.len();
-        let fits = |choice: &Choice| !shrinks || self.failure_detector.is_healthy(choice.member);
+        let is_healthy = |choice: &Choice| self.failure_detector.is_healthy(choice.member);
+        // Nor may that give a spare the vote of one that only we find unhealthy.
+        let takes_spares = choices.iter().all(|it| it.cost >= cost::SPARE || is_healthy(it));
+        let fits = |choice: &Choice| {
+            !shrinks || (is_healthy(choice) && (takes_spares || choice.cost != cost::SPARE))
+        };
         let best = |choices: &[Choice], required| {
             let fitting: Vec<Choice> = choices.iter().copied().filter(fits).collect();
             cheapest(&fitting, membership.wanted_voters.into(), required)
@@ -206,11 +220,16 @@ impl Reconciler<'_> {
         (voters != membership.voters).then_some(ReconcileStep::Change(Change::EnterJoint(voters)))
     }
 
-    /// If we cannot reach a voter, the fault may be ours, so a majority must say the same.
+    /// Our own links and clock are our host's to choose, so a majority must say the same.
     fn is_lost(&self, voter: MemberId) -> bool {
+        let membership = &self.state.membership;
+        let says_so = |other| self.opinions_of(other).contains(&Opinion::Fails(voter));
+        if self.state.level >= Opinion::FAILS_LEVEL && !Bug::LeaderAloneJudgesVoters.is_planted() {
+            return membership.has_majority(says_so);
+        }
+        // Older releases say only which of their links are poor.
         let agrees = |other| other == self.me || self.links.blames(other, voter);
-        self.failure_detector.unhealthy_for(voter) >= SPARE_AFTER
-            && (!self.links.is_poor(voter) || self.state.membership.has_majority(agrees))
+        says_so(self.me) && (!self.links.is_poor(voter) || membership.has_majority(agrees))
     }
 
     fn choice<'a>(&self, seat: &'a Seat) -> Option<Choice<'a>> {

@@ -45,6 +45,8 @@ pub enum Bug {
     OnlyTheLeaderHelps,
     LeaderJudgedBySilence,
     EveryCandidateIsHeard,
+    LeaderAloneJudgesVoters,
+    LeaderIsTakenAtItsWord,
     OnlyWorkstationsKeepRecords,
     FloorsFollowOpening,
     LocalFileCountsAsRecorded,

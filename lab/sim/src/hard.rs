@@ -28,6 +28,8 @@ hard_states! {
     Dismissed: "A replaced member woke and was dismissed",
     CloneAdmitted: "A node's clone was admitted",
     SpareVoted: "A spare seat took a vote",
+    LevelStayedLow: "A cell went through the chaos below the newest level",
+    LevelRose: "A cell was upgraded one node at a time, and raised its level",
     PermittedStop: "A voter stopped under a permit",
     SeatsChanged: "An order changed the seats or the number of voters",
     FloorRaised: "An order raised a floor",

@@ -24,6 +24,7 @@
 //! | Agents and gateways | Restarts, pauses and link resets |
 //! | Programs | The same kills, cuts, pauses, clocks and disks as nodes; syncs that fail as on Linux; clones in one directory or on a copy; old, damaged and foreign disks |
 //! | The operator's actions | Permits, seats, the number of voters, upgrades, floors, revoked machines, destruction, moves, halts and recoveries; replayed orders and halts; a stolen signing key, and one of another mesh |
+//! | Releases, in every eighth seed | Cells of level 2 or 3, most of which are upgraded one node at a time in the chaos |
 //! | The operator's mistakes, in every fourth seed | Foundings and recoveries cut off or abandoned at any step, with their nodes left running; a second laptop, and copied or restored directories; lost holders' records; revocations while the cell is closed; restored logs and old backups; seats left out; retired machines that answer; power cuts during an order |
 //!
 //! # Checks
@@ -47,6 +48,7 @@
 //!   whose stated assumption is true, and no write may be lost.
 //! - No node with all its links obeys a signing key's halt, and none obeys a halt that the roots have
 //!   withdrawn or that is over a day old. No cell obeys a key of another mesh.
+//! - No node is sent a message above the level that it reads.
 //! - A program ends with an alarm only for a cause. The last owner's disk is never refused.
 //! - In the calm, a cell with a live majority regains all its voters by itself, and one without
 //!   recovers from honest disks. Every move ends, and every volume boots and takes a write. In half

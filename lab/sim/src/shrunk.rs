@@ -5,7 +5,7 @@ use crate::faults::{Fault, NodeFault};
 use crate::operator::Chore;
 use crate::plan::{FaultRates, Plan};
 use crate::rng::{SeededRng, ms};
-use crate::story::{Run, run_with};
+use crate::story::{Run, begins_lower, run_with};
 use tallyguard_protocol::planted::Size;
 
 fn draw(rng: &mut SeededRng) -> Plan {
@@ -34,5 +34,9 @@ fn draw_overlapping_drains(rng: &mut SeededRng) -> Plan {
 }
 
 pub fn run(seed: u64) -> Run {
-    Size::shrink_all(|| run_with(seed, if seed % 4 == 3 { draw_overlapping_drains } else { draw }))
+    Size::shrink_all(|| match seed {
+        _ if seed % 4 == 3 => run_with(seed, draw_overlapping_drains),
+        _ if begins_lower(seed) => run_with(seed, |rng| draw(rng).on_an_earlier_release(rng)),
+        _ => run_with(seed, draw),
+    })
 }

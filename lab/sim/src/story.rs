@@ -30,10 +30,16 @@ pub fn fails_syncs(seed: u64) -> bool {
     seed % 8 == 2
 }
 
+/// In another eighth the cells begin below the newest level.
+pub fn begins_lower(seed: u64) -> bool {
+    seed % 8 == 5
+}
+
 pub fn run(seed: u64) -> Run {
     match seed {
         _ if is_harsh(seed) => run_with(seed, Plan::draw_harsh),
         _ if fails_syncs(seed) => run_with(seed, Plan::draw_with_failing_syncs),
+        _ if begins_lower(seed) => run_with(seed, |rng| Plan::draw(rng).on_an_earlier_release(rng)),
         _ => run_with(seed, Plan::draw),
     }
 }
@@ -87,6 +93,7 @@ impl World {
     fn chaos(&mut self) -> Checked {
         self.start_traffic(self.plan.chaos);
         self.keep_striking();
+        self.schedule_upgrade();
         loop {
             let wait = self.rng.up_to(ms(400));
             self.run_for(wait.min(self.calm_at.saturating_sub(self.now)))?;

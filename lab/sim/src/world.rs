@@ -41,6 +41,7 @@ pub struct World {
     pub admin_callers: Vec<AdminCaller>,
     /// What new launches run.
     pub release: u32,
+    pub level: u8,
     pub history: Vec<Call>,
     pub audit: Audit,
     pub reached: BTreeSet<Hard>,
@@ -54,6 +55,7 @@ pub struct World {
 impl World {
     pub fn new(plan: Plan, rng: SeededRng) -> Self {
         Self {
+            level: plan.level,
             plan,
             rng,
             now: Duration::ZERO,

@@ -3,7 +3,7 @@
 //! This adds no rule to Raft. The sender has applied an entry of some term, so all that it sends is
 //! in the log of that term's leader, and is committed. The receiver takes it only in that same
 //! term. So it changes its log exactly as an append from that leader would have. A snapshot
-//! from a peer is taken by the same rule.
+//! from a peer is taken by the same rule, or in a later term if it is past the end of the log.
 
 use super::translate::entry_into_raft;
 use super::{APPEND_SIZE, Consensus};

@@ -143,6 +143,9 @@ impl Consensus {
             _ if self.unsynced.has_backpressure() => {}
             MessageType::MsgAppend if self.unsynced.is_full() => {}
             MessageType::MsgTimeoutNow if !self.may_campaign() => {}
+            // The library would count one that was granted for an earlier election, and kept.
+            MessageType::MsgRequestPreVoteResponse
+                if !message.reject && message.term != self.term() + 1 => {}
             MessageType::MsgRequestPreVote => self.consider_pre_vote(from, message, now),
             _ => self.step(from, message),
         }

@@ -131,6 +131,10 @@ impl Consensus {
     }
 
     fn restore(&mut self, from: MemberId, term: u64, state: Box<State>) {
+        // What is committed is so in every later term, so our term's leader could have sent it too.
+        // Past the end of our log, it undoes nothing that we have acked to that leader.
+        let is_past_our_log = state.index > self.node.raft.raft_log.last_index();
+        let term = if is_past_our_log { term.max(self.term()) } else { term };
         let mut message = snapshot_message(term, &state);
         if self.leader() == Some(from) {
             self.step(from, message);

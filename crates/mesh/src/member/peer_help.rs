@@ -7,8 +7,9 @@ use super::Member;
 use crate::failure_detector::{FailureDetector, HEARTBEAT};
 use crate::links::LinkReport;
 use crate::message::{CommittedEntries, Message};
+use crate::newcomers::Opinion;
 use crate::output::Output;
-use crate::state::{State, Submission};
+use crate::state::{Holder, State, Submission};
 use std::sync::Arc;
 use std::time::Duration;
 use tallyguard_protocol::ids::MemberId;
@@ -30,7 +31,8 @@ impl<T> Member<T> {
 
     pub fn link_report(&self, to: MemberId, now: Duration) -> Option<LinkReport> {
         let is_heeded = self.consensus.leader() == Some(to) && self.takes_peer_help();
-        let opinions = if is_heeded { self.opinions.clone() } else { Vec::new() };
+        let is_sent = |it: &Opinion| is_heeded && it.level() <= self.state().level;
+        let opinions = self.opinions.iter().copied().filter(is_sent).collect();
         self.links.report_for(to, self.doubted_term, opinions, now).filter(|_| !self.halted)
     }
 
@@ -200,6 +202,27 @@ impl<T> Member<T> {
         if self.leader_watch.tick(won_a_round, now) && judges {
             self.coordinator.start_trial();
         }
+        if self.leader_watch.is_probe_due(judges && self.is_owed_an_entry()) {
+            self.coordinator.probe();
+        }
+    }
+
+    /// Whether we wait for an entry that no submission stands for.
+    fn is_owed_an_entry(&self) -> bool {
+        let membership = &self.state().membership;
+        let is_spare = |learner: &Holder| membership.voter_of(learner.seat).is_none();
+        let calls_for_a_change = |opinion: &Opinion| match opinion {
+            Opinion::Asks { .. } | Opinion::IsUseless(_) => true,
+            Opinion::IsReady(learner) => {
+                !is_spare(learner) || membership.voters.len() < membership.wanted_voters.into()
+            }
+            Opinion::Fails(_) => membership.learners().any(is_spare),
+        };
+        self.has_peer_help()
+            && !Bug::LeaderIsTakenAtItsWord.is_planted()
+            && (self.catch_up.is_behind()
+                || membership.is_swapping()
+                || self.opinions.iter().any(calls_for_a_change))
     }
 
     /// Gives up on the leader for as long as a majority doubts it.
@@ -231,13 +254,9 @@ impl<T> Member<T> {
         failure_detector: &FailureDetector,
         out: &mut Vec<Output<T>>,
     ) {
-        let state = self.state_machine.state();
-        let membership = &state.membership;
+        let membership = &self.state_machine.state().membership;
         let roll_call = self.roll_call_after_pause.unwrap_or(0);
-        let has_caught_up = membership.has_majority(|voter| {
-            failure_detector.has_answered(voter, roll_call)
-                && failure_detector.heartbeat(voter).is_some_and(|it| it.applied <= state.index)
-        });
+        let has_caught_up = self.majority_is_no_further(roll_call, failure_detector);
         self.is_returning = !has_caught_up && (!self.serves || roll_call > 0);
         self.roll_call_after_pause.take_if(|_| has_caught_up);
         let is_up = |&&voter: &&MemberId| failure_detector.heartbeat(voter).is_some();
@@ -247,10 +266,22 @@ impl<T> Member<T> {
         }
     }
 
+    /// Whether a majority is heard, has answered `roll_call`, and has applied no more than we have.
+    fn majority_is_no_further(&self, roll_call: u64, failure_detector: &FailureDetector) -> bool {
+        let state = self.state();
+        state.membership.has_majority(|voter| {
+            failure_detector.has_answered(voter, roll_call)
+                && failure_detector.heartbeat(voter).is_some_and(|it| it.applied <= state.index)
+        })
+    }
+
     /// Whether the other voters would serve our requests better than we do.
-    pub(super) fn is_lagging(&self, now: Duration) -> bool {
+    pub(super) fn is_lagging(&self, now: Duration, failure_detector: &FailureDetector) -> bool {
+        // A minority that is ahead may be hiding what it has.
+        let keeps_pace = self.majority_is_no_further(0, failure_detector)
+            && !Bug::LeaderIsTakenAtItsWord.is_planted();
         self.is_returning
-            || self.catch_up.is_stuck(now)
+            || (self.catch_up.is_stuck(now) && !keeps_pace)
             || self.state().membership.has_majority(|voter| self.links.blames(voter, self.me))
     }
 

@@ -77,7 +77,7 @@ impl<T> Member<T> {
             && state.is_active()
             && state.membership.votes(self.me)
             && failure_detector.hears_majority(&state.membership, within)
-            && !self.is_lagging(now)
+            && !self.is_lagging(now, failure_detector)
             && !self.consensus.disk_is_backed_up();
         if std::mem::replace(&mut self.serves, serves) && !serves {
             self.coordinator.abandon_all(&mut self.effects);

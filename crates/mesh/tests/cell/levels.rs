@@ -1,10 +1,12 @@
 //! Cells whose nodes run releases that read different levels.
 
-use crate::harness::Cell;
+use crate::harness::{Cell, Running};
+use crate::moves::{deliver, migration, move_to, offer};
+use crate::programs::named;
 use tallyguard_mesh::LEVEL;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::ids::MemberId;
-use tallyguard_protocol::order::{Action, MovingVolume, Order};
+use tallyguard_protocol::order::{Action, MovingVolume, Order, OrderRefused};
 use tallyguard_protocol::record::Command;
 use tallyguard_protocol::status::{Condition, SeatState};
 use tallyguard_protocol::wire::Malformed;
@@ -69,14 +71,14 @@ fn an_old_joiner_that_races_the_rise_either_holds_it_or_stays_out() {
     let mut levels = std::collections::BTreeSet::new();
     for delay in 0..150 {
         let mut cell = Cell::found_at(1, 3, 1);
-        cell.kill(cell.on_seat(3));
-        (0..2).for_each(|seat| _ = cell.restart_at(seat, 2));
+        [0, 1, 3].into_iter().for_each(|seat| _ = cell.restart_at(seat, 2));
         cell.kill(cell.on_seat(2));
         cell.join(2, 1);
         cell.run(delay);
         // A rise that is proposed now stays uncommitted until the old node has asked to join.
         cell.nodes.values_mut().for_each(|running| running.disk_stalled = true);
         cell.run(15);
+        cell.kill(cell.on_seat(3));
         cell.level = 1;
         let old = cell.join(3, 1);
         cell.run(30);
@@ -130,4 +132,83 @@ fn a_recovery_keeps_the_level_and_refuses_a_log_above_its_own() {
     (0..3).for_each(|seat| _ = cell.restart_at(seat, LEVEL + 1));
     let refusal = cell.log_of(cell.on_seat(0)).unwrap_err();
     assert_eq!(refusal, Malformed::Level { found: LEVEL + 1, limit: LEVEL });
+}
+
+#[test]
+fn a_seat_with_no_member_holds_the_level_until_it_is_filled_or_removed() {
+    for is_removed in [false, true] {
+        let mut cell = Cell::found_at(2, 3, 1);
+        (0..3).for_each(|seat| _ = cell.restart_at(seat, LEVEL));
+        cell.kill(cell.on_seat(3));
+        cell.run(15_000);
+        assert_eq!(cell.view().level, 2);
+        if is_removed {
+            cell.order(Action::RemoveSeat(3)).unwrap();
+            cell.run(1000);
+        } else {
+            cell.level = 2;
+            let old = cell.join(3, 1);
+            cell.run(1000);
+            assert_eq!(cell.node(old).node.status().state, SeatState::Spare);
+            cell.restart_at(3, LEVEL);
+        }
+        assert_eq!(cell.view().level, LEVEL);
+    }
+}
+
+#[test]
+fn the_last_old_voter_can_come_back_after_a_spare_has_taken_its_vote() {
+    let mut cell = Cell::found_at(2, 3, 1);
+    (1..4).for_each(|seat| _ = cell.restart_at(seat, LEVEL));
+    cell.kill(cell.on_seat(0));
+    cell.run(5000);
+    assert_eq!(cell.node(cell.on_seat(3)).node.status().state, SeatState::Voter);
+    cell.level = 2;
+    let old = cell.join(0, 1);
+    cell.run(1000);
+    assert_eq!((cell.view().level, cell.node(old).node.status().state), (2, SeatState::Spare));
+}
+
+/// Otherwise nodes of release 0.2 would make another state of the same log.
+#[test]
+fn a_move_that_takes_over_an_open_one_finds_room_in_a_full_cell_only_from_level_3() {
+    for (level, outcome) in [(2, Err(OrderRefused::TooManyMoves)), (3, Ok(()))] {
+        let (mut a, b) = (Cell::found_at(level, 3, 0), Cell::found(3, 1));
+        let mut send = |name: u32| a.order(move_to(b.charter(), named(&a, &[&name.to_string()])));
+        (0..64).for_each(|name| send(name).unwrap());
+        assert_eq!(send(0), outcome, "at level {level}");
+    }
+}
+
+#[test]
+fn an_overtaken_tombstone_is_signed_for_only_from_level_3() {
+    for (level, outcome) in [(2, Err(OrderRefused::OrderUsed.to_string())), (3, Ok(()))] {
+        let (mut a, mut b) = (Cell::found_at(level, 3, 0), Cell::found_at(2, 3, 1));
+        let (owner, _) = a.written_volume("v");
+        b.order(Action::Destroy(vec![owner.volume])).unwrap();
+        b.order(move_to(a.charter(), named(&a, &["v"]))).unwrap();
+        let tombstone = migration(&mut b).1;
+        offer(&mut a, tombstone.clone()).unwrap();
+        a.order(move_to(b.charter(), named(&a, &["v"]))).unwrap();
+        deliver(&mut a, &mut b).unwrap();
+        assert_eq!(offer(&mut a, tombstone).map(drop), outcome, "at level {level}");
+    }
+}
+
+#[test]
+fn a_spare_replaces_a_failed_voter_at_every_level_and_nobody_is_sent_what_it_cannot_read() {
+    let troubles: [fn(&mut Running); 3] =
+        [|it| it.paused = true, |it| it.deaf = true, |it| it.disk_stalled = true];
+    for (level, trouble) in (2..=LEVEL).flat_map(|level| troubles.map(|it| (level, it))) {
+        let mut cell = Cell::found_at(level, 5, 1);
+        let (leader, spare) = (cell.leader().unwrap(), cell.on_seat(5));
+        let seats: Vec<u16> = (0..5).filter(|&seat| cell.on_seat(seat) != leader).collect();
+        let upgraded = seats.into_iter().map(|seat| cell.restart_at(seat, LEVEL));
+        let failing = Vec::from_iter(upgraded)[0];
+        trouble(cell.node(failing));
+        cell.written_volume("a");
+        cell.run(6000);
+        assert!(cell.node(spare).node.has_a_vote(), "at level {level}");
+        assert_eq!(cell.node(leader).node.status().condition, Condition::Open);
+    }
 }

@@ -50,7 +50,10 @@ fn a_leader_cannot_give_away_the_vote_of_a_voter_that_the_others_reach() {
     cell.run(6000);
     assert_eq!(cell.node(spare).node.status().state, SeatState::Spare);
 
+    // The others count their three seconds from now.
     cell.node(victim).paused = true;
+    cell.run(3000);
+    assert_eq!(cell.node(spare).node.status().state, SeatState::Spare);
     cell.run(1000);
     assert_eq!(cell.node(spare).node.status().state, SeatState::Voter);
 }

@@ -1,6 +1,6 @@
 //! A cell as only the simulator can see it: who is really alive, and what that leaves possible.
 
-use super::{Cut, Forgery, NodeId, Process};
+use super::{Cut, Forgery, HiddenCommit, NodeId, Process};
 use crate::keys;
 use crate::operator::Office;
 use crate::plan::Plan;
@@ -32,6 +32,7 @@ pub struct Machine {
     pub unhelped_until: Duration,
     /// What its host adds to the time that a message takes to each other machine, and from it.
     pub link_delays: BTreeMap<usize, [Duration; 2]>,
+    pub hidden_commit: Option<HiddenCommit>,
     pub is_hidden_from_relays: bool,
     pub forgery: Option<Forgery>,
 }

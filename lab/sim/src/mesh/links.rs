@@ -18,7 +18,27 @@ pub struct Cut {
     pub holds: bool,
 }
 
+/// What a leader's host lets out, which it can do by resetting links at the right moments.
+#[derive(Debug, Clone)]
+pub struct HiddenCommit {
+    /// The term and index of the last entry that is not hidden.
+    pub after: (u64, u64),
+    /// The machines that get the next entry, and then only heartbeats. The rest get no entry.
+    pub ackers: Vec<usize>,
+}
+
 impl World {
+    fn is_hidden(&self, from: NodeId, to: NodeId, message: &PeerMessage) -> bool {
+        let (sender, place) = (&self.nodes[from], self.nodes[from].place);
+        let machine = &self.cells[place.cell].machines[place.machine];
+        let Some(HiddenCommit { after, ackers }) = &machine.hidden_commit else { return false };
+        let passes = match ackers.contains(&self.nodes[to].place.machine) {
+            true => sender.running().last_applied() == *after,
+            false => message.is_raft_without_entries(),
+        };
+        !passes && !message.is_heartbeat()
+    }
+
     fn cut(&self, from: NodeId, to: NodeId) -> Option<Cut> {
         let (from, to) = (self.nodes[from].place, self.nodes[to].place);
         let cut = self.cells[from.cell].cuts.get(&(from.machine, to.machine));
@@ -68,7 +88,9 @@ impl World {
 
     pub fn send_to_peer(&mut self, from: NodeId, member: MemberId, message: PeerMessage) {
         let Some(&(to, last)) = self.nodes[from].links.get(&member) else { return };
+        self.audit_level(to, &message);
         let sent = match self.cut(from, to) {
+            _ if self.is_hidden(from, to, &message) => return,
             Some(Cut { holds: false, .. }) => return,
             Some(Cut { until, .. }) => until,
             None => self.now,

@@ -8,11 +8,12 @@ mod forgery;
 mod launch;
 mod links;
 mod process;
+mod upgrade;
 
 pub use admin::AdminCaller;
 pub use cell::{Cell, Place};
 pub use clients::{Recipient, Ticket};
 pub use forgery::Forgery;
 pub use launch::Death;
-pub use links::Cut;
+pub use links::{Cut, HiddenCommit};
 pub use process::{NodeId, Process};

@@ -22,6 +22,8 @@ pub type NodeId = usize;
 pub struct Process {
     pub place: Place,
     pub peer: AttestedPeer,
+    /// The highest level that its release reads.
+    pub level: u8,
     /// It was launched beside another on its machine.
     pub is_clone: bool,
     /// The operator has given up its identity, and does not know that it still runs.
@@ -126,7 +128,7 @@ impl World {
         }
     }
 
-    fn poll(&mut self, id: NodeId) {
+    pub fn poll(&mut self, id: NodeId) {
         let (node, mut outputs) = (&mut self.nodes[id], Vec::new());
         let core = node.core.as_mut().expect("it is alive");
         let host_time = node.clock.read(self.now);

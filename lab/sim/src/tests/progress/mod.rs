@@ -4,6 +4,7 @@
 mod cuts;
 mod forgers;
 mod hosts;
+mod ploys;
 mod restarts;
 mod stalls;
 mod tails;
@@ -179,6 +180,26 @@ mod planted {
         let play = || restarts::restart_beyond_a_cut(0).unwrap();
         assert!(Bug::OnlyTheLeaderHelps.plant(play).kept_a_seat_empty());
         assert!(play().is_allowed());
+    }
+
+    fn is_shown(bug: Bug, ploy: fn(u64) -> Checked<Harm>, shows: fn(Harm) -> bool) {
+        let seeds = (0..18).filter(|&seed| shows(bug.plant(|| ploy(seed)).unwrap()));
+        let seeds: Vec<u64> = seeds.collect();
+        assert!(!seeds.is_empty(), "nothing caught {bug:?}");
+        println!("seeds {seeds:?} catch {bug:?}");
+    }
+
+    #[test]
+    fn a_leader_that_alone_judges_the_voters_is_caught() {
+        for ploy in [ploys::mend_a_link_by_half, ploys::hurry_the_clock] {
+            is_shown(Bug::LeaderAloneJudgesVoters, ploy, |harm| harm.well_voters_replaced > 0);
+        }
+    }
+
+    #[test]
+    fn voters_that_stop_for_a_commit_that_only_the_leader_has_seen_are_caught() {
+        let stops_writes = |harm: Harm| harm.longest_wait > 10 * trial::LONGEST_WAIT;
+        is_shown(Bug::LeaderIsTakenAtItsWord, ploys::hide_a_commit, stops_writes);
     }
 
     #[test]

@@ -56,17 +56,19 @@ pub struct Harm {
     pub longest_boot: Duration,
     pub well_leaders_unseated: usize,
     pub seat_empty: Duration,
+    pub well_voters_replaced: usize,
 }
 
 impl Harm {
     /// Each kind of harm, as a share of what the promise allows.
-    fn shares(&self) -> [f64; 5] {
+    fn shares(&self) -> [f64; 6] {
         [
             2.0 * self.failed_calls as f64,
             self.longest_wait.div_duration_f64(LONGEST_WAIT),
             self.longest_boot.div_duration_f64(LONGEST_BOOT),
             self.well_leaders_unseated as f64 / MOST_UNSEATED as f64,
             self.seat_empty.div_duration_f64(LONGEST_RETURN),
+            2.0 * self.well_voters_replaced as f64,
         ]
     }
 
@@ -95,6 +97,7 @@ impl Harm {
             longest_boot: self.longest_boot.max(other.longest_boot),
             well_leaders_unseated: self.well_leaders_unseated.max(other.well_leaders_unseated),
             seat_empty: self.seat_empty.max(other.seat_empty),
+            well_voters_replaced: self.well_voters_replaced.max(other.well_voters_replaced),
         }
     }
 
@@ -144,7 +147,22 @@ impl Trial {
         leader_is_well: bool,
     ) -> Checked<Self> {
         let mut rng = SeededRng::new(seed);
-        let quiet = quiet_plan(voters, &mut rng);
+        Self::start(quiet_plan(voters, &mut rng), rng, reach, leader_is_well)
+    }
+
+    /// One program keeps running, so nothing goes through the log. The leader is troubled.
+    pub fn without_boots(seed: u64, voters: u8, spares: u8) -> Checked<Self> {
+        let mut rng = SeededRng::new(seed);
+        Self::start(Plan { volumes: 1, spares, ..quiet_plan(voters, &mut rng) }, rng, None, false)
+    }
+
+    fn start(
+        quiet: Plan,
+        mut rng: SeededRng,
+        reach: Option<Reach>,
+        leader_is_well: bool,
+    ) -> Checked<Self> {
+        let voters = quiet.voters;
         let reach = reach.unwrap_or(rng.one_of(&[
             Reach::OneWellNode,
             Reach::TheWellNodes,
@@ -172,7 +190,7 @@ impl Trial {
         for place in world.places(0).filter(|place| !reached.contains(&place.machine)) {
             world.hide_from_relays(place);
         }
-        for volume in 0..VOLUMES {
+        for volume in 0..world.plan.volumes {
             let id = world.launch_on_true_disk(volume);
             world.run_until(CALM_TIMEOUT, |world| world.programs[id].has_booted)?;
             world.keep_calling(id, (volume > 0).then_some(calls_before_a_restart));
@@ -192,6 +210,7 @@ impl Trial {
         let order_time = world.now + world.rng.one_of(&[ms(0), ms(5), time / 2]);
         world.send_and_forget(0, world.floor_for_another_program(), order_time);
 
+        let well_voters: Vec<NodeId> = self.well.iter().map(|&it| world.node_on(it)).collect();
         let (mut harm, mut well_leader) = (Harm::default(), None);
         while world.now < end {
             let leader = world.leader(0).map(|id| (id, world.nodes[id].leads));
@@ -204,6 +223,8 @@ impl Trial {
             harm.seat_empty += ms(2) * u32::from(self.returning.is_some());
             world.run_for(ms(2))?;
         }
+        let votes = |id: NodeId| world.nodes[id].core.as_ref().is_some_and(|it| it.has_a_vote());
+        harm.well_voters_replaced = well_voters.into_iter().filter(|&id| !votes(id)).count();
         world.history[first_call..].iter().for_each(|call| harm.add(call, end));
         world.check_history(false)?;
         Ok(harm)
