@@ -99,6 +99,8 @@ enum Verb {
         /// The cell that they moved to.
         #[arg(long, value_name = "CELL")]
         to: String,
+        // Gains volumes that a recovery lost; nothing to measure. Off, since they come back as they
+        // were at the move. Turn it on after such a recovery. See journal/moves.md.
         /// Also send those that it had confirmed, as they were then, if a recovery has lost them.
         #[arg(long)]
         delivered: bool,
