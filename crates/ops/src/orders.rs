@@ -86,6 +86,11 @@ pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result
     let mut is_news = unanswered::of_cell(&cell)?.contains(order);
     let outcome = pending::around(&cell, &order.action, || {
         let view = leader.review()?.view;
+        // Later orders may have gone unanswered too, and the register must get them all in order.
+        if is_news && order.sequence < view.next_order {
+            settle(mesh, &cell, &mut leader);
+            is_news = unanswered::of_cell(&cell)?.contains(order);
+        }
         is_news |= order.sequence.saturating_add(1) >= view.next_order;
         // An order whose number is used may have moved the volumes already.
         if order.sequence >= view.next_order {

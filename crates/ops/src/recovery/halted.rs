@@ -12,7 +12,6 @@ use tallyguard_protocol::admin::AdminReply;
 use tallyguard_protocol::disk::DiskFault;
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::SeatId;
-use tallyguard_protocol::status::{CellView, SeatState, SeatView};
 
 /// What a seat says of a halt order. Its host can fake any of it.
 pub enum Halting {
@@ -49,15 +48,12 @@ impl fmt::Display for Halting {
 pub struct Halted {
     pub seats: Vec<(SeatId, Halting)>,
     voters: usize,
-    /// Most of those that the cell had just signed for as its voters have halted.
-    has_stopped_a_majority: bool,
 }
 
 impl Halted {
     pub(super) fn new(
         charter: &Charter,
         before: &Statuses,
-        signed_view: Option<&CellView>,
         replies: Vec<(&SeatConfig, Hearsay)>,
     ) -> Self {
         // A firewall refuses connections too, which shows if a node still has links to a majority.
@@ -78,16 +74,7 @@ impl Halted {
             (seat.id, halting)
         };
         let voters = before.fewest_voters().map_or(charter.body.founders.len(), usize::from);
-        let seats = Vec::from_iter(replies.into_iter().map(outcome));
-        let has_halted = |seen: &&SeatView| {
-            seen.state == SeatState::Voter
-                && seats.iter().any(|(id, it)| *id == seen.seat.id && matches!(it, Halting::Done))
-        };
-        let has_stopped_a_majority = signed_view.is_some_and(|view| {
-            !view.swap_is_open
-                && 2 * view.seats.iter().filter(has_halted).count() > view.voters.into()
-        });
-        Self { seats, voters, has_stopped_a_majority }
+        Self { seats: replies.into_iter().map(outcome).collect(), voters }
     }
 
     fn those(&self, test: impl Fn(&Halting) -> bool) -> Vec<SeatId> {
@@ -140,7 +127,7 @@ impl Halted {
         let unreached = self.those(|it| matches!(it, Halting::Silent(_) | Halting::NoNode));
         if unreached.len() == self.seats.len() {
             Err(unavailable!("no node answered. Unless they are all dead, check the network"))
-        } else if 2 * silent.len() > self.voters && !self.has_stopped_a_majority {
+        } else if 2 * silent.len() > self.voters {
             Err(unavailable!(
                 "seats {silent:?} did not answer, and could be a majority that serves or will \
                  resume. Go on to a recovery only once you know that their nodes are dead"

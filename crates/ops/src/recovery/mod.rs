@@ -90,9 +90,7 @@ pub fn halt(cell: &Cell, order: Signed<RootHalt>, timeout: Duration) -> Result<H
     }
     let request = order.as_bare().map_or(AdminRequest::RootHalt(order), AdminRequest::Halt);
     let before = Statuses::ask(cell);
-    // No seat's own word can show that the silent ones are only spares.
-    let view = Leader::of(cell.clone(), timeout.min(SIGN_OF_LIFE))?.review().ok().map(|it| it.view);
-    Ok(Halted::new(&charter, &before, view.as_ref(), cell.ask_all(&request, timeout)))
+    Ok(Halted::new(&charter, &before, cell.ask_all(&request, timeout)))
 }
 
 /// Halts the survivors of a cell that has lost its majority. This needs no root key.
@@ -116,7 +114,7 @@ pub fn halt_survivors(cell: &Cell, signer: &Signer, timeout: Duration) -> Result
         let challenges = replies.iter().filter_map(|(_, reply)| challenge_in(reply)).collect();
         let order = signer.sign(SurvivorHalt { halt: Halt { cell: charter.id() }, challenges });
         let replies = cell.ask_all(&AdminRequest::HaltIfClosed(Box::new(order)), timeout);
-        Halted::new(&charter, &before, None, replies)
+        Halted::new(&charter, &before, replies)
     };
     let mut halted = give();
     // A node drops its challenge whenever it doubts its outage, as when a restarted peer links to it.

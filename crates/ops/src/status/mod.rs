@@ -299,7 +299,7 @@ fn why_closed(id: Option<CellId>, answers: &[Option<NodeStatus>], silent: usize)
     let restarted = answers.iter().flatten().filter(has_restarted).count();
     let holds = |&condition: &Condition| match condition {
         Condition::Halted | Condition::MajorityRestarted if !is_lost => false,
-        Condition::MajorityRestarted if 2 * restarted > answers.len() => true,
+        Condition::MajorityRestarted if restarted >= LEAST_MAJORITY => true,
         Condition::AwaitingActivation => is_opening,
         _ => saying(condition) > 0,
     };

@@ -181,6 +181,13 @@ fn no_recovery_is_called_for_while_two_voters_may_resume() {
 }
 
 #[test]
+fn stopped_spares_hide_no_restarted_majority() {
+    let mut answers = vec![None; 7];
+    (0..3).for_each(|seat| answers[usize::from(seat)] = blank(seat, Condition::NoMajority));
+    assert_eq!(why_closed(ID, &answers, 0), Condition::MajorityRestarted);
+}
+
+#[test]
 fn most_seats_with_no_state_beside_stopped_ones_have_restarted_whatever_they_know() {
     let unsure = |seat| blank(seat, Condition::NoMajority);
     assert_eq!(summary_of([None, unsure(1), unsure(2)]).condition, Condition::MajorityRestarted);

@@ -186,6 +186,25 @@ fn a_key_cannot_have_its_retirement_refused_by_signing_that_order_itself() {
 }
 
 #[test]
+fn a_repeat_of_an_unanswered_order_does_not_undo_a_later_unanswered_one() {
+    let mesh = three_nodes();
+    mesh.kv("ledger", &mesh.scratch("disk")).booted();
+    let middleman = Middleman::intercepting(&mesh, |_, node, request| {
+        let is_lost = matches!(request, AdminRequest::Order(_) | AdminRequest::Orders { .. });
+        ask(node, request, TIMEOUT).ok().filter(|_| !is_lost)
+    });
+    for (number, name) in [(1, "old"), (2, "new")] {
+        let order = format!("order set-program {name} --volume ledger --yes");
+        command(&mesh, &format!("{order} --sequence {number} --out {name}")).ok();
+        assert_eq!(command(&mesh, &format!("order submit {name} --timeout 3")).code, Some(3));
+    }
+    drop(middleman);
+    command(&mesh, "order submit old").ok();
+    let entry = Register::read(&mesh.dir).unwrap().get("ledger").unwrap().unwrap();
+    assert_eq!(entry.program.as_deref(), Some("new"));
+}
+
+#[test]
 fn a_repeat_of_an_old_order_that_gets_no_answer_leaves_the_register_alone() {
     let mesh = three_nodes();
     mesh.kv("ledger", &mesh.scratch("disk")).booted();

@@ -100,12 +100,13 @@ fn one_host_does_not_choose_the_form_of_a_halt_order() {
     }
 }
 
+/// Halts do not land at once, so a silent spare may have taken the vote of one that came early.
 #[test]
-fn a_halt_of_every_voter_succeeds_though_the_spares_are_silent() {
+fn a_halt_is_not_called_done_while_silent_spares_could_be_a_majority() {
     let mesh = Local::start(|it| it.cells = vec![tallyguard_ops::local::CellPlan::new(3, 2)]);
     mesh.sign_a_halt();
     mesh.nodes()[3..].iter().for_each(|node| node.kill());
-    mesh.operator("recover halt halt.json").ok();
+    mesh.operator("recover halt halt.json").fails(3, "could be a majority");
 }
 
 #[test]
