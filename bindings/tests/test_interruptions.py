@@ -1,6 +1,7 @@
 """Forks, signals, exits and cancellations, in the middle of the Python package's calls."""
 
 import json
+import sys
 
 import pytest
 from evaluated import Launch
@@ -184,3 +185,78 @@ def test_a_write_needs_no_free_descriptor(launch: Launch) -> None:
     launch().run(OPEN, "v.put('inherited', '')")
     python = launch().run(OPEN, "v.put('own', '')", "from resource import RLIMIT_NOFILE, setrlimit")
     assert python("setrlimit(RLIMIT_NOFILE, (3, 3))", "v.put('key', '') - v.epoch") == 2
+
+
+def test_an_exit_handler_may_wait_for_another_threads_transaction(launch: Launch) -> None:
+    python = launch().run(
+        *SHARED,
+        "import atexit, tallyguard._callbacks as callbacks",
+        "go = threading.Event()",
+        "worker = start(lambda: go.wait() and v.transact(lambda tx: tx.put('last', 'flushed')))",
+        "def flush(): go.set(); worker.join(20)",
+        # Loading the module again registers its handler after this one, as a later import would.
+        "atexit._clear(); atexit.register(flush)",
+        "exec(callbacks.__loader__.get_code(callbacks.__name__), vars(callbacks))",
+        "sys.modules['tallyguard._queue'].gates = callbacks.gates",
+    )
+    python.guest.send(json.dumps(["sys.exit(4)"]))
+    assert python.guest.process.wait() == 4
+    assert launch().run(OPEN)("v.get('last')") == b"flushed"
+
+
+@pytest.mark.xfail(
+    sys.version_info < (3, 13, 8), strict=True, reason="a known issue: the exit waits only 10 s"
+)
+def test_an_exit_keeps_its_code_though_a_body_never_ends(launch: Launch) -> None:
+    python = launch().run(
+        *SHARED,
+        "inside = threading.Event()",
+        "class Late:",
+        "    def __del__(self, sleep=time.sleep): sleep(3)",
+        "sys.modules['late'] = Late()",
+        "start(v.transact, lambda _: until(inside.set))",
+    )
+    python.guest.send(json.dumps(["inside.wait()", "sys.exit(4)"]))
+    assert python.guest.process.wait() == 4
+
+
+@pytest.mark.parametrize("turns", [1, 2], ids=["in-the-queue", "taken-but-not-raised"])
+@pytest.mark.parametrize("size", [1, 2 << 20], ids=["accepted", "refused"])
+def test_no_call_succeeds_after_a_refused_write_was_cancelled(
+    launch: Launch, turns: int, size: int
+) -> None:
+    python = launch().run(
+        OPEN,
+        "import asyncio; from tallyguard import aio",
+        "async def main(a):",
+        f"    put = asyncio.create_task(a.put('key', bytes({size})))",
+        "    await asyncio.sleep(0)",
+        # Calls end in order, so the put has ended after this.
+        "    v.get('key')",
+        f"    for _ in range({turns - 1}): a._calls()._end_calls()",
+        "    put.cancel()",
+        "    await asyncio.wait([put])",
+        "    return put.cancelled()",
+    )
+    assert python("asyncio.run(main(aio.Volume(v)))")
+    if size == 1:
+        assert python("v.get('key')") == bytes(1)
+    else:
+        assert python.failure("v.put('later', '')")["fatal"]
+
+
+@pytest.mark.parametrize("is_taken", [False, True])
+def test_a_queues_descriptor_does_not_count_as_seeing_a_refusal(
+    launch: Launch, is_taken: bool
+) -> None:
+    python = launch().run(
+        OPEN,
+        "from tallyguard._batch import steps_of; from tallyguard._queue import Queue",
+        "queue = Queue(v._handle, room=1)",
+        "queue.start_batch(None, *steps_of(Batch().put('key', bytes(2 << 20))))",
+        "v.get('key'); queue.descriptor()",
+    )
+    if is_taken:
+        assert python("count = len(queue.take()); del queue", "count, v.get('key')") == (1, None)
+    else:
+        assert python.failure("del queue", "v.get('key')")["fatal"]

@@ -1,6 +1,6 @@
 # Files in doubt were copied unchecked
 
-Status: fixed
+Status: partly fixed
 
 Found by: the review of release 0.3, by reading.
 
@@ -30,3 +30,6 @@ API has no state in memory, so there would be two repairs. After an eviction the
 **What is left.** The bare API's hash covers a file as it was before the loader ran. Bytes that a copy still in progress adds
 after that rest on the boot's second sync alone, so a concurrent launch that takes their error could hide it. And bytes that were
 evicted before the boot are for the loader to find, as in any damaged copy.
+`known_issue_bytes_that_a_copy_adds_during_the_boot_are_repaired_unchecked` in `crates/sdk/tests/bare/repairs.rs` shows the
+first. A hash after the loader would be a second read too. Running the loader again whenever a file has grown would let a
+cut-off owner's appends keep every successor out, as in F93.

@@ -1,6 +1,6 @@
 # A fenced instance's file stopped its successor's loader
 
-Status: fixed
+Status: partly fixed
 
 Found by: the review of release 0.3, by reading.
 
@@ -22,3 +22,7 @@ can still leave a file. Nothing shows the gaps of claims that 0.3 made and wrote
 
 **Rejected.** Having the fenced instance remove its files when it is refused: it may be killed first, or never get an answer.
 Recording the live files in place of the gaps: a boot on an incomplete copy would then condemn an acked file.
+
+**What is left.** A stray in the gap of a claim that 0.3 made, and wrote past, is still listed. Nothing on the disk or in the
+mesh tells it from an acked file, and a wrong guess would remove data. `known_issue_a_stray_stays_if_its_gap_was_never_recorded`
+in the same file shows it.

@@ -1,6 +1,6 @@
 # Dropped writes were refused unseen
 
-Status: fixed
+Status: partly fixed
 
 Found by: the review of release 0.3, by reading.
 
@@ -21,3 +21,5 @@ has confirmed the refusal, and a C program that frees a queue with a refused wri
 
 **Rejected.** Failing only the next call. Another thread's call could take the error, and a retry would succeed, so the
 promise would still be false.
+
+**What is left.** That exception also covers another task's failure on the same thread: see F91, which has the test.

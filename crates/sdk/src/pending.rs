@@ -6,7 +6,7 @@ use crate::unseen::UnseenRefusal;
 use crate::{Attestation, Error, Proof};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 use tallyguard_protocol::token::{Credentials, EnclaveSigned};
 
 /// A call's result, held back until the mesh has vouched for it. Any executor can poll it.
@@ -59,6 +59,32 @@ impl<T, E: From<Error>> Pending<T, E> {
     /// Those of the call.
     pub fn wait(self) -> Result<T, E> {
         pollster::block_on(self)
+    }
+
+    /// For the C library's queues, which hold a call until the program takes its result.
+    #[doc(hidden)]
+    pub fn watch(&self) -> CallWatch {
+        let refused_by = self.refusal.as_ref().map(|refusal| refusal.driver.clone());
+        CallWatch { call: self.call.clone(), refused_by }
+    }
+}
+
+/// Follows a call without taking its result, so that a refusal does not count as seen.
+#[doc(hidden)]
+pub struct CallWatch {
+    call: Option<(Arc<Driver>, Ticket)>,
+    refused_by: Option<Arc<Driver>>,
+}
+
+impl CallWatch {
+    /// If it has not, `waker` is woken when it does.
+    pub fn has_ended(&self, waker: &Waker) -> bool {
+        self.call.as_ref().is_none_or(|(driver, it)| driver.poll_call(*it, waker).is_ready())
+    }
+
+    /// Says that the program will never see the result. A refused write then ends the instance.
+    pub fn abandon(&self) {
+        self.refused_by.iter().for_each(Driver::note_dropped_write);
     }
 }
 

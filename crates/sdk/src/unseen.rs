@@ -15,7 +15,7 @@ thread_local! {
 /// Dropping it ends the instance, unless this thread has been given a failure since the refusal.
 /// A caller that stops at the first error of a batch thus drops the rest freely.
 pub(crate) struct UnseenRefusal {
-    driver: Arc<Driver>,
+    pub driver: Arc<Driver>,
     number: u64,
 }
 

@@ -83,6 +83,23 @@ class _Gates:
             gate.acquire(timeout=max(deadline - time.monotonic(), 0))
 
 
+class _LastAtExit:
+    """Closes the gates after every exit handler, since one may wait for another thread's body.
+
+    `atexit` lets go of its handlers once all have run, just before daemon threads are ended.
+    """
+
+    is_exiting = False
+
+    def note_exit(self) -> None:
+        self.is_exiting = True
+
+    def __del__(self) -> None:
+        # `multiprocessing` lets go of them in a child too, which goes on.
+        if self.is_exiting:
+            gates.close()
+
+
 gates = _Gates()
-atexit.register(gates.close)
+atexit.register(_LastAtExit().note_exit)
 os.register_at_fork(after_in_child=gates.reset)

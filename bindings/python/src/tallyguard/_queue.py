@@ -39,6 +39,7 @@ _take = raw_function(
     "tg_queue_take", HANDLE, POINTER(Completion), c_size_t, POINTER(c_size_t), ERROR
 )
 _wait = raw_function("tg_queue_wait_in_turn", HANDLE, POINTER(Completion), ERROR, blocks=True)
+_abandon = raw_function("tg_queue_abandon", HANDLE, py_object, ERROR)
 _start_transact = raw_function("tg_start_transact", HANDLE, Body, py_object, ERROR)
 _start_batch = raw_function("tg_start_batch", HANDLE, POINTER(Step), c_size_t, py_object, ERROR)
 _start_get = raw_function("tg_start_get", HANDLE, *DATA, py_object, ERROR)
@@ -92,6 +93,10 @@ class Queue:
 
     def start_page(self, context: object, keys: Range, limit: int) -> None:
         self._check(_start_page(self._handle, keys, limit, context, self.error))
+
+    def abandon(self, context: object) -> None:
+        """Ends the instance if that call is a refused write, since nobody will learn of it."""
+        self._check(_abandon(self._handle, context, self.error))
 
     def wait(self) -> None:
         """Blocks until the oldest call has ended, and raises its error if it has one."""

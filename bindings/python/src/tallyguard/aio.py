@@ -1,7 +1,8 @@
 """The key-value volume for `asyncio`. Its calls are those of `tallyguard.Volume`, to be awaited.
 
 Calls that wait together share a sync and a round trip, and none makes the event loop wait for the
-disk or the mesh. Cancelling a call does not take back its write, which is then in doubt.
+disk or the mesh. Cancelling a call does not take back its write, which is then in doubt. If the
+volume has refused that write, the instance ends, since a later success would say that it was acked.
 """
 
 import asyncio
@@ -59,6 +60,14 @@ class _Calls:
         future = self.loop.create_future()
         self._waiting[id(context)] = context, future, read
         return future
+
+    async def result(self, context: object, future: asyncio.Future[Result]) -> Result:
+        try:
+            return await future
+        except asyncio.CancelledError:
+            # If the call's completion has been taken, the loop runs this before its next take.
+            self.queue.abandon(context)
+            raise
 
     def _end_calls(self) -> None:
         for completion in self.queue.take():
@@ -135,7 +144,7 @@ class Volume:
         calls, outcome = self._calls(), Outcome()
         future = calls.expect(outcome, _counter)
         calls.queue.start_transact(outcome, body)
-        await future
+        await calls.result(outcome, future)
         result: Result = outcome.release()
         return result
 
@@ -231,13 +240,13 @@ class Volume:
             calls = self._shared.thread.calls = _Calls(self.blocking._handle, loop)
         return calls
 
-    def _start(
+    async def _start(
         self,
         start: Callable[..., None],
         arguments: tuple[object, ...],
         read: Callable[[Completion], object],
-    ) -> asyncio.Future[Any]:
+    ) -> Any:
         calls, context = self._calls(), object()
         future = calls.expect(context, read)
         start(calls.queue, context, *arguments)
-        return future
+        return await calls.result(context, future)

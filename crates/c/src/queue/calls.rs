@@ -8,7 +8,7 @@ use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
-use tallyguard_sdk::ScanPage;
+use tallyguard_sdk::{CallWatch, ScanPage};
 
 /// What a call that succeeds gives.
 pub(super) enum CallValue {
@@ -24,12 +24,15 @@ pub(super) struct Call {
     /// The address that the caller knows it by.
     pub context: usize,
     pub result: CallFuture,
+    pub watch: CallWatch,
 }
 
 /// The SDK ends calls in the order in which they were made, so only the oldest is watched.
 #[derive(Default)]
 pub(super) struct Calls {
     calls: VecDeque<Call>,
+    /// The calls that failed in the last take, by their contexts. They may still be abandoned.
+    failed: Vec<(usize, CallWatch)>,
     /// None until the caller asks for it. One that only ever waits needs no descriptor.
     event: Option<Arc<ReadySignal>>,
 }
@@ -76,20 +79,29 @@ impl Calls {
             rustix::io::read(&event.0, &mut [0; 8]).ok();
         }
         let waker = self.waker();
+        self.failed.clear();
         for _ in 0..room {
             let Some(Poll::Ready(result)) = self.poll_oldest(&waker) else { return };
-            take(self.calls.pop_front().expect("it was just polled").context, result);
+            let Call { context, watch, .. } = self.calls.pop_front().expect("it was just polled");
+            self.failed.extend(result.is_err().then_some((context, watch)));
+            take(context, result);
         }
         self.watch_oldest();
     }
 
+    /// Abandons the latest call with this context.
+    pub fn abandon(&self, context: usize) {
+        let failed = self.failed.iter().map(|(context, watch)| (*context, watch));
+        let mut known = failed.chain(self.calls.iter().map(|call| (call.context, &call.watch)));
+        if let Some((_, watch)) = known.rfind(|it| it.0 == context) {
+            watch.abandon();
+        }
+    }
+
     /// Has the descriptor become readable once the oldest call has ended, which may be now.
-    fn watch_oldest(&mut self) {
+    fn watch_oldest(&self) {
         let waker = self.waker();
-        if self.event.is_some()
-            && let Some(Poll::Ready(result)) = self.poll_oldest(&waker)
-        {
-            self.calls[0].result = Box::pin(std::future::ready(result));
+        if self.event.is_some() && self.calls.front().is_some_and(|it| it.watch.has_ended(&waker)) {
             waker.wake();
         }
     }

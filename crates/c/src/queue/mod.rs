@@ -176,6 +176,24 @@ fn check_not_null(completion: *mut tg_completion) -> Result<(), Error> {
     if completion.is_null() { Err(null("completion")) } else { Ok(()) }
 }
 
+/// Says that nobody will see how the call with this `context` ends, as when its task is cancelled. If
+/// it is a write that the volume has refused, the instance ends, so that no later call succeeds. The
+/// call is one in the queue, whose completion still comes, or one that the last tg_queue_take gave.
+#[must_use]
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tg_queue_abandon(
+    queue: *mut tg_queue,
+    context: *mut c_void,
+    error: *mut tg_error,
+) -> tg_code {
+    unsafe {
+        report(error, || {
+            lock(&handles::get(queue)?.calls).abandon(context.addr());
+            Ok(())
+        })
+    }
+}
+
 /// Frees the queue and its descriptor. Its writes go on, and nothing will say how they ended.
 /// Take their completions first: freeing one that the volume has refused can end the instance.
 #[unsafe(no_mangle)]

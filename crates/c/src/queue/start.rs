@@ -1,6 +1,6 @@
 //! Starting calls on a queue.
 
-use super::calls::{Call, CallResult, CallValue};
+use super::calls::{Call, CallValue};
 use super::tg_queue;
 use crate::batch::{self, tg_step};
 use crate::error::{CallFailure, report, tg_code, tg_error};
@@ -9,18 +9,27 @@ use crate::memory::bytes;
 use crate::scan::{read_range, tg_range};
 use crate::transaction::{self, tg_body};
 use std::ffi::c_void;
-use tallyguard_sdk::limits::MAX_LIVE;
-use tallyguard_sdk::{Error, KeyRange, Volume};
+use tallyguard_sdk::limits::{MAX_LIVE, VolumeUsage};
+use tallyguard_sdk::{Committed, Error, KeyRange, Pending, Volume};
 
-fn start<F: Future<Output = CallResult> + Send + 'static>(
+fn start<T: Send + 'static, E: From<Error> + Send + 'static>(
     queue: *mut tg_queue,
     context: *mut c_void,
-    call: impl FnOnce(&Volume) -> Result<F, Error>,
-) -> Result<(), CallFailure> {
+    value: fn(T) -> CallValue,
+    call: impl FnOnce(&Volume) -> Result<Pending<T, E>, Error>,
+) -> Result<(), CallFailure>
+where
+    CallFailure: From<E>,
+{
     let queue = handles::get(queue)?;
-    let result = Box::pin(call(&queue.volume)?);
-    lock(&queue.calls).push(Call { context: context.expose_provenance(), result });
+    let pending = call(&queue.volume)?;
+    let (watch, result) = (pending.watch(), Box::pin(async move { Ok(value(pending.await?)) }));
+    lock(&queue.calls).push(Call { context: context.expose_provenance(), result, watch });
     Ok(())
+}
+
+fn counter(committed: Committed<()>) -> CallValue {
+    CallValue::Counter(committed.counter)
 }
 
 /// Like tg_transact, but it returns as soon as `body` has run, and waits for nothing but another
@@ -39,10 +48,7 @@ pub unsafe extern "C" fn tg_start_transact(
 ) -> tg_code {
     unsafe {
         report(error, || {
-            start(queue, context, |volume| {
-                let pending = transaction::start(volume, body, context)?;
-                Ok(async { Ok(CallValue::Counter(pending.await?.counter)) })
-            })
+            start(queue, context, counter, |volume| transaction::start(volume, body, context))
         })
     }
 }
@@ -59,10 +65,7 @@ pub unsafe extern "C" fn tg_start_batch(
 ) -> tg_code {
     unsafe {
         report(error, || {
-            start(queue, context, |volume| {
-                let pending = batch::start(volume, steps, count)?;
-                Ok(async { Ok(CallValue::Counter(pending.await?.counter)) })
-            })
+            start(queue, context, counter, |volume| batch::start(volume, steps, count))
         })
     }
 }
@@ -79,9 +82,8 @@ pub unsafe extern "C" fn tg_start_get(
 ) -> tg_code {
     unsafe {
         report(error, || {
-            start(queue, context, |volume| {
-                let pending = volume.get(bytes("key", key, key_length)?);
-                Ok(async { Ok(CallValue::Value(pending.await?)) })
+            start(queue, context, CallValue::Value, |volume| {
+                Ok(volume.get(bytes("key", key, key_length)?))
             })
         })
     }
@@ -99,10 +101,8 @@ pub unsafe extern "C" fn tg_start_scan(
 ) -> tg_code {
     unsafe {
         report(error, || {
-            start(queue, context, |volume| {
-                let pending =
-                    volume.scan_whole(KeyRange::prefix(bytes("prefix", prefix, prefix_length)?));
-                Ok(async { Ok(CallValue::Page(pending.await?)) })
+            start(queue, context, CallValue::Page, |volume| {
+                Ok(volume.scan_whole(KeyRange::prefix(bytes("prefix", prefix, prefix_length)?)))
             })
         })
     }
@@ -118,15 +118,12 @@ pub unsafe extern "C" fn tg_start_get_usage(
 ) -> tg_code {
     unsafe {
         report(error, || {
-            start(queue, context, |volume| {
-                let pending = volume.usage();
-                Ok(async {
-                    let usage = pending.await?;
-                    let fields =
-                        [usage.keys, usage.bytes, MAX_LIVE].map(|it| (it as u64).to_ne_bytes());
-                    Ok(CallValue::Value(Some(fields.concat())))
-                })
-            })
+            let value = |usage: VolumeUsage| {
+                let fields =
+                    [usage.keys, usage.bytes, MAX_LIVE].map(|it| (it as u64).to_ne_bytes());
+                CallValue::Value(Some(fields.concat()))
+            };
+            start(queue, context, value, |volume| Ok(volume.usage()))
         })
     }
 }
@@ -143,9 +140,8 @@ pub unsafe extern "C" fn tg_start_scan_page(
 ) -> tg_code {
     unsafe {
         report(error, || {
-            start(queue, context, |volume| {
-                let pending = volume.scan_page(read_range(range)?, limit);
-                Ok(async { Ok(CallValue::Page(pending.await?)) })
+            start(queue, context, CallValue::Page, |volume| {
+                Ok(volume.scan_page(read_range(range)?, limit))
             })
         })
     }

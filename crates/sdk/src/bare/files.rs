@@ -144,11 +144,14 @@ impl StateFiles {
     }
 
     /// Call it before the advance that retires them. Without its mark, a file's removal can at worst
-    /// stop a successor.
+    /// stop a successor. This state may never land, so it replaces only a mark that never will.
     pub fn mark_retired(&self, keys: &[FileKey], counter: u64) {
         for key in keys {
             let name = self.entries().get(key).map(|entry| entry.name.clone());
-            let _ = name.map(|name| in_use::mark_retired(&self.dir.open(&name)?, counter));
+            let Some(Ok(file)) = name.map(|name| self.dir.open(&name)) else { continue };
+            if in_use::retired_by(&file).is_none_or(|state| lock(&self.gaps).contains(state)) {
+                let _ = in_use::mark_retired(&file, counter);
+            }
         }
     }
 

@@ -4,13 +4,12 @@
 //! that it was filled with, may give it its length too. So the end of its data is compared as well.
 
 use crate::fingerprint::Tail;
+use crate::os::end_of_data;
 use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use tallyguard_enclave::{Dir, FileId};
-
-const CHUNK: usize = 4096;
 
 #[derive(Debug, Clone, Copy)]
 pub(super) struct InUse {
@@ -25,7 +24,7 @@ impl InUse {
     /// `earlier` is what the file held before the program appended to it.
     pub fn of(file: &File, earlier: Option<Self>) -> io::Result<Self> {
         let length = file.metadata()?.len();
-        let end = end_of_data(file, earlier.map_or(0, |it| it.end), length)?;
+        let end = end_of_data(file, earlier.map_or(0, |it| it.end))?;
         let least_length = earlier.map_or(length, |it| it.least_length).max(end);
         Ok(Self { id: FileId::of(file)?, least_length, end, tail: tail_before(file, end)? })
     }
@@ -42,24 +41,6 @@ impl InUse {
         let why = || format!("the file {name} has been overwritten");
         if tail == self.tail { Ok(()) } else { Err(io::Error::new(ErrorKind::NotFound, why())) }
     }
-}
-
-/// After the last byte that is not zero, or else before the first long run of zeros past `known`.
-fn end_of_data(file: &File, known: u64, length: u64) -> io::Result<u64> {
-    let end_within = |start: u64| {
-        let mut chunk = [0; CHUNK];
-        file.read_at(&mut chunk, start)?;
-        let last = chunk.iter().rposition(|&byte| byte != 0);
-        io::Result::Ok(last.map(|at| start + at as u64 + 1))
-    };
-    if let Some(end) = end_within(length.saturating_sub(CHUNK as u64))? {
-        return Ok(end);
-    }
-    let mut end = known;
-    while let Some(further) = end_within(end)? {
-        end = further;
-    }
-    Ok(end)
 }
 
 fn tail_before(file: &File, end: u64) -> io::Result<Tail> {

@@ -15,6 +15,7 @@
 //! the claim is then still there. The successor lists those markers too. It removes them, and then
 //! every copy, so whichever step the old launch has reached, its rename cannot happen any more.
 
+use super::end_of_data;
 use crate::Fingerprint;
 use std::fs::File;
 use std::io::{self, ErrorKind, Read};
@@ -70,13 +71,14 @@ impl InheritedFiles {
         Self { files: self.files, ..again }.fingerprinted()
     }
 
-    /// Gives each file that lacks one its fingerprint, if they may have to be read again.
+    /// Gives each file that lacks one its fingerprint, if they may have to be read again. It leaves
+    /// out the zeros at the end, over which an older instance may still append.
     fn fingerprinted(mut self) -> io::Result<Self> {
         if !self.is_settled() {
             let mut files = Vec::new();
             self.for_each_file(|name, read, file| {
-                files
-                    .push((name.to_owned(), Some(read.map_or_else(|| Fingerprint::of(file), Ok)?)));
+                let data = || Fingerprint::of(file.take(end_of_data(file, 0)?));
+                files.push((name.to_owned(), Some(read.map_or_else(data, Ok)?)));
                 Ok(())
             })?;
             self.files = files;

@@ -2,6 +2,7 @@
 
 mod boots;
 mod bounds;
+mod repairs;
 mod strays;
 mod writes;
 

@@ -68,3 +68,17 @@ fn a_damaged_record_of_the_gaps_hides_no_acked_file() {
     }
     assert_eq!(site.open("disk").unwrap().1, "kept");
 }
+
+#[test]
+#[should_panic(expected = "a stray is listed")]
+fn known_issue_a_stray_stays_if_its_gap_was_never_recorded() {
+    let site = Site::new();
+    let (old, _) = site.open("disk").unwrap();
+    save(&site.open("disk").unwrap().0, "new").unwrap();
+    // Release 0.3 wrote no record of its claim's gap.
+    let record = files(&site.dir("disk")).pop().unwrap();
+    assert_eq!(record.extension().unwrap(), "gaps");
+    fs::remove_file(record).unwrap();
+    leave_a_file(&old);
+    assert_eq!(labels_at_boot(&site), ["note"], "a stray is listed");
+}

@@ -310,3 +310,72 @@ fn a_file_is_still_checked_if_the_state_that_retired_it_never_landed() {
         assert_eq!(add(&owner).unwrap_err().code(), Code::Io);
     }
 }
+
+#[test]
+fn an_overwritten_log_is_noticed_however_far_apart_its_records_are() {
+    // The last log is sparse, and too long to be read.
+    for (page, zeros, length) in
+        [(8 << 10, 1 << 20, 1 << 20), (2 << 20, 16 << 20, 16 << 20), (1 << 30, 0, 1 << 40)]
+    {
+        let site = Site::new();
+        let (owner, _) = site.open("disk").unwrap();
+        let mut first = owner.draft().unwrap();
+        let mut log = first.create("log").unwrap();
+        log.write_all(&vec![0; zeros]).unwrap();
+        log.set_len(length).unwrap();
+        first.sync(b"").unwrap().advance().unwrap();
+        let append = |pages: &[u64]| {
+            let mut draft = owner.draft()?;
+            pages.iter().try_for_each(|n| log.write_all_at(b"x", n * page))?;
+            draft.include(&log)?;
+            draft.sync(b"")?.advance()
+        };
+        append(&[0, 1, 2]).unwrap();
+        append(&[3]).unwrap();
+        // A backup from before that append has a zero there.
+        log.write_all_at(&[0], 3 * page).unwrap();
+        assert_eq!(append(&[4]).unwrap_err().code(), Code::Io);
+    }
+}
+
+/// Opens `retired` at a boot, has it removed as an old instance would, and then writes.
+fn write_after_the_removal_of(site: &Site, retired: u64) -> Result<u64, Error> {
+    let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+    let (new, _) = boot.open(|head| head.open(retired, "note").and_then(|_| load(head))).unwrap();
+    fs::remove_file(&files(&site.dir("disk"))[0]).unwrap();
+    save(&new, "goes on")
+}
+
+#[test]
+fn a_state_that_never_lands_does_not_take_the_mark_of_one_that_was_acked() {
+    for is_late_state_the_older in [false, true] {
+        let site = Site::new();
+        let (first, _) = site.open("disk").unwrap();
+        let retired = save(&first, "retired").unwrap();
+        let retire = |owner: &Owner| stage(owner, "acked").unwrap().start_advance().wait().unwrap();
+        let never_lands = if is_late_state_the_older {
+            let never_lands = stage(&first, "lost").unwrap();
+            retire(&site.open("disk").unwrap().0);
+            never_lands
+        } else {
+            retire(&first);
+            let never_lands = stage(&site.open("disk").unwrap().0, "lost").unwrap();
+            site.open("disk").unwrap();
+            never_lands
+        };
+        assert_eq!(never_lands.advance().unwrap_err().code(), Code::Fenced);
+        write_after_the_removal_of(&site, retired).unwrap();
+    }
+}
+
+#[test]
+#[should_panic(expected = "the successor was stopped")]
+fn known_issue_the_removal_of_a_file_that_could_not_be_marked_stops_a_successor() {
+    let site = Site::new();
+    let (old, _) = site.open("disk").unwrap();
+    let retired = save(&old, "retired").unwrap();
+    stage(&old, "acked").unwrap().start_advance().wait().unwrap();
+    // As on a file system with no extended attributes.
+    rustix::fs::removexattr(&files(&site.dir("disk"))[0], "user.tallyguard.retired-by").unwrap();
+    write_after_the_removal_of(&site, retired).expect("the successor was stopped");
+}
