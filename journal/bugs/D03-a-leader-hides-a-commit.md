@@ -23,3 +23,7 @@ The earlier trials could not find it, since their programs boot all the time, an
 **Cost.** While a wait lasts that the leader cannot end, such as for a dead voter whose only spare is in the wrong zone,
 each voter adds up to five empty entries a second to an idle log. No format changes. Cells below level 3 have neither the
 fault of the first kind nor any race.
+
+**Found afterwards.** `hostile_candidates_neither_hold_up_an_election_nor_keep_winning` failed at seed 14, with a write that
+waited 92 ms. In an election two well voters learned of a commit from a vote, and the third, which held the entry, ignored
+their word because its term had passed. A member now takes such a word for entries that its log already holds.

@@ -9,7 +9,8 @@ use super::translate::entry_into_raft;
 use super::{APPEND_SIZE, Consensus};
 use crate::message::CommittedEntries;
 use crate::state::{Entry, State};
-use raft::{INVALID_ID, StateRole, Storage};
+use raft::eraftpb::EntryType;
+use raft::{GetEntriesContext, INVALID_ID, StateRole, Storage};
 use tallyguard_protocol::planted::Size;
 
 const BATCH_WEIGHT: Size = Size { usual: APPEND_SIZE, shrunk: 1 };
@@ -37,6 +38,9 @@ impl Consensus {
     pub fn receive_committed(&mut self, committed: CommittedEntries) -> bool {
         let CommittedEntries { term, after, after_term, entries } = committed;
         let (known, last) = (self.committed(), after + entries.len() as u64);
+        if term < self.term() {
+            return self.note_commit(last, entries.last().map_or(after_term, |entry| entry.term));
+        }
         if last <= known || !self.follow_term(term) {
             return false;
         }
@@ -47,6 +51,24 @@ impl Consensus {
             .map_or((after, after_term), |entry| (entry.index, entry.term));
         let entries: Vec<_> = entries.into_iter().skip(skipped).map(entry_into_raft).collect();
         self.node.raft.raft_log.maybe_append(after, after_term, last, &entries).is_some()
+    }
+
+    /// Learns that an entry which our log already holds is committed, so that an election keeps no
+    /// voter behind its peers. The log does not change. The library learns the same from votes.
+    fn note_commit(&mut self, index: u64, term: u64) -> bool {
+        let (raft, known) = (&self.node.raft, self.committed());
+        // A candidate counts its votes among the voters that it began with.
+        let keeps_voters = || {
+            let entries =
+                raft.raft_log.slice(known + 1, index + 1, None, GetEntriesContext::empty(false));
+            entries.is_ok_and(|it| it.iter().all(|it| it.entry_type == EntryType::EntryNormal))
+        };
+        index > known
+            && raft.raft_log.match_term(index, term)
+            && !self.leads()
+            && self.node.snap().is_none()
+            && (raft.state == StateRole::Follower || keeps_voters())
+            && self.node.raft.raft_log.maybe_commit(index, term)
     }
 
     /// Gets ready for what the leader of `term` could have sent. False if it must be ignored.
