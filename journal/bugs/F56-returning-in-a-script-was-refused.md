@@ -13,4 +13,4 @@ leading `;` or byte order mark.
 
 **Tests.** `test_returning_works_in_a_script_and_after_marks_that_sqlite_skips`, in `bindings/tests/sqlite/test_failures.py`.
 
-**Cost.** In such a script an unbound parameter is an error, as in `execute`.
+**Cost.** In such a script an unbound parameter is an error, as in `execute`. G06 has ended that.

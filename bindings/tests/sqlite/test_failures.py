@@ -240,3 +240,48 @@ def test_a_withheld_write_to_another_threads_blob_is_rolled_back(
         failure = python.failure("withhold(lambda: (blob.write(b'x'), other.execute('SELECT 1')))")
     mesh.wait_until_healthy()
     assert failure["rolled_back"]
+
+
+def test_a_script_that_fails_after_its_savepoint_says_so(mesh: Mesh, launch: Launch) -> None:
+    python = launch(timeout=3).run(*CONNECT, PAUSE, "db.create_function('pause', 0, pause)")
+    script = "db.executescript('SAVEPOINT a; SELECT pause(); SELECT v FROM t; RELEASE a')"
+    assert fail_after_pause(mesh, python, script) == (False, True)
+    python.run("db.rollback()", "db.execute('INSERT INTO t VALUES (1)')")
+    assert python(STORED) == [1]
+
+
+def test_an_exception_that_is_its_own_cause_comes_out(launch: Launch) -> None:
+    python = launch().run(
+        *CONNECT, "def fail(*_):", "    error = ValueError()", "    raise error from error"
+    )
+    many = "db.executemany('INSERT INTO t VALUES (?)', map(fail, [1]))"
+    for call in ("withhold(fail)", "transact(db, fail)", many):
+        assert python.failure(call)["error"] == "ValueError"
+
+
+def test_a_script_with_returning_reads_no_row_and_keeps_its_transactions(launch: Launch) -> None:
+    python = launch().run(*CONNECT, "import sqlite3", "sqlite3.register_converter('ODD', int)")
+    python.run("db = v.connect('db', detect_types=sqlite3.PARSE_DECLTYPES)")
+    script = """\ufeffCREATE TRIGGER g AFTER INSERT ON t BEGIN SELECT 1; END;
+        CREATE TABLE e (v ODD); INSERT INTO e VALUES ('a') RETURNING v, CAST(x'ff' AS TEXT), ?;
+        BEGIN; SELECT v FROM e; SAVEPOINT a; INSERT INTO t VALUES (7) RETURNING v; RELEASE a;
+        ROLLBACK; SAVEPOINT "a""b"; SAVEPOINT b; SAVEPOINT [a"b]; ROLLBACK TO B; RELEASE b;
+        INSERT INTO t VALUES (8) RETURNING v; ROLLBACK TO 'A"b'; RELEASE [a"b];
+        INSERT INTO t VALUES (1) RETURNING v /* unended"""
+    python.run(f"db.executescript({script!r})")
+    assert python(f"db.in_transaction, {STORED}") == (False, [1])
+    python.run("db.executescript('BEGIN; DELETE FROM t RETURNING v; SELECT 1')")
+    assert python(f"db.in_transaction, {STORED}") == (True, [1])
+
+
+@pytest.mark.parametrize("opening", ["PRAGMA integrity_check", "ATTACH '' AS side"])
+def test_an_empty_side_database_survives_a_transaction_that_writes_nothing(
+    launch: Launch, opening: str
+) -> None:
+    python = launch().run(*CONNECT, "db = v.connect('db')", f"db.execute({opening!r}).fetchall()")
+    for sql in ["SELECT v FROM t", *(f"INSERT INTO t VALUES ({n})" for n in range(3))]:
+        python.run(f"db.executescript('BEGIN IMMEDIATE; {sql}; COMMIT')")
+    assert python(f"db.execute('PRAGMA integrity_check').fetchall(), {STORED}") == (
+        [("ok",)],
+        [0, 1, 2],
+    )

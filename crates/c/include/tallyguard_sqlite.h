@@ -25,12 +25,14 @@ static inline tg_function tg_linked_sqlite(const char *name) {
     TG_OFFER(sqlite3_free);
     TG_OFFER(sqlite3_get_autocommit);
     TG_OFFER(sqlite3_interrupt);
+    TG_OFFER(sqlite3_last_insert_rowid);
     TG_OFFER(sqlite3_malloc);
     TG_OFFER(sqlite3_next_stmt);
     TG_OFFER(sqlite3_prepare_v2);
     TG_OFFER(sqlite3_progress_handler);
     TG_OFFER(sqlite3_randomness);
     TG_OFFER(sqlite3_set_authorizer);
+    TG_OFFER(sqlite3_set_last_insert_rowid);
     TG_OFFER(sqlite3_sql);
     TG_OFFER(sqlite3_step);
     TG_OFFER(sqlite3_stmt_busy);

@@ -15,13 +15,47 @@ thread_local! {
 
 pub fn install(db: &Connection) -> rusqlite::Result<()> {
     let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_INNOCUOUS;
-    let changes = |_: &mut Context| Ok(CONNECTION.with(count) as i64);
+    let changes = |_: &mut Context| CONNECTION.with(count_in_statement).map(|count| count as i64);
     db.create_scalar_function("changes", 0, flags, changes)
 }
 
 /// Runs `request`, whose statements may call `changes()`.
 pub fn serving<T>(db: &Connection, request: impl FnOnce() -> T) -> T {
+    set_count(db, count(db));
     CONNECTION.set(db, request)
+}
+
+/// After each trigger SQLite goes back to its own count, but only the total shows that one has run.
+fn count_in_statement(db: &Connection) -> rusqlite::Result<u64> {
+    match KEPT.get() {
+        Some(([own, _], kept)) if own == db.changes() && kept != count(db) => {
+            Ok(if may_trigger_ask(db)? { own } else { kept })
+        }
+        _ => Ok(count(db)),
+    }
+}
+
+/// A trigger that calls `changes()` must get the count of its own last statement.
+fn may_trigger_ask(db: &Connection) -> rusqlite::Result<bool> {
+    let mut names = db.prepare_cached("SELECT name FROM pragma_database_list")?;
+    for name in names.query_map([], |row| row.get::<_, String>(0))? {
+        let name = name?.replace('"', "\"\"");
+        let mut texts = db.prepare_cached(&format!(
+            r#"SELECT lower(sql) FROM "{name}".sqlite_schema WHERE type IN ('trigger', 'view')"#
+        ))?;
+        for text in texts.query_map([], |row| row.get::<_, String>(0))? {
+            if text?.split("changes").skip(1).any(may_end_call) {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
+/// Whether `rest` may start with an empty list of arguments, or with a comment that hides one.
+fn may_end_call(rest: &str) -> bool {
+    let is_skipped = |mark: char| mark.is_whitespace() || "\u{feff}\"`](".contains(mark);
+    rest.trim_start_matches(is_skipped).starts_with([')', '*', '/', '-'])
 }
 
 pub fn count(db: &Connection) -> u64 {

@@ -4,6 +4,7 @@ use crate::decision::{CommitDecision, OpenTransactions};
 use crate::failure::amend_cause;
 use std::cell::RefCell;
 use std::ffi::c_int;
+use std::ops::Range;
 use std::sync::Arc;
 use tallyguard_sdk::Error;
 
@@ -17,6 +18,9 @@ struct History {
     batches: u64,
     commit: u64,
     writes: OpenTransactions<u64>,
+    begun: OpenTransactions<u64>,
+    /// The batches that have rolled back a transaction from before their start.
+    undoing: Range<u64>,
 }
 
 /// SQLite may be called while the thread's locals are being destroyed.
@@ -32,10 +36,28 @@ pub(crate) fn note_write(transaction: &Arc<CommitDecision>) {
     note(|history| history.writes.insert(transaction, history.batches));
 }
 
+pub(crate) fn note_begun(transaction: &Arc<CommitDecision>) {
+    note(|history| history.begun.insert(transaction, history.batches));
+}
+
+pub(crate) fn note_rollback(transaction: &Arc<CommitDecision>) {
+    note(|history| {
+        let begun = history.begun.iter().find(|(it, _)| Arc::ptr_eq(it, transaction));
+        let later = begun.map_or(0, |(_, at)| at + 1)..history.batches + 1;
+        if !later.is_empty() {
+            history.undoing = later;
+        }
+    });
+}
+
 /// Starts a batch of statements on this thread, and gives its number. A batch needs no end.
 pub fn start_batch() -> u64 {
     HISTORY.with_borrow_mut(|history| {
         history.batches += 1;
+        // A write to an open blob calls nothing of ours, so any batch may make one.
+        let with_blobs: Vec<_> =
+            history.writes.iter().filter(|(it, _)| it.has_blob.get()).collect();
+        with_blobs.iter().for_each(|(it, _)| history.writes.insert(it, history.batches));
         history.batches
     })
 }
@@ -46,7 +68,7 @@ pub fn fail_batch(batch: u64, code: c_int) {
 }
 
 /// The error of a batch that `cause` has stopped. It is in doubt if the batch has committed
-/// anything. Each open transaction that the batch has changed is rolled back.
+/// anything. Each open transaction that the batch has begun or changed is rolled back.
 pub fn error_of_batch(batch: u64, cause: Error) -> Error {
     let was_rolled_back = cause.rolled_back();
     let mut in_doubt = cause.in_doubt();
@@ -57,7 +79,10 @@ pub fn error_of_batch(batch: u64, cause: Error) -> Error {
     let (rolled_back, mut has_changed) = (Error::RolledBack(cause.clone()), false);
     HISTORY.with_borrow(|history| {
         in_doubt |= history.commit >= batch;
-        for (transaction, _) in history.writes.iter().filter(|(_, at)| *at >= batch) {
+        has_changed = history.undoing.contains(&batch);
+        // A call in doubt may have taken effect, and an empty transaction that it has begun stays.
+        let begun = history.begun.iter().filter(|_| !in_doubt);
+        for (transaction, _) in history.writes.iter().chain(begun).filter(|(_, at)| *at >= batch) {
             transaction.forbid(&rolled_back);
             if in_doubt {
                 transaction.allows_reads.set(true);

@@ -136,6 +136,52 @@ fn changes_counts_the_clients_last_write_even_if_that_reaches_an_fts_table() {
     }
 }
 
+/// What `docs` holds after `statements`. Its triggers feed an FTS table, and one runs `extra` too.
+fn beside_fts(version: u8, extra: &str, statements: &[&str]) -> Value {
+    let mesh = Dev::start(&["--nodes", "3"]);
+    let mut sql = launch(&mesh, &mesh.scratch("disk")).booted();
+    let schema = [
+        "create table docs (line)",
+        &format!("create virtual table f using fts{version} (line)"),
+        "create trigger feed after insert on docs begin insert into f values (new.line); end",
+        &format!(
+            "create trigger renew after update on docs begin
+                update f set line = new.line where rowid = new.rowid; {extra} end"
+        ),
+    ];
+    for statement in schema.iter().chain(statements) {
+        rows(&mut sql, statement);
+    }
+    rows(&mut sql, "select line from docs")
+}
+
+#[test]
+fn the_last_rowid_survives_a_write_that_reaches_an_fts_table() {
+    let child = "insert into docs values (last_insert_rowid())";
+    let statements = ["begin", "insert into docs values ('a')", child, child, "commit"];
+    for version in [3, 4, 5] {
+        assert_eq!(beside_fts(version, "", &statements), json!([["a"], [1], [2]]));
+    }
+}
+
+const COUNTING: [&str; 2] =
+    ["insert into docs values ('a'), ('b'), ('c')", "update docs set line = changes()"];
+
+#[test]
+fn changes_stays_the_same_while_its_statement_fires_triggers() {
+    for (version, extra) in [(4, ""), (5, "select 1 as changes;")] {
+        assert_eq!(beside_fts(version, extra, &COUNTING), json!([[3], [3], [3]]));
+    }
+}
+
+/// Expected to fail: a function is not told whether a trigger has called it.
+#[test]
+#[should_panic = "a known issue"]
+fn changes_stays_the_same_even_if_a_trigger_calls_it_too() {
+    let counts = beside_fts(5, "select changes();", &COUNTING);
+    assert_eq!(counts, json!([[3], [3], [3]]), "a known issue");
+}
+
 #[test]
 fn a_number_is_stored_as_it_was_sent_or_is_refused() {
     let mesh = Dev::start(&["--nodes", "3"]);

@@ -238,3 +238,54 @@ fn a_pipelined_calls_own_error_tells_of_its_earlier_statements() {
     assert!(run("COMMIT").rolled_back());
     assert_eq!(one::<i64>(&launch.db, "SELECT sum(v) FROM t"), 3);
 }
+
+#[test]
+fn a_failed_call_that_has_begun_or_partly_undone_a_transaction_says_so() {
+    let open = "BEGIN; SAVEPOINT s; INSERT INTO t VALUES (2)";
+    for (before, body, is_rolled_back, stays_open) in [
+        ("", "SAVEPOINT a", true, true),
+        ("", "BEGIN", true, true),
+        (open, "SAVEPOINT a", true, true),
+        (open, "RELEASE s", true, true),
+        (open, "ROLLBACK TO s", true, true),
+        (open, "ROLLBACK", true, false),
+        (open, "ROLLBACK; BEGIN; ROLLBACK", true, false),
+        (open, "SELECT v FROM t", false, true),
+        ("", "BEGIN; DELETE FROM t; ROLLBACK", false, false),
+    ] {
+        let launch = Launch::new();
+        let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
+        let mut run = |sql: &str| db.run(|db| db.execute_batch(sql)).wait();
+        run(before).unwrap();
+        let error = run(&format!("{body}; ATTACH 'file' AS side")).unwrap_err();
+        assert_eq!((error.in_doubt(), error.rolled_back()), (false, is_rolled_back), "{body}");
+        assert_eq!(run("SELECT v FROM t").is_err(), is_rolled_back && stays_open, "{body}");
+        assert_eq!(run("ROLLBACK").is_ok(), stays_open, "{body}");
+        run("SAVEPOINT a; INSERT INTO t VALUES (4); RELEASE a").unwrap();
+        assert_eq!(one::<i64>(&launch.db, "SELECT sum(v) FROM t"), 5, "{body}");
+    }
+}
+
+#[test]
+fn a_write_to_a_blob_does_not_outlive_its_calls_own_error() {
+    let launch = Launch::with_schema(TIMEOUT, "CREATE TABLE b AS SELECT x'00' AS v");
+    let refusal = || tallyguard_sdk::Error::BadRequest("the body's own".into());
+    let mut db = Pipelined::open(&launch.volume, NAME).unwrap();
+    db.run(|db| db.execute_batch("BEGIN")).wait().unwrap();
+    let write = db.run(|db| {
+        db.blob_open("main", "b", "v", 1, false)?.write_at(b"x", 0)?;
+        Err::<(), Error>(refusal().into())
+    });
+    assert!(write.wait().unwrap_err().rolled_back());
+    assert!(db.run(|db| db.execute_batch("COMMIT")).wait().unwrap_err().rolled_back());
+
+    launch.db.execute_batch("BEGIN").unwrap();
+    let mut older = launch.db.blob_open("main", "b", "v", 1, false).unwrap();
+    let batch = tallyguard_vfs::start_batch();
+    older.write_at(b"x", 0).unwrap();
+    drop(older);
+    one::<i64>(&launch.db, "SELECT v FROM t");
+    assert!(tallyguard_vfs::error_of_batch(batch, refusal()).rolled_back());
+    assert!(failure(&launch.db, "COMMIT").rolled_back());
+    assert_eq!(one::<Vec<u8>>(&launch.db, "SELECT v FROM b"), [0]);
+}
