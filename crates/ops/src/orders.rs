@@ -36,7 +36,8 @@ pub fn give(
             let outcome =
                 pending::around(&cell, &action, || deciding::order(&mut leader, signer, &action));
             accepted.extend(outcome.as_ref().ok().cloned());
-            settle_after(mesh, &cell, &mut leader, outcome)?;
+            let order = settle_after(mesh, &cell, &mut leader, outcome)?;
+            keep_behind_unsettled(&cell, &order)?;
             // One resend that is stuck must not keep the others from correcting their addresses.
             match action {
                 Action::Resend { .. } => resends.push((leader, action)),
@@ -88,7 +89,7 @@ pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result
         let view = leader.review()?.view;
         // Later orders may have gone unanswered too, and the register must get them all in order.
         if is_news && order.sequence < view.next_order {
-            settle(mesh, &cell, &mut leader);
+            try_to_settle(mesh, &cell, &mut leader)?;
             is_news = unanswered::of_cell(&cell)?.contains(order);
         }
         is_news |= order.sequence.saturating_add(1) >= view.next_order;
@@ -99,6 +100,9 @@ pub fn submit(mesh: &MeshDir, signed: &SignedOrder, timeout: Duration) -> Result
         deciding::submit(&mut leader, signed, &view)
     });
     settle_after(mesh, &cell, &mut leader, outcome)?;
+    if is_news {
+        keep_behind_unsettled(&cell, order)?;
+    }
     // A repeat of an old order must not undo what later ones have put in the register.
     volumes::record(mesh, is_news.then_some(&order.action).into_iter())?;
     await_effect(&mut leader, &order.action)?;
@@ -170,6 +174,17 @@ fn try_to_settle(mesh: &MeshDir, cell: &Cell, leader: &mut Leader) -> Result<()>
             floor_records::warn_if_still_pending(cell, &order.action, || leader.review())?;
             unanswered::forget(cell, &order)?;
         }
+    }
+    Ok(())
+}
+
+/// Settling a note writes to the register. So while an earlier one is left, this order needs a note
+/// too, to be written after it again.
+fn keep_behind_unsettled(cell: &Cell, order: &Order) -> Result<()> {
+    let is_registered =
+        matches!(order.action, Action::SetProgram { .. }) || order.action.as_move().is_some();
+    if is_registered && unanswered::of_cell(cell)?.iter().any(|it| it.sequence < order.sequence) {
+        unanswered::note(cell, order)?;
     }
     Ok(())
 }

@@ -465,3 +465,25 @@ fn a_volume_whose_writes_a_recovery_lost_is_found_and_retired() {
     let old = format!("rm -r host-1/account-1; mv old-volume host-1/account-1; {boot}");
     assert_says(&operator.shell(&old), &["destroyed", "exit 5"]);
 }
+
+#[test]
+fn the_loops_that_upgrade_nodes_go_on_past_a_spare() {
+    let cell = tallyguard_ops::local::CellPlan::new(3, 1);
+    let mesh = crate::support::Local::start(|options| options.cells = vec![cell]);
+    mesh.healthy();
+    for page in [RUNBOOKS, "upgrading.md"] {
+        let text = Vec::from(blocks(page, "Upgrade the nodes")).concat();
+        let permit = text.lines().find(|line| line.contains("order permit")).unwrap();
+        let tool = mesh.command(&[]);
+        let mut bash = std::process::Command::new("bash");
+        let script = format!(
+            "tallyguard() {{ \"$0\" \"$@\"; }}\nfor seat in 3; do\n{permit}\nexit 0; done; exit 1"
+        );
+        bash.args(["-c", &script]).arg(tool.get_program()).current_dir(mesh.scratch("."));
+        crate::support::run(
+            bash.env("TALLYGUARD_MESH", &mesh.dir)
+                .env("TALLYGUARD_SIGNING_KEY", mesh.dir.join("throwaway/signing.key")),
+        )
+        .ok();
+    }
+}

@@ -205,6 +205,24 @@ fn a_repeat_of_an_unanswered_order_does_not_undo_a_later_unanswered_one() {
 }
 
 #[test]
+fn a_note_that_is_settled_late_does_not_undo_a_later_order() {
+    let mesh = three_nodes();
+    mesh.kv("ledger", &mesh.scratch("disk")).booted();
+    for (name, code) in [("old", 3), ("new", 0)] {
+        let _middleman = Middleman::intercepting(&mesh, move |_, node, request| {
+            let is_lost = matches!(request, AdminRequest::Orders { .. })
+                || (code == 3 && matches!(request, AdminRequest::Order(_)));
+            ask(node, request, TIMEOUT).ok().filter(|_| !is_lost)
+        });
+        let order = format!("order set-program {name} --volume ledger --yes --timeout 5");
+        assert_eq!(command(&mesh, &order).code, Some(code));
+    }
+    command(&mesh, "order cancel-permit").ok();
+    let entry = Register::read(&mesh.dir).unwrap().get("ledger").unwrap().unwrap();
+    assert_eq!(entry.program.as_deref(), Some("new"));
+}
+
+#[test]
 fn a_repeat_of_an_old_order_that_gets_no_answer_leaves_the_register_alone() {
     let mesh = three_nodes();
     mesh.kv("ledger", &mesh.scratch("disk")).booted();
