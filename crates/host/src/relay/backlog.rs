@@ -8,6 +8,7 @@ use super::{LinkId, Relay, RelayKind, RelayLinks};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Instant;
+use tallyguard_protocol::envelope::Kind;
 use tallyguard_protocol::ids::Route;
 
 /// One cell's. Each sweep makes it anew, so a request that has gone meanwhile is just passed over.
@@ -27,6 +28,9 @@ impl Relay {
         chosen: LinkId,
         now: Instant,
     ) -> Option<LinkId> {
+        if self.has_pass(slot, chosen, now) {
+            return Some(chosen);
+        }
         let PendingRequest { route, client, was_sent, .. } = *self.table.get(slot);
         let (links, distrust) = (&self.routes.links, self.distrust.of(client));
         let cell = self.routes.cells.iter_mut().find(|cell| cell.route == route)?;
@@ -44,6 +48,14 @@ impl Relay {
         };
         let unfit = Vec::from_iter(cell.paths.iter().map(|path| path.link).filter(is_unfit));
         cell.take_turn(links, &unfit, distrust, now)
+    }
+
+    /// Whether a program's request may take `link` outside its window.
+    pub(super) fn has_pass(&self, slot: usize, link: LinkId, now: Instant) -> bool {
+        let PendingRequest { kind, route, client, .. } = *self.table.get(slot);
+        let mut paths = self.routes.cell(route).into_iter().flat_map(|cell| &cell.paths);
+        (self.kind, kind) == (RelayKind::Agent, Kind::Request)
+            && paths.any(|it| it.link == link && it.window.honours(self.table.pass(client), now))
     }
 
     pub(super) fn hold_back(&mut self, slot: usize) {

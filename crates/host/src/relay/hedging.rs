@@ -176,7 +176,7 @@ impl Relay {
         };
         let path = &mut cell.paths[at];
         path.start_trial(SentRequest { tag, at: now });
-        path.window.sent(tag, now);
+        path.window.sent(tag, false, now);
         self.counts.hedged += 1;
         links[path.link].pace.hurry();
         out.send_up(path.link, Envelope { kind: Kind::Request, route, tag, body: &entry.body });

@@ -18,6 +18,7 @@ mod hellos;
 mod holding;
 mod latency;
 mod pace;
+mod pass;
 mod path;
 mod probe_times;
 mod recent_answers;
@@ -384,12 +385,16 @@ impl Relay {
     ) {
         self.routes.links[link].sent(self.table.get(slot).kind == Kind::Hello, now);
         self.assign(slot, Attempt { link, sent: now });
+        let has_pass = self.has_pass(slot, link, now);
+        if has_pass {
+            self.table.spend_pass(slot, now);
+        }
         let (tag, entry) = (self.table.tag(slot), self.table.get(slot));
         self.wake_at = self.wake_at.min(now + QUIET_WHILE_OWING);
         // A boot is slow on every link, and its races would spend the hedges that writes need.
         let is_watched = !self.table.is_booting(entry.client) && self.table.may_copy(slot);
         if let Some(path) = self.routes.path(route, link).filter(|_| entry.kind == Kind::Request) {
-            path.window.sent(tag, now);
+            path.window.sent(tag, has_pass, now);
             if is_watched {
                 path.sent(SentRequest { tag, at: now });
                 let late = now + path.timeout(now).min(path.probe_after());

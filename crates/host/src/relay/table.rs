@@ -1,5 +1,6 @@
 //! The envelopes that have not been answered yet, and each client's share of the room for them.
 
+use super::pass::WindowPass;
 use super::recent_answers::{GivenAnswer, RecentAnswers};
 use super::{ClientId, LinkId};
 use foldhash::{HashMap, quality::FixedState};
@@ -113,6 +114,7 @@ struct ClientSlots {
     copied: usize,
     answers: usize,
     recent: RecentAnswers,
+    pass: WindowPass,
     /// How many more answers its boot needs, if it is a program.
     boot_steps: u8,
 }
@@ -219,6 +221,7 @@ impl RequestTable {
         let client = &mut self.clients[client];
         given.into_iter().for_each(|answer| client.recent.push(answer));
         client.answers += 1;
+        client.pass = WindowPass::default();
         client.boot_steps = client.boot_steps.saturating_sub(1);
     }
 
@@ -243,6 +246,14 @@ impl RequestTable {
         let entry = &self.entries[slot];
         let usage = self.clients[entry.client].usage.0.iter().find(|it| it.0 == entry.account);
         usage.map_or(0, |it| it.1 - weight(&entry.body))
+    }
+
+    pub fn pass(&self, client: ClientId) -> &WindowPass {
+        &self.clients[client].pass
+    }
+
+    pub fn spend_pass(&mut self, slot: usize, now: Instant) {
+        self.clients[self.entries[slot].client].pass.spend(now);
     }
 
     pub fn has_unanswered_copies(&self, client: ClientId) -> bool {

@@ -6,6 +6,7 @@
 //! in the table.
 
 use super::UpstreamRole;
+use super::pass::WindowPass;
 use foldhash::HashSet;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -23,6 +24,8 @@ const EARNED_FOR: Duration = Duration::from_secs(2);
 /// A gateway mutes a whole link that sends much in vain. One cell may use under half of what it allows.
 const IN_VAIN_AT_ONCE: f64 = 512.0;
 const IN_VAIN_A_SECOND: f64 = 200.0;
+/// This much of that is only for renewed passes. An answer has paid for any other pass.
+const KEPT_FOR_PASSES: f64 = 128.0;
 /// A full window still lets one request through this often, since all that it holds may be lost.
 /// Agents are many, so they try less often.
 const NODES_TRICKLE: Duration = Duration::from_millis(100);
@@ -35,6 +38,7 @@ struct QueuedRequest {
     tag: u64,
     at: Instant,
     had_few_ahead: bool,
+    had_pass: bool,
 }
 
 #[derive(Debug)]
@@ -44,6 +48,8 @@ pub(super) struct RequestWindow {
     /// before it, which are no longer in the way. A "busy" takes out nothing, so it slows the sender.
     queued: VecDeque<QueuedRequest>,
     tags: HashSet<u64>,
+    /// How many of them had a pass. They take no room, or a program that has none would never get in.
+    passes: usize,
     /// What a request takes with no queue, and when that was last raised.
     unqueued: (Duration, Option<Instant>),
     /// Whether the last reply that could be timed was.
@@ -58,32 +64,60 @@ pub(super) struct RequestWindow {
 
 impl RequestWindow {
     pub fn new(role: UpstreamRole) -> Self {
-        let (queued, tags, unqueued, is_prompt, earned, replied_at, in_vain, sent_at) =
+        let (queued, tags, passes, unqueued, is_prompt, earned, replied_at, in_vain, sent_at) =
             Default::default();
-        Self { role, queued, tags, unqueued, is_prompt, earned, replied_at, in_vain, sent_at }
+        Self {
+            role,
+            queued,
+            tags,
+            passes,
+            unqueued,
+            is_prompt,
+            earned,
+            replied_at,
+            in_vain,
+            sent_at,
+        }
     }
 
     pub fn has_room(&self, cell_is_behind: bool, now: Instant) -> bool {
         let is_behind =
             cell_is_behind || self.queued.front().is_some_and(|it| it.at + BEHIND_AFTER <= now);
         let (least, earned) = (if is_behind { NARROW } else { WIDE }, self.earned(now));
-        let (trickle, would_be_muted) = match self.role {
-            UpstreamRole::Node { .. } => (NODES_TRICKLE, false),
-            UpstreamRole::Gateway => {
-                (GATEWAYS_TRICKLE, self.in_vain(now) >= IN_VAIN_AT_ONCE + earned)
-            }
+        let trickle = match self.role {
+            UpstreamRole::Node { .. } => NODES_TRICKLE,
+            UpstreamRole::Gateway => GATEWAYS_TRICKLE,
         };
-        self.queued.len() < least + earned as usize && !would_be_muted
+        self.queued.len() - self.passes < least + earned as usize
+            && !self.would_be_muted(KEPT_FOR_PASSES, now)
             || self.sent_at.is_none_or(|at| at + trickle <= now)
     }
 
-    pub fn sent(&mut self, tag: u64, at: Instant) {
+    /// None is renewed on a link that is working off a queue, where a request is late and not lost.
+    pub fn honours(&self, pass: &WindowPass, now: Instant) -> bool {
+        let is_slow = !self.is_prompt && self.replied_at.is_some_and(|at| now < at + BEHIND_AFTER);
+        pass.is_valid(!is_slow && !self.would_be_muted(0.0, now), now)
+    }
+
+    fn would_be_muted(&self, margin: f64, now: Instant) -> bool {
+        self.role == UpstreamRole::Gateway
+            && self.in_vain(now) + margin >= IN_VAIN_AT_ONCE + self.earned(now)
+    }
+
+    pub fn sent(&mut self, tag: u64, had_pass: bool, at: Instant) {
         while let Some(lost) = self.queued.pop_front_if(|it| it.at + LOST_AFTER <= at) {
-            self.tags.remove(&lost.tag);
+            self.forget(&lost);
         }
         (self.in_vain, self.sent_at) = (self.in_vain(at) + 1.0, Some(at));
-        self.queued.push_back(QueuedRequest { tag, at, had_few_ahead: self.queued.len() < NARROW });
+        let had_few_ahead = self.queued.len() < NARROW;
+        self.queued.push_back(QueuedRequest { tag, at, had_few_ahead, had_pass });
         self.tags.insert(tag);
+        self.passes += usize::from(had_pass);
+    }
+
+    fn forget(&mut self, request: &QueuedRequest) {
+        self.tags.remove(&request.tag);
+        self.passes -= usize::from(request.had_pass);
     }
 
     /// Returns whether the reply is to a request that was queued.
@@ -91,7 +125,7 @@ impl RequestWindow {
         self.in_vain = (self.in_vain - 1.0).max(0.0);
         let was_queued = self.tags.contains(&tag);
         while was_queued && let Some(oldest) = self.queued.pop_front() {
-            self.tags.remove(&oldest.tag);
+            self.forget(&oldest);
             if oldest.tag == tag {
                 self.time(&oldest, now);
                 break;

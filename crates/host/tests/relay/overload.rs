@@ -135,6 +135,81 @@ fn an_agent_sends_a_stalled_or_busy_cell_too_little_to_be_muted() {
     }
 }
 
+/// Programs 1 to 300 keep asking, and are ignored or told "busy". Program 0 writes ten times a second.
+/// Returns how many of its last 50 writes were acked at once.
+fn prompt_writes_beside_unanswered_programs(role: UpstreamRole, says_busy: bool) -> usize {
+    // A relay that lists a gateway is an agent.
+    let mut rig = Rig::new(&[(role, &[(NORTH, leads(0))]), (GATEWAY, &[(SOUTH, leads(0))])]);
+    let mut prompt = 0;
+    for step in 1..=1500 {
+        (0..10).for_each(|n| rig.send(1 + (10 * step as usize + n) % 300, Request, NORTH, step));
+        if step >= 600 && step % 10 == 0 {
+            rig.send(0, Request, NORTH, 0);
+        }
+        for request in std::mem::take(&mut rig.far(0).inbox) {
+            if request.body == [0; 8] {
+                reply(&mut rig, 0, &request);
+            } else if says_busy {
+                rig.upstream_sends(0, Envelope { kind: Busy, body: &[], ..request.envelope() });
+            }
+        }
+        let is_acked = rig.delivered().contains(&(0, Reply, 0));
+        prompt += usize::from(is_acked && step > 1000 && step % 10 == 0);
+        rig.wait(STEP_MS);
+    }
+    prompt
+}
+
+#[test]
+fn programs_that_no_node_answers_hold_up_no_other_of_their_host() {
+    for role in [GATEWAY, NODE] {
+        assert_eq!(prompt_writes_beside_unanswered_programs(role, false), 50, "{role:?}");
+    }
+}
+
+#[test]
+fn programs_that_are_told_busy_hold_up_no_other_of_their_host() {
+    for role in [GATEWAY, NODE] {
+        assert_eq!(prompt_writes_beside_unanswered_programs(role, true), 50, "{role:?}");
+    }
+}
+
+#[test]
+fn a_program_writes_on_while_its_host_pays_for_what_others_sent_in_vain() {
+    let mut rig = relay(GATEWAY, 1);
+    // Replies raise what may be sent in vain, but only for two seconds.
+    for tag in 0..3000 {
+        rig.send(0, Request, NORTH, tag);
+        (1..4).for_each(|program| rig.send(program, Request, NORTH, tag));
+        let first = std::cell::Cell::new(true);
+        rig.respond(0, |_| if first.take() { Reply } else { Busy });
+        rig.wait(1);
+    }
+    (0..4).for_each(|program| rig.leave(program));
+    rig.wait(2000);
+    rig.delivered();
+    for tag in 0..10 {
+        rig.send(4, Request, NORTH, tag);
+        rig.respond(0, |_| Reply);
+        assert_eq!(rig.delivered(), [(4, Reply, tag)]);
+    }
+}
+
+#[test]
+fn a_program_whose_request_was_lost_beside_unanswered_ones_gets_another_through() {
+    let mut rig = relay(GATEWAY, 1);
+    let mut arrivals = 0;
+    for step in 1..=1500 {
+        (0..3).for_each(|n| rig.send(1 + (3 * step as usize + n) % 50, Request, NORTH, step));
+        if step >= 1000 && step % 40 == 0 {
+            rig.send(0, Request, NORTH, step << 32);
+        }
+        arrivals += rig.far(0).inbox.drain(..).filter(|it| it.body[..4] == [0; 4]).count();
+        rig.wait(STEP_MS);
+    }
+    assert!(arrivals >= 3, "{arrivals}");
+}
+
 #[test]
 fn junk_that_fills_a_gateways_window_holds_up_no_other_host() {
     let mut rig = relay(NODE, 1);
@@ -150,4 +225,16 @@ fn junk_that_fills_a_gateways_window_holds_up_no_other_host() {
         sent.iter().filter(|it| it.body[1] == 0).for_each(|it| reply(&mut rig, 0, it));
     }
     assert_eq!(rig.delivered().iter().filter(|it| (it.0, it.1) == (0, Reply)).count(), 10);
+}
+
+/// A gateway cannot tell one host's programs apart.
+#[test]
+#[should_panic(expected = "held at the gateway")]
+fn known_issue_a_request_waits_at_a_gateway_behind_its_own_hosts_unanswered_ones() {
+    let mut rig = relay(NODE, 1);
+    for tag in 1..=400 {
+        rig.send(0, Request, NORTH, if tag == 305 { 0 } else { tag });
+        rig.wait(STEP_MS);
+    }
+    assert!(rig.far(0).inbox.iter().any(|it| it.body == [0; 8]), "held at the gateway");
 }
