@@ -3,7 +3,7 @@
 //! A mount does not outlast a reboot, so an old directory can come back with a whole log that is out
 //! of date. The node cannot delete that log if the old disk is read-only or gone.
 
-use crate::document::{Document, exists, parent};
+use crate::document::{Document, parent};
 use crate::invalid;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -79,15 +79,13 @@ impl Document for DiskHistory {
 
 impl DiskHistory {
     /// Saves the change durably, if there is one.
-    fn update<T>(path: &Path, change: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        let old = Self::load_if_there(path)?.unwrap_or_default();
-        let mut new = old.clone();
-        let outcome = change(&mut new)?;
+    fn save_over(&self, old: &Self, path: &Path) -> Result<()> {
+        let mut new = self.clone();
         new.left.truncate(MAX_LEFT);
-        if new != old {
+        if new != *old {
             new.replace(path)?;
         }
-        Ok(outcome)
+        Ok(())
     }
 
     /// The node has written in `id`, and so is done with all that came before the `later` ones.
@@ -132,9 +130,12 @@ impl HistoryFile {
 
     fn record(&self, change: impl FnOnce(&mut DiskHistory)) -> Result<()> {
         let path = PathBuf::from(format!("/proc/self/fd/{}", self.parent.as_fd().as_raw_fd()));
-        let updated = DiskHistory::update(&path.join(&self.name), |history| {
-            change(history);
-            Ok(())
+        let path = path.join(&self.name);
+        let updated = DiskHistory::load_if_there(&path).and_then(|old| {
+            let old = old.unwrap_or_default();
+            let mut new = old.clone();
+            change(&mut new);
+            new.save_over(&old, &path)
         });
         updated.with_context(|| format!("cannot keep {:?}", self.parent.path().join(&self.name)))
     }
@@ -147,22 +148,22 @@ fn name_for(data_dir: &Path) -> String {
 /// Refuses to offer the logs of a directory if the seat's node may have written in a later one.
 pub(crate) fn check_is_not_left(data_dir: &Path, dir: &Dir) -> Result<()> {
     let path = parent(data_dir).join(name_for(data_dir));
-    if !exists(&path)? {
-        return Ok(());
-    }
+    let Some(old) = DiskHistory::load_if_there(&path)? else { return Ok(()) };
     let id = LastingId::of(dir)?;
-    let history = DiskHistory::update(&path, |history| {
-        while let Some(at) = history.handed.iter().rposition(|it| it.id == id) {
-            if history.handed[at].is_written(dir)? {
-                history.settle_on(id, history.handed.len() - at - 1);
-            } else {
-                let is_stale = history.handed.remove(at).has_stale_log(dir)?;
-                history.left.retain(|&it| it != id);
-                history.left.splice(..0, (is_stale && history.current != Some(id)).then_some(id));
-            }
+    let mut history = old.clone();
+    while let Some(at) = history.handed.iter().rposition(|it| it.id == id) {
+        if history.handed[at].is_written(dir)? {
+            history.settle_on(id, history.handed.len() - at - 1);
+        } else {
+            let is_stale = history.handed.remove(at).has_stale_log(dir)?;
+            history.left.retain(|&it| it != id);
+            history.left.splice(..0, (is_stale && history.current != Some(id)).then_some(id));
         }
-        Ok(history.clone())
-    })?;
+    }
+    // The verdict is the same without the save, and an unsettled record only refuses more.
+    if let Err(why) = history.save_over(&old, &path) {
+        tracing::warn!("{why:#}, so this seat's earlier directory stays refused");
+    }
     if history.left.contains(&id) {
         Err(invalid!(
             "the node last wrote in another directory than the one now at {data_dir:?}, so any \
@@ -178,5 +179,40 @@ pub(crate) fn check_is_not_left(data_dir: &Path, dir: &Dir) -> Result<()> {
         ))
     } else {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
+    use std::fs::{self, Permissions};
+    use std::os::unix::fs::PermissionsExt;
+
+    #[test]
+    fn a_record_that_cannot_be_written_takes_the_new_directory_and_refuses_the_old() {
+        let above = tempfile::tempdir().unwrap();
+        let (data, aside) = (above.path().join("data"), above.path().join("aside"));
+        let [old, new] = [&aside, &data].map(|path| {
+            fs::create_dir(path).unwrap();
+            Dir::at(path).unwrap()
+        });
+        let history = HistoryFile::beside(&data, &new).unwrap();
+        history.record_move(&HandedDir::new(&old).unwrap(), &history.beside).unwrap();
+        fs::write(data.join("1.log"), "").unwrap();
+        let set_mode = |mode| fs::set_permissions(&above, Permissions::from_mode(mode)).unwrap();
+        set_mode(0o555);
+        let check = || {
+            // Root would ignore the mode. Capabilities are each thread's own.
+            let mut sets = capabilities(None).unwrap();
+            sets.effective = CapabilitySet::empty();
+            set_capabilities(None, sets).unwrap();
+            assert!(history.record_use().is_err());
+            check_is_not_left(&data, &new).unwrap();
+            let refusal = check_is_not_left(&data, &old).unwrap_err().to_string();
+            assert!(refusal.contains("may have written there"), "{refusal}");
+        };
+        std::thread::scope(|scope| _ = scope.spawn(check));
+        set_mode(0o755);
     }
 }
