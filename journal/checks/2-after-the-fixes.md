@@ -47,7 +47,7 @@ the holders in random order, and at once. Each of 16 recoveries left exactly one
 | Known reproducers that pass | 132 of 134 | 133 of 134 | 133 of 134 |
 | Testers' scripts that pass | 37 of 56 | 42 of 65 | 55 of 71 |
 
-At A, C21 also showed, and eight scripts were run again once their set-up was complete. At D these do not exit 0. A find with no file in the journal yet has its tester's name.
+At A, C21 also showed, and eight scripts were run again once their set-up was complete. At D these do not exit 0.
 
 | Script | At fault | What happens |
 |---|---|---|
