@@ -32,11 +32,9 @@ impl InUse {
     /// Fails with `NotFound`. `watched` is the file, if the program may have appended to it.
     pub fn check(&self, dir: &Dir, name: &str, watched: Option<&File>) -> io::Result<()> {
         dir.check_holds(name, self.id, self.least_length)?;
-        let is_padded = self.least_length - self.end >= size_of::<Tail>() as u64;
         let tail = match watched {
             Some(file) => tail_before(file, self.end)?,
-            None if is_padded => tail_before(&dir.open(name)?, self.end)?,
-            None => return Ok(()),
+            None => tail_before(&dir.open(name)?, self.end)?,
         };
         let why = || format!("the file {name} has been overwritten");
         if tail == self.tail { Ok(()) } else { Err(io::Error::new(ErrorKind::NotFound, why())) }

@@ -45,8 +45,8 @@ fn known_issue_bytes_that_a_copy_adds_during_the_boot_are_repaired_unchecked() {
     let opened = boot.open(|head| {
         fs::write(&note, &whole)?;
         let loaded = load(head)?;
-        // The cache drops the new bytes, which never reached the disk.
-        fs::write(&note, [&whole[..10], &vec![0; whole.len() - 10]].concat())?;
+        // The cache drops new bytes that never reached the disk, before the 16 that a sync compares.
+        fs::write(&note, [&whole[..10], &[0; 2], &whole[12..]].concat())?;
         Ok(loaded)
     });
     let mut draft = opened.unwrap().0.draft().unwrap();

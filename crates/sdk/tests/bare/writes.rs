@@ -338,6 +338,39 @@ fn an_overwritten_log_is_noticed_however_far_apart_its_records_are() {
     }
 }
 
+#[test]
+fn an_overwritten_segment_is_noticed_after_its_records_have_used_up_its_zeros() {
+    for (more_zeros, boots_again) in [(0, false), (64, false), (0, true)] {
+        let site = Site::new();
+        let (mut owner, _) = site.open("disk").unwrap();
+        let mut draft = owner.draft().unwrap();
+        let mut log = draft.create("log").unwrap();
+        log.write_all(&[[1; 32], [0; 32]].concat()).unwrap();
+        let born = draft.sync(b"").unwrap().advance().unwrap();
+        let path = files(&site.dir("disk")).remove(0);
+        log.set_len(64 + more_zeros).unwrap();
+        let backup = fs::read(&path).unwrap();
+        let mut draft = owner.draft().unwrap();
+        log.write_all_at(&[2; 32], 32).unwrap();
+        draft.include(&log).unwrap();
+        draft.sync(b"").unwrap().advance().unwrap();
+        drop(log);
+        if boots_again {
+            let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+            owner = boot.open(|head| Ok((head.verify(b"")?, head.open(born, "log")?))).unwrap().0;
+        }
+        let add_segment = || {
+            let mut draft = owner.draft()?;
+            draft.create("log")?;
+            draft.sync(b"")?.advance()
+        };
+        // The SDK lets go of a closed log at the next advance.
+        add_segment().unwrap();
+        fs::write(&path, backup).unwrap();
+        assert_eq!(add_segment().unwrap_err().code(), Code::Io);
+    }
+}
+
 /// Opens `retired` at a boot, has it removed as an old instance would, and then writes.
 fn write_after_the_removal_of(site: &Site, retired: u64) -> Result<u64, Error> {
     let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
