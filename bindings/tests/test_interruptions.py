@@ -245,6 +245,47 @@ def test_no_call_succeeds_after_a_refused_write_was_cancelled(
         assert python.failure("v.put('later', '')")["fatal"]
 
 
+@pytest.mark.parametrize("turns", [1, 2], ids=["in-the-queue", "taken-but-not-raised"])
+@pytest.mark.parametrize("size", [1, 2 << 20], ids=["declined", "refused"])
+def test_no_call_succeeds_after_a_refused_transaction_was_cancelled(
+    launch: Launch, turns: int, size: int
+) -> None:
+    python = launch().run(
+        OPEN,
+        "import asyncio; from tallyguard import aio",
+        f"def body(tx): tx.put('key', bytes({size})); raise KeyError",
+        "async def main(a):",
+        "    call = asyncio.create_task(a.transact(body))",
+        "    await asyncio.sleep(0)",
+        "    v.get('key')",
+        f"    for _ in range({turns - 1}): a._calls()._end_calls()",
+        "    call.cancel()",
+        "    await asyncio.wait([call])",
+        "    return call.cancelled()",
+    )
+    assert python("asyncio.run(main(aio.Volume(v)))")
+    if size == 1:
+        assert python("v.get('key')") is None
+    else:
+        assert python.failure("v.put('later', '')")["fatal"]
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue: a cancel counts only once its task runs")
+def test_no_call_succeeds_in_the_turn_in_which_a_refused_write_is_cancelled(launch: Launch) -> None:
+    python = launch().run(
+        OPEN,
+        "import asyncio, tallyguard; from tallyguard import aio",
+        "async def main(a):",
+        "    put = asyncio.create_task(a.put('key', bytes(2 << 20)))",
+        "    await asyncio.sleep(0)",
+        "    put.cancel()",
+        "    try: v.put('later', '')",
+        "    except tallyguard.Error: return 'failed'",
+        "    return 'succeeded'",
+    )
+    assert python("asyncio.run(main(aio.Volume(v)))") == "failed"
+
+
 @pytest.mark.parametrize("is_taken", [False, True])
 def test_a_queues_descriptor_does_not_count_as_seeing_a_refusal(
     launch: Launch, is_taken: bool

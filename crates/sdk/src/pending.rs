@@ -53,6 +53,14 @@ impl<T, E: From<Error>> Pending<T, E> {
         Self { refusal, ..Self::new(driver, taken, stamp) }
     }
 
+    /// Counts a call that the volume has taken as a refused write, whatever its result.
+    pub(crate) fn refused_if(mut self, is_refused: bool) -> Self {
+        if let (true, Some((driver, _))) = (is_refused, &self.call) {
+            self.refusal.get_or_insert_with(|| UnseenRefusal::new(driver));
+        }
+        self
+    }
+
     /// Blocks this thread until the call ends.
     ///
     /// # Errors
@@ -80,6 +88,10 @@ impl CallWatch {
     /// If it has not, `waker` is woken when it does.
     pub fn has_ended(&self, waker: &Waker) -> bool {
         self.call.as_ref().is_none_or(|(driver, it)| driver.poll_call(*it, waker).is_ready())
+    }
+
+    pub fn is_refused(&self) -> bool {
+        self.refused_by.is_some()
     }
 
     /// Says that the program will never see the result. A refused write then ends the instance.

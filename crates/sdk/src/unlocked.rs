@@ -15,6 +15,7 @@ use std::sync::Arc;
 pub struct UnlockedTransaction<'a> {
     driver: &'a Arc<Driver>,
     changes: Changes,
+    has_dropped_refusal: bool,
     /// These hold the values that were given out.
     read: Vec<StorePage>,
     _turn: HeldTurn<'a>,
@@ -23,7 +24,8 @@ pub struct UnlockedTransaction<'a> {
 impl<'a> UnlockedTransaction<'a> {
     pub(crate) fn begin(driver: &'a Arc<Driver>) -> Result<Self, Error> {
         let _turn = driver.take_turn()?;
-        Ok(Self { driver, changes: Changes::default(), read: Vec::new(), _turn })
+        let changes = Changes::default();
+        Ok(Self { driver, changes, has_dropped_refusal: false, read: Vec::new(), _turn })
     }
 
     /// The value of `key`, if it has one. Its bytes stay where they are until the body returns.
@@ -62,7 +64,12 @@ impl<'a> UnlockedTransaction<'a> {
 
     /// Takes back every write so far.
     pub fn drop_writes(&mut self) {
-        self.changes = Changes::default();
+        self.has_dropped_refusal |= std::mem::take(&mut self.changes).has_refusal;
+    }
+
+    /// Whether the body took back its writes after one was refused, which is how a body in C fails.
+    pub(crate) fn has_dropped_refusal(&self) -> bool {
+        self.has_dropped_refusal
     }
 
     pub(crate) fn has_refusal(&self) -> bool {

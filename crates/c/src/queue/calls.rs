@@ -83,7 +83,8 @@ impl Calls {
         for _ in 0..room {
             let Some(Poll::Ready(result)) = self.poll_oldest(&waker) else { return };
             let Call { context, watch, .. } = self.calls.pop_front().expect("it was just polled");
-            self.failed.extend(result.is_err().then_some((context, watch)));
+            let has_failed = result.is_err() || watch.is_refused();
+            self.failed.extend(has_failed.then_some((context, watch)));
             take(context, result);
         }
         self.watch_oldest();
