@@ -1,6 +1,6 @@
 # Smaller faults of the mesh and the tools, which had only been read
 
-Status: fixed
+Status: those that were shown are fixed; three leads are left
 
 Found by: the review of release 0.3, by reading.
 
