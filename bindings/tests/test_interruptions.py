@@ -301,3 +301,21 @@ def test_a_queues_descriptor_does_not_count_as_seeing_a_refusal(
         assert python("count = len(queue.take()); del queue", "count, v.get('key')") == (1, None)
     else:
         assert python.failure("del queue", "v.get('key')")["fatal"]
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue: each sync opens the closed files")
+def test_a_bare_append_needs_no_spare_descriptor(launch: Launch) -> None:
+    python = launch().run(
+        "import resource, tallyguard; from tallyguard.bare import Owner",
+        "owner, _ = Owner.open(lambda head: head.verify_empty())",
+        "draft = owner.draft()",
+        "with draft.create('snapshot') as file: file.write(b'x' * 64)",
+        "log = draft.create('log'); log.write(b'x'); draft.sync(b'').advance()",
+        "draft = owner.draft(); draft.include(log); log.write(b'y')",
+        "def append():",
+        "    resource.setrlimit(resource.RLIMIT_NOFILE, (3, 3))",
+        "    try: draft.sync(b'').advance()",
+        "    except tallyguard.Error as error: return str(error)",
+        "    return 'acked'",
+    )
+    assert python("append()") == "acked"

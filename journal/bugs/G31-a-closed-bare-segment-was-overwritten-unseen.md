@@ -19,3 +19,5 @@ The known-issue test of A01 lost a file's last bytes, which is now noticed. It n
 timed. A change that keeps a file's length and those 16 bytes is still found only by the next boot.
 
 **Rejected.** Remembering whether a file ever ended in zeros. A later launch cannot know that.
+
+A tester then timed it once, on a busy machine: with 3,000 closed files an append went from 9 to 26 ms. It also caused G52.

@@ -8,7 +8,7 @@ Any later order then settled the first one's note, and wrote the old program ove
 
 **Cause.** A failure to settle was only reported, and the register does not know an order's number.
 
-**Fix.** While an earlier note is left, an order that writes to the register keeps a note too, so that both are settled in order. A
+**Fix.** While an earlier note could undo it, an order keeps a note too, so that both are settled in order. A
 repeat stops with exit 3 if it cannot settle first. A number in each entry was not built, since numbers are each cell's own.
 
 **Test.** `a_note_that_is_settled_late_does_not_undo_a_later_order` in `crates/cli/tests/cluster/middleman/verdicts.rs`.

@@ -181,9 +181,20 @@ fn try_to_settle(mesh: &MeshDir, cell: &Cell, leader: &mut Leader) -> Result<()>
 /// Settling a note writes to the register. So while an earlier one is left, this order needs a note
 /// too, to be written after it again.
 fn keep_behind_unsettled(cell: &Cell, order: &Order) -> Result<()> {
-    let is_registered =
-        matches!(order.action, Action::SetProgram { .. }) || order.action.as_move().is_some();
-    if is_registered && unanswered::of_cell(cell)?.iter().any(|it| it.sequence < order.sequence) {
+    // Notes are in order only within one cell, so one is kept only where another would do harm.
+    let would_undo_it = |earlier: &Order| {
+        let (theirs, ours) = match (&earlier.action, &order.action) {
+            (Action::SetProgram { volumes: theirs, .. }, Action::SetProgram { volumes, .. }) => {
+                (&theirs[..], &volumes[..])
+            }
+            (theirs, ours) => {
+                theirs.as_move().zip(ours.as_move()).map_or((&[][..], &[][..]), |(a, b)| (a.0, b.0))
+            }
+        };
+        earlier.sequence < order.sequence
+            && theirs.iter().any(|it| ours.iter().any(|our| our.name == it.name))
+    };
+    if unanswered::of_cell(cell)?.iter().any(would_undo_it) {
         unanswered::note(cell, order)?;
     }
     Ok(())

@@ -223,6 +223,21 @@ fn a_note_that_is_settled_late_does_not_undo_a_later_order() {
 }
 
 #[test]
+fn no_note_is_kept_behind_one_that_could_not_undo_its_order() {
+    let mesh = three_nodes();
+    mesh.kv("ledger", &mesh.scratch("disk")).booted();
+    for (order, code) in [("cancel-permit", 3), ("set-program new --volume ledger --yes", 0)] {
+        let _middleman = Middleman::intercepting(&mesh, move |_, node, request| {
+            let is_lost = matches!(request, AdminRequest::Orders { .. })
+                || (code == 3 && matches!(request, AdminRequest::Order(_)));
+            ask(node, request, TIMEOUT).ok().filter(|_| !is_lost)
+        });
+        assert_eq!(command(&mesh, &format!("order {order} --timeout 5")).code, Some(code));
+    }
+    assert_eq!(mesh.status()["cells"][0]["unanswered_orders"].as_array().unwrap().len(), 1);
+}
+
+#[test]
 fn a_repeat_of_an_old_order_that_gets_no_answer_leaves_the_register_alone() {
     let mesh = three_nodes();
     mesh.kv("ledger", &mesh.scratch("disk")).booted();
