@@ -16,4 +16,4 @@ wait for a slow log. What a member has applied is committed, so that receipt say
 `crates/mesh/tests/cell/moves.rs`, `a_batch_that_every_node_is_sent_is_logged_once_and_then_any_signs_for_it_alone` and
 `a_successor_signs_for_no_earlier_import_until_it_is_activated`.
 
-**Cost.** One key has four batches in flight at an address, not 16. An address that has hung for long is tried as seldom.
+**Cost.** One key has four batches in flight at an address, not 16.

@@ -1,6 +1,6 @@
 # After an outage, a move slept for up to as long again
 
-Status: open
+Status: fixed
 
 Found by: a tester of the fixes to relays
 
@@ -9,8 +9,16 @@ service for 25 s more. It came with the fix of C16, and is in no release.
 
 **Cause.** An address's wait doubles without limit, and a batch was not sent again while it waited on a dead connection.
 
-**What failed.** One attempt of 2 s at a time ran beside the patient ones, once the wait was over 4 s. The volume was then
-back in 0.2 s, but C16's `a_move_ends_though_every_answer_of_the_new_cell_is_late` failed, so it was undone. Probably the
-short attempts keep a slow far end's queue growing. Rarer ones, or TCP keepalive, were not tried.
+**Fix.** A probe runs beside a long wait: every 16 s, or every square root of the wait if that is longer. Once one is
+answered, the address starts afresh, so later batches do not queue behind dead connections. Probes become rarer while the
+wait doubles, so an address of any fixed capacity still gets to answer in time.
 
-**Test.** Expected to fail: `known_issue_a_batch_is_not_sent_again_beside_a_long_wait`, in `crates/node/src/migration_sender.rs`.
+**Tests.** `batches_do_not_wait_for_connections_that_died_in_an_outage` and `a_batch_is_sent_again_beside_a_long_wait_but_seldom`,
+in `crates/node/src/migration_sender.rs`.
+
+**Cost.** A move resumes up to 16 s after such an outage of four minutes or less, and a minute after one of an hour. Release 0.3
+took 0.25 s, but never finished a move whose answers took over a second. One more thread for each address that hangs.
+
+**What failed.** With a probe every 2 s, C16's `a_move_ends_though_every_answer_of_the_new_cell_is_late` failed: its far end
+takes requests one by one, and the probes kept its queue growing. With one every 8 s it passed, in 40 to 48 s in place of 33.
+TCP keepalive would not help, since a proxy answers it.
