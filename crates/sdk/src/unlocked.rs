@@ -8,6 +8,8 @@ use crate::instance::Ticket;
 use crate::store::StorePage;
 use crate::transaction::Changes;
 use crate::{Error, Transaction, View, limits};
+use std::collections::HashMap;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
 /// What the body of [`Volume::transact_unlocked`](crate::Volume::transact_unlocked) works on.
@@ -18,14 +20,16 @@ pub struct UnlockedTransaction<'a> {
     has_dropped_refusal: bool,
     /// These hold the values that were given out.
     read: Vec<StorePage>,
+    /// The last copy given out of each of the body's own writes. By a hash, since keys must be wiped.
+    copies: HashMap<u64, StorePage>,
     _turn: HeldTurn<'a>,
 }
 
 impl<'a> UnlockedTransaction<'a> {
     pub(crate) fn begin(driver: &'a Arc<Driver>) -> Result<Self, Error> {
         let _turn = driver.take_turn()?;
-        let changes = Changes::default();
-        Ok(Self { driver, changes, has_dropped_refusal: false, read: Vec::new(), _turn })
+        let (changes, read, copies) = Default::default();
+        Ok(Self { driver, changes, has_dropped_refusal: false, read, copies, _turn })
     }
 
     /// The value of `key`, if it has one. Its bytes stay where they are until the body returns.
@@ -37,7 +41,13 @@ impl<'a> UnlockedTransaction<'a> {
         let key = key.as_ref();
         limits::check_entry(key, None)?;
         let page = match self.changes.get(key) {
-            Some(change) => Some(StorePage::of(change)),
+            Some(change) => {
+                let hash = self.copies.hasher().hash_one(key);
+                if self.copies.get(&hash).is_none_or(|copy| copy.get(key) != change.value) {
+                    self.copies.insert(hash, StorePage::of(change));
+                }
+                self.copies.get(&hash).cloned()
+            }
             None => {
                 let share = |view: &View<'_>| view.store.pages_from(key).first().cloned();
                 self.driver.lock()?.instance.read_unconfirmed(share)?

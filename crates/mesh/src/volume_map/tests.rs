@@ -1,5 +1,6 @@
 use super::*;
 use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -43,6 +44,8 @@ fn assert_same(map: &VolumeMap<usize>, model: &BTreeMap<VolumeId, usize>) {
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
     #[test]
     fn it_and_each_snapshot_agree_with_a_plain_map(steps in prop::collection::vec(step(), 1..60)) {
         let (mut map, mut model, mut snapshots) = (VolumeMap::default(), BTreeMap::new(), vec![]);

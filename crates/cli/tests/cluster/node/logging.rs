@@ -88,7 +88,8 @@ fn dev_and_the_relays_outlive_output_that_is_full_stalled_or_unread() {
             (boot.code == Some(0)).then_some(())
         });
         let relays = ["agent", "gateway"].map(|role| {
-            let metrics = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+            // No other test uses this address, so none takes the port before the relay does.
+            let metrics = TcpListener::bind("127.0.76.1:0").unwrap().local_addr().unwrap();
             let flags = [role, "--listen=127.0.0.1:0", &format!("--metrics={metrics}")];
             let relay = Server::start(&mut mesh.command(&flags), &log);
             eventually("the relay listens", || std::net::TcpStream::connect(metrics).ok());
