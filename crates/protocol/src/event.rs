@@ -86,7 +86,8 @@ impl Event {
             (_, Command::Alarm(_)) => return None,
             (Answer::CellFull, _) => refused(Reason::CellFull),
             (Answer::VersionTooLow { .. }, _) => refused(Reason::VersionTooLow),
-            (Answer::SignerRetired, _) => refused(Reason::SignerRetired),
+            // The program ends with the same `error` for both.
+            (Answer::SignerRetired | Answer::NotEntered, _) => refused(Reason::SignerRetired),
             (Answer::WrongProgram, _) => refused(Reason::WrongProgram),
             (Answer::MachineRevoked, _) => refused(Reason::MachineRevoked),
             (Answer::VolumeState(VolumeState::Destroyed), Command::Destroy) => return None,

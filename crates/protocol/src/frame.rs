@@ -87,6 +87,8 @@ pub enum Answer {
     CellFull,
     /// The operator has revoked the machine that this program runs on.
     MachineRevoked,
+    /// The claim is refused, because the volume is new and the operator has not entered it.
+    NotEntered,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

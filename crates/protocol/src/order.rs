@@ -15,6 +15,9 @@ pub const PER_ORDER: usize = 512;
 pub const MAX_REVOKED: usize = 4096;
 /// The most bytes of program floors that one key can add to a cell. All keys together have twice that.
 pub const PROGRAM_FLOOR_BYTES: usize = 16 << 10;
+/// From level 4, a cell that has a program floor of this name creates volumes only by
+/// [`Action::Enter`]. A floor of 0 is kept for good, is in every review, and follows no move.
+pub const ENTERED_ONLY: &str = "tallyguard entered volumes only";
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -125,6 +128,14 @@ pub enum Action {
     RevokeMachine(MachineTag),
     /// Only uses its number, so that no other order with that number can take effect.
     Skip,
+    /// Gives an empty record to each of these volumes that has none. They must be born in this cell.
+    Enter {
+        volumes: Vec<MovingVolume>,
+        /// They are about to move, so like a move it needs no room under the cell's limit.
+        to_leave: bool,
+        /// Keeps two operators from each taking the receipt of one order for their own.
+        nonce: Hash,
+    },
 }
 
 impl Action {
@@ -150,6 +161,9 @@ impl OrderKind {
             Action::Destroy(_) | Action::DestroyNamed(_) => Self::Retire,
             Action::Move { .. } | Action::Resend { .. } => Self::Move,
             Action::SetProgram { .. } => Self::SetProgram,
+            // Kinds are in delegations, which older releases must read. These two add the same records.
+            Action::Enter { to_leave: true, .. } => Self::Move,
+            Action::Enter { to_leave: false, .. } => Self::SetProgram,
             Action::VolumeLimit(_) => Self::VolumeLimit,
             Action::RevokeMachine(_) => Self::RevokeMachine,
         })
@@ -164,12 +178,15 @@ impl Limits {
             // An id does not show the name that it was made from.
             Action::Destroy(_) => self.allow_volume(""),
             Action::DestroyNamed(volumes)
+            | Action::Enter { volumes, .. }
             | Action::Move { volumes, .. }
             | Action::Resend { volumes, .. } => reaches(volumes),
             Action::SetProgram { volumes, program } => {
                 reaches(volumes) && self.allow_program(program)
             }
-            Action::ProgramFloor { program, .. } => self.allow_program(program),
+            Action::ProgramFloor { program, .. } => {
+                program != ENTERED_ONLY && self.allow_program(program)
+            }
             Action::AddSeat(_)
             | Action::RemoveSeat(_)
             | Action::SetVoters(_)

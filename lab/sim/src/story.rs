@@ -90,7 +90,7 @@ impl World {
         }
     }
 
-    fn chaos(&mut self) -> Checked {
+    pub fn chaos(&mut self) -> Checked {
         self.start_traffic(self.plan.chaos);
         self.keep_striking();
         self.schedule_upgrade();

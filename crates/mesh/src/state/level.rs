@@ -46,6 +46,7 @@ fn level_of(action: &Action) -> u8 {
         | Action::DestroyNamed(_)
         | Action::RevokeMachine(_) => 2,
         Action::Skip => 3,
+        Action::Enter { .. } => 4,
     }
 }
 

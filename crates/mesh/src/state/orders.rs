@@ -109,7 +109,10 @@ impl StateMachine {
     pub(super) fn complete_order(&mut self, vetted: &Vetted) -> Outcome {
         let floors = self.state.floors.clone();
         let (signer, order) = (vetted.signed.delegation(), vetted.signed.unverified());
-        let volumes = volumes_ended_by(&order.action);
+        let volumes = match &order.action {
+            Action::Enter { volumes, .. } => volumes.iter().map(MovingVolume::id).collect(),
+            action => volumes_ended_by(action),
+        };
         let outcome = self.within_share(signer, volumes, |this| this.carry_out(vetted));
         if self.state.floors.retires_more_than(&floors) {
             self.state.rules.index = self.state.index;
@@ -157,6 +160,7 @@ impl StateMachine {
             Action::SetProgram { ref volumes, ref program } => {
                 self.plan_set_program(volumes, program).and_then(|rows| self.set_all(rows))
             }
+            Action::Enter { ref volumes, to_leave, .. } => self.enter(volumes, to_leave),
             Action::Move { .. } | Action::Resend { .. } => {
                 let move_order = MoveOrder { signed: signed.clone(), given_to: given_to.clone() };
                 self.plan_export(&move_order)
@@ -195,9 +199,10 @@ impl StateMachine {
 
     /// The record of a volume that is live here, or was born here and never claimed.
     pub(super) fn record_here(&self, volume: &MovingVolume) -> Result<Record, OrderRefused> {
+        let may_be_born = volume.born_in == self.state.lineage && !self.awaits_entry(volume.id());
         match self.volume_state(volume.id()) {
             VolumeState::Live(record) => Ok(record),
-            VolumeState::Unknown if volume.born_in == self.state.lineage => Ok(Record::UNBORN),
+            VolumeState::Unknown if may_be_born => Ok(Record::UNBORN),
             _ => Err(OrderRefused::NotHere(volume.id())),
         }
     }

@@ -115,6 +115,7 @@ impl Metrics {
             (Answer::WrongProgram, _) => &self.wrong_program,
             (Answer::MachineRevoked, _) => &self.revoked,
             (Answer::CellFull, _) => &self.cell_full,
+            (Answer::NotEntered, _) => &self.unknown_volume,
             (Answer::VolumeState(VolumeState::Moved { .. }), _) => &self.moved,
             (Answer::VolumeState(VolumeState::Destroyed), Command::Destroy) => &self.destroys,
             (Answer::VolumeState(VolumeState::Destroyed), _) => &self.destroyed,

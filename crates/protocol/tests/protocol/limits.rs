@@ -3,10 +3,10 @@
 use serde::{Deserialize, Serialize};
 use tallyguard_protocol::activation::Activation;
 use tallyguard_protocol::handshake::{HandshakeError, Initiator, Responder};
-use tallyguard_protocol::ids::{PublicKey, Signature};
+use tallyguard_protocol::ids::{Hash, PublicKey, Signature};
 use tallyguard_protocol::limits::{Limits, MAX_LIMITS, OrderKind};
 use tallyguard_protocol::manifest::{Manifest, Role, SignedManifest};
-use tallyguard_protocol::order::{Action, Destination, MovingVolume, Order};
+use tallyguard_protocol::order::{Action, Destination, ENTERED_ONLY, MovingVolume, Order};
 use tallyguard_protocol::signed::{Signed, Untrusted};
 use tallyguard_protocol::testbed::{PaperCell, Testbed};
 use tallyguard_protocol::wire::{self, HANDSHAKE};
@@ -98,6 +98,18 @@ fn an_order_needs_its_kind_and_every_volume_and_program_in_it_allowed() {
     assert_eq!(verdicts(on(&["trial-1", "account-1"], "test")), [false, true, false, false, false]);
     assert_eq!(verdicts(on(&["trial-1"], "other")), [false, false, true, true, true]);
     assert!(!passes(&OrderKind::ALL, &Action::Destroy(vec![named(&["trial-1"])[0].id()])));
+
+    let nonce = Hash::random();
+    let enter = |name, to_leave| Action::Enter { volumes: named(&[name]), to_leave, nonce };
+    for (to_leave, kind) in [(false, OrderKind::SetProgram), (true, OrderKind::Move)] {
+        assert!(passes(&[kind], &enter("trial-1", to_leave)));
+        assert!(!passes(&[], &enter("trial-1", to_leave)));
+        assert!(!passes(&OrderKind::ALL, &enter("account-1", to_leave)));
+    }
+    let any_floor = Limits { orders: [OrderKind::ProgramFloor].into(), ..Limits::default() };
+    assert!(
+        !any_floor.allow_action(&Action::ProgramFloor { program: ENTERED_ONLY.into(), version: 0 })
+    );
 }
 
 /// A signed manifest as release 0.1 declares it.

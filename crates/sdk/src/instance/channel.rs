@@ -246,6 +246,10 @@ impl MeshChannel {
                 "the volume is new, and its cell holds as many records as it may; have the \
                  operator move the volume to another cell, or run `tallyguard order volume-limit`",
             )),
+            Answer::NotEntered => Err(Refusal::NotAttested.because(
+                "the volume is new to its cell, and its name may be in use in another; have the \
+                 operator sign it again, with `tallyguard manifest program --new`",
+            )),
             Answer::WrongProgram => Err(Refusal::WrongProgram.because(
                 "the volume belongs to another program; launch that one, or have the operator \
                  run `tallyguard order set-program`",

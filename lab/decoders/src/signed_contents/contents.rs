@@ -4,7 +4,7 @@ use super::Scene;
 use tallyguard_protocol::cell::{CellCertificate, Seat};
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::frame::Caller;
-use tallyguard_protocol::ids::{Digest, MachineTag, OwnerId, ProgramId};
+use tallyguard_protocol::ids::{Digest, Hash, MachineTag, OwnerId, ProgramId};
 use tallyguard_protocol::order::{Action, Destination, MovingVolume, Order};
 use tallyguard_protocol::record::{AlarmReason, Command, Record, Sender};
 use tallyguard_protocol::signed::Signed;
@@ -59,6 +59,7 @@ impl Scene<'_> {
             15 => Action::Resend { volumes, to, delivered_too: self.choices.flip() },
             16 => Action::Move { volumes, to: self.destination(self.charter.clone()) },
             17 => Action::Skip,
+            18 => Action::Enter { volumes, to_leave: self.choices.flip(), nonce: Hash([0; 32]) },
             _ => Action::Move { volumes, to },
         }
     }
