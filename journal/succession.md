@@ -51,4 +51,4 @@ that returns steps would have left that order to each caller.
 
 A restored record cannot be detected, and neither can an HSM that signs bytes which no `root request` wrote. A founding has one
 signature, so the same rules can be founded twice. Programs pin one of the two, a record covers only the last that its holder
-signed, and an enrolled holder refuses a second founding.
+signed, and only [the one that a quorum has enrolled with](bugs/A17-an-abandoned-founding-is-finished.md) gets volumes.

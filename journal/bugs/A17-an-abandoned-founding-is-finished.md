@@ -1,6 +1,6 @@
 # An abandoned founding could be finished beside the cell that serves
 
-Status: partly fixed
+Status: fixed
 
 Found by: the review of release 0.3, by reading
 
@@ -11,26 +11,45 @@ booted empty in the same lineage.
 **Cause.** A founding needs one round of signatures, and no confirmation. The signing key's memory refused only a
 predecessor of what it knew, and `cell install` asked nobody.
 
-**Fix.** `cell install` of a founding, and `manifest program`, refuse if the key remembers an identity of that lineage which
-is not in one line with this one, of any generation. Both also challenge every seat, and refuse if such an identity
-answers, so one honest host is enough on a second laptop. A holder is warned when it signs a second founding. One that
-has enrolled with either founding refuses to enrol with the other, and `config merge` refuses to join the two.
+**First fix.** `cell install` of a founding, and `manifest program`, refuse if the key remembers an identity of that
+lineage which is not in one line with this one, or if such an identity answers at any seat. That left another copy of the
+key, with every host hiding the cell. Such a laptop sees exactly what it would see had the second founding never happened,
+so only a word from the holders, after the cell has opened, can tell it.
 
-**Test.** `an_abandoned_founding_is_not_finished_if_the_key_or_one_seat_knows_better`.
+**Fix.** `root enrol` is that word, and the manual already had it between `cell install` and the first manifest. It leaves
+a note in the mesh directory. The tools sign no manifest for a founding, and move no volume to it, until a quorum of notes is
+there. The quorum is a recovery's, a majority at least, since a threshold of 1 in 3 has no overlap. A holder refuses:
 
-**Cost.** `cell install` waits up to a second for a silent seat. If an activation was attempted and the directory that
-knew of it is lost, the same key founds those rules again only once its memory of them is deleted.
+- if it has enrolled with another founding of the lineage;
+- if it has signed another since, which 0.3 may have put to use with no word;
+- if it knows a cell of the mesh that the directory lacks, which is how a twin shows if the cell was defined anew.
 
-**Still open.** Another copy of the key, and every host hides the cell that serves. That laptop then sees exactly what it
-would see had the second founding never happened, so no check there can refuse one and allow the other. The test is
-`known_issue_an_abandoned_founding_is_finished_by_another_key_if_every_host_hides_the_other`.
+Enrolling takes no secret. So `root sign` notes where the signer's record is, and `cell install` enrols those whose records
+are still there. A script with all its keys on one machine therefore needs no new step, and is as safe.
 
-**What does not close it.**
+`cell install` marks a founding as waiting before it sends it, whichever release signed it. With no mark, a founding counts
+as an earlier release's only on evidence: its activation's receipt, a charter of 0.1, or volumes in the register. A merge
+marks every founding that it takes from a host, which could have removed the mark.
 
+**Tests.** `recovery/copies/second_founding.rs`, and `a_founding_that_0_3_only_signed_needs_the_holders_and_one_that_it_finished_does_not`.
+In the model, `only_one_founding_gets_volumes_whatever_the_threshold`, which forks if a holder vouches twice, or if the
+threshold is taken for the quorum.
+
+**Cost.** Holders who sign elsewhere must enrol before the first manifest, and their notes must reach the workstation. A cell
+that is scrapped and defined anew needs its `gone-` file before `cell install`. A directory that takes a never-recovered
+cell from a host's copy needs a trusted merge, or the holders, too. There are three new files, and no change to a record
+or to the protocol. `cell install` waits up to a second for a silent seat. If an activation was attempted and the directory
+that knew of it is lost, the same key founds those rules again only once its memory of them is deleted.
+
+**What it rests on.** Today's tools, since those of 0.3 make no check. And the records: a holder whose record is lost can
+enrol afresh. If all have enrolled, as the manual says, a twin takes a quorum of lost records.
+
+**Rejected.**
+
+- A recovery's confirmation, enforced by the nodes. It is a second round with the secret keys, `cell install` would exit 6
+  in every script, and nodes of 0.3 would not enforce it. Whoever has the signing key can sign any manifest anyway.
 - A holder that refuses a second founding, so that the cell is defined anew. The first can still be finished, as another
-  lineage, and the name boots empty there all the same. It also ends the documented retry after a node's restart.
+  lineage. It also ends the documented retry after a node's restart.
 - A nonce in the lineage. Node manifests name the lineage before any offer is made.
 - An expiry for the proposal. It only narrows the window.
-
-Only a word from the holders after the cell has opened closes it, as a recovery's confirmation does. That adds a second
-round of signatures to every founding, and breaks every script that founds a cell as the manual says. It was not built.
+- The mark inside the charter. Nodes of 0.2 could not read it, and a founding that 0.3 signed would lack it.

@@ -1,7 +1,7 @@
 //! One cell of a mesh directory: its documents, and how to reach its nodes.
 
 use crate::config::{CellConfig, Name, SeatConfig};
-use crate::document::{Document, exists, version_of};
+use crate::document::{Document, exists, list_documents, version_of};
 use crate::hearsay::Hearsay;
 use crate::invalid;
 use crate::waiting::in_parallel;
@@ -70,6 +70,14 @@ impl Cell {
         }
         found.sort_by(|a: &u16, b| b.cmp(a));
         Ok(found)
+    }
+
+    /// The documents in its directory whose names start with `prefix`.
+    pub(crate) fn documents(&self, prefix: &str) -> Result<Vec<PathBuf>> {
+        let is_one = |path: &PathBuf| {
+            path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(prefix))
+        };
+        Ok(list_documents(&self.dir)?.into_iter().filter(is_one).collect())
     }
 
     pub fn proposal_path(&self) -> PathBuf {

@@ -80,7 +80,7 @@ fn read_records(cell: &Cell) -> Result<CellDirectory> {
         activated,
         last_order: receipts.last_order()?,
         floors: floor_records::recorded(cell)?.unwrap_or_default(),
-        refusals: load_all(refusals(cell)?)?,
+        refusals: load_all(cell.documents(REFUSAL)?)?,
         confirmation: load_if_there(&cell.confirmation_path())?,
         ..identities
     })
@@ -105,7 +105,7 @@ pub fn write(cell: &Cell, change: DirectoryChange) -> Result<()> {
         }
         DirectoryChange::Finished => {
             let spent = [cell.proposal_path(), cell.confirmation_path()];
-            for path in spent.into_iter().chain(refusals(cell)?) {
+            for path in spent.into_iter().chain(cell.documents(REFUSAL)?) {
                 if exists(&path)? {
                     std::fs::remove_file(&path)
                         .with_context(|| format!("cannot remove {path:?}"))?;
@@ -118,13 +118,6 @@ pub fn write(cell: &Cell, change: DirectoryChange) -> Result<()> {
 
 fn chosen_dir(cell: &Cell) -> PathBuf {
     cell.dir.join("succession")
-}
-
-fn refusals(cell: &Cell) -> Result<Vec<PathBuf>> {
-    let is_refusal = |path: &PathBuf| {
-        path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(REFUSAL))
-    };
-    Ok(list_documents(&cell.dir)?.into_iter().filter(is_refusal).collect())
 }
 
 fn load_all<T: Document>(paths: Vec<PathBuf>) -> Result<Vec<T>> {

@@ -2,15 +2,17 @@
 
 use crate::cell::Cell;
 use crate::document::{Document, exists, format_of, parent};
+use crate::enrolment::{self, EnrolledHolder};
 use crate::keys::{HolderFile, RootKey, records_path};
 use crate::leader::Leader;
-use crate::{directory, invalid};
+use crate::{MeshDir, directory, gaps, invalid};
 use anyhow::{Context, Result};
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::PublicKey;
+use tallyguard_serve::logging::say;
 use tallyguard_succession::{HolderRecords, Serving, SuccessionError};
 
 pub struct RootHolder {
@@ -45,6 +47,10 @@ impl RootHolder {
         self.key
     }
 
+    pub(crate) fn path(&self) -> &Path {
+        &self.path
+    }
+
     pub fn records(&self) -> Result<HolderRecords> {
         if !exists(&self.path)? {
             return Ok(HolderRecords::default());
@@ -76,18 +82,51 @@ impl RootHolder {
         Ok(outcome)
     }
 
-    /// Starts or renews the record of `cell`, from its answer to a fresh challenge.
-    pub fn start_record(&self, cell: &Cell, timeout: Duration) -> Result<Serving> {
+    /// Starts or renews the record of `cell`, from its answer to a fresh challenge. If the cell
+    /// waits for the holders' word, that is left in its directory.
+    pub fn start_record(&self, mesh: &MeshDir, cell: &Cell, timeout: Duration) -> Result<Serving> {
         if !cell.authority.roots.contains(&self.key) {
             return Err(invalid!("key {:.16} is not one of this mesh's roots", self.key));
         }
         let charter = cell.verified_charter()?;
-        self.change(|records| {
+        let is_awaited = enrolment::lacking(&mesh.path, cell)? > 0;
+        let serving = self.change(|records| {
+            if is_awaited {
+                self.check_founding(mesh, records, &charter)?;
+            }
             let answer = Leader::of(cell.clone(), timeout)?.challenge(&charter);
             let serving = answer.context("a record starts only from a cell that serves")?;
             records.start_record(&serving)?;
             Ok(serving)
-        })
+        })?;
+        // A machine's copy may be read-only, and only older than the quorum's word.
+        if is_awaited
+            && let Err(why) = (EnrolledHolder { holder: self.key, cell: charter.id() }).keep(cell)
+        {
+            say(format_args!("warning: this mesh directory cannot note the enrolment: {why:#}"));
+        }
+        Ok(serving)
+    }
+
+    /// Refuses a founding that may have a twin. If the cell was defined anew, the twin has another
+    /// lineage, and only shows as a cell that the directory lacks.
+    pub(crate) fn check_founding(
+        &self,
+        mesh: &MeshDir,
+        records: &HolderRecords,
+        founding: &Charter,
+    ) -> Result<()> {
+        let witness = format!("holder {:.16}", self.key);
+        records.check_founding(founding).map_err(|why| invalid!("{witness} refuses: {why}"))?;
+        let mut known = gaps::founded_lineages(mesh)?;
+        known.insert(founding.body.rules.lineage());
+        let cells = records.confirmed().map(|charter| &charter.body.rules);
+        for other in cells.filter(|it| it.authority == mesh.authority).map(|it| it.lineage()) {
+            if !known.contains(&other) && !exists(&gaps::gone_path(mesh, other))? {
+                return Err(gaps::lacks_cell(mesh, &witness, other));
+            }
+        }
+        Ok(())
     }
 
     /// Leaves the record of `cell` in its directory, as a refusal does. Returns what it confirmed.

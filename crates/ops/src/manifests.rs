@@ -7,7 +7,7 @@ use crate::image::check_executable;
 use crate::keys::{check_may_sign, check_name, version_to_hold};
 use crate::register::{Home, REGISTER, Register, RegisterEntry};
 use crate::waiting::in_parallel;
-use crate::{MeshDir, first_program, invalid, main_key};
+use crate::{MeshDir, enrolment, first_program, invalid, main_key};
 use anyhow::{Context, Result};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use std::collections::HashSet;
@@ -145,6 +145,7 @@ pub fn sign_programs(
         if let btree_map::Entry::Vacant(pin) = pins.entry(home) {
             let born_in = mesh.birthplace(home.born_in)?;
             let bootstrap_node = mesh.cell_on(home.kept_by.route())?;
+            enrolment::check(&mesh.path, &bootstrap_node)?;
             main_key::check_covers(&bootstrap_node, signer)?;
             pin.insert((born_in, bootstrap_node.charter()?.reference()));
         }
@@ -186,7 +187,7 @@ fn register(
     put_off: &HashSet<String>,
     hints: Hints,
 ) -> Result<Vec<Home>> {
-    let cells = mesh.founded_cells(hints.cell)?;
+    let cells = enrolment::cells_in_use(mesh, hints.cell)?;
     let lineage = |cell: &Cell| Ok(cell.charter()?.body.rules.lineage());
     let lineages = cells.iter().map(lineage).collect::<Result<Vec<_>>>()?;
     // With one cell, a name has one possible birthplace, whatever the register has lost.

@@ -9,6 +9,7 @@ use crate::cell::Cell;
 use crate::config::{CellConfig, Config, Name};
 use crate::document::{Document, create_dir, exists, is_directory, list, parent, read_text};
 use crate::document::{create_file, replace_file};
+use crate::enrolment::{self, EnrolledHolder, HoldersWord};
 use crate::error::unreadable;
 use crate::file_lock::FileLock;
 use crate::mesh_dir::{AUTHORITY, CELLS, CONFIG, MACHINES};
@@ -23,7 +24,7 @@ use tallyguard_protocol::authority::Authority;
 use tallyguard_protocol::cell::GenesisRules;
 use tallyguard_protocol::floors::FloorLevels;
 use tallyguard_protocol::founding::{Charter, VerifiedCharter};
-use tallyguard_protocol::ids::PublicKey;
+use tallyguard_protocol::ids::{CellId, PublicKey};
 use tallyguard_protocol::order::Receipt;
 use tallyguard_protocol::transfer::FromCell;
 use tallyguard_succession::DirectoryChange;
@@ -57,7 +58,7 @@ pub fn plan(mesh: &MeshDir, copy: &Path, is_trusted: bool) -> Result<Merge> {
             let config = CellConfig { name: name.map_err(Invalid)?, seats: Vec::new() };
             let [ours, theirs] =
                 [&mesh.path, copy].map(|dir| Cell::new(dir, &mesh.authority, &config));
-            merge.cell(mesh, &ours, &theirs)?;
+            merge.cell(mesh, copy, &ours, &theirs)?;
         }
     }
     merge.config(mesh, copy)?;
@@ -108,7 +109,7 @@ impl Merge {
         Ok(())
     }
 
-    fn cell(&mut self, mesh: &MeshDir, ours: &Cell, theirs: &Cell) -> Result<()> {
+    fn cell(&mut self, mesh: &MeshDir, copy: &Path, ours: &Cell, theirs: &Cell) -> Result<()> {
         if !exists(&theirs.rules_path())? {
             return Ok(());
         }
@@ -120,6 +121,8 @@ impl Merge {
             return Ok(());
         }
         let own = ours.is_founded().then(|| ours.verified_charter()).transpose()?;
+        let shared =
+            own.as_ref().filter(|own| charter.as_ref().is_some_and(|it| it.id() == own.id()));
         let successor = match charter {
             Some(charter) => self.successor(ours, own.as_ref(), charter, receipt.is_some())?,
             None => None,
@@ -134,11 +137,36 @@ impl Merge {
                 self.take(what, move || sent.create(&path));
             }
         }
+        if let Some(founding) = successor.as_ref().filter(|it| it.body.recovery.is_none()) {
+            // A host could make any founding look like one of 0.3, which needs no enrolment.
+            let cell = ours.clone();
+            self.steps.push(Box::new(move || HoldersWord::Needed.keep(&cell)));
+            self.enrolment(copy, ours, theirs, founding.id())?;
+        } else if let Some(own) = shared
+            && enrolment::lacking(&mesh.path, ours)? > 0
+        {
+            self.enrolment(copy, ours, theirs, own.id())?;
+        }
         if let Some(charter) = successor {
             let (cell, what) = (ours.clone(), format!("cell {name} as {:.16}", charter.id()));
             self.take(what, move || make_current(&cell, own.as_ref(), &charter, receipt.as_ref()));
         }
         self.unsigned_files(ours, theirs)
+    }
+
+    /// For the founding `id`, which is the copy's current charter, and is not in use here.
+    fn enrolment(&mut self, copy: &Path, ours: &Cell, theirs: &Cell, id: CellId) -> Result<()> {
+        let what = format!("the holders' enrolment with cell {}", ours.name);
+        if !self.is_trusted || enrolment::lacking(copy, theirs)? == 0 {
+            let cell = ours.clone();
+            self.take_if_trusted(what, move || HoldersWord::Done(id).keep(&cell));
+            return Ok(());
+        }
+        for &holder in enrolment::holders(theirs, id)?.difference(&enrolment::holders(ours, id)?) {
+            let (cell, word) = (ours.clone(), EnrolledHolder { holder, cell: id });
+            self.take(format!("{what}, by {holder:.16}"), move || word.keep(&cell));
+        }
+        Ok(())
     }
 
     /// Returns whether the directory will have these rules.

@@ -4,6 +4,7 @@
 //! tallyguard.toml   authority.json   volumes.json   volumes/XX.json   machines/NAME.pub
 //! cells/NAME/       rules.json  node.manifest  proposal.json  charter.json  charter-N.json
 //!                   confirmation.json  refusal-KEY.json  floors/  receipts/  succession/
+//!                   enrolment.json  enrolled-KEY.json  signed-by-KEY.json
 //! ```
 
 use crate::cell::{Cell, RULES};

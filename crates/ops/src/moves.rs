@@ -5,7 +5,7 @@ use crate::leader::Leader;
 use crate::register::Register;
 use crate::volumes::{Located, follow, in_batches, inspect_each, registered};
 use crate::waiting::retry;
-use crate::{MeshDir, floors, invalid, unavailable};
+use crate::{MeshDir, enrolment, floors, invalid, unavailable};
 use anyhow::{Result, bail};
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Mutex;
@@ -23,6 +23,7 @@ pub(crate) const BRIEF_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The orders that bring these volumes to the cell `to`, each with the cell that it is for.
 pub fn drafts(mesh: &MeshDir, names: &[String], to: &Cell) -> Result<Vec<(Cell, Action)>> {
+    enrolment::check(&mesh.path, to)?;
     let (lineage, to) = (to.rules()?.lineage(), destination(to)?);
     in_batches(mesh, names, Some(lineage), |volumes| Action::Move {
         volumes: volumes.to_vec(),
@@ -131,6 +132,7 @@ pub(crate) fn check(
 ) -> Result<()> {
     let Some((volumes, to)) = action.as_move() else { return Ok(()) };
     let to = mesh.cell_on(to.certificate.unverified().lineage.route())?;
+    enrolment::check(&mesh.path, &to)?;
     let needed = FloorLevels::from(&from.review()?.view);
     // Only a charter of 0.3 or later shows that the cell can check a key that names its mesh.
     let may_be_too_old = signer.mesh.is_some() && to.charter()?.body.safeguards.is_none();

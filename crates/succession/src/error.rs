@@ -55,6 +55,11 @@ pub enum SuccessionError {
     #[error("this holder's record shows that the cell has been founded, and is {0:.16}")]
     AlreadyFounded(CellId),
     #[error(
+        "this holder has signed another founding of the cell since, and enrols only with the last \
+         that it signed; use the mesh directory of that one"
+    )]
+    NotLastFounding,
+    #[error(
         "this holder has confirmed {0:.16}, which succeeds the identity that answered; end the \
          old identity's nodes, and use the mesh directory of the new one"
     )]

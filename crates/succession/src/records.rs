@@ -127,6 +127,25 @@ impl HolderRecords {
         Ok(())
     }
 
+    /// Refuses to vouch for a `founding` if another may be in use. A holder that passes this and then
+    /// starts its record passes it for no other, so only one founding gets a quorum.
+    ///
+    /// The last one that it signed counts, since releases up to 0.3 put that to use with no word.
+    pub fn check_founding(&self, founding: &Charter) -> Result<(), SuccessionError> {
+        let Some(record) = self.get(founding.body.rules.lineage()) else { return Ok(()) };
+        match &record.confirmed {
+            Some(confirmed) if confirmed.id() == founding.id() => Ok(()),
+            Some(confirmed) => Err(SuccessionError::AlreadyFounded(confirmed.id())),
+            None if record.covers.is_none_or(|line| line == founding.line()) => Ok(()),
+            None => Err(SuccessionError::NotLastFounding),
+        }
+    }
+
+    /// The identity of each cell that the holder has seen open, in any mesh.
+    pub fn confirmed(&self) -> impl Iterator<Item = &Charter> {
+        self.lineages.values().filter_map(|record| record.confirmed.as_ref())
+    }
+
     /// Starts or renews a record. The holder must sign nothing between its challenge and this call.
     pub fn start_record(&mut self, serving: &Serving) -> Result<(), SuccessionError> {
         let lineage = serving.certificate().lineage;

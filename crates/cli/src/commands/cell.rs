@@ -5,7 +5,7 @@ use serde_json::json;
 use std::path::Path;
 use tallyguard_ops::cell::Cell;
 use tallyguard_ops::document::Document;
-use tallyguard_ops::{founding, install, siblings, signing};
+use tallyguard_ops::{enrolment, founding, install, siblings, signing};
 use tallyguard_protocol::cell::RecoveryRule;
 use tallyguard_protocol::founding::Charter;
 use tallyguard_serve::logging::say;
@@ -47,7 +47,7 @@ enum Verb {
     /// Hand the signed charter to those nodes, make it current, activate the cell, and tell the
     /// other cells of it.
     ///
-    /// If it is cut off, run it again.
+    /// It enrols the holders who signed on this workstation. If it is cut off, run it again.
     Install {
         #[command(flatten)]
         signer: SignerArg,
@@ -84,6 +84,9 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             let installed = install::install(&mesh, &cell, &key, timeout)?;
             for untold in siblings::introduce(&mesh, &cell, &signer.load(&mesh)?, timeout)? {
                 say(format_args!("warning: {untold}"));
+            }
+            if let lacking @ 1.. = enrolment::lacking(&mesh.path, &cell)? {
+                say(format_args!("note: {}", enrolment::describe_wait(&cell, lacking)));
             }
             print_installed(&cell, &installed, output)
         }

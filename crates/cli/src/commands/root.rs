@@ -4,10 +4,10 @@ use anyhow::Context;
 use serde_json::json;
 use std::path::PathBuf;
 use tallyguard_ops::document::{Document, ensure_absent};
-use tallyguard_ops::gaps;
 use tallyguard_ops::holder::RootHolder;
 use tallyguard_ops::keys::{self, RootKey};
 use tallyguard_ops::signing::RootDocument;
+use tallyguard_ops::{enrolment, gaps};
 
 /// Make and use the root keys. Only `enrol` needs a network.
 #[derive(clap::Args)]
@@ -71,6 +71,8 @@ enum Verb {
         confirm: Confirm,
     },
     /// Start or renew a holder's record of each cell that serves, so that it can sign recoveries.
+    ///
+    /// A new cell gets no volume until a quorum of the holders has enrolled with it.
     Enrol {
         #[command(flatten)]
         holder: HolderArgs,
@@ -136,7 +138,7 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             document.check_for(&holder, &path)?;
             confirm.ask(&document.describe_for(Some(&holder))?, "sign")?;
             document.sign(&holder, &secret)?;
-            document.replace(&path)?;
+            document.save_signed_by(Some(&holder), &path)?;
             print_tally(&document, advice(&document, Some(&holder))?, output)
         }
         Verb::Enrol { holder, cell, timeout } => {
@@ -144,9 +146,12 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             let (mut lines, mut started) = (Vec::new(), Vec::new());
             let cells = gaps::every_cell(&mesh, cell.flag.as_deref(), timeout.timeout);
             for cell in cells.context("a record starts only from a cell that serves and is known here, so none was started")? {
-                let charter = holder.start_record(&cell, timeout.timeout)?;
+                let charter = holder.start_record(&mesh, &cell, timeout.timeout)?;
                 let (id, generation) = (charter.id(), charter.generation());
                 lines.push(format!("The record of cell {} now starts from {id}.", cell.name));
+                if let lacking @ 1.. = enrolment::lacking(&mesh.path, &cell)? {
+                    lines.push(format!("In this directory, {}.", enrolment::describe_wait(&cell, lacking)));
+                }
                 started.push(json!({"cell": cell.name, "id": id, "generation": generation}));
             }
             lines.push("A key must have only one record. Delete any other that it has.".into());
@@ -189,8 +194,9 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
         }
         Verb::Attach { document: path, signature, holder } => {
             let mut document = RootDocument::load(&path)?;
-            let root = document.attach(&signature, holder.open()?.as_ref())?;
-            document.replace(&path)?;
+            let holder = holder.open()?;
+            let root = document.attach(&signature, holder.as_ref())?;
+            document.save_signed_by(holder.as_ref(), &path)?;
             print_tally(&document, &format!("The signature is by the root key {root}.\n"), output)
         }
     }

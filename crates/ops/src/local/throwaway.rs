@@ -72,8 +72,9 @@ impl Throwaway {
         for (holder, key) in self.holders().take(THRESHOLD.into()) {
             document.check_for(&holder, path)?;
             document.sign(&holder, key)?;
+            document.save_signed_by(Some(&holder), path)?;
         }
-        document.replace(path)
+        Ok(())
     }
 
     /// Whether the holders who sign can recover `source` with no waiver.
@@ -93,7 +94,7 @@ impl Throwaway {
         let charter = cell.charter()?;
         for (holder, _) in self.holders() {
             if !holder.records()?.cover(&charter) {
-                holder.start_record(cell, timeout)?;
+                holder.start_record(mesh, cell, timeout)?;
             }
         }
         Ok(charter)

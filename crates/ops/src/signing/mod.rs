@@ -8,8 +8,8 @@ pub use charters::describe_proposal;
 use crate::document::{Document, create_file, format_of};
 use crate::error::unreadable;
 use crate::holder::RootHolder;
-use crate::invalid;
 use crate::keys::ForRoots;
+use crate::{invalid, local_holders};
 use anyhow::Result;
 use statements::{describe_delegation, describe_halt};
 use std::fs::File;
@@ -206,6 +206,14 @@ impl RootDocument {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Saves it, once `holder` has added its signature.
+    pub fn save_signed_by(&self, holder: Option<&RootHolder>, path: &Path) -> Result<()> {
+        if let Some((holder, charter)) = holder.zip(self.charter()) {
+            local_holders::note(holder, charter, path)?;
+        }
+        self.replace(path)
     }
 
     pub fn replace(&self, path: &Path) -> Result<()> {

@@ -18,6 +18,7 @@ const ONE_LINE: &str = "of two confirmed identities of one cell, one descends fr
 const CAN_REOPEN: &str = "any quorum with records accepts a source that has every acked write";
 const STAYS_ABANDONED: &str =
     "an earlier founding has no successor unless a holder goes back to it";
+const ONE_FOUNDING: &str = "only one founding of a cell gets volumes";
 const GOES_ON: &str = "two successors are confirmed in turn";
 
 #[derive(Debug, Clone, Copy)]
@@ -27,6 +28,8 @@ struct Bounds {
     /// Otherwise the keys are older than their records, and each holder must start one.
     keys_are_new: bool,
     foundings: u8,
+    /// Holders enrol with foundings that wait for their word.
+    has_vouching: bool,
     /// An earlier release activated one successor, and gave up another of a higher generation.
     has_unrecorded_plans: bool,
     plans: u8,
@@ -51,6 +54,8 @@ enum Flaw {
     FoundingStartsRecord,
     /// A record counts for a source from a second founding, or from after a waiver.
     LineIsUnchecked,
+    /// A holder gives its word for a founding, whatever its record says.
+    VouchesTwice,
     SourceIsUnchecked,
     /// A holder takes no source but the identity that it confirmed, or one that descends from it.
     SourceMustDescend,
@@ -104,6 +109,10 @@ impl Model for Succession {
                 world.can_reopen(&mut it.rules())
             }),
             Property::always(STAYS_ABANDONED, |_, world: &World| !world.has_revived_a_founding()),
+            Property::always(ONE_FOUNDING, |it: &Self, world: &World| {
+                let rules = it.rules();
+                !rules.bounds.has_vouching || world.foundings_in_use(&rules) <= 1
+            }),
             Property::sometimes(GOES_ON, |_, world: &World| world.confirmed_successors() >= 2),
         ]
     }
@@ -115,6 +124,7 @@ const PLAIN: Bounds = Bounds {
     threshold: 2,
     keys_are_new: true,
     foundings: 1,
+    has_vouching: false,
     has_unrecorded_plans: false,
     plans: 2,
     waivers: 0,
@@ -127,6 +137,7 @@ const UPGRADED: Bounds =
     Bounds { keys_are_new: false, has_unrecorded_plans: true, record_starts: 4, ..PLAIN };
 /// One signature is all that a founding needs, so two workstations can each activate their own.
 const FOUNDED_TWICE: Bounds = Bounds { foundings: 2, ..LOST_RECORD };
+const VOUCHED: Bounds = Bounds { foundings: 2, has_vouching: true, record_starts: 1, ..PLAIN };
 const WAIVED: Bounds = Bounds { waivers: 1, losses: 1, record_starts: 3, ..PLAIN };
 const LOW_THRESHOLD: Bounds = Bounds { threshold: 1, waivers: 1, ..LOST_RECORD };
 
@@ -152,6 +163,11 @@ fn assert_caught(flaws: &[(Flaw, Bounds, &'static str)]) {
 #[test]
 fn one_line_serves_and_any_quorum_can_continue_it() {
     check_every_order(&[THREE_PLANS, LOST_RECORD, UPGRADED, FOUNDED_TWICE]);
+}
+
+#[test]
+fn only_one_founding_gets_volumes_whatever_the_threshold() {
+    check_every_order(&[VOUCHED, Bounds { threshold: 1, ..VOUCHED }]);
 }
 
 #[test]
@@ -190,6 +206,8 @@ fn each_flaw_in_the_choice_of_a_successor_is_caught() {
 #[test]
 fn each_flaw_in_founding_is_caught() {
     assert_caught(&[
+        (Flaw::VouchesTwice, VOUCHED, ONE_FOUNDING),
+        (Flaw::ThresholdIsQuorum, Bounds { threshold: 1, ..VOUCHED }, ONE_FOUNDING),
         (Flaw::FoundingStartsRecord, LOST_RECORD, ONE_LINE),
         (Flaw::LineIsUnchecked, FOUNDED_TWICE, STAYS_ABANDONED),
         (Flaw::LineIsUnchecked, Bounds { plans: 3, ..FOUNDED_TWICE }, ONE_LINE),

@@ -15,6 +15,8 @@ pub enum Act {
     Sign,
     Confirm,
     StartRecord,
+    /// Starts a record from a founding that waits for the holders' word.
+    Vouch,
 }
 
 pub struct Rules {
@@ -92,6 +94,7 @@ impl Rules {
                     .is_none_or(|it| charter.predecessors().contains(&it.id()))
                     .then_some(())?;
             }
+            (Some(Flaw::VouchesTwice), Act::Vouch, _) => records = HolderRecords::for_new_key(),
             (Some(Flaw::ConfirmsEarlierPlan), Act::Confirm, _) => {
                 edit(&mut records, "last_plan", json!(charter.id()));
             }
@@ -101,6 +104,10 @@ impl Rules {
             Act::Sign => records.sign_proposal(&shown.proposal).ok()?,
             Act::Confirm => records.confirm(&shown.confirmation).ok()?,
             Act::StartRecord => records.start_record(&shown.serving).ok()?,
+            Act::Vouch => {
+                records.check_founding(charter).ok()?;
+                records.start_record(&shown.serving).ok()?
+            }
         }
         match (self.flaw, act, source) {
             (Some(Flaw::WaiverStartsRecord), Act::Sign, Some(source)) if lacks_record => {

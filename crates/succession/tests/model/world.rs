@@ -24,6 +24,8 @@ pub struct Identity {
     signers: Holders,
     /// If it is waived and confirmed, the holders who have yet to renew their records.
     unrenewed: Holders,
+    /// If it is a founding, the holders who have given their word for it.
+    vouchers: Holders,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -45,6 +47,7 @@ pub enum Step {
     Sign(Holder, Id),
     Confirm(Holder, Id),
     StartRecord(Holder, Id),
+    Vouch(Holder, Id),
     LoseRecord(Holder),
 }
 
@@ -107,7 +110,7 @@ impl World {
         let (serial, source_paper) = (self.ids().end, source.map(|id| self[id].shown));
         let shown = rules.documents.id(Draft { source: source_paper, generation, kind, serial });
         let stage = if source.is_some() { Stage::Drafted } else { Stage::Confirmed };
-        let (signers, unrenewed) = (0, 0);
+        let (signers, unrenewed, vouchers) = (0, 0, 0);
         self.identities.push(Identity {
             shown,
             source,
@@ -116,6 +119,7 @@ impl World {
             stage,
             signers,
             unrenewed,
+            vouchers,
         });
         serial
     }
@@ -148,6 +152,20 @@ impl World {
 
     pub fn has_forked(&self) -> bool {
         self.reached(Stage::Confirmed).any(|id| self.confirmed_rivals(id).next().is_some())
+    }
+
+    /// How many foundings may have volumes, by the holders' word or through a confirmed successor.
+    pub fn foundings_in_use(&self, rules: &Rules) -> usize {
+        let authority = &rules.documents[self[0].shown].serving.body.rules.authority;
+        let needed = match rules.has(Flaw::ThresholdIsQuorum) {
+            true => authority.threshold.into(),
+            false => authority.quorum(),
+        };
+        let has_successor =
+            |id| self.reached(Stage::Confirmed).any(|it| it != id && self.descends(it, id));
+        let is_in_use =
+            |&id: &Id| self[id].vouchers.count_ones() as usize >= needed || has_successor(id);
+        (0..rules.bounds.foundings).filter(is_in_use).count()
     }
 
     pub fn has_revived_a_founding(&self) -> bool {
@@ -191,6 +209,8 @@ impl World {
             self.ids().filter(|&id| self[id].kind == Kind::Waived).count() < bounds.waivers;
         for by in 0..bounds.holders {
             steps.extend(self.ids().map(|id| Step::Sign(by, id)));
+            let foundings = (0..bounds.foundings).filter(|_| bounds.has_vouching);
+            steps.extend(foundings.map(|id| Step::Vouch(by, id)));
             for source in self.reached(Stage::Open) {
                 steps.push(Step::Confirm(by, source));
                 if self.record_starts < bounds.record_starts {
@@ -219,6 +239,11 @@ impl World {
             Step::Sign(holder, id) => next.sign(holder, id, rules)?,
             Step::Confirm(holder, id) => next.confirm(holder, id, rules)?,
             Step::StartRecord(holder, id) => next.start_record(holder, id, rules)?,
+            Step::Vouch(holder, id) => {
+                self.ids().all(|other| self[other].source != Some(id)).then_some(())?;
+                next.act(holder, Act::Vouch, id, rules)?;
+                next[id].vouchers |= 1 << holder;
+            }
             Step::LoseRecord(holder) => {
                 next.losses += 1;
                 next.records[holder] = match rules.has(Flaw::RecordIsRestored) {

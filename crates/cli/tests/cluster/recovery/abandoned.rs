@@ -1,6 +1,7 @@
 //! An identity that is abandoned has taken no part in a move, on either side.
 
 use crate::support::{BINARY, Local, Program, Signal, run, signal};
+use serde_json::json;
 use std::time::Duration;
 use tallyguard_control::admin_client::ask;
 use tallyguard_ops::document::Document;
@@ -104,7 +105,12 @@ fn a_founding_that_was_never_activated_signs_for_no_import() {
 
     // `cell install` is cut off before the activation, and the operator orders a move all the same.
     mesh.define_anew();
-    mesh.open_inactive().replace(&mesh.cell().charter_path()).unwrap();
+    let charter = mesh.open_inactive();
+    charter.replace(&mesh.cell().charter_path()).unwrap();
+    mesh.move_volume("--to main").fails(2, "gets no volume until");
+    // Tools of 0.3 make no such check.
+    let done = json!({"format": "enrolment", "version": 1, "body": {"done": charter.id()}});
+    std::fs::write(mesh.cell().dir.join("enrolment.json"), done.to_string()).unwrap();
     let sequence = mesh.status()["cells"][1]["view"]["next_order"].clone();
     mesh.move_volume(&format!("--to main --out move.json --sequence {sequence}")).ok();
     mesh.operator("order submit move.json --timeout 2").fails(3, "not yet confirmed");

@@ -2,6 +2,7 @@
 
 mod merges;
 mod second_cell;
+mod second_founding;
 
 use super::abandoned::{OTHER, two_cells};
 use super::cut_off::Step;

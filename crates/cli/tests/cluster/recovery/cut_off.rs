@@ -138,6 +138,8 @@ impl Local {
     /// Throws the cell away, defines another on its seats, and proposes a charter for it.
     pub(super) fn define_anew(&self) {
         self.cut_power();
+        let lineage = self.cell().rules().unwrap().lineage();
+        fs::write(self.cell().dir.join(format!("../../gone-{lineage:.16}")), "").unwrap();
         fs::remove_dir_all(self.cell().dir).unwrap();
         self.operator("cell define --cell main --voters 3").ok();
         let sign = ["manifest", "node", "--cell=main", "--security-version=1", "--image", BINARY];

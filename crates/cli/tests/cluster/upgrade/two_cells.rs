@@ -6,6 +6,16 @@ use crate::support::rehearsal::{Rehearsal, blocks};
 
 /// With the release's tools. Its nodes' image is `image`.
 fn set_up(release: &str, commands: &str, image: &str) -> Option<Rehearsal> {
+    let mut operator = sign_a_second_cell(release, commands, image)?;
+    operator.shell(
+        "tallyguard cell install --cell second; publish
+        for n in 1 2; do ssh node-$n systemctl restart tallyguard-gateway@7403; done
+        tallyguard status --wait; export TALLYGUARD_CELL=main",
+    );
+    Some(operator)
+}
+
+fn sign_a_second_cell(release: &str, commands: &str, image: &str) -> Option<Rehearsal> {
     let mut operator = rehearse(&binary_of(release)?, commands);
     operator.shell(&format!(
         r#"for n in 11 12 13; do enrol node-$n; done
@@ -18,12 +28,23 @@ fn set_up(release: &str, commands: &str, image: &str) -> Option<Rehearsal> {
         for n in 11 12 13; do
           cp second.manifest node-$n/node.manifest; start node-$n platform; start node-$n node --start found
         done
-        tallyguard cell propose --cell second; roots_sign mesh/cells/second/proposal.json
-        tallyguard cell install --cell second; publish
-        for n in 1 2; do ssh node-$n systemctl restart tallyguard-gateway@7403; done
-        tallyguard status --wait; export TALLYGUARD_CELL=main"#
+        tallyguard cell propose --cell second; roots_sign mesh/cells/second/proposal.json"#
     ));
     Some(operator)
+}
+
+#[test]
+fn a_founding_that_0_3_only_signed_needs_the_holders_and_one_that_it_finished_does_not() {
+    let commands = include_str!("release-0.3/set-up.sh");
+    let Some(mut operator) = sign_a_second_cell("0.3", commands, "tallyguard-node") else { return };
+    let move_to = |cell| format!("new/tallyguard order move --volume account-1 --to {cell}");
+    operator.shell("for cell in second main; do new/tallyguard cell install --cell $cell; done");
+    let refusal = operator.shell(&format!("{} 2>&1 || true", move_to("second")));
+    assert_says(&refusal, "gets no volume until 2 more", 1);
+    operator.shell(
+        "for n in 1 3; do new/tallyguard root enrol --cell second --key offline/root-$n.key.pub; done",
+    );
+    operator.shell(&format!("{}; {}", move_to("second"), move_to("main")));
 }
 
 #[test]

@@ -1,14 +1,15 @@
-//! A copy of the mesh directory that has missed a second cell, or a second founding of one.
+//! A copy of the mesh directory that has missed a second cell.
 
 use crate::runbooks::{RUNBOOKS, assert_says};
 use crate::support::rehearsal::{Rehearsal, blocks};
 
 /// Flags for the directory `old`, with the workstation's key and with a copy that remembers nothing.
-const OLD: &str = "--mesh old";
-const LAPTOP: &str = "--mesh old --signing-key laptop.key";
-const PUT: &str = r#"echo '{"op": "put", "key": "attempts", "value": "0"}' | kv host-1 logins"#;
+pub(super) const OLD: &str = "--mesh old";
+pub(super) const LAPTOP: &str = "--mesh old --signing-key laptop.key";
+pub(super) const PUT: &str =
+    r#"echo '{"op": "put", "key": "attempts", "value": "0"}' | kv host-1 logins"#;
 
-fn set_up() -> Rehearsal {
+pub(super) fn set_up() -> Rehearsal {
     let (mut operator, _) = Rehearsal::set_up();
     operator.shell(
         r#"cp signing-1.key laptop.key; cp signing-1.key.delegation laptop.key.delegation
@@ -21,7 +22,7 @@ fn set_up() -> Rehearsal {
 }
 
 #[track_caller]
-fn fails(operator: &mut Rehearsal, command: &str, code: u8, why: &str) {
+pub(super) fn fails(operator: &mut Rehearsal, command: &str, code: u8, why: &str) {
     let printed = operator.shell(&format!("{command} 2>&1 || echo exit $?"));
     assert_says(&printed, &[why, &format!("exit {code}")]);
 }
@@ -145,49 +146,4 @@ fn a_revocation_passes_over_no_cell() {
     let status = operator.status();
     let revoked = [0, 1].map(|cell| &status["cells"][cell]["view"]["revoked_machines"]);
     assert_eq!(revoked.map(|machines| machines.as_array().unwrap().len()), [3, 2]);
-}
-
-/// The directory `old` has a signed founding of `second`, whose nodes the hosts keep alive on other
-/// ports. The cell has since been founded again, and serves.
-fn abandon_a_founding() -> Rehearsal {
-    let mut operator = set_up();
-    let page = blocks(RUNBOOKS, "Add a cell");
-    let (start, finish) = page[0].split_at(page[0].find("tallyguard cell propose").unwrap());
-    operator.list_second_cell().shell(start);
-    operator.shell(&format!(
-        r#"cp -r mesh old; sed -i -E 's/(\.1[123]):74/\1:75/' old/tallyguard.toml
-        for n in 11 12 13; do
-          mkdir hidden-$n; cp -r old hidden-$n/mesh; cp node-$n/node.manifest hidden-$n
-          tallyguard node --start found --machine node-$n --mesh hidden-$n/mesh &> hidden-$n/node.log &
-        done
-        tallyguard cell propose --cell second {OLD}; roots_sign old/cells/second/proposal.json"#
-    ));
-    assert_says(&operator.shell(&format!("exec 3>&2 2>&1; {finish}exec 2>&3")), &["WARNING: this"]);
-    operator
-}
-
-#[test]
-fn an_abandoned_founding_is_not_finished_if_the_key_or_one_seat_knows_better() {
-    let mut operator = abandon_a_founding();
-    let install = |flags| format!("tallyguard cell install --cell second {flags}");
-    fails(&mut operator, &install(OLD), 2, "this signing key knows the cell as");
-    operator.shell("sed -i 's/.13:7501/.13:7401/' old/tallyguard.toml");
-    fails(&mut operator, &install(LAPTOP), 2, "serves, so stop no node");
-    assert!(!operator.path("old/cells/second/charter.json").exists());
-
-    // Once it has been finished all the same, whoever knows the other founding still refuses it.
-    operator.shell("sed -i 's/.13:7401/.13:7501/' old/tallyguard.toml");
-    operator.shell(&format!("tallyguard root enrol --key offline/root-1.key; {}", install(LAPTOP)));
-    fails(&mut operator, &format!("sign --new {OLD}"), 2, "this signing key knows the cell as");
-    let enrol = format!("tallyguard root enrol --key offline/root-1.key {OLD}");
-    fails(&mut operator, &enrol, 2, "the cell has been founded");
-    fails(&mut operator, "tallyguard config merge old", 2, "has been founded twice");
-}
-
-#[test]
-#[should_panic(expected = "two foundings")]
-fn known_issue_an_abandoned_founding_is_finished_by_another_key_if_every_host_hides_the_other() {
-    let install = format!("tallyguard cell install --cell second {LAPTOP} 2>&1 || true");
-    let said = abandon_a_founding().shell(&install);
-    assert!(!said.contains("cell second is now"), "two foundings");
 }
