@@ -1,6 +1,6 @@
 # Files in doubt were copied unchecked
 
-Status: partly fixed
+Status: fixed
 
 Found by: the review of release 0.3, by reading.
 
@@ -27,9 +27,32 @@ carries fingerprints. No stored format changes.
 **Not built.** A checkpoint from memory in place of the copies. It would let the store go on after an eviction, but the bare
 API has no state in memory, so there would be two repairs. After an eviction the operator copies the volume again.
 
-**What is left.** The bare API's hash covers a file as it was before the loader ran. Bytes that a copy still in progress adds
-after that rest on the boot's second sync alone, so a concurrent launch that takes their error could hide it. And bytes that were
-evicted before the boot are for the loader to find, as in any damaged copy.
-`known_issue_bytes_that_a_copy_adds_during_the_boot_are_repaired_unchecked` in `crates/sdk/tests/bare/repairs.rs` shows the
-first. A hash after the loader would be a second read too. Running the loader again whenever a file has grown would let a
-cut-off owner's appends keep every successor out, as in F93.
+## A copy that was still being made
+
+That fix left a way to lose a bare volume. The hash covered a file as it was before the loader ran. Bytes that a copy added
+after that rested on the boot's second sync alone, whose error another launch could take, or Linux forget.
+
+**Fix.** A boot claims only if nothing wrote to its files from before the first sync until the loader had returned. Otherwise
+it goes round again, as after a lost claim. It compares each file's inode, length and change time (`os/stamps.rs`).
+
+- Two writes in one tick of the kernel's clock can leave one time, so the boot first waits until the newest is 20 ms old, or
+  2 s on a file system without fractions. It then waits for any write that has begun. We know from memory of Linux's source, and did not test,
+  that a seek or a read does that on ext4, Btrfs and XFS.
+- Once the head has moved twice in a row it does not wait, and counts so new a file as changed. By reading, a busy owner would
+  replace its file during every wait, and a boot whose loader never succeeds never fences.
+- A log that its maker still has locked is left out. It is no copy, and a cut-off owner's appends must not keep successors
+  out (F93).
+
+**Tests.** In `crates/sdk/tests/bare/repairs.rs`, `no_write_rests_on_bytes_that_a_copy_added_during_the_boot_and_the_cache_lost`
+has the copy extend a file or fill it in, with and without a marker. It replaces the test of the known issue, which expected
+the boot to succeed. `a_copy_that_never_stops_claims_nothing_but_an_owners_appends_keep_no_successor_out` is beside it.
+
+**Cost.** Two more look-ups and one more open for each file, and up to 20 ms if one has just been written. A boot whose files
+change in each of its 16 rounds ends `unavailable`. That includes the successor of a cut-off owner of 0.3, which locks no log, while
+that owner keeps appending.
+
+**Rejected.** A hash after the loader, since bytes that came over zeros and were lost again leave the same hash. Running every
+loader twice, which doubles each boot and still fails a loader that picks a newer file the second time. Giving the loader a
+snapshot, which copies the whole volume.
+
+Bytes that were lost before the boot are for the loader to find, as in any damaged copy.

@@ -13,4 +13,4 @@ had filled with zeros. Each successor in that directory failed its first write w
 
 **Test.** `a_predecessors_append_over_zeros_stops_no_successor_but_lost_data_does` in `crates/sdk/tests/bare/repairs.rs`.
 
-**Cost.** What a running copy writes over those zeros during the boot is unchecked, like what it adds at the end: see A01.
+**Cost.** The hash misses what a running copy writes over those zeros during the boot. The second fix of A01 notices that.

@@ -102,8 +102,8 @@ pub enum Stall {
     /// No majority of the mesh answered within [`Options::timeout`](crate::Options::timeout), or the disk did not.
     #[error("no majority of the mesh answered in time, or the disk did not")]
     Timeout,
-    /// Another instance kept changing the volume, so the boot won no claim.
-    #[error("another instance kept changing the volume, so no claim was won")]
+    /// Another instance kept changing the volume, or a copy its files, so the boot won no claim.
+    #[error("another instance kept changing the volume, or a copy its files, so no claim was won")]
     Contested,
     /// Too many earlier writes still wait for the disk or the mesh.
     #[error("too many earlier writes still wait for the disk or the mesh")]

@@ -22,6 +22,8 @@ pub struct Boot {
     dir: Dir,
     /// The last head that was given out.
     head: Option<Head>,
+    /// How many heads in a row have differed from the one before.
+    moves: u32,
 }
 
 /// The mesh's latest state, and the volume's files as they were listed after it was read.
@@ -66,13 +68,14 @@ impl Boot {
         link: impl Link,
         options: Options,
     ) -> Result<Self, Error> {
-        Ok(Self { driver: Driver::start_bare(credentials, link, options)?, dir, head: None })
+        let driver = Driver::start_bare(credentials, link, options)?;
+        Ok(Self { driver, dir, head: None, moves: 0 })
     }
 
     /// Claims the volume on the state that `load` finds, and fences every older instance.
     ///
-    /// `load` runs again whenever another instance has changed the volume under it, and before an
-    /// alarm is believed. So it must change nothing, and let nothing out.
+    /// `load` runs again whenever another instance has changed the volume under it or a copy has
+    /// changed its files, and before an alarm is believed. So it must change nothing, and let nothing out.
     ///
     /// # Errors
     /// Those of `load`, of [`Self::head`] and of [`Self::claim`].
@@ -118,7 +121,10 @@ impl Boot {
                 files: Arc::new(files),
             })
         })?;
-        let synced = head.files.sync_through_head();
+        let has_moved = self.head.as_ref().is_some_and(|last| last.digest != head.digest);
+        self.moves = if has_moved { self.moves + 1 } else { 0 };
+        // A busy owner would replace the files during any wait, and so never be fenced.
+        let synced = head.files.sync_through_head(self.moves < 2);
         self.with_claimant(|_| synced)?;
         Ok(self.head.insert(head).clone())
     }
@@ -126,8 +132,8 @@ impl Boot {
     /// Takes the result of checking the last head. If it is good, syncs the files and claims.
     ///
     /// `None` means that the boot must go round again from [`Self::head`]: another instance changed
-    /// the volume first, or `checked` is an alarm that such a change could explain. A file that ends
-    /// too early counts as [`Refusal::Corrupt`].
+    /// the volume first, a copy is still changing its files, or `checked` is an alarm that such a change
+    /// could explain. A file that ends too early counts as [`Refusal::Corrupt`].
     ///
     /// # Errors
     /// Every error ends the boot. It is `checked`'s own if that is no alarm, [`Error::Unavailable`] if
@@ -156,7 +162,13 @@ impl Boot {
             return Ok(None);
         }
         let synced = head.files.sync_verified();
-        self.with_claimant(|claimant| synced.map(|()| claimant.claim()))?;
+        self.with_claimant(|claimant| {
+            if !synced? {
+                return claimant.check_again();
+            }
+            claimant.claim();
+            Ok(())
+        })?;
         let Some(booted) = self.driver.wait_for_boot_step().transpose()? else { return Ok(None) };
         if head.has_predecessor {
             head.files.note_claim(counter_of(head.digest) + 1..booted.counter)?;

@@ -9,7 +9,7 @@ use crate::Error;
 use crate::driver::Driver;
 use crate::format::bare_name::{self, BareName};
 use crate::limits::{MAX_DIRECTORY, MAX_FILES};
-use crate::os::InheritedFiles;
+use crate::os::{BootStamps, InheritedFiles};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
@@ -33,6 +33,8 @@ pub(super) struct StateFile {
 struct SyncHistory {
     /// From the boot's sync until they are known to be durable.
     inherited: Option<InheritedFiles>,
+    /// From the boot's first sync until its second.
+    stamps: BootStamps,
     has_failed: bool,
 }
 
@@ -223,23 +225,28 @@ impl StateFiles {
     }
 
     /// Syncs every file up to the head, before the program reads them. They may be a copy that
-    /// was never synced.
-    pub fn sync_through_head(&self) -> Result<(), Error> {
+    /// was never synced. `may_wait` is that of [`BootStamps::take`].
+    pub fn sync_through_head(&self, may_wait: bool) -> Result<(), Error> {
         let earlier =
             |(key, entry): (&FileKey, &StateFile)| (key.0 <= self.head).then(|| entry.name.clone());
         let names: Vec<_> = self.entries().iter().filter_map(earlier).collect();
         let tag = bare_name::tag(&self.mac("")?);
+        self.syncs().stamps = BootStamps::take(&self.dir, &names, may_wait).map_err(Error::disk)?;
         let synced = InheritedFiles::sync_before_reading(&self.dir, &tag, names.into_iter());
         self.syncs().inherited = Some(synced.map_err(Error::disk)?);
         Ok(())
     }
 
-    /// Syncs them again, once the program has verified them.
-    pub fn sync_verified(&self) -> Result<(), Error> {
-        let inherited = &mut self.syncs().inherited;
+    /// Syncs them again, once the program has verified them. Returns false if it may have read bytes
+    /// that came after the first sync, on which nothing must rest.
+    pub fn sync_verified(&self) -> Result<bool, Error> {
+        let SyncHistory { inherited, stamps, .. } = &mut *self.syncs();
+        if std::mem::take(stamps).have_changed(&self.dir).map_err(Error::disk)? {
+            return Ok(false);
+        }
         let synced = inherited.take().map(InheritedFiles::sync_again).transpose();
         *inherited = synced.map_err(Error::disk)?;
-        Ok(())
+        Ok(true)
     }
 
     /// Writes the files afresh if they are in doubt, while the cache still has them. If that fails the

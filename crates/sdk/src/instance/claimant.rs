@@ -124,6 +124,11 @@ impl Claimant {
         self.stage = ClaimStage::Asking { command: Command::Claim { epoch, digest }, since: None };
     }
 
+    /// In place of [`Self::claim`], if the storage changed while it was checked.
+    pub fn check_again(&mut self) -> Result<(), Error> {
+        self.start_again(None)
+    }
+
     /// The head, once a verification has ended well.
     pub(super) fn verified(&self) -> Option<Record> {
         self.provisional.filter(|_| matches!(self.stage, ClaimStage::Verified))

@@ -7,6 +7,7 @@ mod needed;
 mod padding;
 mod settings;
 mod signals;
+mod stamps;
 mod tcp_link;
 
 pub use dir_disk::{DirDisk, DiskThreads};
@@ -15,6 +16,7 @@ pub(crate) use inherited::InheritedFiles;
 pub(crate) use padding::end_of_data;
 pub use settings::{HostSettings, setting};
 pub use signals::with_signals_blocked;
+pub(crate) use stamps::BootStamps;
 pub use tcp_link::TcpLink;
 
 use crate::driver::Driver;

@@ -1,10 +1,11 @@
-//! Boots that find the marker of a launch whose sync never ended.
+//! Boots that find the marker of a launch whose sync never ended, or a copy that is still being made.
 
 use crate::{Site, files, load, save};
 use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::fs::FileExt;
-use tallyguard_sdk::Code;
 use tallyguard_sdk::bare::Owner;
+use tallyguard_sdk::{Code, Error, Stall};
 
 /// An owner, beside the marker of a launch that was killed during its boot.
 fn owner_beside_a_marker(site: &Site) -> Owner {
@@ -33,23 +34,68 @@ fn a_predecessors_append_over_zeros_stops_no_successor_but_lost_data_does() {
     }
 }
 
-#[test]
-#[should_panic(expected = "acked on lost bytes")]
-fn known_issue_bytes_that_a_copy_adds_during_the_boot_are_repaired_unchecked() {
-    let site = Site::new();
-    owner_beside_a_marker(&site).close().unwrap();
-    let note = files(&site.dir("disk")).remove(0);
-    let whole = fs::read(&note).unwrap();
-    fs::write(&note, &whole[..10]).unwrap();
-    let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
-    let opened = boot.open(|head| {
-        fs::write(&note, &whole)?;
-        let loaded = load(head)?;
-        // The cache drops new bytes that never reached the disk, before the 16 that a sync compares.
-        fs::write(&note, [&whole[..10], &[0; 2], &whole[12..]].concat())?;
+/// Boots while a copy brings the rest of the note, which the loader reads. If `is_lost`, the cache then
+/// drops some of the new bytes, before the 16 that a sync compares. Returns how the first write ends.
+fn write_on_a_growing_copy(site: &Site, is_sized: bool, is_lost: bool) -> Result<u64, Error> {
+    let path = files(&site.dir("disk")).remove(0);
+    let whole = fs::read(&path).unwrap();
+    let note = File::create(path).unwrap();
+    note.write_all_at(&whole[..10], 0).unwrap();
+    note.set_len(if is_sized { whole.len() as u64 } else { 10 }).unwrap();
+    let mut rest = Some(&whole[10..]);
+    let (owner, _) = site.mesh.boot_bare("notes", &site.dir("disk"))?.open(|head| {
+        let Some(rest) = rest.take() else { return load(head) };
+        note.write_all_at(rest, 10)?;
+        let loaded = load(head).unwrap();
+        if is_lost {
+            note.write_all_at(&[!rest[0]], 10)?;
+        }
         Ok(loaded)
-    });
-    let mut draft = opened.unwrap().0.draft().unwrap();
-    draft.create("other").unwrap();
-    assert!(draft.sync(b"").and_then(|it| it.advance()).is_err(), "acked on lost bytes");
+    })?;
+    let mut draft = owner.draft()?;
+    draft.create("other")?;
+    draft.sync(b"")?.advance()
+}
+
+#[test]
+fn no_write_rests_on_bytes_that_a_copy_added_during_the_boot_and_the_cache_lost() {
+    for case in 0..8 {
+        let [has_marker, is_sized, is_lost] = [1, 2, 4].map(|bit| case & bit != 0);
+        let site = Site::new();
+        owner_beside_a_marker(&site).close().unwrap();
+        if !has_marker {
+            fs::remove_file(files(&site.dir("disk")).pop().unwrap()).unwrap();
+        }
+        site.copy("disk", "original");
+        let written = write_on_a_growing_copy(&site, is_sized, is_lost);
+        if is_lost {
+            assert_eq!(written.map_err(|it| it.code()), Err(Code::Corrupt), "case {case}");
+            assert_eq!(site.open("original").unwrap().1, "second");
+        } else {
+            written.unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_copy_that_never_stops_claims_nothing_but_an_owners_appends_keep_no_successor_out() {
+    for is_a_copy in [false, true] {
+        let site = Site::new();
+        let old = owner_beside_a_marker(&site);
+        let mut draft = old.draft().unwrap();
+        let own_log = draft.create("log").unwrap();
+        draft.sync(b"").unwrap().advance().unwrap();
+        site.copy("disk", "copy");
+        let copied = File::create(&files(&site.dir("copy"))[1]).unwrap();
+        let (dir, mut log) = if is_a_copy { ("copy", copied) } else { ("disk", own_log) };
+
+        let boot = site.mesh.boot_bare("notes", &site.dir(dir)).unwrap();
+        let opened = boot.open(|head| Ok((head.verify(b"")?, log.write_all(b"more")?)));
+        if is_a_copy {
+            assert_eq!(opened.unwrap_err(), Error::Unavailable(Stall::Contested));
+            old.confirm().unwrap();
+        } else {
+            save(&opened.unwrap().0, "new").unwrap();
+        }
+    }
 }
