@@ -270,20 +270,79 @@ def test_no_call_succeeds_after_a_refused_transaction_was_cancelled(
         assert python.failure("v.put('later', '')")["fatal"]
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue: a cancel counts only once its task runs")
-def test_no_call_succeeds_in_the_turn_in_which_a_refused_write_is_cancelled(launch: Launch) -> None:
+@pytest.mark.parametrize("is_taken", [False, True])
+@pytest.mark.parametrize(
+    "later", ["v.put('later', '')", "ThreadPoolExecutor().submit(v.get, 'key').result()"]
+)
+def test_no_call_succeeds_in_the_turn_in_which_a_refused_write_is_cancelled(
+    launch: Launch, is_taken: bool, later: str
+) -> None:
     python = launch().run(
         OPEN,
         "import asyncio, tallyguard; from tallyguard import aio",
+        "from concurrent.futures import ThreadPoolExecutor",
         "async def main(a):",
         "    put = asyncio.create_task(a.put('key', bytes(2 << 20)))",
         "    await asyncio.sleep(0)",
+        f"    if {is_taken}: v.get('key'); a._calls()._end_calls()",
         "    put.cancel()",
-        "    try: v.put('later', '')",
+        f"    try: {later}",
         "    except tallyguard.Error: return 'failed'",
         "    return 'succeeded'",
     )
     assert python("asyncio.run(main(aio.Volume(v)))") == "failed"
+
+
+def test_no_success_that_the_loop_has_taken_comes_out_after_a_refused_write_is_cancelled(
+    launch: Launch,
+) -> None:
+    python = launch().run(
+        OPEN,
+        "import asyncio; from tallyguard import aio",
+        "async def main(a):",
+        "    calls = a.put('key', bytes(2 << 20)), a.put('later', ''), a.get('key')",
+        "    put, *later = map(asyncio.create_task, calls)",
+        "    await asyncio.sleep(0)",
+        "    v.get('key'); a._calls()._end_calls()",
+        "    put.cancel()",
+        "    return await asyncio.gather(*later, return_exceptions=True)",
+        "ends = asyncio.run(main(aio.Volume(v)))",
+    )
+    assert python("[isinstance(end, Error) and (end.fatal, end.in_doubt) for end in ends]") == [
+        (True, True),
+        (True, False),
+    ]
+
+
+def test_a_refused_write_whose_coroutine_is_closed_counts_as_dropped(launch: Launch) -> None:
+    python = launch().run(
+        OPEN,
+        "import asyncio; from tallyguard import aio",
+        "async def main(a): put = a.put('key', bytes(2 << 20)); put.send(None); put.close()",
+        "async def then(a): await main(a); return await a.get('key')",
+    )
+    assert python.failure("asyncio.run(then(aio.Volume(v)))")["fatal"]
+
+
+@pytest.mark.parametrize("sizes", [(2 << 20, 1), (1, 2 << 20)], ids=["accepted", "refused"])
+def test_a_call_that_a_wait_gave_can_be_abandoned_and_is_not_taken_for_an_earlier_one(
+    launch: Launch, sizes: tuple[int, int]
+) -> None:
+    python = launch().run(
+        OPEN,
+        "from contextlib import suppress",
+        "from tallyguard._batch import steps_of; from tallyguard._queue import Queue",
+        "queue = Queue(v._handle, room=1)",
+        "def start(size): queue.start_batch(None, *steps_of(Batch().put('key', bytes(size))))",
+        f"start({sizes[0]}); v.get('key'); assert len(queue.take()) == 1",
+        f"start({sizes[1]})",
+        "with suppress(Error): queue.wait()",
+        "with suppress(Error): queue.abandon(None)",
+    )
+    if sizes[1] == 1:
+        assert python("v.get('key')") == bytes(1)
+    else:
+        assert python.failure("v.get('key')")["fatal"]
 
 
 @pytest.mark.parametrize("is_taken", [False, True])

@@ -1,6 +1,6 @@
 # A cancelled write was refused unseen
 
-Status: partly fixed
+Status: fixed
 
 Found by: a tester of the fixes to the SDK.
 
@@ -12,14 +12,12 @@ succeeded, and about 165 of the keys were absent.
 **Fix.** A cancelled call goes to `tg_queue_abandon`, which ends the instance if it is a refused write. That covers a task that
 is cancelled after its completion was taken, and no other task's error excuses it.
 
-**Test.** `test_no_call_succeeds_after_a_refused_write_was_cancelled` in `bindings/tests/test_interruptions.py`.
+In Rust, and when a C queue was freed, another task's error on the thread still excused the drop. That exception is gone (A15).
+
+**Tests.** `test_no_call_succeeds_after_a_refused_write_was_cancelled` in `bindings/tests/test_interruptions.py`, and
+`no_other_error_excuses_a_dropped_refusal` in `crates/sdk/tests/volume/handles.rs`.
 
 **Cost.** One more function in C. A server that cancels a refused write ends with exit code 1, even if a `TaskGroup` cancelled
 it for another's error. A cancellation searches the loop's calls in flight.
-
-**What is left.** In Rust, and when a C queue is freed, any failure that the thread has been given since the refusal excuses
-the drop, even another task's. `known_issue_another_tasks_error_on_the_thread_excuses_a_dropped_refusal` in
-`crates/sdk/tests/volume/handles.rs` shows it. The SDK sees the same poll and the same drop as when one task stops at its first
-error, since a drop has no waker to name its task. Without the exception, the manual's own loop would exit at a full backlog.
 
 **Rejected.** Ending the instance when the loop takes the completion. Another thread's call could succeed first.

@@ -1,16 +1,22 @@
-# A call right after a cancel succeeds, though the cancelled write was refused
+# A call right after a cancel succeeded, though the cancelled write was refused
 
-Status: open
+Status: fixed
 
 Found by: a tester of the second fixes to the SDK.
 
-**How it shows.** `task.cancel()` returns True for a refused put of `tallyguard.aio`. A blocking put in the same turn of the loop
-then succeeds, and the first key is absent. By reading, other threads' calls have the same window.
+**How it showed.** `task.cancel()` returned True for a refused put of `tallyguard.aio`. A blocking put in the same turn of the loop
+then succeeded, and the first key was absent. Other threads' calls had the same window.
 
-**Cause.** The call is abandoned only when the cancelled task next runs.
+**Cause.** The call was abandoned only when the cancelled task next ran.
 
-**Fix to try.** A future whose own `cancel()` abandons the call. That is not enough once the completion has been taken: the future
-is then done, and `Task.cancel` does not cancel it. No fix has been tried, for lack of time.
+**Fix.** The future's own `cancel()` abandons the call. We had thought that too little once the future is done, but `Task.cancel`
+calls it then too. Closing the call's coroutine also abandons it. Successes that the loop had taken with the refusal, and not yet
+given to their tasks, become that error, so `tg_queue_abandon` now fails when it ends the instance.
 
-**Test.** `test_no_call_succeeds_in_the_turn_in_which_a_refused_write_is_cancelled` in `bindings/tests/test_interruptions.py`,
-which is expected to fail.
+A call is dropped when the cancellation reaches it. Python 3.11's `wait_for` runs it in a task of its own, and passes an outer
+task's cancellation on one turn later.
+
+**Tests.** `test_no_call_succeeds_in_the_turn_in_which_a_refused_write_is_cancelled` and the two after it, in
+`bindings/tests/test_interruptions.py`.
+
+**Cost.** Each call's future is of a subclass, which `asyncio` handles a little more slowly. This was not timed.

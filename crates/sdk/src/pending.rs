@@ -21,7 +21,7 @@ pub struct Pending<T, E = Error> {
     call: Option<(Arc<Driver>, Ticket)>,
     result: Option<Result<T, E>>,
     stamp: fn(&mut T, u64),
-    refusal: Option<UnseenRefusal>,
+    refusal: UnseenRefusal,
 }
 
 impl<T, E: From<Error>> Pending<T, E> {
@@ -35,7 +35,7 @@ impl<T, E: From<Error>> Pending<T, E> {
             Ok((result, ticket)) => (Some((driver.clone(), ticket)), result),
             Err(error) => (None, Err(error.into())),
         };
-        Self { call, result: Some(result), stamp, refusal: None }
+        Self { call, result: Some(result), stamp, refusal: UnseenRefusal::default() }
     }
 
     /// Like [`Self::new`]. If the result is an error, `is_declined` says that it is the body's own.
@@ -49,14 +49,14 @@ impl<T, E: From<Error>> Pending<T, E> {
             Ok((result, _)) => result.is_err() && !is_declined,
             Err(error) => !error.is_fatal(),
         };
-        let refusal = is_refused.then(|| UnseenRefusal::new(driver));
+        let refusal = UnseenRefusal { refused_by: is_refused.then(|| driver.clone()) };
         Self { refusal, ..Self::new(driver, taken, stamp) }
     }
 
     /// Counts a call that the volume has taken as a refused write, whatever its result.
     pub(crate) fn refused_if(mut self, is_refused: bool) -> Self {
         if let (true, Some((driver, _))) = (is_refused, &self.call) {
-            self.refusal.get_or_insert_with(|| UnseenRefusal::new(driver));
+            self.refusal.refused_by = Some(driver.clone());
         }
         self
     }
@@ -72,8 +72,7 @@ impl<T, E: From<Error>> Pending<T, E> {
     /// For the C library's queues, which hold a call until the program takes its result.
     #[doc(hidden)]
     pub fn watch(&self) -> CallWatch {
-        let refused_by = self.refusal.as_ref().map(|refusal| refusal.driver.clone());
-        CallWatch { call: self.call.clone(), refused_by }
+        CallWatch { call: self.call.clone(), refused_by: self.refusal.refused_by.clone() }
     }
 }
 
@@ -90,13 +89,14 @@ impl CallWatch {
         self.call.as_ref().is_none_or(|(driver, it)| driver.poll_call(*it, waker).is_ready())
     }
 
-    pub fn is_refused(&self) -> bool {
-        self.refused_by.is_some()
-    }
-
     /// Says that the program will never see the result. A refused write then ends the instance.
-    pub fn abandon(&self) {
-        self.refused_by.iter().for_each(Driver::note_dropped_write);
+    ///
+    /// # Errors
+    /// [`Error::DroppedWrite`], if it does.
+    pub fn abandon(&self) -> Result<(), Error> {
+        let Some(driver) = &self.refused_by else { return Ok(()) };
+        driver.note_dropped_write();
+        Err(Error::DroppedWrite)
     }
 }
 
@@ -104,7 +104,7 @@ impl<T> Pending<T> {
     /// Converts a read's result now, outside the volume's lock.
     pub(crate) fn map<U>(self, convert: impl FnOnce(T) -> U) -> Pending<U> {
         let result = self.result.map(|result| result.map(convert));
-        Pending { call: self.call, result, stamp: |_, _| (), refusal: None }
+        Pending { call: self.call, result, stamp: |_, _| (), refusal: self.refusal }
     }
 }
 
@@ -134,10 +134,7 @@ impl<T, E: From<Error>> Future for Pending<T, E> {
             Some((driver, ticket)) => ready!(driver.poll_call(*ticket, context.waker())),
             None => Ok(0),
         };
-        if outcome.is_err() || self.refusal.is_some() {
-            UnseenRefusal::note_failure_given();
-            self.refusal = None;
-        }
+        self.refusal.refused_by = None;
         let counter = outcome?;
         let mut result = self.result.take().expect("a call is not polled after it has ended");
         if let Ok(value) = &mut result {

@@ -1,38 +1,18 @@
 //! A write that the volume has refused, until the program has learnt of that.
 
 use crate::driver::Driver;
-use std::cell::Cell;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
-static REFUSALS: AtomicU64 = AtomicU64::new(0);
-
-thread_local! {
-    /// How many refusals there had been when this thread was last given a failure of the volume.
-    static TOLD: Cell<u64> = const { Cell::new(0) };
-}
-
-/// Dropping it ends the instance, unless this thread has been given a failure since the refusal.
-/// A caller that stops at the first error of a batch thus drops the rest freely.
+/// Dropping a full one ends the instance. No other failure that the program was given excuses that,
+/// since nothing shows whether it went to the same task.
+#[derive(Default)]
 pub(crate) struct UnseenRefusal {
-    pub driver: Arc<Driver>,
-    number: u64,
-}
-
-impl UnseenRefusal {
-    pub fn new(driver: &Arc<Driver>) -> Self {
-        Self { driver: driver.clone(), number: REFUSALS.fetch_add(1, Ordering::SeqCst) + 1 }
-    }
-
-    pub fn note_failure_given() {
-        TOLD.set(REFUSALS.load(Ordering::SeqCst));
-    }
+    /// None if the write was not refused, or once the program has been told.
+    pub refused_by: Option<Arc<Driver>>,
 }
 
 impl Drop for UnseenRefusal {
     fn drop(&mut self) {
-        if TOLD.get() < self.number {
-            self.driver.note_dropped_write();
-        }
+        self.refused_by.iter().for_each(Driver::note_dropped_write);
     }
 }

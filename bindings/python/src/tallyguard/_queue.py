@@ -95,7 +95,7 @@ class Queue:
         self._check(_start_page(self._handle, keys, limit, context, self.error))
 
     def abandon(self, context: object) -> None:
-        """Ends the instance if that call is a refused write, since nobody will learn of it."""
+        """If that call is a refused write, which nobody will see, ends the instance and raises."""
         self._check(_abandon(self._handle, context, self.error))
 
     def wait(self) -> None:

@@ -6,6 +6,7 @@ volume has refused that write, the instance ends, since a later success would sa
 """
 
 import asyncio
+import copy
 import struct
 import threading
 from collections.abc import AsyncIterator, Callable
@@ -46,40 +47,66 @@ def _usage(completion: Completion) -> object:
     return fields and Usage(*struct.unpack("3Q", fields))
 
 
+class _Call(asyncio.Future[Any]):
+    """A task that waits for this calls `cancel` as it is cancelled, even once this is done."""
+
+    __slots__ = ("calls", "context", "read")
+    calls: "_Calls"
+    context: object
+    read: Callable[[Completion], object]
+
+    def cancel(self, msg: object = None) -> bool:
+        # If the completion has been taken, the task would have run before the loop's next take.
+        self.calls.abandon(self.context)
+        return super().cancel(msg)
+
+
 class _Calls:
     """The calls that one event loop has in flight."""
 
     def __init__(self, volume: c_void_p, loop: asyncio.AbstractEventLoop) -> None:
         self.loop = loop
         self.queue = Queue(volume, room=64)
-        self._waiting: dict[int, tuple[object, asyncio.Future[Any], Callable[..., object]]] = {}
+        self._waiting: dict[int, _Call] = {}
+        self._dropped_write: Error | None = None
         loop.add_reader(self.queue.descriptor(), self._end_calls)
 
-    def expect(self, context: object, read: Callable[[Completion], object]) -> asyncio.Future[Any]:
+    def expect(self, context: object, read: Callable[[Completion], object]) -> _Call:
         """The result of the call that is about to be started with `context`."""
-        future = self.loop.create_future()
-        self._waiting[id(context)] = context, future, read
-        return future
+        call = self._waiting[id(context)] = _Call(loop=self.loop)
+        call.calls, call.context, call.read = self, context, read
+        return call
 
-    async def result(self, context: object, future: asyncio.Future[Result]) -> Result:
+    def abandon(self, context: object) -> None:
         try:
-            return await future
-        except asyncio.CancelledError:
-            # If the call's completion has been taken, the loop runs this before its next take.
             self.queue.abandon(context)
+        except Error as error:
+            self._dropped_write = error.with_traceback(None)
+
+    async def result(self, call: _Call) -> Any:
+        try:
+            result = await call
+        except GeneratorExit:
+            self.abandon(call.context)
             raise
+        # This success may have been taken before the write was dropped.
+        if self._dropped_write is not None:
+            error = copy.copy(self._dropped_write)
+            error.in_doubt = call.read is _counter
+            raise error
+        return result
 
     def _end_calls(self) -> None:
         for completion in self.queue.take():
-            _, future, read = self._waiting.pop(completion.context)
+            call = self._waiting.pop(completion.context)
             # Reading frees the library's memory, so it is done even if nobody waits any more.
-            result = read(completion)
-            if future.done():
+            result = call.read(completion)
+            if call.done():
                 continue
             if completion.error.code:
-                future.set_exception(completion.exception())
+                call.set_exception(completion.exception())
             else:
-                future.set_result(result)
+                call.set_result(result)
 
 
 class _Shared:
@@ -142,9 +169,9 @@ class Volume:
     async def transact(self, body: Callable[[Transaction], Result]) -> Result:
         """See `tallyguard.Volume.transact`. `body` is a plain function, and runs on the loop."""
         calls, outcome = self._calls(), Outcome()
-        future = calls.expect(outcome, _counter)
+        call = calls.expect(outcome, _counter)
         calls.queue.start_transact(outcome, body)
-        await calls.result(outcome, future)
+        await calls.result(call)
         result: Result = outcome.release()
         return result
 
@@ -247,6 +274,6 @@ class Volume:
         read: Callable[[Completion], object],
     ) -> Any:
         calls, context = self._calls(), object()
-        future = calls.expect(context, read)
+        call = calls.expect(context, read)
         start(calls.queue, context, *arguments)
-        return await calls.result(context, future)
+        return await calls.result(call)

@@ -8,7 +8,7 @@ use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
-use tallyguard_sdk::{CallWatch, ScanPage};
+use tallyguard_sdk::{CallWatch, Error, ScanPage};
 
 /// What a call that succeeds gives.
 pub(super) enum CallValue {
@@ -31,8 +31,8 @@ pub(super) struct Call {
 #[derive(Default)]
 pub(super) struct Calls {
     calls: VecDeque<Call>,
-    /// The calls that failed in the last take, by their contexts. They may still be abandoned.
-    failed: Vec<(usize, CallWatch)>,
+    /// The calls of the last take or wait, by their contexts. They may still be abandoned.
+    given: Vec<(usize, CallWatch)>,
     /// None until the caller asks for it. One that only ever waits needs no descriptor.
     event: Option<Arc<ReadySignal>>,
 }
@@ -66,11 +66,13 @@ impl Calls {
         }
     }
 
-    /// The oldest call, whether or not it has ended.
-    pub fn pop(&mut self) -> Option<Call> {
-        let oldest = self.calls.pop_front();
+    /// The oldest call's context and result, whether or not it has ended.
+    pub fn pop(&mut self) -> Option<(usize, CallFuture)> {
+        let Call { context, result, watch } = self.calls.pop_front()?;
+        self.given.clear();
+        self.given.push((context, watch));
         self.watch_oldest();
-        oldest
+        Some((context, result))
     }
 
     /// Gives `take` each call that has ended, up to `room` of them.
@@ -79,24 +81,21 @@ impl Calls {
             rustix::io::read(&event.0, &mut [0; 8]).ok();
         }
         let waker = self.waker();
-        self.failed.clear();
+        self.given.clear();
         for _ in 0..room {
             let Some(Poll::Ready(result)) = self.poll_oldest(&waker) else { return };
             let Call { context, watch, .. } = self.calls.pop_front().expect("it was just polled");
-            let has_failed = result.is_err() || watch.is_refused();
-            self.failed.extend(has_failed.then_some((context, watch)));
+            self.given.push((context, watch));
             take(context, result);
         }
         self.watch_oldest();
     }
 
     /// Abandons the latest call with this context.
-    pub fn abandon(&self, context: usize) {
-        let failed = self.failed.iter().map(|(context, watch)| (*context, watch));
-        let mut known = failed.chain(self.calls.iter().map(|call| (call.context, &call.watch)));
-        if let Some((_, watch)) = known.rfind(|it| it.0 == context) {
-            watch.abandon();
-        }
+    pub fn abandon(&self, context: usize) -> Result<(), Error> {
+        let given = self.given.iter().map(|(context, watch)| (*context, watch));
+        let mut known = given.chain(self.calls.iter().map(|call| (call.context, &call.watch)));
+        known.rfind(|it| it.0 == context).map_or(Ok(()), |(_, watch)| watch.abandon())
     }
 
     /// Has the descriptor become readable once the oldest call has ended, which may be now.

@@ -165,8 +165,9 @@ unsafe fn wait(
         report(error, || {
             check_not_null(completion)?;
             let oldest = lock(&handles::get(queue)?.calls).pop();
-            let call = oldest.ok_or_else(|| bad_argument("the queue has no call to wait for"))?;
-            completion.write(tg_completion::new(call.context, block_on(call.result)));
+            let (context, call) =
+                oldest.ok_or_else(|| bad_argument("the queue has no call to wait for"))?;
+            completion.write(tg_completion::new(context, block_on(call)));
             Ok(())
         })
     }
@@ -177,8 +178,9 @@ fn check_not_null(completion: *mut tg_completion) -> Result<(), Error> {
 }
 
 /// Says that nobody will see how the call with this `context` ends, as when its task is cancelled. If
-/// it is a write that the volume has refused, the instance ends, so that no later call succeeds. The
-/// call is one in the queue, whose completion still comes, or one that the last tg_queue_take gave.
+/// it is a write that the volume has refused, the instance ends, so that no later call succeeds, and
+/// this fails with that error. The call is one in the queue, whose completion still comes, or one
+/// that the last take or wait gave.
 #[must_use]
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tg_queue_abandon(
@@ -186,16 +188,11 @@ pub unsafe extern "C" fn tg_queue_abandon(
     context: *mut c_void,
     error: *mut tg_error,
 ) -> tg_code {
-    unsafe {
-        report(error, || {
-            lock(&handles::get(queue)?.calls).abandon(context.addr());
-            Ok(())
-        })
-    }
+    unsafe { report(error, || Ok(lock(&handles::get(queue)?.calls).abandon(context.addr())?)) }
 }
 
 /// Frees the queue and its descriptor. Its writes go on, and nothing will say how they ended.
-/// Take their completions first: freeing one that the volume has refused can end the instance.
+/// Take their completions first: freeing a write that the volume has refused ends the instance.
 #[unsafe(no_mangle)]
 pub extern "C" fn tg_queue_free(queue: *mut tg_queue) {
     handles::free(queue);
