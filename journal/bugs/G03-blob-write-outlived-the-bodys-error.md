@@ -14,5 +14,4 @@ meanwhile.
 
 **Tests.** `a_write_to_a_blob_does_not_outlive_its_calls_own_error`, in `crates/sqlite/tests/sealed/failures.rs`.
 
-**Cost.** Such a batch's error rolls the transaction back even if it wrote nothing. A blob of another thread stays open as
-F59.
+**Cost.** Such a batch's error rolls the transaction back even if it wrote nothing. F59 covers a blob of another thread.

@@ -1,6 +1,6 @@
 # `sql`'s `changes()` was wrong once its statement had fired a trigger
 
-Status: partly fixed
+Status: fixed
 
 Found by: a tester of the second fixes to SQLite
 
@@ -10,14 +10,20 @@ stored 3, 1, 1. The fix of F02 brought it, and that of F52 missed it.
 **Cause.** The sample dropped its kept count once the total had moved. After each trigger, SQLite goes back to its own count,
 which FTS had overwritten.
 
-**Fix.** The kept count stands for the whole statement, unless a trigger may be the caller.
+**Fix.** Before a write, the sample puts SQLite's own count right, so every caller gets what SQLite gives it. No call sets
+that count, but a rollback leaves it. So the sample makes a table inside a savepoint, replaces one row that many times, and
+rolls back. `total_changes()` leaves those rows out. The kept count now serves only statements that fire no trigger which could ask.
 
-**Tests.** `changes_stays_the_same_while_its_statement_fires_triggers`, in `crates/cli/tests/cluster/sql.rs`.
+**Tests.** `changes_stays_the_same_while_its_statement_fires_triggers`, `changes_stays_the_same_even_if_a_trigger_calls_it_too`
+and `each_caller_of_changes_beside_fts_gets_its_own_count`, in `crates/cli/tests/cluster/sql.rs`.
 
-**Cost.** In that case alone, each call of `changes()` reads the schema.
+**Cost.** A write that follows one whose count FTS has overwritten first reads the schema's text. If that or the request may call
+`changes()`, it also takes a step for each row of the earlier write, and SQLite loads the schema again.
 
-**Still open.** If some trigger or view calls `changes()` itself, the later rows still get FTS's count.
-`changes_stays_the_same_even_if_a_trigger_calls_it_too` is expected to fail.
+**What failed.**
 
-**Ruled out.** SQLite has no call that sets the count, and does not tell a function whether a trigger calls it. The request's
-text does not tell either, if both call it. Without the savepoint a failed write could keep rows (G01), which is worse.
+- Choosing between the two counts by whether a trigger may be the caller. It is wrong if both the statement and a trigger call,
+  and it missed a column's default.
+- Refusing in that case. It was built, and also refused a trigger that asks for the count of its own insert of one row, with no
+  way round for the client.
+- Without the savepoint a failed write could keep rows (G01), which is worse.

@@ -10,6 +10,7 @@ CONNECT = (
     "db.execute('CREATE TABLE IF NOT EXISTS t (v UNIQUE)')",
 )
 STORED = "[v for (v,) in v.connect('db').execute('SELECT v FROM t ORDER BY rowid')]"
+BLOB = "v.connect('db').execute('SELECT hex(v) FROM b').fetchone()[0]"
 PAUSE = "def pause(): import sys; print(flush=True); sys.stdin.readline()"
 
 
@@ -228,7 +229,6 @@ def test_a_withheld_bodys_own_error_tells_of_its_earlier_commits(launch: Launch)
     assert python(STORED) == [1]
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue: nothing tells this thread of that blob")
 def test_a_withheld_write_to_another_threads_blob_is_rolled_back(
     mesh: Mesh, launch: Launch
 ) -> None:
@@ -240,6 +240,77 @@ def test_a_withheld_write_to_another_threads_blob_is_rolled_back(
         failure = python.failure("withhold(lambda: (blob.write(b'x'), other.execute('SELECT 1')))")
     mesh.wait_until_healthy()
     assert failure["rolled_back"]
+    python.run("blob.close()")
+    assert python.failure("db.execute('COMMIT')")["rolled_back"]
+    assert python(BLOB) == "00"
+
+
+def with_blobs(launch: Launch) -> Python:
+    """`elsewhere` runs a function on another thread, and `refuse` raises a volume's error."""
+    return launch().run(
+        *CONNECT,
+        "db.execute('CREATE TABLE b AS SELECT zeroblob(1) v')",
+        "from concurrent.futures import ThreadPoolExecutor",
+        "elsewhere = lambda *call: ThreadPoolExecutor().submit(*call).result()",
+        "refuse = lambda: v.put(b'k' * 100_000, b'')",
+        "db.execute('BEGIN')",
+    )
+
+
+def test_so_is_a_write_to_a_blob_that_is_opened_and_closed_meanwhile(launch: Launch) -> None:
+    python = with_blobs(launch).run(
+        "def body():",
+        "    with elsewhere(db.blobopen, 'b', 'v', 1) as blob: blob.write(b'x')",
+        "    elsewhere(db.execute, 'SELECT 1')",
+        "    refuse()",
+    )
+    assert python.failure("withhold(body)")["rolled_back"]
+    assert python.failure("db.execute('COMMIT')")["rolled_back"]
+    assert python(BLOB) == "00"
+
+
+def test_it_is_in_doubt_if_the_other_thread_has_committed_it(launch: Launch) -> None:
+    python = with_blobs(launch).run(
+        "blob = elsewhere(db.blobopen, 'b', 'v', 1)",
+        "body = lambda: (blob.write(b'x'), blob.close(), elsewhere(db.commit), refuse())",
+    )
+    assert python.failure("withhold(body)")["in_doubt"]
+    assert python(BLOB) == "78"
+
+
+def test_a_call_that_rolls_back_another_threads_blob_rolls_back_what_it_has_read_too(
+    launch: Launch,
+) -> None:
+    python = with_blobs(launch).run(
+        "blob = elsewhere(db.blobopen, 'b', 'v', 1)",
+        "own = v.connect('own', isolation_level=None)",
+        "own.executescript('BEGIN; CREATE TABLE u (v)')",
+    )
+    assert python.failure("withhold(lambda: (own.execute('SELECT 1'), refuse()))")["rolled_back"]
+    assert python.failure("own.execute('COMMIT')")["rolled_back"]
+
+
+def test_a_blob_that_another_thread_has_finished_with_is_left_alone(launch: Launch) -> None:
+    python = with_blobs(launch).run(
+        "def write():",
+        "    with db.blobopen('b', 'v', 1) as blob: blob.write(b'x')",
+        "    db.execute('SELECT 1')",
+        "elsewhere(write)",
+    )
+    for step in ("db.commit()", "None"):
+        failure = python.failure("withhold(refuse)")
+        assert not failure["rolled_back"] and not failure["in_doubt"]
+        python.run(step)
+    assert python(BLOB) == "78"
+
+
+def test_a_temporary_table_survives_changes_to_its_caches_size(launch: Launch) -> None:
+    script = (
+        "CREATE TEMP TABLE u (v); PRAGMA temp.cache_size = 9000; INSERT INTO u VALUES (1);"
+        " PRAGMA temp.cache_size = 2; DELETE FROM u WHERE 0"
+    )
+    python = launch().run(*CONNECT, f"db.executescript({script!r})")
+    assert python("db.execute('SELECT v FROM u').fetchall()") == [(1,)]
 
 
 def test_a_script_that_fails_after_its_savepoint_says_so(mesh: Mesh, launch: Launch) -> None:

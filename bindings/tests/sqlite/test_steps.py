@@ -143,6 +143,24 @@ def test_a_serialization_that_loses_its_volume_gives_no_image(mesh: Mesh, volume
     assert (new.ask(""), new.finish()) == ("whole", 0)
 
 
+def test_what_a_backup_puts_in_a_side_database_stays(mesh: Mesh, volume: str) -> None:
+    guest = mesh.launch([build_c(HERE / "restore.c", mesh.folder / "restore")], volume)
+    nothing = "DELETE FROM copy WHERE 0"
+    steps = [
+        f"{name} {sql}; {nothing}"
+        for name in ("temp", "side")
+        for sql in (
+            "SELECT 1",
+            "BEGIN IMMEDIATE; COMMIT",
+            "BEGIN; DELETE FROM copy; ROLLBACK",
+            "PRAGMA journal_mode = MEMORY",
+            f"PRAGMA {name}.cache_size = 900; UPDATE copy SET v = 'b' WHERE v = 'b';"
+            f" CREATE TABLE {name}.u (v); PRAGMA {name}.cache_size = 2",
+        )
+    ]
+    assert {step: guest.ask(step) for step in steps} == dict.fromkeys(steps, "a,b")
+
+
 def test_a_closure_cannot_end_its_own_transaction(language: Language, volume: str) -> None:
     guest = language.run_until(volume, 0)
     for ending in ("COMMIT", "ROLLBACK"):

@@ -95,7 +95,10 @@ fn execute(
     let was_in_transaction = !db.is_autocommit();
     let is_write = !statement.readonly() && is_about_rows(sql);
     let run = || collect(&mut statement, params, &mut effects.bytes);
-    let rows = if is_write { whole_or_not_at_all(db, run) } else { run() };
+    let rows = match is_write {
+        true => whole_or_not_at_all(db, || sql_changes::restore(db, sql).map(|()| run())?),
+        false => run(),
+    };
     effects.is_own_transaction = is_write && !was_in_transaction;
     // Some of SQLite's own errors end the transaction, which then refuses every statement.
     let has_ended = || db.is_autocommit() || db.execute_batch("SELECT 1").is_err();

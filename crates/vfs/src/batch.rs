@@ -1,5 +1,6 @@
 //! Calls that run many statements, whose error must cover those before the one that failed.
 
+use crate::blobs;
 use crate::decision::{CommitDecision, OpenTransactions};
 use crate::failure::amend_cause;
 use std::cell::RefCell;
@@ -12,13 +13,14 @@ thread_local! {
     static HISTORY: RefCell<History> = RefCell::default();
 }
 
-/// What this thread last did, each with the number of the newest batch at that time.
+/// What this thread last did, each with the number of its newest batch at that time.
 #[derive(Default)]
 struct History {
     batches: u64,
     commit: u64,
     writes: OpenTransactions<u64>,
     begun: OpenTransactions<u64>,
+    reads: OpenTransactions<u64>,
     /// The batches that have rolled back a transaction from before their start.
     undoing: Range<u64>,
 }
@@ -36,14 +38,17 @@ pub(crate) fn note_write(transaction: &Arc<CommitDecision>) {
     note(|history| history.writes.insert(transaction, history.batches));
 }
 
+pub(crate) fn note_read(transaction: &Arc<CommitDecision>) {
+    note(|history| history.reads.insert(transaction, history.batches));
+}
+
 pub(crate) fn note_begun(transaction: &Arc<CommitDecision>) {
     note(|history| history.begun.insert(transaction, history.batches));
 }
 
 pub(crate) fn note_rollback(transaction: &Arc<CommitDecision>) {
     note(|history| {
-        let begun = history.begun.iter().find(|(it, _)| Arc::ptr_eq(it, transaction));
-        let later = begun.map_or(0, |(_, at)| at + 1)..history.batches + 1;
+        let later = history.begun.note_of(transaction).map_or(0, |at| at + 1)..history.batches + 1;
         if !later.is_empty() {
             history.undoing = later;
         }
@@ -53,7 +58,7 @@ pub(crate) fn note_rollback(transaction: &Arc<CommitDecision>) {
 /// Starts a batch of statements on this thread, and gives its number. A batch needs no end.
 pub fn start_batch() -> u64 {
     HISTORY.with_borrow_mut(|history| {
-        history.batches += 1;
+        history.batches = blobs::next_batch();
         // A write to an open blob calls nothing of ours, so any batch may make one.
         let with_blobs: Vec<_> =
             history.writes.iter().filter(|(it, _)| it.has_blob.get()).collect();
@@ -62,9 +67,31 @@ pub fn start_batch() -> u64 {
     })
 }
 
-/// Makes the cause of the failure with `code` tell of the whole batch, as [`error_of_batch`] does.
+/// Makes the cause of the failure with `code` tell of the whole batch, as [`join_all_blobs`] and
+/// [`error_of_batch`] do.
 pub fn fail_batch(batch: u64, code: c_int) {
-    amend_cause(code, |cause| error_of_batch(batch, cause));
+    amend_cause(code, |cause| {
+        join_all_blobs(batch, &cause);
+        error_of_batch(batch, cause)
+    });
+}
+
+/// For a failed batch that may have been handed another thread's blob. Each blob that was open for
+/// writing meanwhile counts as its change. Returns whether there was one.
+pub fn join_all_blobs(batch: u64, cause: &Error) -> bool {
+    let (open, mut is_committed) = blobs::in_reach_of(batch);
+    for transaction in &open {
+        is_committed |= !transaction.forbid(&Error::RolledBack(bare(cause.clone())));
+    }
+    if is_committed {
+        note_commit();
+    } else if !open.is_empty() {
+        // The error will say "rolled back", which the caller takes for news of its own transaction.
+        let read: Vec<_> = HISTORY.with_borrow(|history| history.reads.iter().collect());
+        read.iter().filter(|(_, at)| *at >= batch).for_each(|(it, _)| note_write(it));
+    }
+    open.iter().for_each(note_write);
+    is_committed || !open.is_empty()
 }
 
 /// The error of a batch that `cause` has stopped. It is in doubt if the batch has committed
@@ -72,10 +99,7 @@ pub fn fail_batch(batch: u64, code: c_int) {
 pub fn error_of_batch(batch: u64, cause: Error) -> Error {
     let was_rolled_back = cause.rolled_back();
     let mut in_doubt = cause.in_doubt();
-    let cause = match cause {
-        Error::InDoubt(cause) | Error::RolledBack(cause) => cause,
-        cause => Box::new(cause),
-    };
+    let cause = bare(cause);
     let (rolled_back, mut has_changed) = (Error::RolledBack(cause.clone()), false);
     HISTORY.with_borrow(|history| {
         in_doubt |= history.commit >= batch;
@@ -94,5 +118,12 @@ pub fn error_of_batch(batch: u64, cause: Error) -> Error {
         (true, _) => Error::InDoubt(cause),
         (false, true) => rolled_back,
         (false, false) => *cause,
+    }
+}
+
+fn bare(cause: Error) -> Box<Error> {
+    match cause {
+        Error::InDoubt(cause) | Error::RolledBack(cause) => cause,
+        cause => Box::new(cause),
     }
 }

@@ -16,6 +16,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use tallyguard_sdk::Error;
 use tallyguard_sdk::limits::{MAX_LIVE, MAX_TRANSACTION};
+use zeroize::Zeroizing;
 
 /// This leaves room in the volume's transaction for the blocks' keys.
 const MAX_DRAFT: usize = MAX_TRANSACTION / 16 * 15;
@@ -36,6 +37,8 @@ pub struct FileContents {
     header: Header,
     draft: UncommittedBlocks,
     length: u64,
+    /// Stands in for a stored file of one page, until this transaction writes.
+    padded: Option<Zeroizing<Vec<u8>>>,
     /// Whether the stored blocks past the committed length are this transaction's.
     is_writing: bool,
     sent_ahead: VecDeque<Ack>,
@@ -46,19 +49,41 @@ pub struct FileContents {
 impl FileContents {
     pub fn newest(shared: &Arc<SharedDatabase>) -> Result<Self, Error> {
         let (snapshot, header) = shared.snapshot()?;
-        Ok(Self {
+        let mut contents = Self {
             snapshot,
             header,
             draft: UncommittedBlocks::default(),
             length: header.length,
+            padded: None,
             is_writing: false,
             sent_ahead: VecDeque::new(),
             failure: None,
-        })
+        };
+        contents.padded = contents.with_free_page()?;
+        Ok(contents)
+    }
+
+    /// The whole file as a commit would now leave it, if release 0.3 or older has left it one page.
+    fn with_free_page(&self) -> Result<Option<Zeroizing<Vec<u8>>>, Error> {
+        if self.length > file_header::MAX_PAGE_SIZE as u64 {
+            return Ok(None);
+        }
+        let mut header = [0; file_header::LENGTH];
+        self.read(0, &mut header)?;
+        let Some((offset, pages)) = add_free_page(&mut header) else { return Ok(None) };
+        let mut file = Zeroizing::new(vec![0; offset as usize + pages.len()]);
+        self.read(0, &mut file)?;
+        file[..header.len()].copy_from_slice(&header);
+        file[offset as usize..].copy_from_slice(&pages);
+        Ok(Some(file))
+    }
+
+    fn stand_in(&self) -> Option<&[u8]> {
+        self.padded.as_ref().filter(|_| !self.is_writing).map(|file| &file[..])
     }
 
     pub fn length(&self) -> u64 {
-        self.length
+        self.stand_in().map_or(self.length, |file| file.len() as u64)
     }
 
     fn committed_blocks(&self) -> u64 {
@@ -67,6 +92,13 @@ impl FileContents {
 
     /// Bytes past the end read as zeros.
     pub fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), Error> {
+        if let Some(file) = self.stand_in() {
+            let rest = file.get(offset as usize..).unwrap_or_default();
+            let length = rest.len().min(buffer.len());
+            buffer.fill(0);
+            buffer[..length].copy_from_slice(&rest[..length]);
+            return Ok(());
+        }
         for piece in pieces(offset, buffer.len()) {
             let copy =
                 |block: &[u8]| buffer[piece.in_buffer].copy_from_slice(&block[piece.in_block]);
@@ -87,7 +119,7 @@ impl FileContents {
     }
 
     pub fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<(), Error> {
-        let length = self.length.max(offset + bytes.len() as u64);
+        let length = self.length().max(offset + bytes.len() as u64);
         self.change(length, |contents| {
             contents.stage_bytes(offset, bytes)?;
             contents.send_ahead_if_due()
@@ -96,7 +128,7 @@ impl FileContents {
 
     /// What is cut off becomes zeros, and so leaves the volume.
     pub fn resize(&mut self, length: u64) -> Result<(), Error> {
-        let mut cut = pieces(length, self.length.saturating_sub(length) as usize);
+        let mut cut = pieces(length, self.length().saturating_sub(length) as usize);
         self.change(length, |contents| {
             cut.try_for_each(|piece| {
                 let offset = length + piece.in_buffer.start as u64;
@@ -117,6 +149,7 @@ impl FileContents {
                 // Since the snapshot, another writer may have sent blocks ahead and given up.
                 self.header = self.snapshot.newest_header()?;
                 self.remove_uncommitted()?;
+                self.padded.clone().map_or(Ok(()), |file| self.stage_bytes(0, &file))?;
             }
             self.length = length;
             body(self)
@@ -187,6 +220,7 @@ impl FileContents {
         let bytes = self.draft.bytes() + self.sent_ahead.len() * SEND_AHEAD_BYTES as usize;
         let blocks = self.draft.split_off(0);
         let ack = self.send(self.length, blocks_in(self.length), blocks, true)?;
+        self.padded = None;
         Ok(Some(SentCommit { ack, bytes }))
     }
 

@@ -12,6 +12,8 @@ pub(crate) struct CommitDecision {
     pub allows_reads: SharedFlag,
     /// A blob may be open for writing, which changes it with no trace of that.
     pub has_blob: SharedFlag,
+    /// It has had such a blob outside a closure, which another thread may have been given.
+    pub has_shared_blob: SharedFlag,
     pub has_ended: SharedFlag,
 }
 
@@ -44,6 +46,10 @@ impl<T: Copy> OpenTransactions<T> {
         let is_other = |it: Arc<_>| !Arc::ptr_eq(&it, transaction);
         self.0.retain(|(it, _)| it.upgrade().is_some_and(is_other));
         self.0.push((Arc::downgrade(transaction), note));
+    }
+
+    pub fn note_of(&self, transaction: &Arc<CommitDecision>) -> Option<T> {
+        self.iter().find(|(it, _)| Arc::ptr_eq(it, transaction)).map(|(_, note)| note)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Arc<CommitDecision>, T)> {

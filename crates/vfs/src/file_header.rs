@@ -8,6 +8,7 @@ const FREE_PAGE_COUNT: usize = 36;
 /// It is zero unless the database has `auto_vacuum`.
 const LARGEST_ROOT: usize = 52;
 pub const LENGTH: usize = 100;
+pub const MAX_PAGE_SIZE: usize = 1 << 16;
 
 /// The entry of a free page, in the map that `auto_vacuum` keeps in the second page.
 const FREE_PAGE_ENTRY: [u8; 5] = [2, 0, 0, 0, 0];
@@ -37,7 +38,7 @@ pub fn leave_wal_mode(header: &mut [u8]) {
 /// It compares these fields with its cached copy when it next takes a lock.
 pub fn add_free_page(header: &mut [u8]) -> Option<(u64, Vec<u8>)> {
     let page_size = match u16::from_be_bytes([header[PAGE_SIZE], header[PAGE_SIZE + 1]]) {
-        1 => 1 << 16,
+        1 => MAX_PAGE_SIZE,
         size => usize::from(size),
     };
     if number(header, PAGE_COUNT) != 1 {

@@ -27,6 +27,11 @@ pub fn is_ignored_pragma(name: &[u8]) -> bool {
     name.eq_ignore_ascii_case(b"temp_store")
 }
 
+/// Whether setting a pragma has no effect on a side database, whose cache the guard has sized.
+pub fn is_ignored_side_pragma(name: &[u8]) -> bool {
+    name.eq_ignore_ascii_case(b"cache_size") || name.eq_ignore_ascii_case(b"default_cache_size")
+}
+
 /// Whether `ATTACH` may open `file`, which is `None` if it is not a literal. `VACUUM` attaches `''`.
 pub fn may_attach(file: Option<&[u8]>) -> bool {
     file == Some(b"")

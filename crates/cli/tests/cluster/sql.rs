@@ -174,12 +174,44 @@ fn changes_stays_the_same_while_its_statement_fires_triggers() {
     }
 }
 
-/// Expected to fail: a function is not told whether a trigger has called it.
 #[test]
-#[should_panic = "a known issue"]
 fn changes_stays_the_same_even_if_a_trigger_calls_it_too() {
-    let counts = beside_fts(5, "select changes();", &COUNTING);
-    assert_eq!(counts, json!([[3], [3], [3]]), "a known issue");
+    assert_eq!(beside_fts(5, "select changes();", &COUNTING), json!([[3], [3], [3]]));
+}
+
+#[test]
+fn each_caller_of_changes_beside_fts_gets_its_own_count() {
+    let mesh = Dev::start(&["--nodes", "3"]);
+    let mut sql = launch(&mesh, &mesh.scratch("disk")).booted();
+    for (version, begin, end) in [(4, "begin", "commit"), (5, "begin", "commit"), (5, "", "")] {
+        let create = format!("create virtual table f using fts{version} (line)");
+        let statements = [
+            "create table docs (line)",
+            "create table log (n default (changes()), m)",
+            &create,
+            "create trigger feed after insert on docs begin insert into f values (new.line); end",
+            "create trigger note after update on docs begin
+                insert into log (n) values (changes()); insert into log (m) values (0);
+                delete from log where 0; insert into log (n) values (changes()); end",
+            begin,
+            COUNTING[0],
+            "update docs set line = changes() || '/' || last_insert_rowid() where rowid < 3",
+            "insert into docs values ('d'), ('e')",
+            "update docs set line = 'z' where rowid > 3",
+            end,
+        ];
+        for statement in statements.iter().filter(|it| !it.is_empty()) {
+            rows(&mut sql, statement);
+        }
+        let all = "select (select group_concat(line) from docs), (select group_concat(n) from log),
+            (select count(*) from f where f match 'a OR e')";
+        assert_eq!(rows(&mut sql, all), json!([["3/3,3/3,c,z,z", "3,1,0,3,1,0,2,1,0,2,1,0", 2]]));
+        assert_eq!(rows(&mut sql, "pragma integrity_check"), json!([["ok"]]));
+        for table in ["docs", "log", "f"] {
+            rows(&mut sql, &format!("drop table {table}"));
+        }
+        assert_eq!(rows(&mut sql, "select name from sqlite_schema"), json!([]));
+    }
 }
 
 #[test]

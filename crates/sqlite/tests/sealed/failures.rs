@@ -289,3 +289,15 @@ fn a_write_to_a_blob_does_not_outlive_its_calls_own_error() {
     assert!(failure(&launch.db, "COMMIT").rolled_back());
     assert_eq!(one::<Vec<u8>>(&launch.db, "SELECT v FROM b"), [0]);
 }
+
+#[test]
+fn a_blob_of_a_temporary_table_is_not_opened_for_writing_outside_a_transaction() {
+    let launch = Launch::new();
+    launch.db.execute_batch("CREATE TEMP TABLE b AS SELECT x'00' AS v").unwrap();
+    let opened = launch.db.blob_open("temp", "b", "v", 1, false).map(drop);
+    assert_refused(opened.unwrap_err().into(), "between BEGIN and COMMIT");
+    launch.db.execute_batch("BEGIN").unwrap();
+    launch.db.blob_open("temp", "b", "v", 1, false).unwrap().write_at(b"x", 0).unwrap();
+    launch.db.execute_batch("COMMIT").unwrap();
+    assert_eq!(one::<Vec<u8>>(&launch.db, "SELECT v FROM b"), b"x");
+}

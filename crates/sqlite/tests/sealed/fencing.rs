@@ -124,6 +124,54 @@ fn a_backup_of_a_database_without_tables_is_confirmed() {
     }
 }
 
+/// Stores a database of one page, as release 0.3 could leave it.
+fn store_one_page(launch: &Launch, name: &str, settings: &str) {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("plain.db");
+    let sql = format!("{settings}; PRAGMA user_version = 3");
+    Connection::open(&path).unwrap().execute_batch(&sql).unwrap();
+    let mut file = std::fs::read(path).unwrap();
+    let (length, blocks) = (file.len(), file.len().div_ceil(4096));
+    file.resize(blocks * 4096, 0);
+    let key = format!("sqlite/{name}\0").into_bytes();
+    let numbers = [length as u64, blocks as u64, 1].map(u64::to_be_bytes).concat();
+    launch.volume.put(&key, [&[1], &numbers[..]].concat()).wait().unwrap();
+    launch.volume.put([&key[..], &[0; 4]].concat(), &file[..4096]).wait().unwrap();
+}
+
+#[test]
+fn so_is_one_of_a_database_that_an_older_release_left_with_one_page() {
+    for page_size in [512, 4096, 65536] {
+        for auto_vacuum in ["NONE", "FULL"] {
+            let launch = Launch::new();
+            let settings =
+                format!("PRAGMA page_size = {page_size}; PRAGMA auto_vacuum = {auto_vacuum}");
+            let open = |name| tallyguard_sqlite::open(&launch.volume, name).unwrap();
+            for (name, write) in [
+                ("a", "PRAGMA application_id = 1"),
+                ("b", "CREATE TABLE u AS SELECT zeroblob(100000)"),
+                ("c", "VACUUM"),
+                ("d", "BEGIN; CREATE TABLE u (v); ROLLBACK; CREATE TABLE w (v)"),
+                ("e", "BEGIN; CREATE TABLE u (v); ROLLBACK"),
+            ] {
+                store_one_page(&launch, name, &settings);
+                let db = open(name);
+                db.execute_batch(write).unwrap();
+                for db in [&db, &open(name)] {
+                    assert_intact(db);
+                    assert_eq!(one::<i64>(db, "PRAGMA user_version"), 3);
+                }
+            }
+            store_one_page(&launch, "read", &settings);
+            let (db, counter) = (open("read"), launch.counter());
+            db.execute_batch("BEGIN; PRAGMA user_version").unwrap();
+            assert_eq!(launch.counter(), counter);
+            launch.take_over();
+            assert_eq!(back_up(&db).expect_err(&settings).code(), Code::Fenced);
+        }
+    }
+}
+
 /// Expected to fail: SQLite makes no call at all for it.
 #[test]
 #[should_panic = "a known issue"]

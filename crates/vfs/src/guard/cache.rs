@@ -22,7 +22,7 @@ impl Guard {
     /// Whether SQLite is to get a copy of the page that it is about to read.
     pub fn lends_page(&self) -> bool {
         let may_write_next = !self.connection().is_autocommit() || self.has_side_files.get();
-        let lends = may_write_next && !self.is_in_write() && !withheld::is_active();
+        let lends = may_write_next && !self.is_in_write() && !self.stays_withheld();
         // A writer prefers its cached page to a copy.
         if !lends || self.cache.get() > CacheUse::Empty && self.needs_no_lock() {
             self.note_cached_page();
@@ -74,6 +74,11 @@ impl Guard {
     }
 
     fn may_write_unseen(&self) -> bool {
-        self.needs_no_lock() && !withheld::is_active()
+        self.needs_no_lock() && !self.stays_withheld()
+    }
+
+    /// Whether the next statement is withheld too, and so is confirmed whatever its callbacks are.
+    fn stays_withheld(&self) -> bool {
+        withheld::is_active() && (self.is_in_closure() || withheld::is_pipelined())
     }
 }
