@@ -2,6 +2,7 @@
 
 import json
 import sys
+import time
 
 import pytest
 from evaluated import Launch
@@ -362,8 +363,10 @@ def test_a_queues_descriptor_does_not_count_as_seeing_a_refusal(
         assert python.failure("del queue", "v.get('key')")["fatal"]
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue: each sync opens the closed files")
-def test_a_bare_append_needs_no_spare_descriptor(launch: Launch) -> None:
+@pytest.mark.parametrize("is_overwritten", [False, True])
+def test_a_bare_append_needs_no_spare_descriptor(
+    mesh: Mesh, launch: Launch, volume: str, is_overwritten: bool
+) -> None:
     python = launch().run(
         "import resource, tallyguard; from tallyguard.bare import Owner",
         "owner, _ = Owner.open(lambda head: head.verify_empty())",
@@ -374,7 +377,12 @@ def test_a_bare_append_needs_no_spare_descriptor(launch: Launch) -> None:
         "def append():",
         "    resource.setrlimit(resource.RLIMIT_NOFILE, (3, 3))",
         "    try: draft.sync(b'').advance()",
-        "    except tallyguard.Error as error: return str(error)",
+        "    except tallyguard.Error as error: return error.code",
         "    return 'acked'",
     )
-    assert python("append()") == "acked"
+    if is_overwritten:
+        (snapshot,) = (mesh.folder / volume).glob("*.snapshot")
+        # A backup comes later than one tick of the kernel's clock.
+        time.sleep(0.02)
+        snapshot.write_bytes(bytes(64))
+    assert python("append()") == ("io" if is_overwritten else "acked")

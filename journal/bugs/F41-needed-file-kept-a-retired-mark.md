@@ -9,7 +9,8 @@ a write was acked, and no disk booted.
 
 **Cause.** The mark was a fixed time of change, which did not say which state had retired the file.
 
-**Fix.** The mark is an extended attribute with that state's counter. It counts only if that is at most the head, and in no gap.
+**Fix.** The mark has that state's counter, and counts only if that is at most the head, and in no gap. It was an extended
+attribute at first, and is now a list for each state (F07).
 
 **Test.** `a_file_is_still_checked_if_the_state_that_retired_it_never_landed` in `crates/sdk/tests/bare/writes.rs`.
 

@@ -15,9 +15,7 @@ append was acked, and then no disk booted.
 
 **Cost.** Each sync reads all the written zeros that are left in the logs that it includes. From the cache, `dd` reads 32 MiB
 in 13 to 27 ms on a loaded machine. A loader's `open` reads a file's zeros once. Holes cost nothing.
-Room from `fallocate` is a hole only until something reads it (G33, found by a tester of the second fixes to the SDK). On ext4,
-`SEEK_DATA` reports it as data once it is cached, and each sync's read keeps it cached. After `tar` had read a log of 256 MiB, an
-append took about 30 ms, up from 2 ms. Release 0.3 stays at 3 ms. Nothing is lost, and room from `ftruncate` was not measured.
+Room from `fallocate` cost as much once something had read it: see G33.
 
 **Rejected.** A longer run of zeros, which a larger page defeats. The program's file position, which `pwrite` does not move.
 Searching forwards to the first new byte, which falls behind when one append has several pages.

@@ -250,7 +250,8 @@ impl Synced {
         let files = &draft.owner.files;
         files.driver.with_bare(|bare| bare.check_serving())?;
         let mut progress = draft.while_latest()?;
-        files.mark_retired(&draft.retired, draft.counter);
+        progress.unlisted.extend(files.newly_retired(&draft.retired));
+        let is_listed = files.list_as_retired(&progress.unlisted, draft.counter).is_ok();
         let ticket = files.driver.with_bare(|bare| {
             bare.check_serving()?;
             bare.ownership.advance(digest);
@@ -261,7 +262,10 @@ impl Synced {
             measured,
             &draft.retired,
         );
-        progress.retired.push_back((draft.counter, draft.retired.clone()));
+        if is_listed {
+            let listed = std::mem::take(&mut progress.unlisted);
+            progress.retired.push_back((draft.counter, listed));
+        }
         drop(progress);
         draft.created.clear();
         Ok(ticket)

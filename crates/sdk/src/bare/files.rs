@@ -3,8 +3,9 @@
 use super::FileKey;
 use super::appendable::{Appendable, WatchedFile};
 use super::gaps::Gaps;
-use super::in_use::{self, InUse};
+use super::in_use::InUse;
 use super::key::Key;
+use super::retired::RetiredList;
 use crate::Error;
 use crate::driver::Driver;
 use crate::format::bare_name::{self, BareName};
@@ -27,6 +28,16 @@ pub(super) struct StateFile {
     in_use: Option<InUse>,
     /// Otherwise it is a draft's or is retired, and may be removed at any time.
     is_in_last_state: bool,
+    /// By an acked state of a predecessor, which may yet remove it.
+    was_retired: bool,
+    retired_in: Vec<RetiredList>,
+}
+
+impl StateFile {
+    fn new(name: String, acked: u64, is_in_last_state: bool) -> Self {
+        let (in_use, was_retired, retired_in) = Default::default();
+        Self { name, acked, in_use, is_in_last_state, was_retired, retired_in }
+    }
 }
 
 #[derive(Default)]
@@ -53,6 +64,10 @@ pub(super) struct StateFiles {
     discarded: Mutex<Vec<String>>,
     /// Those of the listing that are in a gap.
     strays: Vec<String>,
+    /// Those of the listing, until the claim.
+    lists: Mutex<Vec<RetiredList>>,
+    /// Sets the volume's markers and lists apart.
+    tag: String,
     /// Whether the listing had a well-formed name with a wrong tag, as another volume's files have.
     pub saw_foreign_file: bool,
     /// How many names of the listing are not among the entries.
@@ -64,6 +79,8 @@ impl StateFiles {
         let listed = dir.check_in_place().and_then(|()| dir.list()).map_err(Error::disk)?;
         let names = dir.prepare_sync().map_err(Error::disk)?;
         let gaps = Gaps::read(&driver, &dir, &listed)?.into();
+        let tag = bare_name::tag(&driver.derive(bare_name::PURPOSE, b"")?);
+        let lists: Vec<_> = listed.iter().filter_map(|it| RetiredList::parse(it, &tag)).collect();
         let mut files = Self {
             driver,
             dir,
@@ -75,6 +92,8 @@ impl StateFiles {
             gaps,
             discarded: Mutex::default(),
             strays: Vec::new(),
+            lists: Mutex::default(),
+            tag,
             saw_foreign_file: false,
             other_names: listed.len(),
         };
@@ -88,11 +107,26 @@ impl StateFiles {
             if lock(&files.gaps).contains(key.0) {
                 files.strays.push(name);
             } else {
-                let entry = StateFile { name, acked, in_use: None, is_in_last_state: true };
-                files.entries().insert(key, entry);
+                files.entries().insert(key, StateFile::new(name, acked, true));
             }
         }
+        for (list, state) in lists {
+            if state <= head && !lock(&files.gaps).contains(state) {
+                files.note_acked_list(&list).map_err(Error::disk)?;
+            }
+            lock(&files.lists).push(list);
+        }
         Ok(files)
+    }
+
+    fn note_acked_list(&self, list: &RetiredList) -> io::Result<()> {
+        for (key, _) in list.read(&self.dir)?.lines().filter_map(parse) {
+            self.entries().entry(key).and_modify(|entry| {
+                entry.was_retired = true;
+                entry.retired_in.push(list.clone());
+            });
+        }
+        Ok(())
     }
 
     pub fn entries(&self) -> MutexGuard<'_, BTreeMap<FileKey, StateFile>> {
@@ -130,8 +164,7 @@ impl StateFiles {
 
     /// A loader may open a file that its state does not need, and that a predecessor will remove.
     pub fn note_in_use(&self, key: &FileKey, file: &File) -> io::Result<()> {
-        let is_acked = |state| state <= self.head && !lock(&self.gaps).contains(state);
-        if self.in_use(key).is_none() && !in_use::retired_by(file).is_some_and(is_acked) {
+        if self.entries().get(key).is_some_and(|it| it.in_use.is_none() && !it.was_retired) {
             let found = InUse::of(file, None)?;
             self.entries()
                 .entry(key.clone())
@@ -145,16 +178,24 @@ impl StateFiles {
         Ok((key.clone(), InUse::of(file, self.in_use(key))?))
     }
 
-    /// Call it before the advance that retires them. Without its mark, a file's removal can at worst
-    /// stop a successor. This state may never land, so it replaces only a mark that never will.
-    pub fn mark_retired(&self, keys: &[FileKey], counter: u64) {
-        for key in keys {
-            let name = self.entries().get(key).map(|entry| entry.name.clone());
-            let Some(Ok(file)) = name.map(|name| self.dir.open(&name)) else { continue };
-            if in_use::retired_by(&file).is_none_or(|state| lock(&self.gaps).contains(state)) {
-                let _ = in_use::mark_retired(&file, counter);
+    /// Those of `keys` that no earlier state of this instance has retired.
+    pub fn newly_retired(&self, keys: &[FileKey]) -> Vec<FileKey> {
+        let entries = self.entries();
+        let is_new = |key: &&FileKey| entries.get(*key).is_some_and(|it| it.is_in_last_state);
+        keys.iter().filter(is_new).cloned().collect()
+    }
+
+    /// Call it before the advance to `state`. If it fails, the files' removal could stop a successor.
+    pub fn list_as_retired(&self, keys: &[FileKey], state: u64) -> io::Result<()> {
+        let mut entries = self.entries();
+        let names: Vec<_> = keys.iter().filter_map(|key| Some(&*entries.get(key)?.name)).collect();
+        if !names.is_empty() {
+            let list = RetiredList::write(&self.dir, &self.tag, state, &names)?;
+            for key in keys {
+                entries.entry(key.clone()).and_modify(|it| it.retired_in.push(list.clone()));
             }
         }
+        Ok(())
     }
 
     /// The file with this identity, if a draft may include it.
@@ -219,8 +260,7 @@ impl StateFiles {
         let file = self.dir.create(&name).map_err(Error::disk)?;
         Appendable::mark(&file);
         let second = self.dir.open(&name);
-        self.entries()
-            .insert(key, StateFile { name, acked, in_use: None, is_in_last_state: false });
+        self.entries().insert(key, StateFile::new(name, acked, false));
         Ok([file, second.map_err(Error::disk)?])
     }
 
@@ -230,9 +270,8 @@ impl StateFiles {
         let earlier =
             |(key, entry): (&FileKey, &StateFile)| (key.0 <= self.head).then(|| entry.name.clone());
         let names: Vec<_> = self.entries().iter().filter_map(earlier).collect();
-        let tag = bare_name::tag(&self.mac("")?);
         self.syncs().stamps = BootStamps::take(&self.dir, &names, may_wait).map_err(Error::disk)?;
-        let synced = InheritedFiles::sync_before_reading(&self.dir, &tag, names.into_iter());
+        let synced = InheritedFiles::sync_before_reading(&self.dir, &self.tag, names.into_iter());
         self.syncs().inherited = Some(synced.map_err(Error::disk)?);
         Ok(())
     }
@@ -278,10 +317,10 @@ impl StateFiles {
     }
 
     fn note_replacement(&self, name: &str, copy: &File) -> io::Result<()> {
-        let (new_id, mut entries) = (FileId::of(copy)?, self.entries());
+        let mut entries = self.entries();
         let entry = parse(name).and_then(|(key, _)| entries.get_mut(&key));
         if let Some(StateFile { in_use: Some(in_use), .. }) = entry {
-            in_use.id = new_id;
+            in_use.note_replacement(copy)?;
         }
         Ok(())
     }
@@ -289,9 +328,9 @@ impl StateFiles {
     /// Fails with `NotFound` if the next boot would not find the files that are in use.
     pub fn check_in_place(&self) -> io::Result<()> {
         self.dir.check_in_place()?;
-        let (entries, appendable) = (self.entries(), self.appendable_files());
-        entries.iter().try_for_each(|(key, StateFile { name, in_use, .. })| {
-            in_use.map_or(Ok(()), |in_use| in_use.check(&self.dir, name, appendable.get(key)))
+        let (mut entries, appendable) = (self.entries(), self.appendable_files());
+        entries.iter_mut().try_for_each(|(key, StateFile { name, in_use, .. })| {
+            in_use.as_mut().map_or(Ok(()), |it| it.check(&self.dir, name, appendable.get(key)))
         })
     }
 
@@ -299,6 +338,7 @@ impl StateFiles {
     pub fn note_claim(&self, gap: Range<u64>) -> Result<(), Error> {
         self.remove(self.keys().into_iter().filter(|key| gap.contains(&key.0)));
         self.strays.iter().for_each(|name| drop(self.dir.remove(name)));
+        lock(&self.lists).drain(..).for_each(|list| list.release(&self.dir));
         lock(&self.gaps).note_claim(&Key::for_gaps(&self.driver)?, gap);
         Ok(())
     }
@@ -333,8 +373,9 @@ impl StateFiles {
     /// A file that cannot be removed only takes room, and a later launch lists it again.
     pub fn remove(&self, keys: impl IntoIterator<Item = FileKey>) {
         for key in keys {
-            let entry = self.entries().remove(&key);
-            let _ = entry.map(|entry| self.dir.remove(&entry.name));
+            let Some(entry) = self.entries().remove(&key) else { continue };
+            let _ = self.dir.remove(&entry.name);
+            entry.retired_in.into_iter().for_each(|list| list.release(&self.dir));
         }
     }
 }

@@ -4,10 +4,12 @@
 //! that it was filled with, may give it its length too. So the end of its data is compared as well.
 
 use crate::fingerprint::Tail;
-use crate::os::end_of_data;
-use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
+use crate::os::{end_of_data, uncache_room};
+use rustix::fs::{AtFlags, StatxFlags, statx};
+use rustix::io::Errno;
 use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use tallyguard_enclave::{Dir, FileId};
 
@@ -18,46 +20,63 @@ pub(super) struct InUse {
     /// Where its data ends. Only zeros follow, which the program may write over.
     end: u64,
     tail: Tail,
+    /// From before the tail was last seen.
+    modified: (i64, u32),
+    /// How many of those zeros are taken to have been written, and to be no hole.
+    written_zeros: u64,
 }
 
 impl InUse {
     /// `earlier` is what the file held before the program appended to it.
     pub fn of(file: &File, earlier: Option<Self>) -> io::Result<Self> {
-        let length = file.metadata()?.len();
+        let (length, modified) = (file.metadata()?.len(), modified(file, "")?);
         let end = end_of_data(file, earlier.map_or(0, |it| it.end))?;
+        let written_zeros =
+            earlier.map_or(Ok(0), |it| uncache_room(file, end, it.written_zeros))?;
         let least_length = earlier.map_or(length, |it| it.least_length).max(end);
-        Ok(Self { id: FileId::of(file)?, least_length, end, tail: tail_before(file, end)? })
+        let (id, tail) = (FileId::of(file)?, tail_before(file, end)?);
+        Ok(Self { id, least_length, end, tail, modified, written_zeros })
+    }
+
+    /// `copy` holds the same, and has taken the file's name.
+    pub fn note_replacement(&mut self, copy: &File) -> io::Result<()> {
+        (self.id, self.modified) = (FileId::of(copy)?, modified(copy, "")?);
+        Ok(())
     }
 
     /// Fails with `NotFound`. `watched` is the file, if the program may have appended to it.
-    pub fn check(&self, dir: &Dir, name: &str, watched: Option<&File>) -> io::Result<()> {
+    pub fn check(&mut self, dir: &Dir, name: &str, watched: Option<&File>) -> io::Result<()> {
         dir.check_holds(name, self.id, self.least_length)?;
+        let modified = modified(dir, name)?;
         let tail = match watched {
             Some(file) => tail_before(file, self.end)?,
-            None => tail_before(&dir.open(name)?, self.end)?,
+            None => match dir.open(name) {
+                // An append needs no descriptor of its own, so a busy server may have none left.
+                Err(error) if lacks_a_descriptor(&error) && modified == self.modified => self.tail,
+                opened => tail_before(&opened?, self.end)?,
+            },
         };
-        let why = || format!("the file {name} has been overwritten");
-        if tail == self.tail { Ok(()) } else { Err(io::Error::new(ErrorKind::NotFound, why())) }
+        if tail != self.tail {
+            let why = format!("the file {name} has been overwritten");
+            return Err(io::Error::new(ErrorKind::NotFound, why));
+        }
+        self.modified = modified;
+        Ok(())
     }
+}
+
+fn modified(start: impl AsFd, name: &str) -> io::Result<(i64, u32)> {
+    let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::EMPTY_PATH;
+    let time = statx(start, name, flags, StatxFlags::MTIME)?.stx_mtime;
+    Ok((time.tv_sec, time.tv_nsec))
+}
+
+fn lacks_a_descriptor(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
 }
 
 fn tail_before(file: &File, end: u64) -> io::Result<Tail> {
     let (mut tail, length) = (Tail::default(), end.min(size_of::<Tail>() as u64));
     file.read_at(&mut tail[..length as usize], end - length)?;
     Ok(tail)
-}
-
-/// An extended attribute. Unlike a marker beside the file, it goes when the file does.
-const RETIRED_BY: &str = "user.tallyguard.retired-by";
-
-/// Tells a successor that this instance may yet remove `file`, once state `counter` is acked.
-pub(super) fn mark_retired(file: &File, counter: u64) -> io::Result<()> {
-    Ok(fsetxattr(file, RETIRED_BY, &counter.to_le_bytes(), XattrFlags::empty())?)
-}
-
-/// The host can forge the mark, and so spare a file from the check that it is in place.
-pub(super) fn retired_by(file: &File) -> Option<u64> {
-    let mut counter = [0; 8];
-    let is_whole = fgetxattr(file, RETIRED_BY, &mut counter[..]) == Ok(8);
-    is_whole.then_some(u64::from_le_bytes(counter))
 }

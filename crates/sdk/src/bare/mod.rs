@@ -52,6 +52,7 @@ mod gaps;
 mod in_use;
 mod key;
 mod owner;
+mod retired;
 
 pub use boot::{Boot, Head, Verified};
 pub use draft::{Draft, Synced};

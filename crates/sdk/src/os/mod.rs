@@ -13,7 +13,7 @@ mod tcp_link;
 pub use dir_disk::{DirDisk, DiskThreads};
 pub use directory::Directory;
 pub(crate) use inherited::InheritedFiles;
-pub(crate) use padding::end_of_data;
+pub(crate) use padding::{end_of_data, uncache_room};
 pub use settings::{HostSettings, setting};
 pub use signals::with_signals_blocked;
 pub(crate) use stamps::BootStamps;

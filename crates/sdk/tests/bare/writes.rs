@@ -20,7 +20,8 @@ fn the_old_state_stays_until_the_new_one_is_acked() {
     let silent_mesh = site.mesh.cell();
     assert!(save(&owner, "new").unwrap_err().in_doubt());
     drop(owner.draft().unwrap());
-    assert_eq!(files(&site.dir("disk")).len(), 2);
+    let kinds: Vec<_> = files(&site.dir("disk")).iter().map(|it| is_a_list(it)).collect();
+    assert_eq!(kinds, [false, false, true], "both notes, and the list that retires the old one");
     drop(silent_mesh);
     owner.close().unwrap();
     assert_eq!(files(&site.dir("disk")).len(), 1);
@@ -402,13 +403,80 @@ fn a_state_that_never_lands_does_not_take_the_mark_of_one_that_was_acked() {
 }
 
 #[test]
-#[should_panic(expected = "the successor was stopped")]
-fn known_issue_the_removal_of_a_file_that_could_not_be_marked_stops_a_successor() {
+fn the_removal_of_a_file_that_has_no_extended_attribute_stops_no_successor() {
     let site = Site::new();
     let (old, _) = site.open("disk").unwrap();
     let retired = save(&old, "retired").unwrap();
     stage(&old, "acked").unwrap().start_advance().wait().unwrap();
-    // As on a file system with no extended attributes.
-    rustix::fs::removexattr(&files(&site.dir("disk"))[0], "user.tallyguard.retired-by").unwrap();
-    write_after_the_removal_of(&site, retired).expect("the successor was stopped");
+    // As on a file system with no extended attributes, or on a confined host.
+    let _ = rustix::fs::removexattr(&files(&site.dir("disk"))[0], "user.tallyguard.retired-by");
+    write_after_the_removal_of(&site, retired).unwrap();
+}
+
+#[test]
+fn a_list_of_retired_files_stays_for_every_successor_until_the_last_of_them_has_gone() {
+    let site = Site::new();
+    let lists = || files(&site.dir("disk")).into_iter().filter(|it| is_a_list(it)).count();
+    let (old, _) = site.open("disk").unwrap();
+    let retired = save(&old, "retired").unwrap();
+    stage(&old, "acked").unwrap().start_advance().wait().unwrap();
+    site.open("disk").unwrap();
+    assert_eq!(lists(), 1);
+    write_after_the_removal_of(&site, retired).unwrap();
+    site.open("disk").unwrap();
+    assert_eq!(lists(), 0);
+}
+
+fn is_a_list(path: &std::path::Path) -> bool {
+    path.extension().is_some_and(|it| it == "list")
+}
+
+#[test]
+fn a_file_that_could_not_be_listed_as_retired_stays_until_a_later_state_lists_it() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    save(&owner, "first").unwrap();
+    let second = stage(&owner, "second").unwrap().start_advance().wait().unwrap();
+    let list = files(&site.dir("disk")).into_iter().find(|it| is_a_list(it)).unwrap();
+    let name = list.file_name().unwrap().to_str().unwrap();
+    let next = name.replace(&format!("{second:016x}"), &format!("{:016x}", second + 1));
+    fs::create_dir(list.with_file_name(next)).unwrap();
+    save(&owner, "third").unwrap();
+    assert_eq!(owner.files().len(), 2);
+    owner.draft().unwrap().assume_durable(b"third").unwrap().advance().unwrap();
+    assert_eq!(owner.files(), [(second + 1, "note".into())]);
+}
+
+#[test]
+fn a_log_from_fallocate_is_not_read_again_and_again_once_a_backup_has_read_it() {
+    const ROOM: u64 = 64 << 20;
+    let bytes_read = || {
+        let counts = fs::read_to_string("/proc/thread-self/io").unwrap();
+        counts.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap()
+    };
+    // On a disk, since a file system in memory cannot drop a page.
+    let scratch = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let site = Site { scratch, ..Site::new() };
+    let (owner, _) = site.open("disk").unwrap();
+    let mut first = owner.draft().unwrap();
+    let log = first.create("log").unwrap();
+    rustix::fs::fallocate(&log, rustix::fs::FallocateFlags::empty(), 0, ROOM).unwrap();
+    first.sync(b"").unwrap().advance().unwrap();
+    let append = |at| {
+        let mut draft = owner.draft()?;
+        log.write_all_at(b"x", at)?;
+        draft.include(&log)?;
+        draft.sync(b"")?.advance()
+    };
+    for at in [0, 2] {
+        fs::read(&files(&site.dir("disk"))[0]).unwrap();
+        append(at).unwrap();
+        let before = bytes_read();
+        append(at + 1).unwrap();
+        assert!(bytes_read() - before < ROOM / 4);
+    }
+    // The end of the data is still found, however far into the room it is.
+    append(ROOM / 2).unwrap();
+    log.write_all_at(&[0], ROOM / 2).unwrap();
+    assert_eq!(append(ROOM / 2 + 1).unwrap_err().code(), Code::Io);
 }
