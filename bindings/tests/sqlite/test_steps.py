@@ -161,6 +161,22 @@ def test_what_a_backup_puts_in_a_side_database_stays(mesh: Mesh, volume: str) ->
     assert {step: guest.ask(step) for step in steps} == dict.fromkeys(steps, "a,b")
 
 
+def test_a_cascade_goes_on_after_it_was_busy_and_its_next_run_is_confirmed(
+    mesh: Mesh, volume: str
+) -> None:
+    program = [build_c(HERE / "resume.c", mesh.folder / "resume")]
+    for begin in ("", "BEGIN"):
+        old = mesh.launch(program, volume + begin.lower())
+        assert old.ask(begin) == "done"
+        assert mesh.launch(program, volume + begin.lower()).ask("") == "done"
+        assert old.ask("") == "refused"
+
+
+def test_no_write_takes_the_lock_past_one_that_was_busy(mesh: Mesh, volume: str) -> None:
+    guest = mesh.launch([build_c(HERE / "resume.c", mesh.folder / "resume")], volume)
+    assert (guest.ask("BEGIN;"), guest.ask("")) == ("refused", "done")
+
+
 def test_a_closure_cannot_end_its_own_transaction(language: Language, volume: str) -> None:
     guest = language.run_until(volume, 0)
     for ending in ("COMMIT", "ROLLBACK"):

@@ -196,3 +196,21 @@ fn the_journal_cannot_be_turned_off() {
     }
     assert_eq!(one::<String>(&launch.db, "PRAGMA journal_mode"), "delete");
 }
+
+#[test]
+fn a_foreign_keys_action_is_part_of_its_statement() {
+    for (begin, end) in [("", ""), ("BEGIN", "COMMIT")] {
+        let launch = Launch::new();
+        let script = format!(
+            "PRAGMA foreign_keys = ON; INSERT INTO t VALUES (2), (3);
+             CREATE TABLE u (v REFERENCES t (v) ON DELETE CASCADE ON UPDATE SET NULL);
+             INSERT INTO u SELECT v FROM t; {begin};
+             DELETE FROM t WHERE v < 3; UPDATE t SET v = 4; {end}"
+        );
+        launch.db.execute_batch(&script).unwrap();
+        assert_eq!(
+            one::<String>(&launch.take_over(), "SELECT group_concat(quote(v)) FROM u"),
+            "NULL"
+        );
+    }
+}
