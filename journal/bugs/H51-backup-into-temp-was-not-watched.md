@@ -18,4 +18,7 @@ succeeded. Queries of it were refused.
 **Still open.** If the first backup is what opens `temp`, and no statement ends before the second, that is not confirmed
 (`so_is_one_of_temp_with_no_statement_in_between`). It gives only the bytes that the program has put there, as a backup through
 `:memory:` would. SQLite opens `temp` without its file, takes no lock on it and runs no statement, so neither backup calls the VFS
-or a callback. Only opening `temp` with every connection would show it.
+or a callback. Only opening `temp` with every connection shows it.
+
+**What failed.** That was built, and confirmed the backup. But `BEGIN IMMEDIATE` then commits `temp` too, so a closure that had only
+read was `in_doubt` after a timeout. It also fixes `temp`'s page size, after which SQLite refuses a backup of any other size into it.

@@ -177,6 +177,11 @@ def test_no_write_takes_the_lock_past_one_that_was_busy(mesh: Mesh, volume: str)
     assert (guest.ask("BEGIN;"), guest.ask("")) == ("refused", "done")
 
 
+def test_legacy_statements_fill_virtual_tables(mesh: Mesh, volume: str) -> None:
+    guest = mesh.launch([build_c(HERE / "legacy.c", mesh.folder / "legacy")], volume)
+    assert guest.receive() == "400"
+
+
 def test_a_closure_cannot_end_its_own_transaction(language: Language, volume: str) -> None:
     guest = language.run_until(volume, 0)
     for ending in ("COMMIT", "ROLLBACK"):
