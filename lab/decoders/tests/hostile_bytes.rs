@@ -84,6 +84,15 @@ fn no_damage_panics_a_decoder_fools_it_or_bloats_it() {
 }
 
 #[test]
+fn a_log_of_format_1_whose_voter_is_no_member_is_refused() {
+    let target = TARGETS.iter().find(|target| target.name == "log_records_v1").unwrap();
+    let mut log = (target.samples)().remove(0);
+    // The checkpoint's empty set of voters becomes one of a single member.
+    log.splice(42..43, [1, 8, 7, 7, 7, 7, 7, 7, 7, 7]);
+    assert!(!(target.feed)(&log));
+}
+
+#[test]
 fn each_decoder_has_a_fuzz_target() {
     let manifest = include_str!("../../../.fuzz/Cargo.toml");
     for Target { name, .. } in TARGETS {

@@ -4,7 +4,7 @@
 //! A state that passes here, and each entry that does, can be applied with no assertion failing.
 
 use super::invariants::{self, Checked, ensure};
-use super::{Body, Entry, State, StateMachine};
+use super::{Body, Entry, Membership, State, StateMachine};
 use tallyguard_protocol::wire::Malformed;
 
 /// No count in a cell's life comes near this, and none below it can overflow.
@@ -24,15 +24,21 @@ impl StateMachine {
     }
 }
 
+pub(super) fn check_counts(counts: &[u64]) -> Checked {
+    ensure(counts.iter().all(|&count| count < MAX_COUNT), "counts start low")
+}
+
+pub(super) fn check_membership(membership: &Membership) -> Checked {
+    let is_member = |member| membership.members.contains_key(&member);
+    ensure(membership.all_voters().all(is_member), "every voter is a member")?;
+    ensure(membership.permit.is_none_or(|it| membership.votes(it)), "a permit is a voter's")
+}
+
 impl State {
     fn check(&self) -> Checked {
         let last_order = self.last_order.as_ref().map_or(0, |last| last.sequence);
-        let counts = [self.index, self.term, last_order, self.events.last_number()];
-        ensure(counts.iter().all(|&count| count < MAX_COUNT), "counts start low")?;
-        let membership = &self.membership;
-        let is_member = |member| membership.members.contains_key(&member);
-        ensure(membership.all_voters().all(is_member), "every voter is a member")?;
-        ensure(membership.permit.is_none_or(|it| membership.votes(it)), "a permit is a voter's")?;
+        check_counts(&[self.index, self.term, last_order, self.events.last_number()])?;
+        check_membership(&self.membership)?;
         self.events.check()?;
         let last_event = self.events.last_number();
         self.level_3.as_ref().map_or(Ok(()), |added| added.event_details.check(last_event))

@@ -8,6 +8,7 @@ mod apply;
 mod convert;
 mod stored;
 
+use super::soundness::{check_counts, check_membership};
 use super::{CommitPoint, Membership, StateMachine};
 use serde::Deserialize;
 use std::collections::VecDeque;
@@ -33,6 +34,7 @@ pub(crate) fn replay_v1(
     for LogRecordV1(content) in records {
         match (content, &mut replay) {
             (Content::Checkpoint { state, tail, halted }, _) => {
+                check_counts_of(&state)?;
                 replay = Some(Replay { state: *state, tail: tail.into(), halted });
             }
             (Content::Append { .. }, None) => break,
@@ -44,6 +46,11 @@ pub(crate) fn replay_v1(
         }
     }
     replay.map(Replay::finish).transpose()
+}
+
+fn check_counts_of(state: &State) -> Result<(), Malformed> {
+    let last_order = state.last_order.as_ref().map_or(0, |last| last.sequence);
+    check_counts(&[state.index, state.term, last_order]).map_err(Malformed::Unsound)
 }
 
 struct Replay {
@@ -65,6 +72,7 @@ impl Replay {
         self.tail.extend(entries);
         while let Some(entry) = self.tail.pop_front_if(|entry| entry.index <= committed) {
             self.state.apply(&entry)?;
+            check_counts_of(&self.state)?;
         }
         Ok(true)
     }
@@ -75,11 +83,14 @@ impl Replay {
         let mut memberships = vec![convert::membership(&self.state.membership)];
         for entry in &self.tail {
             self.state.apply(entry)?;
+            check_counts_of(&self.state)?;
             if entry.changes_members {
                 memberships.push(convert::membership(&self.state.membership));
             }
         }
+        memberships.iter().try_for_each(check_membership).map_err(Malformed::Unsound)?;
         let state_machine = convert::state_machine(self.state);
+        check_membership(&state_machine.state().membership).map_err(Malformed::Unsound)?;
         Ok(ReplayedV1 { state_machine, committed, memberships, halted: self.halted })
     }
 }
