@@ -1,7 +1,6 @@
 """Forks, signals, exits and cancellations, in the middle of the Python package's calls."""
 
 import json
-import sys
 import time
 
 import pytest
@@ -205,20 +204,41 @@ def test_an_exit_handler_may_wait_for_another_threads_transaction(launch: Launch
     assert launch().run(OPEN)("v.get('last')") == b"flushed"
 
 
-@pytest.mark.xfail(
-    sys.version_info < (3, 13, 8), strict=True, reason="a known issue: the exit waits only 10 s"
+@pytest.mark.parametrize(
+    "call",
+    [
+        "v.transact, lambda _: until(inside.set)",
+        "transact, db, lambda _: until(inside.set)",
+        # The library calls back to look up SQLite's functions.
+        "lambda: sys.setprofile(stay_in_find) or v.uri('other.db')",
+    ],
+    ids=["body", "sql-body", "finder"],
 )
-def test_an_exit_keeps_its_code_though_a_body_never_ends(launch: Launch) -> None:
+def test_an_exit_keeps_its_code_though_a_body_never_ends(launch: Launch, call: str) -> None:
     python = launch().run(
         *SHARED,
         "inside = threading.Event()",
+        "def stay_in_find(frame, *_): frame.f_code.co_name == 'find' and until(inside.set)",
         "class Late:",
         "    def __del__(self, sleep=time.sleep): sleep(3)",
         "sys.modules['late'] = Late()",
-        "start(v.transact, lambda _: until(inside.set))",
+        f"start({call})",
     )
     python.guest.send(json.dumps(["inside.wait()", "sys.exit(4)"]))
     assert python.guest.process.wait() == 4
+
+
+@pytest.mark.parametrize("first", ["close", "destroy"])
+def test_a_second_close_does_not_succeed_where_the_first_failed(
+    mesh: Mesh, launch: Launch, first: str
+) -> None:
+    python = launch(timeout=1).run(OPEN)
+    with mesh.frozen():
+        assert python.failure("v.put('key', '')")["in_doubt"]
+        assert python.failure(f"v.{first}()")["in_doubt"]
+        again = python.failure("v.close()")
+    mesh.wait_until_healthy()
+    assert (again["code"], again["in_doubt"], again["fatal"]) == ("unavailable", True, True)
 
 
 @pytest.mark.parametrize("turns", [1, 2], ids=["in-the-queue", "taken-but-not-raised"])

@@ -38,8 +38,7 @@ it goes round again, as after a lost claim. It compares each file's inode, lengt
 - Two writes in one tick of the kernel's clock can leave one time, so the boot first waits until the newest is 20 ms old, or
   2 s on a file system without fractions. It then waits for any write that has begun. We know from memory of Linux's source, and did not test,
   that a seek or a read does that on ext4, Btrfs and XFS.
-- Once the head has moved twice in a row it does not wait, and counts so new a file as changed. By reading, a busy owner would
-  replace its file during every wait, and a boot whose loader never succeeds never fences.
+- A busy owner replaces its files during that wait, which H31 allows for.
 - A log that its maker still has locked is left out. It is no copy, and a cut-off owner's appends must not keep successors
   out (F93).
 

@@ -23,6 +23,18 @@ can still leave a file. Nothing shows the gaps of claims that 0.3 made and wrote
 **Rejected.** Having the fenced instance remove its files when it is refused: it may be killed first, or never get an answer.
 Recording the live files in place of the gaps: a boot on an incomplete copy would then condemn an acked file.
 
-**What is left.** A stray in the gap of a claim that 0.3 made, and wrote past, is still listed. Nothing on the disk or in the
-mesh tells it from an acked file, and a wrong guess would remove data. `known_issue_a_stray_stays_if_its_gap_was_never_recorded`
-in the same file shows it.
+**What is left.** A stray in the gap of a claim that 0.3 made, and wrote past, is still listed.
+`known_issue_a_stray_stays_if_its_gap_was_never_recorded` in the same file shows it.
+
+**Why no release can mend that.** Take an instance of 0.3 whose head is *h*. It syncs a file for state *h* + 1, and asks to advance.
+
+1. The advance lands. A successor claims on *h* + 1, gives up *n* drafts, and then saves two states.
+2. The claim comes first. The successor claims on *h*, gives up *n* + 1 drafts, and then saves two states.
+
+In both, the second state replaces the first one's file, whose name was the only record of the head that the claim was made on. A claim
+jumps by a fixed amount, so the second state has the same counter and the same name in both. The old file's name and bytes are the
+same too, since they were fixed before the histories parted. The program's bytes for the head may differ, but the SDK cannot read them.
+
+That leaves the mesh's epoch, which differs by one. The next claim replaces it, and any launch of 0.3 may have made that. From then
+on the SDK sees the same in both histories. The file is acked data in the first and a stray in the second, so any rule that
+hides it loses data. Only the program's own state can tell, and a loader that opens just the files which its state names is not affected.

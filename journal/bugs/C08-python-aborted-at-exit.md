@@ -1,6 +1,6 @@
 # Python aborted at exit if a thread was in a body
 
-Status: partly fixed
+Status: fixed
 
 Found by: the review of release 0.3, by reading.
 
@@ -11,12 +11,15 @@ Found by: the review of release 0.3, by reading.
 **Fix.** Each thread holds a gate of its own during `Volume.transact`'s body and during `withhold`. The exit takes
 them all after its handlers (F92), so it waits for running bodies and stops new ones.
 
-**Test.** `test_an_exit_keeps_its_code_though_a_daemon_thread_is_in_a_body` in `bindings/tests/test_interruptions.py`.
+That left a body that ran for over 10 s, and the callback that looks up SQLite's functions, which has no gate. So the exit also
+calls `tg_note_exit`. After that, a thread that unwinds out of a callback sleeps for ever at the library's edge.
 
-**Cost.** An exit waits up to 10 s for bodies.
+**Tests.** `test_an_exit_keeps_its_code_though_a_daemon_thread_is_in_a_body` and `test_an_exit_keeps_its_code_though_a_body_never_ends`,
+in `bindings/tests/test_interruptions.py`.
 
-**What is left.** A body that runs longer, and wakes while the interpreter is taken down, still aborts it.
-`test_an_exit_keeps_its_code_though_a_body_never_ends` shows it, and is expected to fail. With no limit, a stuck body would keep
-a fenced program from exiting. `os._exit` would need the exit code, which an exit handler is not told.
+**Cost.** An exit waits up to 10 s for bodies, and C has one more function. It rests on `pthread_exit` running a Rust destructor,
+which it does with glibc, though Rust does not promise it. The second test fails if that changes.
 
-**Rejected.** Parking the thread in the C library when it unwinds. A C++ exception in a body would then hang the program.
+**Rejected.** Stopping every thread that unwinds, since a C++ exception in a body would then hang a running program. It still
+aborts. Waiting without a limit, which lets a stuck body keep a fenced program from exiting. `os._exit`, which needs the exit code
+that an exit handler is not told.

@@ -14,4 +14,5 @@ mod queue;
 mod scan;
 mod sqlite;
 mod transaction;
+mod unwinding;
 mod volume;

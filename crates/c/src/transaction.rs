@@ -3,6 +3,7 @@
 use crate::error::{report, tg_code, tg_error};
 use crate::handles;
 use crate::memory::{bad_argument, bytes, give, null, place};
+use crate::unwinding::call_program;
 use crate::volume::tg_volume;
 use std::cell::Cell;
 use std::ffi::c_void;
@@ -24,7 +25,8 @@ pub struct tg_view {
 ///
 /// It runs once, at once, and alone: other threads' writes wait for it. What it reads is not true
 /// until its call has ended with TG_OK, so it must only leave that in `context`, and let nothing out.
-pub type tg_body = Option<unsafe extern "C" fn(tx: *mut tg_tx, context: *mut c_void) -> bool>;
+pub type tg_body =
+    Option<unsafe extern "C-unwind" fn(tx: *mut tg_tx, context: *mut c_void) -> bool>;
 
 thread_local! {
     /// The handle of the transaction whose body this thread runs, and that transaction.
@@ -40,7 +42,8 @@ pub(crate) unsafe fn start(
     Ok(volume.transact_unlocked(|tx| {
         let handle = handles::new_number();
         RUNNING.set((handle, std::ptr::from_mut(tx).cast()));
-        let keeps_writes = unsafe { body(without_provenance_mut(handle), context) };
+        let keeps_writes =
+            call_program(|| unsafe { body(without_provenance_mut(handle), context) });
         RUNNING.set((0, null_mut()));
         if !keeps_writes {
             tx.drop_writes();

@@ -8,6 +8,10 @@ from collections.abc import Callable, Generator
 from typing import Any
 from weakref import WeakSet
 
+from ._library import raw_function
+
+_note_exit = raw_function("tg_note_exit")
+
 _PATIENCE_S = 10
 """How long an exit waits for other threads' bodies. One that is stuck must not keep it for ever."""
 
@@ -55,9 +59,10 @@ def guarded(body: Callable[[Any], object], outcome: Outcome) -> Generator[bool, 
 
 
 class _Gates:
-    """At its exit, Python ends a daemon thread in a way that aborts if the library is beneath it.
+    """At its exit, Python ends a daemon thread where it is. In a body, it would keep the turn.
 
-    So each thread holds its gate while it runs a body, and the exit takes them all.
+    So each thread holds its gate while it runs a body, and the exit takes them all. The library
+    stops a thread that is ended above it all the same, which would otherwise abort the process.
     """
 
     def __init__(self) -> None:
@@ -77,6 +82,7 @@ class _Gates:
         return gate
 
     def close(self) -> None:
+        _note_exit()
         deadline = time.monotonic() + _PATIENCE_S
         self._joining.acquire()
         for gate in list(self._all):

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import copy
+import threading
 from collections.abc import Callable, Iterator
 from ctypes import POINTER, c_char_p, c_size_t, c_uint64, c_void_p
 from typing import TYPE_CHECKING, Any, NamedTuple, Self, TypeVar
@@ -73,7 +75,9 @@ class Volume:
     def __init__(self, handle: c_void_p) -> None:
         """Use `Volume.open`."""
         self._handle = handle
+        self._closing = threading.RLock()
         self._is_closed = False
+        self._close_error: Error | None = None
         self._idle_queues: list[Queue] = []
 
     @classmethod
@@ -219,15 +223,30 @@ class Volume:
         return ending(_wait_ended, self._handle)
 
     def close(self) -> None:
-        """Waits for the calls in flight, then erases the library's keys and state."""
-        if not self._is_closed:
-            self._is_closed = True
-            _close(self._handle)
+        """Waits for the calls in flight, then erases the library's keys and state.
+
+        If it fails, the volume is closed all the same, and closing it again raises the same error.
+        """
+        with self._closing:
+            if self._close_error is not None:
+                raise copy.copy(self._close_error)
+            if not self._is_closed:
+                self._finish(_close)
 
     def destroy(self) -> None:
         """Retires the volume for ever, and removes its files. No copy will boot again."""
+        with self._closing:
+            self._finish(_destroy)
+
+    def _finish(self, use_up: Callable[[c_void_p], None]) -> None:
+        try:
+            use_up(self._handle)
+        except Error as error:
+            if not self._is_closed and self._close_error is None:
+                self._close_error = copy.copy(error)
+                self._close_error.fatal = True
+            raise
         self._is_closed = True
-        _destroy(self._handle)
 
     def __enter__(self) -> Self:
         return self

@@ -22,8 +22,6 @@ pub struct Boot {
     dir: Dir,
     /// The last head that was given out.
     head: Option<Head>,
-    /// How many heads in a row have differed from the one before.
-    moves: u32,
 }
 
 /// The mesh's latest state, and the volume's files as they were listed after it was read.
@@ -68,8 +66,7 @@ impl Boot {
         link: impl Link,
         options: Options,
     ) -> Result<Self, Error> {
-        let driver = Driver::start_bare(credentials, link, options)?;
-        Ok(Self { driver, dir, head: None, moves: 0 })
+        Ok(Self { driver: Driver::start_bare(credentials, link, options)?, dir, head: None })
     }
 
     /// Claims the volume on the state that `load` finds, and fences every older instance.
@@ -115,16 +112,16 @@ impl Boot {
             }
             claimant
                 .note_listing(self.head.as_ref().is_some_and(|it| it.files() == files.keys()))?;
+            if self.head.as_ref().is_some_and(|last| last.files.was_outrun(&files)) {
+                claimant.note_outrun();
+            }
             Ok(Head {
                 digest: record.digest,
                 has_predecessor: record.epoch > 0,
                 files: Arc::new(files),
             })
         })?;
-        let has_moved = self.head.as_ref().is_some_and(|last| last.digest != head.digest);
-        self.moves = if has_moved { self.moves + 1 } else { 0 };
-        // A busy owner would replace the files during any wait, and so never be fenced.
-        let synced = head.files.sync_through_head(self.moves < 2);
+        let synced = head.files.sync_through_head();
         self.with_claimant(|_| synced)?;
         Ok(self.head.insert(head).clone())
     }

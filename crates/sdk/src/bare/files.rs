@@ -66,6 +66,8 @@ pub(super) struct StateFiles {
     strays: Vec<String>,
     /// Those of the listing, until the claim.
     lists: Mutex<Vec<RetiredList>>,
+    /// The last file of the listing that could not be opened.
+    missed: Mutex<Option<FileKey>>,
     /// Sets the volume's markers and lists apart.
     tag: String,
     /// Whether the listing had a well-formed name with a wrong tag, as another volume's files have.
@@ -93,13 +95,14 @@ impl StateFiles {
             discarded: Mutex::default(),
             strays: Vec::new(),
             lists: Mutex::default(),
+            missed: Mutex::default(),
             tag,
             saw_foreign_file: false,
             other_names: listed.len(),
         };
         for name in listed {
             let Some((key, acked)) = parse(&name) else { continue };
-            if files.name_of(&key, acked)? != name {
+            if !bare_name::is_same(&files.name_of(&key, acked)?, &name) {
                 files.saw_foreign_file = true;
                 continue;
             }
@@ -154,8 +157,16 @@ impl StateFiles {
         };
         let file = self.dir.open_if_regular(&name);
         let file = file.map_err(|error| Error::io(format_args!("cannot open {name}"), error))?;
-        file.as_ref().map_or(Ok(()), |file| self.note_in_use(key, file)).map_err(Error::disk)?;
+        match &file {
+            Some(file) => self.note_in_use(key, file).map_err(Error::disk)?,
+            None => *lock(&self.missed) = Some(key.clone()),
+        }
         Ok(file)
+    }
+
+    /// Whether a file that the loader wanted was removed after this listing, and before the `next`.
+    pub fn was_outrun(&self, next: &Self) -> bool {
+        lock(&self.missed).as_ref().is_some_and(|key| !next.entries().contains_key(key))
     }
 
     fn in_use(&self, key: &FileKey) -> Option<InUse> {
@@ -265,12 +276,12 @@ impl StateFiles {
     }
 
     /// Syncs every file up to the head, before the program reads them. They may be a copy that
-    /// was never synced. `may_wait` is that of [`BootStamps::take`].
-    pub fn sync_through_head(&self, may_wait: bool) -> Result<(), Error> {
+    /// was never synced.
+    pub fn sync_through_head(&self) -> Result<(), Error> {
         let earlier =
             |(key, entry): (&FileKey, &StateFile)| (key.0 <= self.head).then(|| entry.name.clone());
         let names: Vec<_> = self.entries().iter().filter_map(earlier).collect();
-        self.syncs().stamps = BootStamps::take(&self.dir, &names, may_wait).map_err(Error::disk)?;
+        self.syncs().stamps = BootStamps::take(&self.dir, &names).map_err(Error::disk)?;
         let synced = InheritedFiles::sync_before_reading(&self.dir, &self.tag, names.into_iter());
         self.syncs().inherited = Some(synced.map_err(Error::disk)?);
         Ok(())

@@ -31,7 +31,8 @@ pub(super) struct Gaps {
 impl Gaps {
     pub fn read(driver: &Driver, dir: &Dir, listed: &[String]) -> Result<Self, Error> {
         let suffix = format!("-{}.gaps", bare_name::tag(&driver.derive(bare_name::PURPOSE, b"")?));
-        let records = listed.iter().filter(|name| name.ends_with(&suffix)).cloned().collect();
+        let is_record = |name: &&String| bare_name::strip_tagged_suffix(name, &suffix).is_some();
+        let records = listed.iter().filter(is_record).cloned().collect();
         let mut gaps = Self { ends: BTreeMap::new(), records, suffix, unwritten: None };
         let key = Key::for_gaps(driver)?;
         for name in gaps.records.clone() {

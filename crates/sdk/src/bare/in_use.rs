@@ -4,7 +4,7 @@
 //! that it was filled with, may give it its length too. So the end of its data is compared as well.
 
 use crate::fingerprint::Tail;
-use crate::os::{end_of_data, uncache_room};
+use crate::os::{end_of_data, is_held_by_its_maker, uncache_room};
 use rustix::fs::{AtFlags, StatxFlags, statx};
 use rustix::io::Errno;
 use std::fs::File;
@@ -29,11 +29,13 @@ pub(super) struct InUse {
 impl InUse {
     /// `earlier` is what the file held before the program appended to it.
     pub fn of(file: &File, earlier: Option<Self>) -> io::Result<Self> {
-        let (length, modified) = (file.metadata()?.len(), modified(file, "")?);
+        // Its maker may yet cut the zeros off.
+        let length = if is_held_by_its_maker(file) { 0 } else { file.metadata()?.len() };
+        let modified = modified(file, "")?;
         let end = end_of_data(file, earlier.map_or(0, |it| it.end))?;
         let written_zeros =
             earlier.map_or(Ok(0), |it| uncache_room(file, end, it.written_zeros))?;
-        let least_length = earlier.map_or(length, |it| it.least_length).max(end);
+        let least_length = length.max(end);
         let (id, tail) = (FileId::of(file)?, tail_before(file, end)?);
         Ok(Self { id, least_length, end, tail, modified, written_zeros })
     }

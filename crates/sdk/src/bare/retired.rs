@@ -4,6 +4,7 @@
 //! before the advance, and goes after the last of its files. It need not be durable, since a power cut
 //! ends its instance too. The host can forge one, and so spare a file from the check that it is in place.
 
+use crate::format::bare_name::strip_tagged_suffix;
 use crate::limits::MAX_DIRECTORY;
 use std::io::{self, Read, Write};
 use std::sync::Arc;
@@ -26,9 +27,8 @@ impl RetiredList {
 
     /// If `name` is a list's, that list and the counter of its state.
     pub fn parse(name: &str, tag: &str) -> Option<(Self, u64)> {
-        let (state, rest) = name.strip_prefix("retired-")?.split_once('-')?;
-        let state = u64::from_str_radix(state, 16).ok()?;
-        (rest.strip_suffix(".list")? == tag).then(|| (Self(name.to_owned().into()), state))
+        let state = strip_tagged_suffix(name.strip_prefix("retired-")?, &format!("-{tag}.list"))?;
+        Some((Self(name.to_owned().into()), u64::from_str_radix(state, 16).ok()?))
     }
 
     /// The names, one to a line. If the list has gone, so have they.

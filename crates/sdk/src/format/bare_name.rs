@@ -38,6 +38,17 @@ pub(crate) fn tag(mac: &Secret) -> String {
 }
 
 pub(crate) fn is_own(name: &str, sealing_key: &Secret) -> bool {
-    BareName::parse(name)
-        .is_some_and(|it| it.tagged(&sealing_key.derive(PURPOSE, it.untagged().as_bytes())) == name)
+    let genuine = |it: BareName| it.tagged(&sealing_key.derive(PURPOSE, it.untagged().as_bytes()));
+    BareName::parse(name).is_some_and(|it| is_same(&genuine(it), name))
+}
+
+/// Every tag is compared here, in a time that does not show the host how much of it is right.
+pub(crate) fn is_same(genuine: &str, name: &str) -> bool {
+    constant_time_eq::constant_time_eq(genuine.as_bytes(), name.as_bytes())
+}
+
+/// `name` without `suffix`, which has a tag in it.
+pub(crate) fn strip_tagged_suffix<'a>(name: &'a str, suffix: &str) -> Option<&'a str> {
+    let (start, end) = name.split_at_checked(name.len().checked_sub(suffix.len())?)?;
+    is_same(suffix, end).then_some(start)
 }

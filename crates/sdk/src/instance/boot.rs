@@ -33,6 +33,8 @@ pub(super) struct DiskCheck {
     stage: CheckStage,
     head: Record,
     files: Vec<FileName>,
+    /// See [`Loader::missed`].
+    missed: Option<FileName>,
 }
 
 /// The next disk operation, if the check needs one.
@@ -49,6 +51,7 @@ impl DiskCheck {
             stage: CheckStage::Listing,
             head: Record::UNBORN,
             files: Vec::new(),
+            missed: None,
         }
     }
 
@@ -74,6 +77,7 @@ impl DiskCheck {
             (CheckStage::Loading(loader), DiskReply::Bytes(bytes)) => {
                 let step = loader.resume(&self.keys, bytes);
                 claimant.witness = loader.witness;
+                self.missed = loader.missed;
                 step
             }
             (CheckStage::Syncing, reply) => {
@@ -107,6 +111,9 @@ impl DiskCheck {
         }
         files.sort_unstable();
         claimant.note_listing(files == self.files)?;
+        if self.missed.take().is_some_and(|file| !files.contains(&file)) {
+            claimant.note_outrun();
+        }
         let head = counter_of(self.head.digest);
         self.stage = CheckStage::Surveying(FileSurvey::new(files.clone(), head, claimant.witness));
         self.files = files;

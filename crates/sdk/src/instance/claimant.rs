@@ -102,6 +102,12 @@ impl Claimant {
         self.refusal.take().filter(|_| self.files_steady).map_or(Ok(()), Err)
     }
 
+    /// The last check needed a file that its listing had, that it could not read, and that this
+    /// listing lacks. So its refusal showed no damage.
+    pub fn note_outrun(&mut self) {
+        self.takeover.note_outrun();
+    }
+
     /// Ends a check. Returns whether to sync what was checked, and then call [`Self::claim`].
     pub fn judge(&mut self, checked: Result<(), Error>) -> Result<bool, Error> {
         let refused = checked.as_ref().err().map(Error::code);

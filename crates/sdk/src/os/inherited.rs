@@ -17,6 +17,7 @@
 
 use super::end_of_data;
 use crate::Fingerprint;
+use crate::format::bare_name::strip_tagged_suffix;
 use std::fs::File;
 use std::io::{self, ErrorKind, Read};
 use tallyguard_enclave::Dir;
@@ -209,7 +210,7 @@ impl InheritedFiles {
 
     fn select(&self, names: &[String], kind: &str) -> Vec<String> {
         let suffix = format!("-{}.{kind}", self.tag);
-        names.iter().filter(|name| name.ends_with(&suffix)).cloned().collect()
+        names.iter().filter(|name| strip_tagged_suffix(name, &suffix).is_some()).cloned().collect()
     }
 
     fn remove_all(&self, names: &[String]) -> io::Result<()> {

@@ -16,7 +16,7 @@ pub(crate) use inherited::InheritedFiles;
 pub(crate) use padding::{end_of_data, uncache_room};
 pub use settings::{HostSettings, setting};
 pub use signals::with_signals_blocked;
-pub(crate) use stamps::BootStamps;
+pub(crate) use stamps::{BootStamps, is_held_by_its_maker};
 pub use tcp_link::TcpLink;
 
 use crate::driver::Driver;

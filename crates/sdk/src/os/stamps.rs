@@ -46,52 +46,46 @@ impl FileStamp {
 
 /// The stamps of a boot's files, from before their sync.
 #[derive(Default)]
-pub(crate) struct BootStamps {
-    files: Vec<(String, Option<FileStamp>)>,
-    /// One was so new that it proves nothing.
-    is_blurred: bool,
-}
+pub(crate) struct BootStamps(Vec<(String, Option<FileStamp>)>);
 
 impl BootStamps {
-    /// Every write that a later sync does not cover will show. Unless this `may_wait` for the clock,
-    /// a file that has only just been written counts as changed.
-    pub fn take(dir: &Dir, names: &[String], may_wait: bool) -> io::Result<Self> {
-        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        let blur = |stamp: &Option<FileStamp>| stamp.map_or(Duration::ZERO, |it| it.blur(now));
+    /// Every write that a later sync does not cover will show.
+    pub fn take(dir: &Dir, names: &[String]) -> io::Result<Self> {
         let stamps: Vec<_> =
             names.iter().map(|name| FileStamp::at(dir, name)).collect::<io::Result<_>>()?;
-        if may_wait {
-            std::thread::sleep(stamps.iter().map(blur).max().unwrap_or_default());
-        }
-        let mut taken = Self::default();
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        std::thread::sleep(
+            stamps.iter().flatten().map(|it| it.blur(now)).max().unwrap_or_default(),
+        );
+        let mut taken = Vec::new();
         for (name, stamp) in names.iter().zip(stamps) {
             if let Some(file) = dir.open_if_regular(name).map_err(about(name))? {
-                if is_an_owners_log(&file) {
+                // Such a log is no copy, and its maker has synced all of it that any head names.
+                if is_held_by_its_maker(&file) {
                     continue;
                 }
                 wait_for_writes(&file).map_err(about(name))?;
             }
-            taken.is_blurred |= !may_wait && !blur(&stamp).is_zero();
-            taken.files.push((name.clone(), stamp));
+            taken.push((name.clone(), stamp));
         }
-        Ok(taken)
+        Ok(Self(taken))
     }
 
     /// A file that has gone does not count, since an older instance may remove what it has retired.
     pub fn have_changed(&self, dir: &Dir) -> io::Result<bool> {
-        for (name, before) in &self.files {
+        for (name, before) in &self.0 {
             if FileStamp::at(dir, name)?.is_some_and(|now| Some(now) != *before) {
                 return Ok(true);
             }
         }
-        Ok(self.is_blurred)
+        Ok(false)
     }
 }
 
-/// The instance that made a file has it locked while it can append. So it is no copy, and that
-/// instance has synced all of it that any head names.
-fn is_an_owners_log(file: &File) -> bool {
-    matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock))
+/// The program that made a bare file has it locked for as long as it can write to it.
+pub(crate) fn is_held_by_its_maker(file: &File) -> bool {
+    let probed = file.try_lock_shared().map(|()| file.unlock());
+    matches!(probed, Err(TryLockError::WouldBlock))
 }
 
 /// A write sets the time as it starts, and holds the file's lock until it ends. This seek waits for

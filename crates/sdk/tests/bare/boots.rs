@@ -79,6 +79,42 @@ fn a_takeover_ends_though_the_owner_writes_before_every_claim() {
 }
 
 #[test]
+fn a_takeover_ends_though_the_owner_replaces_the_heads_file_before_every_load() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    let mut acked = 0;
+    save(&owner, "0").unwrap();
+    let opened = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap().open(|head| {
+        acked += u32::from(save(&owner, &(acked + 1).to_string()).is_ok());
+        load(head)
+    });
+    assert_eq!(opened.unwrap().1, acked.to_string());
+    assert_eq!(owner.confirm(), Err(Error::Fenced));
+}
+
+#[test]
+fn a_copy_that_keeps_up_but_lacks_a_file_that_the_loader_needs_fences_nobody() {
+    let site = Site::new();
+    let (owner, _) = site.open("disk").unwrap();
+    let mut draft = owner.draft().unwrap();
+    draft.create("page").unwrap();
+    let born = draft.sync(b"").unwrap().advance().unwrap();
+    let keep_up = || {
+        save(&owner, "note").unwrap();
+        files(&site.dir("copy")).iter().for_each(|file| fs::remove_file(file).unwrap());
+        site.copy("disk", "copy");
+        fs::remove_file(&files(&site.dir("copy"))[0]).unwrap();
+    };
+    keep_up();
+    let refused = site.mesh.boot_bare("notes", &site.dir("copy")).unwrap().open(|head| {
+        keep_up();
+        head.open(born, "page").and_then(|_| load(head))
+    });
+    assert!(refused.is_err());
+    owner.confirm().unwrap();
+}
+
+#[test]
 fn a_disk_that_proves_a_later_ack_or_claim_shows_that_the_mesh_is_behind() {
     let site = Site::new();
     let mut records = vec![site.mesh.cell().volumes.clone()];

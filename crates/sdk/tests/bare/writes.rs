@@ -253,6 +253,31 @@ fn no_state_is_acked_once_a_backup_has_overwritten_its_log() {
 }
 
 #[test]
+fn a_program_may_cut_the_zeros_off_its_log_but_nobody_may_off_a_file_that_it_has_closed() {
+    for (is_open, is_included, has_successor) in
+        [(true, true, false), (true, false, false), (true, false, true), (false, false, false)]
+    {
+        let site = Site::new();
+        let (mut owner, _) = site.open("disk").unwrap();
+        let mut first = owner.draft().unwrap();
+        let log = first.create("log").unwrap();
+        log.write_all_at(&[[1; 32], [0; 32]].concat(), 0).unwrap();
+        let log = is_open.then_some(log);
+        let born = first.sync(b"").unwrap().advance().unwrap();
+        if has_successor {
+            let boot = site.mesh.boot_bare("notes", &site.dir("disk")).unwrap();
+            owner = boot.open(|head| Ok((head.verify(b"")?, head.open(born, "log")?))).unwrap().0;
+        }
+        let mut next = owner.draft().unwrap();
+        log.iter().filter(|_| is_included).for_each(|log| next.include(log).unwrap());
+        fs::write(&files(&site.dir("disk"))[0], [1; 32]).unwrap();
+        next.create("log").unwrap();
+        let synced = next.sync(b"").map(drop).map_err(|it| it.code());
+        assert_eq!(synced, if is_open { Ok(()) } else { Err(Code::Io) });
+    }
+}
+
+#[test]
 fn a_program_may_take_back_an_append_that_it_never_advanced_to() {
     let site = Site::new();
     let (owner, _) = site.open("disk").unwrap();

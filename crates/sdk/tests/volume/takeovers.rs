@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use tallyguard_protocol::record::{Command, VolumeState};
 use tallyguard_sdk::instance::Purpose;
 use tallyguard_sdk::testbed::Files;
-use tallyguard_sdk::{Code, FileKind};
+use tallyguard_sdk::{Code, DiskOp, FileKind};
 
 /// The owner has a write acked between any two steps of the claimant, so every plain claim loses.
 /// `copy` sees the owner's files after each, and keeps the claimant's directory up to date.
@@ -45,6 +45,41 @@ fn race(seed: u64, mut copy: impl FnMut(Files, &mut Files)) -> (Result<(), Code>
 fn a_claimant_in_the_owners_directory_wins() {
     for seed in 0..100 {
         assert_eq!(race(seed, |owners, own| *own = owners), (Ok(()), true), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_claimant_wins_though_the_owner_removes_a_file_under_every_load() {
+    for (seed, kind) in (0..10).flat_map(|it| [(it, FileKind::Checkpoint), (it, FileKind::Log)]) {
+        let mut rig = Rig::new(seed);
+        let owner = rig.boot(0).unwrap();
+        let (mut acked, mut removals) = (0, 0);
+        let mut write = |rig: &mut Rig| {
+            let is_acked = rig.instance(owner).ended().is_none()
+                && rig.put(owner, "key", &(acked + 1).to_string()).is_ok();
+            acked += u32::from(is_acked);
+            rig.settle();
+            is_acked
+        };
+        (0..50).for_each(|_| assert!(write(&mut rig)));
+        let claimant = rig.launch(0, Purpose::Serve);
+        while rig.instance(claimant).booted().is_none() {
+            rig.step_where(|_| false);
+            let being_loaded = rig.programs[claimant].events.iter().find_map(|event| match event {
+                Event::Write(_, DiskOp::Read { file, offset: 1.., .. }) => Some(*file),
+                _ => None,
+            });
+            if let Some(file) = being_loaded.filter(|file| file.kind == kind) {
+                rig.programs[claimant].paused = true;
+                while rig.files(0).0.contains_key(&file) && write(&mut rig) {}
+                removals += 1;
+                rig.programs[claimant].paused = false;
+            }
+            rig.step_or_tick();
+        }
+        rig.finish_boot(claimant).unwrap();
+        assert!(removals > 2, "seed {seed}");
+        assert_eq!(rig.content(claimant).unwrap(), content(&[("key", &acked.to_string())]));
     }
 }
 

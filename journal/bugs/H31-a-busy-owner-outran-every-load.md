@@ -1,0 +1,23 @@
+# A successor never booted beside a busy owner
+
+Status: fixed
+
+Found by: a tester of the clients. On the bare API, the first fix of A01 made it common.
+
+**How it showed.** The manual's diary had 200 more files, and wrote ten times a second. Every successor in its directory ended
+`unavailable`. So did half of those of a key-value volume of 100 MB in memory, whose owner wrote as fast as it could. Nothing was lost.
+
+**Cause.** The owner removed a file between the boot's listing and its read. That looked `corrupt`, and a boot fences an owner
+only after two sound looks.
+
+**Fix.** A look also counts if it failed on a file that its listing had, and that the next listing lacks. For the key-value store
+that must be a file on a whole way to the head. A copy that never had the file still fences nobody.
+
+**Tests.** `a_takeover_ends_though_the_owner_replaces_the_heads_file_before_every_load` and the one after it, in
+`crates/sdk/tests/bare/boots.rs`. `a_claimant_wins_though_the_owner_removes_a_file_under_every_load` in
+`crates/sdk/tests/volume/takeovers.rs`.
+
+**Cost.** A copy that follows the owner's writes and removals, outruns the boot twice, and is damaged further on can now fence the
+owner before it is refused. It claims nothing, so the true disk still boots.
+
+**Rejected.** Counting any look during which a file went, which lets a copy without checkpoints fence its owner.
