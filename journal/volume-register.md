@@ -17,6 +17,9 @@ program afresh: a rollback to nothing, with every check passing.
 
 Only the register was built; the others fail on safety, which no timing would change.
 
+The register alone did not hold against old copies of itself. A mesh of several cells now also enters each new name in its cell:
+see [A16](bugs/A16-an-old-directory-makes-a-second-volume.md).
+
 ## Speed
 
 One file for each manifest, since each goes to a different host. The first version ended with `syncfs`, which also waits for every other writer on the disk. On a machine at load 56,

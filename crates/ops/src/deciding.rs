@@ -51,6 +51,22 @@ pub(crate) fn order(leader: &mut Leader, signer: &Signer, action: &Action) -> Re
     }
 }
 
+/// Gives the order with this number and no other. Returns false if another order may have taken it.
+/// `view` is from before that number was used.
+pub(crate) fn order_numbered(
+    leader: &mut Leader,
+    signer: &Signer,
+    (sequence, action): (u64, Action),
+    view: &CellView,
+) -> Result<bool> {
+    order_checks::check(&action, signer.delegation.unverified(), view)?;
+    let signed = signer.sign(Order { cell: leader.id(), sequence, action });
+    match decide(leader, &signed, view, leader.timeout())? {
+        Fate::Refused(refusal) => Err(refusal.into()),
+        fate => Ok(fate == Fate::CarriedOut),
+    }
+}
+
 /// Like [`order`], for a floor that an identity must take before its activation. Until then it signs
 /// no receipt, but its signed view shows the floor.
 pub(crate) fn raise_floor(leader: &mut Leader, signer: &Signer, floor: &Action) -> Result<()> {

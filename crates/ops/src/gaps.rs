@@ -9,14 +9,18 @@ use crate::leader::Leader;
 use crate::mesh_dir::{CELLS, CONFIG};
 use crate::recovery::Statuses;
 use crate::waiting::in_parallel;
-use crate::{MeshDir, invalid, siblings};
+use crate::{MeshDir, invalid};
 use anyhow::Result;
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 use tallyguard_protocol::admin::Review;
 use tallyguard_protocol::ids::Lineage;
+use tallyguard_protocol::status::CellView;
 
+/// A cell's record of another is a program floor of 0, named with this and that cell's lineage.
+pub(crate) const SIBLING: &str = "tallyguard cell ";
+const GONE: &str = "gone-";
 pub(crate) const HOW_TO_MERGE: &str =
     "Merge a newer directory in, with `tallyguard config merge --trust`";
 
@@ -33,7 +37,7 @@ pub fn every_cell(mesh: &MeshDir, only: Option<&str>, timeout: Duration) -> Resu
 pub(crate) fn review_unless_down(cell: &Cell, timeout: Duration) -> Result<Option<Review>> {
     let ask = |timeout| anyhow::Ok(Leader::of(cell.clone(), timeout)?.review().ok());
     match ask(ANSWER_TIMEOUT)? {
-        None if !Statuses::ask(cell).linked_to_a_majority().is_empty() => ask(timeout),
+        None if !Statuses::ask_even_if_slow(cell).linked_to_a_majority().is_empty() => ask(timeout),
         review => Ok(review),
     }
 }
@@ -64,15 +68,37 @@ fn check_against(
         if !cell.is_founded() {
             return check_is_not_serving(&cell, &known);
         }
-        let review = ask(&cell)?;
-        for other in review.iter().flat_map(|review| siblings::known_to(&review.view)) {
-            if !known.contains(&other) && !exists(&gone_path(mesh, other))? {
-                return Err(lacks_cell(mesh, &format!("cell {}", cell.name), other));
-            }
-        }
-        Ok(())
+        ask(&cell)?.map_or(Ok(()), |review| check_siblings(mesh, &cell, &review.view, &known))
     };
     in_parallel(cells, check).into_iter().collect()
+}
+
+/// The other cells that a cell has on record.
+pub(crate) fn siblings_in(view: &CellView) -> impl Iterator<Item = Lineage> {
+    view.program_floors.iter().filter_map(|(name, _)| name.strip_prefix(SIBLING)?.parse().ok())
+}
+
+/// Fails if `cell` has a cell on record that is neither `known` nor given up.
+pub(crate) fn check_siblings(
+    mesh: &MeshDir,
+    cell: &Cell,
+    view: &CellView,
+    known: &BTreeSet<Lineage>,
+) -> Result<()> {
+    for other in siblings_in(view) {
+        if !known.contains(&other) && !exists(&gone_path(mesh, other))? {
+            return Err(lacks_cell(mesh, &format!("cell {}", cell.name), other));
+        }
+    }
+    Ok(())
+}
+
+/// Whether the directory shows that a name could have more than one birthplace.
+pub(crate) fn has_had_several_cells(mesh: &MeshDir) -> Result<bool> {
+    let is_gone = |path: &PathBuf| {
+        path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(GONE.as_bytes()))
+    };
+    Ok(mesh.birthplaces()?.len() > 1 || list(&mesh.path)?.iter().any(is_gone))
 }
 
 fn check_config_lacks_no_cell(mesh: &MeshDir) -> Result<()> {
@@ -95,7 +121,7 @@ pub(crate) fn founded_lineages(mesh: &MeshDir) -> Result<BTreeSet<Lineage>> {
 
 /// The operator makes this file to say that the cell of that lineage will never serve again.
 pub(crate) fn gone_path(mesh: &MeshDir, lineage: Lineage) -> PathBuf {
-    mesh.path.join(format!("gone-{lineage:.16}"))
+    mesh.path.join(format!("{GONE}{lineage:.16}"))
 }
 
 pub(crate) fn lacks_cell(mesh: &MeshDir, witness: &str, lineage: Lineage) -> anyhow::Error {

@@ -7,6 +7,7 @@
 #![forbid(unsafe_code)]
 
 pub mod below_floors;
+mod births;
 pub mod cell;
 pub mod checkup;
 pub mod config;

@@ -7,11 +7,11 @@ use crate::image::check_executable;
 use crate::keys::{check_may_sign, check_name, version_to_hold};
 use crate::register::{Home, REGISTER, Register, RegisterEntry};
 use crate::waiting::in_parallel;
-use crate::{MeshDir, enrolment, first_program, invalid, main_key};
+use crate::{MeshDir, births, enrolment, first_program, invalid, main_key, new_names};
 use anyhow::{Context, Result};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use std::collections::HashSet;
 use std::collections::btree_map::{self, BTreeMap};
+use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use tallyguard_protocol::authority::Signer;
@@ -191,12 +191,19 @@ fn register(
     let lineage = |cell: &Cell| Ok(cell.charter()?.body.rules.lineage());
     let lineages = cells.iter().map(lineage).collect::<Result<Vec<_>>>()?;
     // With one cell, a name has one possible birthplace, whatever the register has lost.
-    let may_be_placed = hints.new || mesh.config.cells.len() == 1;
+    let needs_entries =
+        births::need_entries(mesh)? || (hints.new && new_names::some_cell_awaits_entries(mesh)?);
+    let may_be_placed = !needs_entries && (hints.new || mesh.config.cells.len() == 1);
+    let entered = match needs_entries && hints.new {
+        true => new_names::enter(mesh, signer, volumes, &lineages)?,
+        false => HashMap::new(),
+    };
     let enter = |register: &mut Register, volume: &String| {
-        let mut entry = match register.get(volume)? {
-            Some(entry) => entry,
-            None if may_be_placed => RegisterEntry::new(register.emptiest(&lineages)),
-            None => return Err(not_listed(volume)),
+        let mut entry = match (register.get(volume)?, entered.get(volume)) {
+            (Some(entry), _) => entry,
+            (None, Some(&cell)) => RegisterEntry::new(Home { born_in: cell, kept_by: cell }),
+            (None, None) if may_be_placed => RegisterEntry::new(register.emptiest(&lineages)),
+            (None, None) => return Err(not_listed(volume)),
         };
         if claims(release, hints) && !put_off.contains(volume) {
             check_program(release, volume, entry.program, hints)?;

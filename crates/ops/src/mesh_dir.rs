@@ -26,6 +26,15 @@ pub(crate) const CONFIG: &str = "tallyguard.toml";
 pub(crate) const AUTHORITY: &str = "authority.json";
 pub(crate) const CELLS: &str = "cells";
 pub(crate) const MACHINES: &str = "machines";
+/// Where a `dev` mesh keeps its keys, and the one by which it is known.
+pub(crate) const THROWAWAY: &str = "throwaway";
+pub(crate) const PLATFORM_ROOT: &str = "platform-root.key";
+
+/// Keys that belong to another user count, and loading them says what is wrong.
+pub(crate) fn has_throwaway_keys(mesh: &Path) -> bool {
+    let dir = mesh.join(THROWAWAY);
+    exists(&dir.join(PLATFORM_ROOT)).unwrap_or_else(|_| dir.is_dir())
+}
 
 #[derive(Debug, Clone)]
 pub struct MeshDir {
@@ -112,7 +121,7 @@ impl MeshDir {
     }
 
     /// Each cell in which volumes may have been created, also one that has since been given up.
-    pub(crate) fn birthplaces(&self) -> Result<BTreeMap<Lineage, Origin>> {
+    pub fn birthplaces(&self) -> Result<BTreeMap<Lineage, Origin>> {
         let mut origins = BTreeMap::new();
         for dir in list(&self.path.join(CELLS))? {
             if is_directory(&dir)?

@@ -1,116 +1,117 @@
 //! Whether the names that the register lacks are really new. In an old register a used name looks
 //! just the same, and a second birthplace would make it a second, empty volume.
 
-use crate::cell::Cell;
+use crate::births::{self, Entering, Rival};
 use crate::document::exists;
-use crate::listing::VolumePages;
-use crate::local::Throwaway;
-use crate::manifests::Hints;
-use crate::register::{REGISTER, Register};
-use crate::volumes::inspect_each;
-use crate::waiting::in_parallel;
-use crate::{MeshDir, gaps, invalid, key_memory, siblings};
+use crate::mesh_dir::has_throwaway_keys;
+use crate::register::{Register, RegisterEntry};
+use crate::{MeshDir, gaps, key_memory, siblings};
 use anyhow::Result;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::Path;
 use std::time::Duration;
-use tallyguard_protocol::admin::PAGE_ITEMS;
+use tallyguard_protocol::authority::Signer;
 use tallyguard_protocol::ids::Lineage;
 use tallyguard_protocol::order::MovingVolume;
-use tallyguard_protocol::record::VolumeState;
+use tallyguard_serve::logging::say;
 
 /// For a cell that has just answered.
 const TIMEOUT: Duration = Duration::from_secs(30);
+/// For one that has to answer.
+const PATIENCE: Duration = Duration::from_secs(10);
 
-/// Refuses if the signing key or a cell knows better than the register. Returns a line for each
-/// doubt that is left.
-pub fn check(
-    mesh: &MeshDir,
-    signing_key: &Path,
-    names: &[String],
-    hints: Hints,
-) -> Result<Vec<String>> {
-    let (mut register, mut unlisted) = (Register::read(&mesh.path)?, Vec::new());
+/// Refuses names that the register lacks, if the signing key or a cell knows of a further cell.
+pub fn check(mesh: &MeshDir, signing_key: &Path, names: &[String], are_new: bool) -> Result<()> {
+    let (mut register, mut lists_all) = (Register::read(&mesh.path)?, true);
     for name in names {
-        unlisted.extend(register.get(name)?.is_none().then_some(name));
+        lists_all &= register.get(name)?.is_some();
     }
-    if unlisted.is_empty() {
-        return Ok(Vec::new());
+    if lists_all {
+        return Ok(());
     }
     gaps::check_lacks_no_cell(mesh, TIMEOUT)?;
     let lineages = gaps::founded_lineages(mesh)?;
-    if !hints.new {
+    if !are_new {
         for &other in key_memory::lineages(signing_key)?.difference(&lineages) {
             if !exists(&gaps::gone_path(mesh, other))? {
                 return Err(gaps::lacks_cell(mesh, "this signing key", other));
             }
         }
     }
-    let birthplaces = mesh.birthplaces()?;
-    // Without --new, a directory of several cells refuses the names anyway.
-    if birthplaces.len() < 2 || (!hints.new && mesh.config.cells.len() > 1) {
-        return Ok(Vec::new());
-    }
-    let cells = mesh.founded_cells(None)?;
-    // A second manifest for the same birthplace is for the same volume.
-    let chosen = match &mesh.founded_cells(hints.cell)?[..] {
-        [only] => Some(only.rules()?.lineage()),
-        _ => None,
-    };
-    let elsewhere = birthplaces.into_keys().filter(|&it| Some(it) != chosen);
-    let born_in = |born_in: Lineage| {
-        unlisted.iter().map(move |&name| MovingVolume { born_in, name: name.clone() })
-    };
-    let rivals = Vec::from_iter(elsewhere.flat_map(born_in));
-    let doubts = in_parallel(&cells, |cell| check_cell(mesh, cell, &cells, &rivals));
-    Ok(doubts.into_iter().collect::<Result<Vec<_>>>()?.concat())
+    Ok(())
 }
 
-fn check_cell(
+/// Whether a cell says that it takes only entered volumes. It goes on doing so if the second cell
+/// was never founded, and has left no trace in the directory.
+pub(crate) fn some_cell_awaits_entries(mesh: &MeshDir) -> Result<bool> {
+    if has_throwaway_keys(&mesh.path) {
+        return Ok(false);
+    }
+    for cell in mesh.founded_cells(None)? {
+        let review = gaps::review_unless_down(&cell, TIMEOUT)?;
+        if review.is_some_and(|review| births::takes_entered_only(&review.view)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Enters each name that has no record: in its registered birthplace, or else in one of `cells`.
+/// Returns the birthplaces of those that the register lacks.
+pub(crate) fn enter(
     mesh: &MeshDir,
-    cell: &Cell,
-    cells: &[Cell],
-    rivals: &[MovingVolume],
-) -> Result<Vec<String>> {
-    let Some(review) = gaps::review_unless_down(cell, TIMEOUT)? else {
-        return Ok(vec![format!("cell {} could not be asked if it has the new names", cell.name)]);
+    signer: &Signer,
+    names: &[String],
+    cells: &[Lineage],
+) -> Result<HashMap<String, Lineage>> {
+    // This copy is not saved. It only counts each cell's share.
+    let mut register = Register::read(&mesh.path)?;
+    let (mut placed, mut listed, mut seen) = (HashMap::new(), Vec::new(), HashSet::new());
+    let mut volumes = Vec::new();
+    for name in names.iter().filter(|&name| seen.insert(name)) {
+        if let Some(RegisterEntry { home, .. }) = register.get(name)? {
+            listed.push(MovingVolume { born_in: home.born_in, name: name.clone() });
+        } else {
+            let home = register.emptiest(cells);
+            register.set(name, RegisterEntry::new(home))?;
+            placed.insert(name.clone(), home.born_in);
+            volumes.push(MovingVolume { born_in: home.born_in, name: name.clone() });
+        }
+    }
+    volumes.extend(awaiting_entry(mesh, &listed)?);
+    if volumes.is_empty() {
+        return Ok(placed);
+    }
+    siblings::prepare_for_entries(mesh, signer, PATIENCE)?;
+    let may_pass_over = &|volume: &MovingVolume, rival: Rival| match placed.get(&volume.name) {
+        // It is the same volume, if a command that died entered it, or the operator names its cell.
+        Some(_) => cells.contains(&rival.born_in) && (rival.is_unused || cells.len() == 1),
+        None => rival.born_in == volume.born_in,
     };
-    if review.view.volumes / PAGE_ITEMS as u64 > rivals.len() as u64 {
-        inspect_each(cell, rivals, TIMEOUT, |volume, seen| match seen.volume_state {
-            VolumeState::Unknown => Ok(()),
-            _ => refuse(mesh, volume),
-        })?;
-    } else {
-        let by_id: HashMap<_, _> = rivals.iter().map(|volume| (volume.id(), volume)).collect();
-        let mut pages = VolumePages::open(cell, None, TIMEOUT)?;
-        while let Some(page) = pages.next_page()? {
-            let mut used = page.iter().filter_map(|listed| by_id.get(&listed.volume));
-            used.try_for_each(|volume| refuse(mesh, volume))?;
-        }
-    }
-    // Only a cell that is older than another can be in a directory that lacks it.
-    let mut doubts = Vec::new();
-    for later in cells.iter().skip_while(|it| it.name != cell.name).skip(1) {
-        let lineage = later.rules()?.lineage();
-        if siblings::known_to(&review.view).all(|it| it != lineage) && !Throwaway::is_in(&mesh.path)
-        {
-            doubts.push(siblings::not_told(cell, later));
-        }
-    }
-    Ok(doubts)
+    let entering =
+        Entering { volumes: &volumes, to_leave: false, needs_entered_only: true, may_pass_over };
+    let found = births::enter(mesh, signer, &entering, PATIENCE)?;
+    placed.extend(found);
+    Ok(placed)
 }
 
-fn refuse(mesh: &MeshDir, MovingVolume { born_in, name }: &MovingVolume) -> Result<()> {
-    let (place, other_way) = match mesh.cell_on(born_in.route()) {
-        Ok(cell) => (
-            format!("cell {}", cell.name),
-            format!(", or sign that volume with --new --cell {}", cell.name),
-        ),
-        Err(_) => ("a cell that has been given up".into(), String::new()),
-    };
-    Err(invalid!(
-        "the volume {name:?} is not new: it was created in {place}, and {REGISTER} lacks it, so \
-         this mesh directory is out of date. Merge a newer one in, with `tallyguard config merge \
-         --trust`{other_way}"
-    ))
+/// A registered name is signed even if its cell is down.
+fn awaiting_entry(mesh: &MeshDir, listed: &[MovingVolume]) -> Result<Vec<MovingVolume>> {
+    let mut awaiting = Vec::new();
+    for cell in mesh.founded_cells(None)? {
+        let lineage = cell.rules()?.lineage();
+        if listed.iter().all(|volume| volume.born_in != lineage) {
+            continue;
+        }
+        match gaps::review_unless_down(&cell, TIMEOUT)? {
+            Some(review) if births::takes_entered_only(&review.view) => {
+                awaiting.extend(births::without_record(&cell, listed, TIMEOUT)?)
+            }
+            Some(_) => {}
+            None => {
+                say(format_args!("note: cell {} is down, so nothing was entered there", cell.name))
+            }
+        }
+    }
+    Ok(awaiting)
 }

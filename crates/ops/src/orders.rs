@@ -5,7 +5,9 @@ use crate::document::Document;
 use crate::leader::Leader;
 use crate::order_checks::{pending_effect, stranded_by};
 use crate::unanswered::{self, Fate};
-use crate::{MeshDir, deciding, floor_records, invalid, keys, latest, moves, pending, volumes};
+use crate::{
+    MeshDir, births, deciding, floor_records, invalid, keys, latest, moves, pending, volumes,
+};
 use anyhow::{Context, Result, anyhow};
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
@@ -33,6 +35,7 @@ pub fn give(
         for (cell, action) in drafts {
             let mut leader = Leader::of(cell.clone(), timeout)?;
             moves::check(mesh, &mut leader, signer.delegation.unverified(), &action)?;
+            births::enter_for(mesh, &mut leader, signer, &action)?;
             let outcome =
                 pending::around(&cell, &action, || deciding::order(&mut leader, signer, &action));
             accepted.extend(outcome.as_ref().ok().cloned());

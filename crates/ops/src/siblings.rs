@@ -1,56 +1,119 @@
-//! Each cell's record of the mesh's other cells, by which any copy of the directory learns that it
-//! is old.
+//! What each cell of several is told: which the others are, so that any copy of the directory learns
+//! that it is old, and that it is to create only the volumes that are entered in it.
 //!
-//! An entry is a program floor of 0, named after the other cell's lineage. That shuts nothing out,
-//! and cells of every release since 0.2 keep it for good, carry it through recoveries and sign for it.
+//! Each is a program floor of 0. That shuts no program out, and cells of every release since 0.2 keep
+//! it for good, carry it through recoveries and sign for it.
 
-use crate::MeshDir;
+use crate::births::{self, Entering, NumberRun};
 use crate::cell::Cell;
-use crate::deciding;
 use crate::leader::Leader;
+use crate::register::Register;
 use crate::waiting::in_parallel;
-use anyhow::Result;
+use crate::{MeshDir, deciding, gaps, keys};
+use anyhow::{Context, Result};
 use std::time::Duration;
 use tallyguard_protocol::authority::Signer;
-use tallyguard_protocol::ids::Lineage;
-use tallyguard_protocol::order::Action;
-use tallyguard_protocol::status::CellView;
+use tallyguard_protocol::order::{Action, ENTERED_ONLY};
+use tallyguard_serve::logging::say;
 
-const PREFIX: &str = "tallyguard cell ";
 /// A cell that is down must not hold up the founding of another for long.
 const MAX_WAIT: Duration = Duration::from_secs(5);
 
-pub(crate) fn known_to(view: &CellView) -> impl Iterator<Item = Lineage> {
-    view.program_floors.iter().filter_map(|(name, _)| name.strip_prefix(PREFIX)?.parse().ok())
-}
-
-/// Tells the other cells of the founded cell `new`. Returns a line for each that was not told.
+/// Tells the cells that `new` has been founded. Returns a line for each that was not told.
 pub fn introduce(
     mesh: &MeshDir,
     new: &Cell,
     signer: &Signer,
     timeout: Duration,
 ) -> Result<Vec<String>> {
-    let (lineage, timeout) = (new.rules()?.lineage(), timeout.min(MAX_WAIT));
-    let tell = |cell: &Cell| {
-        let mut leader = Leader::of(cell.clone(), timeout)?;
-        if known_to(&leader.review()?.view).all(|known| known != lineage) {
-            let entry = Action::ProgramFloor { program: format!("{PREFIX}{lineage}"), version: 0 };
-            deciding::order(&mut leader, signer, &entry)?;
-        }
-        anyhow::Ok(())
-    };
-    let others = mesh.cells().into_iter().filter(|it| it.name != new.name && it.is_founded());
-    let untold = in_parallel(others, |cell| {
-        tell(&cell).err().map(|why| format!("{} ({why:#})", not_told(&cell, new)))
+    let (cells, timeout) = (mesh.founded_cells(None)?, timeout.min(MAX_WAIT));
+    let again = format!("run `tallyguard cell install --cell {}` while all serve", new.name);
+    let untold = in_parallel(cells.iter().filter(|cell| cell.name != new.name), |cell| {
+        let why = tell_of_others(mesh, cell, signer, timeout).err()?;
+        Some(format!(
+            "cell {} may have no record of another, so it cannot stop a mesh directory that is older \
+             than that; {again} ({why:#})",
+            cell.name
+        ))
     });
-    Ok(untold.into_iter().flatten().collect())
+    let mut untold = Vec::from_iter(untold.into_iter().flatten());
+    if untold.is_empty() && births::need_entries(mesh)? {
+        untold.extend(prepare_for_entries(mesh, signer, timeout).err().map(|why| {
+            format!("an old mesh directory can still create a used name again; {again} ({why:#})")
+        }));
+    }
+    Ok(untold)
 }
 
-pub(crate) fn not_told(cell: &Cell, of: &Cell) -> String {
-    format!(
-        "cell {} has no record of cell {1}, so it cannot stop a mesh directory that is older than \
-         that; run `tallyguard cell install --cell {1}` while both serve",
-        cell.name, of.name
-    )
+fn tell_of_others(mesh: &MeshDir, cell: &Cell, signer: &Signer, timeout: Duration) -> Result<()> {
+    let mut others = gaps::founded_lineages(mesh)?;
+    others.remove(&cell.rules()?.lineage());
+    if others.is_empty() {
+        return Ok(());
+    }
+    let mut leader = Leader::of(cell.clone(), timeout)?;
+    gaps::siblings_in(&leader.review()?.view).for_each(|known| _ = others.remove(&known));
+    others.iter().try_for_each(|other| {
+        deciding::order(&mut leader, signer, &note(format!("{}{other}", gaps::SIBLING))).map(drop)
+    })
+}
+
+fn note(program: String) -> Action {
+    Action::ProgramFloor { program, version: 0 }
+}
+
+/// Has every cell know the others, and create only the volumes that are entered in it.
+pub(crate) fn prepare_for_entries(
+    mesh: &MeshDir,
+    signer: &Signer,
+    timeout: Duration,
+) -> Result<()> {
+    let runs = NumberRun::in_every_cell(mesh, timeout)?;
+    let ready = births::check_are_ready(&runs);
+    if ready.is_ok() || keys::check_may_sign(signer, "that", |_| false).is_err() {
+        return ready;
+    }
+    for NumberRun { mut leader, view, .. } in runs {
+        let cell = leader.cell().clone();
+        tell_of_others(mesh, &cell, signer, timeout)?;
+        if !births::takes_entered_only(&view) {
+            enter_registered(mesh, &cell, signer, timeout)?;
+            deciding::order(&mut leader, signer, &note(ENTERED_ONLY.into()))
+                .with_context(|| format!("cannot tell cell {} to await entries", cell.name))?;
+        }
+    }
+    Ok(())
+}
+
+/// Keeps good the manifests of the volumes that have been signed for `cell`, and have yet to boot.
+fn enter_registered(mesh: &MeshDir, cell: &Cell, signer: &Signer, timeout: Duration) -> Result<()> {
+    let registered = Register::read(&mesh.path)?.born_in(cell.rules()?.lineage())?;
+    let unborn = births::without_record(cell, &registered, timeout)?;
+    let view = Leader::of(cell.clone(), timeout)?.review()?.view;
+    let room = usize::try_from(view.volume_limit.saturating_sub(view.volumes))?;
+    let volumes = &unborn[..unborn.len().min(room)];
+    let entering = Entering {
+        volumes,
+        to_leave: false,
+        needs_entered_only: false,
+        may_pass_over: &|_, _| true,
+    };
+    let used = births::enter(mesh, signer, &entering, timeout)?;
+    if let Some(name) = used.keys().min() {
+        say(format_args!(
+            "warning: {} names that this register has in cell {} were created in another, such as \
+             {name:?}; the manifests that were signed for them here will not boot",
+            used.len(),
+            cell.name
+        ));
+    }
+    if volumes.len() < unborn.len() {
+        say(format_args!(
+            "warning: cell {} has no room for {} volumes that have yet to boot; move them, or raise \
+             its limit and sign them again with --new",
+            cell.name,
+            unborn.len() - volumes.len()
+        ));
+    }
+    Ok(())
 }

@@ -9,7 +9,7 @@ use tallyguard_ops::{below_floors, latest, new_names, old_sdk};
 use tallyguard_protocol::ids::CellId;
 use tallyguard_serve::logging;
 
-/// Sign what platforms may launch. This works with no network.
+/// Sign what platforms may launch. Only new volumes in a mesh of several cells need a network.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -51,7 +51,7 @@ enum Verb {
         // Gains signing names that the register lacks; nothing to measure. Off, since an old
         // register would give a used name an empty volume. Turn it on to create volumes. See
         // journal/volume-register.md.
-        /// Some of the volumes have never had a manifest. A mesh of several cells needs to be told.
+        /// Some of the volumes are new. A mesh of several cells needs to be told, and each must answer.
         #[arg(long)]
         new: bool,
         // Gains a second program for a volume; nothing to measure. Off, so that a wrong name is
@@ -107,9 +107,9 @@ pub fn run(args: Args, output: OutputMode) -> anyhow::Result<()> {
             let release = Release { program: name, image: hash, args, files, security_version };
             let signing = (release.program.as_str(), security_version);
             let hints = Hints { new, cell, only_verifies: verifier, earlier_manifests: Some(&out) };
-            let (volumes, mut doubts) = (volumes.read()?, Vec::new());
-            doubts.extend(latest::check_before_pinning(&mesh, &key, signing, &identities)?);
-            doubts.extend(new_names::check(&mesh, &key, &volumes, hints)?);
+            let volumes = volumes.read()?;
+            let doubts = latest::check_before_pinning(&mesh, &key, signing, &identities)?;
+            new_names::check(&mesh, &key, &volumes, new)?;
             doubts.iter().for_each(|doubt| logging::say(format_args!("note: {doubt}")));
             let signed = manifests::sign_programs(&mesh, &signer, &release, &volumes, hints)?;
             if let count @ 1.. = below_floors::check_programs(&mesh, &signed, &out)? {

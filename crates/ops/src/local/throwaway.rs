@@ -5,6 +5,7 @@ use crate::document::{Document, create_dir, exists};
 use crate::holder::RootHolder;
 use crate::keys::{self, ForRoots, RootKey};
 use crate::mesh_dir::{AUTHORITY, CONFIG};
+use crate::mesh_dir::{PLATFORM_ROOT, THROWAWAY as DIR, has_throwaway_keys};
 use crate::signing::RootDocument;
 use crate::{MeshDir, install};
 use anyhow::{Result, ensure};
@@ -19,10 +20,8 @@ use tallyguard_protocol::keys::SigningKey;
 use tallyguard_protocol::signed::{Signed, Statement};
 use tallyguard_succession::Installed;
 
-const DIR: &str = "throwaway";
 const ROOTS: [&str; 3] = ["root-1.key", "root-2.key", "root-3.key"];
 const THRESHOLD: u8 = 2;
-const PLATFORM_ROOT: &str = "platform-root.key";
 const SIGNER: &str = "signing.key";
 
 pub struct Throwaway {
@@ -33,9 +32,8 @@ pub struct Throwaway {
 }
 
 impl Throwaway {
-    /// Keys that belong to another user count, and loading them says what is wrong.
     pub fn is_in(mesh: &Path) -> bool {
-        exists(&mesh.join(DIR).join(PLATFORM_ROOT)).unwrap_or_else(|_| mesh.join(DIR).is_dir())
+        has_throwaway_keys(mesh)
     }
 
     /// Loads the keys in `mesh`, first making them if the directory is new.

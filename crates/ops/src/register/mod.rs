@@ -13,6 +13,7 @@ use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::path::Path;
 use tallyguard_protocol::ids::{Lineage, VolumeId};
+use tallyguard_protocol::order::MovingVolume;
 
 pub(crate) const REGISTER: &str = "volumes.json";
 
@@ -104,6 +105,13 @@ impl Register {
             ids.contains(&id).then(|| (id, name.to_owned()))
         })?;
         Ok(named.into_iter().collect())
+    }
+
+    /// The volumes that were created in the cell of that lineage. It reads the whole register.
+    pub(crate) fn born_in(&self, born_in: Lineage) -> Result<Vec<MovingVolume>> {
+        self.0.scan(|name, entry| {
+            (entry.home.born_in == born_in).then(|| MovingVolume { born_in, name: name.into() })
+        })
     }
 
     /// Adds what `other` has and this lacks. Where the two disagree, this one stays as it is.

@@ -1,5 +1,6 @@
 //! Hosts keep every old log, and an operator has an old copy of the mesh directory.
 
+mod births;
 mod merges;
 mod second_cell;
 mod second_founding;

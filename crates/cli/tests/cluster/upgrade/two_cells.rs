@@ -2,6 +2,7 @@
 
 use super::running::{assert_says, binary_of, rehearse};
 use crate::runbooks::{BALANCE, RUNBOOKS};
+use crate::support::eventually;
 use crate::support::rehearsal::{Rehearsal, blocks};
 
 /// With the release's tools. Its nodes' image is `image`.
@@ -92,4 +93,35 @@ fn volumes_of_both_cells_boot_once_the_first_has_been_upgraded_from_0_1() {
         );
         assert_says(&operator.shell(&put), r#""ok":true"#, 2);
     }
+}
+
+#[test]
+fn a_name_that_0_3_created_in_the_second_cell_is_safe_once_both_are_upgraded() {
+    let commands = include_str!("release-0.3/set-up.sh");
+    let Some(mut operator) = set_up("0.3", commands, "tallyguard-node") else { return };
+    let sign =
+        "manifest program --name kv --image new/tallyguard --security-version 1 --out manifests";
+    let put = r#"echo '{"op": "put", "key": "a", "value": "1"}' | kv host-1 logins"#;
+    operator.shell(&format!(
+        "install new/tallyguard host-1; unset TALLYGUARD_CELL; cp -r mesh old; old=$(command -v tallyguard)
+        $old {sign} --volume logins --new --cell second -- enclave kv; {put}"
+    ));
+    let early = format!("new/tallyguard {sign} --volume other --new -- enclave kv 2>&1 || true");
+    assert_says(&operator.shell(&early), "creates volumes only at level 4", 1);
+
+    let upgrade = blocks("upgrading.md", "Upgrade the nodes");
+    let upgrade = format!("{}{}", upgrade[0], upgrade[1]);
+    operator.shell(&format!("export TALLYGUARD_CELL=main; {upgrade}"));
+    let upgrade = upgrade.replace("in 1 2 3", "in 11 12 13");
+    operator.shell(&format!("export TALLYGUARD_CELL=second; {upgrade}"));
+    eventually("both cells raise their level", || {
+        let cells = operator.status()["cells"].clone();
+        (cells[0]["view"]["level"] == 4 && cells[1]["view"]["level"] == 4).then_some(())
+    });
+    let said = operator.shell(&format!(
+        "tallyguard cell install
+        $old {sign} --mesh old --volume logins --new --cell main -- enclave kv
+        rm -r host-1/logins; {put} || true"
+    ));
+    assert_says(&said, "may be in use in another", 1);
 }

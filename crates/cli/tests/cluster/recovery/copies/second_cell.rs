@@ -27,7 +27,7 @@ pub(super) fn fails(operator: &mut Rehearsal, command: &str, code: u8, why: &str
     assert_says(&printed, &[why, &format!("exit {code}")]);
 }
 
-fn add_a_cell(operator: &mut Rehearsal) {
+pub(super) fn add_a_cell(operator: &mut Rehearsal) {
     operator.list_second_cell().turn_to(RUNBOOKS, "Add a cell").rest();
 }
 
@@ -112,17 +112,8 @@ fn a_volume_outlives_the_cell_that_it_was_created_in() {
         "sign; {PUT}; tallyguard volume verify logins --machine host-1 --disk host-1/logins
         cp -r mesh/gone-* mesh/cells old"
     ));
-    fails(&mut operator, &format!("sign {OLD}"), 2, "a cell that has been given up");
-}
-
-#[test]
-#[should_panic(expected = "two birthplaces")]
-fn known_issue_a_name_that_has_not_booted_is_taken_for_new_from_an_old_register() {
-    let mut operator = set_up();
-    add_a_cell(&mut operator);
-    operator.shell("cp -r mesh old; sign --new --cell second");
-    let said = operator.shell(&format!("sign {LAPTOP} --new --cell main 2>&1 || true"));
-    assert!(!said.contains("signed 1 manifest"), "two birthplaces");
+    fails(&mut operator, &format!("sign {OLD}"), 2, "does not list the volume");
+    fails(&mut operator, &format!("sign {OLD} --new"), 2, "a cell that has been given up");
 }
 
 #[test]

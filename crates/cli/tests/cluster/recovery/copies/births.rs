@@ -1,0 +1,219 @@
+//! No copy of the mesh directory gives a name a second birthplace, whatever it has missed.
+
+use super::second_cell::{LAPTOP, PUT, add_a_cell, fails, set_up};
+use crate::runbooks::assert_says;
+use crate::support::rehearsal::Rehearsal;
+use crate::support::{TIMEOUT, eventually};
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::mpsc;
+use tallyguard_ops::MeshDir;
+use tallyguard_protocol::admin::AdminRequest;
+use tallyguard_protocol::envelope::Envelope;
+use tallyguard_protocol::order::Action;
+use tallyguard_protocol::wire;
+
+/// Makes `old` a directory from which no cell can be reached.
+const CUT_OFF: &str = "sed -i 's/:7401/:7409/' old/tallyguard.toml";
+
+fn with_two_cells() -> Rehearsal {
+    let mut operator = set_up();
+    add_a_cell(&mut operator);
+    operator.shell("cp -r mesh old");
+    operator
+}
+
+fn records(operator: &mut Rehearsal) -> [u64; 2] {
+    let status = operator.status();
+    [0, 1].map(|cell| status["cells"][cell]["view"]["volumes"].as_u64().unwrap())
+}
+
+#[track_caller]
+fn assert_does_not_boot(operator: &mut Rehearsal) {
+    fails(operator, "rm -rf host-1/logins; kv host-1 logins", 5, "may be in use in another");
+}
+
+#[test]
+fn a_name_that_has_not_booted_is_not_taken_for_new_from_an_old_register() {
+    let mut operator = with_two_cells();
+    operator.shell("sign --new --cell second; cp manifests/logins.manifest true");
+    fails(&mut operator, &format!("sign {LAPTOP} --new --cell main"), 2, "created in cell second");
+    operator
+        .shell(&format!("sign {LAPTOP} --new --cell second; cmp manifests/logins.manifest true"));
+}
+
+#[test]
+fn a_command_that_is_run_again_takes_each_birthplace_that_it_had_entered() {
+    let mut operator = with_two_cells();
+    let before = records(&mut operator);
+    operator.shell("seq -f 'user-%g' 1200 > names; sign --new --volumes names; mv manifests first");
+    let after = records(&mut operator);
+    assert_eq!([after[0] - before[0], after[1]].iter().sum::<u64>(), 1201);
+    operator.shell(&format!("tac names > again; sign {LAPTOP} --new --volumes again"));
+    operator.shell("for file in manifests/*; do cmp $file first/${file#*/}; done");
+    assert_eq!(records(&mut operator), after);
+}
+
+#[test]
+fn no_name_is_new_while_a_cell_is_down_and_known_ones_are_still_signed() {
+    let mut operator = with_two_cells();
+    operator.shell(&format!("sign --new --cell second; {PUT}; sign_kv 1 {LAPTOP}"));
+    operator.shell("for n in 11 12 13; do stop node-$n node; done; sign; sign --new");
+    fails(&mut operator, &format!("sign {LAPTOP} --new --cell main"), 3, "every cell must answer");
+}
+
+#[test]
+fn what_a_directory_of_one_cell_signs_with_no_network_boots_no_second_volume() {
+    let mut operator = set_up();
+    operator.shell(&format!("cp -r mesh old; sign_kv 1 {LAPTOP}"));
+    add_a_cell(&mut operator);
+    operator.shell(&format!("sign --new --cell second; {PUT}; {CUT_OFF}; sign {LAPTOP}"));
+    assert_does_not_boot(&mut operator);
+
+    // Nor does any order from there give it a record, once that directory has learnt of the cell.
+    operator.shell("cp -r mesh/{tallyguard.toml,cells,machines} old");
+    for order in ["set-program kv --yes", "move --to second"] {
+        let order = format!("tallyguard order {order} --volume logins {LAPTOP}");
+        fails(&mut operator, &order, 2, "created in cell second");
+    }
+    fails(&mut operator, &format!("sign {LAPTOP} --new"), 2, "created in cell second");
+    assert_does_not_boot(&mut operator);
+}
+
+#[test]
+fn a_volume_that_was_signed_before_the_second_cell_still_has_its_first_boot() {
+    let mut operator = set_up();
+    operator.shell(&format!("cp -r mesh old; sign {LAPTOP}"));
+    add_a_cell(&mut operator);
+    operator.shell("kv host-1 account-700");
+    // The directory that added the cell did not know of this one.
+    assert_does_not_boot(&mut operator);
+    operator.shell(&format!("tallyguard config merge old --trust; sign --new; {PUT}"));
+}
+
+#[test]
+fn a_mesh_whose_second_cell_was_never_founded_still_creates_volumes() {
+    let mut operator = set_up();
+    operator.shell("cp mesh/tallyguard.toml alone.toml");
+    operator.list_second_cell().shell(&format!(
+        "tallyguard cell define --cell second --voters 3; sign --new --volume other
+        rm -r mesh/cells/second; cp alone.toml mesh/tallyguard.toml
+        sign --new --volume third; kv host-1 third; {PUT}"
+    ));
+}
+
+#[test]
+fn a_full_cell_enters_no_name_but_gives_away_those_that_it_had_no_room_for() {
+    let mut operator = set_up();
+    operator.shell("sign; tallyguard order volume-limit 1");
+    add_a_cell(&mut operator);
+    fails(&mut operator, "sign --new --cell main --volume other", 1, "at its limit on records");
+    operator.shell(&format!("tallyguard order move --volume logins --to second; {PUT}"));
+    operator.shell("sign --new --cell second --volume other; kv host-1 other");
+}
+
+#[test]
+fn a_limited_key_creates_volumes_if_it_may_give_them_a_program() {
+    let mut operator = with_two_cells();
+    operator.shell(
+        "tallyguard signer new plain.key --serial 1 --volume-prefix log
+        tallyguard signer new able.key --serial 1 --volume-prefix log --order set-program
+        for key in plain able; do roots_sign $key.key.delegation; done",
+    );
+    fails(
+        &mut operator,
+        "sign --new --signing-key plain.key",
+        2,
+        "an order enters each new volume",
+    );
+    operator
+        .shell(&format!("sign --new --signing-key able.key; sign --signing-key plain.key; {PUT}"));
+}
+
+/// Leads `old` to the nodes by way of relays that hold back each entry of a name. Each says so, and
+/// passes it on once the returned sender is dropped.
+fn hold_entries(operator: &mut Rehearsal) -> (mpsc::Receiver<()>, mpsc::Sender<()>) {
+    let ((is_held, held), (release, released)) = (mpsc::channel(), mpsc::channel::<()>());
+    let released = std::sync::Arc::new(std::sync::Mutex::new(released));
+    let cells = MeshDir::open(&operator.path("old")).unwrap().cells();
+    for node in cells.iter().flat_map(|cell| cell.client_addresses()) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let path = operator.path("old/tallyguard.toml");
+        let config = std::fs::read_to_string(&path).unwrap();
+        let relay = listener.local_addr().unwrap().to_string();
+        std::fs::write(path, config.replace(&node, &relay)).unwrap();
+        let (is_held, released) = (is_held.clone(), released.clone());
+        let pass = move |mut near: TcpStream| {
+            let (mut received, mut chunk) = (Vec::new(), [0; 4096]);
+            while Envelope::read(&mut &received[..]).ok()?.is_none() {
+                let length = near.read(&mut chunk).ok().filter(|&length| length > 0)?;
+                received.extend_from_slice(&chunk[..length]);
+            }
+            let body = Envelope::read(&mut &received[..]).ok()??.body;
+            if let AdminRequest::Order(order) = wire::ADMIN.decode(body).ok()?
+                && let Action::Enter { volumes, .. } = &order.unverified().action
+                && !volumes.is_empty()
+            {
+                is_held.send(()).ok();
+                released.lock().unwrap().recv().ok();
+            }
+            let mut far = TcpStream::connect(&node).ok()?;
+            far.write_all(&received).ok()?;
+            far.set_read_timeout(Some(TIMEOUT)).ok()?;
+            std::io::copy(&mut far, &mut near).ok()
+        };
+        std::thread::spawn(move || {
+            for near in listener.incoming().flatten() {
+                let pass = pass.clone();
+                std::thread::spawn(move || pass(near));
+            }
+        });
+    }
+    (held, release)
+}
+
+#[test]
+fn an_entry_that_was_checked_before_another_operators_is_void_when_it_arrives() {
+    let mut operator = with_two_cells();
+    let before = records(&mut operator);
+    let (held, release) = hold_entries(&mut operator);
+    operator.shell(&format!("(sign {LAPTOP} --new --cell main || true; echo ended) &> said &"));
+    held.recv_timeout(TIMEOUT).unwrap();
+    operator.shell("sign --new --cell second");
+    drop(release);
+    let said = eventually("the other command ends", || {
+        Some(operator.shell("cat said")).filter(|said| said.contains("ended"))
+    });
+    assert!(!said.contains("signed 1 manifest"), "two birthplaces");
+    assert_eq!(records(&mut operator), [before[0], 1]);
+}
+
+#[test]
+fn of_two_operators_who_race_for_a_name_exactly_one_gets_it() {
+    let mut operator = with_two_cells();
+    operator.shell("sign --new --cell main; rm -r old; cp -r mesh old");
+    let before = records(&mut operator);
+    for round in 0..5 {
+        let said = operator.shell(&format!(
+            "sign --new --cell main --volume race-{round} &> one & first=$!
+            sign --new --cell second --volume race-{round} {LAPTOP} &> two & second=$!
+            wait $first || true; wait $second || true; cat one two"
+        ));
+        assert_says(&said, &["signed 2 manifests", "is not new"]);
+    }
+    assert_eq!(records(&mut operator).iter().sum::<u64>(), before[0] + 5);
+}
+
+#[test]
+#[should_panic(expected = "a second life")]
+fn known_issue_a_name_that_was_lost_with_its_cell_is_new_to_an_old_register() {
+    let mut operator = set_up();
+    operator.shell("cp -r mesh old");
+    add_a_cell(&mut operator);
+    operator.shell(&format!("sign --new --cell second; {PUT}"));
+    operator.shell("for n in 11 12 13; do stop node-$n node; done");
+    let refusal = operator.shell(&format!("sign {LAPTOP} --new 2>&1 || true"));
+    operator.shell(&format!("touch {}", refusal.split_once("the empty file").unwrap().1));
+    let said = operator.shell(&format!("sign {LAPTOP} --new 2>&1 || true"));
+    assert!(!said.contains("signed 1 manifest"), "a second life");
+}
