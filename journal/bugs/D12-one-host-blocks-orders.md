@@ -25,4 +25,4 @@ the voters recover before another order has its number. After four reviews in a 
 A floor can now rise over a node that the operator forgot, which must then be upgraded before it can rejoin.
 
 **Not built.** Racing an order through every follower, as a late submission is. A leader's host that resets a link at each
-order can still drop it, for as long as the followers put up with that leader.
+order is [H14](H14-a-leaders-host-resets-each-order.md).

@@ -10,6 +10,7 @@ those in `rerun-if-env-changed`, so it and all that depends on it were built aga
 
 **Fix.** The inner command gets none of them, and asks for the workspace's features, so it finds its work done.
 
-**Test.** None of its own. After the examples' tests, `ring`'s files keep their times, where before they changed.
+**Test.** `an_examples_build_inherits_none_of_cargos_variables_that_would_rebuild_a_library`, in `crates/cli/tests/cluster/examples.rs`.
+It reads which variables the build scripts watch. Comparing the files' times would fail wherever the inner build has real work.
 
 **Cost.** None.

@@ -17,5 +17,4 @@ majority.
 **Tests.** `a_slow_cell_still_shows_that_the_directory_lacks_another` in `crates/cli/tests/cluster/recovery/orders.rs`.
 
 **Cost.** Signing a new name takes up to 4 s longer if a cell's addresses drop packets, and up to a minute longer if a seat
-says that its cell is open and no review comes. If no seat answers within 2 s, the cell counts as down, as in offline
-signing.
+says that its cell is open and no review comes. The seats had only 2 s, until [H12](H12-a-slow-cell-was-taken-for-down.md).

@@ -9,5 +9,4 @@ Found by: a tester of the fixes to the node and the platform
 
 **Test.** The way `cores` in `crates/platform/tests/hostile_host/escapes.rs`.
 
-**Cost.** A confined program cannot pin a thread by its id, even its own, so `pthread_setaffinity_np` fails. A filter cannot tell
-its threads' ids from others. The C library's wake on a warm core is lost for such programs; that was not measured.
+**Cost.** It brought [H16](H16-a-confined-thread-cannot-pin-itself.md).

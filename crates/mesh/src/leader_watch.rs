@@ -30,6 +30,11 @@ const PROBE_TICKS: usize = 20;
 const RESEND: Duration = Duration::from_millis(50);
 /// Long enough for the voters' doubts to overlap.
 const DOUBT_LASTS: Duration = Duration::from_millis(300);
+/// A link that breaks twice in this time, each time under an operator's request, is held against the
+/// leader.
+const LOSSES_WITHIN: Duration = Duration::from_secs(30);
+/// An operator asks one voter after the other, so these doubts take longer to overlap.
+const LOSS_DOUBT_LASTS: Duration = Duration::from_secs(15);
 /// While the log grows by this many bytes a tick, its entries queue under any leader.
 const BUSY_WEIGHT: usize = 32 << 10;
 /// Large entries come in bursts, so a burst leaves the leader busy for up to this many ticks.
@@ -49,6 +54,7 @@ pub(crate) struct LeaderWatch {
     /// By the member that made the submission.
     races: BTreeMap<MemberId, Race>,
     doubt_ends: Duration,
+    last_loss: Option<Duration>,
     /// The weight of the entries that were applied lately, less what the ticks since account for.
     recent_weight: usize,
     filling_ticks: usize,
@@ -124,10 +130,18 @@ impl LeaderWatch {
             race.rounds += u32::from(won_a_round);
             if race.rounds >= to_win {
                 race.rounds = 0;
-                self.doubt_ends = now + DOUBT_LASTS;
+                self.doubt_ends = self.doubt_ends.max(now + DOUBT_LASTS);
             }
         }
         wants_a_round
+    }
+
+    /// The link to the leader has failed while it carried an operator's request. The leader's host can
+    /// tell an order by its size, and could so keep out even its own revocation.
+    pub fn lost_a_request(&mut self, now: Duration) {
+        if self.last_loss.replace(now).is_some_and(|last| now - last < LOSSES_WITHIN) {
+            self.doubt_ends = now + LOSS_DOUBT_LASTS;
+        }
     }
 
     pub fn doubts(&self, now: Duration) -> bool {
@@ -136,7 +150,7 @@ impl LeaderWatch {
 
     /// The races do not start afresh, or two hostile nodes could hand over to each other for ever.
     pub fn new_leader(&mut self) {
-        self.doubt_ends = Duration::ZERO;
+        (self.doubt_ends, self.last_loss) = (Duration::ZERO, None);
         self.handover_ticks = 0;
         for race in self.races.values_mut() {
             race.rounds /= 2;

@@ -63,7 +63,10 @@ impl Hearsay {
     }
 
     pub fn timed_out(&self) -> bool {
-        matches!(self.0, Err(AdminError::TimedOut))
+        match &self.0 {
+            Err(AdminError::Unreachable(why)) => why.kind() == std::io::ErrorKind::TimedOut,
+            reply => matches!(reply, Err(AdminError::TimedOut)),
+        }
     }
 
     /// Takes one host's word. The caller says why a lie does no harm there.

@@ -4,6 +4,8 @@
 //! the program also goes on believing whoever has the old identity's secret.
 
 use crate::cell::Cell;
+use crate::config::SeatConfig;
+use crate::hearsay::Hearsay;
 use crate::key_memory::KeyMemory;
 use crate::register::Register;
 use crate::waiting::in_parallel;
@@ -11,14 +13,16 @@ use crate::{MeshDir, directory, invalid, unavailable};
 use anyhow::Result;
 use std::path::Path;
 use std::time::Duration;
-use tallyguard_protocol::admin::AdminReply;
-use tallyguard_protocol::cell::CellCertificate;
+use tallyguard_protocol::admin::{AdminReply, AdminRequest};
+use tallyguard_protocol::cell::{CellCertificate, VOTER_COUNTS};
 use tallyguard_protocol::founding::Charter;
 use tallyguard_protocol::ids::{CellId, Hash};
 use tallyguard_succession::Challenge;
 
 /// Manifests can be signed with no network, so this is short.
 pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// For a cell that may be only slow.
+pub(crate) const SLOW_LINK: Duration = Duration::from_secs(10);
 
 pub const HOW_TO_CATCH_UP: &str = "With `tallyguard config merge`, merge in the directory from which \
     the cell was last recovered. If that is lost, have the holders run `tallyguard root report`, and run `tallyguard recover`";
@@ -138,11 +142,31 @@ pub(crate) struct SignedAnswer {
 /// Challenges whichever identities of this mesh are at the cell's seats.
 pub(crate) fn answers(cell: &Cell) -> Vec<SignedAnswer> {
     let nonce = Hash::random();
-    let replies = cell.ask_all(&Challenge::new(nonce).request(), ANSWER_TIMEOUT);
-    let verified = replies.iter().filter_map(|(_, reply)| {
+    let verified = |reply: &Hearsay| {
         let Some(AdminReply::Inspection(answer)) = reply.signed() else { return None };
         let (signer, seen) = answer.verify(&cell.authority).ok()?;
         Some(SignedAnswer { signer: signer.clone(), is_fresh: seen.nonce == nonce })
-    });
-    verified.collect()
+    };
+    let is_fresh = |reply: &Hearsay| verified(reply).is_some_and(|answer| answer.is_fresh);
+    let replies = ask_even_if_slow(cell, &Challenge::new(nonce).request(), is_fresh);
+    replies.iter().filter_map(|(_, reply)| verified(reply)).collect()
+}
+
+/// Every seat's reply. If none `is_enough`, and those that are late could be a cell's majority, they
+/// are all asked again with more patience.
+pub(crate) fn ask_even_if_slow<'a>(
+    cell: &'a Cell,
+    request: &AdminRequest,
+    is_enough: impl Fn(&Hearsay) -> bool,
+) -> Vec<(&'a SeatConfig, Hearsay)> {
+    let mut replies = cell.ask_all(request, ANSWER_TIMEOUT);
+    let late = replies.iter().filter(|(_, reply)| reply.timed_out()).count();
+    if 2 * late > VOTER_COUNTS[0].into() && !replies.iter().any(|(_, reply)| is_enough(reply)) {
+        for (first, second) in replies.iter_mut().zip(cell.ask_all(request, SLOW_LINK)) {
+            if first.1.is_missing() {
+                *first = second;
+            }
+        }
+    }
+    replies
 }

@@ -132,7 +132,8 @@ fn allowed_in_some_cases() -> Vec<(c_long, Vec<Case>)> {
         (SYS_kill, first_is_one_of(&[0, OWN_ID])),
         (SYS_tgkill, first_is_one_of(&[OWN_ID])),
         (SYS_prlimit64, first_is_one_of(&[0])),
-        (SYS_sched_setaffinity, first_is_one_of(&[0])),
+        // A filter cannot tell the ids of its later threads from those of other processes.
+        (SYS_sched_setaffinity, first_is_one_of(&[0, OWN_ID])),
         (SYS_socket, [internet(AF_INET), internet(AF_INET6)].concat()),
         // One of a pair of datagram sockets could still send to any address.
         (SYS_socketpair, vec![socket(AF_UNIX, SOCK_STREAM), socket(AF_UNIX, SOCK_SEQPACKET)]),

@@ -1,9 +1,11 @@
 use crate::args::{MeshArg, TimeoutArg};
 use crate::output::OutputMode;
 use crate::table::{or_dash, table};
+use tallyguard_mesh::LEVEL;
 use tallyguard_ops::local::{Throwaway, with_local_details};
 use tallyguard_ops::status::{self, CellStatus, CellVerdict, NodeReport};
-use tallyguard_protocol::status::{CellView, SeatState};
+use tallyguard_protocol::ids::MachineTag;
+use tallyguard_protocol::status::{CellView, SeatState, SeatView};
 
 /// Show every cell's nodes, and how many more failures it can take.
 #[derive(clap::Args)]
@@ -59,10 +61,40 @@ fn describe(cell: &CellStatus) -> String {
             cell.unanswered_orders
         ));
     }
+    lines.extend(cell.view.iter().flat_map(warnings));
     lines.extend(cell.view.iter().map(facts));
     let heading = ["SEAT", "ZONE", "STATE", "MEMBER", "VERSION", "ADDRESS", "PID", "NOTE"];
     lines.push(table(heading, cell.nodes.iter().map(|node| row(node, cell.view.as_ref()))));
     lines.join("\n")
+}
+
+fn warnings(view: &CellView) -> Vec<String> {
+    let seats = |test: &dyn Fn(&SeatView) -> bool| {
+        let is_kept = |seen: &&SeatView| {
+            !seen.retired && !view.revoked_machines.contains(&MachineTag::new(seen.seat.machine))
+        };
+        let seats = view.seats.iter().filter(is_kept).filter(|seen| test(seen));
+        Some(Vec::from_iter(seats.map(|seen| seen.seat.id))).filter(|seats| !seats.is_empty())
+    };
+    let is_below = |level: Option<u32>, floor| level.is_some_and(|level| level < floor);
+    let below_a_floor = seats(&|seen| {
+        seen.state != SeatState::Down
+            && (is_below(seen.security_version, view.node_floor)
+                || is_below(seen.signer_serial, view.signer_floor))
+    });
+    let below_a_floor = below_a_floor.map(|seats| {
+        format!(
+            "WARNING: seats {seats:?} run below the cell's floors; upgrade them, or remove them"
+        )
+    });
+    let empty = seats(&|seen| seen.member.is_none()).filter(|_| view.level < LEVEL).map(|seats| {
+        format!(
+            "WARNING: the cell is not fully upgraded: seats {seats:?} have no node, and hold it at \
+             level {}; start their nodes, or remove them",
+            view.level
+        )
+    });
+    below_a_floor.into_iter().chain(empty).collect()
 }
 
 fn facts(view: &CellView) -> String {

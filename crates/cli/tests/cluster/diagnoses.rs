@@ -151,6 +151,21 @@ fn a_manifest_below_the_node_floor_is_an_obstacle_to_a_restart() {
 }
 
 #[test]
+fn a_voter_that_a_floor_has_risen_over_is_named() {
+    let (mut operator, _) = Rehearsal::set_up();
+    let said = operator.shell(
+        "tallyguard manifest node --image node-1/tallyguard --security-version 2 --out 2.manifest
+        for node in node-2 node-3; do
+            tallyguard status --wait
+            cp 2.manifest $node/node.manifest; stop $node node; start $node node
+        done
+        tallyguard status --wait; tallyguard order node-floor 2 --yes; tallyguard status",
+    );
+    assert!(said.contains("WARNING: seats [1] run below the cell's floors"), "{said}");
+    assert_eq!(can_restart_given(&mut operator, json!("manifest")), 0);
+}
+
+#[test]
 fn a_platform_whose_signer_floor_is_above_the_manifest_is_an_obstacle_to_a_restart() {
     let (mut operator, _) = Rehearsal::set_up();
     operator.shell("stop node-1 platform; start node-1 platform --signer-floor 2");

@@ -15,6 +15,10 @@ const BLOCKS: usize = 260;
 
 /// Builds one of the SDK's examples, and returns its path.
 pub fn example(name: &str) -> String {
+    messages_of(&mut build(name)).iter().find_map(|it| it["executable"].as_str()).unwrap().into()
+}
+
+fn build(name: &str) -> Command {
     let mut cargo = Command::new(env!("CARGO"));
     // `ring` is rebuilt when these change, which would take libraries from under other tests.
     for (variable, _) in std::env::vars() {
@@ -23,12 +27,28 @@ pub fn example(name: &str) -> String {
         }
     }
     cargo.args(["build", "--locked", "--message-format=json", "--workspace", "--example", name]);
-    let messages = run(&mut cargo).ok().stdout;
-    let executable = |line| {
-        let message: serde_json::Value = serde_json::from_str(line).unwrap();
-        message["executable"].as_str().map(str::to_owned)
-    };
-    messages.lines().find_map(executable).unwrap()
+    cargo
+}
+
+fn messages_of(cargo: &mut Command) -> Vec<serde_json::Value> {
+    run(cargo).ok().stdout.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+#[test]
+fn an_examples_build_inherits_none_of_cargos_variables_that_would_rebuild_a_library() {
+    let mut cargo = build("visit_counter");
+    let mut watched = BTreeSet::new();
+    for out_dir in messages_of(&mut cargo).iter().filter_map(|it| it["out_dir"].as_str()) {
+        let said = fs::read_to_string(Path::new(out_dir).with_file_name("output")).unwrap();
+        let names = said.lines().filter_map(|line| line.split_once(":rerun-if-env-changed="));
+        watched.extend(names.map(|(_, name)| name.to_owned()));
+    }
+    watched.retain(|name| {
+        (name.starts_with("CARGO_") || name == "OUT_DIR") && std::env::var_os(name).is_some()
+    });
+    assert!(!watched.is_empty(), "no build script watches any, so none need be removed");
+    watched.retain(|name| !cargo.get_envs().any(|it| it == (name.as_ref(), None)));
+    assert!(watched.is_empty(), "{watched:?}");
 }
 
 fn files(dir: &Path) -> BTreeSet<PathBuf> {

@@ -135,6 +135,12 @@ impl<T> Node<T> {
         if self.is_too_old() {
             status.condition = Condition::ReleaseTooOld;
         }
+        // A floor may rise over a running node, and its host does not learn the floors.
+        if self.me.security_version < state.floors.node
+            || self.me.signer_serial < state.floors.signer
+        {
+            status.restart_obstacle.get_or_insert(RestartObstacle::Manifest);
+        }
         status.applied = state.index;
         status.view = (!state.is_blank()).then(|| view::cell_view(state, failure_detector));
         if let NodeStage::Member(me) = &self.stage {

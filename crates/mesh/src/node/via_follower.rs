@@ -1,7 +1,7 @@
 //! Operators' requests that reach the leader through a follower.
 //!
 //! Otherwise the leader's host could block every order, even the one that revokes its machine, by
-//! closing one port. If it holds up its links to the followers instead, they replace it.
+//! closing one port. If it holds up or resets its links to the followers instead, they replace it.
 //!
 //! Nor can it crowd an order out with requests that need no key. Each signing key and each batch
 //! of volumes has an allowance of its own, and a follower has one review answer all who have asked it for one.
@@ -211,11 +211,19 @@ impl<T> Node<T> {
                 }
             }
         }
-        let NodeStage::Member(me) = &self.stage else { return };
+        let NodeStage::Member(me) = &mut self.stage else { return };
         let is_over = |_: &u64, it: &mut PassedOn| {
             self.now >= it.deadline || me.consensus.leader() != Some(it.leader)
         };
-        let callers = passed_on.extract_if(.., is_over).flat_map(|(_, it)| it.callers);
+        let over = Vec::from_iter(passed_on.extract_if(.., is_over).map(|(_, it)| it));
+        let was_cut_off = |it: &PassedOn| {
+            me.consensus.last_leader().is_some_and(|(leader, _)| leader == it.leader)
+                && (!self.failure_detector.is_linked(it.leader) || me.links.is_poor(it.leader))
+        };
+        if over.iter().any(was_cut_off) {
+            me.leader_watch.lost_a_request(self.now);
+        }
+        let callers = over.into_iter().flat_map(|it| it.callers);
         out.extend(
             callers.map(|(ticket, _)| Output::Admin { ticket, reply: AdminReply::NotLeader }),
         );

@@ -59,3 +59,34 @@ fn a_flood_of_reviews_makes_few_entries_and_none_gets_one_from_before_it_asked()
         assert!(review.index > asked_at[usize::from(review.nonce.0[0])]);
     }
 }
+
+/// The operator asks one follower after the other, so their links are never down together.
+#[test]
+fn a_leader_whose_host_resets_each_link_that_carries_an_order_is_replaced() {
+    for voters in [3, 5] {
+        let mut cell = Cell::found(voters, 0);
+        let (leader, followers) = (cell.leader().unwrap(), cell.followers());
+        let order = Order { cell: cell.charter().id(), sequence: 1, action: Action::NodeFloor(1) };
+        let order = AdminRequest::Order(Box::new(cell.keys.signer.sign(order)));
+        for &follower in followers.iter().cycle().take(4 * followers.len()) {
+            if cell.leader() != Some(leader) {
+                break;
+            }
+            let way = (cell.node(follower).seat, cell.node(leader).seat);
+            cell.held.insert(way, Default::default());
+            cell.node(follower).node.admin(order.clone(), 0);
+            cell.run(50);
+            cell.held.clear();
+            let ends = [(follower, leader), (leader, follower)];
+            ends.iter().for_each(|&(end, other)| cell.node(end).node.link_down(other));
+            cell.run(2);
+            for (end, other) in ends {
+                let peer = cell.node(other).peer;
+                cell.node(end).node.link_up(peer);
+            }
+            cell.run(800);
+        }
+        assert_ne!(cell.leader(), Some(leader), "of {voters} voters");
+        cell.decide(order).unwrap();
+    }
+}

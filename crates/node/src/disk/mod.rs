@@ -28,6 +28,8 @@ const HUNG: Duration = Duration::from_secs(1);
 const CHECKPOINT_PER_VOLUME: Duration = Duration::from_micros(5);
 /// A longer gap between turns means that this process was not running, not that its disk wasn't.
 const LONGEST_STEP: Duration = Duration::from_millis(20);
+/// A disk with nothing to write is tried this often, or a rollout would count on one that has failed.
+const PROBE_PERIOD: Duration = Duration::from_secs(1);
 const SIZING_PERIOD: Duration = Duration::from_secs(1);
 
 /// Runs on the log's thread with the records that a sync appended, before the core hears of it.
@@ -53,6 +55,8 @@ pub struct NodeDisk {
     checkpoint: (u64, Duration),
     /// How long the disk has had work and finished none.
     waited: Duration,
+    /// When a disk that stays idle is tried. None while that is under way.
+    next_probe: Option<Instant>,
     last_turn: Instant,
     next_sizing: Instant,
     /// Why the log is dropping records.
@@ -94,6 +98,7 @@ impl NodeDisk {
             synced: 0,
             checkpoint: (0, Duration::ZERO),
             waited: Duration::ZERO,
+            next_probe: Some(Instant::now()),
             last_turn: Instant::now(),
             next_sizing: Instant::now(),
             failure: None,
@@ -186,6 +191,7 @@ impl NodeDisk {
                 );
                 self.synced = sequence_number;
                 self.waited = Duration::ZERO;
+                self.next_probe = Some(self.last_turn + PROBE_PERIOD);
                 node.synced(sequence_number);
             }
             DiskEvent::Failed(error) => self.failure = Some(error),
@@ -202,9 +208,11 @@ impl NodeDisk {
     /// Call once each turn.
     pub fn review<T>(&mut self, now: Instant, node: &mut Node<T>) {
         let step = now - std::mem::replace(&mut self.last_turn, now);
-        if self.synced < self.issued {
+        if self.synced < self.issued || self.next_probe.is_none() {
             self.waited += step.min(LONGEST_STEP);
             self.show_fault(node);
+        } else if self.synced > 0 && self.next_probe.take_if(|due| *due <= now).is_some() {
+            self.batch.push(LogJob::Probe { sequence_number: self.synced });
         }
         if now >= self.next_sizing {
             self.next_sizing = now + SIZING_PERIOD;

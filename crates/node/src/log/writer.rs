@@ -4,7 +4,7 @@
 //! without writing anything. So no file is written again after an error: the next run has its own.
 
 use super::Loggable;
-use super::blocks::{RequiredFile, sync_data};
+use super::blocks::{AlignedBuffer, BLOCK, RequiredFile, sync_data};
 use super::checkpoints::{self, CheckpointJob, Checkpointer, NextCheckpoint};
 use super::format::{Frame, FramePosition, LogKeys};
 use super::names::{LogFileKind, LogFileName};
@@ -23,6 +23,10 @@ pub enum LogJob<R> {
     Replace {
         sequence_number: u64,
         record: R,
+    },
+    /// Writes and syncs a block that is no part of the log. The number is the last that was synced.
+    Probe {
+        sequence_number: u64,
     },
     /// Sums up the log so far. Nothing waits for it, and it is skipped if one is being written.
     Compact(R),
@@ -153,6 +157,10 @@ impl<R: Loggable> LogWriter<R> {
                     last_sequence_number = Some(sequence_number);
                     awaited = true;
                 }
+                LogJob::Probe { sequence_number } => {
+                    self.probe()?;
+                    last_sequence_number = Some(sequence_number);
+                }
                 LogJob::Compact(_) if busy => {}
                 LogJob::Compact(record) => {
                     self.append(&appended[written..])?;
@@ -207,6 +215,17 @@ impl<R: Loggable> LogWriter<R> {
         }
         self.segments.push(segment);
         Ok(())
+    }
+
+    /// It leaves alone the block that follows the last frame.
+    fn probe(&self) -> io::Result<()> {
+        let file = self.segments.last().and_then(|segment| segment.file.as_ref());
+        let file = file.expect("a run starts with a segment, and its last is open");
+        let unused = self.next.offset + BLOCK as u64;
+        if unused < SEGMENT_SIZE {
+            file.write_all_at(AlignedBuffer::default().zeroed(BLOCK), unused)?;
+        }
+        sync_data(file)
     }
 
     /// Writes and syncs one frame.

@@ -3,6 +3,7 @@
 use crate::cell::Cell;
 use crate::config::SeatConfig;
 use crate::hearsay::Hearsay;
+use crate::latest;
 use anyhow::{Result, bail};
 use std::time::Duration;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
@@ -16,13 +17,21 @@ pub(crate) struct Statuses(Vec<(SeatId, NodeStatus)>);
 
 impl Statuses {
     pub fn ask(cell: &Cell) -> Self {
+        Self::of(cell.ask_all(&AdminRequest::Status, ANSWER_TIMEOUT))
+    }
+
+    /// For a caller that must not take a slow cell for one that is down.
+    pub fn ask_even_if_slow(cell: &Cell) -> Self {
+        Self::of(latest::ask_even_if_slow(cell, &AdminRequest::Status, |_| false))
+    }
+
+    fn of(replies: Vec<(&SeatConfig, Hearsay)>) -> Self {
         let status = |(seat, reply): (&SeatConfig, Hearsay)| match reply
             .believe_because("one seat's word only suggests a step, or has a command run again")
         {
             Ok(AdminReply::Status(status)) => Some((seat.id, (**status).clone())),
             _ => None,
         };
-        let replies = cell.ask_all(&AdminRequest::Status, ANSWER_TIMEOUT);
         Self(replies.into_iter().filter_map(status).collect())
     }
 
@@ -42,6 +51,12 @@ impl Statuses {
     /// The seats whose nodes hold the state of no identity.
     pub(super) fn without_state(&self) -> Vec<SeatId> {
         self.seats_that(|node| node.view.is_none())
+    }
+
+    pub fn awaiting_activation(&self, identity: CellId) -> Vec<SeatId> {
+        self.seats_that(|node| {
+            node.cell == Some(identity) && node.condition == Condition::AwaitingActivation
+        })
     }
 
     pub fn linked_to_a_majority(&self) -> Vec<SeatId> {

@@ -205,3 +205,25 @@ pub fn a_limited_keys_enclave_reads_only_its_disk() {
         assert!(refusal.contains("holds the machine's secrets"), "{refusal}");
     }
 }
+
+/// As `pthread_setaffinity_np` does.
+pub fn pin_by_id() -> String {
+    let me = Some(rustix::thread::gettid());
+    let cores = rustix::thread::sched_getaffinity(me).unwrap();
+    outcome(rustix::thread::sched_setaffinity(me, &cores).map_err(Into::into))
+}
+
+pub fn a_limited_keys_enclave_pins_its_first_thread_by_its_id() {
+    let rig = Rig::new();
+    assert_eq!(rig.launch(&rig.limited(), &rig.path("host")).ask("pin-itself"), "done");
+}
+
+/// This harness has no `should_panic`, so the failure is caught here.
+pub fn known_issue_a_limited_keys_enclave_cannot_pin_a_later_thread_by_its_id() {
+    let rig = Rig::new();
+    let pin = |manifest| rig.launch(&manifest, &rig.path("host")).ask("pin-a-thread");
+    assert_eq!(pin(rig.signed()), "done");
+    let confined = pin(rig.limited());
+    let wanted = std::panic::catch_unwind(|| assert_eq!(confined, "done"));
+    assert!(wanted.is_err() && confined == "denied", "the known issue has gone: {confined}");
+}

@@ -32,6 +32,14 @@ const SCENARIOS: &[(&str, fn())] = &[
         "a_limited_keys_enclave_reads_only_its_disk",
         escapes::a_limited_keys_enclave_reads_only_its_disk,
     ),
+    (
+        "a_limited_keys_enclave_pins_its_first_thread_by_its_id",
+        escapes::a_limited_keys_enclave_pins_its_first_thread_by_its_id,
+    ),
+    (
+        "known_issue_a_limited_keys_enclave_cannot_pin_a_later_thread_by_its_id",
+        escapes::known_issue_a_limited_keys_enclave_cannot_pin_a_later_thread_by_its_id,
+    ),
     ("only_the_signed_image_starts", trickery::only_the_signed_image_starts),
     ("only_the_owners_manifest_starts", trickery::only_the_owners_manifest_starts),
     ("asking_the_platform_yields_no_secret", trickery::asking_the_platform_yields_no_secret),

@@ -87,6 +87,8 @@ fn enclave(Enclave { credentials, settings, dir }: Enclave) {
                 format!("{written:?}")
             }
             "exit" => std::process::exit(7),
+            "pin-itself" => escapes::pin_by_id(),
+            "pin-a-thread" => std::thread::spawn(escapes::pin_by_id).join().unwrap(),
             "signal-itself" => {
                 let sent = rustix::process::kill_process(getpid(), Signal::CONT);
                 escapes::outcome(sent.map_err(Into::into))

@@ -299,3 +299,16 @@ fn commands_that_time_out_on_stalled_disks_do_not_keep_the_leader_from_answering
     }
     assert!(fault(leader).is_some());
 }
+
+#[test]
+fn a_disk_that_hangs_in_an_idle_cell_is_named_before_another_voter_is_stopped() {
+    let mesh = Local::with_slowable_disks(3);
+    mesh.healthy();
+    // The founding's last writes are over by then.
+    std::thread::sleep(Duration::from_secs(2));
+    let (leader, nodes) = (mesh.leader(), mesh.local.nodes());
+    let node = &nodes[(leader + 1) % 3];
+    delay_syncs(node, 3_600_000);
+    assert_named(&mesh, node, DiskFault::Hung);
+    assert_eq!(http_get(nodes[leader].addresses.metrics, "/readyz").0, 503);
+}

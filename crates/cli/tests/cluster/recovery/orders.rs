@@ -266,3 +266,62 @@ fn a_slow_cell_still_shows_that_the_directory_lacks_another() {
         mesh.operator(command).fails(2, "knows of a cell");
     }
 }
+
+/// Every answer to a request that `is_slow` takes three seconds.
+fn slow_link(mesh: &Local, is_slow: fn(&AdminRequest) -> bool) -> Middleman<'_> {
+    Middleman::new(mesh, move |_, request, reply| {
+        if is_slow(request) {
+            std::thread::sleep(Duration::from_secs(3));
+        }
+        reply
+    })
+}
+
+#[test]
+fn a_cell_whose_every_answer_is_slow_is_not_taken_for_down() {
+    let mesh = three_nodes();
+    let program = format!("tallyguard cell {}", "07".repeat(32));
+    let (cell, action) =
+        (mesh.cell().charter().unwrap().id(), Action::ProgramFloor { program, version: 0 });
+    let order = mesh.local.keys().signer.sign(Order { cell, sequence: 1, action });
+    order.create(&mesh.scratch("record")).unwrap();
+    mesh.operator("order submit record").ok();
+    let _link = slow_link(&mesh, |request| !matches!(request, AdminRequest::Inspect { .. }));
+    mesh.try_sign_volume(&[]).fails(2, "knows of a cell");
+}
+
+#[test]
+fn a_slow_successor_still_shows_that_the_directory_is_out_of_date() {
+    let mesh = three_nodes();
+    mesh.copy_directory();
+    mesh.cut_power();
+    mesh.plan().ok();
+    mesh.sign_and_apply();
+    let _link = slow_link(&mesh, |request| matches!(request, AdminRequest::Inspect { .. }));
+    std::fs::copy(mesh.dir.join("tallyguard.toml"), mesh.scratch("copy/tallyguard.toml")).unwrap();
+    let sign = format!(
+        "manifest program --name kv --security-version 1 --volume v --out out --image {BINARY}"
+    );
+    mesh.in_copy(&sign).fails(2, "out of date");
+}
+
+#[test]
+fn an_install_with_no_receipt_takes_no_slow_or_silent_cell_for_an_inactive_one() {
+    let mesh = three_nodes();
+    let middleman = Middleman::intercepting(&mesh, |_, _, _| None);
+    mesh.operator("order revoke-machine host --yes --timeout 0.1").fails(3, "only pending");
+    drop(middleman);
+    mesh.operator("order withdraw").ok();
+    std::fs::remove_dir_all(mesh.cell().dir.join("receipts")).unwrap();
+    let is_challenge = |request: &AdminRequest| matches!(request, AdminRequest::Inspect { .. });
+
+    let middleman = Middleman::intercepting(&mesh, move |_, node, request| {
+        ask((!is_challenge(request)).then_some(node)?, request, TIMEOUT).ok()
+    });
+    mesh.operator("cell install --timeout 3").fails(3, "whether it has been activated");
+    drop(middleman);
+    let link = slow_link(&mesh, is_challenge);
+    assert!(mesh.operator("cell install --timeout 120").ok().stderr.contains("still pending"));
+    drop(link);
+    mesh.kv("v", &mesh.scratch("v")).booted();
+}

@@ -187,3 +187,14 @@ fn a_node_image_that_cannot_read_the_cells_level_is_an_obstacle_to_a_restart() {
     await_with(&old.with_file_name("tallyguard-node"), "manifest".into());
     await_with(crate::support::NODE_IMAGE.as_ref(), serde_json::Value::Null);
 }
+
+#[test]
+fn status_names_an_empty_seat_that_holds_the_level_back() {
+    let Some(release) = binary_of("0.3") else { return };
+    let mut operator = rehearse(&release, SET_UP_0_3);
+    assert_says(&operator.shell("new/tallyguard status"), "hold it at level", 0);
+    let said = operator.shell(
+        "enrol node-9; list_seat 9 south; tallyguard order add-seat 9; new/tallyguard status",
+    );
+    assert_says(&said, "seats [9] have no node, and hold it at level 3", 1);
+}
