@@ -101,9 +101,10 @@ fn a_name_that_0_3_created_in_the_second_cell_is_safe_once_both_are_upgraded() {
     let Some(mut operator) = set_up("0.3", commands, "tallyguard-node") else { return };
     let sign =
         "manifest program --name kv --image new/tallyguard --security-version 1 --out manifests";
-    let put = r#"echo '{"op": "put", "key": "a", "value": "1"}' | kv host-1 logins"#;
+    let put = r#"echo '{"op": "put", "key": "a", "value": "1"}' | new/tallyguard run kv \
+        --machine host-1 --mesh host-1/mesh --manifest manifests/logins.manifest --disk host-1/logins"#;
     operator.shell(&format!(
-        "install new/tallyguard host-1; unset TALLYGUARD_CELL; cp -r mesh old; old=$(command -v tallyguard)
+        "unset TALLYGUARD_CELL; cp -r mesh old; old=$(command -v tallyguard)
         $old {sign} --volume logins --new --cell second -- enclave kv; {put}"
     ));
     let early = format!("new/tallyguard {sign} --volume other --new -- enclave kv 2>&1 || true");
