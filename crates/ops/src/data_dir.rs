@@ -85,10 +85,11 @@ pub(crate) struct GivenDir {
     dir: Dir,
     id: FileId,
     is_use_recorded: bool,
+    has_warned_of_use: bool,
     /// Where `path` led, with its links followed.
     place: PathBuf,
     mount: (u32, u32, u64),
-    history: Result<HistoryFile>,
+    history: Option<HistoryFile>,
 }
 
 impl GivenDir {
@@ -99,9 +100,10 @@ impl GivenDir {
             dir: dir.clone(),
             id: FileId::of(dir)?,
             is_use_recorded: false,
+            has_warned_of_use: false,
             place: dir.path().into(),
             mount: (found.stx_dev_major, found.stx_dev_minor, found.stx_mnt_id),
-            history: HistoryFile::beside(path, dir),
+            history: HistoryFile::beside(path, dir).inspect_err(warn_unrecorded).ok(),
         })
     }
 
@@ -114,13 +116,16 @@ impl GivenDir {
         Self::new(&self.path, &dir).map(|next| Some((dir, next)))
     }
 
-    /// Call once the node holds its seat. Before that, the seat's true log may be elsewhere.
+    /// Call often, once the node holds its seat. Before that, the seat's true log may be elsewhere.
     pub fn record_any_use(&mut self) {
-        let is_written = |it: &HistoryFile| it.beside.is_written(&self.dir).unwrap_or(false);
-        if !self.is_use_recorded && self.history.as_ref().is_ok_and(is_written) {
-            // If this fails, a recovery finds the directory still pending, and looks for itself.
-            self.record(HistoryFile::record_use);
-            self.is_use_recorded = true;
+        let Some(history) = &self.history else { return };
+        if !self.is_use_recorded && history.beside.is_written(&self.dir).unwrap_or(false) {
+            // Until this succeeds, a recovery may prefer the directory that the node had before.
+            match history.record_use(&self.dir) {
+                Ok(()) => self.is_use_recorded = true,
+                Err(_) if std::mem::replace(&mut self.has_warned_of_use, true) => {}
+                Err(why) => warn_unrecorded(&why),
+            }
         }
     }
 
@@ -129,31 +134,52 @@ impl GivenDir {
         let is_synced = sync_path(&self.path)?;
         let is_by_a_mount = next.place == self.place && next.mount != self.mount;
         let is_recorded = match (&self.history, &next.history) {
-            (Ok(old), Ok(new)) if has_seat => {
-                let record = |file: &HistoryFile| file.record_move(&old.beside, &new.beside);
+            (Some(old), Some(new)) if has_seat => {
+                let record = |file: &HistoryFile| {
+                    file.record_move(&old.beside, &new.beside).inspect_err(warn_unrecorded).is_ok()
+                };
                 // The two files are one, unless the new disk is mounted above the directory.
-                self.record(record) & next.record(record)
+                record(old) & record(new)
             }
             _ => false,
         };
         Ok(is_recorded || (is_synced && !is_by_a_mount))
     }
+}
 
-    fn record(&self, write: impl FnOnce(&HistoryFile) -> Result<()>) -> bool {
-        let why = match self.history.as_ref().map(write) {
-            Ok(Ok(())) => return true,
-            Ok(Err(why)) => format!("{why:#}"),
-            Err(why) => format!("{why:#}"),
-        };
-        tracing::warn!(why, "cannot record which disk the node uses");
-        false
-    }
+fn warn_unrecorded(why: &anyhow::Error) {
+    tracing::warn!(why = format!("{why:#}"), "cannot record which disk the node uses");
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::disk_history::check_is_not_left;
     use std::os::unix::fs::symlink;
+
+    #[test]
+    fn a_return_to_an_earlier_disk_is_recorded_once_the_record_can_be_written() {
+        let scratch = tempfile::tempdir().unwrap();
+        let at = |name: &str| scratch.path().join(name);
+        let [first, second] = ["first", "second"].map(|name| open(&at(name)).unwrap());
+        let launch = |dir: &Dir, segment| {
+            let mut given = GivenDir::new(&at("data"), dir).unwrap();
+            dir.create(segment).unwrap();
+            given.record_any_use();
+            given
+        };
+        launch(&first, "1.log");
+        launch(&second, "2.log");
+        let record = at(".data.disks.json");
+        fs::rename(&record, at("aside")).unwrap();
+        fs::create_dir(&record).unwrap();
+        let mut given = launch(&first, "3.log");
+        fs::remove_dir(&record).unwrap();
+        fs::rename(at("aside"), &record).unwrap();
+        given.record_any_use();
+        check_is_not_left(&at("data"), &first).unwrap();
+        check_is_not_left(&at("data"), &second).unwrap_err();
+    }
 
     #[test]
     fn every_link_on_the_way_to_the_directory_is_found() {

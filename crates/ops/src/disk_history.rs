@@ -6,6 +6,8 @@
 use crate::document::{Document, parent};
 use crate::invalid;
 use anyhow::{Context, Result};
+use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -13,10 +15,30 @@ use std::io;
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::SystemTime;
 use tallyguard_enclave::Dir;
 
 const MAX_LEFT: usize = 64;
+/// A clone of a disk has the same [`LastingId`]. So this attribute of a directory rises each time
+/// that a node takes to writing there, and the disk that was left behind keeps a lower one.
+const MARK: &str = "user.tallyguard.mark";
+
+fn mark_of(dir: &Dir) -> io::Result<u64> {
+    let mut mark = [0; 8];
+    match fgetxattr(dir, MARK, &mut mark) {
+        Ok(_) | Err(Errno::NODATA) => Ok(u64::from_le_bytes(mark)),
+        Err(why) => Err(why.into()),
+    }
+}
+
+/// Gives the directory a durable mark above its own and the `recorded` one.
+fn raise_mark(dir: &Dir, recorded: u64) -> io::Result<u64> {
+    let mark = mark_of(dir)?.max(recorded).saturating_add(1);
+    fsetxattr(dir, MARK, &mark.to_le_bytes(), XattrFlags::empty())?;
+    dir.prepare_sync()?.sync()?;
+    Ok(mark)
+}
 
 /// Names a directory across reboots, which a device's number does not.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,6 +89,9 @@ impl HandedDir {
 struct DiskHistory {
     /// Where the node is last known to have written.
     current: Option<LastingId>,
+    /// The least [`MARK`] that it has.
+    #[serde(default)]
+    mark: u64,
     /// What it has been given since, in order. It may have written in any of them.
     handed: Vec<HandedDir>,
     /// The latest first.
@@ -93,6 +118,7 @@ impl DiskHistory {
         let earlier = self.handed.drain(..self.handed.len() - later).map(|it| it.id);
         self.left.splice(..0, earlier.chain(self.current.replace(id)));
         self.left.retain(|&it| it != id);
+        self.mark = 0;
     }
 }
 
@@ -103,18 +129,29 @@ pub(crate) struct HistoryFile {
     parent: Dir,
     name: String,
     pub beside: HandedDir,
+    /// It is raised once, however often the record fails.
+    mark: OnceLock<u64>,
 }
 
 impl HistoryFile {
     /// `dir` is what `data_dir` leads to now.
     pub fn beside(data_dir: &Path, dir: &Dir) -> Result<Self> {
         let (parent, beside) = (Dir::at(parent(data_dir))?, HandedDir::new(dir)?);
-        Ok(Self { parent, name: name_for(data_dir), beside })
+        Ok(Self { parent, name: name_for(data_dir), beside, mark: OnceLock::new() })
     }
 
-    /// Records that the node has written in this file's own directory.
-    pub fn record_use(&self) -> Result<()> {
-        self.record(|history| history.settle_on(self.beside.id, 0))
+    /// Records that the node has written in this file's own directory, which is `dir`.
+    pub fn record_use(&self, dir: &Dir) -> Result<()> {
+        self.record(|history| {
+            let mark = *self.mark.get_or_init(|| {
+                raise_mark(dir, history.mark).unwrap_or_else(|why| {
+                    tracing::warn!(%why, "cannot mark the node's disk, so a clone can pass for it");
+                    0
+                })
+            });
+            history.settle_on(self.beside.id, 0);
+            history.mark = mark;
+        })
     }
 
     /// Records that the node is about to be given `new` in place of `old`.
@@ -164,7 +201,11 @@ pub(crate) fn check_is_not_left(data_dir: &Path, dir: &Dir) -> Result<()> {
     if let Err(why) = history.save_over(&old, &path) {
         tracing::warn!("{why:#}, so this seat's earlier directory stays refused");
     }
-    if history.left.contains(&id) {
+    let is_an_old_clone = history.current == Some(id)
+        && history.mark > 0
+        && mark_of(dir).with_context(|| format!("cannot read {MARK} of {data_dir:?}"))?
+            < history.mark;
+    if history.left.contains(&id) || is_an_old_clone {
         Err(invalid!(
             "the node last wrote in another directory than the one now at {data_dir:?}, so any \
              log there is out of date. Mount or link that other disk. If it is lost, put an empty \
@@ -207,7 +248,7 @@ mod tests {
             let mut sets = capabilities(None).unwrap();
             sets.effective = CapabilitySet::empty();
             set_capabilities(None, sets).unwrap();
-            assert!(history.record_use().is_err());
+            assert!(history.record_use(&new).is_err());
             check_is_not_left(&data, &new).unwrap();
             let refusal = check_is_not_left(&data, &old).unwrap_err().to_string();
             assert!(refusal.contains("may have written there"), "{refusal}");

@@ -213,6 +213,42 @@ fn a_stale_copy_that_a_node_was_given_and_could_not_write_is_offered_to_no_recov
     set_mode(&copy, 0o755);
 }
 
+/// Returns what puts the directory back as it is now. Like a clone of its disk, it keeps its inode.
+fn clone_disk(dir: &Path, image: PathBuf) -> impl Fn() {
+    use rustix::fs::{XattrFlags, getxattr, setxattr};
+    const MARK: &str = "user.tallyguard.mark";
+    copy_files(dir, &image);
+    let mut mark = [0; 8];
+    getxattr(dir, MARK, &mut mark).ok();
+    move || {
+        fs::read_dir(dir).unwrap().for_each(|file| fs::remove_file(file.unwrap().path()).unwrap());
+        copy_files(&image, dir);
+        setxattr(dir, MARK, &mark, XattrFlags::empty()).unwrap();
+    }
+}
+
+#[test]
+fn a_disk_that_a_node_has_left_for_its_clone_is_offered_to_no_recovery() {
+    let mesh = three_nodes();
+    let (node, charter) = (&mesh.nodes()[0], Box::new(mesh.cell().charter().unwrap()));
+    let history = history_of(&node.data_dir);
+    eventually("the disk is on record", || recorded(&history));
+    node.kill();
+    let before = fs::read(&history).unwrap();
+    let mount_the_original = clone_disk(&node.data_dir, mesh.scratch("original"));
+    node.start().unwrap();
+    mesh.healthy();
+    eventually("the clone is on record", || fs::read(&history).ok().filter(|it| *it != before));
+    node.kill();
+    let mount_the_clone = clone_disk(&node.data_dir, mesh.scratch("clone"));
+
+    mount_the_original();
+    let refusal = node.start_to(FirstLaunch::Recover(charter.clone())).unwrap_err();
+    assert!(refusal.to_string().contains("any log there is out of date"), "{refusal}");
+    mount_the_clone();
+    node.start_to(FirstLaunch::Recover(charter)).unwrap();
+}
+
 fn history_of(data_dir: &Path) -> PathBuf {
     data_dir.with_file_name(".data.disks.json")
 }
