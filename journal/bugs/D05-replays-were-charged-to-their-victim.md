@@ -12,8 +12,8 @@ hello was new again once another had taken its slot in a small table.
 
 **Fix.** A machine has three accounts. Boots use the first, which pays only for first sightings among a launch's first
 16 requests. Repeats have their own, and so do refused writes and launches that go on asking in vain. That covers a
-recording of an ended launch, whose frames are all new to the other nodes. A launch inherits the count of the one that
-it evicts, so two that share a slot gain nothing. Each link has a small ration of repeats. A node remembers the last
+recording of an ended launch, whose frames are all new to the other nodes. A launch that comes back inherits the count of the one that
+it evicts (H82), so two that share a slot gain nothing. Each link has a small ration of repeats. A node remembers the last
 100,000 launches exactly.
 
 **Tests.** `neither_replays_nor_a_stuck_move_keep_a_machine_from_booting` and
@@ -29,3 +29,16 @@ each of a launch's first requests at each I/O thread. The machine's boots wait u
 that, a hello needs a node's nonce, which is another round trip and a new handshake. Accounts for each link would not do: a
 hostile program host would multiply its allowance by opening links, and a replay can come through the honest gateway.
 `a_recording_of_many_launches_does_not_hold_up_their_machines_boots` shows it, and is expected to fail.
+
+**What failed.** Two smaller changes were built. Each makes that test pass, and neither ends the attack.
+
+- Four accounts of boots for each machine, chosen by link. The boot was still refused when the recording came on the boot's
+  own link, as it does through an honest gateway, or on four other links.
+- A refund for each early request that does not end in ownership. Then nothing limits the log entries that a recording,
+  or a host with a stock of sessions, can ask of every voter. And the hellos, which cost five times as much, are still charged.
+
+To a node, the recording is byte for byte a machine that launches that much, which is what the rate is there to limit. Only
+a winning claim proves a launch alive, and it comes after the hello and the read that are refused.
+
+By reading, "once" is too kind for a recorded launch that shares its slot with a running owner. Each of the owner's
+writes evicts it, so its frames are new again.

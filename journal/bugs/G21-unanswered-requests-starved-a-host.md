@@ -1,27 +1,43 @@
 # Requests that no node answers starved a host's sound programs
 
-Status: partly fixed
+Status: fixed
 
 Found by: a tester of the fixes to relays
 
-**How it showed.** After a recovery, 100 programs that did not follow it kept asking, and no node answered. No other
+**How it showed.** After a recovery, 100 programs that did not follow it kept asking, and none got a reply. No other
 program of that host could boot. It came with the windows of C1, and is in no release.
 
-**Cause.** Only a reply frees a window. So it filled, and sound programs had to share its trickle with the others.
+**Cause.** Only a reply freed a window. So it filled with requests that were in no queue, and sound programs had to share
+its trickle with the others. We first thought that the nodes dropped these requests in silence. A recovered cell says
+"busy" to them, and the window ignored that. Only a cell that was never recovered was silent, about damaged frames.
 
-**Fix.** At an agent, a program's first request after each answer passes the window and takes no room in it
-(`relay/pass.rs`). In case it is lost, the pass is renewed after 2, 4, 8... seconds, but not on a link that is working off
-a queue. In the first case every boot and write now succeeds.
+**Fix.** A "busy" or a redirect takes its own request out of the window, and no other. It earns no room, so the work that
+a node has taken on is limited as before. A node says "busy" to every frame that it cannot check. Relays of all releases
+know that message, so the protocol needs no new one.
 
-**Still open.** A gateway cannot tell one host's programs apart, so its own window still holds their requests back. With
-100 such programs behind one gateway, single boots and writes took up to 7.5 s. With 300, boots still failed. That run
-was not traced. With no gateway, the worst of the first case is 0.4 s.
+At an agent, a program's first request after each answer also passes the window (`relay/pass.rs`). In case it is lost,
+the pass is renewed after 2, 4, 8... seconds, but not on a link that is working off a queue.
 
-**Tests.** In `crates/host/tests/relay/overload.rs`: `programs_that_no_node_answers_hold_up_no_other_of_their_host` and
-`a_program_whose_request_was_lost_beside_unanswered_ones_gets_another_through`. Expected to fail:
-`known_issue_a_request_waits_at_a_gateway_behind_its_own_hosts_unanswered_ones`.
+| Worst call of a sound program | With passes alone | Now |
+|---|---|---|
+| The first case, with 100 or 300 programs | 10 s, and failed | 0.1 s |
+| With 60, after the gateway restarts | 5 s after its return | 0.15 s after it |
+| 600 clients send damaged frames to a cell that was never recovered | 6 s, with only the window mended | 0.02 s |
+
+With 300 and an agent or a gateway of 0.3, the worst is 0.3 s. C1's burst heals in 12, 13 and 10 s both before and after.
+
+**Tests.** In `crates/host/tests/relay/overload.rs`: `a_request_does_not_wait_behind_its_own_clients_refused_ones`,
+`a_refusal_makes_room_for_its_own_copy_and_no_other`, `programs_that_no_node_answers_hold_up_no_other_of_their_host` and
+`a_program_whose_request_was_lost_beside_unanswered_ones_gets_another_through`. The node's part is in
+`no_altered_frame_reaches_the_core`. The first replaces an expected failure whose node was silent. No relay can pass
+that one, since it must hold back from a node that has stalled, which looks the same.
 
 **Cost.** An overloaded link's queue is longer by one request for each program, and by one more for each doubling of a stall.
+A node writes 22 bytes for each bad frame. A gateway offers a host's junk to a majority of the nodes about ten times a
+second, as it already did after a recovery, and may spend an ejected link's trial on it. Junk reaches the nodes at the
+500 a second that each link is allowed, as in 0.3. A hostile node keeps its window open by refusing, which a forged
+reply did already. Until its nodes are upgraded, a cell that was never recovered is still silent about damaged frames.
 
-**Not built.** A quicker trickle to nodes, which would fill a stalled node's queue as in C1. A gateway needs to be told
-that a request was dropped, or that it had a pass. Either is a change of protocol.
+**What failed.** Passes alone. A gateway cannot tell one host's programs apart, so its own window still held their requests
+back, and a pass that was spent on a link that closed was gone for 2 s or more. A quicker trickle was not built: it would
+fill a stalled node's queue as in C1.

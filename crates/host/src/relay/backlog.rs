@@ -35,7 +35,7 @@ impl Relay {
         let (links, distrust) = (&self.routes.links, self.distrust.of(client));
         let cell = self.routes.cells.iter_mut().find(|cell| cell.route == route)?;
         let has_room = |link| cell.paths.iter().any(|it| it.link == link && cell.has_room(it, now));
-        // Junk is never answered, so other hosts can keep a window full of it.
+        // Nodes of earlier releases ignore junk, so other hosts can keep a window full of it.
         let is_alone = || {
             self.kind == RelayKind::Gateway && !was_sent && self.table.room_taken_beside(slot) == 0
         };

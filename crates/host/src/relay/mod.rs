@@ -265,10 +265,14 @@ impl Relay {
                 self.release_backlog(envelope.route, now, out);
             }
             Kind::Busy | Kind::Redirect => {
+                if let Some(path) = self.routes.path(envelope.route, link) {
+                    path.window.refused(envelope.tag);
+                }
                 // Without a slot, the envelope has been answered meanwhile.
                 if let Some(slot) = slot {
                     self.take_refusal(slot, link, envelope.kind, now, out);
                 }
+                self.release_backlog(envelope.route, now, out);
             }
             kind => return Err(Violation::Unexpected(kind)),
         }

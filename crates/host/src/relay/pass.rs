@@ -1,7 +1,7 @@
 //! Lets one request of each program go past a full [window](super::window).
 //!
-//! A window cannot tell a queue from requests that no node will ever answer, so some programs could
-//! keep it full against the others. Each answer earns its program one pass. That adds at most one
+//! Programs whose requests are ignored or refused could keep a window full against the others, or
+//! use up what may be sent in vain. Each answer earns its program one pass. That adds at most one
 //! request for each program to a real queue, and none that its caller does not wait for.
 
 use std::time::{Duration, Instant};

@@ -7,7 +7,7 @@
 
 use super::UpstreamRole;
 use super::pass::WindowPass;
-use foldhash::HashSet;
+use foldhash::HashMap;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
@@ -36,6 +36,9 @@ const LOST_AFTER: Duration = Duration::from_secs(60);
 #[derive(Debug)]
 struct QueuedRequest {
     tag: u64,
+    /// Its place among all that the link was sent, and that of a copy that was queued before it.
+    number: u64,
+    earlier_copy: Option<u64>,
     at: Instant,
     had_few_ahead: bool,
     had_pass: bool,
@@ -45,9 +48,10 @@ struct QueuedRequest {
 pub(super) struct RequestWindow {
     role: UpstreamRole,
     /// Oldest first, whether or not the table still has them. A reply takes out its request and all
-    /// before it, which are no longer in the way. A "busy" takes out nothing, so it slows the sender.
+    /// before it, which are no longer in the way. A refusal takes out its own request alone.
     queued: VecDeque<QueuedRequest>,
-    tags: HashSet<u64>,
+    /// The number of each request's latest copy.
+    tags: HashMap<u64, u64>,
     /// How many of them had a pass. They take no room, or a program that has none would never get in.
     passes: usize,
     /// What a request takes with no queue, and when that was last raised.
@@ -110,8 +114,10 @@ impl RequestWindow {
         }
         (self.in_vain, self.sent_at) = (self.in_vain(at) + 1.0, Some(at));
         let had_few_ahead = self.queued.len() < NARROW;
-        self.queued.push_back(QueuedRequest { tag, at, had_few_ahead, had_pass });
-        self.tags.insert(tag);
+        let number = self.queued.back().map_or(0, |last| last.number + 1);
+        let earlier_copy = self.tags.insert(tag, number);
+        let request = QueuedRequest { tag, number, earlier_copy, at, had_few_ahead, had_pass };
+        self.queued.push_back(request);
         self.passes += usize::from(had_pass);
     }
 
@@ -120,10 +126,22 @@ impl RequestWindow {
         self.passes -= usize::from(request.had_pass);
     }
 
+    /// A request that was turned away is in no queue. But refusals come ahead of the work that was
+    /// taken on, so this says nothing of the others, and earns no room.
+    pub fn refused(&mut self, tag: u64) {
+        let place = |number| self.queued.binary_search_by_key(number, |it| it.number).ok();
+        if let Some(request) =
+            self.tags.get(&tag).and_then(place).and_then(|at| self.queued.remove(at))
+        {
+            self.forget(&request);
+            self.tags.extend(request.earlier_copy.map(|number| (tag, number)));
+        }
+    }
+
     /// Returns whether the reply is to a request that was queued.
     pub fn replied(&mut self, tag: u64, now: Instant) -> bool {
         self.in_vain = (self.in_vain - 1.0).max(0.0);
-        let was_queued = self.tags.contains(&tag);
+        let was_queued = self.tags.contains_key(&tag);
         while was_queued && let Some(oldest) = self.queued.pop_front() {
             self.forget(&oldest);
             if oldest.tag == tag {
@@ -148,7 +166,7 @@ impl RequestWindow {
 
     /// Whether the link has answered since a request was `sent`, and has yet to come to it.
     pub fn is_nearing(&self, tag: u64, sent: Instant) -> bool {
-        self.replied_at > Some(sent) && self.tags.contains(&tag)
+        self.replied_at > Some(sent) && self.tags.contains_key(&tag)
     }
 
     /// The link has closed, and its queue has gone with it.

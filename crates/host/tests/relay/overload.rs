@@ -227,14 +227,39 @@ fn junk_that_fills_a_gateways_window_holds_up_no_other_host() {
     assert_eq!(rig.delivered().iter().filter(|it| (it.0, it.1) == (0, Reply)).count(), 10);
 }
 
-/// A gateway cannot tell one host's programs apart.
+/// A node says "busy" to a frame that it cannot check. So no pass is needed: a gateway cannot tell
+/// one host's programs apart, and an agent's may have been spent on a link that then closed.
 #[test]
-#[should_panic(expected = "held at the gateway")]
-fn known_issue_a_request_waits_at_a_gateway_behind_its_own_hosts_unanswered_ones() {
-    let mut rig = relay(NODE, 1);
-    for tag in 1..=400 {
-        rig.send(0, Request, NORTH, if tag == 305 { 0 } else { tag });
-        rig.wait(STEP_MS);
+fn a_request_does_not_wait_behind_its_own_clients_refused_ones() {
+    for role in [NODE, GATEWAY] {
+        let (mut rig, mut has_arrived) = (relay(role, 1), false);
+        for tag in 1..=400 {
+            rig.send(0, Request, NORTH, if tag == 305 { 0 } else { tag });
+            has_arrived |= tag == 305 && rig.far(0).inbox.iter().any(|it| it.body == [0; 8]);
+            rig.respond(0, |_| Busy);
+            rig.wait(STEP_MS);
+        }
+        assert!(has_arrived, "held before a {role:?}");
     }
-    assert!(rig.far(0).inbox.iter().any(|it| it.body == [0; 8]), "held at the gateway");
+}
+
+/// How many of 100 new requests are sent to a link that has been given 8 and their resends, and
+/// that has then refused those that `is_refused` picks.
+fn room_after_refusals(is_refused: impl Fn(usize) -> bool) -> usize {
+    let mut rig = relay(NODE, 1);
+    (0..8).for_each(|tag| rig.send(0, Request, NORTH, tag));
+    rig.wait(1400);
+    let held = std::mem::take(&mut rig.far(0).inbox);
+    assert_eq!(held.len(), 16, "each was resent");
+    for (_, request) in held.iter().enumerate().filter(|it| is_refused(it.0)) {
+        rig.upstream_sends(0, Envelope { kind: Busy, body: &[], ..request.envelope() });
+    }
+    (100..200).for_each(|tag| rig.send(0, Request, NORTH, tag));
+    rig.held()[0]
+}
+
+#[test]
+fn a_refusal_makes_room_for_its_own_copy_and_no_other() {
+    assert_eq!(room_after_refusals(|_| true), 100);
+    assert_eq!(room_after_refusals(|at| at >= 8), 8);
 }

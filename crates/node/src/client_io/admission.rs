@@ -127,9 +127,12 @@ impl Admission {
                     match rejection {
                         Rejection::NoRoom => from.shed(&self.metrics.shed_requests, out),
                         Rejection::TooManyRepeats => from.shed(&self.metrics.shed_repeats, out),
-                        Rejection::Bad(BadFrame::Forged) => self.turn_away(frame, from, now, out),
                         Rejection::OverRate => from.shed(&self.metrics.shed_over_rate, out),
-                        Rejection::Bad(BadFrame::Malformed(_)) => _ = self.metrics.malformed.inc(),
+                        Rejection::Bad(why) => {
+                            self.count_bad(frame, why, now);
+                            // A relay would take silence for a queue, and hold back sound requests.
+                            from.respond(Kind::Busy, &[], out);
+                        }
                     }
                     return false;
                 }
@@ -140,8 +143,7 @@ impl Admission {
         is_new
     }
 
-    /// Deals with a frame whose MAC is wrong.
-    fn turn_away(&mut self, frame: &[u8], from: ReturnAddress, now: Instant, out: &mut Vec<u8>) {
+    fn count_bad(&self, frame: &[u8], why: BadFrame, now: Instant) {
         let generation = self.hint.generation();
         // The earlier identity's secret is gone, so only the frame's own word and the time can
         // tell its programs from a forger. Nothing but the choice of a counter rests on this.
@@ -150,13 +152,11 @@ impl Admission {
                 Some(Command::Advance { counter, .. }) => generation_of(counter) < generation,
                 _ => self.serving_since.is_some_and(|since| now - since < LEFT_OVER_FRAMES),
             };
-        let Metrics { shed_earlier_identity, forged, .. } = &*self.metrics;
-        if is_left_over { shed_earlier_identity } else { forged }.inc();
-        // After a recovery, relays are full of the old identity's frames. Unanswered, those would
-        // keep new boots out until they expire.
-        if generation > 0 {
-            from.respond(Kind::Busy, &[], out);
-        }
+        match why {
+            BadFrame::Malformed(_) => self.metrics.malformed.inc(),
+            BadFrame::Forged if is_left_over => self.metrics.shed_earlier_identity.inc(),
+            BadFrame::Forged => self.metrics.forged.inc(),
+        };
     }
 
     fn take_hello(

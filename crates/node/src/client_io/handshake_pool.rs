@@ -64,11 +64,11 @@ struct PoolState {
 
 /// The latest, and those before them.
 #[derive(Default)]
-struct SeenLaunches([HashSet<OwnerId>; 2]);
+pub(super) struct SeenLaunches([HashSet<OwnerId>; 2]);
 
 impl SeenLaunches {
     /// Returns whether the launch is new.
-    fn note(&mut self, launch: OwnerId) -> bool {
+    pub fn note(&mut self, launch: OwnerId) -> bool {
         let [latest, earlier] = &mut self.0;
         if latest.len() == REMEMBERED {
             *earlier = std::mem::take(latest);

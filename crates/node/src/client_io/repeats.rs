@@ -5,6 +5,7 @@
 //! request passes twice. Honest hosts send few other repeats, so those get a small ration. Only
 //! speed depends on what is kept here.
 
+use super::handshake_pool::SeenLaunches;
 use super::links::LINK_NUMBERS;
 use super::machine_number;
 use std::time::{Duration, Instant};
@@ -46,6 +47,8 @@ pub enum Sighting {
 
 pub struct Repeats {
     seen: Vec<Seen>,
+    /// The launches that have once been spared the tries of one that they evicted.
+    spared: SeenLaunches,
     period_start: Instant,
     passed: u32,
     passed_by_machine: Vec<u8>,
@@ -56,6 +59,7 @@ impl Repeats {
     pub fn new(slots: usize, now: Instant) -> Self {
         Self {
             seen: vec![Seen::default(); slots],
+            spared: SeenLaunches::default(),
             period_start: now,
             passed: 0,
             passed_by_machine: vec![0; super::MACHINE_NUMBERS],
@@ -76,8 +80,11 @@ impl Repeats {
             (self.locate(request.caller.sender.owner), request.serial as u32);
         let seen = &mut self.seen[slot];
         if seen.launch != launch || seen.once == 0 {
-            // Or two old launches that share a slot would each be new whenever they were replayed.
-            let tries = if seen.tries == IS_OWNER { 0 } else { seen.tries };
+            // A launch that comes back inherits the tries, or two old ones that share a slot would
+            // each be new whenever they were replayed.
+            let is_fresh =
+                matches!(seen.tries, 0 | IS_OWNER) || self.spared.note(request.caller.sender.owner);
+            let tries = if is_fresh { 0 } else { seen.tries };
             *seen = Seen { launch, serial, tries, ..Seen::default() };
         }
         let ahead = serial.wrapping_sub(seen.serial);

@@ -178,7 +178,7 @@ fn no_altered_frame_reaches_the_core() {
     for at in body.clone() {
         let mut altered = honest.clone();
         altered[at] ^= 1;
-        assert_eq!(client.exchange(&altered), []);
+        assert_eq!(client.exchange(&altered), [Kind::Busy]);
     }
     assert!(rig.admitted().is_empty());
     assert_eq!(rig.metrics.forged.get() + rig.metrics.malformed.get(), body.len() as u64);
@@ -344,6 +344,18 @@ fn neither_replays_nor_a_stuck_move_keep_a_machine_from_booting() {
         let mut boots = |launch| node.passes(1, launch, (1, Command::Head), UNKNOWN);
         assert!((1000..1100).all(&mut boots), "{name}");
     }
+}
+
+#[test]
+fn a_new_launch_is_not_taken_for_the_straggler_that_had_its_slot() {
+    let to = Rig::leading().cell.charter.reference();
+    let moved = Answer::VolumeState(VolumeState::Moved { to, moves: 1 });
+    let mut node = Metered::new();
+    for n in 0..2000 {
+        node.passes(0, u128::from(n % 100), (n, Command::Head), moved);
+    }
+    assert!(!node.passes(0, 1, (2000, Command::Head), moved), "the stragglers have spent theirs");
+    assert!((0..100).all(|slot| node.passes(1, slot | 1 << 120, (1, Command::Head), UNKNOWN)));
 }
 
 /// A known issue: a node cannot tell an old frame that it has never seen from a new one.

@@ -8,7 +8,7 @@ use crate::world::World;
 use tallyguard_node::quotas::{Admitted, Quotas, Rejection};
 use tallyguard_protocol::cell::CellRef;
 use tallyguard_protocol::envelope::{Envelope, Kind};
-use tallyguard_protocol::frame::{Answer, AuthenticatedRequest, BadFrame, ReplyTo};
+use tallyguard_protocol::frame::{Answer, AuthenticatedRequest, ReplyTo};
 use tallyguard_protocol::wire;
 
 pub struct Ticket {
@@ -141,10 +141,7 @@ impl World {
                 self.reach(Hard::Shed);
                 self.respond(id, source, Kind::Busy, &[]);
             }
-            Err(Rejection::Bad(BadFrame::Forged)) if self.nodes[id].hint.generation() > 0 => {
-                self.respond(id, source, Kind::Busy, &[]);
-            }
-            Err(Rejection::Bad(_)) => {}
+            Err(Rejection::Bad(_)) => self.respond(id, source, Kind::Busy, &[]),
         }
     }
 
