@@ -24,5 +24,27 @@ in `crates/cli/tests/cluster/recovery/disks.rs`.
 
 **Cost.** A recovery node tries up to 8 million frame numbers for each log, if its segments are full of old frames.
 
-**What cannot be told.** Damage to the very last frame looks like a torn write, and a copy that lacks both its live
-segment and the spare after it looks like a shorter log. The signers vouch for those. F24 has a missing or cut segment.
+**The last frame.** At first, damage to it looked like a torn write, and a copy that lacked both its live segment and the
+spare looked like a shorter log. Now a node writes a trailer once a frame is synced, and syncs that too before it votes. A
+trailer beyond a frame that does not open proves that the frame was whole. A segment's first frame also renews the trailer of the
+segment before. The tests are `the_last_frame_is_damaged_if_it_was_synced_and_torn_if_it_was_not` and
+`a_copy_without_the_live_segment_and_its_spare_is_damaged`.
+
+| Rejected | Why |
+|---|---|
+| Ask another seat's log | The damage matters only if no other log that was read has the write. |
+| Call a frame damaged if its header opens | A power cut leaves that too, so most recoveries under load would need `--accept-damage`. |
+| A trailer that is synced later | Under load the last frame would never have one. |
+| A second copy in the same write | The next frame tears it, unless it keeps its room, and then 0.3 stops reading there. |
+
+That costs a second sync for each group of writes. Three alternating runs, on one machine of 32 cores:
+
+| Load | p50 before, ms | After | p99 before, ms | After |
+|---|---|---|---|---|
+| 2,000 writes a second | 1.3 to 1.7 | 2.0 to 2.3 | 2.3 to 3.0 | 3.5 to 3.9 |
+| 100,000, a quarter of Keyhold's | 2.8 to 3.1 | 3.7 to 3.9 | 4.3 to 5.1 | 6.6 to 7.1 |
+
+**What cannot be told.** Files that are exactly what a power cut could have left earlier. That is so if the last frame and its
+trailer are both lost, or if a run's only segments are gone and its first checkpoint remains. No reader can refuse those and
+take the true ones, so the signers vouch for them, as for any old copy. A log that 0.3 wrote has no trailer. The expected failure
+is `known_issue_a_log_that_lost_its_last_frame_and_the_trailer_passes_for_whole`. F24 has a missing or cut segment.

@@ -1,11 +1,12 @@
 //! Tells a log's end from a hole in it. Each frame is synced before the next is written, so no power
 //! cut leaves a frame that opens after one that does not. And each segment is whole on the disk before
-//! it gets a frame, and before the next one is made.
+//! it gets a frame, and before the next one is made. A trailer is written only once its frame is synced,
+//! so it does for the last frame what a later one does for the others.
 
 use super::blocks::BLOCK;
 use super::format::{CutShort, FileCipher, FoundFrame, FramePosition, LogKeys, NoFrame};
 use super::names::{LogFileKind, LogFileName};
-use super::segments::SEGMENT_SIZE;
+use super::segments::{SEGMENT_SIZE, has_room};
 use std::fs::File;
 use std::io::ErrorKind;
 use std::ops::RangeInclusive;
@@ -50,6 +51,11 @@ pub fn check_is_end(dir: &Dir, keys: &LogKeys, at: FramePosition) -> Result<(), 
             passed += 1;
         }
     }
+    for (segment, start) in [(&next, 0), (&this, at.offset)] {
+        if segment.has_trailer_after(start, at.frame)? {
+            return Err(CutShort::Damaged(segment.name));
+        }
+    }
     let Some(later) = files.into_iter().filter(is_later).map(|file| file.number).min() else {
         return Ok(());
     };
@@ -72,8 +78,7 @@ fn ends_at_a_restart(
         return Ok(found.frame > at.frame && this.is_last(found, at.offset)?);
     }
     let Some(found) = next.find(0, numbers())? else { return Ok(false) };
-    let has_no_room = at.offset + found.size() > SEGMENT_SIZE;
-    Ok(found.frame > at.frame && has_no_room && next.is_last(found, 0)?)
+    Ok(found.frame > at.frame && !has_room(at.offset, found.size()) && next.is_last(found, 0)?)
 }
 
 struct SegmentFile {
@@ -103,9 +108,28 @@ impl SegmentFile {
         }
     }
 
-    fn is_whole(&self) -> Result<bool, CutShort> {
+    /// Whether a block from `start` on says that `frame` was synced.
+    fn has_trailer_after(&self, start: u64, frame: u64) -> Result<bool, CutShort> {
+        let Some(file) = &self.file else { return Ok(false) };
+        // One huge frame may have stretched the file.
+        let last = self.length()?.saturating_sub(BLOCK as u64);
+        for offset in (start..SEGMENT_SIZE).step_by(BLOCK).chain([last]) {
+            match self.cipher.find_trailer(file, offset) {
+                Ok(next) if next > frame => return Ok(true),
+                Err(NoFrame::Io(why)) => return Err(CutShort::Io(self.name, why)),
+                _ => {}
+            }
+        }
+        Ok(false)
+    }
+
+    fn length(&self) -> Result<u64, CutShort> {
         let length = self.file.as_ref().map_or(Ok(0), |file| file.metadata().map(|it| it.len()));
-        Ok(length.map_err(|why| CutShort::Io(self.name, why))? >= SEGMENT_SIZE)
+        length.map_err(|why| CutShort::Io(self.name, why))
+    }
+
+    fn is_whole(&self) -> Result<bool, CutShort> {
+        Ok(self.length()? >= SEGMENT_SIZE)
     }
 
     fn is_last(&self, found: FoundFrame, offset: u64) -> Result<bool, CutShort> {

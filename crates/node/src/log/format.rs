@@ -24,9 +24,12 @@ mod tests;
 const LAYOUT: u8 = 1;
 /// The layout, and the body's sealed length.
 const HEADER_LEN: usize = 1 + size_of::<u64>() + TAG_LEN;
+const TRAILER_TAG: usize = HEADER_LEN - TAG_LEN;
 /// The two parts of a frame, which are sealed separately.
 const LENGTH: u8 = 0;
 const BODY: u8 = 1;
+/// Takes the place of both in a trailer.
+const TRAILER: u8 = 2;
 
 /// Where the next frame goes: here, or else at the start of the next segment.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -169,6 +172,24 @@ impl FileCipher {
 
     fn open<'a>(&self, number: BlockNumber, sealed: &'a mut [u8]) -> Result<&'a [u8], NoFrame> {
         self.0.open(number, sealed).ok_or(NoFrame::NotSealedHere)
+    }
+
+    /// One block that says that every frame before number `next` has been synced. The number is in
+    /// the clear, so a reader need not guess it.
+    pub fn seal_trailer<'a>(&self, next: u64, blocks: &'a mut AlignedBuffer) -> &'a [u8] {
+        let block = blocks.zeroed(BLOCK);
+        block[0] = LAYOUT;
+        block[1..TRAILER_TAG].copy_from_slice(&next.to_le_bytes());
+        self.seal(BlockNumber(next, TRAILER), &[], &mut block[TRAILER_TAG..]);
+        block
+    }
+
+    /// The number in the trailer at `offset`.
+    pub fn find_trailer(&self, file: &File, offset: u64) -> Result<u64, NoFrame> {
+        let mut header = [0; HEADER_LEN];
+        read_at(file, &mut header, offset)?;
+        let next = u64::from_le_bytes(header[1..TRAILER_TAG].try_into().expect("it is 8 bytes"));
+        self.open(BlockNumber(next, TRAILER), &mut header[TRAILER_TAG..]).map(|_| next)
     }
 
     /// The contents of frame number `frame` at `offset`, and the frame's size on disk.

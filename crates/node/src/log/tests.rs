@@ -253,7 +253,7 @@ fn a_cut_or_missing_segment_ends_the_log_though_later_ones_are_whole() {
     fs::remove_file(log.path(LogFileKind::Segment, 1)).unwrap();
     assert_eq!(log.read_damaged(), numbers(0..=7));
     fs::rename(log.path(LogFileKind::Segment, 2), log.path(LogFileKind::Segment, 1)).unwrap();
-    assert_eq!(log.read(), numbers(0..=7));
+    assert_eq!(log.read_damaged(), numbers(0..=7));
 
     let mut log = Written::honest();
     log.append(16, 1 << 20);

@@ -6,10 +6,11 @@
 use super::Loggable;
 use super::blocks::{AlignedBuffer, BLOCK, RequiredFile, sync_data};
 use super::checkpoints::{self, CheckpointJob, Checkpointer, NextCheckpoint};
-use super::format::{Frame, FramePosition, LogKeys};
+use super::format::{FileCipher, Frame, FramePosition, LogKeys};
 use super::names::{LogFileKind, LogFileName};
 use super::record_files::{PendingRecords, RecordFiles, RecordSource};
-use super::segments::{MAX_SPENT, SEGMENT_SIZE, Segment, Stock};
+use super::segments::{MAX_SPENT, SEGMENT_SIZE, Segment, Stock, has_room};
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use tallyguard_enclave::Dir;
@@ -95,6 +96,7 @@ pub struct LogWriter<R> {
     next: FramePosition,
     next_checkpoint: u64,
     frame: Frame,
+    trailer: AlignedBuffer,
     checkpointer: Checkpointer<R>,
     /// For the next checkpoint that is not skipped.
     pending_records: Option<PendingRecords<R>>,
@@ -117,6 +119,7 @@ impl<R: Loggable> LogWriter<R> {
                 next: unused.resume,
                 next_checkpoint: unused.checkpoint,
                 frame: Frame::default(),
+                trailer: AlignedBuffer::default(),
                 checkpointer,
                 pending_records: None,
             }),
@@ -139,7 +142,7 @@ impl<R: Loggable> LogWriter<R> {
     /// Returns the group's last sequence number, and the records that it appended.
     pub fn commit(&mut self, group: Vec<LogJob<R>>) -> io::Result<(Option<u64>, Vec<R>)> {
         let (mut last_sequence_number, mut appended, mut written) = (None, Vec::new(), 0);
-        let (mut checkpoint, mut awaited) = (None, false);
+        let (mut checkpoint, mut awaited, start) = (None, false, self.next);
         let busy = self.checkpointer.settled()?.is_none();
         for job in group {
             match job {
@@ -187,6 +190,10 @@ impl<R: Loggable> LogWriter<R> {
         if awaited {
             self.checkpointer.wait()?;
         }
+        // After the checkpoint, or a power cut would leave it beyond the gap of a restart.
+        if (self.next.segment, self.next.offset) != (start.segment, start.offset) {
+            self.write_trailer(0, self.next.offset)?;
+        }
         self.check_files(1)?;
         Ok((last_sequence_number, appended))
     }
@@ -217,10 +224,9 @@ impl<R: Loggable> LogWriter<R> {
         Ok(())
     }
 
-    /// It leaves alone the block that follows the last frame.
+    /// It leaves the trailer alone.
     fn probe(&self) -> io::Result<()> {
-        let file = self.segments.last().and_then(|segment| segment.file.as_ref());
-        let file = file.expect("a run starts with a segment, and its last is open");
+        let (file, _) = open_segment(&self.segments, 0);
         let unused = self.next.offset + BLOCK as u64;
         if unused < SEGMENT_SIZE {
             file.write_all_at(AlignedBuffer::default().zeroed(BLOCK), unused)?;
@@ -235,16 +241,31 @@ impl<R: Loggable> LogWriter<R> {
         }
         let size = self.frame.fill(records);
         // A frame larger than any segment stretches an empty one, where a reader looks for it.
-        if self.next.offset > 0 && self.next.offset + size > SEGMENT_SIZE {
+        let left_at = Some(self.next.offset).filter(|&at| at > 0 && !has_room(at, size));
+        if left_at.is_some() {
             self.take_segment()?;
         }
-        let Some(Segment { file: Some(file), cipher, .. }) = self.segments.last() else {
-            unreachable!("a run starts with a segment, and its last is open")
-        };
+        let (file, cipher) = open_segment(&self.segments, 0);
         file.write_all_at(self.frame.seal(cipher, self.next.frame), self.next.offset)?;
         sync_data(file)?;
         self.next.offset += size;
         self.next.frame += 1;
-        Ok(())
+        // So a copy that lacks all the later segments does not pass for a whole log.
+        left_at.map_or(Ok(()), |offset| self.write_trailer(1, offset))
+    }
+
+    /// Without it, damage to the last frame would look like a write that a power cut had torn. It
+    /// takes no room, since the next frame is written over it.
+    fn write_trailer(&mut self, segments_back: usize, offset: u64) -> io::Result<()> {
+        let (file, cipher) = open_segment(&self.segments, segments_back);
+        file.write_all_at(cipher.seal_trailer(self.next.frame, &mut self.trailer), offset)?;
+        sync_data(file)
+    }
+}
+
+fn open_segment(segments: &[Segment], back: usize) -> (&File, &FileCipher) {
+    match segments.iter().nth_back(back) {
+        Some(Segment { file: Some(file), cipher, .. }) => (file, cipher),
+        _ => unreachable!("a run starts with a segment, and its latest are open"),
     }
 }

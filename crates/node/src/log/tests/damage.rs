@@ -16,16 +16,52 @@ fn flip(log: &Written, segment: u64, offset: u64) {
 }
 
 #[test]
-fn one_flipped_bit_is_damage_in_every_frame_but_the_last() {
+fn one_flipped_bit_is_damage_in_every_frame() {
     let mut log = Written::honest();
     log.append(16, LARGE);
     for (frame, part) in (0..16).flat_map(|frame| [0, HEADER, BODY].map(|part| (frame, part))) {
         let (segment, offset) = (frame / 7, frame % 7 * LARGE_FRAME + part);
         flip(&log, segment, offset);
-        let read = if frame == 15 { log.read() } else { log.read_damaged() };
-        assert_eq!(read, numbers(0..=frame), "at {part}");
+        assert_eq!(log.read_damaged(), numbers(0..=frame), "at {part}");
         flip(&log, segment, offset);
     }
+}
+
+/// The last frame is small, begins a segment, nearly fills one, or stretches one.
+#[test]
+fn the_last_frame_is_damaged_if_it_was_synced_and_torn_if_it_was_not() {
+    let whole = SEGMENT_SIZE as usize;
+    for (before, size, segment) in
+        [(2, 10, 0), (7, LARGE, 1), (1, whole - 100, 1), (1, 2 * whole, 1)]
+    {
+        let mut log = Written::honest();
+        log.append(before, LARGE);
+        let earlier = fs::read(log.path(LogFileKind::Segment, 0)).unwrap();
+        log.append(1, size);
+        let start = if segment == 0 { before * LARGE_FRAME } else { 0 };
+        flip(&log, segment, start + BODY);
+        assert_eq!(log.read_damaged(), numbers(0..=before));
+
+        // The power failed before the frame's sync, so no trailer was written.
+        if segment == 1 {
+            log.edit(LogFileKind::Segment, 0).write_all_at(&earlier, 0).unwrap();
+        }
+        flip(&log, segment, start + (size + 50).next_multiple_of(BLOCK) as u64 + HEADER);
+        assert_eq!(log.read(), numbers(0..=before));
+    }
+}
+
+#[test]
+fn a_copy_without_the_live_segment_and_its_spare_is_damaged() {
+    let mut log = Written::honest();
+    log.append(9, LARGE);
+    while !log.path(LogFileKind::Segment, 2).exists() {
+        std::thread::yield_now();
+    }
+    for segment in [2, 1] {
+        fs::remove_file(log.path(LogFileKind::Segment, segment)).unwrap();
+    }
+    assert_eq!(log.read_damaged(), numbers(0..=7));
 }
 
 #[test]
@@ -96,4 +132,13 @@ fn a_segment_that_a_power_cut_left_half_made_is_no_damage() {
     }
     log.edit(LogFileKind::Segment, 1).set_len(100).unwrap();
     assert_eq!(log.read(), numbers(0..=3));
+}
+
+#[test]
+#[should_panic(expected = "None")]
+fn known_issue_a_log_that_lost_its_last_frame_and_the_trailer_passes_for_whole() {
+    let mut log = Written::honest();
+    log.append(3, 10);
+    log.edit(LogFileKind::Segment, 0).write_all_at(&[0; 2 * BLOCK], 2 * BLOCK as u64).unwrap();
+    log.read_damaged();
 }
