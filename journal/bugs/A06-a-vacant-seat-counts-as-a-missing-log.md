@@ -17,6 +17,12 @@ plans redraft alike and the signers get the strict assumption. Releases 0.1 and 
 write. That looks exactly like a voter whose disk was wiped. If A and B acked a write, A is absent and B is empty, a
 refusal would become a silent rollback. No rule can tell the two apart, so that case is still refused.
 
+The proof is two histories of voters A, B and C, with A's disk lost. In one B never wrote, so C has every acked write. In the
+other A and B acked a write while C was cut off, and B's disk was wiped. The offers are the same, and a plan from C alone is
+right in the first and a rollback in the second. Two of three logs are gone in both, which no promise covers.
+`a_real_founder_with_no_log_cannot_count_as_vacant` has the model of logs find such a loss. The expected failure is
+`known_issue_a_founder_that_never_wrote_counts_as_a_missing_log`.
+
 One host could bring that case about by itself below level 3, where only the leader sends the state: it cuts a founder
 off, and later withholds its own log. So there `apply` asks for no confirmation until a signed review shows that every
 real founder votes. One that never does can be left out, at no loss.
@@ -24,6 +30,7 @@ real founder votes. One that never does can be left out, at no loss.
 **Tests.** `a_disk_can_be_lost_while_an_earlier_recovery_has_left_seats_vacant` in
 `crates/cli/tests/cluster/recovery/logs.rs`. In the simulator, `a_disk_is_lost_while_two_seats_are_vacant`, which has no
 plan with `Bug::VacantSeatLacksItsLog`. `below_level_3_every_founder_that_offered_must_have_the_state` in
-`crates/succession/tests/planning.rs`.
+`crates/succession/tests/planning.rs`. The model of logs now has vacant seats, in `the_same_holds_with_a_vacant_seat`, and
+left-out ones in every run. It found nothing new.
 
 **Cost.** A successor of 0.1 or 0.2 that loses a founder while it opens must be planned again.

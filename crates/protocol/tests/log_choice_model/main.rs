@@ -32,7 +32,7 @@ impl Model for LogChoice {
     type Action = Step;
 
     fn init_states(&self) -> Vec<World> {
-        vec![World::new(self.bounds.change)]
+        vec![World::new(self.bounds)]
     }
 
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
@@ -53,9 +53,10 @@ impl Model for LogChoice {
     }
 }
 
-const SWAP: Bounds = Bounds { change: Change::Swap, terms: 2, orders: 0, has_write: true };
+const SWAP: Bounds =
+    Bounds { change: Change::Swap, terms: 2, orders: 0, has_write: true, vacant: 0 };
 const CLAIM: Bounds = Bounds { change: Change::Claim, ..SWAP };
-const ORDERS: Bounds = Bounds { change: Change::None, terms: 2, orders: 2, has_write: false };
+const ORDERS: Bounds = Bounds { change: Change::None, orders: 2, has_write: false, ..SWAP };
 
 fn check_every_order(all_bounds: &[Bounds]) {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(4);
@@ -83,6 +84,20 @@ fn a_recovery_keeps_every_entry_and_write() {
         Bounds { terms: 1, ..CLAIM },
         ORDERS,
     ]);
+}
+
+/// The spare takes the vacant seat's vote, or a real one's.
+#[test]
+fn the_same_holds_with_a_vacant_seat() {
+    for vacant in [0b001, 0b100] {
+        check_every_order(&[SWAP, CLAIM, ORDERS].map(|bounds| Bounds { vacant, ..bounds }));
+    }
+}
+
+/// A founder that died before its first write looks just like one whose disk was wiped.
+#[test]
+fn a_real_founder_with_no_log_cannot_count_as_vacant() {
+    assert_loses(LogChoice { bounds: ORDERS, hosts: Hosts::NoneLosesItsDisk, bug: None });
 }
 
 #[test]

@@ -12,6 +12,8 @@ pub enum Hosts {
     OneHonestInEachMajority,
     /// Only the one that accepted the write has, and so only the write need be kept.
     OneHonestHolderOfTheWrite,
+    /// All are honest, and if node 0's machine shows no log, it is taken never to have run.
+    NoneLosesItsDisk,
 }
 
 /// What one host shows.
@@ -66,7 +68,7 @@ impl<'a> Disk<'a> {
 
 impl Hosts {
     pub fn cannot_lose_anything(self, world: &World) -> bool {
-        (1..=EVERYONE).all(|honest: Nodes| {
+        (1..=EVERYONE).filter(|honest| honest & world.vacant == 0).all(|honest: Nodes| {
             let disks: Vec<_> = each_of(honest).map(|node| Disk::honest(world, node)).collect();
             // Honest hosts need no assumption, however few of them answer.
             self.recovery_keeps_all(world, &disks)
@@ -83,6 +85,7 @@ impl Hosts {
                     && (!world.is_acked || has_accepted || stage(&world.committed) == FOLDED)
             }
             Self::OneHonestHolderOfTheWrite => has_accepted,
+            Self::NoneLosesItsDisk => false,
         }
     }
 
@@ -90,7 +93,7 @@ impl Hosts {
     fn survives_lies(self, world: &World, honest: Nodes, disks: &[Disk]) -> bool {
         world.past_logs.iter().all(|log| {
             let lie = |node| Disk { node, log, committed: 0, has_tip: false };
-            let shown = disks.iter().copied().chain(each_of(EVERYONE & !honest).map(lie));
+            let shown = disks.iter().copied().chain(each_of(world.real() & !honest).map(lie));
             self.recovery_keeps_all(world, &shown.collect::<Vec<_>>())
         })
     }
@@ -98,15 +101,23 @@ impl Hosts {
     /// It also holds if there is no plan.
     fn recovery_keeps_all(self, world: &World, disks: &[Disk]) -> bool {
         let summaries: Vec<_> = disks.iter().map(|disk| disk.summary(world)).collect();
-        let offer = |(disk, log): (&Disk, _)| OfferedLog {
-            machine: machine(disk.node),
-            log,
-            is_left_out: false,
-        };
-        let offered: Vec<_> = disks.iter().zip(&summaries).map(offer).collect();
-        let Ok(chosen) = choose_log(&offered, &[]).map(|place| disks[place].log) else {
-            return true;
-        };
+        let is_wiped = self == Self::NoneLosesItsDisk && disks.iter().all(|it| it.node != 0);
+        let vacant = Vec::from_iter(each_of(world.vacant | Nodes::from(is_wiped)).map(member));
+        // Any seats may be left out of the successor, with their logs carried to it. A log gains
+        // most by that if all the others are.
+        [None].into_iter().chain(disks.iter().map(|disk| Some(disk.node))).all(|kept| {
+            let offer = |(disk, log): (&Disk, _)| OfferedLog {
+                machine: machine(disk.node),
+                log,
+                is_left_out: kept.is_some_and(|kept| kept != disk.node),
+            };
+            let offered: Vec<_> = disks.iter().zip(&summaries).map(offer).collect();
+            let chosen = choose_log(&offered, &vacant).ok();
+            chosen.is_none_or(|place| self.keeps_all(world, disks, disks[place].log))
+        })
+    }
+
+    fn keeps_all(self, world: &World, disks: &[Disk], chosen: &Log) -> bool {
         let has_tip = disks.iter().any(|disk| disk.has_tip) && !world.change.fences_writer(chosen);
         let keeps_write = !world.is_acked || has_tip || stage(chosen) == FOLDED;
         let keeps_entries = chosen.starts_with(&world.committed);

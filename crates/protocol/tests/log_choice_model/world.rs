@@ -30,6 +30,8 @@ pub struct Bounds {
     /// How many entries a log may have that only need to be kept.
     pub orders: usize,
     pub has_write: bool,
+    /// The voter that an earlier recovery left vacant, if any. It never runs.
+    pub vacant: Nodes,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -108,6 +110,7 @@ pub enum Step {
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct World {
     pub change: Change,
+    pub vacant: Nodes,
     pub nodes: [Node; NODES],
     /// Every log that any leader has had. A host may have kept any of them.
     pub past_logs: BTreeSet<Log>,
@@ -117,11 +120,23 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(change: Change) -> Self {
-        let nodes =
-            std::array::from_fn(|node| Node { term: 1, leads: node == 0, ..Node::default() });
+    pub fn new(Bounds { change, vacant, .. }: Bounds) -> Self {
+        let leader = each_of(OLD_VOTERS & !vacant).next();
+        let nodes = std::array::from_fn(|at| Node {
+            term: 1,
+            leads: Some(at) == leader,
+            ..Node::default()
+        });
         let past_logs = [Log::new()].into();
-        Self { change, nodes, past_logs, committed: Log::new(), is_acked: false, is_off: false }
+        Self {
+            change,
+            vacant,
+            nodes,
+            past_logs,
+            committed: Log::new(),
+            is_acked: false,
+            is_off: false,
+        }
     }
 
     pub fn has_done_everything(&self, bounds: Bounds) -> bool {
@@ -131,7 +146,11 @@ impl World {
     }
 
     fn those(&self, test: impl Fn(&Node) -> bool) -> Nodes {
-        (0..NODES).filter(|&node| test(&self.nodes[node])).map(|node| 1 << node).sum()
+        each_of(self.real()).filter(|&node| test(&self.nodes[node])).map(|node| 1 << node).sum()
+    }
+
+    pub fn real(&self) -> Nodes {
+        EVERYONE & !self.vacant
     }
 
     fn is_quorum(&self, nodes: Nodes, judge: &Node) -> bool {
@@ -144,7 +163,7 @@ impl World {
         }
         steps.push(Step::CutPower);
         let may_elect = self.nodes.iter().all(|node| node.term < bounds.terms);
-        for (at, node) in self.nodes.iter().enumerate() {
+        for (at, node) in each_of(self.real()).map(|at| (at, &self.nodes[at])) {
             if bounds.has_write {
                 steps.extend([Step::Accept(at), Step::Ack { coordinator: at }]);
             }
@@ -156,7 +175,7 @@ impl World {
                 );
                 for length in 1..=node.log.len() {
                     steps.push(Step::Commit { leader: at, length });
-                    let followers = each_of(EVERYONE & !(1 << at));
+                    let followers = each_of(self.real() & !(1 << at));
                     steps.extend(followers.map(|follower| Step::Replicate {
                         leader: at,
                         follower,
