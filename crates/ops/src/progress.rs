@@ -1,9 +1,9 @@
 //! How far a recovery has come. Hosts can lie about it, which only suggests a step that is refused.
 
 use crate::cell::Cell;
-use crate::directory;
 use crate::leader::Leader;
 use crate::recovery::Statuses;
+use crate::{directory, unavailable};
 use anyhow::Result;
 use std::time::Duration;
 use tallyguard_protocol::founding::Charter;
@@ -12,6 +12,8 @@ use tallyguard_succession::{CellDirectory, Proposal, SuccessionError};
 
 /// How long a cell is given to show that it serves.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// No seat's word shows how many voters there are, and there are at least three.
+const SMALLEST_MAJORITY: usize = 2;
 
 pub enum NextStep {
     /// This identity serves.
@@ -47,6 +49,17 @@ pub fn next_step(cell: &Cell, without: &[SeatId], waiver: bool) -> Result<NextSt
     nodes.check_majority_is_lost(cell)?;
     // A host can say for ever that its node still runs.
     members.retain(|seat| !without.contains(seat));
+    // Beside dead spares, a majority of the voters is none of the seats.
+    let mut linked = nodes.linked_to_a_majority();
+    linked.retain(|seat| members.contains(seat));
+    if linked.len() >= SMALLEST_MAJORITY {
+        return Err(unavailable!(
+            "seats {linked:?} of cell {} say that they have links to a majority. Stop no node, since \
+             its memory may be the only copy of the state. Mend what `tallyguard status` names, and \
+             the cell resumes. Only if you know that their hosts lie, name them with --without",
+            cell.name
+        ));
+    }
     Ok(if members.is_empty() { NextStep::Plan } else { NextStep::Halt(members) })
 }
 

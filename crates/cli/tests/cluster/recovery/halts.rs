@@ -7,6 +7,7 @@ use std::fs;
 use tallyguard_control::admin_client::ask;
 use tallyguard_ops::document::Document;
 use tallyguard_ops::keys::ForRoots;
+use tallyguard_ops::local::CellPlan;
 use tallyguard_protocol::admin::{AdminReply, AdminRequest};
 use tallyguard_protocol::order::RootHalt;
 use tallyguard_protocol::status::Condition;
@@ -22,21 +23,42 @@ impl Local {
 
 #[test]
 fn a_cell_whose_disks_are_gone_is_left_running_and_resumes() {
-    let mesh = three_nodes();
+    stall_and_resume(&three_nodes(), |mesh| {
+        for command in ["recover halt", "recover --yes"] {
+            let said = mesh.operator(command).fails(1, "Stop no node").stderr;
+            assert!(!said.contains("dead"), "{said}");
+        }
+    });
+}
+
+#[test]
+fn dead_spares_do_not_make_a_stalled_cell_look_closed() {
+    stall_and_resume(&Local::start(|it| it.cells = vec![CellPlan::new(3, 3)]), |mesh| {
+        mesh.operator("recover halt").fails(3, "Leave them running");
+        let said = mesh.operator("recover --yes").fails(3, "Stop no node").stderr;
+        assert!(!said.contains("with no majority"), "{said}");
+        // Their hosts may lie, and be a minority of a larger cell than they say.
+        let said = mesh.operator("recover --yes --without 0 --without 1").stderr;
+        assert!(said.contains("with no majority"), "{said}");
+    });
+}
+
+/// Kills any spares, and takes the voters' disks away for as long as `meanwhile` runs.
+fn stall_and_resume(mesh: &Local, meanwhile: impl FnOnce(&Local)) {
+    mesh.healthy();
+    mesh.nodes()[3..].iter().for_each(|node| node.kill());
     let mut program = mesh.kv("a", &mesh.scratch("a")).booted();
     program.put("key", "value");
     let away = |seat| mesh.scratch(&format!("away-{seat}"));
     (0..3).for_each(|seat| fs::rename(mesh.disk(seat), away(seat)).unwrap());
-    for node in mesh.nodes() {
+    for node in &mesh.nodes()[..3] {
         let is_stalled =
             || node.status(TIMEOUT).is_ok_and(|it| it.condition == Condition::DisksStalled);
         eventually("the cell waits for its disks", || is_stalled().then_some(()));
     }
-    for command in ["recover halt", "recover --yes"] {
-        let said = mesh.operator(command).fails(1, "Stop no node").stderr;
-        assert!(!said.contains("dead"), "{said}");
-    }
+    meanwhile(mesh);
     (0..3).for_each(|seat| fs::rename(away(seat), mesh.disk(seat)).unwrap());
+    mesh.nodes()[3..].iter().for_each(|node| node.start().unwrap());
     mesh.healthy();
     assert_eq!(mesh.kv("a", &mesh.scratch("a")).booted().get("key").unwrap(), "value");
 }
@@ -103,7 +125,7 @@ fn one_host_does_not_choose_the_form_of_a_halt_order() {
 /// Halts do not land at once, so a silent spare may have taken the vote of one that came early.
 #[test]
 fn a_halt_is_not_called_done_while_silent_spares_could_be_a_majority() {
-    let mesh = Local::start(|it| it.cells = vec![tallyguard_ops::local::CellPlan::new(3, 2)]);
+    let mesh = Local::start(|it| it.cells = vec![CellPlan::new(3, 2)]);
     mesh.sign_a_halt();
     mesh.nodes()[3..].iter().for_each(|node| node.kill());
     mesh.operator("recover halt halt.json").fails(3, "could be a majority");
